@@ -10,6 +10,10 @@ use crate::{
     timing::{IDLE_BEAT, PENALTY, PROOF},
 };
 
+/// An election knocks on all who are gone, and looks them over as each line ends. If so many of the oldest are, a
+/// later one summons us as a stranger would.
+const MAX_CANDIDATES: usize = 1024;
+
 #[derive(Default)]
 pub struct Follower {
     level: Level,
@@ -197,9 +201,38 @@ impl Follower {
     }
 
     fn seniors<'a>(&self, directory: &'a Directory) -> &'a [Addr] {
-        match self.level {
+        let all = match self.level {
             Level::Domain => &directory.members,
             Level::Fleet => &directory.seats,
-        }
+        };
+        &all[..all.len().min(MAX_CANDIDATES)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{collections::BTreeSet, net::Ipv4Addr};
+
+    use super::*;
+    use crate::{Action, timing::RETRY};
+
+    #[test]
+    fn an_election_ends_without_knocking_on_thousands_who_are_gone() {
+        let members = Vec::from_iter((0..16_384).map(|it| Addr::from((Ipv4Addr::from(0x0a00_0001 + it), 1))));
+        let (me, mut knocked) = (members[16_383], BTreeSet::new());
+        let (mut follower, mut lines) = (Follower::new(Level::Domain), Lines::new(me, Time::ZERO));
+        let directory = Directory { members, ..Directory::default() };
+        // Its own node is the last resort, and the only one that is knocked on through the inbox.
+        let has_ended = (1..20_000).any(|step| {
+            lines.advance(RETRY * step);
+            follower.poll_election(&directory, &mut lines);
+            let opened = lines
+                .actions
+                .drain(..)
+                .filter_map(|it| if let Action::Open(_, to) = it { Some(to) } else { None });
+            knocked.extend(opened);
+            !lines.inbox.is_empty()
+        });
+        assert!(has_ended && knocked.len() <= 1024, "{} knocks", knocked.len());
     }
 }
