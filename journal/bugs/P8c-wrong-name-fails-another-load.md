@@ -6,9 +6,9 @@ Status: fixed
 **Cause.** Storage is searched by name, but lenders stood down for the digest. They all failed on the wrong name's errands.
 **Fix.** A lender tries every name that it has heard before it stands down, and stands again when it hears a new one (`crates/relay/src/origin/names.rs`).
 Domains take turns at a lender for the manifest, and all members of one who seek it ask. Once every lender has stood down, each node that blames its storage tells its name to
-up to three of them before any load is given up. The messages are as they were.
+four of them every half second, until loads are given up ([P8h](P8h-right-name-goes-unheard.md)). The messages are as they were.
 **Test.** `crates/cli/tests/cluster/storage_views.rs::a_mistyped_name_on_one_node_does_not_fail_another_that_must_borrow` and
 `a_name_whose_files_are_gone_does_not_fail_another_node_that_must_borrow`, which fail without the fix.
 **Cost.** A lender may read a manifest once for each member of a domain, where it was once. By reading, the right name can still go unheard if the wrong one came first,
-and the storage of those three lenders is bad too.
+and none of the lenders that are told it can help.
 **Review,** by a tester. On real processes, a denied node loaded in all eight trials beside a mistyped name or one whose files were gone. Hopeless loads under several names still ended, though twenty names of one missing digest took 31 s where they took 10.

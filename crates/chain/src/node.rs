@@ -47,6 +47,8 @@ struct Due {
 }
 
 impl Node {
+    /// How many lenders are told our name for a version at once. Some may have begun to load it since they lent.
+    pub const NAME_CALLS: usize = 4;
     /// Only timers wait for a tick; chunks move on events.
     pub const TICK: Time = ms(50);
     /// See [`Outcome::Failed`](crate::Outcome::Failed).

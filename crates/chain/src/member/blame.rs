@@ -4,11 +4,12 @@ use chainload_model::ChunkId;
 
 use crate::{
     Failure, Time,
-    timing::{PENALTY, STUCK},
+    timing::{IDLE_BEAT, PENALTY, STUCK},
 };
 
 pub struct OwnBlame {
     failure: Failure,
+    began: Time,
     /// When a read last failed like this, and for how long we have been paused since.
     failed_at: Time,
     paused: Time,
@@ -20,7 +21,14 @@ pub struct OwnBlame {
 
 impl OwnBlame {
     pub fn new(failure: Failure, now: Time) -> Self {
-        Self { failure, failed_at: now, paused: Time::ZERO, until: now + PENALTY, is_hopeless: false }
+        Self {
+            failure,
+            began: now,
+            failed_at: now,
+            paused: Time::ZERO,
+            until: now + PENALTY,
+            is_hopeless: false,
+        }
     }
 
     pub fn failure(&self) -> &Failure {
@@ -49,6 +57,11 @@ impl OwnBlame {
     /// With nothing landing, our storage may have been mended, and be the only way left.
     pub fn has_lapsed(&self, now: Time) -> bool {
         self.until < now
+    }
+
+    /// Whether lenders that stood down over another's name may not have heard ours yet, or not have answered.
+    pub fn is_new(&self, now: Time) -> bool {
+        now < self.began + IDLE_BEAT
     }
 
     pub fn is_hopeless(&self) -> bool {

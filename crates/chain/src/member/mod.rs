@@ -275,8 +275,12 @@ impl Member {
     }
 
     pub fn handle_planner(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
-        if let Some(Message::Command(command)) = self.follower.handle_message(conn, message) {
-            self.obey(command, lines);
+        match self.follower.handle_message(conn, message) {
+            // That inquiry was into the loads before ours. Another follows.
+            Some(Message::Command(Command::GiveUp))
+                if self.blame.as_ref().is_some_and(|blame| blame.is_new(lines.now)) => {}
+            Some(Message::Command(command)) => self.obey(command, lines),
+            _ => {}
         }
     }
 

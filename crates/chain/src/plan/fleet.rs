@@ -18,7 +18,7 @@ use super::{
     topology::{ring::Ring, sites},
 };
 use crate::{
-    Addr, Budget, Source, Time, Want,
+    Addr, Budget, Node, Source, Time, Want,
     health::Health,
     ms,
     talk::{Command, ConnId, Level, Lines, Message, Permit, Route},
@@ -225,12 +225,14 @@ impl FleetPlanner {
             (None, None) => Hope::Nobody,
         };
         let Some(command) = self.inquiry.poll(self.missing(), hope, lines.now) else { return };
-        // The lenders may have stood down over one borrower's wrong name, so one of them hears everyone's.
-        if matches!((&command, hope), (Command::Check(_), Hope::Nobody))
-            && let Some(lender) = self.turns.recall()
-        {
-            for domain in self.roster.present().filter(|entry| entry.state.blame.by_any) {
-                self.roster.command(domain.addr, Command::ManifestFrom(Source::Lender(lender)), lines);
+        // The lenders may have stood down over one borrower's wrong name, so some of them hear everyone's.
+        if matches!((&command, hope), (Command::Check(_), Hope::Nobody)) {
+            // A manifest is borrowed from one at a time.
+            let most = if self.inquiry.chunk().is_some() { Node::NAME_CALLS } else { 1 };
+            for lender in self.turns.recall(most) {
+                for domain in self.roster.present().filter(|entry| entry.state.blame.by_any) {
+                    self.roster.command(domain.addr, Command::ManifestFrom(Source::Lender(lender)), lines);
+                }
             }
         }
         self.roster.tell_all(&Message::Command(command), lines);
@@ -290,6 +292,7 @@ impl FleetPlanner {
         lenders.sort_by_cached_key(|&lender| self.turns.rank(lender));
         lenders.truncate(count);
         self.dealt.clone_from(&lenders);
+        self.turns.note(&lenders);
         let readers = (u64::from(heads) + lenders.len() as u64).max(1);
         let bytes_per_second = budget.bytes_per_second.map(|total| total / readers);
         // If every loader blames its storage, one of them still has to borrow.

@@ -94,6 +94,23 @@ fn a_name_whose_files_are_gone_does_not_fail_another_node_that_must_borrow() -> 
 }
 
 #[test]
+fn a_load_that_begins_just_before_a_mistyped_one_is_given_up_can_still_borrow() -> Result<()> {
+    let (mut cluster, empty) = (Cluster::without_agents(Spec::new(BINARY, &[3]))?, tempfile::tempdir()?);
+    cluster.nodes[0].store_url = empty.path().display().to_string();
+    cluster.start_agents(cluster.all())?;
+    for late_ms in [1100, 1200, 1300, 1400] {
+        let model = cluster.publish(&format!("m{late_ms}"), Shape::of(1_000_000 + late_ms))?;
+        let (_, digest) = model.reference.split_once('@').expect("it has a digest");
+        let _other = cluster.load(1, &Model { reference: format!("typo@{digest}"), ..model.clone() })?;
+        wait_until("a lender has failed it", || cluster.nodes[2].log().contains(&format!("typo@{digest}")))?;
+        // The other is given up 1.5 s from now, and nothing shows how near that is.
+        std::thread::sleep(std::time::Duration::from_millis(late_ms));
+        cluster.load(0, &model)?.served()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_closed_port_and_a_mistyped_directory_are_reported_as_that() -> Result<()> {
     let closed = format!("http://{}", TcpListener::bind("127.0.0.1:0")?.local_addr()?);
     for (store, cause) in

@@ -1,13 +1,11 @@
 //! Storage is searched by name, and those who want one version may each call it something else. So a lender
-//! blames its storage only once that has failed it under every name that it has heard.
+//! blames its storage only once that has failed it under every name that it has heard. The session is told under
+//! the lock, or an old name's failure could come after the news of a sound one.
 
 use chainload_chain::{Event, Failure};
 use chainload_model::ModelRef;
 
-use crate::{
-    Shared,
-    session::{self, input::Input},
-};
+use crate::Shared;
 
 /// Each may cost a lender a read that fails. Any more are used only for their own errands.
 const MAX_NAMES: usize = 16;
@@ -32,25 +30,21 @@ impl Names {
 /// What to look for, on an errand for `asked`.
 pub fn choose(asked: ModelRef, shared: &Shared) -> ModelRef {
     let mut sessions = shared.sessions.lock();
-    let Some(names) = sessions.get_mut(&asked.digest).map(|handle| &mut handle.names) else { return asked };
-    let is_new = names.learn(&asked);
-    let has_failed = names.0.iter().any(|(known, has_failed)| *has_failed && *known == asked);
-    let chosen = names.sound().filter(|_| has_failed).cloned().unwrap_or(asked);
-    drop(sessions);
-    if is_new {
-        session::send_if_running(shared, chosen.digest, Input::Event(Event::NewName));
+    let Some(handle) = sessions.get_mut(&asked.digest) else { return asked };
+    if handle.names.learn(&asked) {
+        handle.tell(Event::NewName);
     }
-    chosen
+    let has_failed = handle.names.0.iter().any(|(known, has_failed)| *has_failed && *known == asked);
+    handle.names.sound().filter(|_| has_failed).cloned().unwrap_or(asked)
 }
 
 /// After a failure that would come again, and with no other name to try, the planner has to find another lender.
 pub fn handle_failed(model: &ModelRef, failure: Option<Failure>, shared: &Shared) {
     let Some(failure) = failure else { return };
     let mut sessions = shared.sessions.lock();
-    let Some(names) = sessions.get_mut(&model.digest).map(|handle| &mut handle.names) else { return };
-    names.0.iter_mut().for_each(|(known, has_failed)| *has_failed |= known == model);
-    if names.sound().is_none() {
-        drop(sessions);
-        session::send_if_running(shared, model.digest, Input::Event(Event::LendingFailed(failure)));
+    let Some(handle) = sessions.get_mut(&model.digest) else { return };
+    handle.names.0.iter_mut().for_each(|(known, has_failed)| *has_failed |= known == model);
+    if handle.names.sound().is_none() {
+        handle.tell(Event::LendingFailed(failure));
     }
 }

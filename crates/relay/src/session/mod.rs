@@ -9,7 +9,7 @@ pub mod order;
 mod waiters;
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, VecDeque},
     io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
@@ -58,6 +58,12 @@ pub struct Handle {
     _share: Option<Share>,
     /// The largest claim of any connection that has ended. A planner's own sets may have grown as large.
     pub claim: Option<Share>,
+}
+
+impl Handle {
+    pub fn tell(&self, event: Event) {
+        _ = self.inbox.send(Input::Event(event));
+    }
 }
 
 /// Starts the version's session if there is none.
@@ -124,6 +130,8 @@ struct Session {
     restorer: Option<Restorer>,
     /// From another node, and from our own storage.
     manifest_fetches: [Option<AbortHandle>; 2],
+    /// The latest calls that tell a lender our name for the version.
+    name_calls: VecDeque<AbortHandle>,
     controls: HashMap<ConnId, Control>,
     hearing: Hearing,
     /// Who called first. It pays for the session while nobody here wants the version.
@@ -170,6 +178,7 @@ impl Session {
             origin: None,
             restorer: None,
             manifest_fetches: Default::default(),
+            name_calls: VecDeque::new(),
             controls: HashMap::new(),
             hearing: Hearing::default(),
             caller: None,
@@ -425,7 +434,10 @@ impl Session {
             Action::TellName(lender) => {
                 let Some(model) = self.model.clone() else { return };
                 let call = tokio::spawn(lending::tell_name(lender, model, shared));
-                self.manifest_fetches[0].replace(call.abort_handle()).inspect(|earlier| earlier.abort());
+                if self.name_calls.len() == Node::NAME_CALLS {
+                    self.name_calls.pop_front().inspect(AbortHandle::abort);
+                }
+                self.name_calls.push_back(call.abort_handle());
             }
             Action::Fail(failure) => self.handle_input(Input::Fail(match failure {
                 Failure::UnknownVersion(why) => RelayError::UnknownVersion(

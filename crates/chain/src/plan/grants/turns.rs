@@ -12,7 +12,7 @@ const MAX_KNOWN: usize = 4096;
 
 #[derive(Default)]
 pub struct Turns {
-    /// Everyone who has had a turn, and how many of them have brought nothing.
+    /// Everyone who has been asked to lend, and how many of its turns have brought nothing.
     wasted: BTreeMap<Addr, u32>,
     named: Vec<Addr>,
     /// How many chunks the fleet held when this turn began, and when that was.
@@ -26,12 +26,17 @@ impl Turns {
         self.wasted.get(&lender).copied().unwrap_or(0)
     }
 
+    /// They have been given errands, and may stand down before anyone's turn is watched.
+    pub fn note(&mut self, lenders: &[Addr]) {
+        for &lender in lenders.iter().take(MAX_KNOWN.saturating_sub(self.wasted.len())) {
+            self.wasted.entry(lender).or_default();
+        }
+    }
+
     /// Says whose turn it is. A chunk that lands begins it again.
     pub fn watch(&mut self, named: Vec<Addr>, held: u64, now: Time) {
         if named != self.named || held != self.began.0 {
-            for &lender in named.iter().take(MAX_KNOWN.saturating_sub(self.wasted.len())) {
-                self.wasted.entry(lender).or_default();
-            }
+            self.note(&named);
             (self.named, self.began) = (named, (held, now));
         }
     }
@@ -48,9 +53,10 @@ impl Turns {
         Some(least == 0)
     }
 
-    /// One who has had a turn, and another each time.
-    pub fn recall(&mut self) -> Option<Addr> {
-        self.recalls += 1;
-        self.wasted.keys().nth(self.recalls.checked_rem(self.wasted.len())?).copied()
+    /// Some who have been asked to lend, and the next ones each time.
+    pub fn recall(&mut self, most: usize) -> Vec<Addr> {
+        let first = self.recalls.checked_rem(self.wasted.len()).unwrap_or(0);
+        self.recalls += most;
+        self.wasted.keys().cycle().skip(first).take(most.min(self.wasted.len())).copied().collect()
     }
 }
