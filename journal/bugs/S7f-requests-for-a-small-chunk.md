@@ -13,3 +13,6 @@ The probe now takes 0.4 s, and the load 0.1 s.
 **Test.** `crates/cli/tests/cluster/greedy_peer/costly.rs::requests_for_a_small_chunk_leave_time_for_other_loads`, which fails without the fix. A flood of errands to a lender has no test.
 
 **Cost.** Two readings of the clock each time such a stream wakes. One address gets half a core of lending and light streams from one agent, which was not timed. Bulk streams are as before.
+
+**Afterwards.** The test failed once on a busy machine. The work was timed by the thread's own clock, so an agent with under half of a core never found that an address had had half.
+It now goes by the wall clock, up to 0.1 s a turn. A starved agent may so make an honest peer rest.

@@ -2,16 +2,22 @@
 //!
 //! A request is four bytes, and a peer may have thousands waiting on each of thousands of connections. So the work is
 //! timed. Once an address has had half of the thread, its connections go on one at a time, as it has rested.
+//! That goes by the wall clock: an agent that gets under half of a core would never have worked for half of the time.
 
-use std::{future::poll_fn, io, net::IpAddr, pin::pin};
+use std::{
+    future::poll_fn,
+    io,
+    net::IpAddr,
+    pin::pin,
+    time::{Duration, Instant},
+};
 
 use chainload_wire::Connection;
 
-use crate::{
-    Shared,
-    peers::allowance::Use,
-    session::hearing::{Debts, Stopwatch},
-};
+use crate::{Shared, peers::allowance::Use, session::hearing::Debts};
+
+/// Any more was a pause of the agent's, which no peer pays for.
+const LONGEST_TURN: Duration = Duration::from_millis(100);
 
 /// Apart from the account of control messages, so that a peer which is sent much is not taken for silent.
 #[derive(Default)]
@@ -32,9 +38,9 @@ impl<'a> Payer<'a> {
     pub async fn pay_for<T>(self, work: impl Future<Output = T>) -> T {
         let mut work = pin!(work);
         poll_fn(|context| {
-            let mut watch = Stopwatch::start();
+            let began = Instant::now();
             let polled = work.as_mut().poll(context);
-            self.shared.serving.0.charge([self.addr].into_iter(), watch.lap());
+            self.shared.serving.0.charge([self.addr].into_iter(), began.elapsed().min(LONGEST_TURN));
             polled
         })
         .await
