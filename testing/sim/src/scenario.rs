@@ -56,6 +56,7 @@ pub struct Fleet {
     pub storage_latency: Time,
     /// The fleet's storage budget.
     pub readers: u32,
+    pub max_storage_rate: Option<u64>,
     pub stealing: bool,
     /// An agent starts only with its first load.
     pub cold_agents: bool,
@@ -249,6 +250,7 @@ impl Fleet {
             storage_latency: Time::from_millis(2),
             readers: 32,
             stealing: true,
+            max_storage_rate: None,
             cold_agents: false,
         }
     }

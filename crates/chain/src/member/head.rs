@@ -100,15 +100,6 @@ impl Head {
         for source in permit.lenders.iter().map(|&lender| Source::Lender(lender)) {
             self.channels.entry(source).or_default();
         }
-        // A lender takes over the debt of the one that it replaces, or each turn would bring a chunk beyond the cap.
-        let only_in = |one: &Permit, other: &Permit| {
-            let lenders = one.lenders.iter().filter(|lender| !other.lenders.contains(lender));
-            lenders.map(|&lender| Source::Lender(lender)).collect::<Vec<_>>()
-        };
-        for (old, new) in only_in(&self.permit, &permit).into_iter().zip(only_in(&permit, &self.permit)) {
-            let owed = self.channels.get(&old).map(|channel| channel.owed).unwrap_or_default();
-            self.channels.entry(new).and_modify(|channel| channel.owed = channel.owed.max(owed));
-        }
         if permit.heads == 0 && self.permit.heads > 0 {
             self.give_back();
         }
@@ -193,10 +184,17 @@ impl Head {
 
     /// Whether a lender that has not failed us is taking its time over a read.
     pub fn is_borrowing(&self, now: Time) -> bool {
-        let sound = self.channels.iter().filter(|(source, it)| {
-            **source != Source::Storage && self.may_use(**source, true) && it.backoff.failures() == 0
-        });
-        sound.filter_map(|(_, it)| it.window.oldest()).any(|(_, asked)| asked + GRANT < now)
+        self.sound_lenders().filter_map(|it| it.window.oldest()).any(|(_, asked)| asked + GRANT < now)
+    }
+
+    /// Whether the cap makes such a lender wait long for its next.
+    pub fn is_lender_capped(&self, now: Time) -> bool {
+        self.sound_lenders().any(|it| it.paid_until(self.cap()) > now.max(it.owed.0 + GRANT))
+    }
+
+    fn sound_lenders(&self) -> impl Iterator<Item = &Channel> {
+        let lenders = self.permit.lenders.iter().filter_map(|&it| self.channels.get(&Source::Lender(it)));
+        lenders.filter(|it| it.backoff.failures() == 0)
     }
 
     /// Whether the fleet's cap on storage reads is what keeps us from the next.
@@ -418,17 +416,6 @@ fn is_full(reads: usize, bytes: f64) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_new_lender_brings_no_chunk_beyond_the_cap() {
-        let addr = |host| Addr::from(([10, 0, 0, host], 1));
-        let permit = |host| Permit { heads: 1, lenders: vec![addr(host)], bytes_per_second: Some(1) };
-        let (mut head, mut lines) = (Head::default(), Lines::new(addr(0), Time::ZERO));
-        head.set_permit(permit(1));
-        head.read(0, Source::Lender(addr(1)), &mut Needs::of_chunks(2), &mut lines);
-        head.set_permit(permit(2));
-        assert!(!head.is_free(&head.channels[&Source::Lender(addr(2))], lines.now));
-    }
 
     #[test]
     fn lenders_that_are_named_without_end_are_forgotten() {

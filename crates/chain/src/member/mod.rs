@@ -558,11 +558,16 @@ impl Member {
         // Once a load is about to fail for want of a reader, a slow lender is better than none.
         let is_fit = !is_behind || self.checked.is_some();
         let is_reading = match (running, is_blaming) {
-            (Some(load), true) => load.head.is_borrowing(lines.now),
+            (Some(load), true) => load.head.is_borrowing(lines.now) || load.head.is_lender_capped(lines.now),
+            (Some(load), false) if load.head.own_failures() > 0 => load.head.is_lender_capped(lines.now),
             // Well before any load's clock runs out. Each change of state costs a new plan.
             (Some(load), false) => load.head.is_unanswered_for(PENALTY * 3 / 4, lines.now),
             (None, true) => self.manifest_fetcher.is_borrowing(lines.now),
-            (None, false) => self.want == Want::Manifest && self.manifest_fetcher.is_unanswered(lines.now),
+            (None, false) => {
+                let fetcher = &self.manifest_fetcher;
+                self.want == Want::Manifest
+                    && (fetcher.is_unanswered(lines.now) || fetcher.is_borrowing(lines.now))
+            }
         };
         let can_lend = self.want == Want::Nothing && self.blame.is_none() && is_fit;
         FollowerState {

@@ -1,11 +1,11 @@
 //! One attempt to get a version's manifest, from a peer or from storage.
 
-use std::{io, net::SocketAddr};
+use std::{io, net::SocketAddr, time::Duration};
 
-use chainload_chain::{Failure, Source};
+use chainload_chain::{Failure, Node, Source};
 use chainload_model::{Digest, Manifest, ModelRef};
 use chainload_store::ManifestBuffer;
-use tokio::io::AsyncReadExt;
+use tokio::{io::AsyncReadExt, time::timeout};
 
 use crate::{
     Shared, StorageFault,
@@ -13,6 +13,8 @@ use crate::{
 };
 
 const PIECE_BYTES: usize = 256 << 10;
+/// A lender is silent while it reads a manifest. So is one with no route to storage, which holds up the next for this long.
+const LENDER_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A failure of `None` is worth another try.
 pub async fn fetch_manifest(
@@ -49,7 +51,8 @@ async fn manifest_from_peer(
     shared: &Shared,
 ) -> io::Result<Manifest> {
     let mut connection = shared.call(peer, hello).await?;
-    let len = step(connection.read_u32_le()).await?.min(Manifest::MAX_ENCODED_BYTES as u32);
+    let silence = if matches!(hello, Hello::LendManifest(_)) { LENDER_PATIENCE } else { Node::STALL };
+    let len = timeout(silence, connection.read_u32_le()).await??.min(Manifest::MAX_ENCODED_BYTES as u32);
     let (mut body, mut bytes) = (connection.take(len.into()), ManifestBuffer::default());
     let mut piece = Vec::with_capacity(PIECE_BYTES);
     while step(body.read_buf(&mut piece)).await? > 0 {

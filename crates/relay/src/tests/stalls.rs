@@ -12,7 +12,7 @@ use tokio::{io::AsyncWriteExt, sync::mpsc, time::sleep};
 use super::{listener, relay};
 use crate::{
     origin::lending::{Lenders, Reply},
-    peers::pipe::Pipe,
+    peers::{manifests::fetch_manifest, pipe::Pipe},
     session::{input::Input, job::Job},
 };
 
@@ -93,4 +93,25 @@ async fn a_chunk_that_has_long_been_coming_is_not_begun_again_for_a_shorter_stal
 #[tokio::test]
 async fn a_chunk_that_has_long_been_coming_is_given_up_in_the_end() {
     assert_eq!(outcomes(false).await, vec![Outcome::Failed; 3]);
+}
+
+#[tokio::test]
+async fn a_lender_may_take_longer_than_a_stall_to_read_a_manifest() {
+    let dir = TempDir::new().unwrap();
+    let (relay, mut lender) = (relay(dir.path()), listener());
+    let files = vec![FileEntry { path: "a".into(), size: BYTES.len() as u64 }];
+    let manifest = Manifest::new(1024, files, vec![Digest::of(&BYTES)]).unwrap();
+    let model = ModelRef { name: "m".into(), digest: manifest.digest() };
+    let source = Source::Lender(lender.local_addr());
+    let send = async {
+        let (mut stream, bytes) = (lender.accept().await, manifest.encode());
+        sleep(Duration::from_secs(5)).await;
+        stream.write_u32_le(bytes.len() as u32).await?;
+        stream.write_all(&bytes).await?;
+        std::future::pending::<std::io::Result<()>>().await
+    };
+    tokio::select! {
+        fetched = fetch_manifest(source, &model, &relay) => assert!(fetched.is_ok()),
+        sent = send => panic!("{sent:?}"),
+    }
 }

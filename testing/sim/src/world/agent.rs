@@ -208,7 +208,7 @@ impl World<'_> {
     pub(super) fn wake(&mut self, host: HostId, model: ModelId) -> &mut Transfer {
         if self.hosts[host].copies[model].transfer.is_none() {
             let (fleet, now, number) = (&self.scenario.fleet, self.agenda.now, self.next_number());
-            let budget = Budget { readers: fleet.readers, bytes_per_second: None };
+            let budget = Budget { readers: fleet.readers, bytes_per_second: fleet.max_storage_rate };
             let spent = self.hosts[host].copies[model].spent.clone();
             let mut node =
                 Node::new(Config { me: addr_of(host), stealing: fleet.stealing, budget, spent }, now);

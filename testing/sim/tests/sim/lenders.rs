@@ -56,6 +56,52 @@ fn loaders_whose_reads_fail_leave_the_budget_to_lenders() {
     }
 }
 
+/// Each read of storage takes longer than a first turn.
+fn with_slow_storage(sizes: &[usize], own: Fault) -> Scenario {
+    let mut scenario = racks(sizes).at(0.0, lasting([0], own));
+    (scenario.fleet.storage_latency, scenario.models[0].files) = (Time::from_millis(2500), 1);
+    scenario.models[0].chunk_bytes *= 10;
+    scenario
+}
+
+#[test]
+fn a_lender_that_is_slow_with_the_manifest_keeps_its_turn() {
+    for own in [Fault::Denied, Fault::StorageErrors(1.0)] {
+        assert_served(1, with_slow_storage(&[12, 12, 12], own).at(0.1, load(0)));
+    }
+}
+
+#[test]
+fn a_lender_that_is_slow_with_the_manifest_keeps_its_turn_after_a_silent_one() {
+    let scenario = with_slow_storage(&[13, 12, 12], Fault::StorageErrors(1.0));
+    let scenario = scenario.at(0.0, lasting(1..25, Fault::NoStorage)).at(0.1, load(0));
+    known_bug("P8g", "promise 4 broken", || assert_served(1, scenario));
+}
+
+#[test]
+fn lenders_that_wait_for_the_cap_keep_their_turns() {
+    for own in [Fault::Denied, Fault::StorageErrors(1.0)] {
+        // Two lenders at a time, and 20 s for each chunk of theirs. The first two chunks are not waited for.
+        let mut scenario = racks(&[1, 8]).at(0.0, for_good(Who::Host(0), own)).at(0.1, load(0));
+        scenario.models[0] = Model { bytes: 750_000, files: 1, chunk_bytes: 125_000 };
+        (scenario.fleet.readers, scenario.fleet.max_storage_rate) = (4, Some(12_500));
+        for report in play(scenario) {
+            assert!(report.waits.len() == 1, "not served: {report}");
+            assert!(report.waits[0].took > Time::from_secs(30), "beyond the cap: {report}");
+        }
+    }
+}
+
+#[test]
+fn a_cap_does_not_hold_up_the_failure_of_a_load_that_nobody_can_supply() {
+    let mut scenario = racks(&[12, 12, 12]).at(0.0, for_seconds(40.0, Who::All, Fault::BadSource(1)));
+    scenario.models[0] = Model { bytes: 250_000, files: 1, chunk_bytes: 125_000 };
+    (scenario.fleet.readers, scenario.fleet.max_storage_rate) = (1, Some(60_000));
+    for report in play(scenario.at(0.1, load(0))) {
+        assert_eq!(report.failed_loads, 1, "it waited until storage was mended: {report}");
+    }
+}
+
 #[test]
 fn the_last_idle_host_of_a_large_rack_gets_a_turn() {
     let scenario = racks(&[24]).at(0.0, lasting([0], Fault::Denied));

@@ -1,0 +1,9 @@
+# P8e. A load was given up while its lenders only waited for `--max-storage-rate`
+Status: fixed
+
+**How it showed.** Under a cap of 300 kB/s, a denied loader exited with 65 although two idle nodes were supplying it.
+**Found by.** A tester of [P7c](P7c-domains-each-take-the-cap.md), on real processes.
+**Cause.** While the cap holds a lender back, nothing is in flight. The planner took 10 s of that to mean that nobody could read.
+**Fix.** A lender that is held back, and whose last read has not failed, counts as reading. It keeps its turn, and the wait before giving up does not run.
+**Test.** `testing/sim/tests/sim/lenders.rs::lenders_that_wait_for_the_cap_keep_their_turns`, which fails without the fix.
+**Cost.** Under a low cap, a load with one bad chunk may fail only once its lenders have paid for the good ones.
