@@ -279,3 +279,13 @@ By someone who wrote none of 2e9cb9e, 53ae392, 612c936 and dc2c67a. The third ch
 
 From 77000000, 900 fresh seeds each of `tenth`, `uneven`, `lopsided`, `delayed` and `churn` were played at 58ed6a6 and after these fixes. None failed in either, and none took twice as long and 10 s more.
 Nine had a false proof before, and five after. They did not show [P12e](bugs/P12e-crawling-member-keeps-a-domain-waiting.md), which a scripted case did.
+
+## Four scenes that a busy machine spoilt
+
+Each failed once at a load of 170. No assertion or limit changed. These notes are by the author of the change.
+
+| check | why it failed | what changed |
+| --- | --- | --- |
+| `an_honest_fleet_at_one_address_is_kept`, `a_flood_of_subscriptions_leaves_time_for_other_loads` | Before the attack, the victim read 40,000 chunks of 64 bytes from storage, a round trip each. On two busy cores the first got through 1.4 MB of 2.6 in its 120 s at 5fb41bb, and 1.5 MB at 1259be3. | The chunks are alike, and it copies them from a version of one. It holds as many as before. |
+| `the_manifests_of_waiting_loads_share_one_allowance_and_leave_room_for_smaller` | Its clients left their reports unread, so after about 100 s the agent dropped them, as it should, and the allowance never filled. | They read. Debug builds also optimise `miniz_oxide`, which took most of the time. |
+| `a_peer_that_reads_late_gets_every_answer` | The kernel took 237,000 answers. The relay's own queue stayed in bounds, and only its end of the connection had a fixed buffer. | The reader's buffer is fixed too, at its usual size. |

@@ -163,6 +163,21 @@ fn pair() -> Result<Cluster> {
     Cluster::start(Spec::new(BINARY, &[2]))
 }
 
+/// Has the victim load a version of so many chunks. They are all alike, so it copies them from a version of one:
+/// on a busy machine a round trip to storage for each would take minutes.
+fn hold_many_chunks(cluster: &Cluster, chunks: u32) -> Result<Digest> {
+    let load = |name, chunks| {
+        let dir = cluster.store_dir().join(name);
+        fs::create_dir(&dir)?;
+        fs::write(dir.join("part.bin"), vec![7; 64 * chunks as usize])?;
+        let model = cluster.publish_folder(name, name, 64)?;
+        cluster.load(0, &model)?.served()?;
+        Ok(model.reference.parse::<ModelRef>()?.digest)
+    };
+    load("one", 1)?;
+    load("many", chunks)
+}
+
 #[test]
 fn idle_connections_leave_descriptors_for_others() -> Result<()> {
     let attack = async |peer: Peer| until_hung_up_on(peer.call(Some(Hello::Lend)).await?).await;

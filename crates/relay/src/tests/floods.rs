@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use chainload_chain::{Level, Message, Report};
 use chainload_model::{ChunkSet, Digest, MAX_CHUNKS};
 use chainload_wire::{Connection, Dialer, Security, frame};
-use rustix::net::sockopt::set_socket_send_buffer_size;
+use rustix::net::sockopt::{set_socket_recv_buffer_size, set_socket_send_buffer_size};
 use tempfile::TempDir;
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt, BufReader},
@@ -23,7 +23,7 @@ use crate::{
 
 const MINUTE: Duration = Duration::from_secs(60);
 
-/// A connection on which the relay's kernel will hold few answers.
+/// A connection on which the kernel will hold few answers.
 async fn knock(relay: &Arc<Shared>, every_ms: u16) -> Connection {
     let mut listener = listener();
     let (ours, theirs) = tokio::join!(relay.dialer.dial(listener.local_addr()), listener.accept());
@@ -31,6 +31,8 @@ async fn knock(relay: &Arc<Shared>, every_ms: u16) -> Connection {
     let open = relay.allowances.of(&theirs, Use::Connections).unwrap().try_one().unwrap();
     session::accept(relay, Digest::of(b""), theirs, open).unwrap();
     let mut ours = ours.unwrap();
+    // Its usual size. Unless it is set, small packets make it grow.
+    set_socket_recv_buffer_size(ours.tcp(), 64 << 10).unwrap();
     for message in [Message::Knock(Level::Domain), Message::Heartbeat { every_ms }] {
         frame::write(&mut ours, &message).await.unwrap();
     }

@@ -22,9 +22,7 @@ async fn join(peer: &Peer, version: Digest, level: Level) -> io::Result<Connecti
 #[test]
 fn a_flood_of_subscriptions_leaves_time_for_other_loads() -> Result<()> {
     let cluster = pair()?;
-    let model = cluster.publish("many", Shape { files: 1, chunk_bytes: 64, ..Shape::of(64 * 40_000) })?;
-    cluster.load(0, &model)?.served()?;
-    let (version, by) = (model.reference.parse::<ModelRef>()?.digest, SocketAddr::from(([127, 0, 0, 66], 1)));
+    let (version, by) = (hold_many_chunks(&cluster, 40_000)?, SocketAddr::from(([127, 0, 0, 66], 1)));
     // For a lane that is not quite the whole circle, each chunk has to be looked at.
     let feed = (by, (0u32, 4095u32), 0u8, 0u8, false);
     let subscribe = framed(&(kind(&Message::Hurry(Vec::new())) - 1, by, feed, ChunkSet::default()));

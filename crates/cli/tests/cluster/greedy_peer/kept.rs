@@ -13,10 +13,8 @@ fn are_kept(count: usize, chunks: u32, state: &FollowerState, set: &ChunkSet) ->
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let set_up = || {
         let cluster = pair()?;
-        let shape = Shape { files: 1, chunk_bytes: 64, ..Shape::of(64 * u64::from(chunks)) };
-        let model = cluster.publish("many", shape)?;
-        cluster.load(0, &model)?.served()?;
-        Ok((cluster, model.reference.parse::<ModelRef>()?.digest))
+        let version = hold_many_chunks(&cluster, chunks)?;
+        Ok((cluster, version))
     };
     with_one_planner(set_up, |cluster, version| {
         let (peer, other) = (Peer::at(66, cluster)?, Peer::at(67, cluster)?);

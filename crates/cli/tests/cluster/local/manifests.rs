@@ -69,10 +69,13 @@ fn the_manifests_of_waiting_loads_share_one_allowance_and_leave_room_for_smaller
         if !is_queued(line, &model)? {
             break model;
         }
+        // A client that leaves its reports unread for 100 s is dropped, and its manifest with it.
+        let mut reports = line.0.get_ref().try_clone()?;
+        std::thread::spawn(move || std::io::copy(&mut reports, &mut std::io::sink()));
     };
     let ask = |model: &str, file: &str| describe(&mut host.connect()?, model, file);
     ensure!(ask(&sound, "0")?.contains("file"));
     let file = (lines.len() - 1).to_string();
-    drop(lines);
+    lines.iter().for_each(|line| _ = line.0.get_ref().shutdown(std::net::Shutdown::Both));
     wait_until("there is room again", || ask(&refused, &file).is_ok_and(|it| it.contains("file")))
 }
