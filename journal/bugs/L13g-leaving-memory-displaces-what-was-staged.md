@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/disk_prefetch.rs::part_of_a_version_that_leaves_memory_displaces_no_staged_copy`, which fails without the fix.
 
 **Cost.** Such a part is lost if the disk is full.
+
+**Review,** by a tester. The first script passes. A whole version that left memory displaced no staged copy either, and a part was still kept when the disk had room.

@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/flags.rs::a_note_of_an_eviction_spares_a_copy_that_has_been_staged_or_pinned_since`, which fails without the fix.
 
 **Cost.** None.
+
+**Review,** by a tester. The first script passes. After a rollback, a prefetch alone or a pin alone kept the copy through the upgrade, and with neither the note removed it.

@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/local/disks/failures.rs::a_reader_that_waits_for_storage_is_served_from_a_disk_that_is_mounted_meanwhile`, which fails without the fix.
 
 **Cost.** None.
+
+**Review,** by a tester. The first script passes. With storage down, a waiting `run --early`, prefetches to RAM and to disk, and 12 readers of a disk with 90 versions were all served once it was mounted. So were a `run` and prefetches that already had the manifest; with a prefetch stuck on storage that hung, the disk was taken up after 6 s.
