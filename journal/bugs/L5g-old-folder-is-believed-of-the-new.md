@@ -18,3 +18,4 @@ and `a_whole_copy_is_not_spoilt_by_what_was_begun_beneath_its_mount`. Each fails
 If a write hangs on the old disk, the new one is not used until that ends, and prefetches to it fail after 20 s.
 
 **Review,** by a tester. The first scripts pass, and loads, prefetches, pins and evictions ran through 57 unmounts and 40 power cuts of ext4 on a loop device with no wrong byte and no confirmed copy or pin lost. When the old disk froze under a backup and another was mounted over it a second later, nothing reached the new one and neither `status` nor the log said so, 3 times of 3. A restore that lost its disk for 3 s finished with storage down, but reported sound chunks as rotten.
+The silence is [L5n](L5n-silence-while-the-old-disk-hangs.md). The chunks of a folder that has changed are no longer called rotten: `the_chunks_of_a_disk_that_was_unmounted_are_not_called_rotten` fails without that.

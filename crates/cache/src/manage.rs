@@ -91,7 +91,9 @@ impl Manager {
     /// The versions in memory that are not on disk, nor on their way there, though the node has a disk tier.
     pub fn not_on_disk(&self) -> Vec<ModelRef> {
         let ledger = self.ledger.lock();
-        let is_out = ledger.tiers.disk_trouble.is_some() || self.disk.watchdog.is_hanging();
+        let is_out = ledger.tiers.disk_trouble.is_some()
+            || self.disk.watchdog.is_hanging()
+            || ledger.tiers.root(Tier::Disk).is_some_and(TierPath::is_stale);
         let is_stuck = |it: &Version| is_out || matches!(it.backup, Backup::NoRoom | Backup::Failed { .. });
         ledger
             .versions
@@ -203,6 +205,8 @@ impl Manager {
     /// Returns whether a pin was removed.
     fn record_pin(&self, digest: Digest) -> Result<bool, ManageError> {
         let Self { ledger, pinning, found_pins, .. } = self.clone();
+        // The other side of a mount may have the pin, and may hide the state folder's note too.
+        let disk_has_changed = ledger.lock().tiers.root(Tier::Disk).is_some_and(TierPath::was_ever_renewed);
         let record = move |tier: Tier, root: &TierPath| {
             let _turn = pinning[tier as usize].lock();
             let pin = ledger.lock().pins.get(&digest).cloned();
@@ -210,7 +214,7 @@ impl Manager {
                 return pins::write(root, &model).map(|()| false);
             }
             let was_there = pins::remove(root, digest)?;
-            if tier != Tier::Disk && found_pins.contains(&digest) {
+            if tier != Tier::Disk && (found_pins.contains(&digest) || (was_there && disk_has_changed)) {
                 pins::note_unpin(root, digest)?;
             }
             Ok(was_there)

@@ -122,10 +122,12 @@ impl Disk {
         if self.ledger.lock().find(source.id).is_none() || !forget(source.clone()) {
             return;
         }
-        tracing::warn!(model = %source.model().short(), tier = %source.layout.home, chunk = id, "dropping a rotten chunk");
-        let mut ledger = self.ledger.lock();
-        ledger.counters.rotten_chunks += 1;
-        let _ = ledger.losses.send(source.manifest.digest());
+        // Or it went with its disk, which has been unmounted.
+        if !source.home().is_stale() {
+            tracing::warn!(model = %source.model().short(), tier = %source.layout.home, chunk = id, "dropping a rotten chunk");
+            self.ledger.lock().counters.rotten_chunks += 1;
+        }
+        let _ = self.ledger.lock().losses.send(source.manifest.digest());
     }
 
     /// Hands `take` the raw, unverified bytes of a disk replica's chunk, and returns whether it had them all.

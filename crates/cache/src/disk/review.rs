@@ -28,6 +28,8 @@ pub(crate) struct Review(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     ticks: u64,
+    /// Since the tier's folder changed, while the new one has not been taken up.
+    stale_ticks: u64,
     /// It returns the tick at which the copies were last checked.
     look: Option<thread::JoinHandle<u64>>,
     retries: HashMap<ReplicaId, Retry>,
@@ -67,6 +69,11 @@ impl Review {
             state.retries.entry(replica.id).or_default().tick(&manager.disk, replica);
         }
         state.ticks += 1;
+        state.stale_ticks = if root.is_stale() { state.stale_ticks + 1 } else { 0 };
+        if state.stale_ticks == STALL_TICKS {
+            let cause = "the old one hangs, or the new one cannot be read";
+            tracing::warn!(dir = ?root, "nothing is kept on disk since the tier's folder changed: {cause}");
+        }
         let is_looking = state.look.as_ref().is_some_and(|it| !it.is_finished());
         state.stall.tick(&manager.disk, is_looking);
         if !is_looking {

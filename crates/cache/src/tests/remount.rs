@@ -150,3 +150,83 @@ async fn an_eviction_while_the_disk_is_not_mounted_holds() {
     let is_back = model.status(&node.reboot(cache)).is_some();
     chainload_abilities::known_bug("L5k", "the copy is back", || assert!(!is_back, "the copy is back"));
 }
+
+/// As when the state folder lies on the same disk, and is hidden with it.
+fn hide_notes(node: &Node) {
+    fs::remove_dir_all(node.config().unpins_dir.unwrap()).unwrap();
+}
+
+#[tokio::test]
+async fn an_unpin_holds_when_a_mount_hides_its_note() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    stage(&cache, &model).await;
+    cache.manage().pin(model.digest()).unwrap();
+    let hidden = hide_disk(&node);
+    tidy_until(&cache, || cache.held(model.digest()).is_empty());
+    cache.manage().unpin(model.digest()).unwrap();
+    tidy_until(&cache, || model.status(&cache).is_none());
+    hide_notes(&node);
+    mount(&node, hidden);
+    tidy_until(&cache, || is_on_disk(&cache, &model));
+    assert!(!is_pinned(&cache, &model), "the disk's pin is back");
+}
+
+#[tokio::test]
+async fn an_unpin_holds_when_a_mount_hides_its_note_after_a_reboot() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    model.load(&cache).await;
+    settle(&cache);
+    let hidden = hide_disk(&node);
+    cache.manage().pin(model.digest()).unwrap();
+    let beneath = mount(&node, hidden);
+    cache.manage().unpin(model.digest()).unwrap();
+    hide_notes(&node);
+    hide_disk(&node);
+    fs::rename(beneath, node.root(Tier::Disk)).unwrap();
+    let is_back = is_pinned(&node.reboot(cache), &model);
+    chainload_abilities::known_bug("L5l", "the pin is back", || assert!(!is_back, "the pin is back"));
+}
+
+#[tokio::test]
+async fn a_pin_that_reaches_every_tier_needs_no_state_folder() {
+    let (node, model) = (Node::new([ONE, ONE, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    stage(&cache, &model).await;
+    cache.manage().unpin(model.digest()).unwrap();
+    // Not even root can remove a folder as a file.
+    let note = node.config().unpins_dir.unwrap().join(model.digest().to_string());
+    fs::remove_file(&note).and_then(|()| fs::create_dir(&note)).unwrap();
+    let fails = matches!(cache.manage().pin(model.digest()), Err(ManageError::StateFails(..)));
+    chainload_abilities::known_bug("L5m", "the pin fails", || assert!(!fails, "the pin fails"));
+}
+
+#[tokio::test]
+async fn a_version_is_reported_as_not_on_disk_while_the_old_folder_is_not_let_go() {
+    let (node, [stuck, model]) = (Node::new([ONE, 0, 3 * ONE]), ["a", "b"].map(Model::new));
+    let cache = node.open();
+    let request = Request { priority: Priority::Prefetch, ..stuck.request(Placement::Only(Tier::Disk)) };
+    let fill = cache.admit(request, |_| {}).await.unwrap();
+    stuck.write(&fill, 0..4);
+    hide_disk(&node);
+    let root = cache.ledger().tiers.root(Tier::Disk).cloned().unwrap();
+    root.renew_root().unwrap();
+    model.load(&cache).await;
+    assert_eq!(cache.manage().not_on_disk().len(), 1);
+    drop(fill);
+    tidy_until(&cache, || is_on_disk(&cache, &model));
+    assert!(cache.manage().not_on_disk().is_empty());
+}
+
+#[tokio::test]
+async fn the_chunks_of_a_disk_that_was_unmounted_are_not_called_rotten() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    stage(&cache, &model).await;
+    let replica = cache.ledger().versions[&model.digest()].replicas().remove(0);
+    hide_disk(&node);
+    replica.home().renew_root().unwrap();
+    assert!(cache.manage().disk.verify(&replica, 0, &mut Default::default()).is_none());
+    assert_eq!(cache.manage().counters().rotten_chunks, 0);
+}

@@ -172,6 +172,10 @@ impl TierPath {
         self.root.tier == Tier::Disk && self.renewals != self.root.renewals.load(SeqCst)
     }
 
+    pub(crate) fn was_ever_renewed(&self) -> bool {
+        self.root.renewals.load(SeqCst) > 0
+    }
+
     pub(crate) fn require_fresh(&self) -> io::Result<()> {
         if self.is_stale() {
             Err(io::Error::other("the disk tier's folder has been replaced"))

@@ -1,0 +1,16 @@
+# L5l. An `unpin` is undone by a mount that also hides `--state-dir`
+Status: partly fixed
+
+**How it showed.** `--state-dir` had been put on the disk tier's disk, which was unmounted for seconds. An `unpin` while it was away was undone by mounting it. One after its return was undone by a later boot with a late mount.
+This came with [L5d](L5d-disk-folder-replaced.md) and [L5e](L5e-late-disk-is-not-taken-up.md).
+
+**Found by.** A tester of the disk fixes, on real processes.
+
+**Cause.** [The note](L5i-unpin-undone-across-a-mount.md) lands on the same side of the mount as the pin that was removed, so it is hidden whenever the other pin shows.
+
+**Fix.** Once the agent has seen the disk tier's folder change, which takes a second, `unpin` leaves a note in memory too. That ends with a reboot, so a pin on the other side can still come back after one.
+Curing that means dropping pins that are in force when a disk is mounted. It has not been tried, since a mistake there would lose a pin, which is worse.
+
+**Test.** In `crates/cache/src/tests/remount.rs`: `an_unpin_holds_when_a_mount_hides_its_note` fails without the fix. `an_unpin_holds_when_a_mount_hides_its_note_after_a_reboot` is expected to fail.
+
+**Cost.** An empty file in each memory tier for each such `unpin`.
