@@ -94,3 +94,16 @@ fn racks_whose_seniors_have_all_collapsed_share_one_copy() {
     scenario.fleet.set_queues(ms(100), false);
     known_bug("R12", "chunks twice in a rack", || assert_copies_at_most(1.5, scenario));
 }
+
+#[test]
+fn the_only_mate_of_a_corrupt_planner_is_fed_by_the_other_rack() {
+    let mut fleet = Fleet::larkspur(vec![4, 2], 1.0);
+    (fleet.link, fleet.uplink, fleet.storage, fleet.storage_per_node) = (4e6, 40e6, 100e6, 1.5e6);
+    fleet.latency += ms(40);
+    let scenario = Scenario::new(fleet, Model { bytes: 8_000_000, files: 7, chunk_bytes: 64 << 10 });
+    let corrupt =
+        |host| scenario.clone().at(0.1, LOAD_ALL).at(0.6, for_good(Who::Host(host), Fault::Corrupt(1.0)));
+    known_bug("R13", "storage", || {
+        [4, 5].into_iter().for_each(|host| assert_copies_at_most(1.5, corrupt(host)))
+    });
+}
