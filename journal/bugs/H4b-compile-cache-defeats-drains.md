@@ -9,3 +9,4 @@ Status: fixed
 **Cost.** A new field in the socket's `load`, which earlier agents ignore.
 **Review,** by a tester. The queued reader got in after 31 s, as without a cache. But a server that was granted its version before a drain, and waited for a late cache, gave the version up and was still waiting behind the other server after 70 s; without `--compile-cache` it started at once, and before the fix after 18 s.
 With `has_lease` that server starts after its 10 s, and the test demands that no job which was admitted is refused.
+**Review,** by a tester. After the second fix, the reviewer's script passes: the server starts after its 10 s. By reading, the agent takes `has_lease` on trust.

@@ -14,3 +14,5 @@ leave room for smaller. An answer is written in pieces, straight from the manife
 
 **Cost.** A load or a rollout fails if about fifty versions of 640 GB are already waiting on its node, and one user can bring that about.
 The manifest of a version that has been admitted counts only against its tier, which may be a large disk.
+
+**Review,** by a tester. Sixty versions with manifests of 30 MiB loaded in turn with no refusal. A node whose allowance was full refused at once, held up no peer's load of the same version, and had room 0.1 s after the waiting loads left. A rollout that is refused so stays failed on that node. The answers in pieces were only read.

@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/flags.rs::unpins_of_made_up_digests_are_refused_once_the_notes_are_many`, which fails without the fix.
 
 **Cost.** From then on, `unpin --fleet` exits with 1 if such a node lacks the version, until its folder is emptied. A peer can bring that about, and so can years of use.
+
+**Review,** by a tester. 10,400 unpins of made-up digests on eight connections left 10,007 notes. A cached version could then still be pinned and unpinned, and the unpin of one that only a switched-off disk held exited with 1 and said why.

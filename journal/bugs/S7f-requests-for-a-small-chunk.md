@@ -16,3 +16,5 @@ The probe now takes 0.4 s, and the load 0.1 s.
 
 **Afterwards.** The test failed once on a busy machine. The work was timed by the thread's own clock, so an agent with under half of a core never found that an address had had half.
 It now goes by the wall clock, up to 0.1 s a turn. A starved agent may so make an honest peer rest.
+
+**Review,** by a tester. Six agents in two domains on one machine loaded 4 KiB chunks, and 3,000 small files, with the right bytes and about as fast as the earlier build beside them. The machine was too busy to show a small loss, and the attack was not run again.

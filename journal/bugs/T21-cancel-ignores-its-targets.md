@@ -9,3 +9,4 @@ Status: fixed
 **Cost.** A script that gives them now exits with 2.
 **Review,** by a tester. `--cancel` with targets exits with 2, and leaves the rollouts. But `CHAINLOAD_CANCEL=false` now refuses any `prefetch` that has targets.
 That is mended, and in the test.
+**Review,** by a tester. After the second fix, `CHAINLOAD_CANCEL=false` no longer refuses a `prefetch` with targets. Nothing new was tried.

@@ -10,3 +10,4 @@ Status: fixed
 **Cost.** Each link that an early Python looks at is looked up. Native code still sees links, now also at a path that Python has resolved ([W2a](W2a-native-engines-take-late-for-absent.md)).
 **Review,** by a tester. Real vLLM and transformers passed four of the early-start tests, transformers with remote code and a resolved folder gave the same logits as after a plain start, and 20 of 28 further ways to look at a file agreed with a plain run, on Python 3.11 only. One step back: `resolve()` of a file that has arrived now ends at a link, so `O_NOFOLLOW` fails on it, and `os.link` or `cp -a` of it gives a dangling link. By reading, the replaced test and the changed ones are as strict as before.
 The first two are mended, and in the test. `cp -a` is native, and stays so.
+**Review,** by a tester. After the second fix, `O_NOFOLLOW` and `os.link` work on a resolved path, and `cp -a` still gives a link, as noted. Nothing new was tried.
