@@ -58,6 +58,10 @@ impl Range {
         }
     }
 
+    pub fn only(key: &str) -> Self {
+        Self { key: key.into(), ..Self::default() }
+    }
+
     pub fn at(self, revision: i64) -> Self {
         Self { revision, ..self }
     }

@@ -39,10 +39,25 @@ impl Mirror {
         Self { lists, own, is_stale: false }
     }
 
+    /// Takes etcd's answer for one prefix.
+    pub fn copy(&mut self, listing: Vec<KeyValue>) {
+        let is_cut = is_cut_by_etcd(&listing);
+        listing.into_iter().for_each(|entry| self.add(entry, is_cut));
+    }
+
     pub fn insert(&mut self, entry: KeyValue) {
+        self.add(entry, false);
+    }
+
+    pub fn own_keys(&self) -> [String; 2] {
+        self.own.clone()
+    }
+
+    fn add(&mut self, entry: KeyValue, is_cut: bool) {
         let is_own = self.own.iter().any(|key| key.as_bytes() == entry.key);
         let Some((prefix, list)) = self.list_of(&entry.key) else { return };
         let was_cut = list.is_cut;
+        list.is_cut |= is_cut;
         list.insert(entry, is_own);
         if list.is_cut && !was_cut {
             tracing::warn!("{}; this agent follows only the oldest", too_long(prefix));
@@ -76,7 +91,7 @@ impl Mirror {
 impl List {
     /// What was listed under `prefix`, for the whole fleet.
     pub fn of(prefix: &str, entries: Vec<KeyValue>) -> Self {
-        let mut list = Self::new(prefix, MAX_LISTED);
+        let mut list = Self { is_cut: is_cut_by_etcd(&entries), ..Self::new(prefix, MAX_LISTED) };
         entries.into_iter().for_each(|entry| list.insert(entry, false));
         list
     }
@@ -124,6 +139,11 @@ impl List {
     fn cost(&self, entry: &KeyValue) -> usize {
         (entry.key.len() + entry.value.len()).max(self.least_bytes)
     }
+}
+
+/// Entries that take no room here still count against the limit of a listing.
+pub fn is_cut_by_etcd(listing: &[KeyValue]) -> bool {
+    listing.len() > MAX_LISTED
 }
 
 pub fn too_long(prefix: &str) -> String {

@@ -17,7 +17,7 @@ use super::{
     keys::{self, ROLLOUTS},
     liveness::{Leases, PROBE_EVERY},
     messages::*,
-    mirror::Mirror,
+    mirror::{Mirror, is_cut_by_etcd},
 };
 use crate::{
     Peer, View,
@@ -124,8 +124,10 @@ impl<'a> Session<'a> {
             outcome => outcome?,
         };
         self.has_seat = done.succeeded;
-        self.start_mirror(done.steps.into_iter().filter_map(|step| Some(step.ranged?.kvs)).collect());
-        Ok(done.header.unwrap_or_default().revision)
+        let revision = done.header.unwrap_or_default().revision;
+        let lists = done.steps.into_iter().filter_map(|step| Some(step.ranged?.kvs)).collect();
+        self.start_mirror(lists, revision).await?;
+        Ok(revision)
     }
 
     /// A full etcd still answers reads and renewals, so an entry that we have can be kept.
@@ -134,7 +136,7 @@ impl<'a> Session<'a> {
         let (revision, lists) =
             self.client.list(&Vec::from_iter(prefixes.iter().map(String::as_str))).await?;
         self.has_seat = false;
-        self.start_mirror(lists);
+        self.start_mirror(lists, revision).await?;
         if self.own_entry().is_none_or(|entry| entry.lease != self.lease) {
             return Err(full);
         }
@@ -142,13 +144,21 @@ impl<'a> Session<'a> {
         Ok(revision)
     }
 
-    fn start_mirror(&mut self, lists: Vec<Vec<KeyValue>>) {
+    async fn start_mirror(&mut self, lists: Vec<Vec<KeyValue>>, revision: i64) -> Result<(), Status> {
         self.mirror = empty_mirror(self.me, self.lease);
-        lists.into_iter().for_each(|list| self.copy(list));
+        let may_lack_ours = lists.iter().any(|list| is_cut_by_etcd(list));
+        lists.into_iter().for_each(|list| self.mirror.copy(list));
+        if may_lack_ours {
+            for key in self.mirror.own_keys() {
+                let own: Ranged = self.client.call(RANGE, Range::only(&key).at(revision)).await?;
+                self.mirror.copy(own.kvs);
+            }
+        }
         let namesake = keys::put_namesake(self.me, self.lease);
         if self.mirror.get(&namesake.key).is_some() {
             self.entry = namesake;
         }
+        Ok(())
     }
 
     fn warn_of_fullness(&mut self) {
@@ -243,13 +253,13 @@ impl<'a> Session<'a> {
             // If another is quicker, the watch says so, and we come here again.
             claim.then.push(Range::under(&keys::council_prefix(scope)).into());
             let done = self.try_for(claim).await?;
-            done.steps.into_iter().filter_map(|step| step.ranged).for_each(|list| self.copy(list.kvs));
+            done.steps.into_iter().filter_map(|step| step.ranged).for_each(|list| self.mirror.copy(list.kvs));
         }
         let Some(scope) = self.widest_office().filter(|_| watched.is_none()) else { return Ok(watched) };
         let prefix = keys::seats_prefix(scope);
         let seats: Ranged = self.client.call(RANGE, Range::under(&prefix)).await?;
         ask(watches, Watch::under(&prefix, seats.header.unwrap_or_default().revision));
-        self.copy(seats.kvs);
+        self.mirror.copy(seats.kvs);
         Ok(Some(scope))
     }
 
@@ -294,10 +304,6 @@ impl<'a> Session<'a> {
         let (chair, (peer, seat)) = (String::from_utf8(council[place].1.key.clone()).ok()?, &seats[seat]);
         let is_seated = Compare::leased(&keys::put_seat(peer, seat.lease).key, seat.lease);
         Some(Txn::only_if(is_seated, vec![keys::put_councillor(chair, peer, seat.lease).into()]))
-    }
-
-    fn copy(&mut self, entries: Vec<KeyValue>) {
-        entries.into_iter().for_each(|entry| self.mirror.insert(entry));
     }
 
     fn apply(&mut self, change: Option<Watched>) -> Result<(), Status> {

@@ -135,3 +135,40 @@ fn a_rollout_that_found_no_room_is_staged_once_there_is_some() -> Result<()> {
     wipe(&cluster, ["rollouts/0", "rollouts/a"])?;
     wait_until("it is staged", || cluster.nodes[0].log().contains("staged"))
 }
+
+#[test]
+fn expired_rollouts_that_fill_a_listing_do_not_pass_for_all_there_is() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1]))?;
+    let expired = json!({"expires_unix_seconds": 1}).to_string();
+    put_all(&cluster, (0..66_000).map(|id| (format!("/chainload/rollouts/{id}"), expired.clone())))?;
+    wait_until("`status` says that the list is too long", || {
+        let (code, said) = outcome(&cluster, 0, &["status"]).unwrap();
+        code != 0 && said.contains("than a fleet needs")
+    })?;
+    // This makes the agent list again.
+    wipe(&cluster, ["members/", "members0"])?;
+    wait_until("it warns", || cluster.nodes[0].log().contains("follows only the oldest"))
+}
+
+#[test]
+fn an_agent_finds_its_own_entry_behind_more_than_a_listing_takes() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1]))?;
+    let junk = |id| (format!("/chainload/members/rack-0/junk-{id}"), String::new());
+    put_all(&cluster, (0..66_000).map(junk))?;
+    let count = |line: &str| cluster.nodes[0].log().matches(line).count();
+    let registrations = count("registered in etcd");
+    wipe(&cluster, ["members/rack-0/n", "members/rack-0/o"])?;
+    wait_until("it has registered again", || count("registered in etcd") > registrations)?;
+    // A listing may show it the first of two rollouts, but only a watch the second.
+    for round in 0..5 {
+        let registrations = count("registered in etcd");
+        for id in [2 * round, 2 * round + 1] {
+            put_rollouts(&cluster, [rollout(&id.to_string(), json!({}))])?;
+            wait_until("it has seen the rollout", || count("cannot stage") > id)?;
+        }
+        if count("registered in etcd") == registrations {
+            return Ok(());
+        }
+    }
+    anyhow::bail!("it registers again and again")
+}
