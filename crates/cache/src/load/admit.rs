@@ -2,11 +2,11 @@
 
 use std::{
     sync::{Arc, LazyLock},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use crate::{
-    AdmitError, Fill, Request, WaitingFor,
+    AdmitError, Fill, Priority, Request, WaitingFor,
     admission::ticket::{Admitted, Decision, POLL_INTERVAL, Ticket},
     disk::{STALL_TIMEOUT, apart},
     leases::untie,
@@ -17,6 +17,9 @@ use crate::{
 
 /// What admission counts its time from.
 static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+/// Of a prefetch that waits for room, however slow its last poll was.
+const MAX_PAUSE: Duration = Duration::from_secs(5);
 
 /// Leaves the queue on drop.
 struct Queued<'a>(&'a SharedLedger, Ticket);
@@ -36,11 +39,13 @@ impl Admitter {
     ) -> Result<Vec<Arc<Fill>>, AdmitError> {
         let manifests = Vec::from_iter(requests.iter().map(|it| it.manifest.clone()));
         let (placement, mut probed) = (requests[0].placement, Instant::now());
+        let is_prefetch = requests[0].priority == Priority::Prefetch;
         let ticket = Ticket::take(&mut self.ledger.lock(), requests);
         let (mut queued, mut told) = (Queued(&self.ledger, ticket), None);
         queued.while_it_needs_room(untie::settle_apart(|| untie::look(&self.ledger))).await;
         queued.1.may_evict = !placement.is_disk();
         let admitted = loop {
+            let polled = Instant::now();
             self.ledger.lock().make_way(&manifests, placement);
             let is_unsaved = |ledger: &mut _, id| self.backups.is_on_its_way_to_disk(ledger, id);
             let decision = queued.1.poll(&mut self.ledger.lock(), EPOCH.elapsed(), is_unsaved);
@@ -57,6 +62,9 @@ impl Admitter {
                     WaitingFor::Eviction
                 }
             };
+            // Nobody waits behind such a prefetch, so its pause holds up no other load.
+            let stands_aside = is_prefetch && matches!(reason, WaitingFor::Space { .. });
+            let pause = if stands_aside { self.pause_after(polled.elapsed()) } else { POLL_INTERVAL };
             let is_making_room = reason == WaitingFor::Eviction;
             if told.as_ref() != Some(&reason) {
                 on_wait(told.insert(reason));
@@ -69,7 +77,7 @@ impl Admitter {
                 apart(move || disk.probe()).await??;
                 probed = Instant::now();
             }
-            tokio::time::sleep(POLL_INTERVAL).await;
+            tokio::time::sleep(pause).await;
             queued.while_it_needs_room(untie::search_apart()).await;
         };
         drop(queued);
@@ -78,6 +86,12 @@ impl Admitter {
             fills.push(self.create(Fill { copier: self.copier.clone(), claim, preempted }).await?);
         }
         Ok(fills)
+    }
+
+    /// A poll looks at every cached version. If all who wait pause so long, they take a fifth of the thread.
+    fn pause_after(&self, poll: Duration) -> Duration {
+        let waiting = self.ledger.lock().queue.length() as u32;
+        (poll * waiting * 4).clamp(POLL_INTERVAL, MAX_PAUSE)
     }
 
     async fn create(&self, fill: Fill) -> Result<Arc<Fill>, AdmitError> {

@@ -56,6 +56,10 @@ impl Queue {
         self.waiters.remove(&place);
     }
 
+    pub fn length(&self) -> usize {
+        self.waiters.len()
+    }
+
     pub fn wants(&self, version: Digest) -> bool {
         self.waiters.values().flat_map(|waiter| &waiter.models).any(|model| model.digest == version)
     }

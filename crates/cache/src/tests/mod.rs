@@ -18,6 +18,7 @@ mod mishaps;
 mod names;
 mod passing;
 mod places;
+mod polling;
 mod properties;
 mod race;
 mod remount;
