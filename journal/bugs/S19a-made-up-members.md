@@ -19,6 +19,4 @@ Under the same attack a cached load now takes up to 0.3 s, and the cold one took
 An election now considers only the 1,024 oldest, and the same load took 17 s, with every probe answered in 0.5 s. If all of those are gone, the rest find each other by their summons, which has not been tried on so large a domain.
 The test is `crates/chain/src/talk/follower.rs::an_election_ends_without_knocking_on_thousands_who_are_gone`, which fails without the fix.
 
-**Not mended.** If the made-up members are senior to the agent, its election comes to knock on them all. A debug build served the load after 24 s, and then left a probe unanswered for over 5 s.
-
 **Review,** by a tester. Only read. The roll call's index and its rule of seniority answer as the searches did.

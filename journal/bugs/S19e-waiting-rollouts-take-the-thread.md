@@ -7,9 +7,9 @@ Status: fixed
 
 **Cause.** Each waiting load polled every 10 ms, and each poll looks at the leases of every cached version.
 
-**Fix.** A prefetch that waits for room pauses for four times as long as its poll took, times the length of the queue, and 5 s at most. No load waits behind such a prefetch.
+**Fix.** A prefetch that waits for room pauses for four times as long as its poll took, times the length of the queue, and 20 s at most. No load waits behind such a prefetch.
 Readers poll as before ([S19f](S19f-waiting-readers-take-the-thread.md)), and so does a prefetch that waits for its turn or for another load.
 
 **Test.** `crates/cache/src/tests/polling.rs::prefetches_that_wait_for_room_leave_the_thread_free`, which fails without the fix.
 
-**Cost.** Where many wait beside many cached versions, a prefetch notices room up to 5 s late.
+**Cost.** Where many wait beside many cached versions, a prefetch notices room up to 20 s late.

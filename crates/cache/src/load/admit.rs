@@ -19,7 +19,7 @@ use crate::{
 static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 /// Of a prefetch that waits for room, however slow its last poll was.
-const MAX_PAUSE: Duration = Duration::from_secs(5);
+const MAX_PAUSE: Duration = Duration::from_secs(20);
 
 /// Leaves the queue on drop.
 struct Queued<'a>(&'a SharedLedger, Ticket);
