@@ -5,8 +5,32 @@ from the documents alone. It plays 26 stretches on fleets of up to 24 real agent
 [the list of promises](../docs/promises.md). It is not `testing/checker`, and is not in this repository.
 
 **No run showed a wrong byte, a mix, a broken lease or a lost confirmation. On a quiet machine, three runs on e23fd4a broke promise 14, as an agent panicked ([since fixed](bugs/H36-restock-keeps-stale-chunks.md)), and promise 6, in 3 of 456 trials.**
-One run on 5a61420, the latest build checked, broke nothing, though that build mends neither. Later commits were not checked in this way.
+One run on 5a61420 broke nothing, though that build mends neither. One on cd463f6 broke promise 6 once. [Testers with checkers of their own](testers.md) broke more.
 Before those, 0dca94f broke promises 5, 6, 11 and 15 while the machine's file locks were jammed ([S18](bugs/S18-readers-of-proc-locks.md)).
+
+## The outside check on cd463f6
+
+One whole run, on a fresh seed, by someone who wrote none of the code. It was a release build without link-time optimisation, on 32 busy cores. Nothing was played again, and later commits were not checked in this way.
+**Promise 6 broke once, with a wait of 20.4 s.** No reader saw a wrong byte, a mix or a broken lease, no confirmation was lost, and nothing crashed. The rig was starved twice, for 0.5 s at most, and not in the stretch that broke.
+
+| seed | 830615 |
+| --- | --- |
+| load | 51 to 150, with a median of 114 |
+| calls, and `run`s among them | 18,476 and 7,633 |
+| faults | 898 |
+| promises held, broken, inconclusive | 45, 1, 0 |
+| 5. One read for each domain | held, all 56 |
+| 6. A slow node stalls nobody | **broken, 1 of 152** |
+| 14. Nothing crashes | held |
+
+All 26 stretches finished. Promises 10, 19, 20, 21, 26, 27, 34, 38, 47, 48, 54, 57, 58 and 59 are never exercised.
+
+| promise | what happened |
+| --- | --- |
+| 6 | In `collapse-pair`, at a load of 143 to 150, a loader's link fell to 1 Mbit/s, behind a queue of 1 s, with chunks of 128 KiB. It had read 0.3 of the version. Its healthy mate, which planned for the rack, judged it only slow, then itself too, and never had a proof. So it read nothing again, and was held up for 20.4 s. **That wait ended only as the rig mended the link**, so it would have been longer. [P6](bugs/P6-collapsed-loader.md) covers this: a fellow loader whose small chunks keep coming. It had recorded that case with chunks of 32 KiB. |
+
+**A false proof that broke no promise.** In the trial before, as the fallen link was mended, the mate's sound link was taken for fallen. The healed node read storage for what its mate held, and the rack read 1.9 copies.
+Promise 5 does not apply, since a link had failed. It looks like [R1](bugs/R1-false-fall.md), which does not list this way. It was not traced, and the other trials were not searched for it.
 
 ## The outside check on e23fd4a and 5a61420
 

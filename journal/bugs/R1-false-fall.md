@@ -24,3 +24,5 @@ as is `rereads.rs::a_link_that_moves_away_is_no_failure_however_evenly_its_bytes
 
 **Review.** Of 2,000 warm fleets with very slow storage, links at 7% or 10%, and messages held up to 0.9 s, 4 read a chunk twice after a false fall. At bc0019a, 7 of the first 1,000 did.
 Demanding two failed self-tests cured 2 of the 4, but held loads up for 22 and 29 s in the tests of P6, so it was dropped.
+
+The outside check also saw, once, a sound link taken for fallen just as its mate's was mended, and the rack read 1.9 copies. That was not traced.
