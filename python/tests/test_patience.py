@@ -257,6 +257,17 @@ def test_a_native_engine_sees_a_late_file(start):
         assert engine.stdout.read() == "whole\n"
 
 
+def test_a_native_copy_of_a_resolved_file_is_no_link(start, bare):
+    script = """
+import subprocess
+subprocess.run(["cp", "-a", (folder / "config.json").resolve(), mine / "copy"], check=True)
+print("a link" if (mine / "copy").is_symlink() else "a file")
+"""
+    said = start(bare, "-c", PRELUDE + script).stdout.read()
+    with known_bug("W2s", "it is a link"):
+        assert said == "a file\n", f"it is {said}"
+
+
 OPENS_EARLY = f"""
 import chainload, contextlib, os, subprocess, sys
 from io import FileIO

@@ -10,7 +10,7 @@ from contextlib import contextmanager
 import pytest
 from bucket import Bucket
 from checks import load
-from conftest import BINARY, wait_until
+from conftest import BINARY, known_bug, wait_until
 from server import Server
 
 FILES = {"w": b"weights"}
@@ -119,6 +119,18 @@ def test_a_tag_stays_though_an_earlier_request_lands_late(cluster, last):
             cluster.command("tag", refs[version], "prod", *flags, check=True)
         bucket.answer([it for it in bucket.log if it.method == "PUT" and "/tags/" in it.path][1])
         assert cluster.command("resolve", "m:prod", *flags).stdout.strip() == refs[last]
+
+
+def test_a_tag_stays_in_a_bucket_that_ignores_conditions(cluster):
+    with Bucket({f"{it}/w": bytes([it]) for it in range(2)}, has_conditions=False) as bucket:
+        flags = ["--store", bucket.store]
+        refs = [cluster.index(str(it), store=bucket.store) for it in range(2)]
+        for ref in refs:
+            cluster.command("tag", ref, "prod", *flags, check=True)
+        bucket.answer(next(it for it in bucket.log if it.method == "PUT" and "/tags/" in it.path))
+        tagged = cluster.command("resolve", "m:prod", *flags, check=True).stdout.strip()
+    with known_bug("L15", "the tag went back"):
+        assert tagged == refs[1], "the tag went back"
 
 
 def test_a_crowd_that_sets_one_tag_all_succeed(cluster):

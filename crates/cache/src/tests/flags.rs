@@ -299,3 +299,16 @@ async fn a_note_of_an_eviction_spares_a_copy_that_has_been_staged_or_pinned_sinc
         assert_eq!(model.check_served(&node.reboot(cache)), 16, "pinned: {pins}");
     }
 }
+
+#[tokio::test]
+async fn old_notes_do_not_fail_the_unpin_of_a_version_that_the_node_lacks() {
+    let node = Node::new([0, 4 * HALF, 0]);
+    let (cache, notes) = (node.open(), node.config().unpins_dir.unwrap());
+    let digest = |number: usize| chainload_model::Digest::of(&number.to_le_bytes());
+    let fails = |number| matches!(cache.manage().unpin(digest(number)), Err(ManageError::StateFails(..)));
+    assert!(!fails(0));
+    (1..tiers::unpins::MAX_NOTES)
+        .for_each(|it| std::fs::write(notes.join(digest(it).to_string()), "").unwrap());
+    let fails = fails(usize::MAX);
+    chainload_abilities::known_bug("S20", "the unpin fails", || assert!(!fails, "the unpin fails"));
+}

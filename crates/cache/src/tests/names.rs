@@ -39,3 +39,15 @@ async fn a_crowd_of_names_is_bounded_and_spares_the_first_and_the_latest() {
     let names = names(&node.open());
     assert!(["first", "n99"].iter().all(|it| names.contains(&it.to_string())), "{names:?}");
 }
+
+#[tokio::test]
+async fn a_crowd_of_names_spares_a_second_one() {
+    let (node, model) = (Node::new([ONE, 0, 0]), Model::new("staging"));
+    let cache = node.open();
+    model.load(&cache).await;
+    for name in ["prod".into()].into_iter().chain((0..20).map(|at| format!("n{at}"))) {
+        Model { name, ..model.clone() }.load(&cache).await;
+    }
+    let is_known = names(&cache).contains(&"prod".into());
+    chainload_abilities::known_bug("T12c", "it is forgotten", || assert!(is_known, "it is forgotten"));
+}

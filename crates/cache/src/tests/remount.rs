@@ -230,3 +230,16 @@ async fn the_chunks_of_a_disk_that_was_unmounted_are_not_called_rotten() {
     assert!(cache.manage().disk.verify(&replica, 0, &mut Default::default()).is_none());
     assert_eq!(cache.manage().counters().rotten_chunks, 0);
 }
+
+#[tokio::test]
+async fn a_prefetch_to_disk_outlasts_a_mount() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let (cache, disk) = (node.open(), node.disk.path().join("new"));
+    let request = Request { priority: Priority::Prefetch, ..model.request(Placement::Only(Tier::Disk)) };
+    let fill = cache.admit(request, |_| {}).await.unwrap();
+    model.write(&fill, fill.missing().iter());
+    fs::create_dir(&disk).unwrap();
+    mount(&node, disk);
+    let outcome = fill.seal().await.map(drop);
+    chainload_abilities::known_bug("L5g", "it fails", || assert!(outcome.is_ok(), "it fails: {outcome:?}"));
+}

@@ -179,3 +179,17 @@ async fn data_on_disk_does_not_grow_as_it_is_written() {
     model.write(&cache.admit(request, |_| {}).await.unwrap(), [0]);
     assert_eq!(disk_file(&node, "data").metadata().unwrap().len(), model.manifest.total_bytes());
 }
+
+#[tokio::test]
+async fn a_copy_outlasts_a_reboot_straight_after_its_record_is_deleted() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    stage(&cache, &model).await;
+    drop(cache);
+    fs::remove_file(disk_file(&node, "record")).unwrap();
+    let cache = node.open();
+    let fill = model.admit(&cache).await;
+    fill.restore().await.unwrap();
+    let is_kept = fill.missing().is_empty();
+    chainload_abilities::known_bug("T4d", "the copy is lost", || assert!(is_kept, "the copy is lost"));
+}

@@ -73,6 +73,10 @@ fn the_manifests_of_waiting_loads_share_one_allowance_and_leave_room_for_smaller
         let mut reports = line.0.get_ref().try_clone()?;
         std::thread::spawn(move || std::io::copy(&mut reports, &mut std::io::sink()));
     };
+    let mut again = host.connect()?;
+    again.say("load", &refused)?;
+    let waits = is_queued(&mut again, &refused)?;
+    chainload_abilities::known_bug("S13b", "the load fails", || assert!(waits, "the load fails"));
     let ask = |model: &str, file: &str| describe(&mut host.connect()?, model, file);
     ensure!(ask(&sound, "0")?.contains("file"));
     let file = (lines.len() - 1).to_string();

@@ -14,7 +14,7 @@ use crate::rollouts::start_joined;
 /// Of the agent's own work, so that a busy machine does not count. Each of these once took minutes.
 const MAX_STALL_SECONDS: f64 = 10.0;
 
-fn put_all(cluster: &Cluster, entries: impl Iterator<Item = (String, String)>) -> Result<()> {
+pub(super) fn put_all(cluster: &Cluster, entries: impl Iterator<Item = (String, String)>) -> Result<()> {
     let encode =
         |(key, value)| json!({"requestPut": {"key": STANDARD.encode(key), "value": STANDARD.encode(value)}});
     let puts = Vec::from_iter(entries.map(encode));
@@ -83,6 +83,21 @@ fn made_up_members_do_not_freeze_a_load() -> Result<()> {
     answers_until(&cluster, || load.outcome().is_some())?;
     load.served()?;
     ensure!(cluster.nodes[0].log().contains("follows only the oldest"), "it does not warn");
+    Ok(())
+}
+
+#[test]
+fn made_up_seniors_do_not_hold_up_a_load() -> Result<()> {
+    let (cluster, silent) =
+        (Cluster::without_agents(with_etcd(&[1]))?, std::net::TcpListener::bind("0.0.0.0:0")?);
+    let (model, port) = (cluster.publish("m", Shape::of(1000))?, silent.local_addr()?.port());
+    let entry = |it| (format!("/chainload/members/rack-0/ghost-{it}"), format!("127.1.0.{it}:{port}"));
+    put_all(&cluster, (1..=200).map(entry))?;
+    cluster.start_agents([0])?;
+    await_keys(&cluster, "members", 201)?;
+    let (load, began) = (cluster.load(0, &model)?, std::time::Instant::now());
+    load.served()?;
+    eprintln!("TOOK {:?}", began.elapsed());
     Ok(())
 }
 

@@ -79,3 +79,29 @@ fn a_rollout_in_etcd_cannot_command_a_terminal_that_shows_the_log() -> Result<()
     assert!(!log.contains(['\x1b', '\u{9b}']), "{log:?}");
     Ok(())
 }
+
+#[test]
+fn a_listing_has_the_junior_of_silent_seniors_beside_hundreds_of_other_silent_nodes() -> Result<()> {
+    let (cluster, silent) =
+        (Cluster::without_agents(with_etcd(&[1, 1]))?, std::net::TcpListener::bind("0.0.0.0:0")?);
+    let port = silent.local_addr()?.port();
+    // Half of the other domains are asked before the junior's, and half after.
+    let others =
+        ["a", "z"].into_iter().flat_map(|it| (0..8).map(move |number| (format!("{it}{number}"), 64)));
+    for (number, (domain, count)) in others.chain([("rack-1".into(), 3)]).enumerate() {
+        let entry = |it| {
+            (
+                format!("/chainload/members/{domain}/ghost-{number}-{it}"),
+                format!("127.1.{number}.{it}:{port}"),
+            )
+        };
+        super::floods::put_all(&cluster, (1..=count).map(entry))?;
+    }
+    cluster.start_agents(cluster.all())?;
+    await_keys(&cluster, "members", 16 * 64 + 3 + 2)?;
+    let is_silent = crate::cli::json(&cluster, 0, "status")?["silent"].to_string().contains("node-1-0");
+    chainload_abilities::known_bug("T5d", "it is called silent", || {
+        assert!(!is_silent, "it is called silent")
+    });
+    Ok(())
+}
