@@ -14,3 +14,5 @@ Status: fixed
 **Cost.** If an unfinished copy loses its marks, the next agent reads all of it back, and not only as far as it was written.
 
 **Review,** by a tester. The first script passes on XFS, with 320 MiB used under a cap of 330. But the length of `data` no longer shows that a copy is unfinished, so after the folder had been replaced by an earlier state of itself, a sync marked holes as synced, and they were listed as on disk even after a reboot.
+
+That is fixed as [L5g](L5g-old-folder-is-believed-of-the-new.md).

@@ -8,3 +8,4 @@ Status: fixed
 **Test.** `crates/cache/src/tests/disk_prefetch.rs::a_restart_displaces_nothing_for_a_pinned_version_that_nobody_is_finishing`.
 **Cost.** None.
 **Review,** by a tester. The first script passes. Another way to the same loss remained, with no restart: when part of a version that nobody was loading had to leave memory, its backup deleted a whole staged copy, 3 times of 3, as in the earlier build.
+That is fixed as [L13g](L13g-leaving-memory-displaces-what-was-staged.md).

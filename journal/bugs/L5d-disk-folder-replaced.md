@@ -18,3 +18,5 @@ and `unpin_and_evict_reach_the_disk_that_the_next_agent_will_find`. Each fails w
 where only new loads were.
 
 **Review,** by a tester. Loads, prefetches, pins and evictions ran through 70 unmounts and 84 power cuts of ext4 on a loop device, and no wrong byte was served and no confirmed pin was lost. Two faults came with the fix: a copy that is made again beneath the mount under the same name is believed of the real disk, so that holes were called staged; and a pin that the agent left beneath the mount undid a later `unpin` at the next late mount.
+
+They are [L5g](L5g-old-folder-is-believed-of-the-new.md) and [L5i](L5i-unpin-undone-across-a-mount.md).

@@ -16,3 +16,5 @@ Status: fixed
 If one of these new notes cannot be written, the agent only warns, since most nodes never had the tier that is off.
 
 **Review,** by a tester. The first script passes, and an eviction with the disk off held through a kill and a power cut, while a copy staged afterwards stayed. A note that outlived a rollback deleted a copy that had since been staged and pinned, 3 times of 3. By reading, the changed test is as strict for a cached version, and stricter for an evicted one.
+
+The deletion is fixed as [L5h](L5h-old-note-deletes-a-staged-copy.md).

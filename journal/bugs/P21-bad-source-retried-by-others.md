@@ -1,5 +1,5 @@
 # P21. A load of a bad source hung for as long as other nodes kept retrying it
-Status: fixed
+Status: partly fixed
 
 **How it showed.** With one file changed after publishing, a plain `run` had not ended after 100 s while one other node repeated `run --timeout 1`.
 Nodes that arrived a second apart all waited for the last. It now exits with 65 after 3 or 4 s.
@@ -8,3 +8,5 @@ Nodes that arrived a second apart all waited for the last. It now exits with 65 
 **Fix.** Hope stops those clocks, and no longer sets them back (`plan/grants/inquiry.rs`). Only a slow read that is under way does, or a new lender's turn. An inquiry stays with its chunk until someone holds it.
 **Test.** `testing/sim/tests/sim/storage_views.rs::a_load_of_a_bad_source_fails_although_others_keep_retrying_it` and `..._keep_arriving`.
 **Cost.** None measured. Each try is still waited for, so the more nodes retry, the longer it takes. If their tries leave no gap at all, the load ends by its own clock, after about five minutes.
+**Still open.** Tries that leave no gap hold the load up until its own clock ends it.
+`testing/sim/tests/sim/storage_views.rs::a_load_of_a_bad_source_fails_although_the_tries_of_others_leave_no_gap` is expected to fail.

@@ -10,3 +10,4 @@ A lender's names and its word to the session change under one lock. The messages
 **Test.** That of P8c, and `crates/cli/tests/cluster/storage_views.rs::a_load_that_begins_just_before_a_mistyped_one_is_given_up_can_still_borrow`. Each fails in about half of its runs without the fix.
 **Cost.** A hopeless load that begins in the last second of an inquiry waits for another: 1.5 s as a rule, and 10 s if some loader cannot reach storage. It makes up to four short calls every half second meanwhile.
 By reading, the right name can still go unheard if the fleet's planner changes after the lenders have stood down, or if all who are told it have begun to load the version themselves.
+Both stay open under [P8c](P8c-wrong-name-fails-another-load.md).

@@ -1,5 +1,5 @@
 # S20. A peer filled the state folder by unpinning made-up digests
-Status: fixed
+Status: partly fixed
 
 **How it showed.** With no disk tier, each left a file for good, at about 600 a second.
 
@@ -14,3 +14,6 @@ Status: fixed
 **Cost.** From then on, `unpin --fleet` exits with 1 if such a node lacks the version, until its folder is emptied. A peer can bring that about, and so can years of use.
 
 **Review,** by a tester. 10,400 unpins of made-up digests on eight connections left 10,007 notes. A cached version could then still be pinned and unpinned, and the unpin of one that only a switched-off disk held exited with 1 and said why.
+
+**Still open.** Nothing thins the notes out, so that `unpin` fails from then on.
+`crates/cache/src/tests/flags.rs::old_notes_do_not_fail_the_unpin_of_a_version_that_the_node_lacks` is expected to fail.

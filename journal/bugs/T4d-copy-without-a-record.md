@@ -1,5 +1,5 @@
 # T4d. A disk copy whose record was gone or spoilt stayed "staged", and the next start deleted it
-Status: fixed
+Status: partly fixed
 
 **How it showed.** With `record` deleted, `status` and `ls` still counted the copy, and each new `prefetch --tier disk` failed. With it zeroed, the prefetch exited with 0. After a reboot the version was gone.
 
@@ -15,3 +15,6 @@ Status: fixed
 A reboot that comes before the next check still loses the copy.
 
 **Review,** by a tester. The first script passes. Records were deleted in 23 rounds of a random load with power cuts, and every copy that was listed as on disk afterwards loaded with storage down. A record that was deleted just before the disk froze was written again after the thaw.
+
+**Still open.** A copy whose record is lost within a minute of the agent stopping, or while it is down, is deleted at the next start.
+`crates/cache/src/tests/review.rs::a_copy_outlasts_a_reboot_straight_after_its_record_is_deleted` is expected to fail.

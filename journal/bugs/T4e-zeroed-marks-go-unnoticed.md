@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** The next agent would have removed it. If an earlier state of the copy was written over it, its holes counted as staged.
 
-**Found by.** A tester of the disk fixes gave the lead.
+**Found by.** A tester of the disk fixes suggested it.
 
 **Cause.** A copy's check read its record and the length of its data, but not its marks.
 
