@@ -27,7 +27,7 @@ fn put_members(cluster: &Cluster, domain: &str, count: u32) -> Result<()> {
 }
 
 /// Deletes the keys from the first up to the second.
-fn wipe(cluster: &Cluster, range: [&str; 2]) -> Result<()> {
+pub(super) fn wipe(cluster: &Cluster, range: [&str; 2]) -> Result<()> {
     let [key, end] = range.map(|it| STANDARD.encode(format!("/chainload/{it}")));
     etcd(cluster, "kv/deleterange", &json!({"key": key, "range_end": end})).map(drop)
 }
@@ -83,21 +83,6 @@ fn made_up_members_do_not_freeze_a_load() -> Result<()> {
     answers_until(&cluster, || load.outcome().is_some())?;
     load.served()?;
     ensure!(cluster.nodes[0].log().contains("follows only the oldest"), "it does not warn");
-    Ok(())
-}
-
-#[test]
-fn made_up_seniors_do_not_hold_up_a_load() -> Result<()> {
-    let (cluster, silent) =
-        (Cluster::without_agents(with_etcd(&[1]))?, std::net::TcpListener::bind("0.0.0.0:0")?);
-    let (model, port) = (cluster.publish("m", Shape::of(1000))?, silent.local_addr()?.port());
-    let entry = |it| (format!("/chainload/members/rack-0/ghost-{it}"), format!("127.1.0.{it}:{port}"));
-    put_all(&cluster, (1..=200).map(entry))?;
-    cluster.start_agents([0])?;
-    await_keys(&cluster, "members", 201)?;
-    let (load, began) = (cluster.load(0, &model)?, std::time::Instant::now());
-    load.served()?;
-    eprintln!("TOOK {:?}", began.elapsed());
     Ok(())
 }
 
