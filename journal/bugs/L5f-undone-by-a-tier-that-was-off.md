@@ -1,5 +1,5 @@
 # L5f. `evict` and `unpin` were undone by a tier that a flag had turned off
-Status: fixed
+Status: partly fixed
 
 **How it showed.** A version was evicted under `--disk-size 0`, and was back once the disk was on. One that was unpinned with the accelerator off was pinned again after a start with RAM off.
 
@@ -18,3 +18,6 @@ If one of these new notes cannot be written, the agent only warns, since most no
 **Review,** by a tester. The first script passes, and an eviction with the disk off held through a kill and a power cut, while a copy staged afterwards stayed. A note that outlived a rollback deleted a copy that had since been staged and pinned, 3 times of 3. By reading, the changed test is as strict for a cached version, and stricter for an evicted one.
 
 The deletion is fixed as [L5h](L5h-old-note-deletes-a-staged-copy.md).
+
+**Still open.** If `--state-dir` cannot be written, such an `evict` succeeds with only a warning in the log, and the copy is back with its tier.
+`crates/cache/src/tests/flags.rs::an_eviction_that_cannot_be_noted_fails_or_holds` is expected to fail.

@@ -312,3 +312,22 @@ async fn old_notes_do_not_fail_the_unpin_of_a_version_that_the_node_lacks() {
     let fails = fails(usize::MAX);
     chainload_abilities::known_bug("S20", "the unpin fails", || assert!(!fails, "the unpin fails"));
 }
+
+#[tokio::test]
+async fn an_eviction_that_cannot_be_noted_fails_or_holds() {
+    let (mut node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    model.load(&cache).await;
+    settle(&cache);
+    drop(cache);
+    node.caps[Tier::Disk as usize] = 0;
+    let (cache, notes) = (node.open(), node.config().unpins_dir.unwrap());
+    _ = std::fs::remove_dir_all(&notes);
+    std::fs::write(&notes, "no folder").unwrap();
+    let is_confirmed = cache.manage().evict(model.digest()).is_ok();
+    drop(cache);
+    std::fs::remove_file(notes).unwrap();
+    node.caps[Tier::Disk as usize] = 2 * ONE;
+    let is_back = is_confirmed && model.status(&node.open()).is_some();
+    chainload_abilities::known_bug("L5f", "the copy is back", || assert!(!is_back, "the copy is back"));
+}
