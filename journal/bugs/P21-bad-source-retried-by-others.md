@@ -10,3 +10,4 @@ Nodes that arrived a second apart all waited for the last. It now exits with 65 
 **Cost.** None measured. Each try is still waited for, so the more nodes retry, the longer it takes. If their tries leave no gap at all, the load ends by its own clock, after about five minutes.
 **Still open.** Tries that leave no gap hold the load up until its own clock ends it.
 `testing/sim/tests/sim/storage_views.rs::a_load_of_a_bad_source_fails_although_the_tries_of_others_leave_no_gap` is expected to fail.
+**Review,** by a tester. On three racks of real agents, loads of a bad source beside one or two retrying nodes exited with 65 after 4 to 19 s in 6 of 6 runs (the earlier build hung in 3 of 3), and all 24 runs in which some node could read each file loaded. But as first made, the fix failed a load that storage refused while a neighbour in its rack was reading steadily, with 503s for one file for 22 s: 5 of 5 runs, and none before. By reading, the moments after each 503 add up to the inquiry's ten seconds.

@@ -15,3 +15,4 @@ That gave 12 to 17 s between racks, and no gain within one. But every healthy lo
 **Test.** `testing/sim/tests/sim/slow_readers.rs::what_a_slow_reader_has_begun_is_read_by_another_rack`. Two more there, for the open cases, are expected to fail.
 **Cost.** The chunks that a slow reader had begun are read by two domains. With P21, in about 1,000 seeds of each of eight families, none broke a promise, and mean times and copies moved by under 1%.
 One far fleet (`delayed` 107) took 460 s where it took 340, though its reads ended after 15 s.
+**Review,** by a tester. On real agents in two racks of three, one slow reader cost 8 to 9 s in all, against 14 or 28 s before, and in over 50 runs with slow readers, slow stores, idle lenders, cancelled loads and a cap, no rack read a chunk twice. But as first made, the fix had six healthy racks read 1.6 to 1.8 copies of a small model from an evenly slow store, in 27 to 30 s, against one copy in 17 s before; twenty racks read 1.3 to 1.4. That needed small files beside the weights: by reading, a domain's pace is counted in chunks, whatever their size.
