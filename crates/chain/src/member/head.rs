@@ -323,15 +323,15 @@ impl Head {
         self.has_fallen = has_fallen;
         // Only once, or no read might ever end.
         if has_fallen && !self.only_borrows && !std::mem::replace(&mut self.has_let_go, true) {
-            self.abandon_reads(Source::Storage, lines);
+            self.abandon_reads(lines);
             self.abandoned = self.windows().flat_map(Window::chunks).map(|(chunk, _)| chunk).collect();
             self.abort_borrowing(|_| true, lines);
         }
     }
 
-    pub fn abandon_reads(&mut self, source: Source, lines: &mut Lines) {
-        self.abandoned.add_all(&self.channels[&source].window.chunks().map(|(chunk, _)| chunk).collect());
-        lines.act(Action::Abort(source));
+    pub fn abandon_reads(&mut self, lines: &mut Lines) {
+        self.abandoned = self.own_reads().0.chunks().map(|(chunk, _)| chunk).collect();
+        lines.act(Action::Abort(Source::Storage));
     }
 
     pub fn has_abandoned(&self, chunk: ChunkId) -> bool {

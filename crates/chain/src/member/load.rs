@@ -227,12 +227,10 @@ impl Load {
         }
         self.head.set_fallen(traffic.has_fallen || self.is_condemned, lines);
         // The backstop would only begin them again.
-        if !self.backstop.is_due(lines) {
-            let stalled =
-                self.head.sources().find(|(_, it)| self.downloader.can_replace(it, &self.needs, lines));
-            if let Some((source, _)) = stalled {
-                self.head.abandon_reads(source, lines);
-            }
+        if !self.backstop.is_due(lines)
+            && self.downloader.can_replace(self.head.own_reads().0, &self.needs, lines)
+        {
+            self.head.abandon_reads(lines);
         }
 
         // Peers in other domains count as one, since they may all be behind one narrow uplink.

@@ -184,8 +184,8 @@ impl Member {
 
     pub fn handle_fetched(&mut self, source: Source, chunk: ChunkId, outcome: Outcome, lines: &mut Lines) {
         let Some(load) = &mut self.load else { return };
-        let is_abandoned = outcome != Outcome::Landed && load.head.has_abandoned(chunk);
-        let is_spent = is_abandoned || (source == Source::Storage && outcome == Outcome::Landed);
+        let is_spent =
+            source == Source::Storage && (outcome == Outcome::Landed || load.head.has_abandoned(chunk));
         let was_checking = load.head.is_checking();
         if let Some(failure) = load.handle_fetched((source, chunk, &outcome), &self.traffic, lines) {
             // Unless a planner says that nobody can help, others are waited for as long as any load waits for them.
@@ -207,10 +207,6 @@ impl Member {
         }
         if is_spent {
             self.spend(chunk, lines);
-        }
-        // The planner may hear of its return before the lender's word, which must not look like a second read.
-        if is_abandoned && source != Source::Storage {
-            self.handle_refused(chunk);
         }
     }
 

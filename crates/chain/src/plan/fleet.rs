@@ -11,7 +11,6 @@ use super::{
         inquiry::{Hope, Inquiry, Missing},
         lending::Lending,
         permits,
-        straggler::Stragglers,
         turns::Turns,
     },
     roster::{Roster, entry::Entry},
@@ -43,7 +42,6 @@ pub struct FleetPlanner {
     /// Chunks that a census has asked about. A domain that joins later may have imported them.
     missed: ChunkSet,
     inquiry: Inquiry,
-    stragglers: Stragglers,
     /// When those who blame their storage were last told to wait.
     reassured: Time,
     born: Time,
@@ -111,7 +109,7 @@ impl FleetPlanner {
         // One far domain may only be behind a queue, so reads that have begun are not stopped for it.
         let may_wait = || lines.typical_round_trip() > FAR || self.roster.grants.granted().is_empty();
         if !(self.roster.roll_call.was_hasty(lines) && may_wait()) {
-            self.grant(is_tick, lines);
+            self.grant(lines);
         }
         self.lending.poll(&self.routes, self.is_complete(lines), &self.roster, lines);
         true
@@ -122,7 +120,7 @@ impl FleetPlanner {
     }
 
     /// What may exist somewhere goes only to a domain that has never read it.
-    fn grant(&mut self, is_tick: bool, lines: &mut Lines) {
+    fn grant(&mut self, lines: &mut Lines) {
         let is_complete = self.is_complete(lines);
         let mut known = self.roster.trapped();
         known.add_all(&self.roster.grants.forgone());
@@ -130,8 +128,7 @@ impl FleetPlanner {
             if is_complete { known.clone() } else { ChunkSet::all(self.roster.chunk_count().unwrap_or(0)) };
         let under_census =
             if self.roster.awaits_census() { self.roster.queried().clone() } else { ChunkSet::default() };
-        let Roster { entries, grants, lost, .. } = &mut self.roster;
-        let forgone = grants.forgone_by_each();
+        let Roster { entries, grants, .. } = &mut self.roster;
         let barred = |addr| {
             let entry = entries
                 .get(&addr)
@@ -141,17 +138,12 @@ impl FleetPlanner {
             barred.add_all(&entry.have);
             barred.add_all(&under_census);
             barred.add_all(&entry.state.forgone);
-            forgone.get(&addr).into_iter().for_each(|own| barred.add_all(own));
             if entry.state.is_lending {
                 barred.add_all(&self.lending.borrowed().common(&known));
             }
             Some(barred)
         };
-        let commands = grants.poll_commands(barred, self.stealing, lines.now);
-        if is_tick && self.stealing {
-            lost.add_all(&self.stragglers.poll(grants, barred, lines.now));
-        }
-        for (domain, command) in commands {
+        for (domain, command) in grants.poll_commands(barred, self.stealing, lines.now) {
             let Command::Grant(mut chunks) = command else {
                 self.roster.command(domain, command, lines);
                 continue;

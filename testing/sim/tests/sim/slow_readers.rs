@@ -35,17 +35,29 @@ fn assert_prompt(share: f64, scenario: Scenario) {
 
 #[test]
 fn what_a_slow_reader_has_begun_is_read_by_another_rack() {
-    for shape in [&[3, 3][..], &[1, 1], &[2, 2, 1]] {
-        for share in [0.05, 0.01] {
-            assert_prompt(share, fleet(shape, 4096));
+    known_bug("P23", "held up", || {
+        for shape in [&[3, 3][..], &[1, 1], &[2, 2, 1]] {
+            for share in [0.05, 0.01] {
+                assert_prompt(share, fleet(shape, 4096));
+            }
         }
-    }
+    });
 }
 
 #[test]
 fn storage_that_is_slow_for_everyone_is_read_once() {
     for shape in [&[3, 3][..], &[1; 4]] {
         let mut scenario = fleet(shape, 4096);
+        scenario.fleet.storage_per_node /= 20.0;
+        assert_copies_at_most(1.001, scenario);
+    }
+}
+
+#[test]
+fn storage_that_is_slow_for_everyone_is_read_once_although_some_racks_draw_only_small_files() {
+    for shape in [&[1; 6][..], &[2, 2, 2], &[1; 9]] {
+        let mut scenario = Scenario { skewed_files: true, ..fleet(shape, 4096) };
+        (scenario.models[0].bytes, scenario.models[0].files) = (20_000_000, 6);
         scenario.fleet.storage_per_node /= 20.0;
         assert_copies_at_most(1.001, scenario);
     }

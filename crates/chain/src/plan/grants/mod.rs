@@ -5,6 +5,5 @@ pub mod handover;
 pub mod inquiry;
 pub mod lending;
 pub mod permits;
-pub mod straggler;
 pub mod table;
 pub mod turns;

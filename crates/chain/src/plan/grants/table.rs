@@ -32,8 +32,6 @@ struct Reader {
     /// Granted too, but not waited for.
     forgone: ChunkSet,
     asked: u32,
-    /// All the chunks of its grants that have landed.
-    read: u64,
     /// Chunks read, and seconds spent holding a grant. Both fade.
     landed: f64,
     busy: f64,
@@ -95,16 +93,6 @@ impl GrantTable {
         all
     }
 
-    pub fn forgone_by_each(&self) -> BTreeMap<Addr, ChunkSet> {
-        let behind = self.readers.iter().filter(|(_, reader)| !reader.forgone.is_empty());
-        behind.map(|(&addr, reader)| (addr, reader.forgone.clone())).collect()
-    }
-
-    /// For each reader, how many chunks it has read, and whether it wants more.
-    pub fn progress(&self) -> impl Iterator<Item = (Addr, u64, bool)> {
-        self.readers.iter().map(|(&addr, reader)| (addr, reader.read, reader.asked > 0))
-    }
-
     /// Whether it is waited for or not.
     pub fn granted_to(&self, reader: Addr) -> ChunkSet {
         self.readers
@@ -126,8 +114,7 @@ impl GrantTable {
     /// Returns how many chunks went back to the pool at our request.
     pub fn update(&mut self, reader: Addr, landed: &ChunkSet, returned: &ChunkSet, ask: u32) -> u64 {
         let Some(reader) = self.readers.get_mut(&reader) else { return 0 };
-        let read = reader.granted.intersection_len(landed);
-        (reader.read, reader.landed) = (reader.read + read, reader.landed + read as f64);
+        reader.landed += reader.granted.intersection_len(landed) as f64;
         self.account.handle_used(&reader.granted.common(landed));
         self.account.handle_used(&reader.forgone.common(landed));
         reader.granted.remove_all(landed);
