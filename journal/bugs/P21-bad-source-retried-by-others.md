@@ -5,9 +5,11 @@ Status: partly fixed
 Nodes that arrived a second apart all waited for the last. It now exits with 65 after 3 or 4 s.
 **Found by** a tester of the fleet, on real processes.
 **Cause.** Each new load tries its storage afresh. That moment's hope set back the clocks of the fleet planner's inquiry, as did a load that blamed another chunk.
-**Fix.** Hope stops those clocks, and no longer sets them back (`plan/grants/inquiry.rs`). Only a slow read that is under way does, or a new lender's turn. An inquiry stays with its chunk until someone holds it.
+**Fix.** Hope stops those clocks, and no longer sets them back (`plan/grants/inquiry.rs`). Only a chunk that the fleet gains does, a slow read that is under way, or a new lender's turn. An inquiry stays with its chunk until someone holds it.
 **Test.** `testing/sim/tests/sim/storage_views.rs::a_load_of_a_bad_source_fails_although_others_keep_retrying_it` and `..._keep_arriving`.
+For what the review found, `a_denied_host_waits_for_one_that_reads_steadily_although_one_chunk_keeps_failing`.
 **Cost.** None measured. Each try is still waited for, so the more nodes retry, the longer it takes. If their tries leave no gap at all, the load ends by its own clock, after about five minutes.
+As before, a refused load fails if the only other reader gains nothing for ten seconds because its reads fail. In the simulator, errors on the first chunk alone can do that.
 **Still open.** Tries that leave no gap hold the load up until its own clock ends it.
 `testing/sim/tests/sim/storage_views.rs::a_load_of_a_bad_source_fails_although_the_tries_of_others_leave_no_gap` is expected to fail.
-**Review,** by a tester. On three racks of real agents, loads of a bad source beside one or two retrying nodes exited with 65 after 4 to 19 s in 6 of 6 runs (the earlier build hung in 3 of 3), and all 24 runs in which some node could read each file loaded. But as first made, the fix failed a load that storage refused while a neighbour in its rack was reading steadily, with 503s for one file for 22 s: 5 of 5 runs, and none before. By reading, the moments after each 503 add up to the inquiry's ten seconds.
+**Review,** by a tester. On three racks of real agents, loads of a bad source beside one or two retrying nodes exited with 65 after 4 to 19 s in 6 of 6 runs (the earlier build hung in 3 of 3), and all 24 runs in which some node could read each file loaded. But as first made, the fix failed a load that storage refused while a neighbour in its rack was reading steadily, with 503s for one file for 22 s: 5 of 5 runs, and none before. By reading, the moments after each 503 add up to the inquiry's ten seconds. A gained chunk now sets them back.

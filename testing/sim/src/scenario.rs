@@ -155,6 +155,8 @@ pub enum Fault {
     NoStorage,
     /// This share of storage reads fail.
     StorageErrors(f64),
+    /// Every storage read of this chunk fails, after the store's usual latency.
+    ChunkErrors(u32),
     /// Storage gives the struck hosts wrong bytes for one chunk in this many.
     BadSource(u32),
     /// Storage refuses them the chunks of this quarter of the first model, as a mirror that lacks a file does.

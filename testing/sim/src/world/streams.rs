@@ -304,12 +304,17 @@ impl<'a> World<'a> {
         };
         let errors = self.share_of(reader, |f| if let Fault::StorageErrors(share) = f { share } else { 0.0 });
         let is_able = is_there && self.hosts[reader].is_running;
-        if !is_able || (reads_storage && self.rng.f64() < errors) {
+        let is_stuck =
+            reads_storage && chunk.is_some_and(|it| self.has_fault(reader, |f| f == Fault::ChunkErrors(it)));
+        if !is_able || (reads_storage && self.rng.f64() < errors) || is_stuck {
             if let Some((lender, chunk)) = from.zip(chunk).filter(|_| is_able) {
                 self.agenda
                     .after(Time::ZERO, Due::Agent(lender, Task::Lent { model, chunk, is_refused: true }));
             }
-            return Flight::failed(cargo, now + fleet.latency * 2);
+            return Flight::failed(
+                cargo,
+                now + if is_stuck { fleet.storage_latency } else { fleet.latency * 2 },
+            );
         }
 
         let failure = self.storage_failure(reader, chunk).filter(|_| reads_storage);

@@ -249,3 +249,15 @@ fn a_load_of_a_bad_source_fails_although_the_tries_of_others_leave_no_gap() {
     let hangs = hangs(retried);
     chainload_abilities::known_bug("P21", "it hung", || assert!(!hangs, "it hung"));
 }
+
+#[test]
+fn a_denied_host_waits_for_one_that_reads_steadily_although_one_chunk_keeps_failing() {
+    for (shape, chunk) in [(&[2][..], 1), (&[2], 3), (&[2, 2, 1], 1)] {
+        let others = Who::Hosts((0..shape.iter().sum()).filter(|&host| host != 1).collect());
+        let mut scenario = racks(shape).at(0.0, for_good(others, Fault::Denied));
+        scenario.models[0] = Model { bytes: 90_000_000, files: 1, chunk_bytes: 1_000_000 };
+        scenario.fleet.storage_per_node = 1.5e6;
+        let failing = scenario.at(0.0, for_seconds(50.0, Who::Host(1), Fault::ChunkErrors(chunk)));
+        assert_all_finish(2, 1.2, failing.at(0.1, Step::Load(Who::Hosts(vec![0, 1]), 0)));
+    }
+}

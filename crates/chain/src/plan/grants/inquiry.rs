@@ -50,6 +50,8 @@ pub struct Inquiry {
     /// How long it has been missing. Neither counts the time in which there were readers.
     waited: Time,
     polled: Time,
+    /// How many chunks the fleet held when last asked.
+    held: u64,
     quiet_until: Time,
 }
 
@@ -57,6 +59,13 @@ impl Inquiry {
     /// A slow read is under way, or a lender has used up its turn. The next must have as long.
     pub fn put_off(&mut self) {
         self.waited = Time::ZERO;
+    }
+
+    /// A node that gains the fleet a chunk can read, though it fails in between. Retries of a bad source soon gain none.
+    pub fn note_held(&mut self, held: u64) {
+        if mem::replace(&mut self.held, held) < held {
+            self.put_off();
+        }
     }
 
     pub fn chunk(&self) -> Option<ChunkId> {
