@@ -18,3 +18,5 @@ That goes on if the load is cancelled.
 
 **After the review.** An agent moves the remaining files at start, and of two unfinished copies of a pinned version the later is finished.
 `a_restart_at_any_point_of_a_rise_loses_nothing_even_if_it_is_then_pinned` fails without that. The half megabyte was W3c's charge, which is gone. The rest is [L14c](L14c-rise-is-not-planned.md).
+
+**Review,** by a tester. A second tester killed the agent at each rename and each write of a mark, in a move and again in the start that finishes it, and with storage down every version was served whole, also when pinned; rot, a deleted file, a tier that was off and the earlier build in between did no harm. The new test fails with either half of the fix taken out. Two unfinished copies that no move had made could not be brought about.

@@ -16,3 +16,8 @@ Status: fixed
 **Review,** by a tester. A tester reran the first case, also with `--early`, and one byte came from storage. Under `run --with`, the other version's backup still evicted the base first, and nearly all was fetched again.
 
 **After the review.** No backup evicts a version while a load under one of its names has yet to copy. `a_companions_backup_leaves_the_base_until_it_has_been_copied_from` fails without that.
+
+**Review,** by a tester. A second tester reran the case with `--with`, which now passes, and saw the new test fail without the fix. But a companion's backup still evicts the base of a fine-tune that has a name of its own, and about 60 of 64 MB were fetched again.
+
+**After the second review.** The backup of a version that is in use evicts nothing while any load has yet to copy, so on a full disk it may begin later. `and_the_base_of_a_fine_tune_with_a_name_of_its_own` fails without that.
+The backup of an idle version still goes by names alone: while it waited for an unrelated load, it could lose its only copy.

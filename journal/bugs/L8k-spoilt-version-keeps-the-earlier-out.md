@@ -11,3 +11,6 @@ A version that was found spoilt fails once nothing of it has come for 30 s, not 
 which fail without the fix. `but_not_one_that_an_operator_evicted_meanwhile` guards the exception.
 **Cost.** The earlier version is missing until it has been loaded again. It also returns, once, if a reader's load evicted it while the replacement was being tried.
 A version that was mended, but not started again, fails on a node that gets nothing of it for 30 s; `prefetch` it again.
+**Review,** by a tester. A tester reran both first cases, and the earlier version also came back on disk, after a stall, and after a restart or a pause of the agent, but not after an `evict`. It does not come back on a node that is still trying the spoilt version when that is cancelled, is started again or expires; `status` then says so.
+
+**After the review.** The node also forgets it when it stops a replacement half-way. `an_evicted_version_is_staged_again_if_the_spoilt_one_is_cancelled_before_it_fails_there` fails without that.

@@ -8,3 +8,4 @@ the repeat's ending, and deleted that, since it went by the version.
 **Fix.** A finding deletes only that rollout's own ending, by its id.
 **Test.** `a_repeat_of_a_spoilt_version_keeps_its_own_ending`, in `crates/cli/tests/cluster/registry/fallback.rs`, which fails without the fix.
 **Cost.** None.
+**Review,** by a tester. A tester reran the first reproduction, and none of 250 repeats lost its ending. With each start held open by slow syncs, none of 8 did, against all 8 before the fix.

@@ -20,3 +20,5 @@ Two file systems cannot share a folder, so some of its files are still links, wh
 
 **Still open.** A file in RAM whose path has about 120 bytes or more, less three for each folder, has no link in the accelerator. Charging for one is what broke upgrades.
 `a_resolved_file_has_its_neighbours_whatever_their_paths` is expected to fail.
+
+**Review,** by a tester. A second tester reran both upgrades that had failed, changed builds both ways under spread versions, and loaded paths of 100 to 134 bytes, early too; all were served whole, and only files with very long paths were missing beside a resolved one. The new test fails with the charge put back, and with the long links made but not charged.

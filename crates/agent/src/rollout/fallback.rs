@@ -48,6 +48,16 @@ impl Rollouts {
         lost.iter().for_each(|id| drop(self.staging.lock().remove(id)));
     }
 
+    /// The same for those that are no longer `due`, and are about to be stopped half-way.
+    pub(super) fn forget_evicted_by_stopped(&self, due: &HashSet<&String>) {
+        let staging = self.staging.lock();
+        let stopped =
+            staging.values().filter(|(it, how)| matches!(how, Staging::Running) && !due.contains(&it.id));
+        let stopped = Vec::from_iter(stopped.map(|(it, _)| it.clone()));
+        drop(staging);
+        stopped.iter().for_each(|it| self.forget_evicted_by(it));
+    }
+
     /// Ends if a suspect has its room and gets nothing. It would keep the earlier version out for as long as that lasts.
     pub(super) async fn stall_of_suspect(&self, rollout: &Rollout, load: &Load) -> Refusal {
         let (mut held_bytes, mut idle_seconds) = (0, 0);

@@ -127,6 +127,8 @@ impl Rollouts {
             let endings = HashSet::from_iter(endings.into_iter().map(|ending| ending.id));
             self.registry.end_rollouts_soon(&Vec::from_iter(&endings - &called_off));
             called_off = endings;
+            // Before a repeat begins, which would take the loss for another's doing.
+            self.forget_evicted_by_stopped(&due);
             let mut earlier = std::mem::take(&mut tasks);
             for rollout in recorded.into_iter().filter(|it| it.targets.include(&self.me)) {
                 // One that is done with is remembered, so that it is not staged twice.

@@ -241,8 +241,10 @@ impl Backups {
                     }
                     Spot::New(_) | Spot::Cached(_) => {}
                 },
-                // A victim may be the base that this load, or one of its next version, has yet to copy from.
-                Step::Evict(_) if is_restoring(version) => {}
+                // A victim may be a base that some load has yet to copy from. A version in use can wait for that.
+                Step::Evict(_)
+                    if is_in_use(&ledger, version) && ledger.versions.values().any(is_restoring) => {}
+                // One that may be evicted meanwhile waits only for the victim's own next version.
                 Step::Evict(victims) if victims.iter().any(|&id| is_name_restoring(&ledger, id)) => {}
                 Step::Evict(victims) if may_evict => victims.into_iter().for_each(|id| _ = ledger.evict(id)),
                 Step::Evict(_) => {

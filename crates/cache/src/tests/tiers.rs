@@ -281,9 +281,20 @@ async fn each_file_of_a_spread_version_resolves_to_a_place_beside_all_the_others
 
 #[tokio::test]
 async fn a_companions_backup_leaves_the_base_until_it_has_been_copied_from() {
-    let (node, [unrelated, base]) = (Node::new([2 * ONE, 0, 5 * ONE / 2]), ["a", "b"].map(Model::new));
-    let (cache, next) = (node.open(), Model::of("b", [base.files.clone(), vec![vec![1]]].concat()));
-    for model in [&unrelated, &base] {
+    let [unrelated, base] = ["a", "b"].map(Model::new);
+    check_copy_beside_companion([&unrelated, &base], &base, "b").await;
+}
+
+#[tokio::test]
+async fn and_the_base_of_a_fine_tune_with_a_name_of_its_own() {
+    let [unrelated, base] = ["a", "b"].map(Model::new);
+    check_copy_beside_companion([&base, &unrelated], &base, "tune").await;
+}
+
+async fn check_copy_beside_companion(oldest_first: [&Model; 2], base: &Model, name: &str) {
+    let node = Node::new([2 * ONE, 0, 5 * ONE / 2]);
+    let (cache, next) = (node.open(), Model::of(name, [base.files.clone(), vec![vec![1]]].concat()));
+    for model in oldest_first {
         model.load(&cache).await;
         settle(&cache);
     }

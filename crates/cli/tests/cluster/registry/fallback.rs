@@ -50,6 +50,26 @@ fn but_not_one_that_an_operator_evicted_meanwhile() -> Result<()> {
 }
 
 #[test]
+fn an_evicted_version_is_staged_again_if_the_spoilt_one_is_cancelled_before_it_fails_there() -> Result<()> {
+    let (cluster, old) = rolled_out()?;
+    cluster.start_agents([1])?;
+    wait_until("both have staged it", || {
+        printed(&cluster, 0, &["status"]).is_ok_and(|it| it.contains("staged on 2 of 2"))
+    })?;
+    let server = cluster.load(1, &old)?;
+    server.served()?;
+    let next = publish_large_and_spoilt(&cluster)?;
+    printed(&cluster, 0, &["prefetch", &next.reference, "--detach"])?;
+    wait_until("it is found spoilt", || wanted(&cluster, 0).contains(&old.reference))?;
+    wait_until("it waits for room", || cluster.nodes[1].log().contains("load queued"))?;
+    cluster.refuse_files(&next);
+    drop(server);
+    wait_until("it evicts the earlier one", || cached(&cluster, 1, &old).is_null())?;
+    printed(&cluster, 0, &["prefetch", &next.reference, "--cancel"])?;
+    wait_until("the earlier one is back", || cached(&cluster, 1, &old)["ready"] == true)
+}
+
+#[test]
 fn a_spoilt_version_that_storage_withholds_gives_way_to_the_earlier_one() -> Result<()> {
     let (cluster, old) = rolled_out()?;
     let next = publish_large_and_spoilt(&cluster)?;
