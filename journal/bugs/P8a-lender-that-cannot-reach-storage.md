@@ -16,3 +16,4 @@ which had cost a hopeless load 3 s for each idle node. So its first chunk is bey
 `testing/sim/tests/sim/lenders.rs::a_lender_that_is_slow_with_the_manifest_keeps_its_turn` and `a_cap_does_not_hold_up_the_failure_of_a_load_that_nobody_can_supply` fail without these.
 The loads of the review beside 35 idle nodes now take 5 s, and 16 s to fail. With P8e, 1,500 seeds each of `views` and `roomy` broke no promise, and took as long as before.
 See also [P8e](P8e-lender-held-back-by-the-cap.md), [P8f](P8f-lender-slow-with-the-manifest.md) and [P8g](P8g-slow-lender-after-a-silent-one.md).
+**Review,** by a tester. After the second fix, on real processes, the load beside 35 idle nodes took 5 s, and the changed file failed after 16 s. Loads beside one to three lenders with no route finished, in up to 41 s if other nodes kept retrying. A mistyped digest was still waiting after 100 s when no idle node had a route and three mates kept timing out and retrying, as it was before any fix, so 45 s is no bound.

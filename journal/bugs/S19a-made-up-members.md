@@ -20,3 +20,5 @@ An election now considers only the 1,024 oldest, and the same load took 17 s, wi
 The test is `crates/chain/src/talk/follower.rs::an_election_ends_without_knocking_on_thousands_who_are_gone`, which fails without the fix.
 
 **Review,** by a tester. Only read. The roll call's index and its rule of seniority answer as the searches did.
+
+**Review,** by a tester. On real processes, the second part is a regression behind 1,100 dead seniors: a load on any but the oldest live agent took 16 s where it took 0.5, and read a second copy although an older mate held the version. By reading, that mate refuses a younger one's summons. With 1,000 dead seniors, or loads on all agents at once, one copy was read.

@@ -18,3 +18,5 @@ The probe now takes 0.4 s, and the load 0.1 s.
 It now goes by the wall clock, up to 0.1 s a turn. A starved agent may so make an honest peer rest.
 
 **Review,** by a tester. Six agents in two domains on one machine loaded 4 KiB chunks, and 3,000 small files, with the right bytes and about as fast as the earlier build beside them. The machine was too busy to show a small loss, and the attack was not run again.
+
+**Review,** by a tester. On real processes, an agent that ran for 10 ms in every 100 lent 20 MB and served 3,000 small files in about 4 s each, as before the fix. The flood itself was not run again.
