@@ -214,7 +214,7 @@ mod tests {
     use std::{collections::BTreeSet, net::Ipv4Addr};
 
     use super::*;
-    use crate::{Action, timing::RETRY};
+    use crate::{Action, talk::Role, timing::RETRY};
 
     #[test]
     fn an_election_ends_without_knocking_on_thousands_who_are_gone() {
@@ -234,5 +234,34 @@ mod tests {
             !lines.inbox.is_empty()
         });
         assert!(has_ended && knocked.len() <= 1024, "{} knocks", knocked.len());
+    }
+
+    /// Whether a junior's election calls the one live senior, or that senior takes the junior's summons.
+    fn do_mates_meet_behind(gone: u32) -> bool {
+        let addr = |it| Addr::from((Ipv4Addr::from(0x0a00_0001 + it), 1));
+        let (senior, junior) = (addr(gone), addr(gone + 1));
+        let directory = Directory { members: (0..gone + 2).map(addr).collect(), ..Directory::default() };
+        let (mut follower, mut lines) = (Follower::new(Level::Domain), Lines::new(junior, Time::ZERO));
+        for step in 1..20_000 {
+            lines.advance(RETRY * step);
+            follower.poll_election(&directory, &mut lines);
+            if lines.actions.drain(..).any(|it| matches!(it, Action::Open(_, to) if to == senior)) {
+                return true;
+            }
+            if !lines.inbox.is_empty() {
+                break;
+            }
+        }
+        let (mut follower, mut lines) = (Follower::new(Level::Domain), Lines::new(senior, Time::ZERO));
+        let conn = lines.open(Role::Follower(Level::Domain), junior, Message::Knock(Level::Domain));
+        follower.handle_summon(conn, junior, false, &directory, &mut lines);
+        lines.role(conn).is_some()
+    }
+
+    #[test]
+    fn mates_find_each_other_behind_over_a_thousand_who_are_gone() {
+        assert!(do_mates_meet_behind(1000));
+        let do_meet = do_mates_meet_behind(1100);
+        chainload_abilities::known_bug("S19g", "they plan apart", || assert!(do_meet, "they plan apart"));
     }
 }

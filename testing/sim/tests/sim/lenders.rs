@@ -108,3 +108,23 @@ fn the_last_idle_host_of_a_large_rack_gets_a_turn() {
     let scenario = scenario.at(0.0, lasting(1..23, Fault::StorageErrors(1.0))).at(0.1, load(0));
     known_bug("P8d", "not served", || assert_served(1, scenario));
 }
+
+#[test]
+fn a_load_without_a_manifest_fails_although_mates_retry_it_beside_silent_lenders() {
+    let mut alone = racks(&[6]).at(0.0, lasting(0..2, Fault::NoStorage));
+    alone.models[0].bytes /= 20;
+    let alone = alone.at(0.0, lasting(2..6, Fault::Denied)).at(0.1, load(2));
+    // Three mates, 3 s apart, each give up after 8 s and begin again.
+    let retried = (0..30).fold(alone.clone(), |scenario, turn| {
+        let (mate, round) = (turn % 3, turn / 3);
+        let (at, host) = (2.0 + mate as f64 * 3.0 + round as f64 * 8.2, 3 + mate);
+        scenario.at(at, load(host)).at(at + 8.0, Step::Cancel(Who::Host(host), 0))
+    });
+    let assert_fails = |scenario| {
+        for report in play(scenario) {
+            assert!(report.waits.iter().all(|wait| wait.host != 2), "it hung: {report}");
+        }
+    };
+    assert_fails(alone);
+    known_bug("P21a", "promise 4 broken", || assert_fails(retried));
+}
