@@ -12,4 +12,5 @@ For what the review found, `a_denied_host_waits_for_one_that_reads_steadily_alth
 As before, a refused load fails if the only other reader gains nothing for ten seconds because its reads fail. In the simulator, errors on the first chunk alone can do that.
 **Still open.** Tries that leave no gap hold the load up until its own clock ends it.
 `testing/sim/tests/sim/storage_views.rs::a_load_of_a_bad_source_fails_although_the_tries_of_others_leave_no_gap` is expected to fail.
+A load whose manifest is missing can also still hang beside lenders that have no route to storage: [P21a](P21a-mistyped-digest-beside-silent-lenders.md).
 **Review,** by a tester. On three racks of real agents, loads of a bad source beside one or two retrying nodes exited with 65 after 4 to 19 s in 6 of 6 runs (the earlier build hung in 3 of 3), and all 24 runs in which some node could read each file loaded. But as first made, the fix failed a load that storage refused while a neighbour in its rack was reading steadily, with 503s for one file for 22 s: 5 of 5 runs, and none before. By reading, the moments after each 503 add up to the inquiry's ten seconds. A gained chunk now sets them back.
