@@ -20,7 +20,7 @@ The outside check had missed most of those because its chunks are small, and its
 ## Testing the fixes
 
 Other testers then had half an hour with each group of fixes. **Every group had made at least one new bug.** Each file's review has the details.
-Most were mended. Three fixes were undone, since their harm took no attacker: [S10g](bugs/S10g-member-crowds-out-peers.md), [P7c](bugs/P7c-domains-each-take-the-cap.md) and [P7d](bugs/P7d-first-chunks-beyond-the-cap.md).
+Most were mended. Four fixes were undone, since their harm took no attacker: [S10g](bugs/S10g-member-crowds-out-peers.md), [P7c](bugs/P7c-domains-each-take-the-cap.md), [P7d](bugs/P7d-first-chunks-beyond-the-cap.md) and [P23](bugs/P23-slow-reader-of-storage.md).
 The fixes' own tests and the simulator had passed each time. A fix here should not be trusted until someone has compared it with the build before, on real processes.
 
 ## Not tried
