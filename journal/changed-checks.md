@@ -289,3 +289,8 @@ Each failed once at a load of 170. No assertion or limit changed. These notes ar
 | `an_honest_fleet_at_one_address_is_kept`, `a_flood_of_subscriptions_leaves_time_for_other_loads` | Before the attack, the victim read 40,000 chunks of 64 bytes from storage, a round trip each. On two busy cores the first got through 1.4 MB of 2.6 in its 120 s at 5fb41bb, and 1.5 MB at 1259be3. | The chunks are alike, and it copies them from a version of one. It holds as many as before. |
 | `the_manifests_of_waiting_loads_share_one_allowance_and_leave_room_for_smaller` | Its clients left their reports unread, so after about 100 s the agent dropped them, as it should, and the allowance never filled. | They read. Debug builds also optimise `miniz_oxide`, which took most of the time. |
 | `a_peer_that_reads_late_gets_every_answer` | The kernel took 237,000 answers. The relay's own queue stayed in bounds, and only its end of the connection had a fixed buffer. | The reader's buffer is fixed too, at its usual size. |
+
+**Review,** by someone who wrote none of it. All four are as strict as before, and each fails once its protection is taken out. The honest fleet fails if a real version's chunks count as made up, or if its sets are overcharged. The late reader fails if the backlog has no bound, or if a full one costs the connection or an answer. The waiting manifests fail with no allowance, with no headroom, or if one is never given back. The flood takes 0.56 to 0.57 of the thread with its fix and 0.92 to 0.93 without, in the old scene and the new alike. That share is of wall time, as it always was, so a busy machine can hide the fault: one run of four passed without the fix, beside other tests.
+
+The other 28 files of tests and rigs that lost lines between 5fb41bb and 3fa21757 were read, and no limit was loosened. Most changes follow a new field or argument, and three are stricter: a listing may not read `/proc/locks` at all, one scene of R12 is no longer excused, and an evicted copy may not come back. One check was lost. [W2s](bugs/W2s-python-sees-the-links.md) rightly replaced the only test of `os.readlink` on a late file, but the new one does not call it, and all of `test_patience.py` passed with that stand-in turned off.
+It calls it again now, and fails without it.

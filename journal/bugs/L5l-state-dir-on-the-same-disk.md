@@ -14,3 +14,5 @@ Curing that means dropping pins that are in force when a disk is mounted. It has
 **Test.** In `crates/cache/src/tests/remount.rs`: `an_unpin_holds_when_a_mount_hides_its_note` fails without the fix. `an_unpin_holds_when_a_mount_hides_its_note_after_a_reboot` is expected to fail.
 
 **Cost.** An empty file in each memory tier for each such `unpin`.
+
+**Review,** by a tester. In 25 orders of pins, unpins, mounts, kills and reboots on ext4, 22 of them with `--state-dir` on the tier's disk, no confirmed pin was lost, and an `unpin` came undone only after a reboot or when it came at once after the unmount. In that last case a second `unpin` 3 s later did not help either while the disk was still away, 3 times of 3, so it must be repeated after the mount.

@@ -12,3 +12,5 @@ Status: fixed
 **Test.** In `crates/cache/src/tests/remount.rs`: `a_version_is_reported_as_not_on_disk_while_the_old_folder_is_not_let_go`. It fails without the fix.
 
 **Cost.** Any change of the folder may show in `status` for a second or two.
+
+**Review,** by a tester. With the old disk frozen under a backup, an eviction or a prefetch, or a read-only one mounted over it, `status` reported what was only in memory and the log warned; after a thaw it was written. A `pin` that hung on the old disk made a later one fail after 20 s, and say so, though the new disk was sound and in use.

@@ -160,6 +160,8 @@ def test_a_file_is_no_link_before_or_after_the_version_is_whole(start, bare, hel
     script = """
 import stat, time
 listed = entry(folder, shard.name)
+try: sys.exit(os.readlink(shard))
+except OSError as error: assert error.errno == 22
 print(stat.S_ISLNK(posix.lstat(shard).st_mode), flush=True)
 while stat.S_ISLNK(posix.lstat(shard).st_mode):
     assert not shard.is_symlink() and not listed.is_symlink()
