@@ -15,11 +15,10 @@ Five people who wrote none of the code tried to make 5fb41bb lose data or answer
 
 The first of them played the outside check's 26 stretches and more of their own, with 37,682 calls and 1,511 faults, and judged the record with a new checker.
 Of [the 60 promises](../docs/promises.md), 47 held, and **4, 6, 11, 12, 18, 20 and 39 broke**. Promise 40 was inconclusive, since the machine had stalled, and 10, 27, 54, 57 and 59 were not exercised.
-The outside check had missed most of those because its chunks are small, and its faults are never aimed.
 
 ## Testing the fixes
 
-Other testers then had half an hour with each group of fixes. **Every group had made at least one new bug.** Each file's review has the details.
+Other testers then had half an hour with each group of fixes. **Nearly every group had made a new bug, or left part of the old one.** Each file's review has the details.
 Most were mended. Four fixes were undone, since their harm took no attacker: [S10g](bugs/S10g-member-crowds-out-peers.md), [P7c](bugs/P7c-domains-each-take-the-cap.md), [P7d](bugs/P7d-first-chunks-beyond-the-cap.md) and [P23](bugs/P23-slow-reader-of-storage.md).
 The fixes' own tests and the simulator had passed each time. A fix here should not be trusted until someone has compared it with the build before, on real processes.
 

@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/registry/floods.rs::expired_rollouts_that_fill_a_listing_do_not_pass_for_all_there_is`, which fails without the fix.
 
 **Cost.** As with any list that is too long, `prefetch` fails until they are deleted with `etcdctl`.
+
+**Review,** by a tester. Behind 65,600 expired rollouts, `status`, `prefetch`, `--cancel` and `evict --fleet` exited with 1 and said why, and a new agent warned. By reading, a list of exactly 65,536 is still whole.

@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/registry/floods.rs::an_agent_finds_its_own_entry_behind_more_than_a_listing_takes`, which fails without the fix.
 
 **Cost.** Two more reads, only then.
+
+**Review,** by a tester. Behind 66,000 older keys an agent registered once and staged a rollout. With a namesake and a killed and restarted agent there was no loop of registrations, loads were served, and `status` and `prefetch` worked at once when the keys were deleted.

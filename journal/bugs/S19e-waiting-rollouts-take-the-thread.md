@@ -12,4 +12,6 @@ Readers poll as before ([S19f](S19f-waiting-readers-take-the-thread.md)), and so
 
 **Test.** `crates/cache/src/tests/polling.rs::prefetches_that_wait_for_room_leave_the_thread_free`, which fails without the fix.
 
-**Cost.** Where many wait beside many cached versions, a prefetch notices room up to 20 s late.
+**Cost.** Where many wait beside many cached versions, a prefetch notices room up to 20 s late. So may a lone one, after a stall of the agent.
+
+**Review,** by a tester. With up to 120 waiting beside 300 or more versions, they took 23 to 31% of the thread; readers, `--cancel` and `evict` answered within 0.2 s, and the first was staged within 0.4 s of there being room (the last of 119 after 25 s, with readers taking up to 0.7 s meanwhile). A poll is timed by the wall clock, so after 12 of 84 stops of the agent for 3 s, a lone prefetch noticed room 12 s late, which the earlier build never did in 40. By reading, a pause can also stretch the 25 s after which a prefetch that is queued for a hung disk fails.
