@@ -21,3 +21,5 @@ Status: fixed
 
 **After the second review.** The backup of a version that is in use evicts nothing while any load has yet to copy, so on a full disk it may begin later. `and_the_base_of_a_fine_tune_with_a_name_of_its_own` fails without that.
 The backup of an idle version still goes by names alone: while it waited for an unrelated load, it could lose its only copy.
+
+**Review,** by a tester. A third tester loaded a fine-tune with a name of its own on a full disk, in seven ways beside other versions, twice each, and the base was always copied, not fetched; the build before fetched 58 of 64 MB. Beside loads and prefetches that storage was failing, a version in use still reached the disk at once. A slow disk was not tried.

@@ -17,9 +17,9 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 ## What is left to do
 
 - **Each round of [testers](../testers.md) has found new bugs,** in the fixes too.
-- **No fix has been tried** for L10d, L5k, L5m, H20d, P8d, P8g, P21a, S19f and S19g, nor for what is left of L5l. Their files say what might work.
-- **Some fixed bugs have a remainder with no test:** a rollout behind 128 that wait stands still (S19b), `--cancel` fails while etcd's list is too long (S19), silent seniors delay a load (S19a),
-  a refused load fails if the only other reader gains nothing for 10 s (P21), an idle version's backup may evict a base (L14b), and an early reader that joins others waits for its small files (P19).
+- **No fix has been tried** for L10d, L5k, L5m, L8m, L8n, H20d, P8d, P8g, P21a, P21b and S19f to S19i, nor for what is left of L5l. Their files say what might work.
+- **Some fixed bugs have a remainder with no test:** silent seniors delay a load (S19a),
+  an idle version's backup may evict a base (L14b), and an early reader that joins others waits for its small files (P19).
 - **Promise 5:** [the fresh seeds](../../docs/limits.md#open-bugs) are not yet a million.
 - **`scripts/test` has never run the checker's `crawl`,** which times real links, and [still fails now and then](../checking-the-fixes.md#the-projects-own-checker-on-58ed6a6). The simulator plays its cases there, to the same limit.
 - **One check is looser than at first, by one chunk:** [the window after a slow first chunk](../changed-checks.md#the-deleted-tests).

@@ -261,3 +261,18 @@ fn a_denied_host_waits_for_one_that_reads_steadily_although_one_chunk_keeps_fail
         assert_all_finish(2, 1.2, failing.at(0.1, Step::Load(Who::Hosts(vec![0, 1]), 0)));
     }
 }
+
+#[test]
+fn a_denied_host_waits_for_the_only_reader_although_that_gains_nothing_for_a_while() {
+    let do_both_load = |seconds| {
+        let mut scenario = racks(&[2]).at(0.0, for_good(Who::Host(0), Fault::Denied));
+        scenario.models[0] = Model { bytes: 4_000_000, files: 1, chunk_bytes: 1_000_000 };
+        let failing = scenario.at(0.0, for_seconds(seconds, Who::Host(1), Fault::ChunkErrors(3)));
+        let reports = play(failing.at(0.1, LOAD_ALL));
+        assert!(reports.iter().all(|it| it.waits.iter().any(|wait| wait.host == 1)), "the reader fails");
+        reports.iter().all(|it| it.waits.len() == 2)
+    };
+    assert!(do_both_load(5.0));
+    let does_wait = do_both_load(40.0);
+    chainload_abilities::known_bug("P21b", "it gave up", || assert!(does_wait, "it gave up"));
+}

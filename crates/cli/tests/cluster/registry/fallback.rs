@@ -1,8 +1,9 @@
 //! After a spoilt replacement, a target ends up with the earlier version, even if only one of them fits.
 
-use std::fs;
+use std::{fs, path::PathBuf};
 
-use chainload_lab::{Model, Shape};
+use chainload_abilities::known_bug;
+use chainload_lab::{Model, Shape, Tiers};
 
 use super::{
     replacements::{publish_apart, rolled_out, spoil},
@@ -103,5 +104,85 @@ fn a_repeat_of_a_spoilt_version_keeps_its_own_ending() -> Result<()> {
     catch_up(&cluster, "last")?;
     assert!(wanted(&cluster, 0).contains(&next.reference));
     assert!(folder.join("repeat-ending").exists(), "it was deleted");
+    Ok(())
+}
+
+/// With `--registry-dir`, `next` has evicted `old` from the only node, and storage withholds its files.
+struct Ousted {
+    cluster: Cluster,
+    old: Model,
+    next: Model,
+    /// The file of `next`'s rollout.
+    first: PathBuf,
+}
+
+impl Ousted {
+    fn new() -> Result<Self> {
+        let tiers = Tiers { ram: 3_000_000, ..Tiers::default() };
+        let cluster = Cluster::start(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
+        let old = cluster.publish("llama", Shape::of(2_000_000))?;
+        printed(&cluster, 0, &["prefetch", &old.reference])?;
+        let server = cluster.load(0, &old)?;
+        server.served()?;
+        let next = publish_large_and_spoilt(&cluster)?;
+        printed(&cluster, 0, &["prefetch", &next.reference, "--detach"])?;
+        wait_until("it waits for room", || cluster.nodes[0].log().contains("load queued"))?;
+        cluster.refuse_files(&next);
+        drop(server);
+        wait_until("it evicts the earlier one", || cached(&cluster, 0, &old).is_null())?;
+        let status = crate::cli::json(&cluster, 0, "status")?;
+        let first = status["rollouts"].as_array().unwrap().iter().find(|it| it["model"] == next.reference);
+        let id = first.context("it is not listed")?["id"].as_str().unwrap();
+        let first = PathBuf::from(flag(&cluster, 0, "--registry-dir")).join("rollouts").join(id);
+        Ok(Self { cluster, old, next, first })
+    }
+
+    /// Records a repeat of `next`'s rollout in that file, in one step.
+    fn repeat(&self, file: &std::path::Path) -> Result<()> {
+        let mut repeat: Value = serde_json::from_slice(&fs::read(&self.first)?)?;
+        repeat["id"] = "repeat".into();
+        let draft = PathBuf::from(flag(&self.cluster, 0, "--registry-dir")).join("draft");
+        fs::write(&draft, repeat.to_string())?;
+        fs::rename(draft, file)?;
+        catch_up(&self.cluster, "repeated")
+    }
+
+    /// Deletes the ending, as a target that finds `next` spoilt does, and then cancels `next`.
+    fn cancel_as_spoilt(&self) -> Result<()> {
+        fs::remove_file(format!("{}-ending", self.first.display()))?;
+        printed(&self.cluster, 0, &["prefetch", &self.next.reference, "--cancel"])?;
+        ensure!(wanted(&self.cluster, 0).contains(&self.old.reference), "the earlier rollout is over");
+        Ok(())
+    }
+
+    fn is_old_back(&self) -> bool {
+        cached(&self.cluster, 0, &self.old)["ready"] == true
+    }
+}
+
+#[test]
+fn an_evicted_version_is_staged_again_although_a_repeat_was_seen_half_recorded() -> Result<()> {
+    let ousted = Ousted::new()?;
+    ousted.repeat(&ousted.first.with_file_name("repeat"))?;
+    fs::remove_file(&ousted.first)?;
+    ousted.cancel_as_spoilt()?;
+    catch_up(&ousted.cluster, "last")?;
+    let is_given_up =
+        || outcome(&ousted.cluster, 0, &["status"]).is_ok_and(|it| it.1.contains("evicted since"));
+    wait_until("it is back, or given up", || ousted.is_old_back() || is_given_up())?;
+    let is_back = ousted.is_old_back();
+    known_bug("L8m", "it has neither", || assert!(is_back, "it has neither"));
+    Ok(())
+}
+
+#[test]
+fn an_operators_eviction_stands_after_a_repeat_of_the_spoilt_version() -> Result<()> {
+    let ousted = Ousted::new()?;
+    // Over the first, so that the node never sees both.
+    ousted.repeat(&ousted.first)?;
+    printed(&ousted.cluster, 0, &["evict", &ousted.old.reference, "--fleet"])?;
+    ousted.cancel_as_spoilt()?;
+    let is_back = wait_until("it is back", || ousted.is_old_back()).is_ok();
+    known_bug("L8n", "it is back", || assert!(!is_back, "it is back"));
     Ok(())
 }

@@ -5,11 +5,12 @@ use std::{
     time::Duration,
 };
 
-use chainload_lab::Shape;
+use chainload_abilities::known_bug;
+use chainload_lab::{Shape, Tiers};
 use chainload_model::Digest;
 
 use super::*;
-use crate::rollouts::start_joined;
+use crate::{cli::printed, rollouts::start_joined};
 
 /// Of the agent's own work, so that a busy machine does not count. Each of these once took minutes.
 const MAX_STALL_SECONDS: f64 = 10.0;
@@ -171,4 +172,42 @@ fn an_agent_finds_its_own_entry_behind_more_than_a_listing_takes() -> Result<()>
         }
     }
     anyhow::bail!("it registers again and again")
+}
+
+#[test]
+fn a_rollout_that_needs_no_room_passes_128_that_wait_for_some() -> Result<()> {
+    let tiers = Tiers { ram: 3_000_000, ..Tiers::default() };
+    let cluster = start_joined(Spec { tiers, ..with_etcd(&[1]) })?;
+    let served = cluster.publish("served", Shape::of(2_000_000))?;
+    let server = cluster.load(0, &served)?;
+    server.served()?;
+    let large = cluster.publish("large", Shape::of(2_800_000))?;
+    let waiting = |id| {
+        let mut waiting = rollout(&format!("waiting-{id}"), json!({}));
+        waiting["model"] = json!(large.reference);
+        waiting
+    };
+    put_rollouts(&cluster, (0..128).map(waiting))?;
+    wait_until("they wait for room", || cluster.nodes[0].log().contains("load queued"))?;
+    // Longer than a search keeps its turn.
+    let (code, said) = outcome(&cluster, 0, &["prefetch", &served.reference, "--timeout", "15"])?;
+    wipe(&cluster, ["rollouts/waiting-", "rollouts/waiting."])?;
+    printed(&cluster, 0, &["prefetch", &served.reference])?;
+    known_bug("S19h", "it stands still", || assert!(code == 0, "it stands still: {said}"));
+    Ok(())
+}
+
+#[test]
+fn a_rollout_can_be_cancelled_while_the_list_is_too_long() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1]))?;
+    let (model, long_name) = (cluster.publish("m", Shape::of(1000))?, "n".repeat(10_000));
+    printed(&cluster, 0, &["prefetch", &model.reference])?;
+    put_rollouts(&cluster, (0..300).map(|id| rollout(&id.to_string(), json!({"nodes": [long_name]}))))?;
+    let (mut code, mut said) = (0, String::new());
+    wait_until("etcd answers", || {
+        (code, said) = outcome(&cluster, 0, &["prefetch", &model.reference, "--cancel"]).unwrap();
+        code == 0 || said.contains("than a fleet needs")
+    })?;
+    known_bug("S19i", "than a fleet needs", || assert!(code == 0, "{said}"));
+    Ok(())
 }
