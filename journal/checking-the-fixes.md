@@ -5,8 +5,40 @@ from the documents alone. It plays 26 stretches on fleets of up to 24 real agent
 [the list of promises](../docs/promises.md). It is not `testing/checker`, and is not in this repository.
 
 **No run showed a wrong byte, a mix, a broken lease or a lost confirmation. On a quiet machine, three runs on e23fd4a broke promise 14, as an agent panicked ([since fixed](bugs/H36-restock-keeps-stale-chunks.md)), and promise 6, in 3 of 456 trials.**
-One run on 5a61420 broke nothing, though that build mends neither. One on cd463f6 broke promise 6 once. [Testers with checkers of their own](testers.md) broke more.
+One run on 5a61420 broke nothing, though that build mends neither. One each on cd463f6 and 893ef53, the latest build checked, broke promise 6 once. [Testers with checkers of their own](testers.md) broke more.
 Before those, 0dca94f broke promises 5, 6, 11 and 15 while the machine's file locks were jammed ([S18](bugs/S18-readers-of-proc-locks.md)).
+
+## The outside check and the first reproductions on 893ef53
+
+One whole run of the check, on a fresh seed, with the first reproductions beside it, by someone who wrote none of the code. It was a release build without link-time optimisation, on 32 cores. No stretch was played again, and later commits were not checked in this way.
+**Promise 6 broke once, with a wait of 11.0 s.** No reader saw a wrong byte, a mix or a broken lease, no confirmation was lost, and nothing crashed. The rig was never starved.
+
+| seed | 552437 |
+| --- | --- |
+| load | 24 to 85, with a median of 34 |
+| calls, and `run`s among them | 19,114 and 7,805 |
+| faults | 880 |
+| promises held, broken, inconclusive | 45, 1, 0 |
+| 5. One read for each domain | held, all 59 |
+| 6. A slow node stalls nobody | **broken, 1 of 152** |
+| 14. Nothing crashes | held |
+
+All 26 stretches finished. Promises 10, 19, 20, 21, 26, 27, 34, 38, 47, 48, 54, 57, 58 and 59 are never exercised.
+
+| promise | what happened |
+| --- | --- |
+| 6 | In `collapse`, at a load of about 32, a loader's link fell to 1 Mbit/s as it began, behind a queue of 1 s, with chunks of 1 MiB. Its healthy mate, which planned for the rack, first judged it only slow, and for 3 s itself too. It had its proof 12 s after the fall, and then finished from storage, just before the rig mended the link. It was held up for 11.0 s. [P6](bugs/P6-collapsed-loader.md) covers this, at the rate and within the time that the README gives. |
+
+**Of the 144 first reproductions, 141 ran once: 138 said fixed, none showed a bug, and three failed their controls.** The three that need real engines were not run.
+
+| script | it said | what was found |
+| --- | --- | --- |
+| [H14](bugs/H14-silent-bucket.md), a silent bucket | **its control failed, though it had said fixed on 0dca94f** | The script's bucket answers `HEAD` with 501, and `tag` has sent one since [L15](bugs/L15-late-request-moves-a-tag-back.md)'s fix. So `tag` now fails on a bucket with no `HEAD`, which is part of S3. The control alone fails on cd463f6 too. A mended copy, whose bucket answers `HEAD` with 404, ran once and said fixed. |
+| [W3](bugs/W3-links-hide-late-files.md) | its control failed, as on 0dca94f | No mended copy was run, so this run says nothing of W3. |
+| A writer to etcd steals models | its control failed, as on 0dca94f | **So the ten scripts that use its old test peer prove nothing on this build either,** though the others among them count as fixed above. No mended copies were run. |
+
+The three scripts that had failed in the jam on 0dca94f all said fixed: the compile cache, the paused watcher and the scrub.
+[P5](bugs/P5-collapsed-holder.md)'s said fixed, though its first load took 13 s, which is over promise 6's 10. It had taken 11 s on 0dca94f, and P5 gives 8 to 15 s.
 
 ## The outside check on cd463f6
 

@@ -17,6 +17,8 @@ external judge, and the figure is when the last is serving. The goal is 90 s. Ea
 | FP8 | 74a7ff5, with P18's second fix | 89.2, 88.3, 88.9 | 41.9-42.4 |
 | in whole racks | fe1f93d | 84.5, 84.6, **101.3** | 34.9-38.3 |
 | in whole racks | 58ed6a6 | 84.9, 84.7, 85.3 | 37.8-39.3 |
+| in whole racks | fe1f93d again | 84.8, 84.5, 84.2 | 35.0-35.3 |
+| in whole racks | 61a949a | 84.9, 85.3, 85.1 | 37.9-38.7 |
 | with faults | fe1f93d | 86.8, 84.0, 84.4 | 37.5-40.7 |
 | with faults | bc0019a | 87.1, 85.5, 84.9 | 41.6-42.2 |
 
