@@ -14,4 +14,4 @@ A version that was mended, but not started again, fails on a node that gets noth
 **Review,** by a tester. A tester reran both first cases, and the earlier version also came back on disk, after a stall, and after a restart or a pause of the agent, but not after an `evict`. It does not come back on a node that is still trying the spoilt version when that is cancelled, is started again or expires; `status` then says so.
 
 **After the review.** The node also forgets it when it stops a replacement half-way. `an_evicted_version_is_staged_again_if_the_spoilt_one_is_cancelled_before_it_fails_there` fails without that.
-**Review,** by a tester. On real agents, a second tester saw the earlier version come back after a cancel, an expiry, repeats, a third spoilt version and a pause, and stay away when a sound replacement was cancelled or expired. With `--registry-dir` it still stays away if a target looks while a repeat is half recorded (3 of 3 runs with slow syncs); `status` then says so. And after a repeat it comes back although an operator has evicted it meanwhile (5 of 6 runs). Those are open as [L8m](L8m-repeat-seen-half-recorded.md) and [L8n](L8n-repeat-forgets-an-evict.md).
+**Review,** by a tester. On real agents, a second tester saw the earlier version come back after a cancel, an expiry, repeats, a third spoilt version and a pause, and stay away when a sound replacement was cancelled or expired. With `--registry-dir` it still stays away if a target looks while a repeat is half recorded (3 of 3 runs with slow syncs); `status` then says so. And after a repeat it comes back although an operator has evicted it meanwhile (5 of 6 runs). Those were fixed as [L8m](L8m-repeat-seen-half-recorded.md) and [L8n](L8n-repeat-forgets-an-evict.md).

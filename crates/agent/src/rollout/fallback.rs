@@ -1,6 +1,12 @@
 //! What a target does so that a replacement which fails leaves it with the earlier version, even if only one of them fits.
+//!
+//! A replacement that begins takes the blame if a copy that it replaces goes. If it ends unstaged, that copy is staged once more,
+//! when its rollout is due. Until then nothing is forgotten, so it does not matter how repeats overlap.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
 use chainload_client::{
     Refusal, RefusalKind, Stage,
@@ -20,8 +26,8 @@ const STALL_SECONDS: u32 = 30;
 pub struct Fallback {
     /// The replacements that some target has found spoilt.
     pub suspects: HashSet<String>,
-    /// Their copies went for another cause than a replacement, so they are not staged again.
-    pub given_up: HashSet<String>,
+    /// By rollout, the replacements that may have evicted its copy. No set is empty.
+    blamed: HashMap<String, HashSet<String>>,
 }
 
 impl Rollouts {
@@ -32,30 +38,43 @@ impl Rollouts {
             staging.values().filter(|(it, how)| it.model.digest == version && matches!(how, Staging::Staged));
         let ids = Vec::from_iter(staged.map(|(it, _)| it.id.clone()));
         drop(staging);
-        self.fallback.lock().given_up.extend(ids);
+        self.give_up(&ids);
     }
 
-    /// Before `new` can have evicted anything.
-    pub(super) fn note_earlier_losses(&self, new: &Rollout) {
+    pub(super) fn give_up(&self, ids: &[String]) {
+        let blamed = &mut self.fallback.lock().blamed;
+        ids.iter().for_each(|id| drop(blamed.remove(id)));
+    }
+
+    /// Before `new` can have evicted anything. A copy that has gone already, with nobody to blame, stays away.
+    pub(super) fn take_blame(&self, new: &Rollout) {
         let lost = self.lost(&new.replaces);
-        self.fallback.lock().given_up.extend(lost);
+        let blamed = &mut self.fallback.lock().blamed;
+        for id in &new.replaces {
+            if !lost.contains(id) || blamed.contains_key(id) {
+                blamed.entry(id.clone()).or_default().insert(new.id.clone());
+            }
+        }
     }
 
-    /// Has what `failed` evicted staged once more, if that is taken up again.
-    pub(super) fn forget_evicted_by(&self, failed: &Rollout) {
-        let mut lost = self.lost(&failed.replaces);
-        lost.retain(|id| !self.fallback.lock().given_up.contains(id));
-        lost.iter().for_each(|id| drop(self.staging.lock().remove(id)));
-    }
-
-    /// The same for those that are no longer `due`, and are about to be stopped half-way.
-    pub(super) fn forget_evicted_by_stopped(&self, due: &HashSet<&String>) {
-        let staging = self.staging.lock();
-        let stopped =
-            staging.values().filter(|(it, how)| matches!(how, Staging::Running) && !due.contains(&it.id));
-        let stopped = Vec::from_iter(stopped.map(|(it, _)| it.clone()));
-        drop(staging);
-        stopped.iter().for_each(|it| self.forget_evicted_by(it));
+    /// Forgets that a rollout was staged, if it is `due` and a replacement that has ended is to blame for its loss.
+    pub(super) fn settle_blame(&self, due: &HashSet<&String>) {
+        let runs = |id: &String| {
+            due.contains(id) && matches!(self.staging.lock().get(id), Some((_, Staging::Running)))
+        };
+        let blamed = &mut self.fallback.lock().blamed;
+        let ended = blamed.iter().filter(|(_, by)| !by.iter().all(runs));
+        let lost = self.lost(&Vec::from_iter(ended.map(|(id, _)| id.clone())));
+        blamed.retain(|id, by| {
+            if lost.contains(id) {
+                if !due.contains(id) {
+                    return true;
+                }
+                self.staging.lock().remove(id);
+            }
+            by.retain(runs);
+            !by.is_empty()
+        });
     }
 
     /// Ends if a suspect has its room and gets nothing. It would keep the earlier version out for as long as that lasts.
@@ -77,7 +96,7 @@ impl Rollouts {
     }
 
     /// Those that were staged here, and whose copies have gone.
-    fn lost(&self, ids: &[String]) -> Vec<String> {
+    fn lost(&self, ids: &[String]) -> HashSet<String> {
         let staged = |id| match self.staging.lock().get(id) {
             Some((rollout, Staging::Staged)) => Some(rollout.clone()),
             _ => None,

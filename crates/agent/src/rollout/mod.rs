@@ -127,8 +127,7 @@ impl Rollouts {
             let endings = HashSet::from_iter(endings.into_iter().map(|ending| ending.id));
             self.registry.end_rollouts_soon(&Vec::from_iter(&endings - &called_off));
             called_off = endings;
-            // Before a repeat begins, which would take the loss for another's doing.
-            self.forget_evicted_by_stopped(&due);
+            self.settle_blame(&due);
             let mut earlier = std::mem::take(&mut tasks);
             for rollout in recorded.into_iter().filter(|it| it.targets.include(&self.me)) {
                 // One that is done with is remembered, so that it is not staged twice.
@@ -148,7 +147,6 @@ impl Rollouts {
             let is_trying =
                 suspects.iter().any(|id| matches!(self.staging.lock().get(id), Some((_, Staging::Running))));
             self.fallback.lock().suspects = suspects;
-            self.fallback.lock().given_up.retain(|id| tasks.contains_key(id));
             tokio::select! {
                 () = sleep(BETWEEN_QUEUE_LOOKS), if is_trying => {}
                 changed = changes.changed() => changed.expect("the agent keeps its registry"),
@@ -170,7 +168,7 @@ impl Rollouts {
             });
         }
         let load = Load::begin(&self.loader, rollout.model.clone(), Priority::Prefetch);
-        self.note_earlier_losses(&rollout);
+        self.take_blame(&rollout);
         let outcome = tokio::select! {
             outcome = load.ahead_of_readers(placement) => outcome,
             refusal = self.stall_of_suspect(&rollout, &load), if is_replacement => Err(refusal),
@@ -180,11 +178,11 @@ impl Rollouts {
             Ok(()) => {
                 info!(model = %rollout.model.short(), rollout = %rollout.id, "staged");
                 self.registry.end_rollouts_soon(&rollout.replaces);
+                self.give_up(&rollout.replaces);
                 Staging::Staged
             }
             Err(refusal) => {
                 warn!(rollout = %rollout.id, cause = %refusal, "cannot stage");
-                self.forget_evicted_by(&rollout);
                 Staging::Failed(refusal)
             }
         };

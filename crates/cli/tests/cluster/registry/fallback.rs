@@ -2,7 +2,6 @@
 
 use std::{fs, path::PathBuf};
 
-use chainload_abilities::known_bug;
 use chainload_lab::{Model, Shape, Tiers};
 
 use super::{
@@ -167,12 +166,7 @@ fn an_evicted_version_is_staged_again_although_a_repeat_was_seen_half_recorded()
     fs::remove_file(&ousted.first)?;
     ousted.cancel_as_spoilt()?;
     catch_up(&ousted.cluster, "last")?;
-    let is_given_up =
-        || outcome(&ousted.cluster, 0, &["status"]).is_ok_and(|it| it.1.contains("evicted since"));
-    wait_until("it is back, or given up", || ousted.is_old_back() || is_given_up())?;
-    let is_back = ousted.is_old_back();
-    known_bug("L8m", "it has neither", || assert!(is_back, "it has neither"));
-    Ok(())
+    wait_until("it is back", || ousted.is_old_back())
 }
 
 #[test]
@@ -182,7 +176,8 @@ fn an_operators_eviction_stands_after_a_repeat_of_the_spoilt_version() -> Result
     ousted.repeat(&ousted.first)?;
     printed(&ousted.cluster, 0, &["evict", &ousted.old.reference, "--fleet"])?;
     ousted.cancel_as_spoilt()?;
-    let is_back = wait_until("it is back", || ousted.is_old_back()).is_ok();
-    known_bug("L8n", "it is back", || assert!(!is_back, "it is back"));
+    catch_up(&ousted.cluster, "last")?;
+    assert!(cached(&ousted.cluster, 0, &ousted.old).is_null(), "it is back");
+    assert!(outcome(&ousted.cluster, 0, &["status"])?.1.contains("evicted since"), "it is on its way back");
     Ok(())
 }
