@@ -44,6 +44,11 @@ pub trait StoredReplica: Deref<Target = Contents> {
         false
     }
 
+    /// The version's stable path leads to it.
+    fn has_the_path(&self) -> bool {
+        false
+    }
+
     /// What it really occupies. `None` if that cannot be told just now.
     fn measure(&self) -> Option<Space>;
 

@@ -199,14 +199,22 @@ impl<R: StoredReplica> Version<R> {
         }
     }
 
+    /// A server with no lease may be using this copy, by the version's path.
+    pub fn is_pinned_to(&self, replica: &R) -> bool {
+        self.pinned && replica.is_complete() && replica.has_the_path()
+    }
+
     /// It has no chunks, or someone has deleted it, or a promotion or demotion has left it behind.
     pub fn is_useless(&self, entry: &Entry<R>) -> bool {
         let (replica, held) = (&entry.replica, entry.replica.held());
-        // Of two equal copies the later stays, but a pin undoes a demotion.
-        let rank = |it: &R| (self.pinned.then_some(it.layout.space[Tier::Accel]), it.id);
+        // Of two equal copies the later stays, but a pin keeps the path, and undoes a demotion.
+        let rank =
+            |it: &R| (self.is_pinned_to(it), self.pinned.then_some(it.layout.space[Tier::Accel]), it.id);
         let covers_it = |other: &Entry<R>| {
             let theirs = other.replica.held();
-            held.is_subset(&theirs) && (rank(&other.replica) > rank(replica) || held.len() < theirs.len())
+            other.replica.id != replica.id
+                && held.is_subset(&theirs)
+                && (held.len() < theirs.len() || rank(&other.replica) > rank(replica))
         };
         !entry.is_claimed()
             && (held.is_empty() && !replica.is_complete() && !replica.is_in_doubt()

@@ -23,7 +23,7 @@ use crate::{
         race::Race,
         restore::{Copier, Pace},
     },
-    shared::Claim,
+    shared::{Claim, Version},
     tiers::replica::Replica,
 };
 
@@ -224,9 +224,19 @@ impl Fill {
         self.replica().stable_path().link().shown()
     }
 
-    /// Returns false if a reader is using the stable path, and would lose files by it.
+    /// Returns false if a lease or a pin holds the stable path, which would lose files by it.
     pub fn show(&self, view: View) -> io::Result<bool> {
-        let _ledger = self.copier.ledger.lock();
+        let ledger = self.copier.ledger.lock();
+        let is_pinned_elsewhere = |version: &Version| {
+            version
+                .in_memory()
+                .any(|it| it.replica.id != self.replica().id && version.is_pinned_to(&it.replica))
+        };
+        if view == View::Early
+            && ledger.versions.get(&self.manifest().digest()).is_some_and(is_pinned_elsewhere)
+        {
+            return Ok(false);
+        }
         self.replica().show(view)
     }
 

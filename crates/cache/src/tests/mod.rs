@@ -17,6 +17,7 @@ mod measuring;
 mod mishaps;
 mod names;
 mod passing;
+mod pinned_path;
 mod places;
 mod polling;
 mod properties;

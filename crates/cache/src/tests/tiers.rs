@@ -341,23 +341,3 @@ fn a_resolved_file_has_its_neighbours_whatever_their_paths() {
     };
     chainload_abilities::known_bug("W3c", "some are missing", || block_on(test));
 }
-
-#[test]
-fn a_pinned_version_keeps_its_path_if_the_agent_dies_as_a_prefetch_ends() {
-    let test = async {
-        let (node, model) = (Node::new([ONE, ONE, 0]), Model::new("a"));
-        let cache = node.open();
-        let fill = cache.admit(model.request(Placement::Only(Ram)), |_| {}).await.unwrap();
-        model.finish(fill.clone()).await;
-        cache.manage().pin(model.digest()).unwrap();
-        let path = fill.stable_path();
-        assert!(fill.show(View::Whole).unwrap() && path.exists());
-        drop(fill);
-        let prefetch = Request { priority: Priority::Prefetch, ..model.request(ACCEL) };
-        cache.admit(prefetch, |_| {}).await.unwrap().restore().await.unwrap();
-        drop(cache);
-        settle(&node.open());
-        assert!(path.exists(), "it has no path");
-    };
-    chainload_abilities::known_bug("H20d", "it has no path", || block_on(test));
-}

@@ -388,6 +388,10 @@ impl StoredReplica for Replica {
         self.on_disk.as_ref().is_some_and(|copy| !copy.unreadable().is_empty())
     }
 
+    fn has_the_path(&self) -> bool {
+        !self.is_on_disk() && self.stable_path().leads_here()
+    }
+
     fn measure(&self) -> Option<Space> {
         if let Some(copy) = &self.on_disk {
             let occupied = copy.occupied(!self.watchdog.is_hanging());

@@ -46,6 +46,11 @@ impl StablePath<'_> {
         self.links.join(self.digest.to_string())
     }
 
+    pub fn leads_here(&self) -> bool {
+        fs::read_link(self.link())
+            .is_ok_and(|it| it.parent().and_then(Path::file_name) == self.home.file_name())
+    }
+
     /// Points it to this replica. Returns false instead if that would take files away from a reader.
     pub fn show(&self, view: View, before_moving: impl FnOnce() -> io::Result<()>) -> io::Result<bool> {
         let (link, folder) = (self.link(), if view == View::Whole { MODEL } else { EARLY });

@@ -1,0 +1,59 @@
+//! A pinned version's path, which a server may use with no lease, while the version moves to the accelerator.
+
+use std::path::PathBuf;
+
+use super::rig::*;
+use crate::{Tier::*, *};
+
+async fn pinned_in_ram() -> (Node, Cache, Model, PathBuf) {
+    let (node, model) = (Node::new([ONE, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    let fill = cache.admit(model.request(Placement::Only(Ram)), |_| {}).await.unwrap();
+    model.finish(fill.clone()).await;
+    cache.manage().pin(model.digest()).unwrap();
+    assert!(fill.show(View::Whole).unwrap());
+    (node, cache, model, fill.stable_path())
+}
+
+fn prefetch(model: &Model) -> Request {
+    Request { priority: Priority::Prefetch, ..model.request(ACCEL) }
+}
+
+#[tokio::test]
+async fn a_pinned_version_keeps_its_path_if_the_agent_dies_as_a_prefetch_ends() {
+    let (node, cache, model, path) = pinned_in_ram().await;
+    cache.admit(prefetch(&model), |_| {}).await.unwrap().restore().await.unwrap();
+    drop(cache);
+    let cache = node.open();
+    settle(&cache);
+    assert!(path.exists(), "it has no path");
+    model.check(&path);
+    assert_eq!(model.tiers(&cache), [Ram]);
+}
+
+#[tokio::test]
+async fn its_old_copy_goes_only_once_the_path_has_moved() {
+    let (_node, cache, model, path) = pinned_in_ram().await;
+    let fill = cache.admit(prefetch(&model), |_| {}).await.unwrap();
+    fill.restore().await.unwrap();
+    fill.seal().await.unwrap();
+    settle(&cache);
+    assert!(path.exists(), "it has no path");
+    assert!(fill.show(View::Whole).unwrap());
+    drop(fill);
+    settle(&cache);
+    model.check(&path);
+    assert_eq!(model.tiers(&cache), [Accel]);
+}
+
+#[tokio::test]
+async fn an_early_reader_does_not_take_its_path_to_an_unfinished_copy() {
+    let (_node, cache, model, path) = pinned_in_ram().await;
+    let fill = cache.admit(model.request(ACCEL), |_| {}).await.unwrap();
+    fill.open_early().await.unwrap();
+    fill.show(View::Early).unwrap();
+    drop(fill);
+    settle(&cache);
+    assert!(path.exists(), "it has no path");
+    model.check(&path);
+}
