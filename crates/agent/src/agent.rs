@@ -23,6 +23,7 @@ use crate::{
     fleet::{Commander, Surveyor},
     loads::{Loader, SlowDisk, early::EarlyLoads},
     manage::Manager,
+    order::Order,
     ports,
     report::Reporter,
     resolve::Resolver,
@@ -98,14 +99,16 @@ impl Agent {
             slow_disk,
             config.restore_from_peers,
         ));
+        let order = Order::default();
         let rollouts = Arc::new(Rollouts::new(
             me.clone(),
             registry.clone(),
             store.clone(),
             cache.clone(),
             loader.clone(),
+            order.clone(),
         ));
-        let manager = Manager::new(me.clone(), cache.clone(), loader.table.clone(), rollouts.clone());
+        let manager = Manager::new(me.clone(), cache.clone(), loader.table.clone(), rollouts.clone(), order);
         let resolver = Resolver {
             node: me.node.clone(),
             store: store.clone(),

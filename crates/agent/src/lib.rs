@@ -11,6 +11,7 @@ mod fleet;
 mod loads;
 mod manage;
 mod monitoring;
+mod order;
 mod ports;
 mod reload;
 mod report;

@@ -20,6 +20,7 @@ use tokio::{
 use crate::{
     blocking,
     loads::{LoadState, LoadTable},
+    order::{Order, Subject, Wish},
     refusal,
     rollout::Rollouts,
 };
@@ -28,6 +29,10 @@ use crate::{
 const COMMANDS_AT_ONCE: usize = 16;
 /// For a load whose readers have gone to notice that, and let go. It looks at least twice a second.
 const PAUSES_FOR_ABANDONED_LOADS: [Duration; 8] = [Duration::from_millis(250); 8];
+/// A failure, so that any build can show it. Its words are part of the protocol.
+const OVERTAKEN: &str = "a later command overtook it; run it again if it is still meant";
+/// Each further try is owed to another's command that went through.
+const MAX_TRIES: usize = 10;
 
 #[derive(Clone)]
 pub struct Manager {
@@ -35,6 +40,7 @@ pub struct Manager {
     cache: Cache,
     loads: LoadTable,
     rollouts: Arc<Rollouts>,
+    order: Order,
     last_list: Arc<Mutex<Option<TimedList>>>,
     turns: Arc<Semaphore>,
 }
@@ -43,12 +49,13 @@ pub struct Manager {
 type TimedList = (Instant, Vec<CachedVersion>);
 
 impl Manager {
-    pub fn new(me: Member, cache: Cache, loads: LoadTable, rollouts: Arc<Rollouts>) -> Self {
+    pub fn new(me: Member, cache: Cache, loads: LoadTable, rollouts: Arc<Rollouts>, order: Order) -> Self {
         Self {
             me,
             cache,
             loads,
             rollouts,
+            order,
             last_list: Arc::default(),
             turns: Arc::new(Semaphore::new(COMMANDS_AT_ONCE)),
         }
@@ -65,7 +72,7 @@ impl Manager {
     }
 
     pub async fn manage(&self, action: Action, model: &ModelRef) -> Result<Outcome, Refusal> {
-        self.act(action, model).await.map_err(|error| {
+        let outcome = until_in_order(|| self.act(action, model, Instant::now())).await.map_err(|error| {
             let kind = match error {
                 ManageError::NotCached => RefusalKind::NotCached,
                 ManageError::Leased(_) | ManageError::Loading | ManageError::Pinned => RefusalKind::InUse,
@@ -76,21 +83,44 @@ impl Manager {
                 | ManageError::Io(_) => RefusalKind::Failed,
             };
             refusal(&self.me, kind, model, error)
-        })
+        })?;
+        match outcome {
+            Outcome::Failed(cause) => Err(refusal(&self.me, RefusalKind::Failed, model, cause)),
+            outcome => Ok(outcome),
+        }
     }
 
-    pub async fn act(&self, action: Action, model: &ModelRef) -> Result<Outcome, ManageError> {
+    /// `given` is the command's time, as [`Order`] means it.
+    pub async fn act(
+        &self,
+        action: Action,
+        model: &ModelRef,
+        given: Instant,
+    ) -> Result<Outcome, ManageError> {
         let is_wanted = |load: &LoadState| load.model.digest == model.digest && !load.ends_with_leases;
         for pause in PAUSES_FOR_ABANDONED_LOADS {
-            match self.act_once(action, model).await {
+            match self.act_once(action, model, given).await {
                 Err(ManageError::Loading) if !self.loads.states().iter().any(is_wanted) => sleep(pause).await,
                 outcome => return outcome,
             }
         }
-        self.act_once(action, model).await
+        self.act_once(action, model, given).await
     }
 
-    async fn act_once(&self, action: Action, model: &ModelRef) -> Result<Outcome, ManageError> {
+    async fn act_once(
+        &self,
+        action: Action,
+        model: &ModelRef,
+        given: Instant,
+    ) -> Result<Outcome, ManageError> {
+        let mut in_order = None;
+        if let Some((subject, wish)) = wish_of(action, model.digest) {
+            in_order = self.order.turn(subject, wish, given).await;
+            if in_order.is_none() {
+                tracing::info!(?action, model = %model.short(), "command overtaken");
+                return Ok(Outcome::Failed(OVERTAKEN.into()));
+            }
+        }
         let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
         let (cache, digest) = (self.cache.clone(), model.digest);
         let (loads, rollouts) = (self.loads.clone(), self.rollouts.clone());
@@ -115,9 +145,32 @@ impl Manager {
                 Err(refusal) => Err(refusal),
             },
         };
-        let (what, outcome) = chainload_cache::apart(move || (act(), turn).0).await??;
+        let (what, outcome) = chainload_cache::apart(move || (act(), turn, in_order).0).await??;
         tracing::info!(model = %model.short(), "{what} on request");
         Ok(outcome)
+    }
+}
+
+/// Gives a command afresh if it was overtaken. Its client must be seen to be there before each step of this.
+pub async fn until_in_order<E, F>(give: impl Fn() -> F) -> Result<Outcome, E>
+where
+    F: Future<Output = Result<Outcome, E>>,
+{
+    for _ in 1..MAX_TRIES {
+        match give().await? {
+            Outcome::Failed(cause) if cause == OVERTAKEN => {}
+            outcome => return Ok(outcome),
+        }
+    }
+    give().await
+}
+
+fn wish_of(action: Action, digest: Digest) -> Option<(Subject, Wish)> {
+    match action {
+        Action::Pin => Some((Subject::Pin(digest), Wish::Keep)),
+        Action::Unpin => Some((Subject::Pin(digest), Wish::Remove)),
+        Action::Evict => Some((Subject::Copy(digest), Wish::Remove)),
+        Action::EvictDryRun => None,
     }
 }
 

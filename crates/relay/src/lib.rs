@@ -18,6 +18,7 @@ use std::{
     io,
     net::SocketAddr,
     sync::{Arc, OnceLock},
+    time::Instant,
 };
 
 pub use background::Awaited;
@@ -98,7 +99,7 @@ pub struct TransferStatus {
 #[derive(Clone)]
 pub struct Relay(Arc<Shared>);
 
-type Answerer = Box<dyn Fn(Vec<u8>) -> BoxFuture<'static, Vec<u8>> + Send + Sync>;
+type Answerer = Box<dyn Fn(Vec<u8>, Instant) -> BoxFuture<'static, Vec<u8>> + Send + Sync>;
 
 struct Shared {
     /// Where peers reach us.
@@ -216,10 +217,10 @@ impl Relay {
         self.0.counters.list()
     }
 
-    /// Sets how this agent answers [`Self::ask`]. Only the first call counts.
+    /// Sets how this agent answers [`Self::ask`], given the question and when it picked up. Only the first call counts.
     pub fn answer_with(
         &self,
-        answer: impl Fn(Vec<u8>) -> BoxFuture<'static, Vec<u8>> + Send + Sync + 'static,
+        answer: impl Fn(Vec<u8>, Instant) -> BoxFuture<'static, Vec<u8>> + Send + Sync + 'static,
     ) {
         _ = self.0.answerer.set(Box::new(answer));
     }

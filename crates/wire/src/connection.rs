@@ -3,6 +3,7 @@ use std::io::{self, IoSlice};
 use std::os::unix::fs::FileExt;
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 use rustix::net::SendFlags;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
@@ -21,6 +22,7 @@ const ENCRYPT_BYTES: usize = 64 * 1024;
 pub struct Connection {
     stream: Stream,
     protocol: u16,
+    picked_up: Instant,
 }
 
 #[derive(Debug)]
@@ -38,16 +40,25 @@ pub struct Detached {
 
 impl Connection {
     pub(crate) fn plain(tcp: TcpStream, protocol: u16) -> Self {
-        Self { stream: Stream::Plain(Socket::new(tcp)), protocol }
+        Self { stream: Stream::Plain(Socket::new(tcp)), protocol, picked_up: Instant::now() }
     }
 
     pub(crate) fn encrypted(stream: Encrypted, protocol: u16) -> Self {
-        Self { stream: Stream::Encrypted(Box::new(stream)), protocol }
+        Self { stream: Stream::Encrypted(Box::new(stream)), protocol, picked_up: Instant::now() }
+    }
+
+    pub(crate) fn picked_up_at(self, picked_up: Instant) -> Self {
+        Self { picked_up, ..self }
     }
 
     /// The version that both ends speak here: [`crate::PROTOCOL_VERSION`], or the one before it.
     pub fn protocol(&self) -> u16 {
         self.protocol
+    }
+
+    /// For a call that we accepted, a time before the caller could send anything but its greeting.
+    pub fn picked_up(&self) -> Instant {
+        self.picked_up
     }
 
     pub fn is_encrypted(&self) -> bool {

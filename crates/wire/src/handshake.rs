@@ -25,6 +25,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use rustix::rand::{GetRandomFlags, getrandom};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
@@ -80,6 +81,7 @@ pub(crate) struct Caller {
     protocol: u16,
     mode: Mode,
     greetings: Vec<u8>,
+    picked_up: Instant,
 }
 
 impl Caller {
@@ -120,11 +122,12 @@ impl Caller {
             }
             Ok((key, protocol, [opening, ours.bytes()].concat()))
         });
+        let picked_up = Instant::now();
         // A refused agent still gets our greeting, from which it can tell its operator what is wrong.
         let answer = verdict.as_ref().map_or(NO_PROOF, |(key, _, all)| key.prove("answer", &[all]).into());
         tcp.write_all(&[&ours.bytes()[..], &answer].concat()).await?;
         let (key, protocol, greetings) = verdict?;
-        Ok(Self { tcp, credentials, key, protocol, mode: ours.mode, greetings })
+        Ok(Self { tcp, credentials, key, protocol, mode: ours.mode, greetings, picked_up })
     }
 
     /// No dialer sends the same one twice.
@@ -139,17 +142,17 @@ impl Caller {
 
     /// The listener's second step.
     pub async fn admit(self) -> Result<Connection, WireError> {
-        let Self { mut tcp, credentials, key, protocol, mode, greetings } = self;
+        let Self { mut tcp, credentials, key, protocol, mode, greetings, picked_up } = self;
         let Some(tls) = mode.tls(&credentials)? else {
             check(read_array(&mut tcp).await?, key.prove("dialer", &[&greetings]))?;
-            return Ok(Connection::plain(tcp, protocol));
+            return Ok(Connection::plain(tcp, protocol).picked_up_at(picked_up));
         };
         let mut stream = tls.accept(tcp).await.map_err(blame_tls)?;
         let session = channel_binding(&stream)?;
         check(read_array(&mut stream).await?, key.prove("dialer", &[&greetings, &session]))?;
         stream.write_all(key.prove("listener", &[&greetings, &session]).as_bytes()).await?;
         stream.flush().await?;
-        Ok(Connection::encrypted(stream, protocol))
+        Ok(Connection::encrypted(stream, protocol).picked_up_at(picked_up))
     }
 }
 

@@ -74,7 +74,7 @@ impl Rig {
                 store,
                 view,
             )
-            .answer_with(|question| Box::pin(async { question }));
+            .answer_with(|question, _| Box::pin(async { question }));
             (guarded, TcpListener::bind(anywhere).await.expect("a port"), relay, views)
         });
         Self { guarded, impostor, relay, dialer, _views: views, runtime, _root: root }

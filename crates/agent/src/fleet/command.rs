@@ -1,8 +1,11 @@
-//! `pin`, `unpin` and `evict` on many nodes. The asked agent tells each node itself, once, and nothing is stored.
+//! `pin`, `unpin` and `evict` on many nodes. The asked agent tells each node itself, and nothing is stored.
 //! Status goes through a delegate and tries another if that one is silent, but a delegate that was only
 //! paused would repeat a command long after the operator had moved on.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::HashSet,
+    time::{Duration, Instant},
+};
 
 use chainload_cache::ManageError;
 use chainload_client::{
@@ -21,7 +24,7 @@ use super::{
     members::Fleet,
     question::{MAX_QUESTIONS_AT_ONCE, Question},
 };
-use crate::manage::Manager;
+use crate::manage::{Manager, until_in_order};
 
 /// A call that is not picked up by now is dropped, and tells nothing.
 const PICK_UP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -38,6 +41,8 @@ pub struct Commander {
     pub surveyor: Surveyor,
 }
 
+struct Silence;
+
 impl Commander {
     pub async fn command(&self, action: Action, model: &ModelRef, targets: &Targets) -> Report {
         let mut fleet = Fleet::find(&self.me, &self.registry, &self.relay, targets).await;
@@ -51,7 +56,7 @@ impl Commander {
         fleet.rollouts.retain(is_meant);
         tracing::info!(?action, model = %model.short(), nodes = fleet.members.len(), "commanding the fleet");
         let commands = stream::iter(fleet.members).map(|member| async move {
-            let outcome = self.tell(&member, action, model).await;
+            let outcome = until_in_order(|| self.tell(&member, action, model)).await;
             (member, outcome.unwrap_or(Outcome::NoAnswer))
         });
         let outcomes = commands.buffer_unordered(MAX_QUESTIONS_AT_ONCE).collect().await;
@@ -65,6 +70,7 @@ impl Commander {
         model: &ModelRef,
         node: &str,
         domain: &str,
+        picked_up: Instant,
     ) -> Outcome {
         if !self.security.authenticates() {
             return Outcome::Failed("an --insecure agent takes no commands from the network".into());
@@ -72,12 +78,12 @@ impl Commander {
         if (node, domain) != (&self.me.node, &self.me.domain) {
             return Outcome::Failed(format!("its address leads to {} in {}", self.me.node, self.me.domain));
         }
-        self.obey(action, model).await
+        self.obey(action, model, picked_up).await
     }
 
-    async fn tell(&self, member: &Member, action: Action, model: &ModelRef) -> Option<Outcome> {
+    async fn tell(&self, member: &Member, action: Action, model: &ModelRef) -> Result<Outcome, Silence> {
         if *member == self.me {
-            return Some(self.obey(action, model).await);
+            return Ok(self.obey(action, model, Instant::now()).await);
         }
         let Member { node, domain, addr } = member.clone();
         let question = Question::Command { action, model: model.clone(), node, domain }.encode();
@@ -87,14 +93,15 @@ impl Commander {
             // A thousand calls at once make some late. This one has not been told, so it cannot act twice.
             _ => {
                 tracing::debug!(%addr, "calling again");
-                call().await.ok()?.ok()?
+                call().await.ok().and_then(Result::ok).ok_or(Silence)?
             }
         };
-        serde_json::from_slice(&timeout(OUTCOME_TIMEOUT, answer).await.ok()?.ok()?).ok()
+        let answer = timeout(OUTCOME_TIMEOUT, answer).await.ok().and_then(Result::ok);
+        answer.and_then(|it| serde_json::from_slice(&it).ok()).ok_or(Silence)
     }
 
-    async fn obey(&self, action: Action, model: &ModelRef) -> Outcome {
-        match self.manager.act(action, model).await {
+    async fn obey(&self, action: Action, model: &ModelRef, given: Instant) -> Outcome {
+        match self.manager.act(action, model, given).await {
             Ok(outcome) => outcome,
             Err(ManageError::NotCached) => Outcome::NotCached,
             Err(ManageError::Leased(_)) => Outcome::Leased,

@@ -17,7 +17,7 @@ use self::{enrol::Enroller, question::Question};
 pub fn answer_peers(relay: &Relay, surveyor: Surveyor, commander: Commander) {
     let enroller = Enroller::new(surveyor.registry.clone(), relay.clone());
     tokio::spawn(enroller.clone().make_known(surveyor.me.clone()));
-    relay.answer_with(move |question| {
+    relay.answer_with(move |question, picked_up| {
         let (surveyor, commander, enroller) = (surveyor.clone(), commander.clone(), enroller.clone());
         async move {
             match Question::decode(&question) {
@@ -25,7 +25,7 @@ pub fn answer_peers(relay: &Relay, surveyor: Surveyor, commander: Commander) {
                     surveyor.answer_peer(others, with_versions).await
                 }
                 Some(Question::Command { action, model, node, domain }) => {
-                    let outcome = commander.obey_peer(action, &model, &node, &domain).await;
+                    let outcome = commander.obey_peer(action, &model, &node, &domain, picked_up).await;
                     serde_json::to_vec(&outcome).expect("it is plain data")
                 }
                 Some(Question::Identity) => serde_json::to_vec(&commander.me).expect("it is plain data"),

@@ -35,6 +35,7 @@ use self::{ending::Ending, fallback::Fallback};
 use crate::{
     loads::{Load, Loader},
     manage::describe,
+    order::{Order, Subject, Wish},
     refusal,
 };
 
@@ -56,6 +57,7 @@ pub struct Rollouts {
     store: Store,
     cache: Cache,
     loader: Arc<Loader>,
+    order: Order,
     /// How far this node has come with each rollout that concerns it.
     staging: Mutex<BTreeMap<String, (Rollout, Staging)>>,
     fallback: Mutex<Fallback>,
@@ -65,7 +67,14 @@ pub struct Rollouts {
 }
 
 impl Rollouts {
-    pub fn new(me: Member, registry: Registry, store: Store, cache: Cache, loader: Arc<Loader>) -> Self {
+    pub fn new(
+        me: Member,
+        registry: Registry,
+        store: Store,
+        cache: Cache,
+        loader: Arc<Loader>,
+        order: Order,
+    ) -> Self {
         let turns = Semaphore::new(MAX_STAGING).into();
         Self {
             me,
@@ -73,6 +82,7 @@ impl Rollouts {
             store,
             cache,
             loader,
+            order,
             staging: Mutex::default(),
             fallback: Mutex::default(),
             finished: Notify::new(),
@@ -176,6 +186,8 @@ impl Rollouts {
         drop((load, turn));
         let staging = match outcome {
             Ok(()) => {
+                // An `evict` from before must be over, or never begin, once we say so.
+                self.order.turn(Subject::Copy(digest), Wish::Keep, Instant::now()).await;
                 info!(model = %rollout.model.short(), rollout = %rollout.id, "staged");
                 self.registry.end_rollouts_soon(&rollout.replaces);
                 self.give_up(&rollout.replaces);

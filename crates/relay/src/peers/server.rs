@@ -96,7 +96,8 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
         Hello::Ask(question) => {
             let _turn = shared.allowances.of(&connection, Use::Questions)?.take(1).await;
             if let Some(answerer) = shared.answerer.get() {
-                unless_abandoned(frame::write(&mut connection, &answerer(question).await)).await?;
+                let answer = answerer(question, connection.picked_up()).await;
+                unless_abandoned(frame::write(&mut connection, &answer)).await?;
             }
         }
     }

@@ -7,10 +7,9 @@ use std::{
     os::unix::net::UnixStream,
     sync::mpsc,
     thread,
-    time::{Duration, Instant},
 };
 
-use chainload_lab::{Fault, Shape};
+use chainload_lab::{Fault, Model, Shape};
 
 use super::{rollouts::wanted, *};
 use crate::{
@@ -93,46 +92,110 @@ fn a_client_that_has_only_ceased_to_send_is_obeyed() -> Result<()> {
     Ok(())
 }
 
+/// Node 1 has the version, and commands for it are held up on their way.
+struct HeldUp {
+    _peer: Background,
+    cluster: Cluster,
+    model: Model,
+    held: mpsc::Receiver<Held>,
+}
+
+struct Held {
+    far: TcpStream,
+    command: Vec<u8>,
+    answers: thread::JoinHandle<io::Result<u64>>,
+}
+
+impl Held {
+    /// Returns once the peer has answered, or has hung up.
+    fn deliver(mut self) -> Result<()> {
+        _ = self.far.write_all(&self.command);
+        wait_until("it is done with", || self.answers.is_finished())
+    }
+}
+
+impl HeldUp {
+    fn new() -> Result<Self> {
+        let cluster = Cluster::without_agents(Spec::new(BINARY, &[2]))?;
+        let proxy = TcpListener::bind("127.0.0.1:0")?;
+        let (addr, peer) = (proxy.local_addr()?.to_string(), flag(&cluster, 1, "--listen"));
+        let _peer =
+            start(&cluster, 1, agent_with(&cluster, 1, &[("--advertise", &addr)]).arg("--trust-proxy"))?;
+        let model = cluster.publish("llama", Shape::of(1000))?;
+        printed(&cluster, 1, &["run", &model.reference, "--", "true"])?;
+        let (name, (hold, held)) = (cluster.nodes[1].name.clone(), mpsc::channel());
+        thread::spawn(move || {
+            for near in proxy.incoming().flatten() {
+                let (peer, name, hold) = (peer.clone(), name.clone(), hold.clone());
+                thread::spawn(move || pass_until(&name, near, TcpStream::connect(peer)?, &hold));
+            }
+        });
+        cluster.start_agents([0])?;
+        wait_until("both have joined", || {
+            crate::cli::json(&cluster, 0, "status").is_ok_and(|it| it["nodes"][1].is_object())
+        })?;
+        Ok(Self { _peer, cluster, model, held })
+    }
+
+    fn give(&self, action: &str) -> Result<UnixStream> {
+        let (model, targets) = (&self.model.reference, json!({"nodes": [self.cluster.nodes[1].name]}));
+        send(
+            &self.cluster,
+            0,
+            json!({"op": "command_fleet", "action": action, "model": model, "targets": targets}),
+        )
+    }
+
+    /// The client of `late` goes, `later` is confirmed, and then `late` arrives. `holds` must still be so.
+    fn overtake(&self, late: &str, later: &[&str], holds: impl Fn(&Value) -> bool) -> Result<()> {
+        // The peer waits 3 s for the command, which a busy machine may miss.
+        for _ in 0..10 {
+            let client = self.give(late)?;
+            let command = self.held.recv_timeout(chainload_lab::PATIENCE)?;
+            drop(client);
+            printed(&self.cluster, 1, &[later, &[&self.model.reference]].concat())?;
+            command.deliver()?;
+            ensure!(holds(&cached(&self.cluster, 1, &self.model)), "it was undone");
+        }
+        Ok(())
+    }
+}
+
 #[test]
 fn a_command_that_is_on_its_way_to_a_peer_does_not_undo_a_later_one() -> Result<()> {
-    let cluster = Cluster::without_agents(Spec::new(BINARY, &[2]))?;
-    let proxy = TcpListener::bind("127.0.0.1:0")?;
-    let (addr, peer) = (proxy.local_addr()?.to_string(), flag(&cluster, 1, "--listen"));
-    let _peer = start(&cluster, 1, agent_with(&cluster, 1, &[("--advertise", &addr)]).arg("--trust-proxy"))?;
-    let model = cluster.publish("llama", Shape::of(1000))?;
-    let server = cluster.load(1, &model)?;
-    server.served()?;
-    printed(&cluster, 1, &["pin", &model.reference])?;
-    let (name, (hold, held)) = (cluster.nodes[1].name.clone(), mpsc::channel());
-    thread::spawn(move || {
-        for near in proxy.incoming().flatten() {
-            let (peer, name, hold) = (peer.clone(), name.clone(), hold.clone());
-            thread::spawn(move || pass_until(&name, near, TcpStream::connect(peer)?, &hold));
-        }
-    });
-    cluster.start_agents([0])?;
-    wait_until("both have joined", || {
-        crate::cli::json(&cluster, 0, "status").is_ok_and(|it| it["nodes"][1].is_object())
-    })?;
+    HeldUp::new()?.overtake("unpin", &["pin"], |it| it["pinned"] == true)
+}
 
-    let targets = json!({"nodes": [cluster.nodes[1].name]});
-    let unpin =
-        json!({"op": "command_fleet", "action": "unpin", "model": model.reference, "targets": targets});
-    let is_undone = || -> Result<bool> {
-        let client = send(&cluster, 0, unpin.clone())?;
-        let (mut far, command) = held.recv_timeout(chainload_lab::PATIENCE)?;
-        drop(client);
-        printed(&cluster, 1, &["pin", &model.reference])?;
-        _ = far.write_all(&command);
-        let sent = Instant::now();
-        let is_unpinned = || cached(&cluster, 1, &model)["pinned"] == false;
-        wait_until("it has had time to act", || is_unpinned() || sent.elapsed() > Duration::from_secs(5))?;
-        Ok(is_unpinned())
-    };
+#[test]
+fn nor_does_such_an_evict_undo_a_later_prefetch() -> Result<()> {
+    let held_up = HeldUp::new()?;
+    let node = format!("--nodes={}", held_up.cluster.nodes[1].name);
+    held_up.overtake("evict", &["prefetch", &node], |it| it["ready"] == true)
+}
+
+#[test]
+fn one_that_is_overtaken_while_its_client_waits_is_given_again() -> Result<()> {
+    let held_up = HeldUp::new()?;
+    let HeldUp { cluster, model, held, .. } = &held_up;
     // The peer waits 3 s for the command, which a busy machine may miss.
-    let is_undone = (0..10).any(|_| is_undone().unwrap());
-    chainload_abilities::known_bug("L10d", "it was undone", || assert!(!is_undone, "it was undone"));
-    Ok(())
+    for _ in 0..10 {
+        let client = held_up.give("unpin")?;
+        let command = held.recv_timeout(chainload_lab::PATIENCE)?;
+        printed(cluster, 1, &["pin", &model.reference])?;
+        command.deliver()?;
+        let reply = thread::spawn(|| BufReader::new(client).lines().next());
+        wait_until("it is answered", || {
+            held.try_iter().for_each(|command| command.deliver().unwrap());
+            reply.is_finished()
+        })?;
+        let reply = reply.join().unwrap().context("no reply")??;
+        if !reply.contains("no_answer") {
+            assert!(reply.contains("done"), "{reply}");
+            assert_eq!(cached(cluster, 1, model)["pinned"], false);
+            return Ok(());
+        }
+    }
+    anyhow::bail!("the peer never answered")
 }
 
 /// Passes a call on, but hands over a message that names the node, as only a command does.
@@ -140,16 +203,16 @@ fn pass_until(
     node: &str,
     mut near: TcpStream,
     mut far: TcpStream,
-    hold: &mpsc::Sender<(TcpStream, Vec<u8>)>,
+    hold: &mpsc::Sender<Held>,
 ) -> io::Result<()> {
     let (mut answers, mut back, mut buffer) = (far.try_clone()?, near.try_clone()?, [0; 4096]);
-    thread::spawn(move || io::copy(&mut answers, &mut back));
+    let answers = thread::spawn(move || io::copy(&mut answers, &mut back));
     loop {
         let count = near.read(&mut buffer)?;
         match &buffer[..count] {
             [] => return far.shutdown(Shutdown::Both),
             bytes if gate::contains(bytes, node) && gate::contains(bytes, "llama") => {
-                return hold.send((far, bytes.to_vec())).map_err(io::Error::other);
+                return hold.send(Held { far, command: bytes.to_vec(), answers }).map_err(io::Error::other);
             }
             bytes => far.write_all(bytes)?,
         }
