@@ -9,10 +9,17 @@ This came with [L5d](L5d-disk-folder-replaced.md) and [L5e](L5e-late-disk-is-not
 **Cause.** [The note](L5i-unpin-undone-across-a-mount.md) lands on the same side of the mount as the pin that was removed, so it is hidden whenever the other pin shows.
 
 **Fix.** Once the agent has seen the disk tier's folder change, which takes a second, `unpin` leaves a note in memory too. That ends with a reboot, so a pin on the other side can still come back after one.
-Curing that means dropping pins that are in force when a disk is mounted. It has not been tried, since a mistake there would lose a pin, which is worse.
 
 **Test.** In `crates/cache/src/tests/remount.rs`: `an_unpin_holds_when_a_mount_hides_its_note` fails without the fix. `an_unpin_holds_when_a_mount_hides_its_note_after_a_reboot` is expected to fail.
 
 **Cost.** An empty file in each memory tier for each such `unpin`.
 
 **Review,** by a tester. In 25 orders of pins, unpins, mounts, kills and reboots on ext4, 22 of them with `--state-dir` on the tier's disk, no confirmed pin was lost, and an `unpin` came undone only after a reboot or when it came at once after the unmount. In that last case a second `unpin` 3 s later did not help either while the disk was still away, 3 times of 3, so it must be repeated after the mount.
+
+**After the review.** The agent also remembers each `unpin` itself. So one holds that comes at once after the unmount, or before a late mount, if the same agent sees the disk mounted.
+`and_when_the_agent_has_yet_to_see_that_the_disk_is_away` fails without that.
+
+**Still open,** if the agent restarts before the mount, or the node reboots. An `unpin` with the disk mounted left the names, sizes and times beneath it as they were. So an agent that boots without the disk sees just what it would see of a pin in force, and no rule can tell the two apart.
+
+**Tried, and not kept.** At a mount, the agent dropped each pin that was older than a note that had just come into sight. That did not end the undone pin, which the boot had written anew.
+And with the clock set back an hour it dropped a pin that had been confirmed since the boot, because that `pin` could not reach the hidden note. A lost pin is worse.

@@ -120,7 +120,10 @@ impl Manager {
     /// Blocks, but not for long. The tiers are told even if the ledger knows of no pin: an earlier try may have failed.
     pub fn unpin(&self, digest: Digest) -> Result<(), ManageError> {
         let (began, _running) = (SystemTime::now(), self.commands.begin());
-        let is_known = self.ledger.lock().set_pinned(digest, false).is_some();
+        let mut ledger = self.ledger.lock();
+        let is_known = ledger.set_pinned(digest, false).is_some();
+        ledger.unpinned_at.extend(is_known.then_some((digest, began)));
+        drop(ledger);
         let was_recorded = self.record_pin(digest)?;
         let ledger = self.ledger.lock();
         let reached_enough = ledger.tiers.root(Tier::Disk).is_some() && ledger.tiers.links().is_some();
@@ -168,6 +171,7 @@ impl Manager {
             }
         }
         ledger.give_up_unread(|it, _| it == digest);
+        ledger.evicted_at.extend(was_cached.then(|| (digest, SystemTime::now())));
         let later_ids = ledger.next_id;
         // Whatever the ledger knew: an earlier eviction may have failed, or not be durable yet.
         let withdrawn =

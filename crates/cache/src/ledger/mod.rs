@@ -11,7 +11,7 @@ pub(crate) mod plan;
 pub(crate) mod rise;
 pub(crate) mod version;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
 
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use tokio::sync::{broadcast, watch};
@@ -43,6 +43,9 @@ pub struct Ledger<M: TierBackend> {
     pub(crate) unread: Vec<(Digest, <M::Replica as StoredReplica>::Removal)>,
     /// Whether or not their versions have a replica.
     pub(crate) pins: BTreeMap<Digest, ModelRef>,
+    /// What an operator has undone under this agent, and not asked for again. A disk may be mounted that lacks the news.
+    pub(crate) unpinned_at: BTreeMap<Digest, SystemTime>,
+    pub(crate) evicted_at: BTreeMap<Digest, SystemTime>,
     pub(crate) queue: Queue,
     pub(crate) policy: Box<dyn Policy>,
     pub(crate) counters: Counters,
@@ -67,6 +70,8 @@ impl<M: TierBackend> Ledger<M> {
             removals: Vec::new(),
             unread: Vec::new(),
             pins: BTreeMap::new(),
+            unpinned_at: BTreeMap::new(),
+            evicted_at: BTreeMap::new(),
             queue: Queue::default(),
             policy,
             counters: Counters::default(),
@@ -115,6 +120,7 @@ impl<M: TierBackend> Ledger<M> {
         let model = self.pins.remove(&digest).or(cached)?;
         if pinned {
             self.pins.insert(digest, model.clone());
+            self.unpinned_at.remove(&digest);
         }
         Some(model)
     }
@@ -304,6 +310,7 @@ impl<M: TierBackend> Ledger<M> {
 
     fn insert(&mut self, replica: M::Replica) -> &mut Entry<M::Replica> {
         self.next_id = self.next_id.max(replica.id + 1);
+        self.evicted_at.remove(&replica.manifest.digest());
         let (manifest, charge) = (&replica.manifest, replica.layout.space);
         let in_ram = || Sizes::new(manifest, self.tiers.granules()).whole(Tier::Ram)[Tier::Ram];
         let demoted_bytes = (charge[Tier::Accel] > 0).then(in_ram);

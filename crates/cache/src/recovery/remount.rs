@@ -80,7 +80,17 @@ pub(crate) fn take_up_disk(manager: &Manager) -> io::Result<()> {
     ledger.tiers.move_disk_to(root);
     ledger.unread.retain(|(_, removal)| !removal.is_stale());
     ledger.removals.retain(|removal| !removal.is_stale());
-    folders.into_iter().flatten().for_each(|folder| found.take_from_disk(&mut ledger, folder));
+    for folder in folders.into_iter().flatten() {
+        let evicted_at = ledger.evicted_at.get(&folder.digest);
+        let is_pinned =
+            ledger.pins.contains_key(&folder.digest) || pins.iter().any(|it| it.digest == folder.digest);
+        if !is_pinned && evicted_at.is_some_and(|&at| folder.is_unwanted_since(at)) {
+            tracing::info!(version = folder.digest.short(), "it was evicted while this disk was not mounted");
+            ledger.removals.push(folder.removal());
+        } else {
+            found.take_from_disk(&mut ledger, folder);
+        }
+    }
     pins.extend(found.pinned_copies());
     found.hand_over(&mut ledger, pins);
     for version in ledger.versions.values().filter(|it| it.on_disk().is_some()) {
@@ -109,12 +119,16 @@ fn pins_in_force(manager: &Manager, root: &TierPath, names: &[String]) -> io::Re
     let ledger = manager.ledger.lock();
     let (unpins, memory) =
         (ledger.tiers.unpins.clone(), Tier::MEMORY.map(|it| ledger.tiers.root(it).cloned()));
+    let undone = ledger.unpinned_at.clone();
     drop(ledger);
     let noted = BTreeMap::from_iter(unpins.times(found.iter().map(|pin| pin.digest).collect()));
     let mut in_force = Vec::new();
     for pin in found {
         let in_memory = memory.iter().flatten().filter_map(|root| pins::unpinned_at(root, pin.digest));
-        match in_memory.chain(noted.get(&pin.digest).copied()).max() {
+        match in_memory
+            .chain([&noted, &undone].into_iter().filter_map(|it| it.get(&pin.digest).copied()))
+            .max()
+        {
             Some(at) if !pins::was_pinned_since(root, pin.digest, at)? => _ = pins::remove(root, pin.digest),
             _ => in_force.push(pin),
         }

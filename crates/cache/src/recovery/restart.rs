@@ -5,8 +5,9 @@
 use std::{
     collections::BTreeMap,
     io::{self, ErrorKind},
+    os::unix::fs::MetadataExt,
     sync::Arc,
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use chainload_model::{Digest, Manifest, ModelRef};
@@ -65,6 +66,8 @@ pub(super) struct DiskFolder {
     other_names: Vec<String>,
     has_old_pin: bool,
     staged_seconds_left: u64,
+    /// When it was put on this disk, or last staged. `None` if that cannot be told.
+    wanted_at: Option<SystemTime>,
 }
 
 /// Returns the versions that earlier agents pinned, also those unpinned since: a tier that is off may have their pins.
@@ -161,6 +164,7 @@ impl Found {
             other_names,
             has_old_pin,
             staged_seconds_left,
+            ..
         } = folder;
         self.staged.push((id, staged_seconds_left));
         ledger.next_id = ledger.next_id.max(id.saturating_add(1));
@@ -411,6 +415,7 @@ impl DiskFolder {
         let staged_seconds_left = files::stat(&dir.join(PREFETCHED))
             .map_or(0, |note| STAGED_SECONDS.saturating_sub(now.saturating_sub(note.st_mtime as u64)));
         let other_names = names::read(&dir);
+        let wanted_at = wanted_at(&dir).ok();
         Ok(Some(Self {
             id,
             digest,
@@ -422,7 +427,26 @@ impl DiskFolder {
             other_names,
             has_old_pin,
             staged_seconds_left,
+            wanted_at,
         }))
+    }
+
+    pub fn is_unwanted_since(&self, time: SystemTime) -> bool {
+        !self.has_old_pin && self.wanted_at.is_some_and(|at| at <= time)
+    }
+}
+
+/// By times of change, which no copying carries over.
+fn wanted_at(dir: &TierPath) -> io::Result<SystemTime> {
+    let changed = |name| {
+        let found = dir.join(name).symlink_metadata()?;
+        io::Result::Ok(
+            SystemTime::UNIX_EPOCH + Duration::new(found.ctime().max(0) as u64, found.ctime_nsec() as u32),
+        )
+    };
+    match changed(PREFETCHED) {
+        Err(error) if error.kind() == ErrorKind::NotFound => changed(RECORD),
+        staged => Ok(staged?.max(changed(RECORD)?)),
     }
 }
 

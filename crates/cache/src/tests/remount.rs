@@ -137,6 +137,49 @@ async fn a_pin_that_was_left_beneath_a_mount_does_not_undo_an_unpin() {
     assert!(!is_pinned(&node.reboot(cache), &model));
 }
 
+/// The agent has started without the disk, which is returned, and has loaded and evicted a version that is there.
+async fn evict_before_a_late_mount(pins: bool) -> (Node, Cache, [Model; 2], PathBuf) {
+    let (node, [model, other]) = (Node::new([ONE, 0, 3 * ONE]), ["a", "b"].map(Model::new));
+    let cache = node.open();
+    stage(&cache, &model).await;
+    stage(&cache, &other).await;
+    pins.then(|| cache.manage().pin(model.digest()).unwrap());
+    let hidden = hide_disk(&node);
+    let cache = node.reboot(cache);
+    model.load(&cache).await;
+    settle(&cache);
+    cache.manage().evict(model.digest()).unwrap();
+    (node, cache, [model, other], hidden)
+}
+
+#[tokio::test]
+async fn an_eviction_reaches_a_disk_that_is_mounted_under_the_same_agent() {
+    let (node, cache, [model, other], hidden) = evict_before_a_late_mount(false).await;
+    mount(&node, hidden);
+    tidy_until(&cache, || is_on_disk(&cache, &other));
+    assert!(model.status(&cache).is_none(), "the copy is back");
+    assert!(model.status(&node.reboot(cache)).is_none());
+}
+
+#[tokio::test]
+async fn but_not_a_copy_that_is_pinned_there_or_was_wanted_or_put_there_since() {
+    for case in ["pinned", "wanted", "put there"] {
+        let (node, cache, [model, other], mut disk) = evict_before_a_late_mount(case == "pinned").await;
+        if case == "wanted" {
+            stage(&cache, &model).await;
+        } else if case == "put there" {
+            // The kernel's stamps are coarse.
+            std::thread::sleep(std::time::Duration::from_millis(20));
+            let copy = node.disk.path().join("copy");
+            assert!(Command::new("cp").arg("-aT").args([&disk, &copy]).status().unwrap().success());
+            disk = copy;
+        }
+        mount(&node, disk);
+        tidy_until(&cache, || is_on_disk(&cache, &other));
+        assert_eq!(model.check_served(&node.reboot(cache)), 16, "{case}");
+    }
+}
+
 #[tokio::test]
 async fn an_eviction_while_the_disk_is_not_mounted_holds() {
     let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
@@ -170,6 +213,29 @@ async fn an_unpin_holds_when_a_mount_hides_its_note() {
     mount(&node, hidden);
     tidy_until(&cache, || is_on_disk(&cache, &model));
     assert!(!is_pinned(&cache, &model), "the disk's pin is back");
+}
+
+#[tokio::test]
+async fn and_when_the_agent_has_yet_to_see_that_the_disk_is_away() {
+    for is_late in [false, true] {
+        let (node, [model, other]) = (Node::new([ONE, 0, 3 * ONE]), ["a", "b"].map(Model::new));
+        let mut cache = node.open();
+        stage(&cache, &model).await;
+        stage(&cache, &other).await;
+        cache.manage().pin(model.digest()).unwrap();
+        let hidden = hide_disk(&node);
+        if is_late {
+            cache = node.reboot(cache);
+            model.load(&cache).await;
+        }
+        cache.manage().unpin(model.digest()).unwrap();
+        tidy_until(&cache, || other.status(&cache).is_none());
+        hide_notes(&node);
+        mount(&node, hidden);
+        tidy_until(&cache, || is_on_disk(&cache, &other));
+        assert!(!is_pinned(&cache, &model), "the disk's pin is back");
+        assert!(!is_pinned(&node.reboot(cache), &model));
+    }
 }
 
 #[tokio::test]
