@@ -17,7 +17,7 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 ## What is left to do
 
 - **Each round of [testers](../testers.md) has found new bugs,** in the fixes too.
-- **No fix has been tried** for L10d, L5k, L5m, L8m, L8n, P8d, P8g, P21a, P21b and S19f to S19i, nor for what is left of L5l. Their files say what might work.
+- **No fix has been tried** for L10d, L8m, L8n, P8d, P8g, P21a, P21b and S19f to S19i. Their files say what might work.
 - **Some fixed bugs have a remainder with no test:** silent seniors delay a load (S19a),
   an idle version's backup may evict a base (L14b), and an early reader that joins others waits for its small files (P19).
 - **Promise 5:** [the fresh seeds](../../docs/limits.md#open-bugs) are not yet a million, and the latest that failed are not traced.

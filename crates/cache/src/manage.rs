@@ -110,9 +110,13 @@ impl Manager {
 
     /// Keeps a version in the tiers where it is, or is later loaded, until it is unpinned. Blocks, but not for long.
     pub fn pin(&self, digest: Digest) -> Result<PinLasts, ManageError> {
-        self.ledger.lock().set_pinned(digest, true).ok_or(ManageError::NotCached)?;
+        let mut ledger = self.ledger.lock();
+        ledger.set_pinned(digest, true).ok_or(ManageError::NotCached)?;
+        ledger.note_pin_time(digest, SystemTime::now());
+        drop(ledger);
         self.record_pin(digest)?;
-        self.note_for_other_tiers(digest, None)?;
+        self.note_for_other_tiers(digest, None)
+            .or_else(|error| self.outdates_note(digest).then_some(()).ok_or(error))?;
         let has_disk = self.ledger.lock().tiers.root(Tier::Disk).is_some();
         Ok(if has_disk { PinLasts::ForEver } else { PinLasts::UntilReboot })
     }
@@ -198,11 +202,13 @@ impl Manager {
     pub(crate) fn restore_pins(&self, tier: Tier) {
         let Some(_turn) = self.pinning[tier as usize].try_lock() else { return };
         let ledger = self.ledger.lock();
-        let (root, wanted) =
-            (ledger.tiers.root(tier).cloned(), Vec::from_iter(ledger.pins.values().cloned()));
+        let root = ledger.tiers.root(tier).cloned();
+        let wanted = Vec::from_iter(ledger.pins.keys().filter_map(|&digest| ledger.pin(digest)));
         drop(ledger);
         let Some(root) = root else { return };
-        wanted.iter().filter(|pin| pins::is_missing(&root, pin)).for_each(|pin| _ = pins::write(&root, pin));
+        for (pin, at) in wanted.iter().filter(|(pin, _)| pins::is_missing(&root, pin)) {
+            _ = pins::write(&root, pin, *at);
+        }
     }
 
     /// Makes every tier say what the ledger says by then, so that a late write cannot undo a later one.
@@ -213,9 +219,9 @@ impl Manager {
         let disk_has_changed = ledger.lock().tiers.root(Tier::Disk).is_some_and(TierPath::was_ever_renewed);
         let record = move |tier: Tier, root: &TierPath| {
             let _turn = pinning[tier as usize].lock();
-            let pin = ledger.lock().pins.get(&digest).cloned();
-            if let Some(model) = pin {
-                return pins::write(root, &model).map(|()| false);
+            let pin = ledger.lock().pin(digest);
+            if let Some((model, at)) = pin {
+                return pins::write(root, &model, at).map(|()| false);
             }
             let was_there = pins::remove(root, digest)?;
             if tier != Tier::Disk && (found_pins.contains(&digest) || (was_there && disk_has_changed)) {
@@ -240,6 +246,23 @@ impl Manager {
         let unpins = self.ledger.lock().tiers.unpins.clone();
         let noted = unpins.record(digest, unpinned_at);
         noted.map_err(|error| ManageError::StateFails(unpins.0.unwrap_or_default(), error))
+    }
+
+    /// Whether the pin is later than the note of its `unpin`, in every tier that is on. It stays so when it is written anew.
+    fn outdates_note(&self, digest: Digest) -> bool {
+        let ledger = self.ledger.lock();
+        let (unpins, roots) =
+            (ledger.tiers.unpins.clone(), Tier::ALL.map(|it| ledger.tiers.root(it).cloned()));
+        let pinned_at = ledger.pinned_at.get(&digest).copied();
+        drop(ledger);
+        let Some((_, unpinned_at)) = unpins.times(vec![digest]).pop() else { return false };
+        let is_later = move |root: &TierPath| Ok(pins::time(root, digest)? > Some(unpinned_at));
+        let is_later_in = |(tier, root): (Tier, &Option<TierPath>)| match (tier, root) {
+            (_, None) => true,
+            (Tier::Disk, _) => self.on_disk(is_later).unwrap_or(false),
+            (_, Some(root)) => is_later(root).unwrap_or(false),
+        };
+        pinned_at > Some(unpinned_at) && Tier::ALL.into_iter().zip(&roots).all(is_later_in)
     }
 
     /// With no disk tier, the answer is false.

@@ -43,6 +43,8 @@ pub struct Ledger<M: TierBackend> {
     pub(crate) unread: Vec<(Digest, <M::Replica as StoredReplica>::Removal)>,
     /// Whether or not their versions have a replica.
     pub(crate) pins: BTreeMap<Digest, ModelRef>,
+    /// The latest time that each pin has had. Written anew with an earlier one, it might lose to the note of an old `unpin`.
+    pub(crate) pinned_at: BTreeMap<Digest, SystemTime>,
     /// What an operator has undone under this agent, and not asked for again. A disk may be mounted that lacks the news.
     pub(crate) unpinned_at: BTreeMap<Digest, SystemTime>,
     pub(crate) evicted_at: BTreeMap<Digest, SystemTime>,
@@ -70,6 +72,7 @@ impl<M: TierBackend> Ledger<M> {
             removals: Vec::new(),
             unread: Vec::new(),
             pins: BTreeMap::new(),
+            pinned_at: BTreeMap::new(),
             unpinned_at: BTreeMap::new(),
             evicted_at: BTreeMap::new(),
             queue: Queue::default(),
@@ -121,8 +124,19 @@ impl<M: TierBackend> Ledger<M> {
         if pinned {
             self.pins.insert(digest, model.clone());
             self.unpinned_at.remove(&digest);
+        } else {
+            self.pinned_at.remove(&digest);
         }
         Some(model)
+    }
+
+    pub(crate) fn note_pin_time(&mut self, digest: Digest, time: SystemTime) {
+        let latest = self.pinned_at.entry(digest).or_insert(time);
+        *latest = time.max(*latest);
+    }
+
+    pub(crate) fn pin(&self, digest: Digest) -> Option<(ModelRef, Option<SystemTime>)> {
+        Some((self.pins.get(&digest)?.clone(), self.pinned_at.get(&digest).copied()))
     }
 
     /// The pinned versions that have no replica.

@@ -62,6 +62,8 @@ pub(crate) fn take_up_disk(manager: &Manager) -> io::Result<()> {
     let commands = manager.commands.at_rest();
     let names = root.names()?;
     let mut pins = pins_in_force(manager, &root, &names)?;
+    let pin_times =
+        Vec::from_iter(pins.iter().filter_map(|it| Some((it.digest, pins::time(&root, it.digest).ok()??))));
     let folders =
         replica_folders(&root, &names).map(|((id, digest), dir)| DiskFolder::look_at(id, digest, dir));
     let folders = folders.collect::<io::Result<Vec<_>>>()?;
@@ -91,6 +93,7 @@ pub(crate) fn take_up_disk(manager: &Manager) -> io::Result<()> {
             found.take_from_disk(&mut ledger, folder);
         }
     }
+    pin_times.into_iter().for_each(|(digest, at)| ledger.note_pin_time(digest, at));
     pins.extend(found.pinned_copies());
     found.hand_over(&mut ledger, pins);
     for version in ledger.versions.values().filter(|it| it.on_disk().is_some()) {

@@ -121,7 +121,7 @@ pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<Vec<Digest>> {
             )
         });
     }
-    let pins = found.spread_pins(&ledger.tiers);
+    let pins = found.spread_pins(ledger);
     untie::settle(|| found.replicas.iter().filter_map(Replica::leases).for_each(Leases::untie_the_dead));
     resume_rises(&found.replicas);
     found.hand_over(ledger, pins);
@@ -290,14 +290,18 @@ impl Found {
     }
 
     /// Gives each pin to the tiers that lack it, before any folder that has an earlier build's can be removed.
-    fn spread_pins(&self, tiers: &Tiers) -> Vec<ModelRef> {
+    fn spread_pins(&self, ledger: &mut Ledger) -> Vec<ModelRef> {
+        let Ledger { tiers, pinned_at, .. } = ledger;
         let spread = |(&digest, (name, has_it)): (&Digest, &(Option<String>, Vec<Tier>))| {
+            let time = |tier| in_root(tiers, tier, move |root| pins::time(root, digest))?.ok()?;
+            let at = Tier::ALL.into_iter().filter_map(time).max();
+            pinned_at.extend(at.map(|at| (digest, at)));
             let replica = self.replicas.iter().find(|replica| replica.manifest.digest() == digest);
             let name = name.as_deref().or(replica.map(|replica| &*replica.name)).unwrap_or(NO_NAME);
             let model = ModelRef { name: name.to_owned(), digest };
             for tier in Tier::ALL.into_iter().filter(|tier| !has_it.contains(tier)) {
                 let pin = model.clone();
-                if let Some(Err(error)) = in_root(tiers, tier, move |root| pins::write(root, &pin)) {
+                if let Some(Err(error)) = in_root(tiers, tier, move |root| pins::write(root, &pin, at)) {
                     tracing::warn!(model = %model.short(), %tier, %error, "cannot keep a pin in this tier");
                 }
             }

@@ -211,12 +211,14 @@ async fn an_unpin_that_cannot_be_noted_fails_and_holds_once_it_is_repeated() {
     }
 }
 
-/// If the clock has been set back since, the note would undo it.
+/// The clock has been set back since, so the note would undo it.
 #[tokio::test]
-async fn a_pin_fails_while_the_note_of_an_unpin_cannot_be_removed() {
+async fn a_pin_fails_while_a_later_note_of_an_unpin_cannot_be_removed() {
     let (node, model) = unpin_with_a_tier_off(Tier::Disk).await;
     let note = node.config().unpins_dir.unwrap().join(model.digest().to_string());
     std::fs::remove_file(&note).and_then(|()| std::fs::create_dir(&note)).unwrap();
+    let later = std::time::SystemTime::now() + std::time::Duration::from_secs(3600);
+    std::fs::File::open(&note).unwrap().set_modified(later).unwrap();
     let manager = node.open().manage();
     let failure = manager.pin(model.digest()).unwrap_err();
     assert!(failure.to_string().contains("--state-dir"), "{failure}");

@@ -1,6 +1,6 @@
 //! A disk that is mounted, or unmounted, under a running agent.
 
-use std::{fs, path::PathBuf, process::Command};
+use std::{fs, path::PathBuf, process::Command, time::Duration};
 
 use super::{
     review::{disk_file, hide_disk, is_on_disk, stage, tidy_until},
@@ -169,7 +169,7 @@ async fn but_not_a_copy_that_is_pinned_there_or_was_wanted_or_put_there_since() 
             stage(&cache, &model).await;
         } else if case == "put there" {
             // The kernel's stamps are coarse.
-            std::thread::sleep(std::time::Duration::from_millis(20));
+            std::thread::sleep(Duration::from_millis(20));
             let copy = node.disk.path().join("copy");
             assert!(Command::new("cp").arg("-aT").args([&disk, &copy]).status().unwrap().success());
             disk = copy;
@@ -255,17 +255,42 @@ async fn an_unpin_holds_when_a_mount_hides_its_note_after_a_reboot() {
     chainload_abilities::known_bug("L5l", "the pin is back", || assert!(!is_back, "the pin is back"));
 }
 
-#[tokio::test]
-async fn a_pin_that_reaches_every_tier_needs_no_state_folder() {
-    let (node, model) = (Node::new([ONE, ONE, 2 * ONE]), Model::new("a"));
-    let cache = node.open();
-    stage(&cache, &model).await;
+/// Returns the note of its `unpin`, which cannot be removed.
+async fn unpin_for_good(node: &Node, cache: &Cache, model: &Model) -> PathBuf {
+    stage(cache, model).await;
     cache.manage().unpin(model.digest()).unwrap();
     // Not even root can remove a folder as a file.
     let note = node.config().unpins_dir.unwrap().join(model.digest().to_string());
     fs::remove_file(&note).and_then(|()| fs::create_dir(&note)).unwrap();
-    let fails = matches!(cache.manage().pin(model.digest()), Err(ManageError::StateFails(..)));
-    chainload_abilities::known_bug("L5m", "the pin fails", || assert!(!fails, "the pin fails"));
+    note
+}
+
+#[tokio::test]
+async fn a_pin_that_reaches_every_tier_needs_no_state_folder() {
+    let (node, model) = (Node::new([ONE, ONE, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    unpin_for_good(&node, &cache, &model).await;
+    cache.manage().pin(model.digest()).unwrap();
+    assert!(is_pinned(&node.reboot(cache), &model));
+}
+
+#[tokio::test]
+async fn and_outlasts_that_note_if_the_clock_is_set_back_and_every_tier_is_written_anew() {
+    let (node, model) = (Node::new([ONE, ONE, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    let note = unpin_for_good(&node, &cache, &model).await;
+    cache.manage().pin(model.digest()).unwrap();
+    let pin = node.root(Tier::Disk).join(format!("pin.{}.a", model.digest()));
+    for file in [&note, &pin].map(|it| fs::File::open(it).unwrap()) {
+        file.set_modified(file.metadata().unwrap().modified().unwrap() + Duration::from_secs(3600)).unwrap();
+    }
+    let cache = node.reboot(cache);
+    fs::remove_file(&pin).unwrap();
+    tidy_until(&cache, || pin.exists());
+    let cache = node.reboot(cache);
+    assert!(is_pinned(&cache, &model), "the pin is lost");
+    cache.manage().pin(model.digest()).unwrap();
+    assert!(is_pinned(&node.reboot(cache), &model));
 }
 
 #[tokio::test]

@@ -34,10 +34,10 @@ pub(crate) fn parse_unpin(name: &str) -> Option<Digest> {
     name.strip_prefix(UNPIN_PREFIX)?.parse().ok()
 }
 
-pub(crate) fn write(root: &TierPath, model: &ModelRef) -> io::Result<()> {
+pub(crate) fn write(root: &TierPath, model: &ModelRef, not_before: Option<SystemTime>) -> io::Result<()> {
     root.renew_root()?;
     _ = fs::remove_file(unpin_path(root, model.digest));
-    touch(&path(root, model))?;
+    touch(&path(root, model), not_before)?;
     let folders = folders_of(root, model.digest).unwrap_or_default();
     // One with no record is being removed, or will inherit the pin. A failure costs this build nothing.
     for folder in folders.iter().filter(|folder| stat(&folder.join(RECORD)).is_ok()) {
@@ -103,11 +103,17 @@ pub(crate) fn remove(root: &TierPath, digest: Digest) -> io::Result<bool> {
 
 /// For a memory tier, once its pin has been removed.
 pub(crate) fn note_unpin(root: &TierPath, digest: Digest) -> io::Result<()> {
-    touch(&unpin_path(root, digest))
+    touch(&unpin_path(root, digest), None)
 }
 
 pub(crate) fn unpinned_at(root: &TierPath, digest: Digest) -> Option<SystemTime> {
     fs::symlink_metadata(unpin_path(root, digest)).ok()?.modified().ok()
+}
+
+/// Of the version's latest pin in this tier.
+pub(crate) fn time(root: &TierPath, digest: Digest) -> io::Result<Option<SystemTime>> {
+    let time = |name: &String| fs::symlink_metadata(root.join(name))?.modified();
+    pins_of(root, digest)?.iter().try_fold(None, |latest, name| Ok(latest.max(Some(time(name)?))))
 }
 
 /// By any build.
@@ -151,7 +157,8 @@ fn unpin_path(root: &TierPath, digest: Digest) -> TierPath {
     root.join(format!("{UNPIN_PREFIX}{digest}"))
 }
 
-fn touch(path: &TierPath) -> io::Result<()> {
+fn touch(path: &TierPath, not_before: Option<SystemTime>) -> io::Result<()> {
     let file = open_for_writing(path)?;
-    file.set_modified(SystemTime::now()).and_then(|()| file.sync_all())
+    file.set_modified(SystemTime::now().max(not_before.unwrap_or(SystemTime::UNIX_EPOCH)))
+        .and_then(|()| file.sync_all())
 }
