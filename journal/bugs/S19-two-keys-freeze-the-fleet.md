@@ -14,7 +14,7 @@ A list that was cut puts the fleet in doubt, and `prefetch` refuses to work on i
 **Test.** `crates/cli/tests/cluster/registry/floods.rs::long_lists_in_a_rollout_and_its_ending_freeze_nobody` and `no_success_is_claimed_over_a_list_that_was_cut`, which both fail without the fix.
 `a_rollout_that_found_no_room_is_staged_once_there_is_some` covers the way back. The batches have no test of their own.
 
-**Cost.** While the rollouts are too many, `prefetch --cancel` fails too, and they must be deleted with `etcdctl` ([S19i](S19i-no-cancel-in-a-long-list.md)). One answer of etcd may still take 256 MiB for a moment,
+**Cost.** While the rollouts are too many, `prefetch --cancel` failed too, until [S19i](S19i-no-cancel-in-a-long-list.md) was fixed. One answer of etcd may still take 256 MiB for a moment,
 and a writer who keeps changing a full list keeps agents busy, though they answer in between.
 
 **Review,** by a tester. With each of the four lists cut in turn, `status`, `ls`, `pin`, `unpin` and `evict --dry-run` exited with 1 and said why, and `prefetch` failed or waited; `doctor` says nothing of it. Two steps back, each from a writer to etcd: over 65,536 expired rollouts with no lease hide every newer one from a listing that passes for whole, and behind that many keys in its domain an agent misses its own entry and registers twice a second. The batches were only read.

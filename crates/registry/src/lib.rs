@@ -235,6 +235,14 @@ impl Registry {
         }
     }
 
+    /// The chosen part of [`Self::list_rollouts`], even if the whole is too long.
+    pub async fn search_rollouts(&self, chosen: Choice<'_>) -> Result<Rollouts, RegistryError> {
+        match &self.0.service {
+            Service::Etcd(etcd) => etcd.search_rollouts(chosen).await,
+            _ => Ok(self.list_rollouts().await?.into_iter().filter(|(_, it)| chosen(it)).collect()),
+        }
+    }
+
     /// At most how long a rollout has left. `None` if only the time of day could tell.
     pub async fn time_left(&self, id: &str) -> Result<Option<Duration>, RegistryError> {
         match &self.0.service {
@@ -269,10 +277,18 @@ impl Registry {
         Ok(())
     }
 
-    /// Returns how many there were.
+    /// Like [`Self::cancel_rollouts`], for a choice that was made from a search.
+    pub async fn search_and_cancel(&self, chosen: Choice<'_>) -> Result<usize, RegistryError> {
+        match &self.0.service {
+            Service::Etcd(etcd) => etcd.cancel(etcd.search_rollouts(chosen), chosen).await,
+            _ => self.cancel_rollouts(chosen).await,
+        }
+    }
+
+    /// Returns how many there were. It fails while the list is too long, since the choice may rest on a part of it.
     pub async fn cancel_rollouts(&self, chosen: Choice<'_>) -> Result<usize, RegistryError> {
         match &self.0.service {
-            Service::Etcd(etcd) => etcd.cancel_rollouts(chosen).await,
+            Service::Etcd(etcd) => etcd.cancel(etcd.rollouts(), chosen).await,
             Service::Directory(directory) => directory.cancel_rollouts(chosen).await,
             Service::Alone => {
                 let mut rollouts = self.list_rollouts().await?;

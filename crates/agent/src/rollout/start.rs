@@ -10,7 +10,7 @@ use chainload_client::{
     status::{NodeStatus, Rollout, Targets},
 };
 use chainload_model::Manifest;
-use chainload_registry::{NewRollout, RegistryError};
+use chainload_registry::{Choice, NewRollout, RegistryError};
 use chainload_store::StoreError;
 use serde::Deserialize;
 use serde_json::Value;
@@ -165,7 +165,8 @@ impl Rollouts {
     /// What a rollout has replaced ends with it, unless that has been taken up again.
     pub async fn cancel(&self, model: &ModelRef, surveyor: &Surveyor) -> Result<(), Refusal> {
         let refuse = |error| self.registry_refusal(model, &error);
-        let entries = self.registry.list_rollouts().await.map_err(refuse)?;
+        let is_meant = |value: &Value| Rollout::deserialize(value).is_ok_and(|it| it.model == *model);
+        let entries = self.with_relatives(&is_meant).await.map_err(refuse)?;
         let all = decode(&entries);
         let (ids, mut doomed) = (HashSet::<_>::from_iter(all.iter().map(|it| &it.id)), HashSet::new());
         for rollout in all.iter().filter(|it| it.model == *model) {
@@ -183,16 +184,31 @@ impl Rollouts {
         // First, so that no target finds them released, or ended.
         if !doomed.is_empty() {
             let is_doomed = |value: &Value| value["id"].as_str().is_some_and(|id| doomed.contains(id));
-            self.registry.cancel_rollouts(&is_doomed).await.map_err(refuse)?;
+            self.registry.search_and_cancel(&is_doomed).await.map_err(refuse)?;
         }
-        let is_meant = |value: &Value| Rollout::deserialize(value).is_ok_and(|it| it.model == *model);
-        let cancelled = self.registry.cancel_rollouts(&is_meant).await.map_err(refuse)?;
+        let cancelled = self.registry.search_and_cancel(&is_meant).await.map_err(refuse)?;
         // One that is over may have yet to be swept.
         if cancelled == 0 || all.iter().all(|it| it.model != *model) {
             let cause = "it has no rollout; `chainload status` lists those that there are";
             return Err(refusal(&self.me, RefusalKind::BadRequest, model, cause));
         }
         Ok(())
+    }
+
+    /// The chosen rollouts, those that they replace, and whatever holds or ends any of these.
+    async fn with_relatives(
+        &self,
+        chosen: Choice<'_>,
+    ) -> Result<chainload_registry::Rollouts, RegistryError> {
+        let found = ending::recorded(&self.registry.search_rollouts(chosen).await?);
+        let ids: HashSet<_> =
+            found.iter().flat_map(|it| it.replaces.iter().chain([&it.id])).map(String::as_str).collect();
+        let is_related = |value: &Value| {
+            let lists = ["replaces", "ends"].into_iter().filter_map(|list| value[list].as_array());
+            let mut named = lists.flatten().chain([&value["id"]]).filter_map(Value::as_str);
+            named.any(|id| ids.contains(id)) || chosen(value)
+        };
+        self.registry.search_rollouts(&is_related).await
     }
 
     fn registry_refusal(&self, model: &ModelRef, error: &RegistryError) -> Refusal {

@@ -58,6 +58,13 @@ impl Range {
         }
     }
 
+    /// The first `limit` keys under `prefix` that follow `last`, in their own order.
+    pub fn page(prefix: &str, last: Option<&[u8]>, limit: usize) -> Self {
+        let (first, range_end) = bounds(prefix);
+        let key = last.map_or(first, |last| [last, &[0]].concat());
+        Self { key, range_end, limit: limit as i64, ..Self::default() }
+    }
+
     pub fn only(key: &str) -> Self {
         Self { key: key.into(), ..Self::default() }
     }

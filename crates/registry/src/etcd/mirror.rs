@@ -117,7 +117,7 @@ impl List {
         entries.into_iter()
     }
 
-    fn insert(&mut self, entry: KeyValue, must_stay: bool) {
+    pub fn insert(&mut self, entry: KeyValue, must_stay: bool) {
         self.remove(&entry.key);
         if is_left_over(&entry) {
             return;

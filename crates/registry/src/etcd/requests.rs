@@ -12,7 +12,7 @@ use tonic::{Code, Status};
 
 use super::{
     Etcd, PATIENCE,
-    client::{Client, DELETE, GRANT, PUT, REVOKE, STATUS, TIME_TO_LIVE, TXN, describe, is_silence},
+    client::{Client, DELETE, GRANT, PUT, RANGE, REVOKE, STATUS, TIME_TO_LIVE, TXN, describe, is_silence},
     keys,
     messages::*,
     mirror::{List, too_long},
@@ -33,6 +33,8 @@ const MAX_LEASE_SECONDS: u64 = 9_000_000_000;
 const MOST_RACES: u32 = 200;
 /// Well under etcd's limit on the steps of a transaction.
 const MAX_STRUCK_AT_ONCE: usize = 100;
+/// etcd takes values of up to 1.5 MB, so a page fits in an answer.
+const PAGE_ENTRIES: usize = 128;
 
 impl Etcd {
     pub async fn roster(&self, reporter: &Reporter) -> Result<Roster, RegistryError> {
@@ -116,6 +118,31 @@ impl Etcd {
         all_live(&entries)
     }
 
+    /// Page by page, as they were at one moment, so only the chosen need room.
+    pub async fn search_rollouts(&self, chosen: Choice<'_>) -> Result<Rollouts, RegistryError> {
+        let search = async |client: Client| {
+            let (mut found, mut last, mut revision) = (List::of(keys::ROLLOUTS, Vec::new()), None, 0);
+            loop {
+                let range = Range::page(keys::ROLLOUTS, last.as_deref(), PAGE_ENTRIES).at(revision);
+                let Ranged { header, kvs } = client.call(RANGE, range).await?;
+                if revision == 0 {
+                    revision = header.unwrap_or_default().revision;
+                }
+                last = kvs.get(PAGE_ENTRIES - 1).map(|entry| entry.key.clone());
+                for entry in kvs {
+                    if keys::live_rollout(&entry).is_some_and(|(_, value)| chosen(&value)) {
+                        found.insert(entry, false);
+                    }
+                    tokio::task::yield_now().await;
+                }
+                if last.is_none() || found.is_cut() {
+                    return Ok(found);
+                }
+            }
+        };
+        all_live(&self.ask(search).await?)
+    }
+
     /// At most how long a rollout's lease has left. `None` if it has none.
     pub async fn time_left(&self, id: &str) -> Result<Option<Duration>, RegistryError> {
         let key = &keys::of_rollout(id);
@@ -185,14 +212,19 @@ impl Etcd {
         Err(RegistryError::Invalid("too many are being started at once; try again".into()))
     }
 
-    pub async fn cancel_rollouts(&self, chosen: Choice<'_>) -> Result<usize, RegistryError> {
+    /// Deletes what `listing` gives, which is begun only once no earlier start can still land.
+    pub async fn cancel(
+        &self,
+        listing: impl Future<Output = Result<Rollouts, RegistryError>>,
+        chosen: Choice<'_>,
+    ) -> Result<usize, RegistryError> {
         // First, so that no start which is still on its way can follow. A full etcd would refuse that too.
         let take_turn = async |client: Client| match client.call(PUT, keys::next_turn()).await {
             Err(status) if status.code() == Code::ResourceExhausted => Ok(()),
             outcome => outcome,
         };
         self.ask(take_turn).await?;
-        let mut rollouts = self.rollouts().await?;
+        let mut rollouts = listing.await?;
         rollouts.retain(|_, value| chosen(value));
         for id in rollouts.keys() {
             self.send::<_, ()>(DELETE, Delete { key: keys::of_rollout(id) }).await?;

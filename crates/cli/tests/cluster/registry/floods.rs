@@ -200,14 +200,21 @@ fn a_rollout_that_needs_no_room_passes_128_that_wait_for_some() -> Result<()> {
 #[test]
 fn a_rollout_can_be_cancelled_while_the_list_is_too_long() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1]))?;
-    let (model, long_name) = (cluster.publish("m", Shape::of(1000))?, "n".repeat(10_000));
-    printed(&cluster, 0, &["prefetch", &model.reference])?;
-    put_rollouts(&cluster, (0..300).map(|id| rollout(&id.to_string(), json!({"nodes": [long_name]}))))?;
+    let [old, model] = [(); 2].map(|()| cluster.publish("m", Shape::of(1000)).unwrap());
+    // No target stages it, so the earlier one stays on hold, and must end with it.
+    for it in [&old, &model] {
+        printed(&cluster, 0, &["prefetch", &it.reference, "--detach", "--nodes=absent"])?;
+    }
+    // They sort before those, which are thus on the last page.
+    let long_name = "n".repeat(10_000);
+    put_rollouts(&cluster, (0..300).map(|id| rollout(&format!("-{id}"), json!({"nodes": [long_name]}))))?;
     let (mut code, mut said) = (0, String::new());
     wait_until("etcd answers", || {
         (code, said) = outcome(&cluster, 0, &["prefetch", &model.reference, "--cancel"]).unwrap();
         code == 0 || said.contains("than a fleet needs")
     })?;
-    known_bug("S19i", "than a fleet needs", || assert!(code == 0, "{said}"));
+    assert!(code == 0, "{said}");
+    wipe(&cluster, ["rollouts/-", "rollouts/."])?;
+    assert_eq!(super::rollouts::wanted(&cluster, 0), [""; 0]);
     Ok(())
 }
