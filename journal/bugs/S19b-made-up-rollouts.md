@@ -11,6 +11,6 @@ Status: fixed
 
 **Test.** `crates/cli/tests/cluster/registry/floods.rs::few_of_many_rollouts_are_begun_at_once`, which fails without the fix.
 
-**Cost.** If 128 rollouts wait on one node, for room or for storage, any further one waits behind them ([S19h](S19h-rollout-behind-128-that-wait.md)).
+**Cost.** If 128 rollouts wait on one node, for room or for storage, any further one waited behind them, until [S19h](S19h-rollout-behind-128-that-wait.md) was fixed.
 
 **Review,** by a tester. A new node staged 170 true rollouts in 15 s, and turns came back after a cancel and once there was room. Behind 128 that waited for room, a rollout to disk and one of a version already in RAM both stood still, and `prefetch` said "fetching". Far fewer that wait still take the whole thread if many versions are cached, as before the fix: 30 beside 100 did, and with 120 beside 300 a cold load of 1 kB took 40 s or more on a busy machine.

@@ -8,6 +8,7 @@
 pub mod ending;
 mod fallback;
 mod start;
+mod turns;
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -17,21 +18,18 @@ use std::{
 
 use chainload_cache::{Cache, Placement, Priority};
 use chainload_client::{
-    CachedVersion, RefusalKind, Tier,
+    CachedVersion, Refusal, RefusalKind, Tier,
     status::{Member, NodeStatus, Rollout, Staging},
 };
 use chainload_registry::Registry;
 use chainload_store::Store;
 use parking_lot::Mutex;
-use tokio::{
-    sync::{Notify, Semaphore},
-    time::sleep,
-};
+use tokio::{sync::Notify, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 
 pub use self::ending::decode;
-use self::{ending::Ending, fallback::Fallback};
+use self::{ending::Ending, fallback::Fallback, turns::Turns};
 use crate::{
     loads::{Load, Loader},
     manage::describe,
@@ -45,11 +43,6 @@ const LEAST_REST: Duration = Duration::from_secs(5);
 const MOST_REST: Duration = Duration::from_secs(60);
 /// Between looks at whether a replacement that another has found spoilt waits for room here.
 const BETWEEN_QUEUE_LOOKS: Duration = Duration::from_secs(1);
-/// Rollouts that are being staged, or wait for room. The rest wait for a turn, at no cost.
-const MAX_STAGING: usize = 128;
-/// A search starts a session here and on the planners, which lasts for seconds even if the digest is made up.
-/// So it keeps its turn for this long, and rollouts start no more searches than one local user may.
-const SEARCH_TURN: Duration = Duration::from_millis(100 * MAX_STAGING as u64);
 
 pub struct Rollouts {
     me: Member,
@@ -63,7 +56,7 @@ pub struct Rollouts {
     fallback: Mutex<Fallback>,
     /// A replacement has been staged, or has failed.
     finished: Notify,
-    turns: Arc<Semaphore>,
+    turns: Turns,
 }
 
 impl Rollouts {
@@ -75,7 +68,6 @@ impl Rollouts {
         loader: Arc<Loader>,
         order: Order,
     ) -> Self {
-        let turns = Semaphore::new(MAX_STAGING).into();
         Self {
             me,
             registry,
@@ -86,7 +78,7 @@ impl Rollouts {
             staging: Mutex::default(),
             fallback: Mutex::default(),
             finished: Notify::new(),
-            turns,
+            turns: Turns::default(),
         }
     }
 
@@ -168,23 +160,7 @@ impl Rollouts {
     async fn stage(self: Arc<Self>, rollout: Rollout) {
         let (digest, is_replacement) = (rollout.model.digest, !rollout.replaces.is_empty());
         let placement = rollout.tier.map_or(Placement::Memory, Placement::Only);
-        let turn = Arc::new(self.turns.clone().acquire_owned().await.expect("it is never closed"));
-        if self.loader.is_new(&rollout.model) {
-            // In a task, so that the rollout's end does not give it back.
-            let turn = turn.clone();
-            tokio::spawn(async move {
-                sleep(SEARCH_TURN).await;
-                drop(turn);
-            });
-        }
-        let load = Load::begin(&self.loader, rollout.model.clone(), Priority::Prefetch);
-        self.take_blame(&rollout);
-        let outcome = tokio::select! {
-            outcome = load.ahead_of_readers(placement) => outcome,
-            refusal = self.stall_of_suspect(&rollout, &load), if is_replacement => Err(refusal),
-        };
-        drop((load, turn));
-        let staging = match outcome {
+        let staging = match self.load_in_turns(&rollout, placement).await {
             Ok(()) => {
                 // An `evict` from before must be over, or never begin, once we say so.
                 self.order.turn(Subject::Copy(digest), Wish::Keep, Instant::now()).await;
@@ -216,6 +192,24 @@ impl Rollouts {
             let began = Instant::now();
             self.cache.look_for_deletions(digest).await;
             took = began.elapsed();
+        }
+    }
+
+    async fn load_in_turns(&self, rollout: &Rollout, placement: Placement) -> Result<(), Refusal> {
+        let mut is_first = true;
+        loop {
+            let turn = self.turns.take(std::mem::take(&mut is_first)).await;
+            if self.loader.is_new(&rollout.model) {
+                turn.keep_for_a_search();
+            }
+            let load = Load::begin(&self.loader, rollout.model.clone(), Priority::Prefetch);
+            self.take_blame(rollout);
+            tokio::select! {
+                biased;
+                outcome = load.ahead_of_readers(placement) => return outcome,
+                refusal = self.stall_of_suspect(rollout, &load), if !rollout.replaces.is_empty() => return Err(refusal),
+                () = self.turns.is_up(|| load.progress()) => info!(rollout = %rollout.id, "a rollout passes its turn on"),
+            }
         }
     }
 }

@@ -5,7 +5,6 @@ use std::{
     time::Duration,
 };
 
-use chainload_abilities::known_bug;
 use chainload_lab::{Shape, Tiers};
 use chainload_model::Digest;
 
@@ -193,7 +192,7 @@ fn a_rollout_that_needs_no_room_passes_128_that_wait_for_some() -> Result<()> {
     let (code, said) = outcome(&cluster, 0, &["prefetch", &served.reference, "--timeout", "15"])?;
     wipe(&cluster, ["rollouts/waiting-", "rollouts/waiting."])?;
     printed(&cluster, 0, &["prefetch", &served.reference])?;
-    known_bug("S19h", "it stands still", || assert!(code == 0, "it stands still: {said}"));
+    assert!(code == 0, "it stands still: {said}");
     Ok(())
 }
 
