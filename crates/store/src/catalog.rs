@@ -175,9 +175,13 @@ impl Store {
 
     pub(crate) async fn write(&self, path: &str, bytes: Vec<u8>) -> Result<(), StoreError> {
         let (objects, path) = (self.objects()?, parse_path(path)?);
-        let payload = object_store::PutPayload::from(bytes);
+        let payload = PutPayload::from(bytes);
         let put = || async {
-            objects.put(&path, payload.clone()).await.map_err(|error| StoreError::from_objects(&path, error))
+            if let Backend::Directory(directory) = &*self.backend {
+                return directory.write(&path, payload.clone()).await;
+            }
+            let outcome = objects.put(&path, payload.clone()).await;
+            outcome.map(drop).map_err(|error| StoreError::from_objects(&path, error))
         };
         retrying(put).await?;
         self.sync(path.as_ref()).await
@@ -202,12 +206,16 @@ impl Store {
     async fn entries(&self, folder: &str) -> Result<Vec<String>, StoreError> {
         let (objects, folder) = (self.objects()?, parse_path(&format!("{OWN_FOLDER}/{folder}"))?);
         let list = || async {
+            if let Backend::Directory(directory) = &*self.backend {
+                return directory.files_under(&folder).await;
+            }
             let found = objects.list(Some(&folder)).try_collect::<Vec<_>>().await;
-            found.map_err(|error| StoreError::from_objects(&folder, error))
+            let (found, prefix) =
+                (found.map_err(|it| StoreError::from_objects(&folder, it))?, format!("{folder}/"));
+            let entries = found.iter().filter_map(|object| object.location.as_ref().strip_prefix(&prefix));
+            Ok(entries.map(str::to_owned).collect())
         };
-        let (found, prefix) = (retrying(list).await?, format!("{folder}/"));
-        let entries = found.iter().filter_map(|object| object.location.as_ref().strip_prefix(&prefix));
-        let mut entries: Vec<_> = entries.map(str::to_owned).collect();
+        let mut entries = retrying(list).await?;
         entries.sort();
         Ok(entries)
     }

@@ -10,12 +10,13 @@ use std::{
 
 use chainload_model::Digest;
 use chainload_watchdog::Watchdog;
-use object_store::{ObjectStore, local::LocalFileSystem, path::Path};
+use object_store::{ObjectStore, PutPayload, local::LocalFileSystem, path::Path};
 
 use super::{
     OWN_FOLDER,
     inside::{open_inside, real_root},
     mount::{Mount, STALL_TIMEOUT},
+    replace::replace,
 };
 use crate::{ManifestBuffer, StoreError, blocking};
 
@@ -126,6 +127,37 @@ impl Directory {
             (0..len).step_by(chunk_bytes as usize).map(hash_chunk).collect::<io::Result<_>>()
         });
         outcome.await.map_err(|error| StoreError::from_io(path, error))
+    }
+
+    /// One of our own files, in one attempt. [`Self::sync`] makes its name last.
+    pub async fn write(&self, path: &Path, bytes: PutPayload) -> Result<(), StoreError> {
+        let (root, place) = (self.root.clone(), path.clone());
+        let outcome = blocking(move || replace(&real_root(&root)?.join(place.as_ref()), &bytes)).await;
+        outcome.map_err(|error| match (error.to_string(), StoreError::from_io(path, error)) {
+            (cause, StoreError::Missing(path)) => StoreError::Unavailable { path, cause },
+            (_, error) => error,
+        })
+    }
+
+    /// The files under one of our folders, relative to it. `object_store` would pass over one that it cannot look at.
+    pub async fn files_under(&self, folder: &Path) -> Result<Vec<String>, StoreError> {
+        let top = self.root.join(folder.as_ref());
+        let files = blocking(move || {
+            let mut files = Vec::new();
+            for entry in walkdir::WalkDir::new(&top).min_depth(1).follow_links(true) {
+                match entry {
+                    Ok(entry) if entry.file_type().is_dir() => {}
+                    Ok(entry) => {
+                        files.extend(entry.path().strip_prefix(&top).map(|it| it.display().to_string()))
+                    }
+                    Err(error) if error.io_error().is_some_and(|it| it.kind() == io::ErrorKind::NotFound) => {
+                    }
+                    Err(error) => return Err(error.into()),
+                }
+            }
+            Ok(files)
+        });
+        files.await.map_err(|error| StoreError::from_io(folder, error))
     }
 
     /// A turn among publishers, where the file system has locks. One that is frozen holds up the rest only for a while.

@@ -6,6 +6,7 @@ pub mod folder;
 pub mod inside;
 pub mod mount;
 pub mod remote;
+mod replace;
 mod requests;
 pub mod stall;
 mod workload;

@@ -117,13 +117,19 @@ impl Store {
         let forgotten = record.add(others);
 
         let payload = PutPayload::from(record.encode()?);
-        let outcome = match objects.put_opts(&path, payload.clone(), mode.into()).await {
-            Err(error) if StoreError::is_unsupported(&error) => objects.put(&path, payload).await,
-            outcome => outcome,
-        };
-        has_had_turn
-            .fetch_or(matches!(outcome, Ok(_) | Err(AlreadyExists { .. } | Precondition { .. })), Relaxed);
-        outcome.map_err(failed)?;
+        if let Backend::Directory(directory) = &*self.backend {
+            directory.write(&path, payload).await?;
+            directory.sync(&[path.as_ref()]).await?;
+        } else {
+            let outcome = match objects.put_opts(&path, payload.clone(), mode.into()).await {
+                Err(error) if StoreError::is_unsupported(&error) => objects.put(&path, payload).await,
+                outcome => outcome,
+            };
+            has_had_turn
+                .fetch_or(matches!(outcome, Err(AlreadyExists { .. } | Precondition { .. })), Relaxed);
+            outcome.map_err(failed)?;
+        }
+        has_had_turn.store(true, Relaxed);
         for place in forgotten {
             tracing::warn!(
                 "the version lies in too many places, so loads will no longer look in {}",

@@ -1,0 +1,17 @@
+# L7c. A second `publish` or `tag` under a strict umask made a version unloadable
+Status: fixed
+
+**How it showed.** Someone whose umask was 027 or 077 published a copy of a version in a directory store, under any name. From then on every cold load by an agent that is not root
+exited with 65. After such a `tag`, `resolve` exited with 77 for others.
+
+**Found by** a tester of the clients, on real processes.
+
+**Cause.** The manifest, the notes, the record and the tag were each replaced by a new file, with the publisher's umask and group.
+
+**Fix.** A file that replaces another keeps its readers: its read bits and, unless all may read it, its group, ACL and owner. These are set before the rename.
+The umask is not overridden, since a manifest tells much of a private model: a new entry is as private as before.
+
+**Test.** `python/tests/sources/test_umasks.py::*`, which fail without the fix.
+
+**Cost.** A second publish no longer makes an entry private; `chmod` does. Only root can keep another's ownership, and only a member a group: anyone else gets a warning,
+and may still lock agents out of an entry that was private. NFSv4 ACLs are not copied. One more sync of the record.
