@@ -1,5 +1,6 @@
 """A store that is absent, silent, unusual or hostile ends in a load, or in a clear error."""
 
+import os
 import re
 import subprocess
 import threading
@@ -9,7 +10,7 @@ from pathlib import Path
 import pytest
 from bucket import Bucket
 from checks import BAD_DATA, BAD_REQUEST, DENIED, assert_fails, checkpoint, hanging, load
-from conftest import known_bug
+from conftest import BINARY, known_bug
 from server import Server, served
 
 import chainload
@@ -282,3 +283,32 @@ def test_an_upload_that_does_not_read_back_is_not_published(cluster, fault):
         else:
             assert_fails(outcome, 1, "does not read back")
             assert not any("/versions/" in it for it in bucket.objects)
+
+
+def test_a_store_that_is_unmounted_in_mid_load_is_not_called_spoilt_or_unpublished(cluster):
+    ref, away = cluster.publish("m", {"w": os.urandom(30_000_000)}), cluster.dir / "away"
+    agent = cluster.add_agent(max_storage_rate="1MB")
+
+    def unmount(progress):
+        if progress.held_bytes and not away.exists():
+            away.mkdir()
+            for name in [".chainload", "m"]:
+                (cluster.store / name).rename(away / name)
+
+    for _ in range(2):
+        with pytest.raises(chainload.Error, match="is empty") as failure:
+            chainload.open(ref, socket=agent.socket, on_progress=unmount)
+        assert type(failure.value) is chainload.Error
+
+
+@pytest.mark.parametrize("folder", ["versions", "tags"])
+def test_versions_leaves_out_nothing_that_it_cannot_look_at(cluster, folder):
+    ref = cluster.publish("m", {"w": b"weights"})
+    cluster.command("tag", ref, "prod", "--store", cluster.store, check=True)
+    # Its entries are listed, but any look at one fails, as under an I/O error.
+    (cluster.store / ".chainload" / folder).chmod(0o600)
+    powerless = [] if os.geteuid() else ["setpriv", "--inh-caps=-all", "--bounding-set=-all"]
+    argv = [*powerless, BINARY, "versions", "--store", cluster.store]
+    listed = subprocess.run(argv, capture_output=True, text=True)
+    (cluster.store / ".chainload" / folder).chmod(0o700)
+    assert_fails(listed, DENIED, folder)

@@ -75,13 +75,17 @@ impl Loader {
         if let Some(manifest) = self.cache.manifest(model.digest) {
             return Ok(manifest);
         }
-        let manifest = self.manifest(model, asked).await;
-        if manifest.as_ref().is_err_and(|refusal| refusal.kind == RefusalKind::UnknownVersion)
+        self.unless_unmounted(model, self.manifest(model, asked).await).await
+    }
+
+    /// A mount point with nothing on it lacks every record and file, which says nothing of the version.
+    async fn unless_unmounted<T>(&self, model: &ModelRef, outcome: Result<T, Refusal>) -> Result<T, Refusal> {
+        if let Err(Refusal { kind: RefusalKind::UnknownVersion | RefusalKind::BadSource, .. }) = outcome
             && let Err(trouble) = self.store.check_is_mounted().await
         {
             return Err(self.refusal(RefusalKind::Failed, model, trouble));
         }
-        manifest
+        outcome
     }
 
     async fn manifest(self: &Arc<Self>, model: &ModelRef, asked: Instant) -> Result<Arc<Manifest>, Refusal> {
@@ -108,7 +112,7 @@ impl Loader {
                 () = table.no_reader_fills(digest), if is_for_a_reader => Ok(()),
             }
         };
-        self.share(&self.transfers, model, asked, transfer).await
+        self.unless_unmounted(model, self.share(&self.transfers, model, asked, transfer).await).await
     }
 
     /// Storage is searched by name, so a failure under another name is no answer to a load. Nor is one from
