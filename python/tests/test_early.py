@@ -184,3 +184,13 @@ while True:
     engine.send_signal(signal.SIGCONT)
     engine.send_signal(signal.SIGUSR1)
     assert engine.stdout.readline() == "SIGUSR1\n"
+
+
+def test_only_a_file_of_the_version_can_have_arrived(cluster, agent):
+    ref = cluster.publish("m", {"config.json": b"{}", "unet/model.safetensors": SHARDS[FIRST]})
+    with chainload.open(ref, socket=agent.socket, early=True) as model:
+        assert model.wait_for("config.json").read_bytes() == b"{}"
+        for name in ["unet", "", "../..", "/etc/passwd", "../" * 20 + "etc/passwd"]:
+            assert not model.has_arrived(name)
+            with pytest.raises(chainload.NoSuchFile):
+                model.wait_for(name)

@@ -2,6 +2,8 @@
 
 import fcntl
 import json
+import multiprocessing
+import signal
 import socket
 import threading
 import time
@@ -82,3 +84,42 @@ def test_a_reply_may_pause_for_longer_than_the_client_takes_to_look_for_a_succes
 def test_odd_replies_are_explained(tmp_path, replies, expected, message):
     with pytest.raises(expected, match=message):
         chainload.open("m@0", socket=play(tmp_path, replies))
+
+
+def test_a_load_that_is_given_up_is_withdrawn_though_a_child_has_a_copy_of_its_socket(tmp_path):
+    listener, children = socket.create_server(str(tmp_path / "socket"), family=socket.AF_UNIX), []
+
+    def fork_and_give_up(_):
+        children.append(multiprocessing.get_context("fork").Process(target=signal.pause, daemon=True))
+        children[0].start()
+        raise KeyError
+
+    with listener, ThreadPoolExecutor() as pool:
+        load = pool.submit(chainload.open, "m@0", socket=tmp_path / "socket", on_progress=fork_and_give_up)
+        with listener.accept()[0] as client, client.makefile() as requests:
+            requests.readline()
+            client.sendall(b'{"event":"progress","stage":"queued"}\n')
+            assert isinstance(load.exception(), KeyError)
+            try:
+                assert client.recv(1, socket.MSG_DONTWAIT) == b""
+            finally:
+                children[0].kill()
+                children[0].join()
+
+
+def test_a_callback_that_has_fallen_behind_gets_each_stage_and_the_newest_report(tmp_path):
+    listener, seen = socket.create_server(str(tmp_path / "socket"), family=socket.AF_UNIX), []
+    reports = [("queued", 0), *(("fetching", held) for held in range(20))]
+    lines = [json.dumps({"event": "progress", "stage": it, "held_bytes": held}) for it, held in reports]
+
+    def note(progress):
+        seen.append((progress.stage, progress.held_bytes))
+        if seen[-1] == reports[-1]:
+            raise KeyError
+
+    with listener, ThreadPoolExecutor() as pool:
+        load = pool.submit(chainload.open, "m@0", socket=tmp_path / "socket", on_progress=note)
+        with listener.accept()[0] as client:
+            client.sendall("".join(f"{line}\n" for line in lines).encode())
+            assert isinstance(load.exception(), KeyError)
+    assert seen == [*reports[:2], reports[-1]]

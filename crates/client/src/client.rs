@@ -316,9 +316,16 @@ impl Client {
         deadline: Option<Instant>,
         on_progress: &mut dyn FnMut(Progress),
     ) -> Result<Option<Reply>, Error> {
+        let mut stage = None;
         loop {
             match connection.receive(deadline)? {
-                Some(Reply::Progress(progress)) => on_progress(progress),
+                // A slow callback would fall ever further behind.
+                Some(Reply::Progress(progress)) if stage == Some(progress.stage) && connection.has_more() => {
+                }
+                Some(Reply::Progress(progress)) => {
+                    stage = Some(progress.stage);
+                    on_progress(progress);
+                }
                 other => return Ok(other),
             }
             self.check_wanted()?;

@@ -82,6 +82,11 @@ impl<'a> Connection<'a> {
         }
     }
 
+    /// Whether a later reply has come already.
+    pub fn has_more(&self) -> bool {
+        self.stream.buffer().contains(&b'\n')
+    }
+
     fn has_successor(&self) -> bool {
         self.inode.zip(inode_of(self.socket)).is_some_and(|(then, now)| then != now)
     }

@@ -52,8 +52,13 @@ def ask(
             with closing(Connection(socket, deadline, look)) as agent:
                 agent.connect()
                 agent.send(**request)
+                stage = None
                 while (reply := agent.receive("progress", event))["event"] == "progress":
-                    report(Progress(**{f.name: reply[f.name] for f in fields(Progress) if f.name in reply}))
+                    now = Progress(**{f.name: reply[f.name] for f in fields(Progress) if f.name in reply})
+                    # A slow callback would fall ever further behind.
+                    if now.stage != stage or not agent.has_more():
+                        report(now)
+                    stage = now.stage
                 return conclude(agent, reply)
         except DeadlinePassed:
             advice = NO_AGENT if last.stage == "connecting" else SLOW

@@ -43,6 +43,7 @@ class Connection:
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
         self._inode = _inode_of(path)
         self._unread = b""
+        self._pid = os.getpid()
 
     def connect(self) -> None:
         """Whoever answers decides which bytes the reader gets, so it must be someone with that right."""
@@ -86,8 +87,20 @@ class Connection:
             raise ProtocolError(f"unexpected reply {line[:200]!r} from {self._path}; {advice}") from None
         raise refusal
 
+    def has_more(self) -> bool:
+        """Whether a later reply has come already."""
+        return b"\n" in self._unread
+
     def close(self) -> None:
-        self._socket.close()
+        """A child that was forked meanwhile has a copy, which must not keep our request alive."""
+        try:
+            if os.getpid() == self._pid:
+                self._socket.shutdown(socket.SHUT_RDWR)
+        except OSError as cause:
+            if cause.errno is None:
+                raise  # A signal's handler did.
+        finally:
+            self._socket.close()
 
     def _read_line(self) -> bytes:
         while b"\n" not in self._unread:

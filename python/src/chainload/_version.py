@@ -43,8 +43,12 @@ class Version:
         )
 
     def has_arrived(self, name: str) -> bool:
+        """False too for what is no file of the version, such as a folder."""
+        path = self.path / name
+        if self.path not in path.parents or ".." in path.parts[len(self.path.parts) :]:
+            return False
         # `os.access` may have been taught to see the files that have not.
-        return posix.access(self.path / name, os.F_OK)
+        return posix.access(path, os.F_OK) and not posix.access(f"{path}/", os.F_OK)
 
     def wait_for(self, name: str, timeout: float | None = None) -> Path:
         """Waits for one file, and returns where it is. Raises `NoSuchFile` if the version has none."""
