@@ -24,6 +24,27 @@ const FAILED_SHARE: f64 = 0.05;
 /// Messages from one host in 100 ms, besides those that more racks and more chunks account for.
 const BURST: usize = 1000;
 
+/// What one host has sent lately.
+#[derive(Default)]
+pub struct Burst {
+    since: Time,
+    by_model: FxHashMap<ModelId, usize>,
+    excess: usize,
+}
+
+impl Burst {
+    /// Returns how many messages no chunks account for. A model's chunks account only for messages about that model.
+    fn count(&mut self, model: ModelId, allowance: usize, now: Time) -> usize {
+        if self.since + ms(100) < now {
+            *self = Self { since: now, ..Self::default() };
+        }
+        let sent = self.by_model.entry(model).or_default();
+        *sent += 1;
+        self.excess += usize::from(*sent > allowance);
+        self.excess
+    }
+}
+
 /// What has moved where, for one model.
 #[derive(Clone, Default)]
 pub struct Account {
@@ -48,9 +69,8 @@ impl World<'_> {
 
     pub fn check_message(&mut self, host: HostId, model: ModelId, message: &Message) {
         let (now, racks) = (self.agenda.now, self.uplink_bytes.len());
-        let (since, count) = &mut self.hosts[host].burst;
-        (*since, *count) = if *since + ms(100) < now { (now, 1) } else { (*since, *count + 1) };
-        if *count > BURST + 20 * racks + self.manifests[model].chunk_count() as usize / 10 {
+        let allowance = self.manifests[model].chunk_count() as usize / 10;
+        if self.hosts[host].burst.count(model, allowance, now) > BURST + 20 * racks {
             self.violate("keeping quiet", format!("host {host} is flooding its peers with {message:?}"));
         }
         if let Message::Offer(offer) = message
@@ -267,5 +287,21 @@ impl World<'_> {
     fn is_well(&self, host: HostId) -> bool {
         let host = &self.hosts[host];
         host.is_running && host.faults.is_empty() && host.well_since + SETTLED < self.agenda.now
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_models_chunks_excuse_no_message_about_another() {
+        let mut burst = Burst::default();
+        let mut send =
+            |count, model, allowance| (0..count).map(|_| burst.count(model, allowance, ms(1))).max();
+        assert_eq!(send(500, 0, 600), Some(0));
+        assert_eq!(send(12, 1, 2), Some(10));
+        assert_eq!(send(105, 0, 600), Some(15));
+        assert_eq!(burst.count(1, 2, ms(101)), 0);
     }
 }

@@ -43,7 +43,7 @@ pub struct Host {
     /// Those on which it has read storage for others.
     pub lent_streams: std::collections::BTreeSet<u64>,
     /// Messages sent since a recent time.
-    pub burst: (Time, usize),
+    pub burst: crate::promises::Burst,
     pub read_storage_at: Option<Time>,
 }
 
