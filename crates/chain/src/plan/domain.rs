@@ -40,6 +40,8 @@ pub struct DomainPlanner {
     /// Where to get the manifest, and how many members to send there.
     manifest_from: (Source, usize),
     pub(super) grew: Time,
+    /// Since when we have accused a domain that feeds us.
+    walled: Option<Time>,
     /// Since the last tick. The fleet planner must hear why before we ask it for more.
     has_declined: bool,
     /// A load is about to fail for want of a reader, so a slow lender is better than none.
@@ -362,6 +364,9 @@ impl DomainPlanner {
         self.note_slow_gains(lines.now);
         let waited = lines.waited(self.grew);
         let wall = self.route.primaries.iter().find_map(|&domain| self.roster.wall(accused, domain, lines));
+        // Ours may be the second word against it, so the fleet planner gets a moment to act on that.
+        self.walled = wall.map(|_| self.walled.unwrap_or(lines.now));
+        let wall = wall.filter(|_| self.walled.is_some_and(|since| since + IDLE_BEAT < lines.now));
         // Its members have each waited already, before they gave up importing.
         let has_no_importer = self.layout.imports.is_empty() && !self.route.primaries.is_empty();
         let cut_off = self.roster.present().find_map(|entry| entry.state.cut_off).filter(|_| has_no_importer);

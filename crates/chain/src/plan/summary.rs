@@ -6,7 +6,7 @@ use chainload_model::ChunkSet;
 
 use super::domain::DomainPlanner;
 use crate::{
-    Addr, Directory, PeakRates, Want,
+    Addr, Cause, Directory, PeakRates, Proof, Want,
     health::{FALLEN, TRICKLE},
     talk::{Blame, FollowerState, Lines, LinkStats},
 };
@@ -90,7 +90,11 @@ impl DomainPlanner {
     pub(super) fn state(&self, directory: &Directory, lines: &Lines) -> FollowerState {
         let members = || self.roster.present().map(|entry| &entry.state);
         let loaders = || members().filter(|state| state.want == Want::Chunks);
-        let suspects: BTreeSet<_> = loaders().flat_map(|state| &state.accused).collect();
+        let mut suspects: BTreeSet<_> = loaders().flat_map(|state| state.accused.iter().copied()).collect();
+        // One who has left a faulty mate need not find that out again, now that the mate is another domain.
+        if let Some(Cause::Faulty(mate)) = self.roster.why_alone.map(Proof::cause) {
+            suspects.insert(mate);
+        }
         let is_faulty = |domain: &Addr| {
             let exits = self.border.exits_of(*domain);
             !exits.is_empty() && exits.iter().all(|exit| suspects.contains(&exit.addr))

@@ -103,7 +103,5 @@ fn the_only_mate_of_a_corrupt_planner_is_fed_by_the_other_rack() {
     let scenario = Scenario::new(fleet, Model { bytes: 8_000_000, files: 7, chunk_bytes: 64 << 10 });
     let corrupt =
         |host| scenario.clone().at(0.1, LOAD_ALL).at(0.6, for_good(Who::Host(host), Fault::Corrupt(1.0)));
-    known_bug("R13", "storage", || {
-        [4, 5].into_iter().for_each(|host| assert_copies_at_most(1.5, corrupt(host)))
-    });
+    [4, 5].into_iter().for_each(|host| assert_copies_at_most(1.5, corrupt(host)));
 }
