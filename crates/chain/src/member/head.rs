@@ -18,6 +18,9 @@ use crate::{
 /// We ask for this much work at a time: few messages, and little to recover if we die.
 const GRANT: Time = ms(1000);
 const MIN_GRANT_CHUNKS: f64 = 6.0;
+/// For this long after storage last gave us a chunk, its errors are taken for passing ones, and loads that it refuses wait for us.
+/// With the inquiry that follows, they still fail within a minute.
+const OUTAGE: Time = ms(35_000);
 /// 64 reads of 4 MiB keep an object store's 80 MB/s streams at 5 GB/s.
 const MAX_READS: usize = 64;
 const MAX_READ_BYTES: f64 = (256 << 20) as f64;
@@ -35,6 +38,8 @@ pub struct Head {
     doubted: ChunkSet,
     /// Read before any other, because other loads wait to hear whether it can be.
     checked: Option<ChunkId>,
+    /// When our own storage last gave us a chunk.
+    read_at: Option<Time>,
     /// Our own storage is blamed, so we read only through lenders.
     pub only_borrows: bool,
     /// Bytes a second that we may read, whatever cap the permit has.
@@ -83,6 +88,7 @@ impl Default for Head {
             has_let_go: false,
             is_resting: false,
             checked: None,
+            read_at: None,
             backlogged: None,
         }
     }
@@ -136,6 +142,12 @@ impl Head {
     /// Whether our own storage has yet to answer for the checked chunk.
     pub fn is_checking(&self) -> bool {
         self.own_reads().0.chunks().any(|(chunk, _)| Some(chunk) == self.checked)
+    }
+
+    /// Whether other loads hang on a chunk that we may well read yet, since our storage was working a moment ago.
+    pub fn may_pass_check(&self, needs: &Needs, now: Time) -> bool {
+        self.checked.is_some_and(|chunk| !needs.have.contains(chunk))
+            && self.read_at.is_some_and(|at| now < at + OUTAGE)
     }
 
     /// Returns all that we have not claimed.
@@ -354,6 +366,7 @@ impl Head {
         if *outcome == Outcome::Landed {
             channel.backoff.succeed();
             channel.probe.note_speed(channel.window.speed(now));
+            self.read_at = (source == Source::Storage).then_some(now).or(self.read_at);
             return None;
         }
         if is_abandoned { &mut self.returned } else { &mut self.granted }.insert(chunk);

@@ -555,7 +555,9 @@ impl Member {
         let is_fit = !is_behind || self.checked.is_some();
         let is_reading = match (running, is_blaming) {
             (Some(load), true) => load.head.is_borrowing(lines.now) || load.head.is_lender_capped(lines.now),
-            (Some(load), false) if load.head.own_failures() > 0 => load.head.is_lender_capped(lines.now),
+            (Some(load), false) if load.head.own_failures() > 0 => {
+                load.head.is_lender_capped(lines.now) || load.head.may_pass_check(&load.needs, lines.now)
+            }
             // Well before any load's clock runs out. Each change of state costs a new plan.
             (Some(load), false) => load.head.is_unanswered_for(PENALTY * 3 / 4, lines.now),
             (None, true) => self.manifest_fetcher.is_borrowing(lines.now),

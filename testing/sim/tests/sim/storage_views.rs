@@ -273,6 +273,5 @@ fn a_denied_host_waits_for_the_only_reader_although_that_gains_nothing_for_a_whi
         reports.iter().all(|it| it.waits.len() == 2)
     };
     assert!(do_both_load(5.0));
-    let does_wait = do_both_load(40.0);
-    chainload_abilities::known_bug("P21b", "it gave up", || assert!(does_wait, "it gave up"));
+    assert!(do_both_load(40.0), "it gave up");
 }
