@@ -9,6 +9,8 @@ use crate::{Action, Source, Time, ms, talk::Lines, timing::IDLE_BEAT};
 const PATIENCE: Time = ms(5000);
 /// Longer than a slow store takes to answer another node.
 const LONGEST: Time = ms(45_000);
+/// As long as a lender may take to begin its answer.
+const IN_VAIN: Time = ms(10_000);
 
 #[derive(Default)]
 pub struct ManifestFetcher {
@@ -18,6 +20,8 @@ pub struct ManifestFetcher {
     asked: Time,
     /// A lender has taken its time, and then failed.
     has_waited_in_vain: bool,
+    /// How long earlier loads kept others waiting for a lender.
+    borrowed: Time,
     /// When to ask storage unbidden.
     fallback: Time,
     /// The same, however often the planner sends us to another peer.
@@ -29,6 +33,19 @@ pub struct ManifestFetcher {
 impl ManifestFetcher {
     pub fn new(now: Time) -> Self {
         Self { began: now, fallback: now + PATIENCE, deadline: now + PATIENCE * 2, ..Self::default() }
+    }
+
+    /// The load is cancelled, or has its manifest.
+    pub fn end(&mut self, now: Time) {
+        if self.is_borrowing(now) {
+            self.borrowed += now - self.asked;
+        }
+    }
+
+    /// For the next load. One that keeps timing out and retrying must not hold others up for ever beside a silent lender.
+    pub fn begin_again(&mut self, now: Time) {
+        let has_waited_in_vain = self.has_waited_in_vain || self.borrowed >= IN_VAIN;
+        *self = Self { has_waited_in_vain, borrowed: self.borrowed, ..Self::new(now) };
     }
 
     pub fn fetch(&mut self, source: Source, lines: &mut Lines) {

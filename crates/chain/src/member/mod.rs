@@ -154,8 +154,10 @@ impl Member {
         if want > self.want {
             self.blame = None;
         }
-        if want == Want::Manifest && self.want != Want::Manifest {
-            self.manifest_fetcher = ManifestFetcher::new(lines.now);
+        match (self.want == Want::Manifest, want == Want::Manifest) {
+            (false, true) => self.manifest_fetcher.begin_again(lines.now),
+            (true, false) => self.manifest_fetcher.end(lines.now),
+            _ => {}
         }
         if want == Want::Chunks && self.want != Want::Chunks {
             self.since = Some(wall_ms);

@@ -126,5 +126,5 @@ fn a_load_without_a_manifest_fails_although_mates_retry_it_beside_silent_lenders
         }
     };
     assert_fails(alone);
-    known_bug("P21a", "promise 4 broken", || assert_fails(retried));
+    assert_fails(retried);
 }
