@@ -8,10 +8,10 @@ use super::domain::DomainPlanner;
 use crate::{
     Addr, Cause, Directory, PeakRates, Proof, Want,
     health::{FALLEN, TRICKLE},
-    talk::{Blame, FollowerState, Lines, LinkStats},
+    talk::{Blame, FollowerState, Lines, LinkStats, MAX_FEW},
 };
 
-/// Enough to fill a link, when each lends a sixteenth of one.
+/// Enough to fill a link, when each lends a sixteenth of one. If a load is about to fail, as many are named as a message takes.
 const MAX_LENDERS: usize = 16;
 
 impl DomainPlanner {
@@ -123,7 +123,7 @@ impl DomainPlanner {
                 // What a slow lender has begun to read keeps its borrower waiting.
                 .filter(|entry| entry.is_able() || self.needs_any_lender)
                 .flat_map(|entry| entry.state.lenders.clone())
-                .take(MAX_LENDERS)
+                .take(if self.needs_any_lender { MAX_FEW } else { MAX_LENDERS })
                 .collect(),
             deposed: seniors
                 .chain(members().flat_map(|state| &state.deposed))

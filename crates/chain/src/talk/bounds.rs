@@ -12,8 +12,8 @@ use serde::{
 
 /// A plan names about ten, unless a version lies in pieces on many nodes.
 pub const MAX_ADDRS: usize = 1024;
-/// A domain offers 16 lenders, and a node hurries its upstream with 13 sets at most.
-const MAX_FEW: usize = 64;
+/// A domain usually offers 16 lenders, and a node hurries its upstream with 13 sets at most.
+pub const MAX_FEW: usize = 64;
 
 macro_rules! at_most {
     ($name:ident, $most:expr) => {

@@ -6,7 +6,7 @@ mod follower;
 mod lines;
 mod message;
 
-pub use bounds::MAX_ADDRS;
+pub use bounds::{MAX_ADDRS, MAX_FEW};
 pub use follower::Follower;
 pub use lines::{ConnId, Hearing, Lines, Role};
 pub use message::{

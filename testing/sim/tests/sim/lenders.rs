@@ -104,9 +104,12 @@ fn a_cap_does_not_hold_up_the_failure_of_a_load_that_nobody_can_supply() {
 
 #[test]
 fn the_last_idle_host_of_a_large_rack_gets_a_turn() {
-    let scenario = racks(&[24]).at(0.0, lasting([0], Fault::Denied));
-    let scenario = scenario.at(0.0, lasting(1..23, Fault::StorageErrors(1.0))).at(0.1, load(0));
-    known_bug("P8d", "not served", || assert_served(1, scenario));
+    let rack = |size| {
+        let scenario = racks(&[size]).at(0.0, lasting([0], Fault::Denied));
+        scenario.at(0.0, lasting(1..size - 1, Fault::StorageErrors(1.0))).at(0.1, load(0))
+    };
+    assert_served(1, rack(24));
+    known_bug("P8d", "not served", || assert_served(1, rack(40)));
 }
 
 #[test]
