@@ -140,7 +140,8 @@ pub enum Action {
     Fetch(Source, ChunkId),
     /// Give up every fetch from this peer or lender. Each still gets its [`Event::Fetched`].
     Abort(Source),
-    /// A read of storage replaces an earlier one. A fetch from a peer or lender runs beside it, and replaces the last such.
+    /// A read of storage replaces an earlier one. A fetch from a peer or lender runs beside it, and replaces earlier ones
+    /// beyond [`Source::manifest_fetches`].
     FetchManifest(Source),
     /// Tell this lender by what name we know the version. Nothing comes back.
     TellName(Addr),
@@ -189,4 +190,12 @@ pub enum Note {
         level: Level,
         proof: Proof,
     },
+}
+
+impl Source {
+    /// How many of the latest fetches of a manifest go on, once this one has begun. A lender that is slow to read is as silent
+    /// as one that cannot. So the next is asked after a turn of 2 s, and each still has its 10 s to answer.
+    pub fn manifest_fetches(self) -> usize {
+        if let Self::Lender(_) = self { 5 } else { 1 }
+    }
 }

@@ -128,8 +128,8 @@ struct Session {
     model: Option<ModelRef>,
     origin: Option<Origin>,
     restorer: Option<Restorer>,
-    /// From another node, and from our own storage.
-    manifest_fetches: [Option<AbortHandle>; 2],
+    /// From other nodes, and from our own storage. The oldest come first.
+    manifest_fetches: [VecDeque<AbortHandle>; 2],
     /// The latest calls that tell a lender our name for the version.
     name_calls: VecDeque<AbortHandle>,
     controls: HashMap<ConnId, Control>,
@@ -428,8 +428,10 @@ impl Session {
                         },
                     ));
                 });
-                let place = &mut self.manifest_fetches[usize::from(source == Source::Storage)];
-                place.replace(fetch.abort_handle()).inspect(|earlier| earlier.abort());
+                let fetches = &mut self.manifest_fetches[usize::from(source == Source::Storage)];
+                fetches.push_back(fetch.abort_handle());
+                let surplus = fetches.len().saturating_sub(source.manifest_fetches());
+                fetches.drain(..surplus).for_each(|earlier| earlier.abort());
             }
             Action::TellName(lender) => {
                 let Some(model) = self.model.clone() else { return };

@@ -73,8 +73,8 @@ pub struct Transfer {
     /// The number of each connection, and which side of it this is.
     pub connections: FxHashMap<ConnId, (u64, usize)>,
     pub streams: FxHashMap<SourceKey, u64>,
-    /// From another host, and from its own storage.
-    pub manifest_streams: [Option<u64>; 2],
+    /// From other hosts, and from its own storage.
+    pub manifest_streams: [Vec<u64>; 2],
 }
 
 /// A [`Source`] that can be hashed.
@@ -218,7 +218,7 @@ impl World<'_> {
             }
             let (connections, streams) = Default::default();
             self.hosts[host].copies[model].transfer =
-                Some(Transfer { number, node, connections, streams, manifest_streams: [None; 2] });
+                Some(Transfer { number, node, connections, streams, manifest_streams: Default::default() });
             let traffic = self.traffic(host, model);
             self.transfer(host, model).node.handle(now, Event::Traffic(traffic));
             self.agenda.after(Time::ZERO, Due::Agent(host, Task::Tick { model, transfer: number }));

@@ -84,9 +84,11 @@ impl<'a> World<'a> {
 
     pub(super) fn fetch_manifest(&mut self, host: HostId, model: ModelId, source: Source) {
         let number = self.add_stream(host, model, source);
-        if let Some(old) = self.transfer(host, model).manifest_streams[usize::from(source == Source::Storage)]
-            .replace(number)
-        {
+        let streams =
+            &mut self.transfer(host, model).manifest_streams[usize::from(source == Source::Storage)];
+        streams.push(number);
+        let surplus = streams.len().saturating_sub(source.manifest_fetches());
+        for old in Vec::from_iter(streams.drain(..surplus)) {
             self.drop_stream(old);
         }
         self.stream(number).waiting.push_back(Cargo::Manifest);

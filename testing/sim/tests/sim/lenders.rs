@@ -75,7 +75,17 @@ fn a_lender_that_is_slow_with_the_manifest_keeps_its_turn() {
 fn a_lender_that_is_slow_with_the_manifest_keeps_its_turn_after_a_silent_one() {
     let scenario = with_slow_storage(&[13, 12, 12], Fault::StorageErrors(1.0));
     let scenario = scenario.at(0.0, lasting(1..25, Fault::NoStorage)).at(0.1, load(0));
-    known_bug("P8g", "promise 4 broken", || assert_served(1, scenario));
+    assert_served(1, scenario);
+}
+
+#[test]
+fn the_last_lender_is_waited_for_as_long_as_the_first() {
+    let mut scenario = with_slow_storage(&[3], Fault::Denied);
+    scenario.fleet.storage_latency = Time::from_secs(8);
+    scenario.models[0].bytes /= 10;
+    let alone = scenario.at(0.1, load(0));
+    assert_served(1, alone.clone());
+    known_bug("P8g", "not served", || assert_served(1, alone.at(0.0, lasting([1], Fault::NoStorage))));
 }
 
 #[test]
