@@ -437,7 +437,11 @@ impl Node {
                     Level::Fleet => self.domain.as_mut().map(|domain| &mut domain.follower),
                 };
                 match follower.zip(self.directory.as_ref()) {
-                    Some((follower, all)) => follower.handle_summon(conn, planner, is_senior, all, lines),
+                    Some((follower, all)) => {
+                        follower.handle_summon(conn, planner, is_senior, all, lines);
+                        // A junior that cannot find us needs us to plan, and to summon it.
+                        self.member.is_sought |= !is_senior && self.member.follower.is_hidden(all, lines.me);
+                    }
                     None => lines.close(conn),
                 }
                 self.member.is_sought |= level == Level::Fleet;

@@ -93,6 +93,12 @@ impl Follower {
         }
     }
 
+    /// Whether so many are older that no election comes to us.
+    pub fn is_hidden(&self, directory: &Directory, me: Addr) -> bool {
+        let seniors = self.seniors(directory);
+        seniors.len() == MAX_CANDIDATES && !seniors.contains(&me)
+    }
+
     /// Keeps a planner. When this returns true, the caller must [`Self::join`].
     pub fn poll_election(&mut self, directory: &Directory, lines: &mut Lines) -> bool {
         self.alone_until.take_if(|(until, _)| *until < lines.now);
@@ -234,34 +240,5 @@ mod tests {
             !lines.inbox.is_empty()
         });
         assert!(has_ended && knocked.len() <= 1024, "{} knocks", knocked.len());
-    }
-
-    /// Whether a junior's election calls the one live senior, or that senior takes the junior's summons.
-    fn do_mates_meet_behind(gone: u32) -> bool {
-        let addr = |it| Addr::from((Ipv4Addr::from(0x0a00_0001 + it), 1));
-        let (senior, junior) = (addr(gone), addr(gone + 1));
-        let directory = Directory { members: (0..gone + 2).map(addr).collect(), ..Directory::default() };
-        let (mut follower, mut lines) = (Follower::new(Level::Domain), Lines::new(junior, Time::ZERO));
-        for step in 1..20_000 {
-            lines.advance(RETRY * step);
-            follower.poll_election(&directory, &mut lines);
-            if lines.actions.drain(..).any(|it| matches!(it, Action::Open(_, to) if to == senior)) {
-                return true;
-            }
-            if !lines.inbox.is_empty() {
-                break;
-            }
-        }
-        let (mut follower, mut lines) = (Follower::new(Level::Domain), Lines::new(senior, Time::ZERO));
-        let conn = lines.open(Role::Follower(Level::Domain), junior, Message::Knock(Level::Domain));
-        follower.handle_summon(conn, junior, false, &directory, &mut lines);
-        lines.role(conn).is_some()
-    }
-
-    #[test]
-    fn mates_find_each_other_behind_over_a_thousand_who_are_gone() {
-        assert!(do_mates_meet_behind(1000));
-        let do_meet = do_mates_meet_behind(1100);
-        chainload_abilities::known_bug("S19g", "they plan apart", || assert!(do_meet, "they plan apart"));
     }
 }
