@@ -120,6 +120,16 @@ fn seeds_that_once_hung_pass() {
 }
 
 #[test]
+fn a_join_that_comes_late_on_an_old_line_frees_no_chunk_for_a_second_read() {
+    assert_pass(&[(Family::Tenth, 23_002_523)]);
+}
+
+#[test]
+fn offers_of_large_versions_are_no_flood_in_a_small_one() {
+    assert_pass(&[(Family::Uneven, 22_002_152)]);
+}
+
+#[test]
 fn no_seed_reads_a_chunk_twice() {
     known_bug("R1", "all but stopped", || {
         (0..2).for_each(|order| assert_pass_in_order(Family::Uneven, 1_047_938, order))
@@ -152,6 +162,16 @@ mod no_fresh_seed {
     fn reads_a_chunk_twice_after_a_false_fall() {
         expect_failure("R1", "proof: Fallen", Tenth, 20_007_653);
         expect_failure("R1", "all but stopped", Tenth, 22_003_935);
+    }
+
+    #[test]
+    fn reads_a_chunk_twice_because_a_busy_link_looks_stalled() {
+        expect_failure("R1", "proof: Fallen", Family::Uneven, 23_007_556);
+    }
+
+    #[test]
+    fn reads_a_chunk_twice_because_a_slow_node_blames_its_mates() {
+        expect_failure("R1e", "proof: Fallen", Family::Uneven, 23_011_651);
     }
 
     #[test]

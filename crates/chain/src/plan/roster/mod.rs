@@ -103,6 +103,10 @@ impl Roster {
             {
                 // What has landed meanwhile is never reported as a gain.
                 self.grants.update(addr, &have, &ChunkSet::default(), 0);
+                // Lines overtake each other, so this may be older than what it replaces, and know nothing of a later grant.
+                if self.entries.get(&addr).is_some_and(|old| !old.is_closed) {
+                    self.grants.account.handle_used(&self.grants.granted_to(addr).without(&permit));
+                }
                 let quarantine = self.remove(addr, lines).and_then(|old| old.quarantine);
                 self.roll_call.handle_joined(addr, conn);
                 self.grants.adopt(addr, permit);
