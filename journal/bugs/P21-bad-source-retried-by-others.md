@@ -9,9 +9,9 @@ Nodes that arrived a second apart all waited for the last. It now exits with 65 
 **Test.** `testing/sim/tests/sim/storage_views.rs::a_load_of_a_bad_source_fails_although_others_keep_retrying_it` and `..._keep_arriving`.
 For what the review found, `a_denied_host_waits_for_one_that_reads_steadily_although_one_chunk_keeps_failing`.
 **Cost.** None measured. Each try is still waited for, so the more nodes retry, the longer it takes. If their tries leave no gap at all, the load ends by its own clock, after about five minutes.
-As before, a refused load fails if the only other reader gains nothing for ten seconds because its reads fail. In the simulator, errors on the first chunk alone can do that ([P21b](P21b-only-reader-gains-nothing.md)).
+A refused load still fails if the only other reader gains nothing for long because its reads fail ([P21b](P21b-only-reader-gains-nothing.md)).
 **Still open.** Tries that leave no gap hold the load up until its own clock ends it.
 `testing/sim/tests/sim/storage_views.rs::a_load_of_a_bad_source_fails_although_the_tries_of_others_leave_no_gap` is expected to fail.
-A load whose manifest is missing can also still hang beside lenders that have no route to storage: [P21a](P21a-mistyped-digest-beside-silent-lenders.md).
+A load whose manifest is missing also hung beside lenders that have no route to storage: [P21a](P21a-mistyped-digest-beside-silent-lenders.md).
 **Review,** by a tester. On three racks of real agents, loads of a bad source beside one or two retrying nodes exited with 65 after 4 to 19 s in 6 of 6 runs (the earlier build hung in 3 of 3), and all 24 runs in which some node could read each file loaded. But as first made, the fix failed a load that storage refused while a neighbour in its rack was reading steadily, with 503s for one file for 22 s: 5 of 5 runs, and none before. By reading, the moments after each 503 add up to the inquiry's ten seconds. A gained chunk now sets them back.
 **Review,** by a tester. A second tester reran the refused load beside a reader with 503s, which now loads (4 of 4 runs, and 8 of 8 with random 503s), and 26 loads of a bad source beside retrying nodes exited with 65 after 2 to 28 s. The refused load still fails, as it did before the fix, if the reader has only a failing file left for 16 s, or is very slow and gets 503s for one file (1 of 2 runs; 2 of 2 before).

@@ -9,7 +9,7 @@ The wait before giving up begins again whenever a lender's first turn runs out.
 **Test.** `testing/sim/tests/sim/lenders.rs::lenders_that_cannot_reach_storage_make_way_for_one_that_can` and `whole_racks_that_cannot_reach_storage_make_way_for_one_that_can`,
 which fail without the fix. The first reproduction loads in 2.5 s, or in 6 s if two lenders have no route.
 With P8b and P8c, 4,760 seeds of five families broke no promise, before or after. Four of `views` took much longer, and in each fewer loads failed.
-**Cost.** Each silent lender that is tried costs 2 to 3 s, so a load that nobody can supply fails later. [P8d](P8d-seventeenth-lender.md) is left, and so is [P21a](P21a-mistyped-digest-beside-silent-lenders.md): a load whose manifest is missing may hang while others retry it.
+**Cost.** Each silent lender that is tried costs 2 to 3 s, so a load that nobody can supply fails later. [P8d](P8d-seventeenth-lender.md) is left, and so was [P21a](P21a-mistyped-digest-beside-silent-lenders.md).
 **Review,** by a tester. On real processes, loads beside lenders with 503 or no route now finish, and every hopeless load tried still ended (a mistyped digest after 28 s where it was 3 s, if all idle nodes get 503). The review found a regression: if the loader gets 503 and lenders need 2.5 s for the manifest, each is cut off after 2 s, so a load beside 35 idle nodes took 76 s where it took 7. Lenders that need 5 s for it never help, before or after.
 **After the review.** A lender that is reading a manifest keeps its turn, whether or not the borrower blames its own storage. A new lender no longer waits out the last one's debt under a cap,
 which had cost a hopeless load 3 s for each idle node. So its first chunk is beyond the cap, as in [P7d](P7d-first-chunks-beyond-the-cap.md), and the test of that debt is gone.

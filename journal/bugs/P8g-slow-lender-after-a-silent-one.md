@@ -1,9 +1,10 @@
 # P8g. A lender that is slow with a manifest is taken for one that cannot reach storage
-Status: open
+Status: partly fixed
 
 **How it showed.** In the simulator, 24 idle nodes have no route to storage, and 12 need 2.5 s for the manifest. A loader whose own reads fail is still without it after a minute.
 **Found by.** The fixer of [P8f](P8f-lender-slow-with-the-manifest.md), by reading.
 **Cause.** Both kinds are silent. Once one has been waited for in vain, the rest get first turns of 2 s, so that a hopeless load ends. None is waited for beyond 10 s.
-**Fix.** None has been tried. A lender would have to say that bytes are arriving, which changes the protocol.
-**Test.** `testing/sim/tests/sim/lenders.rs::a_lender_that_is_slow_with_the_manifest_keeps_its_turn_after_a_silent_one`, which is expected to fail.
-**Cost.** None.
+**Fix.** Asking the next lender no longer hangs up on the last. Five may be reading at once, so each has its 10 s (`Source::manifest_fetches`).
+**Still open.** A load that storage refuses gives up 3 s after the last lender's first turn, so that one gets 5 s. None gets over 10 s. A lender would have to say that bytes are arriving, which changes the protocol.
+**Test.** `testing/sim/tests/sim/lenders.rs::a_lender_that_is_slow_with_the_manifest_keeps_its_turn_after_a_silent_one`, which fails without the fix. `the_last_lender_is_waited_for_as_long_as_the_first` is expected to fail.
+**Cost.** A load may be receiving five copies of its manifest from lenders, where it was one.

@@ -15,11 +15,14 @@ link of 125 kB/s that drops to a tenth is still condemned (`uneven` 1047938, in 
 Fresh seeds show two more ways, each on a link at a tenth that three versions share: a loader's test of its upstream condemns its own link (the fleet of `tenth` 21001771, in 7 of 24 orders of messages),
 or a planner condemns both ends of a fetch (`tenth` 20007653). Lifting that test's verdict as soon as more arrives, or withholding it while the loader sends, did not cure the second.
 In `tenth` 22003935 a lender's read is slow, on a link at a tenth behind a narrow uplink. Two of its planner's pings, 2 s apart, are each late by a moment, which looks like a standing queue. No cure was tried.
+`tenth` 23009522 is alike: a lender's read is slow behind a narrow uplink, and its planner's own link, at a tenth, delays the pings.
+In `tenth` 23009862 and 23013724 and `uneven` 23007556, a loader that may be busy sending reports that it is stalled, and `has_failed` in `health/verdict.rs` condemns it.
+Disregarding such reports cured the first two and `tenth` 20007653, but held loads up for 12, 16 and 26 s in three tests of collapsed links, so it was dropped.
 A link that moves far away in mid-load is still condemned if its bytes come with no pause: see [R1b](R1b-distance-taken-for-a-queue.md).
 After [R1a](R1a-slow-peers-look-like-a-fall.md), a fast node whose mates all have 25 kB/s was still judged "all but stopped" in 2 of 32 plays of the outside check's `calm-uneven`, and once 4 chunks were read again. That was not traced, but [R1c](R1c-fresh-read-counts-against-the-link.md) looked the same.
 **Test.** `testing/sim/tests/sim/rereads.rs::a_link_at_six_or_seven_percent_is_no_failure`, and those seeds in
 `seeds.rs::seeds_that_once_read_a_chunk_twice_pass`, which fail without the fix. `no_seed_reads_a_chunk_twice` is expected to fail,
-as is `rereads.rs::a_link_that_moves_away_is_no_failure_however_evenly_its_bytes_come`.
+as are `reads_a_chunk_twice_because_a_busy_link_looks_stalled` and `rereads.rs::a_link_that_moves_away_is_no_failure_however_evenly_its_bytes_come`.
 **Cost.** A link that falls to just a twentieth is less often taken for failed.
 
 **Review.** Of 2,000 warm fleets with very slow storage, links at 7% or 10%, and messages held up to 0.9 s, 4 read a chunk twice after a false fall. At bc0019a, 7 of the first 1,000 did.

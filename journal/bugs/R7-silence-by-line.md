@@ -8,6 +8,7 @@ Silence on one line accuses nobody. Where our own chunks could explain it, silen
 and while they come slowly to us and no peer is prompt (`talk/lines/mod.rs`).
 **Still open.** In `uneven` 1050739 a planner's link drops to 12.5 kB/s, and one chunk keeps it deaf for 11 s. That patience moved its first write-off
 from 6.9 to 14.6 s, and the second read from 9.4 to 28.8 s. But its followers stay unheard once the chunk is through, probably behind their own messages.
+`uneven` 23000584 is the same, with eleven followers on such a link: its planner writes one off, and another goes alone.
 Behind an uplink's queue of 8 s, a domain is still written off, or goes alone if the chunks in that queue are another version's: the fleet of `tenth` 20000745 reads a chunk twice in 1 of 100 orders of messages.
 In `uneven` 22001295, with chunks of 4 KiB, a planner's own `Hurry` messages fill its link of 125 kB/s. Its followers hear it late, leave and rejoin every 2 s, and get nothing until a backstop reads.
 The seed passes if none is sent, but no limit on them has been tried.

@@ -17,14 +17,12 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 ## What is left to do
 
 - **Each round of [testers](../testers.md) has found new bugs,** in the fixes too.
-- **No fix has been tried** for L10d, L8m, L8n, P8d, P8g, P21a, P21b and S19f to S19i. Their files say what might work.
-- **Some fixed bugs have a remainder with no test:** silent seniors delay a load (S19a),
-  an idle version's backup may evict a base (L14b), and an early reader that joins others waits for its small files (P19).
-- **Promise 5:** [the fresh seeds](../../docs/limits.md#open-bugs) are not yet a million, and the latest that failed are not traced.
+- **No fix has been tried** for L10d, L8m, L8n, R1e, S19f, S19h and S19i. Their files say what might work.
+- **Some fixed bugs have a remainder with no test:** an idle version's backup may evict a base (L14b), and an early reader that joins others waits for its small files (P19).
+- **Promise 5:** [the fresh seeds](../../docs/limits.md#open-bugs) are not yet a million.
 - **`scripts/test` has never run the checker's `crawl`,** which times real links, and [still fails now and then](../checking-the-fixes.md#the-projects-own-checker-on-58ed6a6). The simulator plays its cases there, to the same limit.
 - **One check is looser than at first, by one chunk:** [the window after a slow first chunk](../changed-checks.md#the-deleted-tests).
 - **Each attack on the security table has found something serious,** and the last needed no secret. A planner's steps still have no time limit, and `scripts/fuzz fleet` can find one that is too slow.
-- **The simulator's rule of keeping quiet can raise a false alarm.** It allows for the chunks of one version only, and in `uneven` 22002152 a host rightly offers those of two.
 - **Not yet run on one final build:** every stretch of the project's checker on three seeds. The external judge's `swap` has not been timed.
 - **Some later fixes were only read by a second person.** Each file's review says which.
 - **0.2.0** is in the manifests, but not yet dated in the changelog.

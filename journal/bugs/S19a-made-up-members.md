@@ -16,7 +16,7 @@ Under the same attack a cached load now takes up to 0.3 s, and the cold one took
 **Cost.** A domain of over 16,384 agents would not be one ring. Each version in play still calls every made-up member, so many cold loads at once slow the agent in proportion.
 
 **Afterwards.** If the made-up members were senior to the agent, its election came to knock on them all. A debug build served the load after 24 to 35 s, and once left a probe unanswered for over 5 s.
-An election now considers only the 1,024 oldest, and the same load took 17 s, with every probe answered in 0.5 s. If all of those are gone, a younger agent follows an older one's summons, but not the other way round: [S19g](S19g-mates-behind-dead-seniors.md).
+An election now considers only the 1,024 oldest, and the same load took 17 s, with every probe answered in 0.5 s. For what happens if all of those are gone, and for the delay that silent seniors still cause, see [S19g](S19g-mates-behind-dead-seniors.md).
 The test is `crates/chain/src/talk/follower.rs::an_election_ends_without_knocking_on_thousands_who_are_gone`, which fails without the fix.
 
 **Review,** by a tester. Only read. The roll call's index and its rule of seniority answer as the searches did.

@@ -1,0 +1,11 @@
+# R1e. A node that is a hundred times slower than its mates takes their links for fallen
+Status: open
+
+**How it showed.** In `uneven` 23011651 a link has a tenth of its mates' speed, and drops to a tenth of that. After 326 s its node finds that both mates have fallen, and begins to read storage.
+It is then judged to have all but stopped itself, abandons the read, and makes it again.
+**Found by.** A sweep of fresh seeds.
+**Cause.** The node's own fetches queue for 100 ms on its link, which is just what `QUEUE` is. So one peer's line can look queued while another's looks prompt, and the queue is taken for the first one's (`is_queued` in `transfer/upstream.rs`).
+When the node stops asking, the queue goes, and what had filled it is under a thirty-eighth of the mate's peak. That counts as proof. It is a remainder of [R1a](R1a-slow-peers-look-like-a-fall.md), whose rule covers only links that need seconds for a chunk.
+**Fix.** None has been tried. Left to try: a peer is prompt only with a far shorter queue than the suspect's. The same rule finds collapsed holders ([P5](P5-collapsed-holder.md)), so it needs runs on real links.
+**Test.** `testing/sim/tests/sim/seeds.rs::reads_a_chunk_twice_because_a_slow_node_blames_its_mates`, which is expected to fail.
+**Cost.** None.
