@@ -9,4 +9,5 @@ The first was still waiting after 100 s in 3 of 3 runs, as it was before the fix
 **Fix.** A node's next load inherits what the last has learnt: that a lender was waited for in vain, or that cancelled loads have waited 10 s between them (`member/manifest_fetcher.rs`).
 The planner does not disregard such reports, since that would also cut off a large manifest that is arriving slowly.
 **Test.** `testing/sim/tests/sim/lenders.rs::a_load_without_a_manifest_fails_although_mates_retry_it_beside_silent_lenders`, which fails without the fix. There storage denies the loaders the manifest.
+On real processes, the load beside three retrying mates now fails after 15 s.
 **Cost.** Each node that joins in can still hold the others up once, for 10 to 20 s. A load that is retried at once gives lenders the shorter turns of [P8g](P8g-slow-lender-after-a-silent-one.md).

@@ -9,5 +9,6 @@ It does not tell a reader with passing errors from one that will never reach sto
 **Fix.** A loader that is asked to check a chunk, and whose storage gave it another in the last 35 s, says that it is still reading (`may_pass_check` in `member/head.rs`). So the refused load waits 45 s.
 After that it fails, since no node has been able to read the chunk. A loader that has read nothing of the version still gets 10 s: it looks like one with no route to storage.
 **Test.** `testing/sim/tests/sim/storage_views.rs::a_denied_host_waits_for_the_only_reader_although_that_gains_nothing_for_a_while`, which fails without the fix.
+On real processes, both loads now finish through 20 and 30 s of 503s, and a missing file still fails them in 3 s.
 **Cost.** A load of a bad source fails after 45 to 55 s, and not 10 to 20, if another loader has just lost its storage for good. That happened in 2 of 5,475 seeds. Lenders' turns do not move on meanwhile.
 A first draft waited 70 s, which broke the minute that `a_denied_host_does_not_wait_for_ever_on_one_that_cannot_reach_storage` allows.

@@ -8,4 +8,5 @@ Status: partly fixed
 **Still open.** A manifest is borrowed from one lender at a time, for 2 s each, and a load that lacks it fails after 45 s. So about 22 are tried. A domain's 65th gets no turn for chunks either.
 Lifting that limit would make a mistyped digest take 13 minutes to fail beside 400 such nodes, so it was not done.
 **Test.** `testing/sim/tests/sim/lenders.rs::the_last_idle_host_of_a_large_rack_gets_a_turn`. Its rack of 24 fails without the fix, and its rack of 40 is expected to fail.
+In a rack of 20 real agents whose last alone can read, a load that failed now takes 2 s, or 38 s if it also lacks the manifest.
 **Cost.** In a rack of over 17 whose idle nodes cannot reach storage, a hopeless load takes up to 45 s to fail, where it took 36.

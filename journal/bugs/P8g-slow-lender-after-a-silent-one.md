@@ -7,4 +7,5 @@ Status: partly fixed
 **Fix.** Asking the next lender no longer hangs up on the last. Five may be reading at once, so each has its 10 s (`Source::manifest_fetches`).
 **Still open.** A load that storage refuses gives up 3 s after the last lender's first turn, so that one gets 5 s. None gets over 10 s. A lender would have to say that bytes are arriving, which changes the protocol.
 **Test.** `testing/sim/tests/sim/lenders.rs::a_lender_that_is_slow_with_the_manifest_keeps_its_turn_after_a_silent_one`, which fails without the fix. `the_last_lender_is_waited_for_as_long_as_the_first` is expected to fail.
+On real processes, behind two silent lenders, one load that failed and one that took 79 s now take 25 s.
 **Cost.** A load may be receiving five copies of its manifest from lenders, where it was one.
