@@ -220,7 +220,7 @@ mod tests {
     use std::{collections::BTreeSet, net::Ipv4Addr};
 
     use super::*;
-    use crate::{Action, talk::Role, timing::RETRY};
+    use crate::{Action, timing::RETRY};
 
     #[test]
     fn an_election_ends_without_knocking_on_thousands_who_are_gone() {
