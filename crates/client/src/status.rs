@@ -131,6 +131,9 @@ pub struct Rollout {
     /// The ids of earlier rollouts, which end once a target has staged this one, and go on if its files are spoilt.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replaces: Vec<String>,
+    /// Higher than that of any rollout that was there when it started. 0 if an earlier build started it.
+    #[serde(default)]
+    pub number: u64,
 }
 
 /// The nodes that are named, and those of the named domains and sites. If both are empty, the whole fleet.

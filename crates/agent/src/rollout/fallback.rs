@@ -2,6 +2,7 @@
 //!
 //! A replacement that begins takes the blame if a copy that it replaces goes. If it ends unstaged, that copy is staged once more,
 //! when its rollout is due. Until then nothing is forgotten, so it does not matter how repeats overlap.
+//! Any rollout takes the blame in the same way for the copies of [later ones](super::precedence), however it ends.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -26,7 +27,7 @@ const STALL_SECONDS: u32 = 30;
 pub struct Fallback {
     /// The replacements that some target has found spoilt.
     pub suspects: HashSet<String>,
-    /// By rollout, the replacements that may have evicted its copy. No set is empty.
+    /// By rollout, those that may have evicted its copy. No set is empty.
     blamed: HashMap<String, HashSet<String>>,
 }
 
@@ -47,17 +48,21 @@ impl Rollouts {
     }
 
     /// Before `new` can have evicted anything. A copy that has gone already, with nobody to blame, stays away.
-    pub(super) fn take_blame(&self, new: &Rollout) {
-        let lost = self.lost(&new.replaces);
+    pub(super) fn take_blame(&self, new: &Rollout, ids: &[String]) {
+        let lost = self.lost(ids);
         let blamed = &mut self.fallback.lock().blamed;
-        for id in &new.replaces {
+        for id in ids {
             if !lost.contains(id) || blamed.contains_key(id) {
                 blamed.entry(id.clone()).or_default().insert(new.id.clone());
             }
         }
     }
 
-    /// Forgets that a rollout was staged, if it is `due` and a replacement that has ended is to blame for its loss.
+    pub(super) fn is_blamed(&self, rollout: &Rollout) -> bool {
+        self.fallback.lock().blamed.values().any(|by| by.contains(&rollout.id))
+    }
+
+    /// Forgets that a rollout was staged, if it is `due` and one that has ended is to blame for its loss.
     pub(super) fn settle_blame(&self, due: &HashSet<&String>) {
         let runs = |id: &String| {
             due.contains(id) && matches!(self.staging.lock().get(id), Some((_, Staging::Running)))

@@ -1,12 +1,13 @@
 //! Rollouts. The registry holds only the wish; each agent stages what concerns it, and is asked how far
 //! it has come. An agent stages a rollout once in its life, so it never fights a later eviction,
-//! unless that was for a replacement which then failed.
+//! unless that was for a replacement which then failed, or for an earlier rollout.
 //!
 //! Only staging shows that a version can be had. So a replaced rollout stays in the registry, on hold, until
 //! some target has staged its replacement. Only if a target finds that one's files spoilt is the earlier one taken up again.
 
 pub mod ending;
 mod fallback;
+mod precedence;
 mod start;
 mod turns;
 
@@ -54,7 +55,7 @@ pub struct Rollouts {
     /// How far this node has come with each rollout that concerns it.
     staging: Mutex<BTreeMap<String, (Rollout, Staging)>>,
     fallback: Mutex<Fallback>,
-    /// A replacement has been staged, or has failed.
+    /// A replacement has been staged, or has failed. Or so has any rollout that has blame to settle.
     finished: Notify,
     turns: Turns,
 }
@@ -158,7 +159,7 @@ impl Rollouts {
     }
 
     async fn stage(self: Arc<Self>, rollout: Rollout) {
-        let (digest, is_replacement) = (rollout.model.digest, !rollout.replaces.is_empty());
+        let digest = rollout.model.digest;
         let placement = rollout.tier.map_or(Placement::Memory, Placement::Only);
         let staging = match self.load_in_turns(&rollout, placement).await {
             Ok(()) => {
@@ -175,8 +176,9 @@ impl Rollouts {
             }
         };
         let has_failed = matches!(staging, Staging::Failed(_));
+        let concerns_others = !rollout.replaces.is_empty() || self.is_blamed(&rollout);
         self.staging.lock().insert(rollout.id.clone(), (rollout, staging));
-        if is_replacement {
+        if concerns_others {
             self.finished.notify_one();
         }
         if has_failed {
@@ -203,12 +205,18 @@ impl Rollouts {
                 turn.keep_for_a_search();
             }
             let load = Load::begin(&self.loader, rollout.model.clone(), Priority::Prefetch);
-            self.take_blame(rollout);
+            let later = self.later_than(rollout);
+            self.take_blame(rollout, &rollout.replaces);
+            self.take_blame(rollout, &Vec::from_iter(later.iter().map(|it| it.id.clone())));
+            let work = async {
+                self.check_fits_beside(&later, rollout, &load).await?;
+                load.ahead_of_readers(placement).await
+            };
             tokio::select! {
                 biased;
-                outcome = load.ahead_of_readers(placement) => return outcome,
+                outcome = work => return outcome,
                 refusal = self.stall_of_suspect(rollout, &load), if !rollout.replaces.is_empty() => return Err(refusal),
-                () = self.turns.is_up(|| load.progress()) => info!(rollout = %rollout.id, "a rollout passes its turn on"),
+                () = self.turns.is_up(&turn, || load.progress()) => info!(rollout = %rollout.id, "a rollout passes its turn on"),
             }
         }
     }

@@ -48,7 +48,8 @@ impl Rollouts {
         })??;
         let id = format!("{}-{:08x}", model.digest.short(), fastrand::u32(..));
         let expires_unix_seconds = unix_seconds().saturating_add(lifetime_seconds);
-        let mut new = Rollout { id, model, tier, targets, expires_unix_seconds, replaces: Vec::new() };
+        let mut new =
+            Rollout { id, model, tier, targets, expires_unix_seconds, replaces: Vec::new(), number: 0 };
         let storage_trouble = self.check_published(&new.model).await?;
         let mut is_checked = false;
         // Each further round is owed to another's start that went through.
@@ -56,6 +57,7 @@ impl Rollouts {
             let listed = self.registry.list_rollouts().await;
             let listed = listed.map_err(|error| self.registry_refusal(&new.model, &error))?;
             let mut earlier = decode(&listed);
+            new.number = earlier.iter().map(|it| it.number).max().unwrap_or(0).saturating_add(1);
             earlier.retain(|old| are_rivals(old, &new));
             // Where it would do no harm, it is left to each target to try.
             if let Some(old) = earlier.first().filter(|_| !is_checked) {

@@ -50,8 +50,10 @@ impl Turns {
     }
 
     /// Ends once a load with this `progress` should pass its turn on.
-    pub async fn is_up(&self, progress: impl Fn() -> Progress) {
+    pub async fn is_up(&self, turn: &Turn, progress: impl Fn() -> Progress) {
         let (mut held_bytes, mut idle_seconds) = (0, 0);
+        // Out of step with the rest, so that no more pass than are waited for.
+        sleep(Duration::from_millis(fastrand::u64(..1000))).await;
         loop {
             sleep(Duration::from_secs(1)).await;
             let has_newcomer = self.newcomers.load(Relaxed) > 0;
@@ -64,7 +66,7 @@ impl Turns {
             let is_idle = now.held_bytes == held_bytes && now.stage != Stage::Restoring;
             (held_bytes, idle_seconds) = (now.held_bytes, if is_idle { idle_seconds + 1 } else { 0 });
             let is_stuck = now.stage == Stage::Queued || idle_seconds >= SHORT_STALL_SECONDS;
-            if (has_newcomer && is_stuck) || idle_seconds >= LONG_STALL_SECONDS {
+            if !turn.is_kept() && ((has_newcomer && is_stuck) || idle_seconds >= LONG_STALL_SECONDS) {
                 return;
             }
         }
@@ -72,6 +74,11 @@ impl Turns {
 }
 
 impl Turn {
+    /// To pass it on now would help nobody.
+    fn is_kept(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
     pub fn keep_for_a_search(&self) {
         // In a task, so that the rollout's end does not give it back.
         let turn = self.0.clone();
@@ -107,11 +114,12 @@ mod tests {
     /// After how many seconds a turn is up, if within an hour.
     async fn seconds(waiter_is_first: Option<bool>, stage: Stage, bytes_per_second: u64) -> Option<u32> {
         let (turns, began) = (Turns::default(), Instant::now());
+        let turn = turns.take(true).await;
         let _waiting =
             waiter_is_first.map(|it| Waiting::among(if it { &turns.newcomers } else { &turns.returners }));
         let seconds = || began.elapsed().as_secs();
         let progress = || Progress { stage, held_bytes: seconds() * bytes_per_second, ..Progress::default() };
-        timeout(Duration::from_secs(3600), turns.is_up(progress)).await.ok().map(|()| seconds() as u32)
+        timeout(Duration::from_secs(3600), turns.is_up(&turn, progress)).await.ok().map(|()| seconds() as u32)
     }
 
     #[tokio::test(start_paused = true)]

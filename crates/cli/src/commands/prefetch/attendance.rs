@@ -69,6 +69,7 @@ mod tests {
             targets,
             expires_unix_seconds: 0,
             replaces: Vec::new(),
+            number: 1,
         };
         let registry_error = doubt.then(String::new);
         let mut fleet = FleetStatus { silent: silent.into(), registry_error, ..FleetStatus::default() };

@@ -8,6 +8,7 @@ mod listings;
 mod logins;
 mod lost_members;
 mod one_node;
+mod precedence;
 mod replacements;
 mod rollouts;
 

@@ -80,6 +80,7 @@ fn fleet(racks: u8, rack_nodes: u8) -> FleetStatus {
         targets: Targets::default(),
         expires_unix_seconds: 0,
         replaces: Vec::new(),
+        number: 1,
     };
     FleetStatus { nodes, silent, rollouts: vec![rollout], ..FleetStatus::default() }
 }
