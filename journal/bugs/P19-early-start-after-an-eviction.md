@@ -22,3 +22,5 @@ So those are now stolen last, from a head and from a domain (`table.rs::chunks_t
 Seen and not traced: an early reader that joined five plain loads under a cap waited 15 to 19 s for its small files, as it did in one of two runs before the fix.
 
 **Review,** by a tester. With small files stolen last, eight rounds of early starts and evictions in two racks of three real agents took 1.4 to 2.8 s each, and six in a mix with the earlier build 1.2 to 6.7 s; the bytes were right, and no small file was read twice. An early reader that joined five plain loads under a cap still waited 19 s of a 22 s load, in 2 of 2 runs.
+
+**After the review.** That is [P19a](P19a-early-reader-behind-a-plain-head.md).

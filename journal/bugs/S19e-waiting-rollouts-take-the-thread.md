@@ -8,7 +8,7 @@ Status: fixed
 **Cause.** Each waiting load polled every 10 ms, and each poll looks at the leases of every cached version.
 
 **Fix.** A prefetch that waits for room pauses for four times as long as its poll took, times the length of the queue, and 20 s at most. No load waits behind such a prefetch.
-Readers poll as before ([S19f](S19f-waiting-readers-take-the-thread.md)), and so does a prefetch that waits for its turn or for another load.
+The loads that wait in line are [S19f](S19f-waiting-readers-take-the-thread.md).
 
 **Test.** `crates/cache/src/tests/polling.rs::prefetches_that_wait_for_room_leave_the_thread_free`, which fails without the fix.
 

@@ -1,12 +1,18 @@
 # S19f. Many loads that wait in line, beside many cached versions, take the agent's thread
-Status: open
+Status: fixed
 
 **How it showed.** In a test of the cache, 100 readers that wait for room beside 100 cached versions keep its thread busy. Rollouts that wait for their turn behind such a reader poll in the same way.
 
 **Found by.** The tester who found [S19e](S19e-waiting-rollouts-take-the-thread.md), by reading.
 
-**Cause.** Each waiting load polls every 10 ms, and makes a plan, which looks at the leases of every cached version, even if it is not its turn.
+**Cause.** Each waiting load polled every 10 ms, and made a plan, which looks at the leases of every cached version, even if it was not its turn.
 
-**Fix.** None yet. The pause of S19e does not suit loads that wait in line: each would hold up all behind it. One look at the leases could serve all the polls of an interval; that is untried.
+**Fix.** A load that waits for its turn, a drain or an `unpin` pauses for eight times as long as its poll took, times the length of the queue. It polls at once when the first in line changes or moves,
+when the number of pins changes, or when another load begins or ends its version, all of which it can see cheaply. The first in line pauses for eight times its poll, and 200 ms at most.
+A poll's time is the lesser of the last two, so one stop of the agent no longer stretches a pause, nor that of S19e.
 
-**Test.** `crates/cache/src/tests/polling.rs::readers_that_wait_for_room_leave_the_thread_free`, which is expected to fail.
+**Test.** In `crates/cache/src/tests/polling.rs`: `readers_that_wait_for_room_leave_the_thread_free` and `and_so_do_those_that_wait_for_an_unpin`. Each fails without the fix.
+On a debug agent on a busy machine, with 60 readers waiting beside 100 versions, a cached `run` took 0.03 s instead of 2 s.
+
+**Cost.** Beside many cached versions, the first in line notices room up to 200 ms late. If many wait too, one that could pass them in the other tier, or whose drain has ended, may be up to 20 s late.
+Each change at the head of the line still costs a poll by all, and a load that waits for another of its own version polls as before.

@@ -64,7 +64,7 @@ impl Item {
     /// It is whole, idle and not pinned, in a worse place than it would like.
     pub fn may_rise<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
         !self.is_pinned(ledger)
-            && !self.entries(ledger).any(Entry::is_loading)
+            && !self.is_loading(ledger)
             && self
                 .whole(ledger)
                 .is_some_and(|it| self.prefers_higher_than(it) && !it.is_claimed() && !it.is_leased())
@@ -84,6 +84,10 @@ impl Item {
     pub fn is_only_prefetched<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
         self.whole(ledger).is_none()
             && self.suitable(ledger).any(|it| it.is_loading() && !it.is_claimed_for(Purpose::Reader))
+    }
+
+    pub fn is_loading<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
+        self.entries(ledger).any(Entry::is_loading)
     }
 
     pub fn is_loading_to_disk<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {

@@ -21,7 +21,7 @@ use crate::{
         rise::Rise,
         version::{Claim, Purpose},
     },
-    queue::{Delay, MAKING_ROOM, Place, WaitKind},
+    queue::{Ahead, Delay, MAKING_ROOM, Place, WaitKind},
     space::Space,
 };
 
@@ -70,6 +70,15 @@ pub struct Admitted<R: StoredReplica> {
     pub preempted: Option<watch::Receiver<()>>,
 }
 
+/// What a waiting load can see without looking at every cached version. When this changes, it is due a poll.
+#[derive(PartialEq)]
+pub(crate) struct Cue {
+    ahead: Ahead,
+    pins: usize,
+    /// For each item, the replica that it could join, and whether any is loading.
+    own: Vec<(Option<ReplicaId>, bool)>,
+}
+
 enum Move {
     /// A replica for each item.
     Claim(Vec<ReplicaId>),
@@ -109,7 +118,7 @@ impl Ticket {
         }
     }
 
-    /// Due every [`POLL_INTERVAL`]. All of a ledger's tickets count `now` from the same moment.
+    /// Due every [`POLL_INTERVAL`], or less often if polls are slow. All of a ledger's tickets count `now` from the same moment.
     pub fn poll<M: TierBackend>(
         &mut self,
         ledger: &mut Ledger<M>,
@@ -148,6 +157,22 @@ impl Ticket {
                 Decision::Refuse(AdmitError::WouldWait(reason))
             }
             (reason, _) => started.unwrap_or(Decision::Wait(reason)),
+        }
+    }
+
+    /// Whether the next poll may wait for a change of [`Self::cue`], for a while. The first in line never may.
+    pub(crate) fn may_rest<M: TierBackend>(&self, ledger: &Ledger<M>, reason: &WaitingFor) -> bool {
+        let stands_aside = matches!(reason, WaitingFor::Space { .. }) && ledger.queue.is_aside(self.place);
+        !self.no_wait
+            && (stands_aside || matches!(reason, WaitingFor::Turn { .. } | WaitingFor::Drain { .. }))
+    }
+
+    pub(crate) fn cue<M: TierBackend>(&self, ledger: &Ledger<M>) -> Cue {
+        let own = |it: &Item| (it.reserved(ledger).map(|entry| entry.replica.id), it.is_loading(ledger));
+        Cue {
+            ahead: ledger.queue.look_ahead(self.place),
+            pins: ledger.pins.len(),
+            own: self.items.iter().map(own).collect(),
         }
     }
 

@@ -7,7 +7,7 @@ use std::{
 
 use crate::{
     AdmitError, Fill, Priority, Request, WaitingFor,
-    admission::ticket::{Admitted, Decision, POLL_INTERVAL, Ticket},
+    admission::ticket::{Admitted, Cue, Decision, POLL_INTERVAL, Ticket},
     disk::{STALL_TIMEOUT, apart},
     leases::untie,
     load::{backup::Backups, restore::Copier},
@@ -18,8 +18,11 @@ use crate::{
 /// What admission counts its time from.
 static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 
-/// Of a prefetch that waits for room, however slow its last poll was.
+/// Of a load that rests, however slow its last poll was.
 const MAX_PAUSE: Duration = Duration::from_secs(20);
+
+/// Of the load that all the others wait behind.
+const MAX_FIRST_PAUSE: Duration = Duration::from_millis(200);
 
 /// Leaves the queue on drop.
 struct Queued<'a>(&'a SharedLedger, Ticket);
@@ -44,11 +47,18 @@ impl Admitter {
         let (mut queued, mut told) = (Queued(&self.ledger, ticket), None);
         queued.while_it_needs_room(untie::settle_apart(|| untie::look(&self.ledger))).await;
         queued.1.may_evict = !placement.is_disk();
+        let mut last_poll = Duration::ZERO;
         let admitted = loop {
             let polled = Instant::now();
             self.ledger.lock().make_way(&manifests, placement);
             let is_unsaved = |ledger: &mut _, id| self.backups.is_on_its_way_to_disk(ledger, id);
-            let decision = queued.1.poll(&mut self.ledger.lock(), EPOCH.elapsed(), is_unsaved);
+            let (decision, cue) = {
+                let mut ledger = self.ledger.lock();
+                let decision = queued.1.poll(&mut ledger, EPOCH.elapsed(), is_unsaved);
+                let may_rest =
+                    matches!(&decision, Decision::Wait(reason) if queued.1.may_rest(&ledger, reason));
+                (decision, may_rest.then(|| queued.1.cue(&ledger)))
+            };
             let reason = match decision {
                 Decision::Enter(admitted) => break admitted,
                 Decision::Refuse(error) => return Err(error),
@@ -62,9 +72,9 @@ impl Admitter {
                     WaitingFor::Eviction
                 }
             };
-            // Nobody waits behind such a prefetch, so its pause holds up no other load.
-            let stands_aside = is_prefetch && matches!(reason, WaitingFor::Space { .. });
-            let pause = if stands_aside { self.pause_after(polled.elapsed()) } else { POLL_INTERVAL };
+            // The quicker of two, since the agent may have been stopped during one.
+            let took = std::mem::replace(&mut last_poll, polled.elapsed()).min(last_poll);
+            let lacks_space = matches!(reason, WaitingFor::Space { .. });
             let is_making_room = reason == WaitingFor::Eviction;
             if told.as_ref() != Some(&reason) {
                 on_wait(told.insert(reason));
@@ -77,7 +87,18 @@ impl Admitter {
                 apart(move || disk.probe()).await??;
                 probed = Instant::now();
             }
-            tokio::time::sleep(pause).await;
+            match cue {
+                // It has no turn to miss, and there may be very many.
+                Some(_) if is_prefetch && lacks_space => tokio::time::sleep(self.pause_after(took)).await,
+                Some(cue) => {
+                    _ = tokio::time::timeout(self.pause_after(2 * took), queued.until_change_of(cue)).await
+                }
+                // The first in line, which so takes a ninth of the thread.
+                None if lacks_space => {
+                    tokio::time::sleep((8 * took).clamp(POLL_INTERVAL, MAX_FIRST_PAUSE)).await
+                }
+                None => tokio::time::sleep(POLL_INTERVAL).await,
+            }
             queued.while_it_needs_room(untie::search_apart()).await;
         };
         drop(queued);
@@ -109,6 +130,15 @@ impl Admitter {
 }
 
 impl Queued<'_> {
+    async fn until_change_of(&self, cue: Cue) {
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            if self.1.cue(&self.0.lock()) != cue {
+                return;
+            }
+        }
+    }
+
     /// Another load may make its versions whole meanwhile. If it stayed, `evict` would find them loading.
     async fn while_it_needs_room(&self, search: impl Future) {
         let needs_none = async {

@@ -43,6 +43,14 @@ struct Waiter {
     drains: Option<Drains>,
 }
 
+/// What those ahead of a load mean for it, leaving out how many they are.
+#[derive(PartialEq)]
+pub(crate) struct Ahead {
+    first: Option<(Place, WaitKind)>,
+    /// The tier in which it might pass them, and whether it may do so now.
+    way_past: Option<(Tier, bool)>,
+}
+
 impl Queue {
     pub fn join(&mut self, requests: &[Request]) -> Place {
         self.next_number += 1;
@@ -74,6 +82,17 @@ impl Queue {
 
     pub fn drains(&mut self, place: Place) -> Option<&mut Drains> {
         self.waiters.get_mut(&place)?.drains.as_mut()
+    }
+
+    /// It waits for something that may never come, and so holds up nobody.
+    pub fn is_aside(&self, place: Place) -> bool {
+        self.waiters[&place].kind == WaitKind::Aside
+    }
+
+    pub fn look_ahead(&self, place: Place) -> Ahead {
+        let first = self.ahead_of(place).next().map(|(&place, it)| (place, it.kind));
+        let tier = first.filter(|it| it.1 == WaitKind::Blocked).and_then(|_| self.tier_left_alone(place));
+        Ahead { first, way_past: tier.map(|tier| (tier, self.check_passing(place).is_ok())) }
     }
 
     /// For a load that needs new space.

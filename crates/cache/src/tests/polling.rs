@@ -10,11 +10,12 @@ use super::rig::*;
 use crate::*;
 
 /// A hundred loads wait beside a hundred cached versions.
-async fn leaves_the_thread_free(priority: Priority) -> bool {
+async fn leaves_the_thread_free(priority: Priority, is_pinned: bool) -> bool {
     const WINDOW: Duration = Duration::from_secs(3);
     let node = Node::new([10 << 20, 0, 0]);
     let (cache, [held, waiting]) = (node.open(), ["held", "waiting"].map(|it| Model::sized(it, &[6 << 20])));
     let _reader = held.load(&cache).await;
+    is_pinned.then(|| cache.manage().pin(held.digest()).unwrap());
     for number in 0..100 {
         Model::sized(&format!("small-{number}"), &[10]).load(&cache).await;
     }
@@ -39,13 +40,15 @@ async fn leaves_the_thread_free(priority: Priority) -> bool {
 
 #[tokio::test]
 async fn prefetches_that_wait_for_room_leave_the_thread_free() {
-    assert!(leaves_the_thread_free(Priority::Prefetch).await, "they take the thread");
+    assert!(leaves_the_thread_free(Priority::Prefetch, false).await, "they take the thread");
 }
 
 #[tokio::test]
 async fn readers_that_wait_for_room_leave_the_thread_free() {
-    let is_free = leaves_the_thread_free(Priority::Reader).await;
-    chainload_abilities::known_bug("S19f", "they take the thread", || {
-        assert!(is_free, "they take the thread")
-    });
+    assert!(leaves_the_thread_free(Priority::Reader, false).await, "they take the thread");
+}
+
+#[tokio::test]
+async fn and_so_do_those_that_wait_for_an_unpin() {
+    assert!(leaves_the_thread_free(Priority::Reader, true).await, "they take the thread");
 }

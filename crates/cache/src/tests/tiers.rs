@@ -341,3 +341,24 @@ fn a_resolved_file_has_its_neighbours_whatever_their_paths() {
     };
     chainload_abilities::known_bug("W3c", "some are missing", || block_on(test));
 }
+
+#[tokio::test]
+async fn the_backup_of_an_idle_version_leaves_the_base_of_a_fine_tune_with_a_name_of_its_own() {
+    let (node, [base, unrelated]) = (Node::new([2 * ONE, 0, 5 * ONE / 2]), ["b", "a"].map(Model::new));
+    let (cache, tune) = (node.open(), Model::of("tune", [base.files.clone(), vec![vec![1]]].concat()));
+    for model in [&base, &unrelated] {
+        model.load(&cache).await;
+        settle(&cache);
+    }
+    let idle = Model::sized("c", &[4 * CHUNK; 3]);
+    let requests = [&tune, &idle].map(|it| it.request(Placement::Memory));
+    let mut fills = cache.admit_together(requests.into(), |_| {}).await.unwrap();
+    idle.finish(fills.remove(1)).await;
+    // A sound backup might wait for the fine-tune, so this must end without it too.
+    let began = std::time::Instant::now();
+    wait_until(|| idle.tiers(&cache).contains(&Disk) || began.elapsed().as_secs() >= 50);
+    let fetched = tune.finish(fills.remove(0)).await.fetched_chunks;
+    chainload_abilities::known_bug("L14d", "fetched again", || {
+        assert_eq!(fetched, 1, "the base is fetched again")
+    });
+}

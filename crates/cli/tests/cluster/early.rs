@@ -147,3 +147,27 @@ fn files_that_are_deleted_while_they_fill_are_fetched_again_by_the_same_load() -
     assert!(log.contains("may have been changed"), "{log}");
     Ok(())
 }
+
+/// One grant covers the whole model, whose small file sorts last, and takes seconds to read. With stealing, a thief often gets that file.
+fn waits_behind_a_plain_load() -> Result<bool> {
+    const CHUNK: u64 = 1 << 20;
+    let agent_args = vec![format!("--max-storage-rate={}", CHUNK / 2), "--stealing=false".into()];
+    let cluster = Cluster::start(Spec { agent_args, ..Spec::new(crate::BINARY, &[2]) })?;
+    let folder = cluster.store_dir().join("llama");
+    Shape { files: 1, ..Shape::of(5 * CHUNK) }.write(&folder)?;
+    fs::write(folder.join("tokenizer.json"), "{}")?;
+    let model = cluster.publish_folder("llama", "llama", CHUNK)?;
+    let held = || cached(&cluster, 0, &model)["tiers"]["ram"].as_u64().unwrap_or(0);
+    let _plain = cluster.load(0, &model)?;
+    wait_until("the plain load has a chunk", || held() > 0)?;
+    let early = cluster.load_with(1, &model, &EARLY)?;
+    assert!(matches!(early.settled()?, chainload_lab::Outcome::Served { .. }));
+    Ok(held() >= 5 * CHUNK)
+}
+
+/// About one round in twenty is spared by chance.
+#[test]
+fn an_early_reader_that_joins_a_plain_load_does_not_wait_for_weights() {
+    let waits = (0..6).any(|_| waits_behind_a_plain_load().unwrap());
+    chainload_abilities::known_bug("P19a", "it waited", || assert!(!waits, "it waited for the weights"));
+}

@@ -1,0 +1,13 @@
+# L14d. The backup of an idle version can evict a base before a fine-tune has copied from it
+Status: open
+
+**How it showed.** In a test of the cache, with a full disk, a version was loaded and let go while a fine-tune with a name of its own had yet to copy from its base there. The base went, and the fine-tune was fetched whole. No byte is wrong.
+
+**Found by.** The fixer of [L14b](L14b-backup-evicts-the-base.md), by reading.
+
+**Cause.** A backup knows a base only by its name. That of a version in use waits for every load to copy, but that of an idle one does not.
+
+**Fix.** None. An idle version that waited for an unrelated load could be evicted from memory meanwhile, and lose its only copy, which is worse.
+Telling a base by its chunks would be exact, but means comparing manifests outside the ledger's lock. That is untried.
+
+**Test.** `crates/cache/src/tests/tiers.rs::the_backup_of_an_idle_version_leaves_the_base_of_a_fine_tune_with_a_name_of_its_own` is expected to fail.
