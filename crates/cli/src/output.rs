@@ -3,12 +3,15 @@
 use std::{
     fmt::Display,
     io::{self, ErrorKind, Write},
+    sync::OnceLock,
     time::Duration,
 };
 
 use rustix::event::{PollFd, PollFlags, poll};
 use serde::Serialize;
 use tabwriter::TabWriter;
+
+static NOTE_PATIENCE: OnceLock<Duration> = OnceLock::new();
 
 /// A line of results, on standard output. A reader that has seen enough is no error.
 pub fn line(text: impl Display) -> io::Result<()> {
@@ -24,7 +27,14 @@ pub fn json(value: &impl Serialize) -> io::Result<()> {
 
 /// A line for people, on standard error, in one write so that it stays whole in a shared log.
 pub fn note(text: impl Display) {
-    let _ = io::stderr().write_all((harmless(text) + "\n").as_bytes());
+    if NOTE_PATIENCE.get().is_none_or(|&patience| can_note_within(patience)) {
+        let _ = io::stderr().write_all((harmless(text) + "\n").as_bytes());
+    }
+}
+
+/// From now on, a note waits no longer than this for room.
+pub fn drop_notes_after(patience: Duration) {
+    _ = NOTE_PATIENCE.set(patience);
 }
 
 /// Names and causes come from etcd, peers and stores, and must not command a terminal. JSON keeps its meaning.

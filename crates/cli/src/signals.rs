@@ -7,8 +7,13 @@ use std::{
     os::unix::process::CommandExt,
     process::{self, Command},
     ptr,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
     thread,
+    time::Duration,
 };
 
 use nix::{
@@ -66,6 +71,20 @@ pub fn spawn_deaf<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) 
     let started = thread::Builder::new().spawn(work);
     ours.thread_set_mask()?;
     started.map(drop)
+}
+
+/// For work on a mount that may hang. At the limit it is left behind, until an exec or our exit ends it.
+/// If no thread can be had, it is done here.
+pub fn deaf_within<T: Send + 'static>(
+    limit: Duration,
+    work: impl Fn() -> T + Send + Sync + 'static,
+) -> Option<T> {
+    let (work, (done, outcome)) = (Arc::new(work), mpsc::channel());
+    let shared = work.clone();
+    match spawn_deaf(move || done.send(shared())) {
+        Ok(()) => outcome.recv_timeout(limit).ok(),
+        Err(_) => Some(work()),
+    }
 }
 
 fn is_ignored(number: i32) -> bool {

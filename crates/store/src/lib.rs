@@ -34,7 +34,7 @@ use object_store::ObjectStore;
 pub use publish::DEFAULT_CHUNK_BYTES;
 pub use record::{Location, VersionRecord};
 pub use retry::retrying;
-pub use selection::Selection;
+pub use selection::{DRAFT_PREFIX, Selection, is_draft};
 pub use source::is_source;
 
 use crate::{

@@ -11,6 +11,8 @@ use crate::{StoreError, backend::OWN_FOLDER};
 
 /// What downloaders leave beside a model. It differs from one download to the next. Ours is never taken.
 const LEFTOVERS: [&str; 3] = [".cache", ".git", OWN_FOLDER];
+/// `run` copies a compile cache into a folder of this name and 32 digits, and may be stopped meanwhile.
+pub const DRAFT_PREFIX: &str = ".chainload-";
 
 /// Patterns are matched as `hf download` matches them: against the path within the checkpoint, where `*`
 /// crosses folders. One that matches a folder covers all that is in it.
@@ -52,7 +54,8 @@ impl Selection {
         };
         let matching = self.exclude.iter().filter(|(pattern, _)| covers(std::slice::from_ref(pattern), path));
         let is_excluded = matching.map(|(_, is_used)| is_used.store(true, Ordering::Relaxed)).count() > 0;
-        let is_leftover = |name| path.split('/').any(|part| part == name) && !is_asked_for(name);
+        let parts = || path.split('/').map(|part| if is_draft(part) { OWN_FOLDER } else { part });
+        let is_leftover = |name| parts().any(|part| part == name) && !is_asked_for(name);
         let leftover = || LEFTOVERS.into_iter().position(is_leftover);
         is_excluded || leftover().inspect(|&at| self.left_out[at].store(true, Ordering::Relaxed)).is_some()
     }
@@ -81,6 +84,11 @@ impl Selection {
             None => Ok(()),
         }
     }
+}
+
+pub fn is_draft(name: &str) -> bool {
+    name.strip_prefix(DRAFT_PREFIX)
+        .is_some_and(|end| end.len() == 32 && end.bytes().all(|it| it.is_ascii_hexdigit()))
 }
 
 fn covers(patterns: &[Pattern], path: &str) -> bool {

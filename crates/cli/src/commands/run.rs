@@ -4,6 +4,7 @@
 
 mod compile_cache;
 mod early;
+mod stamps;
 pub mod supervisor;
 mod words;
 
@@ -15,20 +16,23 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_client::{Arriving, Error, Lease, LoadOptions, Progress, Refusal, RefusalKind, Tier};
+use chainload_client::{Arriving, Error, Lease, LoadOptions, Progress, Refusal, RefusalKind, Stage, Tier};
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
 use self::{
     compile_cache::CompileCache,
+    stamps::Stamps,
     words::{Labelled, substitute},
 };
 use super::VersionOnNode;
-use crate::{progress::Meter, signals, units};
+use crate::{output, progress::Meter, signals, units};
 
 /// How far beyond `--timeout` the last look at the leased versions may go, if a compile cache took all the time.
 const OVERTIME: Duration = Duration::from_secs(4);
-/// The last look at that cache has this long at least, out of the same overtime. So has theirs after a slow copy.
+/// The last look at that cache and its copy have this long at least, out of the same overtime. So has that look.
 const LEAST_FOR_A_LOOK: Duration = Duration::from_secs(2);
+/// A log whose reader has stalled must hold up neither the command nor our exit.
+const FOR_A_NOTE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -73,6 +77,7 @@ pub struct CannotStart {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (client, began) = (args.version.socket.client(), Instant::now());
+    output::drop_notes_after(FOR_A_NOTE);
     let time_left = || args.timeout.map(|timeout| timeout.saturating_sub(began.elapsed()));
     let versions = [vec![Labelled { label: String::new(), model: args.version.model }], args.with].concat();
     if let Some(at) =
@@ -88,7 +93,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         client.resolve_retrying(&version.model, time_left(), |progress| meter.show(0, 0, &detail(progress)))
     });
     let models = models.collect::<Result<Vec<_>, _>>().map_err(|error| explain(error, &label))?;
-    let python_folder = args.early.then(early::PythonFolder::write).flatten();
+    let python_folder = args.early.then(|| early::PythonFolder::write(time_left())).flatten();
     let options = LoadOptions {
         tier: Some(args.tier),
         no_wait: args.no_wait,
@@ -104,14 +109,24 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     });
     let mut leases = leases.map_err(|error| explain(error, &label))?;
     meter.finish(if args.early { "ready to start" } else { "ready" });
-    let (is_delayed, cache_variable) = (cache.is_wanted(), cache.install(time_left()));
-    if is_delayed {
+    let (before_delay, cache_variable) =
+        (cache.is_wanted().then(|| Stamps::of(&leases)), cache.install(time_left()));
+    if let Some(stamps) = before_delay {
         // Root may have changed the files meanwhile, and the agent looks at them whenever it is asked.
         let left = |timeout: Duration| timeout.saturating_add(OVERTIME).saturating_sub(began.elapsed());
         let timeout = args.timeout.map(|timeout| left(timeout).max(LEAST_FOR_A_LOOK));
         let options = LoadOptions { no_wait: false, has_lease: true, timeout, ..options };
-        let again = client.load_with(&models[0], &models[1..], &options, |_| {});
-        leases = again.map_err(|error| explain(error, &label))?;
+        let (client, wanted) = client.clone().cancellable();
+        let mut wanted = Some(wanted);
+        let again = client.load_with(&models[0], &models[1..], &options, |progress| {
+            // An agent that has gone is not waited for, if there is nothing to mend.
+            wanted.take_if(|_| {
+                progress.stage == Stage::Connecting && stamps.is_some() && stamps == Stamps::of(&leases)
+            });
+        });
+        if !matches!(again, Err(Error::Cancelled)) {
+            leases = again.map_err(|error| explain(error, &label))?;
+        }
     }
 
     let held = || versions.iter().zip(&leases);

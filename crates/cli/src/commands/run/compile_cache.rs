@@ -95,12 +95,16 @@ impl CompileCache {
         let lease = load.outcome.recv_timeout(wait).ok();
         let (cache, _first) = lease.context("it did not arrive in time (--compile-cache-wait)")??;
         // It may have arrived long before the model, so the agent looks at it again.
-        let timeout = Some(wait.saturating_sub(began.elapsed()).max(super::LEAST_FOR_A_LOOK));
-        let options = LoadOptions { timeout, has_lease: true, ..LoadOptions::default() };
+        let (left, looked) =
+            (wait.saturating_sub(began.elapsed()).max(super::LEAST_FOR_A_LOOK), Instant::now());
+        let options = LoadOptions { timeout: Some(left), has_lease: true, ..LoadOptions::default() };
         let lease = self.client.load(&cache, &options, |_| {})?;
         let place = self.flags.compile_cache_dir.clone().or_else(vllms_place);
         let place = place.context("there is no home directory; give --compile-cache-dir")?;
-        copy::install(lease.path(), &place).with_context(|| format!("cannot copy it to {}", place.display()))
+        let failure = format!("cannot copy it to {}", place.display());
+        let copy = move || copy::install(lease.path(), &place);
+        let copied = signals::deaf_within(left.saturating_sub(looked.elapsed()), copy);
+        copied.with_context(|| format!("{failure} in time (--compile-cache-wait)"))?.context(failure)
     }
 }
 

@@ -6,20 +6,51 @@ use std::{
     ffi::OsStr,
     fs::{self, File},
     io,
+    os::unix::fs::MetadataExt,
     path::Path,
+    time::Duration,
 };
 
 use chainload_paths::{open_dirs, unguessable};
-use rustix::fs::{AtFlags, Mode, OFlags, mkdirat, openat, renameat, unlinkat};
+use chainload_store::{DRAFT_PREFIX, is_draft};
+use rustix::{
+    fs::{AtFlags, Dir, Mode, OFlags, mkdirat, openat, renameat, unlinkat},
+    io::Errno,
+    process::geteuid,
+};
+
+/// Far longer than any copy takes, or than clocks differ.
+const ABANDONED: Duration = Duration::from_secs(24 * 3600);
 
 /// The engine never sees a file half written, or a new folder half filled.
 pub fn install(cache: &Path, place: &Path) -> io::Result<()> {
     let place = open_dirs(&open_folder(rustix::fs::CWD, "/".as_ref())?, &std::path::absolute(place)?)?;
-    let name = format!(".chainload-{}", unguessable()?);
-    let draft = new_folder(&place, name.as_ref())?;
-    let outcome = copy(cache, &draft).and_then(|()| merge(cache, &draft, &place));
-    _ = (discard(cache, &draft), unlinkat(&place, name, AtFlags::REMOVEDIR));
+    install_in(cache, &place)
+}
+
+fn install_in(cache: &Path, place: &File) -> io::Result<()> {
+    _ = sweep(cache, place);
+    let name = format!("{DRAFT_PREFIX}{}", unguessable()?);
+    let draft = new_folder(place, name.as_ref())?;
+    let outcome = copy(cache, &draft).and_then(|()| merge(cache, &draft, place, true));
+    _ = (discard(cache, &draft), unlinkat(place, name, AtFlags::REMOVEDIR));
     outcome
+}
+
+/// Discards the drafts of this user's runs that were stopped. They are known by their age, since the place may be
+/// shared with other machines, which would not see a lock.
+fn sweep(cache: &Path, place: &File) -> io::Result<()> {
+    let listing = openat(place, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+    for entry in Dir::new(listing)? {
+        let entry = entry?;
+        let Some(name) = entry.file_name().to_str().ok().filter(|name| is_draft(name)) else { continue };
+        let Ok(draft) = open_folder(place, name.as_ref()) else { continue };
+        let found = draft.metadata()?;
+        if found.uid() == geteuid().as_raw() && found.modified()?.elapsed().is_ok_and(|age| age > ABANDONED) {
+            _ = (discard(cache, &draft), unlinkat(place, name, AtFlags::REMOVEDIR));
+        }
+    }
+    Ok(())
 }
 
 fn copy(cache: &Path, to: &File) -> io::Result<()> {
@@ -37,13 +68,15 @@ fn copy(cache: &Path, to: &File) -> io::Result<()> {
 }
 
 /// What is already there stays, unless the cache has a file of that name.
-fn merge(cache: &Path, draft: &File, to: &File) -> io::Result<()> {
+fn merge(cache: &Path, draft: &File, to: &File, holds_draft: bool) -> io::Result<()> {
     for entry in fs::read_dir(cache)? {
         let entry = entry?;
         let name = entry.file_name();
         match renameat(draft, &name, to, &name) {
+            // A volume is mounted here, and needs a draft of its own.
+            Err(Errno::XDEV) if !holds_draft => return install_in(cache, to),
             Err(_) if entry.file_type()?.is_dir() => {
-                merge(&entry.path(), &open_folder(draft, &name)?, &open_dirs(to, name.as_ref())?)?
+                merge(&entry.path(), &open_folder(draft, &name)?, &open_dirs(to, name.as_ref())?, false)?
             }
             moved => moved?,
         }

@@ -22,10 +22,12 @@ use rustix::{
     thread::{CapabilitySet, capabilities},
 };
 
-use crate::output;
+use crate::{output, signals};
 
 /// An older file in a shared folder is written again, so that a cleaner does not take it while the command starts.
 const FRESH: Duration = Duration::from_secs(600);
+/// A home may be on a mount that hangs. It gets this long, or half of the time that is left.
+const FOR_THE_HOME: Duration = Duration::from_secs(5);
 /// Few programs get this far, so a later process of this user's that has our pid has nothing there.
 const RARE_DESCRIPTOR: u64 = 900;
 
@@ -65,15 +67,21 @@ pub struct PythonFolder {
 
 impl PythonFolder {
     /// If there is no place for it, starting early is not safe.
-    pub fn write() -> Option<Self> {
+    pub fn write(time_left: Option<Duration>) -> Option<Self> {
+        let cache = env::var_os("HOME").map(|home| Path::new(&home).join(".cache"));
         // Root's command may change its user, and must still reach it. `/dev` is writable in a read-only container.
         let places: Vec<PathBuf> = if powers().contains(CapabilitySet::SETUID) {
             vec!["/run".into(), "/dev".into()]
         } else {
-            let cache = env::var_os("HOME").map(|home| Path::new(&home).join(".cache"));
-            cache.into_iter().chain(["/tmp".into(), "/dev/shm".into(), env::temp_dir()]).collect()
+            cache.clone().into_iter().chain(["/tmp".into(), "/dev/shm".into(), env::temp_dir()]).collect()
         };
-        let folder = places.iter().filter(|it| it.is_absolute()).find_map(|place| Self::write_in(place).ok());
+        let patience = time_left.map_or(FOR_THE_HOME, |left| FOR_THE_HOME.min(left / 2));
+        let folder = places.iter().filter(|it| it.is_absolute()).find_map(|place| match cache.clone() {
+            Some(cache) if cache == *place => {
+                signals::deaf_within(patience, move || Self::write_in(&cache))?.ok()
+            }
+            _ => Self::write_in(place).ok(),
+        });
         if folder.is_none() {
             let more = if powers().is_empty() { "" } else { ", and one that other users cannot write to" };
             output::note(format_args!(

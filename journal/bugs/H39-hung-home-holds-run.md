@@ -1,0 +1,16 @@
+# H39. A home that hung held `run --early` and `run --compile-cache` for ever
+Status: fixed
+
+**How it showed.** `$HOME` was on a mount that never answered, and the model was in memory. Neither command started, nor ended at `--timeout`.
+
+**Found by** a tester of the clients, on real processes.
+
+**Cause.** Python's folder and the cache's copy were written on the main thread, with no limit.
+
+**Fix.** Each is written on a thread that is left behind at a limit. The folder gets 5 s, or half of what is left of `--timeout`, and then goes to `/tmp`. The copy gets what
+is left of `--compile-cache-wait`, or 2 s if that is more, and then costs a warning. H39a remains.
+
+**Test.** `python/tests/test_run_delays.py::test_a_home_that_hangs_is_left_behind`, which fails without the fix.
+
+**Cost.** A copy that is only slow used to be waited for, and is now given up: raise `--compile-cache-wait` for a large cache on a slow mount. Such a copy leaves its draft (H41).
+If no thread can be started, there is no limit.
