@@ -9,11 +9,17 @@ use crate::{ledger::backend::PendingRemoval, space::Space, tiers::removal::Remov
 
 /// The limit is the whole process's, so the test runs in one of its own. Returns whether this is that one.
 fn is_isolated(test: &str) -> bool {
+    is_isolated_by(&["env"], &format!("descriptors::{test}"))
+}
+
+/// The same for a test of any module, which `wrapper` starts.
+pub(super) fn is_isolated_by(wrapper: &[&str], test: &str) -> bool {
     if env::var_os("ISOLATED").is_some() {
         return true;
     }
-    let mut child = Command::new(env::current_exe().unwrap());
-    let output = child.args(["--exact", &format!("tests::descriptors::{test}")]).env("ISOLATED", "").output();
+    let mut child = Command::new(wrapper[0]);
+    child.args(&wrapper[1..]).arg(env::current_exe().unwrap());
+    let output = child.args(["--exact", &format!("tests::{test}")]).env("ISOLATED", "").output();
     let said = String::from_utf8(output.unwrap().stdout).unwrap();
     assert!(said.contains("ok. 1 passed"), "{said}");
     false

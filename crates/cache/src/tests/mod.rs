@@ -13,6 +13,7 @@ mod flags;
 mod last_look;
 mod leases;
 mod locks;
+mod lost_writes;
 mod measuring;
 mod mishaps;
 mod names;

@@ -2,7 +2,7 @@
 //!
 //! A chunk's mark says [`WRITTEN`] at first, and [`SYNCED`] only once its bytes have been. A written chunk is good
 //! for a restore, which verifies it anyway. But nothing is confirmed on its word, and one that an earlier agent
-//! wrote is *in doubt* until it has been read back from the device.
+//! wrote is *in doubt* until it has been read back from the device. So is one whose file was not [kept open](super::unsynced).
 //!
 //! A copy whose path is [stale](TierPath::is_stale) confirms nothing, and changes no file.
 //!
@@ -11,7 +11,10 @@
 use std::{
     fs::File,
     io::{self, ErrorKind},
-    os::{fd::AsRawFd, unix::fs::FileExt},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{FileExt, MetadataExt},
+    },
     sync::Arc,
     thread,
 };
@@ -130,7 +133,13 @@ impl DiskCopy {
             Err(error) if error.kind() == ErrorKind::NotFound => self.check_data().and(Err(error)),
             opened => opened,
         };
-        let written = data.and_then(|data| data.write_all_at(bytes, self.start_of(id)));
+        let written = data.map(Arc::new).and_then(|data| {
+            data.write_all_at(bytes, self.start_of(id))?;
+            if !self.open_files.visit().is_ok_and(|_visit| self.open_files.unsynced.keep(&data)) {
+                self.state.lock().in_doubt.insert(id);
+            }
+            Ok(())
+        });
         self.handle_write();
         written
     }
@@ -228,6 +237,7 @@ impl DiskCopy {
 
     /// Blocks. Forgets what has been deleted from under us, or cut off.
     fn check_data(&self) -> io::Result<()> {
+        self.check_kept_data();
         let (held, data_bytes) = (self.contents.held(), data_bytes(self.folders.home())?);
         let gone: ChunkSet = held.iter().filter(|&id| self.ends_after(id, data_bytes)).collect();
         if !gone.is_empty() {
@@ -236,6 +246,19 @@ impl DiskCopy {
             self.lose(|| gone);
         }
         Ok(())
+    }
+
+    /// Blocks. A sync of a file that has lost its place would say nothing of the one that has it.
+    fn check_kept_data(&self) {
+        let Some(kept) = self.open_files.unsynced.get() else { return };
+        let both = kept.metadata().ok().zip(self.path(DATA).metadata().ok());
+        if both.is_none_or(|(kept, found)| (kept.dev(), kept.ino()) != (found.dev(), found.ino())) {
+            self.open_files.unsynced.take();
+            let mut state = self.state.lock();
+            let chunks = self.contents.chunks.lock();
+            let unsynced = chunks.held.without(&state.synced);
+            [&unsynced, &chunks.writing].into_iter().for_each(|ids| state.in_doubt.add_all(ids));
+        }
     }
 
     /// Blocks. A chunk that has lost its mark may have lost its bytes too, as when an earlier copy is put back.
@@ -269,12 +292,12 @@ impl DiskCopy {
 
     /// Blocks. Sends a part of `data` to the device. Returns false if the file system cannot do that.
     pub fn write_out(&self, start: u64, len: u64) -> io::Result<bool> {
-        self.flush_with(|data| write_out(data, start, len))
+        self.flush_with(self.open_files.unsynced.get(), |data| write_out(data, start, len))
     }
 
     /// Blocks.
     pub fn sync_data(&self) -> io::Result<()> {
-        self.flush_with(File::sync_all)
+        self.flush_with(self.open_files.unsynced.take(), File::sync_all)
     }
 
     /// The chunk has been read back from the device, and was right.
@@ -331,9 +354,15 @@ impl DiskCopy {
     }
 
     /// A failure does not say which bytes were lost, and the next try would pass without writing them.
-    fn flush_with<T>(&self, flush: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
-        let flushed = flush(&open_for_reading(&self.path(DATA))?);
+    fn flush_with<T>(
+        &self,
+        kept: Option<Arc<File>>,
+        flush: impl FnOnce(&File) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let data = kept.map_or_else(|| open_for_reading(&self.path(DATA)).map(Arc::new), Ok)?;
+        let flushed = flush(&data);
         if flushed.is_err() {
+            self.open_files.unsynced.take();
             self.lose(|| self.contents.held().without(&self.state.lock().synced));
         }
         self.state.lock().steps += 1;
@@ -401,7 +430,7 @@ pub(crate) fn data_bytes(folder: &TierPath) -> io::Result<u64> {
 
 /// Not `msync`, which btrfs takes to mean the whole file.
 #[allow(unsafe_code, reason = "rustix lacks this call")]
-fn write_out(file: &File, start: u64, len: u64) -> io::Result<bool> {
+pub(crate) fn write_out(file: &File, start: u64, len: u64) -> io::Result<bool> {
     if rustix::fs::fstatfs(file).is_ok_and(|found| found.f_type as u32 == OVERLAY_FILE_SYSTEM) {
         return Ok(false);
     }

@@ -20,6 +20,7 @@ use crate::{
     tiers::{
         files::{occupied, open_for_reading},
         root::TierPath,
+        unsynced::UnsyncedFile,
     },
 };
 
@@ -41,6 +42,8 @@ pub(crate) struct OpenFiles {
     files: Mutex<HashMap<PathBuf, OpenFile>>,
     evicted: watch::Sender<bool>,
     visits: RwLock<()>,
+    /// Filled only during a visit.
+    pub unsynced: UnsyncedFile,
 }
 
 struct OpenFile {
@@ -83,6 +86,7 @@ impl OpenFiles {
     /// Blocks. Due between announcing the eviction and unlinking.
     pub fn await_visitors(&self) {
         drop(self.visits.write());
+        drop(self.unsynced.take());
     }
 
     /// `None` while a file is being opened, which on a hanging disk may be for ever.

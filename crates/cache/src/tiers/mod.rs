@@ -23,4 +23,5 @@ pub(crate) mod root;
 pub(crate) mod stable_path;
 pub(crate) mod tracking;
 pub(crate) mod unpins;
+pub(crate) mod unsynced;
 pub(crate) mod watcher;

@@ -1,0 +1,14 @@
+# L3a. `prefetch --tier disk` said "staged" over a write that had failed before the sync began
+Status: fixed
+
+**How it showed.** A thin volume was full for 2 s while the kernel wrote back the first half of a prefetch, and the inode was then dropped. The prefetch exited with 0. After a reboot half the chunks were rotten.
+
+**Found by.** A tester of the cache, on real processes.
+
+**Cause.** `data` was opened anew for each write, and for the sync. Linux keeps a write error in the inode, which it frees once that is clean and closed. Nor does a new descriptor hear an error that another has heard.
+
+**Fix.** One descriptor stays open from a write until the sync that covers it, and the sync goes through it (`tiers/unsynced.rs`). Past 64 such copies, or if `data` has been replaced, the chunks are read back from the device instead.
+
+**Test.** `crates/cache/src/tests/lost_writes.rs`. The first fails without the descriptor, and without the reading back. The last fails without the fix too.
+
+**Cost.** Up to 64 descriptors.
