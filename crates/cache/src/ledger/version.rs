@@ -63,10 +63,14 @@ pub(crate) struct Entry<R: StoredReplica> {
     /// Counted down from [`STAGED_SECONDS`], if it is on disk.
     pub staged_seconds_left: u64,
     claims: [Weak<Claim<R>>; 4],
+    opened: Weak<Opened<R>>,
 }
 
 /// Keeps a replica, and its reservation, in place. Only a claim's holder writes chunks.
-pub struct Claim<R: StoredReplica>(pub Arc<R>);
+pub struct Claim<R: StoredReplica>(pub Arc<R>, #[expect(dead_code, reason = "a guard")] Arc<Opened<R>>);
+
+/// Shared by a replica's claims, so that the last of them closes it.
+struct Opened<R: StoredReplica>(Arc<R>);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Purpose {
@@ -77,7 +81,7 @@ pub(crate) enum Purpose {
     Backup,
 }
 
-impl<R: StoredReplica> Drop for Claim<R> {
+impl<R: StoredReplica> Drop for Opened<R> {
     fn drop(&mut self) {
         self.0.close();
     }
@@ -96,6 +100,7 @@ impl<R: StoredReplica> Entry<R> {
             stays_put: false,
             staged_seconds_left: 0,
             claims: Default::default(),
+            opened: Weak::new(),
         }
     }
 
@@ -104,8 +109,10 @@ impl<R: StoredReplica> Entry<R> {
         if purpose == Purpose::Prefetch {
             self.staged_seconds_left = STAGED_SECONDS;
         }
+        let opened = self.opened.upgrade().unwrap_or_else(|| Arc::new(Opened(self.replica.clone())));
+        self.opened = Arc::downgrade(&opened);
         let claim = self.claims[purpose as usize].upgrade();
-        let claim = claim.unwrap_or_else(|| Arc::new(Claim(self.replica.clone())));
+        let claim = claim.unwrap_or_else(|| Arc::new(Claim(self.replica.clone(), opened)));
         self.claims[purpose as usize] = Arc::downgrade(&claim);
         claim
     }

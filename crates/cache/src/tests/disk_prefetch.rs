@@ -176,3 +176,19 @@ async fn part_of_a_version_that_leaves_memory_displaces_no_staged_copy() {
     settle(&cache);
     assert_eq!(c.check_served(&cache), 16);
 }
+
+#[tokio::test]
+async fn a_load_that_a_prefetch_has_left_keeps_no_other_version_off_the_disk() {
+    let (node, [idle, stuck, served]) =
+        (Node::new([3 * ONE, 0, 5 * ONE / 2]), ["idle", "stuck", "served"].map(Model::new));
+    let cache = node.open();
+    idle.load(&cache).await;
+    settle(&cache);
+    let fill = stuck.admit(&cache).await;
+    fill.restore().await.unwrap();
+    wait_until(|| stuck.tiers(&cache).contains(&Tier::Disk));
+    let prefetch = Request { priority: Priority::Prefetch, ..stuck.request(Placement::Memory) };
+    drop(cache.admit(prefetch, |_| {}).await.unwrap());
+    let _reader = served.load(&cache).await;
+    super::review::tidy_until(&cache, || super::review::is_on_disk(&cache, &served));
+}
