@@ -3,9 +3,14 @@
 //! Nothing that the ledger knew of the old folder holds for the new one. Its copies are [stale](TierPath::is_stale):
 //! they are dropped, and no file goes with them. Nothing is written or removed until the new folder has been read.
 
-use std::{collections::BTreeMap, io, sync::Arc, thread};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+    thread,
+};
 
-use chainload_model::ModelRef;
+use chainload_model::Digest;
 use chainload_watchdog::Patience;
 use parking_lot::Mutex;
 
@@ -61,12 +66,17 @@ pub(crate) fn take_up_disk(manager: &Manager) -> io::Result<()> {
     let Some(root) = let_go_of_old_root(manager)? else { return Ok(()) };
     let commands = manager.commands.at_rest();
     let names = root.names()?;
-    let mut pins = pins_in_force(manager, &root, &names)?;
+    let folders = replica_folders(&root, &names)
+        .filter_map(|((id, digest), dir)| DiskFolder::look_at(id, digest, dir).transpose());
+    let mut folders = folders.collect::<io::Result<Vec<_>>>()?;
+    let mut pins = Vec::from_iter(names.iter().filter_map(|name| pins::parse(name)));
+    let in_copies = folders.iter().filter(|it| it.has_old_pin).map(|it| it.digest);
+    let undone =
+        remove_undone_pins(manager, &root, pins.iter().map(|it| it.digest).chain(in_copies).collect())?;
+    pins.retain(|it| !undone.contains(&it.digest));
+    folders.iter_mut().for_each(|it| it.has_old_pin &= !undone.contains(&it.digest));
     let pin_times =
         Vec::from_iter(pins.iter().filter_map(|it| Some((it.digest, pins::time(&root, it.digest).ok()??))));
-    let folders =
-        replica_folders(&root, &names).map(|((id, digest), dir)| DiskFolder::look_at(id, digest, dir));
-    let folders = folders.collect::<io::Result<Vec<_>>>()?;
 
     let (mut ledger, mut found) = (manager.ledger.lock(), Found::default());
     if !ledger.tiers.root(Tier::Disk).is_some_and(TierPath::is_stale) {
@@ -82,7 +92,7 @@ pub(crate) fn take_up_disk(manager: &Manager) -> io::Result<()> {
     ledger.tiers.move_disk_to(root);
     ledger.unread.retain(|(_, removal)| !removal.is_stale());
     ledger.removals.retain(|removal| !removal.is_stale());
-    for folder in folders.into_iter().flatten() {
+    for folder in folders {
         let evicted_at = ledger.evicted_at.get(&folder.digest);
         let is_pinned =
             ledger.pins.contains_key(&folder.digest) || pins.iter().any(|it| it.digest == folder.digest);
@@ -116,25 +126,28 @@ fn let_go_of_old_root(manager: &Manager) -> io::Result<Option<TierPath>> {
     }
 }
 
-/// Leaves out those that an `unpin` has overruled since.
-fn pins_in_force(manager: &Manager, root: &TierPath, names: &[String]) -> io::Result<Vec<ModelRef>> {
-    let found = Vec::from_iter(names.iter().filter_map(|name| pins::parse(name)));
+/// Returns those of the `pinned` versions that an `unpin` has overruled since, whether or not the disk lets their pins go.
+fn remove_undone_pins(
+    manager: &Manager,
+    root: &TierPath,
+    pinned: BTreeSet<Digest>,
+) -> io::Result<Vec<Digest>> {
     let ledger = manager.ledger.lock();
     let (unpins, memory) =
         (ledger.tiers.unpins.clone(), Tier::MEMORY.map(|it| ledger.tiers.root(it).cloned()));
-    let undone = ledger.unpinned_at.clone();
+    let known = ledger.unpinned_at.clone();
     drop(ledger);
-    let noted = BTreeMap::from_iter(unpins.times(found.iter().map(|pin| pin.digest).collect()));
-    let mut in_force = Vec::new();
-    for pin in found {
-        let in_memory = memory.iter().flatten().filter_map(|root| pins::unpinned_at(root, pin.digest));
-        match in_memory
-            .chain([&noted, &undone].into_iter().filter_map(|it| it.get(&pin.digest).copied()))
-            .max()
+    let noted = BTreeMap::from_iter(unpins.times(pinned.iter().copied().collect()));
+    let mut undone = Vec::new();
+    for digest in pinned {
+        let in_memory = memory.iter().flatten().filter_map(|root| pins::unpinned_at(root, digest));
+        let times = in_memory.chain([&noted, &known].into_iter().filter_map(|it| it.get(&digest).copied()));
+        if let Some(at) = times.max()
+            && !pins::was_pinned_since(root, digest, at)?
         {
-            Some(at) if !pins::was_pinned_since(root, pin.digest, at)? => _ = pins::remove(root, pin.digest),
-            _ => in_force.push(pin),
+            _ = pins::remove(root, digest);
+            undone.push(digest);
         }
     }
-    Ok(in_force)
+    Ok(undone)
 }

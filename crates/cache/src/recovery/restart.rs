@@ -64,7 +64,7 @@ pub(super) struct DiskFolder {
     data_bytes: u64,
     occupied: u64,
     other_names: Vec<String>,
-    has_old_pin: bool,
+    pub has_old_pin: bool,
     staged_seconds_left: u64,
     /// When it was put on this disk, or last staged. `None` if that cannot be told.
     wanted_at: Option<SystemTime>,

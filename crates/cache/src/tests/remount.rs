@@ -334,3 +334,19 @@ async fn a_prefetch_to_disk_outlasts_a_mount() {
     let outcome = fill.seal().await.map(drop);
     chainload_abilities::known_bug("L5g", "it fails", || assert!(outcome.is_ok(), "it fails: {outcome:?}"));
 }
+
+#[tokio::test]
+async fn an_unpin_holds_though_the_disk_that_is_mounted_later_will_not_give_up_its_pin() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    stage(&cache, &model).await;
+    cache.manage().pin(model.digest()).unwrap();
+    let pin = disk_file(&node, "pinned");
+    fs::remove_file(&pin).and_then(|()| fs::create_dir(&pin)).unwrap();
+    let hidden = hide_disk(&node);
+    cache.manage().unpin(model.digest()).unwrap();
+    tidy_until(&cache, || model.status(&cache).is_none());
+    mount(&node, hidden);
+    tidy_until(&cache, || is_on_disk(&cache, &model));
+    assert!(!is_pinned(&cache, &model), "the pin is back");
+}
