@@ -112,7 +112,7 @@ impl Verifier {
         });
         sealed.inspect_err(|error| replica.handle_write_error(error))?;
         if replica.is_complete() {
-            replica.is_forbidden.store(false, Relaxed);
+            replica.forget_write_errors();
         }
         Ok(())
     }

@@ -262,3 +262,35 @@ async fn nothing_is_removed_or_made_through_a_link_in_the_place_of_one_of_a_repl
         assert_eq!(Vec::from_iter(left), [b"theirs"; 4], "through {folder}, restarted: {is_restarted}");
     }
 }
+
+#[tokio::test]
+async fn a_copy_that_was_finished_after_its_tier_ran_out_is_not_dropped_for_a_rotten_chunk() {
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    let fill = model.admit(&cache).await;
+    let replica = cache.ledger().versions[&model.digest()].replicas().remove(0);
+    replica.handle_write_error(&io::ErrorKind::StorageFull.into());
+    model.finish(fill).await;
+    cache.manage().pin(model.digest()).unwrap();
+    replica.forget(0);
+    settle(&cache);
+    assert_eq!(model.load(&cache).await.fetched_chunks, 1);
+}
+
+#[test]
+fn a_clock_that_was_set_back_during_a_load_costs_no_other_version_its_place() {
+    let test = async {
+        let (node, [leased, idle]) = (Node::new([0, 2 * ONE, 0]), ["a", "b"].map(Model::new));
+        let cache = node.open();
+        idle.load(&cache).await;
+        let reader = leased.load(&cache).await;
+        let marks = fs::File::options().write(true).open(reader.dir.with_file_name("marks")).unwrap();
+        marks.set_modified(std::time::SystemTime::now() - std::time::Duration::from_secs(60)).unwrap();
+        drop(cache);
+        // Without them the bug cannot show, and the test is still to fail.
+        let has_birth_times = marks.metadata().unwrap().created().is_ok();
+        let is_kept = idle.status(&node.open()).is_some();
+        assert!(is_kept && has_birth_times, "it is evicted");
+    };
+    chainload_abilities::known_bug("H6c", "it is evicted", || super::rot::block_on(test));
+}

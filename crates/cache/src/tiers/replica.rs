@@ -85,10 +85,10 @@ pub struct Replica {
     pub(crate) turn: Arc<tokio::sync::Mutex<Option<Instant>>>,
     /// As many as there were leases at the last sweep, so that an offer costs the same however many there are.
     pub(crate) offers_until_sweep: Mutex<usize>,
-    /// Its memory's file system filled up, below the cap.
+    /// Its memory's file system filled up, below the cap, and it has not been sealed since.
     ran_out: AtomicBool,
     /// The agent has been forbidden to write or mend it, as by `chattr +i`, and has not sealed it since.
-    pub(crate) is_forbidden: AtomicBool,
+    is_forbidden: AtomicBool,
     pub(crate) open_files: Arc<OpenFiles>,
     links: Option<TierPath>,
     accel: Arc<dyn Device>,
@@ -318,6 +318,11 @@ impl Replica {
             PermissionDenied => self.is_forbidden.store(true, Relaxed),
             _ => {}
         }
+    }
+
+    /// It has been sealed whole.
+    pub(crate) fn forget_write_errors(&self) {
+        [&self.ran_out, &self.is_forbidden].into_iter().for_each(|it| it.store(false, Relaxed));
     }
 
     pub(crate) fn is_given_up(&self) -> bool {

@@ -1,0 +1,12 @@
+# L6g. If the clock was set back during a load, the next agent may evict idle versions for no need
+Status: open
+
+**How it showed.** In a test, a leased version's marks were dated before its files. The next agent charged those files twice, and evicted an idle version from memory to stay under its cap. The charge ends with the leases of that time.
+
+**Found by.** A tester of the cache, by reading. Its fixer showed it in a test.
+
+**Cause.** A file that was made after the last mark is taken for [a replacement of one that readers still hold](W14a-deleted-but-open.md). Only the two times say so.
+
+**Fix.** None yet. Without that rule a tier could pass its cap, which is worse. Recording each file's inode would do, and changes the format.
+
+**Test.** `crates/cache/src/tests/mishaps.rs::a_clock_that_was_set_back_during_a_load_costs_no_other_version_its_place`, which is expected to fail.
