@@ -49,6 +49,8 @@ pub struct Ticket {
     /// While this is false, it waits where it would have evicted.
     pub(crate) may_evict: bool,
     has_demoted: bool,
+    /// Each is tried once.
+    rises: Vec<ReplicaId>,
     waits_for_disk_since: Option<Duration>,
     waits_for_load_since: Option<Duration>,
 }
@@ -113,6 +115,7 @@ impl Ticket {
             place: ledger.queue.join(&requests),
             may_evict: true,
             has_demoted: false,
+            rises: Vec::new(),
             waits_for_disk_since: None,
             waits_for_load_since: None,
         }
@@ -135,8 +138,13 @@ impl Ticket {
                 started = ledger.reserve_demotion(id).map(Decision::Demote);
                 MAKING_ROOM
             }
+            Ok(Move::Rise(id)) if self.rises.contains(&id) => {
+                let cause = "the accelerator has failed to take the rest of it; see the agent's log";
+                return Decision::Refuse(AdmitError::Io(std::io::Error::other(cause)));
+            }
             Ok(Move::Rise(id)) => {
                 started = ledger.reserve_rise(id).map(Decision::Rise);
+                self.rises.extend(started.is_some().then_some(id));
                 MAKING_ROOM
             }
             Ok(Move::Evict(_)) if !self.may_evict => MAKING_ROOM,
@@ -249,10 +257,24 @@ impl Ticket {
         rivalled.try_for_each(|item| item.check_other_load(ledger, self.priority))?;
         turn.or_else(|delay| passing.as_ref().map(drop).ok_or(delay))?;
         if !self.placement.is_disk() && is_moving(ledger) {
-            return Err(MAKING_ROOM);
+            let step = self
+                .is_too_hurried_for_moves(ledger)
+                .then(|| passing.unwrap_or_else(|| plan.admit(&needs, self.placement)));
+            let step = step.filter(|step| matches!(step, Step::Place(_))).ok_or(MAKING_ROOM)?;
+            return self.take_step(ledger, &plan, step);
         }
         self.review_drains(ledger, &plan, &needs, now);
         self.take_step(ledger, &plan, passing.unwrap_or_else(|| plan.admit(&needs, self.placement)))
+    }
+
+    /// Whether it takes any room that is free, and does not wait for what the moves of other versions would free.
+    fn is_too_hurried_for_moves<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
+        let moving = || {
+            ledger.versions.values().filter(|it| it.entries.iter().any(|it| it.is_claimed_for(Purpose::Move)))
+        };
+        (self.placement, self.priority) == (Placement::Memory, Priority::Reader)
+            && moving().any(|it| it.manifest.total_bytes() > READER_COPY_BUDGET_BYTES)
+            && moving().all(|version| self.items.iter().all(|it| it.model.digest != version.model.digest))
     }
 
     /// A reader that fits in one memory tier need not wait behind loads that can use only the other.
@@ -321,6 +343,8 @@ impl Ticket {
 
     fn plan<M: TierBackend>(&self, ledger: &Ledger<M>) -> RoomPlan {
         let mut plan = ledger.plan(self.placement.is_disk(), self.priority == Priority::Reader);
+        plan.used =
+            plan.used - ledger.spare_unread(&Vec::from_iter(self.items.iter().map(|it| it.model.digest)));
         if (self.placement, self.priority) == (Placement::Memory, Priority::Reader) {
             plan.copy_budget_bytes = READER_COPY_BUDGET_BYTES;
         }
@@ -333,6 +357,10 @@ impl Ticket {
         plan: &RoomPlan,
         step: Step,
     ) -> Result<Move, Delay> {
+        let fits = !matches!(step, Step::Wait { .. });
+        if fits && ledger.make_way(self.items.iter().map(|it| &it.manifest), self.placement) {
+            return Err(MAKING_ROOM);
+        }
         match step {
             Step::Place(spots) => self.reserve(ledger, spots).map(Move::Claim).ok_or(MAKING_ROOM),
             Step::Demote(id) => Ok(Move::Demote(id)),

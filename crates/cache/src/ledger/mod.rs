@@ -153,14 +153,24 @@ impl<M: TierBackend> Ledger<M> {
         }
     }
 
-    /// These versions are about to be placed. What cannot be used there goes before anything that can.
+    /// What [`Self::make_way`] could free for the versions that are `wanted`. A plan for them counts on it.
+    pub(crate) fn spare_unread(&self, wanted: &[Digest]) -> Space {
+        let unread = self.unread.iter().map(|(digest, removal)| (digest, removal.space()));
+        let is_kept =
+            |it, space: Space| space[Tier::Disk] > 0 && self.pins.contains_key(it) && !wanted.contains(it);
+        unread.filter(|&(it, space)| !is_kept(it, space)).map(|(_, space)| space).sum()
+    }
+
+    /// Such a plan has room for these versions. What cannot be used there goes before anything that can.
+    /// Returns whether any did, and then the plan is out of date.
     pub(crate) fn make_way<'a>(
         &mut self,
         manifests: impl IntoIterator<Item = &'a Arc<Manifest>>,
         placement: Placement,
-    ) {
-        if self.unread.is_empty() {
-            return;
+    ) -> bool {
+        let before = self.unread.len();
+        if before == 0 {
+            return false;
         }
         let (mut needed, mut wanted) = (Space::default(), Vec::new());
         for manifest in manifests {
@@ -173,6 +183,7 @@ impl<M: TierBackend> Ledger<M> {
             wanted.push(manifest.digest());
         }
         self.give_up_unread_in(needed - self.free(), &wanted);
+        self.unread.len() < before
     }
 
     /// In the tiers that are `short` of room. On disk, a pinned one goes only if it is `wanted` there anew.
@@ -189,11 +200,16 @@ impl<M: TierBackend> Ledger<M> {
             return if self.pins.contains_key(&digest) { Err(Obstacle::Pinned) } else { Ok(true) };
         };
         let is_claimed_for = |purpose| version.entries.iter().any(|entry| entry.is_claimed_for(purpose));
+        // Unlike a demotion, it cannot be ended.
+        let is_rising = version
+            .entries
+            .iter()
+            .any(|it| it.replica.layout.home == Tier::Accel && it.is_claimed_for(Purpose::Move));
         if version.in_memory().any(Entry::is_leased) {
             return Err(Obstacle::Leased);
         } else if version.pinned {
             return Err(Obstacle::Pinned);
-        } else if is_claimed_for(Purpose::Reader) || is_claimed_for(Purpose::Prefetch) {
+        } else if is_claimed_for(Purpose::Reader) || is_claimed_for(Purpose::Prefetch) || is_rising {
             return Err(Obstacle::Loading);
         }
         // Memory goes first, which ends any copying down. What was being copied to goes next time round.

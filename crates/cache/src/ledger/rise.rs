@@ -41,7 +41,6 @@ impl<M: TierBackend> Ledger<M> {
         let (sizes, files, moved) = self.part_in_accel(&replica);
         sizes.whole(Accel).fits_in(self.tiers.caps() - (self.charged() - moved)).then_some(())?;
         let entry = self.entry_mut(id)?;
-        // Tried once, like a demotion.
         (entry.charge, entry.demoted_bytes) = (entry.charge - moved, None);
         let source = entry.claim(Purpose::Move);
         files.iter().for_each(|&file| replica.set_file_held(file, false));
@@ -49,11 +48,13 @@ impl<M: TierBackend> Ledger<M> {
         Some(Rise { source, target: target.claim(Purpose::Move), files })
     }
 
-    /// The source still has these files.
+    /// The source has these files. If that makes it whole, it may move another time.
     pub(crate) fn undo_rise(&mut self, source: &M::Replica, files: &[usize]) {
         let sizes = Sizes::new(&source.manifest, self.tiers.granules());
         self.regrow(source.id, space_of(&sizes, files), None);
         files.iter().for_each(|&file| source.set_file_held(file, true));
+        let entry = self.entry_mut(source.id).expect("it is claimed");
+        entry.demoted_bytes = source.is_complete().then(|| sizes.whole(Ram)[Ram]);
     }
 
     /// Without the empty files, which every copy makes for itself.

@@ -40,7 +40,6 @@ impl Admitter {
         requests: Vec<Request>,
         mut on_wait: impl FnMut(&WaitingFor),
     ) -> Result<Vec<Arc<Fill>>, AdmitError> {
-        let manifests = Vec::from_iter(requests.iter().map(|it| it.manifest.clone()));
         let (placement, mut probed) = (requests[0].placement, Instant::now());
         let is_prefetch = requests[0].priority == Priority::Prefetch;
         let ticket = Ticket::take(&mut self.ledger.lock(), requests);
@@ -50,7 +49,6 @@ impl Admitter {
         let mut last_poll = Duration::ZERO;
         let admitted = loop {
             let polled = Instant::now();
-            self.ledger.lock().make_way(&manifests, placement);
             let is_unsaved = |ledger: &mut _, id| self.backups.is_on_its_way_to_disk(ledger, id);
             let (decision, cue) = {
                 let mut ledger = self.ledger.lock();

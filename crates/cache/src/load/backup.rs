@@ -218,17 +218,22 @@ impl Backups {
             let Some(manifest) = ledger.versions.get(&digest).map(|it| it.manifest.clone()) else {
                 return Ok(None);
             };
-            ledger.make_way([&manifest], Placement::Only(Tier::Disk));
             let version = &ledger.versions[&digest];
             let name = version.model.name.clone();
             let partial = version.on_disk().map(|entry| (entry.replica.id, entry.growth()));
             let sizes = Sizes::new(&manifest, ledger.tiers.granules);
             let may_go = |id| ledger.find(id).is_some_and(|(of, entry)| may_displace(&ledger, of, entry));
-            let plan = ledger.plan(true, false).among(|candidate| may_go(candidate.id));
+            let mut plan = ledger.plan(true, false).among(|candidate| may_go(candidate.id));
+            plan.used = plan.used - ledger.spare_unread(&[digest]);
             let free = ledger.free();
             let need =
                 Need { sizes: &sizes, cached: partial, held: partial.filter(|&(id, _)| !plan.may_evict(id)) };
-            match plan.admit(&[need], Placement::Only(Tier::Disk)) {
+            let step = plan.admit(&[need], Placement::Only(Tier::Disk));
+            if !matches!(step, Step::Wait { .. }) && ledger.make_way([&manifest], Placement::Only(Tier::Disk))
+            {
+                continue;
+            }
+            match step {
                 Step::Place(mut spots) => match spots.remove(0) {
                     Spot::New(layout) if layout.space.fits_in(free) => {
                         return Ok(Some(
@@ -243,7 +248,8 @@ impl Backups {
                 },
                 // A victim may be a base that some load has yet to copy from. A version in use can wait for that.
                 Step::Evict(_)
-                    if is_in_use(&ledger, version) && ledger.versions.values().any(is_restoring) => {}
+                    if is_in_use(&ledger, &ledger.versions[&digest])
+                        && ledger.versions.values().any(is_restoring) => {}
                 // One that may be evicted meanwhile waits only for the victim's own next version.
                 Step::Evict(victims) if victims.iter().any(|&id| is_name_restoring(&ledger, id)) => {}
                 Step::Evict(victims) if may_evict => victims.into_iter().for_each(|id| _ = ledger.evict(id)),

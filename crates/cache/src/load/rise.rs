@@ -35,7 +35,18 @@ impl Copier {
         });
         self.ledger.lock().undo_rise(&source.0, &files[moved..]);
         drop(turn);
-        outcome.and_then(|()| self.restore(&target, Pace::Urgent, &AtomicBool::new(false)))
+        let copied = outcome.and_then(|()| self.restore(&target, Pace::Urgent, &AtomicBool::new(false)));
+        copied.inspect_err(|_| self.move_back(&source.0, &target.0, &files[..moved]))
+    }
+
+    /// Or they would go with a target that has run out of space.
+    fn move_back(&self, source: &Replica, target: &Replica, files: &[usize]) {
+        let _turn = source.checking.lock();
+        let back = Vec::from_iter(
+            files.iter().copied().filter(|&it| target.holds_file(it) && source.take_file(target, it).is_ok()),
+        );
+        back.iter().for_each(|&file| target.set_file_held(file, false));
+        self.ledger.lock().undo_rise(source, &back);
     }
 }
 

@@ -39,6 +39,37 @@ async fn what_is_left_of_a_spread_version_gives_way_to_loads_that_fit_only_witho
     }
 }
 
+#[tokio::test]
+async fn but_not_to_a_load_that_is_refused() {
+    let (mut node, cache, model) = restart_with_half_of_a_version(Tier::Accel).await;
+    let reader = Model::sized("tiny", &[100]).load(&cache).await;
+    let hurried = |bytes| Request { no_wait: true, ..Model::sized("b", &[bytes]).request(Placement::Memory) };
+    let too_large = cache.admit(hurried(2 * HALF as usize), |_| {}).await;
+    assert!(matches!(too_large, Err(AdmitError::NeverFits { .. })));
+    let behind_the_lease = cache.admit(hurried(HALF as usize - CHUNK), |_| {}).await;
+    assert!(matches!(behind_the_lease, Err(AdmitError::WouldWait(_))));
+    settle(&cache);
+    drop((reader, cache));
+    node.caps = [2 * HALF, 2 * HALF, 0];
+    assert_eq!(model.load(&node.open()).await.fetched_chunks, 0);
+}
+
+#[tokio::test]
+async fn a_copy_that_could_not_be_read_gives_way_only_to_a_backup_that_then_fits() {
+    let (node, unread) = (Node::new([3 * ONE, 0, 3 * ONE / 2]), Model::new("unread"));
+    let cache = node.open();
+    super::review::stage(&cache, &unread).await;
+    let record = super::review::disk_file(&node, "record");
+    std::fs::remove_file(&record).and_then(|()| std::os::unix::fs::symlink("record", &record)).unwrap();
+    let cache = node.reboot(cache);
+    for (model, copies_left) in [(Model::sized("large", &[4 * CHUNK; 8]), 1), (Model::new("a"), 0)] {
+        model.load(&cache).await;
+        settle(&cache);
+        assert_eq!(cache.ledger().unread.len(), copies_left);
+        assert_eq!(super::review::is_on_disk(&cache, &model), copies_left == 0);
+    }
+}
+
 const ALL_ON: [u64; 3] = [ONE, ONE, 2 * ONE];
 
 /// Its next agent has every tier on again.

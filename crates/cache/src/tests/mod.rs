@@ -1,6 +1,7 @@
 //! The cache against real files. `crates/cli/tests` does the same through real agents and readers.
 
 mod admission;
+mod big_moves;
 mod calls;
 mod coded;
 pub(crate) mod crashes;

@@ -82,6 +82,48 @@ async fn a_restart_at_any_point_of_a_rise_loses_nothing_even_if_it_is_then_pinne
     }
 }
 
+#[tokio::test]
+async fn evict_says_that_a_rising_version_is_loading() {
+    let (_node, cache, model, _) = spread().await;
+    settle(&cache);
+    let id = cache.ledger().entries().next().unwrap().1.replica.id;
+    let _rise = cache.ledger().reserve_rise(id).unwrap();
+    assert!(matches!(cache.manage().evict(model.digest()), Err(ManageError::Loading)));
+}
+
+/// An accelerator whose file system is full, below its cap.
+struct Full;
+
+impl Device for Full {
+    fn allocate(&self, _: &std::path::Path, _: u64, _: u32) -> std::io::Result<std::sync::Arc<dyn Region>> {
+        Err(std::io::ErrorKind::StorageFull.into())
+    }
+}
+
+#[tokio::test]
+async fn a_rise_that_runs_out_of_space_leaves_the_version_as_it_was() {
+    let (node, cache, model, _) = spread().await;
+    settle(&cache);
+    drop(cache);
+    let mut cache = None;
+    wait_until(|| {
+        cache =
+            Cache::open_with(node.config(), Parts { accel: std::sync::Arc::new(Full), ..Parts::default() })
+                .ok();
+        cache.is_some()
+    });
+    let cache = cache.unwrap();
+    if let Ok(fill) = cache.admit(model.request(ACCEL), |_| {}).await {
+        fill.restore().await.unwrap_err();
+    }
+    settle(&cache);
+    assert_eq!(cache.held(model.digest()).len(), 16);
+    node.check_ledger(&cache);
+    assert_eq!(model.load(&cache).await.fetched_chunks, 0);
+    drop(cache);
+    assert_eq!(model.load(&node.open()).await.fetched_chunks, 0);
+}
+
 #[test]
 fn a_pinned_version_rises_too() {
     let test = async {

@@ -1,0 +1,58 @@
+//! Plain readers beside a move between the memory tiers that is beyond their budget. No byte is written.
+
+use std::{sync::Arc, time::Duration};
+
+use chainload_model::{Digest, FileEntry, Manifest};
+
+use super::rig::*;
+use crate::{
+    Placement::{Memory, Only},
+    Tier::{Accel, Ram},
+    admission::ticket::{Decision, READER_COPY_BUDGET_BYTES, Ticket},
+    *,
+};
+
+const BIG: u64 = 2 * READER_COPY_BUDGET_BYTES;
+const CAPS: [u64; 3] = [3 * BIG / 2, 3 * BIG / 2, 0];
+
+fn big(name: &str) -> Model {
+    let (files, chunk_bytes) = (vec![FileEntry { path: "weights".into(), size: BIG }], 4 << 20);
+    let hashes = vec![Digest::of(name.as_bytes()); (BIG / u64::from(chunk_bytes)) as usize];
+    let manifest = Arc::new(Manifest::new(chunk_bytes, files, hashes).unwrap());
+    Model { name: name.into(), manifest, files: Vec::new() }
+}
+
+async fn pretend_to_load(cache: &Cache, model: &Model, tier: Tier) {
+    let _fill = cache.admit(model.request(Only(tier)), |_| {}).await.unwrap();
+    cache.ledger().versions[&model.digest()].replicas()[0].set_file_held(0, true);
+}
+
+fn prefetch(model: &Model) -> Request {
+    Request { priority: Priority::Prefetch, ..model.request(Memory) }
+}
+
+#[tokio::test]
+async fn a_reader_is_served_from_ram_while_a_prefetch_promotes_its_version() {
+    let (node, model) = (Node::new(CAPS), big("a"));
+    let cache = node.open();
+    pretend_to_load(&cache, &model, Ram).await;
+    let promotion = cache.admit(prefetch(&model), |_| {}).await.unwrap();
+    assert_eq!(promotion.tiers(), [Accel]);
+    assert_eq!(model.admit(&cache).await.tiers(), [Ram]);
+    for joins in [prefetch(&model), model.request(ACCEL)] {
+        assert_eq!(cache.admit(joins, |_| {}).await.unwrap().tiers(), [Accel]);
+    }
+}
+
+#[tokio::test]
+async fn a_reader_that_fits_does_not_wait_for_a_prefetchs_demotion() {
+    let (node, [old, new]) = (Node::new(CAPS), ["old", "new"].map(big));
+    let cache = node.open();
+    pretend_to_load(&cache, &old, Accel).await;
+    let poll = |request| {
+        let mut ledger = cache.ledger();
+        Ticket::take(&mut ledger, vec![request]).poll(&mut ledger, Duration::ZERO, |_, _| false)
+    };
+    let Decision::Demote(_under_way) = poll(prefetch(&new)) else { panic!("nothing is demoted") };
+    assert!(matches!(poll(Model::new("small").request(Memory)), Decision::Enter(_)), "it waits");
+}

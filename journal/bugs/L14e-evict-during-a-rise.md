@@ -1,0 +1,14 @@
+# L14e. `evict` during a move to the accelerator blamed the disk, and removed only the copy there
+Status: fixed
+
+**How it showed.** `run --tier accel` of a spread version timed out, and the move went on. `evict` deleted the disk copy, and exited with 1 after 15 s, saying that the disk was slow. The version was soon ready again.
+
+**Found by.** A tester of the cache, on real processes.
+
+**Cause.** `evict` counted on ending any move by removing its source. The source of this one is claimed.
+
+**Fix.** It exits with 76, as for any load, and removes nothing.
+
+**Test.** `crates/cache/src/tests/rising.rs::evict_says_that_a_rising_version_is_loading`, which fails without the fix.
+
+**Cost.** `evict` must be repeated even if the move would have ended within 15 s.
