@@ -251,11 +251,11 @@ def test_each_alert_fires_on_its_fault_and_none_on_a_healthy_fleet(tmp_path):
     }
     assert {f"Chainload{name}" for name in faults} == {rule["alert"] for rule in rules["groups"][0]["rules"]}
 
-    def case(series, alerts):
+    def case(series, alerts, at="84m"):
         samples = [{"labels": f'{{alertname="Chainload{name}"}}', "value": 1} for name in alerts]
         firing = {
             "expr": 'count by (alertname) (ALERTS{alertstate="firing"})',
-            "eval_time": "13h" if "UpgradeUnfinished" in alerts else "84m",
+            "eval_time": "13h" if "UpgradeUnfinished" in alerts else at,
         }
         return {
             "interval": "1m",
@@ -265,6 +265,9 @@ def test_each_alert_fires_on_its_fault_and_none_on_a_healthy_fleet(tmp_path):
 
     cases = [case(healthy, []), *(case(healthy | fault, [name]) for name, fault in faults.items())]
     cases.append(case(healthy | {"chainload_longest_wait_seconds": "0x80 120x10"}, ["LoadsSlow"]))
+    said = {'chainload_agent_info{version="1"}': "1x70 stale"}
+    cases.append(case(said | {"up": "1x70 0x600"}, ["AgentDown"], at="10h"))
+    cases.append(case(said | {"up": "1x70 0x200 1x9"}, [], at="275m"))
     (tmp_path / "cases.yaml").write_text(json.dumps({"rule_files": ["rules.yaml"], "tests": cases}))
     subprocess.run(["promtool", "check", "rules", ALERTS], check=True)
     subprocess.run(["promtool", "test", "rules", "cases.yaml"], cwd=tmp_path, check=True)

@@ -1,9 +1,12 @@
 groups:
   - name: chainload
     rules:
-      # By what it last said, so that this needs no particular job name.
+      # By what it last said, so that this needs no particular job name. Once that is old, the alert keeps itself going.
       - alert: ChainloadAgentDown
-        expr: up == 0 and on (job, instance) last_over_time(chainload_agent_info[1h])
+        expr: |
+          up == 0 and on (job, instance) (
+            last_over_time(chainload_agent_info[1h]) or last_over_time(ALERTS{alertname="ChainloadAgentDown"}[1h])
+          )
         for: 5m
         labels: { severity: critical }
         annotations:
