@@ -83,14 +83,9 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
             let payer = Payer::of(&connection, &shared)?;
             loop {
                 payer.rest().await;
-                payer
-                    .pay_for(unless_abandoned(lending::lend(
-                        &mut connection,
-                        &mut folder,
-                        &mut pacer,
-                        &shared,
-                    )))
-                    .await?;
+                // Boxed, or every connection's task would have room for it, several times over.
+                let errand = Box::pin(lending::lend(&mut connection, &mut folder, &mut pacer, &shared));
+                payer.pay_for(unless_abandoned(errand)).await?;
             }
         }
         Hello::Ask(question) => {
@@ -201,4 +196,13 @@ async fn send_extent(
         sent = shared.sender.send_chunk(connection, Content::Cached(extent), request.takes_coding) => sent,
         () = extent.overdue() => Err(io::ErrorKind::TimedOut.into()),
     }
+}
+
+/// Each connection has one for as long as it is open, whatever it is for.
+#[test]
+fn the_task_of_a_connection_is_small() {
+    fn bytes<F>(_: impl Fn(Connection, Arc<Shared>) -> F) -> usize {
+        size_of::<F>()
+    }
+    assert!(bytes(answer) < 20_000, "{} bytes", bytes(answer));
 }
