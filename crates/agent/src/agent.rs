@@ -114,6 +114,7 @@ impl Agent {
             store: store.clone(),
             cache: cache.clone(),
             loads: loader.table.clone(),
+            relay: relay.clone(),
         };
         let reporter = Reporter {
             me: me.clone(),

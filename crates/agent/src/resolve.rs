@@ -5,6 +5,7 @@ use std::time::Duration;
 use chainload_cache::Cache;
 use chainload_client::{ModelRef, Refusal, RefusalKind};
 use chainload_model::ShortRef;
+use chainload_relay::Relay;
 use chainload_store::{Store, StoreError, Tag};
 use tokio::time::{sleep, timeout};
 
@@ -21,6 +22,7 @@ pub struct Resolver {
     pub store: Store,
     pub cache: Cache,
     pub loads: LoadTable,
+    pub relay: Relay,
 }
 
 impl Resolver {
@@ -51,6 +53,7 @@ impl Resolver {
         };
         let trouble = match timeout(limit, self.store.candidates(short)).await {
             Ok(Ok(published)) => {
+                self.relay.note_good_listing();
                 known.extend(published);
                 None
             }
@@ -70,6 +73,7 @@ impl Resolver {
                 "no version begins so; `chainload versions` lists what is published".to_owned(),
             )),
             (Ok(None), Some(cause)) if !cause.is_permanent() => {
+                self.relay.note_failed_listing(&cause.to_string());
                 sleep(OUTAGE_PAUSE).await;
                 Err(refuse(RefusalKind::Unavailable, cause.to_string()))
             }

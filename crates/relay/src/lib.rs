@@ -203,6 +203,19 @@ impl Relay {
         self.0.troubles.storage()
     }
 
+    pub fn storage_trouble_for(&self, version: Digest) -> Option<StorageTrouble> {
+        self.0.troubles.storage_for(version)
+    }
+
+    /// Somebody has to wait, since storage cannot be listed for now.
+    pub fn note_failed_listing(&self, cause: &str) {
+        self.0.troubles.note_storage_fault(None, StorageFault::Unreachable, cause);
+    }
+
+    pub fn note_good_listing(&self) {
+        self.0.troubles.handle_good_listing();
+    }
+
     /// The peers that this agent has lately found to be set up differently, and how.
     pub fn refusals(&self) -> Vec<(SocketAddr, String)> {
         self.0.troubles.peers()

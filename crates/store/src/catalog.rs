@@ -50,6 +50,11 @@ impl Store {
         self.read_decoded(&path, Manifest::MAX_ENCODED_BYTES, decode).await.map_err(unknown(model))
     }
 
+    /// Whether it is published here under any name. In doubt, it is not.
+    pub async fn has_version(&self, version: Digest) -> bool {
+        self.read(&manifest_path(version), 0, 1).await.is_ok()
+    }
+
     /// Due before saying that something is not published: a mount point with nothing on it lacks everything.
     pub async fn check_is_mounted(&self) -> Result<(), StoreError> {
         match &*self.backend {

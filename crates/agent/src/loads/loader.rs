@@ -136,7 +136,7 @@ impl Loader {
                 let used = if is_retry { loader.best_name(&own).await } else { own.clone() };
                 let names = [own.name, used.name.clone()];
                 let outcome = work(loader.clone(), used).await;
-                let trouble = loader.relay.storage_trouble().filter(|trouble| trouble.version == own.digest);
+                let trouble = loader.relay.storage_trouble_for(own.digest);
                 SharedAttempt { outcome, names, as_of: trouble.map_or(began, |trouble| trouble.seen) }
             };
             let SharedAttempt { outcome, names, as_of } = running.join(model.digest, attempt).await;

@@ -30,6 +30,7 @@ mod rollouts;
 mod rotation;
 mod run;
 mod shared_faults;
+mod storage_trouble;
 mod storage_views;
 mod supervisor;
 mod tiers;

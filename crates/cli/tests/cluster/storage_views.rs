@@ -8,7 +8,7 @@ use chainload_lab::{Cluster, Load, Model, NodeId, Shape, Spec, wait_until};
 use crate::{BINARY, MODEL_BYTES, all_served, cli::printed, monitoring::get, spec};
 
 /// A copy of the store in which every chunk of the model is wrong.
-fn stale_mirror(cluster: &Cluster, model: &Model, mirror: &Path) -> Result<()> {
+pub fn stale_mirror(cluster: &Cluster, model: &Model, mirror: &Path) -> Result<()> {
     Command::new("cp").arg("-rT").arg(cluster.store_dir()).arg(mirror).status()?;
     for entry in walkdir::WalkDir::new(mirror.join(&model.folder)).into_iter().flatten() {
         if let Ok(mut bytes) = fs::read(entry.path()) {

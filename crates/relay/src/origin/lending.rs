@@ -9,9 +9,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_chain::{Event, Node};
+use chainload_chain::{Event, Failure, Node};
 use chainload_model::{ChunkId, Digest, MAX_CHUNKS, Manifest, ModelRef, VerifiedChunk};
-use chainload_store::Location;
+use chainload_store::{Location, StoreError};
 use chainload_wire::{Connection, frame};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -157,7 +157,20 @@ pub async fn tell_name(lender: SocketAddr, model: ModelRef, shared: Arc<Shared>)
 async fn locate(model: ModelRef, id: ChunkId, shared: Arc<Shared>) -> Option<Location> {
     let found = shared.store.locate(&model).await;
     let attempt = Attempt { version: model.digest, chunk: id, shared: &shared };
-    found.inspect_err(|error| names::handle_failed(&model, attempt.failed(error), &shared)).ok()
+    match &found {
+        Err(error @ StoreError::UnknownVersion(_)) => {
+            names::handle_failed(&model, Some(Failure::UnknownVersion(error.to_string())), &shared);
+            // Every idle node is asked, so a borrower's typo must not pass for trouble with their storage.
+            if shared.store.has_version(model.digest).await {
+                tracing::warn!(version = ?model.digest, "cannot lend under this name: {error}");
+            } else {
+                attempt.failed(error);
+            }
+        }
+        Err(error) => names::handle_failed(&model, attempt.failed(error), &shared),
+        Ok(_) => {}
+    }
+    found.ok()
 }
 
 /// Runs one errand. `folder` remembers where the last one's version lies, unless the store failed it.

@@ -204,7 +204,7 @@ impl Attempt<'_> {
     /// `None` is worth another try.
     pub fn failed(&self, error: &StoreError) -> Option<Failure> {
         let cause = error.to_string();
-        self.shared.troubles.note_storage_fault(self.version, StorageFault::of(error), &cause);
+        self.shared.troubles.note_storage_fault(Some(self.version), StorageFault::of(error), &cause);
         self.shared.troubles.confirm(self.version);
         match error {
             StoreError::UnknownVersion(_) => Some(Failure::UnknownVersion(cause)),
@@ -214,7 +214,7 @@ impl Attempt<'_> {
 
     pub fn wrong_bytes(&self, path: &str, offset: u64) -> Failure {
         let cause = format!("{path} has changed since it was published (in the chunk at byte {offset})");
-        self.shared.troubles.note_storage_fault(self.version, StorageFault::WrongBytes, &cause);
+        self.shared.troubles.note_storage_fault(Some(self.version), StorageFault::WrongBytes, &cause);
         Failure::BadSource(self.chunk, cause)
     }
 }

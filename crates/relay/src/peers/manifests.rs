@@ -33,7 +33,7 @@ pub async fn fetch_manifest(
 pub async fn manifest_from_storage(model: &ModelRef, shared: &Shared) -> Result<Manifest, Option<Failure>> {
     let manifest = shared.store.manifest(model).await.map_err(|error| {
         let (fault, why) = (StorageFault::of(&error), error.to_string());
-        shared.troubles.note_storage_fault(model.digest, fault, &why);
+        shared.troubles.note_storage_fault(Some(model.digest), fault, &why);
         match fault {
             StorageFault::Unreachable => None,
             StorageFault::Missing => Some(Failure::UnknownVersion(why)),

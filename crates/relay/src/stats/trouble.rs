@@ -17,6 +17,8 @@ use super::counters::{Count, Counters};
 
 /// Trouble that nothing has shown to be over is forgotten after this long.
 const STORAGE_MEMORY: Duration = Duration::from_secs(900);
+/// One is shown at a time. The others are there for when it ends.
+const MAX_STORAGE_TROUBLES: usize = 16;
 /// A peer that matters is called again within seconds.
 const PEER_MEMORY: Duration = Duration::from_secs(30);
 /// As many as one node speaks for in `status`.
@@ -28,22 +30,30 @@ pub struct Troubles {
     /// As messages name it.
     store: String,
     counters: Arc<Counters>,
-    storage: Mutex<Option<StorageTrouble>>,
+    /// One for each version and fault, the latest last. So a passing one hides none that lasts.
+    storage: Mutex<Vec<StorageTrouble>>,
     peers: Mutex<BTreeMap<SocketAddr, (String, Instant)>>,
 }
 
-/// This node's latest failure to read storage.
+/// A failure of this node to read storage.
 #[derive(Clone, Debug)]
 pub struct StorageTrouble {
     pub fault: StorageFault,
     pub cause: String,
-    pub version: Digest,
+    /// `None` if it was looking for the version that a short digest means.
+    version: Option<Digest>,
     /// Until then, the fault may be a mistyped digest.
     is_version_real: bool,
     /// A stale mirror gets most chunks right, so a good read shows little unless a new load made it.
     ends_with_good_read: bool,
     pub seen: Instant,
     logged: Instant,
+}
+
+impl StorageTrouble {
+    fn is_shown(&self) -> bool {
+        self.is_version_real && self.seen.elapsed() < STORAGE_MEMORY
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -79,9 +89,13 @@ impl Troubles {
         Self { store, counters, storage: Mutex::default(), peers: Mutex::default() }
     }
 
+    /// The latest.
     pub fn storage(&self) -> Option<StorageTrouble> {
-        let trouble = self.storage.lock().clone();
-        trouble.filter(|trouble| trouble.is_version_real && trouble.seen.elapsed() < STORAGE_MEMORY)
+        self.storage.lock().iter().rfind(|it| it.is_shown()).cloned()
+    }
+
+    pub fn storage_for(&self, version: Digest) -> Option<StorageTrouble> {
+        self.storage.lock().iter().rfind(|it| it.is_shown() && it.version == Some(version)).cloned()
     }
 
     /// The peers that could not be talked to, and why.
@@ -93,30 +107,41 @@ impl Troubles {
 
     /// Somebody has the version's manifest.
     pub fn confirm(&self, version: Digest) {
-        self.storage.lock().iter_mut().for_each(|it| it.is_version_real |= it.version == version);
+        self.storage.lock().iter_mut().for_each(|it| it.is_version_real |= it.version == Some(version));
     }
 
     pub fn handle_new_load(&self, version: Digest) {
-        self.storage.lock().iter_mut().for_each(|it| it.ends_with_good_read |= it.version == version);
+        self.storage.lock().iter_mut().for_each(|it| it.ends_with_good_read |= it.version == Some(version));
     }
 
     pub fn handle_good_read(&self) {
-        self.storage.lock().take_if(|trouble| trouble.ends_with_good_read);
+        self.storage.lock().retain(|trouble| !trouble.ends_with_good_read);
+    }
+
+    pub fn handle_good_listing(&self) {
+        self.storage.lock().retain(|trouble| trouble.version.is_some());
     }
 
     pub fn handle_good_call(&self, peer: SocketAddr) {
         self.peers.lock().remove(&peer);
     }
 
-    pub fn note_storage_fault(&self, version: Digest, fault: StorageFault, cause: &str) {
+    pub fn note_storage_fault(&self, version: Option<Digest>, fault: StorageFault, cause: &str) {
         self.counters.add(Count::StorageErrors(fault.name()), 1);
-        let (mut latest, now) = (self.storage.lock(), Instant::now());
-        let same = latest.as_ref().filter(|latest| (latest.version, latest.fault) == (version, fault));
-        let logged = same.map(|same| same.logged).filter(|&at| now < at + WARNING_GAP).unwrap_or_else(|| {
-            tracing::warn!(?version, store = %self.store, fault = fault.name(), "cannot read storage: {cause}");
+        let (mut all, now) = (self.storage.lock(), Instant::now());
+        let same = all.iter().position(|it| (it.version, it.fault) == (version, fault));
+        let same = same.map(|at| all.remove(at));
+        let logged = same.as_ref().map(|it| it.logged).filter(|&at| now < at + WARNING_GAP);
+        let logged = logged.unwrap_or_else(|| {
+            let version = version.map(tracing::field::debug);
+            tracing::warn!(version, store = %self.store, fault = fault.name(), "cannot read storage: {cause}");
             now
         });
-        *latest = Some(StorageTrouble {
+        if all.len() == MAX_STORAGE_TROUBLES {
+            let least = all.iter().position(|it| !it.is_shown() || it.ends_with_good_read);
+            all.remove(least.unwrap_or(0));
+        }
+        all.push(StorageTrouble {
             fault,
             cause: format!("{}: {cause}", self.store),
             version,
@@ -142,8 +167,7 @@ impl Troubles {
 
     /// Adds what we know of the reason to what a load is waiting for.
     pub fn explain_wait(&self, version: Digest, waiting_for: String) -> String {
-        let trouble = self.storage();
-        let what = match trouble.filter(|it| it.version == version) {
+        let what = match self.storage_for(version) {
             Some(StorageTrouble { fault: StorageFault::Unreachable, cause, .. }) => {
                 format!("storage, which cannot be read ({cause})")
             }
@@ -160,4 +184,16 @@ impl Troubles {
             None => message,
         }
     }
+}
+
+#[test]
+fn a_lasting_trouble_outlasts_any_number_of_typos_and_hiccups() {
+    let troubles = Troubles::new("store".into(), Arc::default());
+    troubles.note_storage_fault(Some(Digest::of(b"real")), StorageFault::WrongBytes, "stale");
+    for version in (0..100).map(|it| Some(Digest::of(&[it]))) {
+        troubles.note_storage_fault(version, StorageFault::Missing, "a typo");
+        troubles.note_storage_fault(version, StorageFault::Unreachable, "a hiccup");
+    }
+    troubles.handle_good_read();
+    assert_eq!(troubles.storage().map(|it| it.fault), Some(StorageFault::WrongBytes));
 }
