@@ -146,7 +146,7 @@ async fn an_unpin_with_no_memory_tier_holds() {
 #[tokio::test]
 async fn a_later_pin_is_not_undone_by_that_note_even_if_the_clock_was_set_back() {
     let (node, model) = unpin_with_a_tier_off(Tier::Disk).await;
-    let note = std::fs::File::open(node.disk.path().join(format!("unpins/{}", model.digest()))).unwrap();
+    let note = std::fs::File::create(node.disk.path().join(format!("unpins/{}", model.digest()))).unwrap();
     note.set_modified(std::time::SystemTime::now() + std::time::Duration::from_secs(3600)).unwrap();
     let cache = node.open();
     cache.manage().pin(model.digest()).unwrap();
@@ -363,4 +363,16 @@ async fn an_eviction_that_cannot_be_noted_fails_or_holds() {
     node.caps[Tier::Disk as usize] = 2 * ONE;
     let is_back = is_confirmed && model.status(&node.open()).is_some();
     chainload_abilities::known_bug("L5f", "the copy is back", || assert!(!is_back, "the copy is back"));
+}
+
+#[tokio::test]
+async fn a_note_that_is_restored_without_its_time_does_not_undo_a_later_pin() {
+    let (node, model) = unpin_with_a_tier_off(Tier::Disk).await;
+    let note = node.config().unpins_dir.unwrap().join(model.digest().to_string());
+    let backup = std::fs::read(&note).unwrap();
+    node.open().manage().pin(model.digest()).unwrap();
+    // The kernel's stamps are coarse.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    std::fs::write(note, backup).unwrap();
+    assert!(is_pinned(&node, &model), "the pin is lost");
 }

@@ -350,3 +350,22 @@ async fn an_unpin_holds_though_the_disk_that_is_mounted_later_will_not_give_up_i
     tidy_until(&cache, || is_on_disk(&cache, &model));
     assert!(!is_pinned(&cache, &model), "the pin is back");
 }
+
+#[tokio::test]
+async fn a_copy_that_is_restored_into_the_folder_of_a_running_agent_is_counted() {
+    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
+    let (cache, backup) = (node.open(), node.disk.path().join("backup"));
+    let copy = |from, to| assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+    stage(&cache, &model).await;
+    copy(node.root(Tier::Disk), backup.clone());
+    cache.manage().evict(model.digest()).unwrap();
+    settle(&cache);
+    copy(backup, node.root(Tier::Disk));
+    // Two minutes' worth.
+    for _ in 0..120 {
+        cache.tidy();
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    let is_counted = node.occupied(Tier::Disk) <= cache.ledger().used()[Tier::Disk];
+    chainload_abilities::known_bug("L5s", "not counted", || assert!(is_counted, "it is not counted"));
+}

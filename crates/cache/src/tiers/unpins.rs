@@ -1,11 +1,11 @@
 //! Notes of the pins that were undone. A tier that is off may still have them, or the other side of a mount.
 //! The versions that were evicted while a tier was off are noted in the same way, in a folder for that tier.
 //!
-//! Each is an empty file `DIGEST`, in a folder that no tier's flag moves. That may hang, so nothing waits long for it.
+//! Each is a file `DIGEST` that holds its time, in a folder that no tier's flag moves. That may hang, so nothing waits long for it.
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Write},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
@@ -34,7 +34,7 @@ impl LastingUnpins {
         let read = |(tier, dir): (Tier, PathBuf)| {
             let notes = require_own(&dir).and_then(|()| fs::read_dir(dir)).into_iter().flatten().flatten();
             notes.filter_map(move |it| {
-                Some((tier, it.file_name().to_str()?.parse().ok()?, it.metadata().ok()?.modified().ok()?))
+                Some((tier, it.file_name().to_str()?.parse().ok()?, time_of(&it.path())?))
             })
         };
         self.in_time(move |_| Ok(folders.into_iter().flat_map(read).collect())).unwrap_or_default()
@@ -46,7 +46,10 @@ impl LastingUnpins {
             let note = dir.join(digest.to_string());
             if let Some(at) = unpinned_at {
                 chainload_paths::make_dirs(dir).and_then(|_| require_own(dir))?;
-                let note = File::create(note)?;
+                let mut note = File::create(note)?;
+                let nanos = at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_nanos();
+                // A full disk may still have room for an empty file.
+                _ = note.write_all(format!("{nanos}\n").as_bytes());
                 note.set_modified(at).and_then(|()| note.sync_all())?;
             } else if !dir.exists() {
                 return Ok(());
@@ -74,7 +77,7 @@ impl LastingUnpins {
     pub fn times(&self, digests: Vec<Digest>) -> Vec<(Digest, SystemTime)> {
         let read = |dir: &Path| {
             require_own(dir)?;
-            let time = |digest: Digest| dir.join(digest.to_string()).metadata().ok()?.modified().ok();
+            let time = |digest: Digest| time_of(&dir.join(digest.to_string()));
             Ok(digests.into_iter().filter_map(|digest| Some((digest, time(digest)?))).collect())
         };
         self.in_time(read).unwrap_or_default()
@@ -87,6 +90,14 @@ impl LastingUnpins {
         let Some(dir) = self.0.clone() else { return Ok(T::default()) };
         chainload_watchdog::within(TIMEOUT, move || call(&dir)).ok_or(ErrorKind::TimedOut)?
     }
+}
+
+/// A restore may have given the file a later time than it holds.
+fn time_of(note: &Path) -> Option<SystemTime> {
+    let nanos = fs::read_to_string(note).ok().and_then(|it| it.strip_suffix('\n')?.parse().ok());
+    nanos
+        .map(|it| SystemTime::UNIX_EPOCH + Duration::from_nanos(it))
+        .or_else(|| note.metadata().ok()?.modified().ok())
 }
 
 /// Or another user could undo pins.

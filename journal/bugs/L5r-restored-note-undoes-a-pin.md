@@ -1,0 +1,14 @@
+# L5r. An old `--state-dir`, restored without its times, undid a later pin
+Status: fixed
+
+**How it showed.** A version was unpinned, the state folder was backed up, and the version was pinned again. After a restore with `cp -r`, the next agent deleted the pin in every tier.
+
+**Found by.** A tester of operations, on real processes.
+
+**Cause.** The time of [a note](L5i-unpin-undone-across-a-mount.md) was that of its file.
+
+**Fix.** A note of an `unpin` or an `evict` holds its time. An empty one still goes by its file's, as does one that met a full disk.
+
+**Test.** `crates/cache/src/tests/flags.rs::a_note_that_is_restored_without_its_time_does_not_undo_a_later_pin`, which fails without the fix.
+
+**Cost.** Format: a note takes a block, where it was empty. Earlier builds ignore what it holds.

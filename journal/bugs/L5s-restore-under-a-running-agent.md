@@ -1,0 +1,12 @@
+# L5s. Copies that are restored into the disk tier under a running agent are not counted
+Status: open
+
+**How it showed.** After `cp -a BACKUP/. DISK/`, `ls` lacked the restored version, and one more prefetch left 6 MB in a tier of 4. A restart takes the copy up.
+
+**Found by.** A tester of operations, on real processes.
+
+**Cause.** The agent reads the tier's folder again only if the folder itself has been replaced.
+
+**Fix.** None tried. The check of each minute could take up unknown folders, but it cannot tell when a restore has ended, and a copy with no record yet would be removed.
+
+**Test.** `crates/cache/src/tests/remount.rs::a_copy_that_is_restored_into_the_folder_of_a_running_agent_is_counted` is expected to fail.
