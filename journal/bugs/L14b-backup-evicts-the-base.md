@@ -20,6 +20,6 @@ Status: fixed
 **Review,** by a tester. A second tester reran the case with `--with`, which now passes, and saw the new test fail without the fix. But a companion's backup still evicts the base of a fine-tune that has a name of its own, and about 60 of 64 MB were fetched again.
 
 **After the second review.** The backup of a version that is in use evicts nothing while any load has yet to copy, so on a full disk it may begin later. `and_the_base_of_a_fine_tune_with_a_name_of_its_own` fails without that.
-The backup of an idle version still goes by names alone: while it waited for an unrelated load, it could lose its only copy. That is [L14d](L14d-idle-backup-evicts-the-base.md).
+The backup of an idle version still goes by names alone: while it waited for an unrelated load, it could lose its only copy. That is [L14h](L14h-idle-backup-evicts-the-base.md).
 
 **Review,** by a tester. A third tester loaded a fine-tune with a name of its own on a full disk, in seven ways beside other versions, twice each, and the base was always copied, not fetched; the build before fetched 58 of 64 MB. Beside loads and prefetches that storage was failing, a version in use still reached the disk at once. A slow disk was not tried.

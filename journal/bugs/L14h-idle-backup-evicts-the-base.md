@@ -1,4 +1,4 @@
-# L14d. The backup of an idle version can evict a base before a fine-tune has copied from it
+# L14h. The backup of an idle version can evict a base before a fine-tune has copied from it
 Status: open
 
 **How it showed.** In a test of the cache, with a full disk, a version was loaded and let go while a fine-tune with a name of its own had yet to copy from its base there. The base went, and the fine-tune was fetched whole. No byte is wrong.
