@@ -12,7 +12,7 @@ That goes on if the load is cancelled.
 
 **Test.** `crates/cache/src/tests/rising.rs`, whose tests fail without the fix.
 
-**Cost.** Readers of that version wait for the move. The old copy is still evicted if the move fails, or if the accelerator cannot spare the page or so that it keeps there meanwhile.
+**Cost.** Readers of that version wait for the move. The old copy is still evicted if the move fails (until [L14f](L14f-failed-rise-loses-the-version.md)), or if the accelerator cannot spare the page or so that it keeps there meanwhile.
 
 **Review,** by a tester. A tester ran 60 moves beside plain and early readers, a peer and the scrub, with storage down, and all got the right bytes; a lease or an open file on the old copy was safe too. Killing the agent at each rename and each write of a mark showed two gaps: after a kill between two files the next load evicts the old copy, and a version that is pinned after a kill during the copying waits for itself. Also, a pinned version never moves this way, and one of 500 files needs about half a megabyte to spare, or is evicted as before.
 

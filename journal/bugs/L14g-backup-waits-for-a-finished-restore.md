@@ -1,4 +1,4 @@
-# L14d. A pinned version stayed off the disk, in silence, while another version's load waited for storage
+# L14g. A pinned version stayed off the disk, in silence, while another version's load waited for storage
 Status: fixed
 
 **How it showed.** The disk was full of an idle version. A prefetch had joined a load that waited for storage, and then yielded to a third version. That was served and pinned, but was not written to disk, and a reboot lost it.
