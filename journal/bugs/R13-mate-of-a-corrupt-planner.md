@@ -10,5 +10,5 @@ and secedes about 3 s later, before the mate's second accusation. It then plans 
 **Fix.** A node that has left a faulty mate still counts it among its suspects, so it accuses the mate's domain as soon as that is to feed it (`plan/summary.rs`).
 And a domain waits a second between accusing and seceding (`plan/domain.rs`): it had left before the fleet's planner heard its word. That planner now has two accusers at once, and casts the corrupt node out.
 **Test.** `testing/sim/tests/sim/rereads.rs::the_only_mate_of_a_corrupt_planner_is_fed_by_the_other_rack`, which fails without the fix. Of 80 such runs, 28 read over 1.5 copies before, and none over 1.27 after.
-The test on real processes is unchanged.
+The test on real processes is unchanged. With its fault aimed at the small rack, and debug builds on two crowded cores, 3 of 62 runs read over 1.5 copies before, and none over 1.26 after.
 **Cost.** A domain that no other agrees with may secede up to a second later.
