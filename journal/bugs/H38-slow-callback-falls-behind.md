@@ -9,6 +9,7 @@ Status: fixed
 
 **Fix.** Both skip a report if a later reply has come already, unless it begins a stage.
 
-**Test.** `python/tests/test_protocol.py::test_a_callback_that_has_fallen_behind_gets_each_stage_and_the_newest_report`, which fails without the fix. The Rust client's has no test.
+**Test.** `python/tests/test_protocol.py::test_a_callback_that_has_fallen_behind_gets_each_stage_and_the_newest_report`,
+`crates/client/src/client.rs::a_callback_that_has_fallen_behind_gets_the_newest_report`, which fail without the fix.
 
 **Cost.** None.

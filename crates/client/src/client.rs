@@ -318,7 +318,7 @@ impl Client {
     ) -> Result<Option<Reply>, Error> {
         let mut stage = None;
         loop {
-            match connection.receive(deadline)? {
+            match connection.receive_unless(deadline, || self.check_wanted())? {
                 // A slow callback would fall ever further behind.
                 Some(Reply::Progress(progress)) if stage == Some(progress.stage) && connection.has_more() => {
                 }
@@ -368,6 +368,41 @@ mod tests {
     use chainload_model::Digest;
 
     use super::*;
+
+    /// Loads from an agent that takes the request, says this, and falls silent once `then` has run.
+    fn load_from(
+        said: String,
+        then: impl FnOnce(CancelOnDrop),
+        on_progress: impl FnMut(&Progress) + Send,
+    ) -> Error {
+        let dir = tempfile::tempdir().unwrap();
+        let listener = UnixListener::bind(dir.path().join("socket")).unwrap();
+        let (client, wanted) = Client::new(dir.path().join("socket")).cancellable();
+        let model = ModelRef { name: "m".into(), digest: Digest::of(b"") };
+        let options = LoadOptions { timeout: Some(Duration::from_secs(30)), ..LoadOptions::default() };
+        thread::scope(|scope| {
+            let load = scope.spawn(|| client.load(&model, &options, on_progress).map(drop));
+            let mut stream = listener.accept().unwrap().0;
+            BufReader::new(&stream).lines().next();
+            stream.write_all(said.as_bytes()).unwrap();
+            then(wanted);
+            load.join().unwrap().unwrap_err()
+        })
+    }
+
+    #[test]
+    fn a_load_is_cancelled_though_the_agent_is_silent() {
+        assert!(matches!(load_from(String::new(), drop, |_| {}), Error::Cancelled));
+    }
+
+    #[test]
+    fn a_callback_that_has_fallen_behind_gets_the_newest_report() {
+        let report = |held_bytes| Reply::Progress(Progress { held_bytes, ..Progress::default() });
+        let said = (0..10).map(|held| serde_json::to_string(&report(held)).unwrap() + "\n").collect();
+        let (note, seen) = std::sync::mpsc::channel();
+        let then = |_wanted| assert_eq!([seen.recv(), seen.recv()], [Ok(0), Ok(9)]);
+        load_from(said, then, |progress| _ = note.send(progress.held_bytes));
+    }
 
     #[test]
     fn an_offer_is_void_if_the_agent_dies_before_confirming_it() {

@@ -19,8 +19,10 @@ use crate::{
     protocol::{Envelope, PROTOCOL, Reply, Request},
 };
 
-/// An agent that is killed while its disk hangs never hangs up. So a silent one's socket is looked at this often.
-const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
+/// An agent that is killed while its disk hangs never hangs up. So after this much silence, its socket is looked at.
+const SILENCE: Duration = Duration::from_secs(2);
+/// A caller that may cease to want its answer is asked this often.
+const BETWEEN_CHECKS: Duration = Duration::from_millis(200);
 
 /// One connection to one life of an agent. Any loss of it is [`Error::NoAgent`].
 pub(crate) struct Connection<'a> {
@@ -59,16 +61,28 @@ impl<'a> Connection<'a> {
 
     /// The next reply, or `None` at the deadline. A refusal is an error.
     pub fn receive(&mut self, deadline: Option<Instant>) -> Result<Option<Reply>, Error> {
-        let mut line = Vec::new();
+        self.receive_unless(deadline, || Ok(()))
+    }
+
+    /// The same, but `check` may end the wait.
+    pub fn receive_unless(
+        &mut self,
+        deadline: Option<Instant>,
+        check: impl Fn() -> Result<(), Error>,
+    ) -> Result<Option<Reply>, Error> {
+        let (mut line, began) = (Vec::new(), Instant::now());
         loop {
-            let left = deadline.map_or(BETWEEN_LOOKS, |it| it.saturating_duration_since(Instant::now()));
+            let left = deadline.map_or(BETWEEN_CHECKS, |it| it.saturating_duration_since(Instant::now()));
             if left.is_zero() {
                 return Ok(None);
             }
-            let timed = self.stream.get_ref().set_read_timeout(Some(left.min(BETWEEN_LOOKS)));
+            let timed = self.stream.get_ref().set_read_timeout(Some(left.min(BETWEEN_CHECKS)));
             return match timed.and_then(|()| self.stream.read_until(b'\n', &mut line)) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock && !self.has_successor() => continue,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    check()?;
+                    if began.elapsed() < SILENCE || !self.has_successor() {
+                        continue;
+                    }
                     Err(lost(self.socket, ErrorKind::UnexpectedEof.into()))
                 }
                 Err(error) => Err(lost(self.socket, error)),
