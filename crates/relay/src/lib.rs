@@ -44,6 +44,7 @@ use crate::{
     coding::Sender,
     origin::{
         lending,
+        outages::Outages,
         precheck::{self, Precheck},
     },
     peers::{allowance::Allowances, loose::LooseManifests, server, serving::Serving},
@@ -122,6 +123,7 @@ struct Shared {
     serving: Serving,
     lending_bytes: Semaphore,
     precheck: Precheck,
+    outages: Outages,
     counters: Arc<Counters>,
     departure: Departure,
     troubles: Troubles,
@@ -162,6 +164,7 @@ impl Relay {
             serving: Serving::default(),
             lending_bytes: Semaphore::new(2 * lending::BUFFER_BYTES as usize),
             precheck: Precheck::new(),
+            outages: Outages::default(),
             counters,
             departure: Departure::default(),
             link,

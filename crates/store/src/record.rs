@@ -58,6 +58,12 @@ impl Store {
         Ok(self.record(model).await?.location)
     }
 
+    /// The same, and after it the others that the record names.
+    pub async fn places(&self, model: &ModelRef) -> Result<Vec<Location>, StoreError> {
+        let VersionRecord { location, fallbacks, .. } = self.record(model).await?;
+        Ok([location].into_iter().chain(fallbacks).collect())
+    }
+
     /// Fails if a file is gone, or cut short, in every place of the version. A place that is in doubt counts as sound.
     pub async fn check_files(&self, model: &ModelRef, manifest: &Manifest) -> Result<(), StoreError> {
         let record = self.record(model).await?;

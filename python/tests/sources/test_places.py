@@ -183,3 +183,36 @@ def test_a_load_follows_a_checkpoint_that_is_moved_under_it(cluster):
     with Server(answer) as server:
         assert load(cluster.add_agent(store=server.url), ref) == files
         assert server.file_bytes() == len(files["w"])
+
+
+def test_a_lender_turns_to_another_place_if_the_newest_is_down(cluster):
+    ref = cluster.publish("m", {"w": b"weights"})
+    shutil.copytree(cluster.store / "m", cluster.store / "new")
+    cluster.index("new")
+
+    def answer(exchange):
+        return (503, {}, b"") if exchange.path == "/new/w" else served(exchange, cluster.store)
+
+    with Server(answer) as server, Server(lambda _: (403, {}, b"")) as denial:
+        cluster.add_agent(store=server.url)
+        agent = cluster.add_agent(store=denial.url)
+        wait_until(lambda: agent.command("status").stdout.startswith("2 nodes"))
+        assert load(agent, ref) == {"w": b"weights"}
+
+
+def test_a_place_on_a_mount_that_hangs_does_not_hide_the_others(cluster):
+    require("root", os.geteuid() == 0)
+    require("mount", subprocess.run(["unshare", "--mount", "true"]).returncode == 0)
+    require("fuse", subprocess.run(["sh", "-c", ": <>/dev/fuse"]).returncode == 0)
+    ref, agent = cluster.publish("m", {"w": b"weights"}), cluster.add_agent()
+    shutil.copytree(cluster.store / "m", filer := cluster.store / "filer")
+    cluster.index("filer")
+    # Nobody ever answers for this mount, which only the agent sees.
+    script = (
+        'exec 9<>/dev/fuse; mount -i -t fuse -o fd=9,rootmode=40000,user_id=0,group_id=0 x "$0" && exec "$@"'
+    )
+    agent.kill()
+    agent.argv[:0] = ["unshare", "--mount", "sh", "-c", script, filer]
+    agent.start()
+    with chainload.open(ref, socket=agent.socket, timeout=100) as model:
+        assert (model.path / "w").read_bytes() == b"weights"

@@ -2,6 +2,7 @@
 
 pub mod lending;
 pub mod names;
+pub mod outages;
 pub mod precheck;
 pub mod restorer;
 pub mod storage;

@@ -156,7 +156,7 @@ impl Reader {
 
     async fn read_own(&self, file: &str, job: &mut Job) -> Result<(), Option<Failure>> {
         let attempt = Attempt { version: self.model.digest, chunk: job.id, shared: &self.shared };
-        let locate = async || self.store.locate(&self.model).await.map(Whereabouts::new);
+        let locate = async || self.store.places(&self.model).await.map(Whereabouts::new);
         let whereabouts =
             self.folder.get_or_try_init(locate).await.map_err(|error| attempt.failed(&error))?;
         let (place, Chunk { offset, len, hash, .. }) = (whereabouts.of(job.id), job.chunk);
@@ -174,6 +174,9 @@ impl Reader {
         if whereabouts.handle_read(is_down) || job.outcome == Outcome::Corrupt || (read.is_err() && !is_down)
         {
             let found = self.store.read_elsewhere(&self.model, &place, file, (offset, len, hash)).await;
+            if is_down && found.is_err() {
+                whereabouts.handle_no_answer();
+            }
             let found = if is_down { found.or(Ok(None)) } else { found };
             let Some((place, bytes)) = found.map_err(|error| attempt.failed(&error))? else {
                 read.map_err(|error| attempt.failed(&error))?;

@@ -8,7 +8,7 @@ use std::{
 };
 
 use chainload_model::ChunkId;
-use chainload_store::Location;
+use chainload_store::{Location, is_source};
 use parking_lot::Mutex;
 
 /// Longer than a hiccup, and rare enough that looking elsewhere adds little to a store that is overloaded.
@@ -18,6 +18,8 @@ pub struct Whereabouts(Mutex<Known>);
 
 struct Known {
     usual: Arc<Location>,
+    /// The version's places in the store itself, as first recorded.
+    in_store: Vec<Arc<Location>>,
     /// For the next attempt at each chunk that was found elsewhere, since `usual` may have changed again by then.
     found: HashMap<ChunkId, Arc<Location>>,
     /// The first failure since the last good read, or the last look elsewhere.
@@ -25,8 +27,12 @@ struct Known {
 }
 
 impl Whereabouts {
-    pub fn new(first: Location) -> Self {
-        Self(Mutex::new(Known { usual: first.into(), found: HashMap::new(), down_since: None }))
+    /// A record names at least one place.
+    pub fn new(places: Vec<Location>) -> Self {
+        let mut in_store = Vec::from_iter(places.into_iter().map(Arc::new));
+        let usual = in_store[0].clone();
+        in_store.retain(|place| !is_source(&place.folder));
+        Self(Mutex::new(Known { usual, in_store, found: HashMap::new(), down_since: None }))
     }
 
     pub fn of(&self, chunk: ChunkId) -> Arc<Location> {
@@ -40,6 +46,15 @@ impl Whereabouts {
         let is_due = is_down && since.is_some_and(|since| now - since >= OUTAGE);
         *since = is_down.then(|| since.filter(|_| !is_due).unwrap_or(now));
         is_due
+    }
+
+    /// The look elsewhere has failed too. A directory that hangs gets one trial at a time, and a place on a mount of its
+    /// own could take them all, so the places take turns.
+    pub fn handle_no_answer(&self) {
+        let known = &mut *self.0.lock();
+        if let Some(at) = known.in_store.iter().position(|place| *place == known.usual) {
+            known.usual = known.in_store[(at + 1) % known.in_store.len()].clone();
+        }
     }
 
     /// Returns whether that is a change of place.
