@@ -1,4 +1,4 @@
-# H42. The Rust client's `CancelOnDrop` did nothing while the agent was silent
+# H37a. The Rust client's `CancelOnDrop` did nothing while the agent was silent
 Status: fixed
 
 **How it showed.** The agent was frozen. A load whose guard had been dropped went on until its timeout.
