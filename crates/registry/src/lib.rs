@@ -164,6 +164,14 @@ impl Registry {
         self.0.reporter.is_current() && !self.0.reporter.is_stalled()
     }
 
+    /// Of the etcd in which this agent is registered now.
+    pub fn cluster_id(&self) -> Option<u64> {
+        match &self.0.service {
+            Service::Etcd(etcd) if self.is_connected() => etcd.cluster_id(),
+            _ => None,
+        }
+    }
+
     /// Whether the registry has lost this agent, or gone back to a backup, so lately that others may have yet to register.
     pub fn was_lately_forgotten(&self) -> bool {
         self.0.reporter.was_lately_forgotten()

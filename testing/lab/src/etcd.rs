@@ -37,7 +37,7 @@ impl Etcd {
         let mut command = Command::new("etcd");
         command.arg("--data-dir").arg(&self.data_dir).stdout(log.try_clone()?).stderr(log);
         command.args(["--listen-client-urls", &client, "--advertise-client-urls", &client]);
-        command.args(["--listen-peer-urls", &member]);
+        command.args(["--listen-peer-urls", &member, "--initial-cluster-token", &member]);
         let process = janitor.spawn(&mut command).context("install etcd (Debian: etcd-server)")?;
         *self.process.lock() = Some(process);
         wait_until("etcd is healthy", || self.is_healthy().unwrap_or(false))

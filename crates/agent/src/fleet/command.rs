@@ -70,6 +70,7 @@ impl Commander {
         model: &ModelRef,
         node: &str,
         domain: &str,
+        cluster_id: Option<u64>,
         picked_up: Instant,
     ) -> Outcome {
         if !self.security.authenticates() {
@@ -77,6 +78,9 @@ impl Commander {
         }
         if (node, domain) != (&self.me.node, &self.me.domain) {
             return Outcome::Failed(format!("its address leads to {} in {}", self.me.node, self.me.domain));
+        }
+        if cluster_id.zip(self.registry.cluster_id()).is_some_and(|(theirs, ours)| theirs != ours) {
+            return Outcome::Failed("it is registered in another etcd".into());
         }
         self.obey(action, model, picked_up).await
     }
@@ -86,7 +90,8 @@ impl Commander {
             return Ok(self.obey(action, model, Instant::now()).await);
         }
         let Member { node, domain, addr } = member.clone();
-        let question = Question::Command { action, model: model.clone(), node, domain }.encode();
+        let question = Question::Command { action, model: model.clone(), node, domain };
+        let question = question.encode_with(self.registry.cluster_id());
         let call = || timeout(PICK_UP_TIMEOUT, self.relay.ask(addr, question.clone()));
         let answer = match call().await {
             Ok(Ok(answer)) => answer,

@@ -20,12 +20,15 @@ pub fn answer_peers(relay: &Relay, surveyor: Surveyor, commander: Commander) {
     relay.answer_with(move |question, picked_up| {
         let (surveyor, commander, enroller) = (surveyor.clone(), commander.clone(), enroller.clone());
         async move {
-            match Question::decode(&question) {
+            let (question, cluster_id) = Question::decode(&question).unzip();
+            match question {
                 Some(Question::Status { others, with_versions }) => {
                     surveyor.answer_peer(others, with_versions).await
                 }
                 Some(Question::Command { action, model, node, domain }) => {
-                    let outcome = commander.obey_peer(action, &model, &node, &domain, picked_up).await;
+                    let outcome = commander
+                        .obey_peer(action, &model, &node, &domain, cluster_id.flatten(), picked_up)
+                        .await;
                     serde_json::to_vec(&outcome).expect("it is plain data")
                 }
                 Some(Question::Identity) => serde_json::to_vec(&commander.me).expect("it is plain data"),

@@ -22,8 +22,15 @@ pub enum Question {
 }
 
 impl Question {
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes.get(..MAX_BYTES).unwrap_or(bytes)).ok()
+    /// With the id of its sender's etcd, if that follows.
+    pub fn decode(bytes: &[u8]) -> Option<(Self, Option<u64>)> {
+        let (question, rest) = postcard::take_from_bytes(bytes.get(..MAX_BYTES).unwrap_or(bytes)).ok()?;
+        Some((question, rest.try_into().ok().map(u64::from_le_bytes)))
+    }
+
+    /// Earlier builds ignore what follows a question.
+    pub fn encode_with(&self, cluster_id: Option<u64>) -> Vec<u8> {
+        self.encode().into_iter().chain(cluster_id.into_iter().flat_map(u64::to_le_bytes)).collect()
     }
 
     pub fn encode(&self) -> Vec<u8> {

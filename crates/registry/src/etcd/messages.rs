@@ -7,6 +7,8 @@ use super::mirror::MAX_LISTED;
 
 #[derive(Clone, Message)]
 pub struct Header {
+    #[prost(uint64, tag = "1")]
+    pub cluster_id: u64,
     #[prost(int64, tag = "3")]
     pub revision: i64,
 }

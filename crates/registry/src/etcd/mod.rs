@@ -15,7 +15,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicI64, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -82,6 +82,8 @@ pub struct Etcd {
     created: AtomicI64,
     /// The last that etcd told us, or 0.
     revision: AtomicI64,
+    /// Likewise.
+    cluster_id: Arc<AtomicU64>,
 }
 
 impl Etcd {
@@ -101,6 +103,7 @@ impl Etcd {
             leases: Mutex::default(),
             created: AtomicI64::default(),
             revision: AtomicI64::default(),
+            cluster_id: Arc::default(),
         })
     }
 
@@ -119,7 +122,14 @@ impl Etcd {
     }
 
     async fn connect(&self, patience: Duration) -> Result<(Client, usize), Status> {
-        Client::connect(&self.endpoints().await, self.favourite.load(Relaxed), patience).await
+        let (mut client, at) =
+            Client::connect(&self.endpoints().await, self.favourite.load(Relaxed), patience).await?;
+        client.cluster_id = self.cluster_id.clone();
+        Ok((client, at))
+    }
+
+    pub fn cluster_id(&self) -> Option<u64> {
+        Some(self.cluster_id.load(Relaxed)).filter(|&id| id != 0)
     }
 
     async fn admit(&self, client: &mut Client) -> Result<(), Status> {

@@ -55,6 +55,28 @@ fn an_agent_that_has_lost_etcd_is_still_listed_and_commanded() -> Result<()> {
 }
 
 #[test]
+fn an_agent_that_has_moved_to_another_etcd_neither_obeys_its_former_fleet_nor_commands_it() -> Result<()> {
+    let (cluster, other) =
+        (Cluster::without_agents(with_etcd(&[2]))?, Cluster::without_agents(with_etcd(&[1]))?);
+    cluster.start_agents([0])?;
+    let before = start_with(&cluster, 1, &[])?;
+    await_keys(&cluster, "members", 2)?;
+    let model = held_by(&cluster, &[0, 1])?;
+    drop(before);
+    let _moved = start_with(&cluster, 1, &[("--etcd", &flag(&other, 0, "--etcd"))])?;
+    await_keys(&other, "members", 1)?;
+    wait_until("both know where they are", || cluster.all().all(|node| is_connected(&cluster, node)))?;
+    let evict = |from, node: NodeId| {
+        let said =
+            outcome(&cluster, from, &["evict", &model.reference, "--nodes", &cluster.nodes[node].name])?.1;
+        ensure!(!cached(&cluster, node, &model).is_null(), "it was evicted: {said}");
+        Ok(said)
+    };
+    assert!(evict(0, 1)?.contains("another etcd"));
+    evict(1, 0).map(drop)
+}
+
+#[test]
 fn a_silent_agent_fails_a_command_after_its_lease_too_but_one_that_has_left_does_not() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1, 1]))?;
     let model = held_by(&cluster, &[1])?;

@@ -1,0 +1,10 @@
+# T6f. After a node was moved to another etcd, each fleet's commands acted on the other's nodes
+Status: fixed
+
+**How it showed.** Two fleets shared a secret, and a node was restarted with the other's `--etcd`. For 30 s its `evict --fleet` evicted on its former mates. The former fleet's `evict --fleet` evicted on it for good, and exited with 0.
+**Found by.** A tester of the operator's tools, on real processes.
+**Cause.** A remembered peer or a former member counts if it answers, and nothing said which fleet it was of.
+**Fix.** A command carries the cluster id of its sender's etcd, and a node that is registered in another refuses it.
+**Test.** `crates/cli/tests/cluster/registry/lost_members.rs::an_agent_that_has_moved_to_another_etcd_neither_obeys_its_former_fleet_nor_commands_it`, which fails without the fix.
+**Cost.** Eight bytes follow the command, which earlier builds ignore. The former fleet's commands fail, by name, until the node is [taken off its roster](../../docs/registry.md#who-is-the-fleet).
+An agent that is cut off from etcd cannot tell, and neither can those of two etcds with the same peer URLs and cluster token, or of two `--registry-dir`s. Only separate secrets keep fleets apart then.
