@@ -201,7 +201,15 @@ impl Client {
         })
     }
 
-    /// The same on all the targets, through the local agent.
+    /// Like [`Self::manage`], and gives the version of a rollout that would bring it back.
+    pub fn evict(&self, model: &ModelRef, dry_run: bool) -> Result<Option<ModelRef>, Error> {
+        match self.ask(Request::Evict { model: model.clone(), dry_run })? {
+            Reply::Done { rollout, .. } => Ok(rollout),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// [`Self::manage`] on all the targets, through the local agent.
     pub fn command_fleet(
         &self,
         action: Action,
@@ -284,8 +292,8 @@ impl Client {
 
     fn command(&self, request: Request) -> Result<Outcome, Error> {
         match self.ask(request)? {
-            Reply::Done { until_reboot: false } => Ok(Outcome::Done),
-            Reply::Done { until_reboot: true } => Ok(Outcome::DoneUntilReboot),
+            Reply::Done { until_reboot: false, .. } => Ok(Outcome::Done),
+            Reply::Done { until_reboot: true, .. } => Ok(Outcome::DoneUntilReboot),
             other => Err(unexpected(&other)),
         }
     }

@@ -19,9 +19,10 @@ use std::{
 
 use chainload_cache::{Cache, Placement, Priority};
 use chainload_client::{
-    CachedVersion, Refusal, RefusalKind, Tier,
+    CachedVersion, ModelRef, Refusal, RefusalKind, Tier,
     status::{Member, NodeStatus, Rollout, Staging},
 };
+use chainload_model::Digest;
 use chainload_registry::Registry;
 use chainload_store::Store;
 use parking_lot::Mutex;
@@ -96,6 +97,15 @@ impl Rollouts {
             staging => (rollout.id, staging),
         };
         all.into_iter().map(as_it_is).collect()
+    }
+
+    /// The version of a rollout that would stage it here after a restart, as far as this node has heard.
+    pub fn would_stage(&self, digest: Digest) -> Option<ModelRef> {
+        let read = |entries: &_| (decode(entries), Vec::from_iter(ending::all(entries)));
+        let (wanted, endings) = self.registry.watch_rollouts().borrow().as_ref().map(read)?;
+        let suspects = ending::lacking(&wanted, &endings);
+        let mut due = in_force(wanted, &suspects, &[]).into_iter();
+        due.find(|it| it.model.digest == digest && it.targets.include(&self.me)).map(|it| it.model)
     }
 
     /// Starts and stops staging as the registry changes. Never returns.

@@ -128,12 +128,17 @@ impl Session<'_> {
             }
             Request::Pin { model } => {
                 let outcome = self.obey(agent.manager.manage(Action::Pin, &model)).await??;
-                return Ok(Some(Reply::Done { until_reboot: outcome == Outcome::DoneUntilReboot }));
+                return Ok(Some(Reply::Done {
+                    until_reboot: outcome == Outcome::DoneUntilReboot,
+                    rollout: None,
+                }));
             }
             Request::Unpin { model } => _ = self.obey(agent.manager.manage(Action::Unpin, &model)).await??,
             Request::Evict { model, dry_run } => {
                 let action = if dry_run { Action::EvictDryRun } else { Action::Evict };
                 self.obey(agent.manager.manage(action, &model)).await??;
+                let rollout = agent.rollouts.would_stage(model.digest);
+                return Ok(Some(Reply::Done { until_reboot: false, rollout }));
             }
             Request::CommandFleet { action, model, targets } => {
                 return Ok(Some(Reply::Report(
@@ -151,7 +156,7 @@ impl Session<'_> {
                 self.obey(agent.rollouts.cancel(&model, &agent.surveyor)).await??
             }
         }
-        Ok(Some(Reply::Done { until_reboot: false }))
+        Ok(Some(Reply::Done { until_reboot: false, rollout: None }))
     }
 
     async fn describe(&mut self, model: ModelRef, file: &str) -> anyhow::Result<()> {

@@ -38,7 +38,13 @@ pub fn run(args: Args, action: Action) -> anyhow::Result<()> {
     let client = args.version.socket.client();
     let model = client.resolve(&args.version.model)?;
     let Some(targets) = args.scope.targets() else {
-        if client.manage(action, &model)? == Outcome::DoneUntilReboot {
+        if matches!(action, Action::Evict | Action::EvictDryRun) {
+            if let Some(rollout) = client.evict(&model, action == Action::EvictDryRun)? {
+                output::note(format_args!(
+                    "a rollout would bring it back if this agent restarts; end it with `chainload prefetch {rollout} --cancel`"
+                ));
+            }
+        } else if client.manage(action, &model)? == Outcome::DoneUntilReboot {
             output::note("this node has no disk tier, so the pin lasts only until it reboots");
         }
         if action == Action::EvictDryRun {

@@ -50,6 +50,23 @@ fn but_not_one_that_an_operator_evicted_meanwhile() -> Result<()> {
 }
 
 #[test]
+fn a_plain_evict_warns_of_a_rollout_that_would_undo_it() -> Result<()> {
+    let (cluster, model) = crate::cli::one_node()?;
+    printed(&cluster, 0, &["prefetch", &model.reference])?;
+    let warns = |flags: &[&str]| {
+        let (code, said) = outcome(&cluster, 0, &[&["evict", &model.reference], flags].concat()).unwrap();
+        assert_eq!(code, 0, "{said}");
+        said.contains("a rollout would bring it back")
+    };
+    assert!(warns(&["--dry-run"]));
+    printed(&cluster, 0, &["prefetch", &model.reference, "--cancel"])?;
+    wait_until("it has heard of that", || !warns(&["--dry-run"]))?;
+    printed(&cluster, 0, &["prefetch", &model.reference])?;
+    assert!(warns(&[]));
+    Ok(())
+}
+
+#[test]
 fn an_evicted_version_is_staged_again_if_the_spoilt_one_is_cancelled_before_it_fails_there() -> Result<()> {
     let (cluster, old) = rolled_out()?;
     cluster.start_agents([1])?;
