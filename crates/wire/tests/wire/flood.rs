@@ -78,6 +78,48 @@ async fn a_crowd_of_members_all_get_in_under_tls() {
     admit_crowd(Authority::new("ours").member(Some("s")), 2 * MAX_STRANGERS).await;
 }
 
+/// With no secret. The member's first packet is on time, and its next is still on the way when the flood is in.
+async fn far_member_gets_in_beside_many_addresses(has_called_before: bool) -> bool {
+    allow_many_descriptors();
+    let security = Authority::new("ours").member(None);
+    let (mut server, proxy) = Server::behind_proxy(security.clone()).await;
+    if has_called_before {
+        server.connect(security.clone()).await.unwrap();
+    }
+    let (dialer, addr) = (Dialer::new(security, None), proxy.local_addr().unwrap());
+    let _member = tokio::spawn(async move { dialer.dial(addr).await });
+    let (mut near, mut packet) = (proxy.accept().await.unwrap().0, [0; 4096]);
+    let mut far = TcpStream::connect(server.addr).await.unwrap();
+    let len = near.read(&mut packet).await.unwrap();
+    far.write_all(&packet[..len]).await.unwrap();
+
+    let mut flood = Vec::new();
+    for [high, low] in (0..=MAX_STRANGERS as u16).map(u16::to_be_bytes) {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 66, high, low], 0).into()).unwrap();
+        flood.push(socket.connect(server.addr).await.unwrap());
+    }
+    timeout(PATIENCE, flood[0].read_u8()).await.unwrap().unwrap_err();
+    let (mut from_near, mut to_near) = near.split();
+    let (mut from_far, mut to_far) = far.split();
+    tokio::select! {
+        _ = server.admitted.recv() => true,
+        _ = tokio::io::copy(&mut from_far, &mut to_near) => false,
+        _ = tokio::io::copy(&mut from_near, &mut to_far) => false,
+    }
+}
+
+#[tokio::test]
+async fn under_tls_alone_a_member_that_has_called_before_outlasts_a_flood_from_many_addresses() {
+    assert!(far_member_gets_in_beside_many_addresses(true).await);
+}
+
+#[tokio::test]
+async fn under_tls_alone_so_does_a_members_first_call() {
+    let is_in = far_member_gets_in_beside_many_addresses(false).await;
+    chainload_abilities::known_bug("S7h", "it is kept out", || assert!(is_in, "it is kept out"));
+}
+
 /// Returns the silent connections that are still open.
 async fn flood(server: &Server, from: [u8; 4]) -> JoinSet<std::io::Result<u8>> {
     let mut flood = JoinSet::new();
