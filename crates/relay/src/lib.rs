@@ -46,6 +46,7 @@ use crate::{
         lending,
         outages::Outages,
         precheck::{self, Precheck},
+        scrutiny::Scrutiny,
     },
     peers::{allowance::Allowances, loose::LooseManifests, server, serving::Serving},
     session::{
@@ -124,6 +125,7 @@ struct Shared {
     lending_bytes: Semaphore,
     precheck: Precheck,
     outages: Outages,
+    scrutiny: Scrutiny,
     counters: Arc<Counters>,
     departure: Departure,
     troubles: Troubles,
@@ -165,6 +167,7 @@ impl Relay {
             lending_bytes: Semaphore::new(2 * lending::BUFFER_BYTES as usize),
             precheck: Precheck::new(),
             outages: Outages::default(),
+            scrutiny: Scrutiny::default(),
             counters,
             departure: Departure::default(),
             link,

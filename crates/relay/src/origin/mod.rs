@@ -5,5 +5,6 @@ pub mod names;
 pub mod outages;
 pub mod precheck;
 pub mod restorer;
+pub mod scrutiny;
 pub mod storage;
 mod whereabouts;

@@ -7,7 +7,11 @@ use chainload_chain::{Outcome, Source};
 use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
 use chainload_wire::{Connection, Listener, frame};
 use tempfile::TempDir;
-use tokio::{io::AsyncWriteExt, sync::mpsc, time::timeout};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    sync::mpsc,
+    time::timeout,
+};
 
 use super::{listener, relay};
 use crate::{
@@ -101,4 +105,48 @@ async fn a_lender_whose_room_is_held_by_frozen_borrowers_refuses_an_errand() {
     drop(all);
     // On a busy machine the store may be late.
     timeout(Duration::from_secs(60), async { while !matches!(ask().await, Reply::Read) {} }).await.unwrap();
+}
+
+/// Asks a new lender for each in turn, as the whole of a file. Of those, only "a" was published.
+async fn is_lent<const N: usize>(errands: [(&str, &[u8; 4]); N]) -> [bool; N] {
+    let (dir, store) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    std::fs::write(store.path().join("a"), b"lent").unwrap();
+    std::fs::write(store.path().join("token"), b"1234").unwrap();
+    let relay = super::relay_with_store(dir.path(), store.path());
+    relay.store.publish("a", "m", &Default::default(), 4, |_, _| {}).await.unwrap();
+    let files = vec![FileEntry { path: "a".into(), size: 4 }];
+    let digest = Manifest::new(4, files, vec![Digest::of(b"lent")]).unwrap().digest();
+    let model = ModelRef { name: "m".into(), digest };
+    let mut line = relay.call(relay.me, &Hello::Lend).await.unwrap();
+    let mut ask = async |file: &str, bytes: &[u8; 4]| {
+        let errand = (&model, file, 0u32, 0u64, 4u32, Digest::of(bytes), false, false, relay.me);
+        frame::write(&mut line, &errand).await.unwrap();
+        loop {
+            match frame::read(&mut line, 16).await.unwrap() {
+                Reply::StillReading => {}
+                Reply::Failed => return false,
+                Reply::Read | Reply::ReadCoded => return line.read_u32().await.is_ok(),
+            }
+        }
+    };
+    let mut answers = [false; N];
+    for (answer, (file, bytes)) in answers.iter_mut().zip(errands) {
+        // On a busy machine the store may be late, until the line knows where the version lies.
+        timeout(Duration::from_secs(60), async { while !ask("a", b"lent").await {} }).await.unwrap();
+        *answer = ask(file, bytes).await;
+    }
+    answers
+}
+
+#[tokio::test]
+async fn a_file_that_was_not_published_cannot_be_read_by_guessing() {
+    for miss in [("token", b"0000"), ("absent", b"0000")] {
+        assert_eq!(is_lent([miss, ("token", b"1234"), ("a", b"lent")]).await, [false, false, true]);
+    }
+}
+
+#[tokio::test]
+async fn not_even_a_first_guess_at_such_a_file_is_confirmed() {
+    let [is_lent] = is_lent([("token", b"1234")]).await;
+    chainload_abilities::known_bug("S21", "it is confirmed", || assert!(!is_lent, "it is confirmed"));
 }
