@@ -56,6 +56,8 @@ pub enum Fault {
     Unplug,
     /// The chunks that the nodes send arrive damaged.
     Corrupt,
+    /// The chunks that the nodes send are lost, and their short messages arrive, as with a wrong MTU.
+    LoseBulk,
     /// Storage answers nobody.
     NoStorage,
     /// Storage answers everybody with an error.
@@ -74,7 +76,7 @@ pub struct Strike<'c> {
 }
 
 impl Fault {
-    /// Every kind, by the name that `bench --fault` takes. Links are slowed to 5% unless told otherwise.
+    /// The kinds that `bench --fault` takes and `chaos` draws, by name. Links are slowed to 5% unless told otherwise.
     pub const KINDS: [(&str, Self); 18] = [
         ("slow", Self::Slow(0.05)),
         ("slow-uplink", Self::SlowUplink(0.05)),
@@ -128,7 +130,10 @@ impl Cluster {
     pub fn strike(&self, fault: Fault, nodes: &[NodeId]) -> anyhow::Result<Strike<'_>> {
         let (mut strike, network) = (Strike { cures: Vec::new() }, &*self.network);
         let ports = nodes.iter().map(|&node| &network.ports[node]);
-        if matches!(fault, Fault::Cut | Fault::Mute | Fault::Deaf | Fault::Unplug | Fault::Corrupt) {
+        if matches!(
+            fault,
+            Fault::Cut | Fault::Mute | Fault::Deaf | Fault::Unplug | Fault::Corrupt | Fault::LoseBulk
+        ) {
             ensure!(self.spec.rates.need_proxies(), "{fault:?} needs throttled links; give the nodes a rate");
         }
         let struck = nodes.to_vec();
@@ -162,6 +167,7 @@ impl Cluster {
             Fault::Deaf => strike.block(self, move |from, to| inside(to) && is_node(from) && !inside(from)),
             Fault::Unplug => strike.block(self, move |from, to| inside(from) || inside(to)),
             Fault::Corrupt => ports.for_each(|port| strike.set(&port.corrupts)),
+            Fault::LoseBulk => ports.for_each(|port| strike.set(&port.loses_bulk)),
             Fault::NoStorage => strike.block(self, |from, to| from == End::Storage || to == End::Storage),
             Fault::StorageErrors => strike.set(&self.storage.refusing),
             Fault::BadSource => strike.set(&self.storage.rotten),

@@ -217,7 +217,11 @@ impl FleetPlanner {
             (None, Some(_)) => Hope::Lenders,
             (None, None) => Hope::Nobody,
         };
-        let Some(command) = self.inquiry.poll(self.missing(), hope, lines.now) else { return };
+        // A seat that has failed is no excuse here, since its mates may be well.
+        let is_anyone_absent = !self.is_complete(lines) || self.roster.roll_call.is_anyone_absent();
+        let Some(command) = self.inquiry.poll(self.missing(), hope, is_anyone_absent, lines.now) else {
+            return;
+        };
         // The lenders may have stood down over one borrower's wrong name, so some of them hear everyone's.
         if matches!((&command, hope), (Command::Check(_), Hope::Nobody)) {
             // A manifest is borrowed from one at a time.

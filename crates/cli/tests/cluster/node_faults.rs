@@ -1,7 +1,10 @@
 //! Nodes fail mid-load. The others finish while the fault lasts, the victims once it heals, and nobody
 //! stampedes to storage (promises 1 and 4).
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
+use chainload_abilities::known_bug;
 use chainload_lab::{Cluster, Fault, Model, NodeId, Registry, Shape, Spec};
 
 use crate::{MODEL_BYTES, all_served, assert_no_stampede, spec, under_way};
@@ -71,6 +74,28 @@ fn a_crawling_holder_is_not_waited_for() -> Result<()> {
     all_served(&cluster.load_on(HOLDER + 1..cluster.nodes.len(), &model)?)?;
     assert_no_stampede(&cluster, &model, 2);
     cluster.check_agents()
+}
+
+#[test]
+fn an_idle_mate_that_loses_large_packets_is_not_waited_for() -> Result<()> {
+    let cluster = Cluster::start(spec(&[3]))?;
+    let _strike = cluster.strike(Fault::LoseBulk, &[2])?;
+    // It is not always asked to lend.
+    let slow_load = || -> Result<Option<Duration>> {
+        for round in 0..8 {
+            let model = cluster.publish(&format!("m{round}"), Shape::of(4_000_000 + round * 1000))?;
+            let began = Instant::now();
+            cluster.load(0, &model)?.served()?;
+            // Storage alone takes under 3 s.
+            if began.elapsed() > Duration::from_secs(13) {
+                return Ok(Some(began.elapsed()));
+            }
+        }
+        Ok(None)
+    };
+    let took = slow_load()?;
+    known_bug("P6f", "held up", || assert!(took.is_none(), "held up for {took:?}"));
+    Ok(())
 }
 
 #[test]

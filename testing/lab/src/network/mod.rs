@@ -35,6 +35,8 @@ pub struct Port {
     pub from_storage: Arc<Link>,
     /// Bulk bytes that it sends are damaged on the way.
     pub corrupts: AtomicBool,
+    /// Or they never arrive, nor does anything behind them on that connection.
+    pub loses_bulk: AtomicBool,
 }
 
 pub struct Duplex {
@@ -51,6 +53,7 @@ impl Network {
             link: Duplex::new(rates.node),
             from_storage: Link::new(rates.storage_per_node),
             corrupts: AtomicBool::new(false),
+            loses_bulk: AtomicBool::new(false),
         };
         Self {
             ports: racks.map(port).collect(),

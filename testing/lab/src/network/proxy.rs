@@ -96,9 +96,14 @@ async fn pump(network: &Network, mut source: ReadHalf<'_>, mut sink: WriteHalf<'
         }
         if let End::Node(node) = from
             && read > BULK_BYTES
-            && network.ports[node].corrupts.load(Ordering::Relaxed)
         {
-            piece[read / 2] ^= 0xFF;
+            let port = &network.ports[node];
+            while port.loses_bulk.load(Ordering::Relaxed) {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+            if port.corrupts.load(Ordering::Relaxed) {
+                piece[read / 2] ^= 0xFF;
+            }
         }
         flow.carry(read).await;
         if sink.write_all(&piece).await.is_err() {

@@ -1,6 +1,7 @@
 //! Every run checks the promises as it goes, so a scenario that only plays to its end has proved
 //! something. What the tests assert is what they expect beyond that.
 
+mod absent_helpers;
 mod arrivals;
 mod budget;
 mod collapses;

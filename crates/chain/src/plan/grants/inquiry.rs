@@ -7,7 +7,7 @@
 //! nodes that have seen a fault for themselves.
 //!
 //! Each new load tries its storage afresh, which is a moment's hope. So hope stops the clocks and does not set them back,
-//! or nodes that keep arriving or retrying would hold the others for ever.
+//! or nodes that keep arriving or retrying would hold the others for ever. For a while, so does anyone who has yet to answer.
 
 use std::mem;
 
@@ -21,6 +21,8 @@ use crate::{
 
 /// Bounds the wait for loaders that cannot reach storage at all, and for thousands of lenders to take turns.
 const PATIENCE: Time = ms(10_000);
+/// Bounds the wait for the absent. A dead senior hides its domain until its registration of 10 s has run out.
+const ABSENCE: Time = ms(15_000);
 
 /// What the fleet lacks, and some node could not read.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -47,8 +49,10 @@ pub struct Inquiry {
     missing: Option<(Missing, Time)>,
     /// How long ago everyone was first told to try it, since the last loader or lender failed.
     checked: Option<Time>,
-    /// How long it has been missing. Neither counts the time in which there were readers.
+    /// How long it has been missing. Neither counts the time in which the clocks stood still.
     waited: Time,
+    /// How long the absent have been waited for, in all inquiries. A load that outlasts one must not wait again.
+    awaited: Time,
     polled: Time,
     /// How many chunks the fleet held when last asked.
     held: u64,
@@ -72,15 +76,25 @@ impl Inquiry {
         if let Some((Missing::Chunk(chunk), _)) = self.missing { Some(chunk) } else { None }
     }
 
-    /// Returns a command for every node.
-    pub fn poll(&mut self, missing: Option<Missing>, hope: Hope, now: Time) -> Option<Command> {
+    /// Returns a command for every node. `is_anyone_absent` says that `hope` may have left out a node that can help.
+    pub fn poll(
+        &mut self,
+        missing: Option<Missing>,
+        hope: Hope,
+        is_anyone_absent: bool,
+        now: Time,
+    ) -> Option<Command> {
         let known = self.missing.filter(|&(known, _)| Some(known) == missing);
         self.checked.take_if(|_| known.is_none() || matches!(hope, Hope::Loaders | Hope::Lenders));
         self.missing = known.or(missing.map(|missing| (missing, now)));
         let elapsed = now - mem::replace(&mut self.polled, now);
+        let awaits_absent = is_anyone_absent && known.is_some() && self.awaited < ABSENCE;
+        if awaits_absent {
+            self.awaited += elapsed;
+        }
         if known.is_none() {
             self.waited = Time::ZERO;
-        } else if hope != Hope::Readers {
+        } else if hope != Hope::Readers && !awaits_absent {
             self.waited += elapsed;
             self.checked = self.checked.map(|ago| ago + elapsed);
         }
@@ -116,7 +130,7 @@ mod tests {
     /// The first command that comes, and after how many milliseconds.
     fn first_command(missing: impl Fn(u64) -> Option<Missing>, hope: Hope) -> Option<(u64, String)> {
         let mut inquiry = Inquiry::default();
-        let poll = |at| Some((at, format!("{:?}", inquiry.poll(missing(at), hope, ms(at))?)));
+        let poll = |at| Some((at, format!("{:?}", inquiry.poll(missing(at), hope, false, ms(at))?)));
         (0..60_000).step_by(50).find_map(poll)
     }
 
@@ -135,13 +149,21 @@ mod tests {
         for missing in [Missing::Manifest, Missing::Chunk(7)] {
             for (hope, expected) in [(Hope::Nobody, Some(1500)), (Hope::Readers, None)] {
                 let mut inquiry = Inquiry::default();
-                let mut poll = |at| inquiry.poll(Some(missing), hope, ms(at));
+                let mut poll = |at| inquiry.poll(Some(missing), hope, false, ms(at));
                 assert_eq!(
                     (0..60_000).step_by(50).find(|&at| matches!(poll(at), Some(Command::GiveUp))),
                     expected
                 );
             }
         }
+    }
+
+    #[test]
+    fn the_absent_are_waited_for_only_once() {
+        let mut inquiry = Inquiry::default();
+        let mut poll = |at| inquiry.poll(Some(Missing::Chunk(7)), Hope::Nobody, true, ms(at));
+        let ends = (0..19_000).step_by(50).filter(|&at| matches!(poll(at), Some(Command::GiveUp)));
+        assert_eq!(Vec::from_iter(ends), [16_500, 18_500]);
     }
 
     #[test]

@@ -60,6 +60,11 @@ impl RollCall {
         self.is_complete
     }
 
+    /// With an excuse or without.
+    pub fn is_anyone_absent(&self) -> bool {
+        !self.absent.is_empty()
+    }
+
     /// What explains an absence since then. One that is heard, and yet keeps away for long, may follow a planner that
     /// we cannot reach. But that takes a failure too.
     pub fn failure(&self, addr: Addr, since: Time, lines: &Lines) -> Option<Proof> {

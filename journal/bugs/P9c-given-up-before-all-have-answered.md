@@ -1,0 +1,12 @@
+# P9c. A load that storage refused was given up before those who could feed it had answered
+Status: fixed
+
+**How it showed.** It exited with 65 or 66 after about 2 s, though a healthy idle node held the version or could read it. That node's senior had just been killed, paused or unplugged (6 of 6 runs);
+or it was 250 ms away in another rack, or 700 ms in the same (7 of 7); or any one of its mates had been unplugged (6 of 6).
+**Found by.** A tester of the core, on real processes.
+**Cause.** The fleet's planner gave up 1.5 s after the last node that it had heard from had failed, whoever was yet to answer its roll call. And a domain names no lender until its own roll call is complete.
+**Fix.** The inquiry's clocks stand still while any roll call is incomplete or a listed seat is absent, for 15 s at most in one planner's life (`ABSENCE` in `plan/grants/inquiry.rs`). That outlasts a dead senior's registration, so its successor is summoned.
+The nodes that no roll call reaches are [P9d](P9d-helper-out-of-the-planners-reach.md).
+**Test.** The three `a_refused_load_waits_for_...` in `testing/sim/tests/sim/absent_helpers.rs`, which fail without the fix. `a_load_that_nobody_can_supply_waits_only_for_the_absent_and_not_for_long` bounds the cost.
+**Cost.** A bad source or a mistyped digest fails up to 15 s later while a domain's senior is listed and does not answer, and about 5 s later beside a silent junior. A far fleet takes as long as its roll call.
+A first draft gave each inquiry its own 15 s, and a bad source then took 38 s to fail in 2 of 13 runs beside nodes that kept retrying it.

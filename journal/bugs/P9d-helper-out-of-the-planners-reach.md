@@ -1,0 +1,14 @@
+# P9d. A load that storage refuses fails if its planner cannot summon the idle nodes that could help
+Status: open
+
+**How it showed.** It exits with 65, though a healthy idle node holds the version or can read it, and the loader can reach that node. There are three ways:
+- That node's senior does not answer, and stays listed: it has a wrong secret, is cut off from all but etcd, or died while etcd was down.
+- That node has been cut from etcd for over 10 s.
+- The loader's planner is cut from it.
+
+**Found by.** A tester of the core, on real processes.
+**Cause.** An idle node calls nobody, and only planners summon it. A domain's planner summons the members that etcd lists now, and the fleet's planner only seats. A loader obeys `GiveUp` without asking anyone itself.
+**Fix.** None. Waiting for the absent ([P9c](P9c-given-up-before-all-have-answered.md)) was tried on all three, and only delays the first and the last. These were thought through, and not built:
+keeping lapsed members in the roll call would cost every cold load 5 s after any machine's death, and having loaders ask around, or planners summon another domain's juniors, makes second planners, on whose absence promise 5 rests.
+**Test.** The three `a_refused_load_is_fed_...` in `testing/sim/tests/sim/absent_helpers.rs` are expected to fail.
+**Cost.** None.

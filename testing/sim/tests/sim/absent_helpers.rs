@@ -1,0 +1,90 @@
+//! Storage refuses a load, and those who could feed it have yet to answer the planner.
+
+use chainload_abilities::known_bug;
+use chainload_sim::Cut;
+
+use super::*;
+
+/// Storage refuses these hosts, and the first of them loads. It is back long after the load must have ended.
+fn refused(sizes: &[usize], hosts: &[usize], at: f64) -> Scenario {
+    let mut scenario = racks(sizes).at(0.0, for_seconds(100.0, Who::Hosts(hosts.to_vec()), Fault::Denied));
+    scenario.models[0].bytes /= 50;
+    scenario.at(at, load(hosts[0]))
+}
+
+/// Each host is the senior of its rack in some of the plays.
+fn strike(host: usize, fault: Fault) -> Step {
+    for_seconds(100.0, Who::Host(host), fault)
+}
+
+fn unplug(host: usize, scenario: Scenario) -> Scenario {
+    scenario.at(0.9, strike(host, Fault::Cut(Cut::Both))).at(0.9, strike(host, Fault::NoEtcd))
+}
+
+#[track_caller]
+fn assert_served(scenario: Scenario) {
+    for report in play(scenario) {
+        let is_soon = report.waits.iter().all(|wait| wait.took < Time::from_secs(30));
+        assert!(report.failed_loads == 0 && report.waits.len() == 1 && is_soon, "not served: {report}");
+    }
+}
+
+#[test]
+fn a_refused_load_waits_for_the_successor_of_a_dead_senior() {
+    let scenario = refused(&[1, 2], &[0], 1.0);
+    for fault in [Fault::Crash, Fault::Freeze] {
+        assert_served(scenario.clone().at(0.9, strike(1, fault)));
+    }
+    assert_served(unplug(1, scenario));
+}
+
+#[test]
+fn a_refused_load_waits_for_a_far_host() {
+    for sizes in [&[1, 1][..], &[2]] {
+        assert_served(refused(sizes, &[0], 1.0).at(0.0, strike(1, Fault::Far(Time::from_millis(700)))));
+    }
+}
+
+#[test]
+fn a_refused_load_waits_for_lenders_whose_mate_is_unplugged() {
+    for sizes in [&[4][..], &[1, 3]] {
+        assert_served(unplug(3, refused(sizes, &[0], 1.0)));
+    }
+}
+
+#[test]
+fn a_load_that_nobody_can_supply_waits_only_for_the_absent_and_not_for_long() {
+    let assert_fails_within = |seconds, others: &[Step]| {
+        let scenario = racks(&[2, 2]).at(0.0, for_seconds(1.0 + seconds, Who::All, Fault::Denied));
+        let scenario = others.iter().fold(scenario, |scenario, step| scenario.at(0.5, step.clone()));
+        for report in play(scenario.at(1.0, load(0))) {
+            assert_eq!(report.failed_loads, 1, "it waited until storage was mended: {report}");
+        }
+    };
+    assert_fails_within(3.0, &[]);
+    for fault in [Fault::Crash, Fault::Cut(Cut::Both)] {
+        assert_fails_within(20.0, &[strike(2, fault), for_seconds(100.0, Who::All, Fault::NoEtcd)]);
+    }
+}
+
+#[test]
+fn a_refused_load_is_fed_from_behind_a_dead_senior_while_etcd_is_down() {
+    let scenario = refused(&[1, 2], &[0], 1.0).at(0.5, for_seconds(100.0, Who::All, Fault::NoEtcd));
+    assert_served(scenario.clone());
+    known_bug("P9d", "not served", || assert_served(scenario.at(0.9, strike(1, Fault::Crash))));
+}
+
+#[test]
+fn a_refused_load_is_fed_by_a_mate_that_has_lost_etcd() {
+    let scenario = refused(&[3], &[0, 1], 13.0);
+    assert_served(scenario.clone());
+    known_bug("P9d", "not served", || assert_served(scenario.at(0.0, strike(2, Fault::NoEtcd))));
+}
+
+#[test]
+fn a_refused_load_is_fed_by_a_mate_that_its_planner_cannot_reach() {
+    let scenario = refused(&[3], &[0, 1], 1.0);
+    assert_served(scenario.clone());
+    let cut = strike(2, Fault::Cut(Cut::From(1)));
+    known_bug("P9d", "not served", || assert_served(scenario.at(0.0, cut)));
+}
