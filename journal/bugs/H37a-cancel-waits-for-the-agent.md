@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/client/src/client.rs::a_load_is_cancelled_though_the_agent_is_silent`, which fails without the fix.
 
 **Cost.** A client that waits wakes that often. One that is still connecting, behind a full backlog, does not.
+
+**Review,** by a tester. Dropped the guard of a Rust load while the agent was frozen. It was cancelled at once, in both of two runs.

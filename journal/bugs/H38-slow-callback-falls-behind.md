@@ -13,3 +13,5 @@ Status: fixed
 `crates/client/src/client.rs::a_callback_that_has_fallen_behind_gets_the_newest_report`, which fail without the fix.
 
 **Cost.** None.
+
+**Review,** by a tester. With a Python callback of 1 s, a load of 6 s took 6.5 s. The Rust client's change was only read.

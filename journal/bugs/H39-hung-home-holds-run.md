@@ -14,3 +14,5 @@ is left of `--compile-cache-wait`, or 2 s if that is more, and then costs a warn
 
 **Cost.** A copy that is only slow used to be waited for, and is now given up: raise `--compile-cache-wait` for a large cache on a slow mount. Such a copy leaves its draft (H41).
 If no thread can be started, there is no limit.
+
+**Review,** by a tester. With a hung home, `--early` and `--compile-cache` started within 2 s. A cache of 3,000 files arrived whole in plain use, also for four runs at once. One that came after 8 s and took 4 s to copy was given up, which is the stated cost.

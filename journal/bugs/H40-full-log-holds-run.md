@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `python/tests/test_run_delays.py::test_a_log_that_nobody_reads_holds_up_neither_the_command_nor_the_exit`, which fails without the fix.
 
 **Cost.** A log that is stalled loses those lines. The exit code still tells the cause.
+
+**Review,** by a tester. With a full standard error, `run` started its command, and exited with 124 at its timeout.

@@ -13,3 +13,5 @@ Status: fixed
 `python/tests/test_run_delays.py::test_a_compile_cache_reaches_a_volume_below_its_place`, which fail without the fix.
 
 **Cost.** Only names that the present cache has are deleted, since the place may be another user's. So files of another cache's draft stay. What goes to a mount is copied twice.
+
+**Review,** by a tester. A stopped run's draft was left out of the next publish, and a volume below the place got all its files. The sweep of old drafts was only read.

@@ -15,3 +15,5 @@ The umask is not overridden, since a manifest tells much of a private model: a n
 
 **Cost.** A second publish no longer makes an entry private; `chmod` does. Only root can keep another's ownership, and only a member a group: anyone else gets a warning,
 and may still lock agents out of an entry that was private. NFSv4 ACLs are not copied. One more sync of the record.
+
+**Review,** by a tester. Ran strict umasks, groups, ACLs, links, rclone and bindfs mounts, and 15 crowds of publishers with kills, beside the earlier build; the first fault is gone, no confirmed place was lost, and a trace shows the syncs in order. Found two regressions: an error at `close` was ignored, so an empty entry replaced a good one, and the old group or ACL displaced the new one and could gain write. Where `chmod` is refused, a second publish under a strict umask now exits with 77.

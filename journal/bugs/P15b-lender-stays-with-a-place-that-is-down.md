@@ -13,3 +13,5 @@ Status: fixed
 
 **Cost.** No request is added. After an outage of a second, a lender may read an older place, a hub too, for the rest of that load. A place that hangs takes longer to count as
 down than one that gives errors, so the borrower may give up first; that was not tried.
+
+**Review,** by a tester. A lender now turns from a place that answers 503, but a newest place that hangs still fails the load with 65. Found a regression: after 2 s of 503s a lender turns to an older place that hangs, and the load fails with 65, where the earlier build loaded.

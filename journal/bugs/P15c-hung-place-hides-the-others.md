@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `python/tests/sources/test_places.py::test_a_place_on_a_mount_that_hangs_does_not_hide_the_others`, which fails without the fix.
 
 **Cost.** After an outage of the whole store that lasts over 10 s, a load may go on from an older place. A copy that is published during such a hang is found only by a new load.
+
+**Review,** by a tester. With the newest place on a hung mount, the load ended in 14 s. Through 17 s of outage of a whole HTTP store, loads got right bytes with the older place sound, gone, changed or hung.

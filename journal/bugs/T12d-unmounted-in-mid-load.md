@@ -13,3 +13,5 @@ Status: fixed
 
 **Cost.** The load still fails, as stores.md says, and does not wait for the mount. An agent that is given an empty directory on purpose now names that, with 1, when its peers
 cannot read a version either. A mount that is back in the instant between the last read and the look still gives 65.
+
+**Review,** by a tester. Unmounted the store in mid-load. That load and the next exited with 1 and named the empty directory.

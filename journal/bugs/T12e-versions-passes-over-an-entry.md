@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `python/tests/sources/test_odd_stores.py::test_versions_leaves_out_nothing_that_it_cannot_look_at`, which fails without the fix.
 
 **Cost.** None.
+
+**Review,** by a tester. Failed a `stat` of a record and of a tag, and both were listed. Broken links and drafts are passed over; loops and private folders fail the command, as before.

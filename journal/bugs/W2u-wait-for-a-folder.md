@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `python/tests/test_early.py::test_only_a_file_of_the_version_can_have_arrived`, which fails without the fix.
 
 **Cost.** One more system call for a file that is there.
+
+**Review,** by a tester. Waited for folders, outside paths, an empty file and odd spellings during an early load. Only files returned; a path through `..` now raises `NoSuchFile` even if it leads to one.

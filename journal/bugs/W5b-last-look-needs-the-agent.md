@@ -13,3 +13,5 @@ Status: fixed
 `python/tests/test_run_delays.py::test_it_waits_for_the_agent_if_a_file_has_been_written_meanwhile` keeps W5 fixed.
 
 **Cost.** A `stat` for each file, with `--compile-cache`. If the agent has gone, a write by root through a mapping in tmpfs during that wait is not seen, as for a running reader (W16).
+
+**Review,** by a tester. Killed the agent during the cache's wait and changed the model in nine ways. `run` waited and got right bytes in eight; after root read and then wrote through a mapping it started on wrong bytes, which the earlier build caught, and which is the stated cost. A run that started with no agent kept its lease under the next one.
