@@ -11,9 +11,9 @@ exited with 65. After such a `tag`, `resolve` exited with 77 for others.
 **Fix.** A file that replaces another keeps its readers: its read bits and, unless all may read it, its group, ACL and owner. These are set before the rename.
 The umask is not overridden, since a manifest tells much of a private model: a new entry is as private as before.
 
-**Test.** `python/tests/sources/test_umasks.py::*`, which fail without the fix.
+**Test.** `python/tests/sources/test_umasks.py::test_a_second_publish_or_tag_keeps_the_readers_of_the_first` and the two after it, which fail without the fix.
 
-**Cost.** A second publish no longer makes an entry private; `chmod` does. Only root can keep another's ownership, and only a member a group: anyone else gets a warning,
-and may still lock agents out of an entry that was private. NFSv4 ACLs are not copied. One more sync of the record.
+**Cost.** A second publish no longer makes an entry private; `chmod` does. Where a mount refuses `chmod`, one that would lock readers out exits with 77, and the old entry stays.
+The fix caused L7d, L7e and L7f, and L7g remains. NFSv4 ACLs are not copied. One more sync of the record.
 
 **Review,** by a tester. Ran strict umasks, groups, ACLs, links, rclone and bindfs mounts, and 15 crowds of publishers with kills, beside the earlier build; the first fault is gone, no confirmed place was lost, and a trace shows the syncs in order. Found two regressions: an error at `close` was ignored, so an empty entry replaced a good one, and the old group or ACL displaced the new one and could gain write. Where `chmod` is refused, a second publish under a strict umask now exits with 77.

@@ -4,9 +4,10 @@ import os
 import shutil
 import stat
 import struct
+import subprocess
 
 import pytest
-from conftest import require
+from conftest import BINARY, known_bug, require
 
 OTHER = 61_007
 ACL = "system.posix_acl_access"
@@ -47,3 +48,67 @@ def test_it_keeps_an_acl_and_does_not_take_its_mask_for_the_groups_right(cluster
     for path in publish(cluster, "a", 0o077):
         os.setxattr(path, ACL, acl)
     assert {os.getxattr(it, ACL) for it in publish(cluster, "b", 0o077)} == {acl}
+
+
+def tag_again(cluster, mode, umask, launcher=()):
+    """Sets a tag that belongs to another user and group. Returns the outcome, and what the tag is then."""
+    require("root", os.geteuid() == 0)
+    _, record, tag = publish(cluster, "a", 0o022)
+    shutil.chown(tag, OTHER, OTHER)
+    tag.chmod(mode)
+    argv = [*launcher, BINARY, "tag", record.name, "prod", "--store", cluster.store]
+    return subprocess.run(argv, umask=umask, capture_output=True, text=True), tag.stat()
+
+
+def test_the_old_group_does_not_get_the_new_groups_right_to_write(cluster):
+    tagged, tag = tag_again(cluster, 0o640, umask=0o007)
+    assert (tagged.returncode, tag.st_gid, stat.S_IMODE(tag.st_mode)) == (0, OTHER, 0o640)
+    assert "keeps its old group" in tagged.stderr
+
+
+def test_the_new_group_can_read_too(cluster):
+    _, tag = tag_again(cluster, 0o640, umask=0o027)
+    has_acl = ACL in os.listxattr(cluster.store / ".chainload/tags/m@prod")
+    with known_bug("L7f", "it is shut out"):
+        assert tag.st_gid == os.getegid() or has_acl, "it is shut out"
+
+
+def test_a_publisher_who_may_not_chown_locks_no_owner_out(cluster):
+    powerless = ["setpriv", "--inh-caps=-chown", "--bounding-set=-chown"]
+    tagged, tag = tag_again(cluster, 0o600, umask=0o077, launcher=powerless)
+    assert "check that agents can still read it" in tagged.stderr
+    with known_bug("L7g", "the owner is locked out"):
+        assert tag.st_uid == OTHER or tag.st_mode & 0o044, "the owner is locked out"
+
+
+# As on a mount that sends a file's bytes when it is first closed, and then fails.
+FAILING_CLOSE = r"""
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int close(int fd) {
+    char link[64], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    int is_there = readlink(link, path, sizeof path - 1) > 0 && strstr(path, getenv("FAILS_IN"));
+    int fails = is_there && lseek(fd, 0, SEEK_CUR) > 0 && ftruncate(fd, 0) == 0;
+    int outcome = syscall(SYS_close, fd);
+    return fails ? (errno = EIO, -1) : outcome;
+}
+"""
+
+
+@pytest.mark.parametrize("folder", ["manifests", "versions", "tags"])
+def test_a_write_that_fails_at_close_leaves_the_old_entry(cluster, folder):
+    entries, library = publish(cluster, "a", 0o022), cluster.dir / "close.so"
+    before = [it.read_bytes() for it in entries]
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=FAILING_CLOSE.encode(), check=True
+    )
+    words = ["tag", entries[1].name, "prod"] if folder == "tags" else ["publish", "a", "--name=m"]
+    env = os.environ | {"LD_PRELOAD": str(library), "FAILS_IN": f"/.chainload/{folder}/"}
+    assert cluster.command(*words, "--store", cluster.store, env=env).returncode == 1
+    assert [it.read_bytes() for it in entries] == before
+    assert not list(cluster.store.rglob("*#*"))

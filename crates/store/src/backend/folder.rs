@@ -174,7 +174,7 @@ fn describe(root: &path::Path, place: &path::Path) -> Result<ListedFile, StoreEr
     Ok(ListedFile { path: path.into(), target, size: meta.len(), stamp: stamp(&meta) })
 }
 
-pub(super) fn sync(opened: io::Result<File>) -> io::Result<()> {
+pub(super) fn sync(opened: io::Result<impl std::os::fd::AsFd>) -> io::Result<()> {
     match rustix::fs::fsync(opened?) {
         // A file system that is read-only, or that has nothing to sync.
         Err(Errno::INVAL | Errno::ROFS | Errno::NOSYS | Errno::NOTSUP) => Ok(()),

@@ -11,9 +11,10 @@ use std::{
 };
 
 use object_store::PutPayload;
-use rustix::fs::{XattrFlags, fsetxattr, lgetxattr};
+use rustix::fs::{XattrFlags, fgetxattr, fsetxattr, lgetxattr};
 
 const GROUP_READS: u32 = 0o040;
+const GROUP_WRITES: u32 = 0o020;
 const ALL_READ: u32 = 0o044;
 const ACL: &str = "system.posix_acl_access";
 const MAX_ACL_BYTES: usize = 64 << 10;
@@ -24,47 +25,77 @@ pub fn replace(path: &Path, bytes: &PutPayload) -> io::Result<()> {
     // No name of ours has a `#`, so listings pass over a draft that a crash has left.
     let mut draft = path.as_os_str().to_owned();
     draft.push(format!("#{}", fastrand::u32(..)));
-    let mut file = File::create_new(&draft)?;
-    let mut write = || {
-        match fs::symlink_metadata(path) {
-            Ok(old) if old.is_file() => keep_readers(path, &old, &file)?,
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-            _ => {}
-        }
-        bytes.iter().try_for_each(|piece| file.write_all(piece))?;
-        super::folder::sync(Ok(file.try_clone()?))?;
-        fs::rename(&draft, path)
-    };
-    write().inspect_err(|_| _ = fs::remove_file(&draft))
+    let file = File::create_new(&draft)?;
+    let outcome = fill(file, path, bytes).and_then(|()| fs::rename(&draft, path));
+    outcome.inspect_err(|_| _ = fs::remove_file(&draft))
 }
 
-/// Nobody gains access whom neither the old file nor the umask gave it.
+fn fill(mut draft: File, path: &Path, bytes: &PutPayload) -> io::Result<()> {
+    match fs::symlink_metadata(path) {
+        Ok(old) if old.is_file() => keep_readers(path, &old, &draft)?,
+        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+        _ => {}
+    }
+    bytes.iter().try_for_each(|piece| draft.write_all(piece))?;
+    super::folder::sync(Ok(&draft))?;
+    // Some mounts send the bytes only now. Dropping the file, or a clone of it, would hide their error.
+    Ok(nix::unistd::close(draft)?)
+}
+
+/// Nobody gains access whom neither the old file nor the umask gave it. A file has one group and one ACL, and the old
+/// ones win, since their readers may be at work.
 fn keep_readers(path: &Path, old: &Metadata, file: &File) -> io::Result<()> {
     let new = file.metadata()?;
     if new.mode() & ALL_READ == ALL_READ {
         return Ok(());
     }
-    let mut readers = old.mode() & ALL_READ;
-    let mut are_kept = true;
-    if readers == GROUP_READS && old.gid() != new.gid() && fchown(file, None, Some(old.gid())).is_err() {
-        (readers, are_kept) = (0, false);
+    let (mut mode, mut readers) = (new.mode(), old.mode() & ALL_READ);
+    let (mut are_kept, mut are_displaced) = (true, false);
+    if readers == GROUP_READS && old.gid() != new.gid() {
+        // That right was meant for another group.
+        set_mode(file, mode & !GROUP_WRITES)?;
+        if fchown(file, None, Some(old.gid())).is_ok() {
+            (mode, are_displaced) = (mode & !GROUP_WRITES, true);
+        } else {
+            (readers, are_kept) = (0, false);
+        }
     }
     let mut acl = vec![0; MAX_ACL_BYTES];
     if readers == GROUP_READS
         && let Ok(len) = lgetxattr(path, ACL, &mut acl[..])
     {
         // The group's bits then speak of those whom the list names.
-        are_kept = fsetxattr(file, ACL, &acl[..len], XattrFlags::empty()).is_ok();
-        readers = if are_kept { readers } else { 0 };
+        let mut inherited = vec![0; MAX_ACL_BYTES];
+        let inherited = fgetxattr(file, ACL, &mut inherited[..]).map(|len| &inherited[..len]);
+        if fsetxattr(file, ACL, &acl[..len], XattrFlags::empty()).is_ok() {
+            mode = old.mode();
+            are_displaced |= inherited != Ok(&acl[..len]);
+        } else {
+            (readers, are_kept) = (0, false);
+        }
     }
-    if readers & !new.mode() != 0 {
-        file.set_permissions(Permissions::from_mode(new.mode() & 0o777 | readers))?;
-    }
+    set_mode(file, mode | readers)?;
     if readers != ALL_READ && old.uid() != new.uid() {
         are_kept &= fchown(file, Some(old.uid()), None).is_ok() || readers != 0;
     }
+    let path = path.display();
     if !are_kept {
-        tracing::warn!("{} gets another owner or group; check that agents can still read it", path.display());
+        tracing::warn!("{path} gets another owner or group; check that agents can still read it");
+    } else if are_displaced && new.mode() & GROUP_READS != 0 {
+        tracing::warn!("{path} keeps its old group and ACL; to let others read it, use chgrp or setfacl");
     }
     Ok(())
+}
+
+/// If a mount refuses, the old file stays: going on would lock its readers out.
+fn set_mode(file: &File, mode: u32) -> io::Result<()> {
+    if file.metadata()?.mode() & 0o777 == mode & 0o777 {
+        return Ok(());
+    }
+    file.set_permissions(Permissions::from_mode(mode & 0o777)).map_err(|error| {
+        io::Error::new(
+            error.kind(),
+            format!("cannot keep its readers, as chmod failed: {error}; try umask 022"),
+        )
+    })
 }

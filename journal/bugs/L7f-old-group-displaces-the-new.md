@@ -1,0 +1,12 @@
+# L7f. A private entry that is replaced keeps its old group and ACL in place of the new ones
+Status: open
+
+**How it showed.** A tag had mode 0640 and the wrong group. It was set again with the agents' group, and they still got 77. Nor does a reader who is added to the folder's default ACL get it.
+
+**Found by** a tester of L7c's fix, on real processes. Before that fix the new group won, and the old one was locked out.
+
+**Cause.** A file has one group and one ACL. The old ones win, since their readers may be at work.
+
+**Fix.** None tried; there is a warning now. An ACL that names both would do, but only on file systems that have POSIX ACLs.
+
+**Test.** `python/tests/sources/test_umasks.py::test_the_new_group_can_read_too`, which is expected to fail.
