@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/mishaps.rs::a_copy_that_was_finished_after_its_tier_ran_out_is_not_dropped_for_a_rotten_chunk`, which fails without the fix.
 
 **Cost.** None.
+
+**Review,** by a tester. Read, and no fault seen. On real processes a copy that was finished after its tier ran out, and then damaged, fetched just one chunk, but so it did in the earlier build, so that run does not show the fix.

@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/disk_prefetch.rs::a_load_that_a_prefetch_has_left_keeps_no_other_version_off_the_disk`, which fails without the fix.
 
 **Cost.** None.
+
+**Review,** by a tester. The first script passes, and fails on the earlier build. 140 s of concurrent loads, prefetches, pins, evictions and restarts broke no check.

@@ -18,3 +18,5 @@ Status: partly fixed
 **Tried, and not kept.** Every `evict` left a note for the disk that stayed for good, and the ids of new copies were raised above the time of each note. That passed the test above.
 But then the clock was set back an hour, and one start could not see `--state-dir`. A version that this agent staged and pinned was deleted by the next, on a disk that had never been away.
 The note also failed the test of what is spared. A lost copy is worse than one too many.
+
+**Review,** by a tester. An `evict` before a late mount removed the copy on that disk, and spared one that was pinned there or loaded again. But a backup of the tier's folder that was made before an `evict`, and renamed into place after it, lost that version, 4 times of 4, where the earlier build kept it.

@@ -23,3 +23,5 @@ This came with [L5d](L5d-disk-folder-replaced.md) and [L5e](L5e-late-disk-is-not
 
 **Tried, and not kept.** At a mount, the agent dropped each pin that was older than a note that had just come into sight. That did not end the undone pin, which the boot had written anew.
 And with the clock set back an hour it dropped a pin that had been confirmed since the boot, because that `pin` could not reach the hidden note. A lost pin is worse.
+
+**Review,** by a tester. With `--state-dir` on the tier's disk, an `unpin` at once after the unmount, or before a late mount, held through the mount and a reboot, where the earlier build undid it. A pin made after it held too. Loads, pins and evictions ran through 64 unmounts and 74 power cuts of ext4 with no confirmed pin or copy lost.

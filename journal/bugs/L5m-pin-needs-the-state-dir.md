@@ -14,3 +14,5 @@ So a pin now keeps the latest time that it has had, across tiers and restarts.
 A test of [L5c](L5c-unpin-confirmed-without-its-note.md) demanded the failure for any note. As `a_pin_fails_while_a_later_note_of_an_unpin_cannot_be_removed`, it demands it for one that is later than the pin.
 
 **Cost.** A start looks at each pin once more. `pin` still fails if the note cannot be read, or if the clock has been set back to before it.
+
+**Review,** by a tester. With `--state-dir` read-only, a pin held through reboots, two rollbacks, a clock set back an hour and the deletion of its file on disk. But if the disk had been away for the `unpin` and the `pin`, and came back with a restart, the next reboot lost the confirmed pin, 3 times of 3. By reading, the changed test is narrower, as intended: it demands the failure only for a later note, and no longer covers a note that is older than the pin.

@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/remount.rs::an_unpin_holds_though_the_disk_that_is_mounted_later_will_not_give_up_its_pin`, which fails without the fix.
 
 **Cost.** None.
+
+**Review,** by a tester. An `unpin` held when the disk was mounted late and read-only, and after a reboot, where the earlier build said "pinned" at the mount. A pin made once that disk was writable held through a reboot.

@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/flags.rs::a_note_that_is_restored_without_its_time_does_not_undo_a_later_pin`, which fails without the fix.
 
 **Cost.** Format: a note takes a block, where it was empty. Earlier builds ignore what it holds.
+
+**Review,** by a tester. Notes of an `unpin` and of an `evict` that were restored with `cp -r` undid no later pin or prefetch, and an `unpin` held with the state folder full. In 24 orders of upgrade and rollback among three builds, notes in the new format and the old gave the same results; with either, a pin that fe1f93d made after an `unpin` with the disk off was lost at the upgrade. By reading, the changed test is as strict as before, though it now uses an empty note, and so not the new format.
