@@ -11,6 +11,6 @@ Status: fixed
 
 **Test.** `crates/cache/src/tests/lost_writes.rs`. The first fails without the descriptor, and without the reading back. The last fails without the fix too.
 
-**Cost.** Up to 64 descriptors.
+**Cost.** Up to 64 descriptors. They are open for writing, so `mount -o remount,ro` of the disk fails while a load is stalled part-way.
 
 **Review,** by a tester. The first script passes, and so does the same lost write under the backup of a `run`, which left 64 rotten chunks in the earlier build. With 80 stalled loads 64 descriptors were open, and none afterwards, and all 80 versions loaded after a power cut with storage down. While a load is stalled part-way, `mount -o remount,ro` of the disk now fails.

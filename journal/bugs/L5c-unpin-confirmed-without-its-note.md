@@ -8,7 +8,7 @@ Likewise `pin` exited with 0 when it could not remove such a note, which undoes 
 
 **Fix.** Both commands take effect, but fail, name the folder, and say to repeat them. An `unpin` that answers "not cached" writes the note too. The folders above are synced each time, as a tier's are.
 
-**Test.** In `crates/cache/src/tests/flags.rs`: `an_unpin_that_cannot_be_noted_fails_and_holds_once_it_is_repeated` and `a_pin_fails_while_a_later_note_of_an_unpin_cannot_be_removed`, which fail without the fix.
+**Test.** In `crates/cache/src/tests/flags.rs`: `an_unpin_that_cannot_be_noted_fails_and_holds_once_it_is_repeated` and `a_pin_fails_while_the_note_of_an_unpin_cannot_be_removed`, which fail without the fix.
 On a real agent with a read-only state folder both commands exited with 1, and held through a reboot once repeated.
 
 **Cost.** Availability: on a node with no disk tier, `unpin` exits with 1 for as long as its state folder cannot be written, or other users can write there, though that node may never have had a disk.

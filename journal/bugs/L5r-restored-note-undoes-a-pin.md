@@ -14,3 +14,6 @@ Status: fixed
 **Cost.** Format: a note takes a block, where it was empty. Earlier builds ignore what it holds.
 
 **Review,** by a tester. Notes of an `unpin` and of an `evict` that were restored with `cp -r` undid no later pin or prefetch, and an `unpin` held with the state folder full. In 24 orders of upgrade and rollback among three builds, notes in the new format and the old gave the same results; with either, a pin that fe1f93d made after an `unpin` with the disk off was lost at the upgrade. By reading, the changed test is as strict as before, though it now uses an empty note, and so not the new format.
+
+**After the review.** A restored note could still undo a pin that was made again while the disk was away, since the disk came back with the old pin's time. A start or a mount now writes that anew.
+`a_pin_that_was_made_again_while_the_disk_was_away_outlasts_a_restored_note`, in `remount.rs`, fails without that. It costs a sync for each such pin. The test of a clock that is set back now has notes in both formats.

@@ -115,8 +115,7 @@ impl Manager {
         ledger.note_pin_time(digest, SystemTime::now());
         drop(ledger);
         self.record_pin(digest)?;
-        self.note_for_other_tiers(digest, None)
-            .or_else(|error| self.outdates_note(digest).then_some(()).ok_or(error))?;
+        self.note_for_other_tiers(digest, None)?;
         let has_disk = self.ledger.lock().tiers.root(Tier::Disk).is_some();
         Ok(if has_disk { PinLasts::ForEver } else { PinLasts::UntilReboot })
     }
@@ -175,7 +174,6 @@ impl Manager {
             }
         }
         ledger.give_up_unread(|it, _| it == digest);
-        ledger.evicted_at.extend(was_cached.then(|| (digest, SystemTime::now())));
         let later_ids = ledger.next_id;
         // Whatever the ledger knew: an earlier eviction may have failed, or not be durable yet.
         let withdrawn =
@@ -198,7 +196,8 @@ impl Manager {
         Ok(())
     }
 
-    /// Whoever cleans out a tier takes its pins too, and the next agent may have no others. Blocks, on disk for ever.
+    /// Whoever cleans out a tier takes its pins too, and the next agent may have no others. A disk that was away may
+    /// have one from before an `unpin`, whose note would undo it after a reboot. Blocks, on disk for ever.
     pub(crate) fn restore_pins(&self, tier: Tier) {
         let Some(_turn) = self.pinning[tier as usize].try_lock() else { return };
         let ledger = self.ledger.lock();
@@ -206,7 +205,9 @@ impl Manager {
         let wanted = Vec::from_iter(ledger.pins.keys().filter_map(|&digest| ledger.pin(digest)));
         drop(ledger);
         let Some(root) = root else { return };
-        for (pin, at) in wanted.iter().filter(|(pin, _)| pins::is_missing(&root, pin)) {
+        for (pin, at) in
+            wanted.iter().filter(|(pin, at)| pins::is_wanting(&root, pin, at.filter(|_| tier == Tier::Disk)))
+        {
             _ = pins::write(&root, pin, *at);
         }
     }
@@ -246,23 +247,6 @@ impl Manager {
         let unpins = self.ledger.lock().tiers.unpins.clone();
         let noted = unpins.record(digest, unpinned_at);
         noted.map_err(|error| ManageError::StateFails(unpins.0.unwrap_or_default(), error))
-    }
-
-    /// Whether the pin is later than the note of its `unpin`, in every tier that is on. It stays so when it is written anew.
-    fn outdates_note(&self, digest: Digest) -> bool {
-        let ledger = self.ledger.lock();
-        let (unpins, roots) =
-            (ledger.tiers.unpins.clone(), Tier::ALL.map(|it| ledger.tiers.root(it).cloned()));
-        let pinned_at = ledger.pinned_at.get(&digest).copied();
-        drop(ledger);
-        let Some((_, unpinned_at)) = unpins.times(vec![digest]).pop() else { return false };
-        let is_later = move |root: &TierPath| Ok(pins::time(root, digest)? > Some(unpinned_at));
-        let is_later_in = |(tier, root): (Tier, &Option<TierPath>)| match (tier, root) {
-            (_, None) => true,
-            (Tier::Disk, _) => self.on_disk(is_later).unwrap_or(false),
-            (_, Some(root)) => is_later(root).unwrap_or(false),
-        };
-        pinned_at > Some(unpinned_at) && Tier::ALL.into_iter().zip(&roots).all(is_later_in)
     }
 
     /// With no disk tier, the answer is false.

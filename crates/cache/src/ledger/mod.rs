@@ -45,9 +45,8 @@ pub struct Ledger<M: TierBackend> {
     pub(crate) pins: BTreeMap<Digest, ModelRef>,
     /// The latest time that each pin has had. Written anew with an earlier one, it might lose to the note of an old `unpin`.
     pub(crate) pinned_at: BTreeMap<Digest, SystemTime>,
-    /// What an operator has undone under this agent, and not asked for again. A disk may be mounted that lacks the news.
+    /// What an operator has unpinned under this agent, and not pinned again. A disk may be mounted that lacks the news.
     pub(crate) unpinned_at: BTreeMap<Digest, SystemTime>,
-    pub(crate) evicted_at: BTreeMap<Digest, SystemTime>,
     pub(crate) queue: Queue,
     pub(crate) policy: Box<dyn Policy>,
     pub(crate) counters: Counters,
@@ -74,7 +73,6 @@ impl<M: TierBackend> Ledger<M> {
             pins: BTreeMap::new(),
             pinned_at: BTreeMap::new(),
             unpinned_at: BTreeMap::new(),
-            evicted_at: BTreeMap::new(),
             queue: Queue::default(),
             policy,
             counters: Counters::default(),
@@ -340,7 +338,6 @@ impl<M: TierBackend> Ledger<M> {
 
     fn insert(&mut self, replica: M::Replica) -> &mut Entry<M::Replica> {
         self.next_id = self.next_id.max(replica.id + 1);
-        self.evicted_at.remove(&replica.manifest.digest());
         let (manifest, charge) = (&replica.manifest, replica.layout.space);
         let in_ram = || Sizes::new(manifest, self.tiers.granules()).whole(Tier::Ram)[Tier::Ram];
         let demoted_bytes = (charge[Tier::Accel] > 0).then(in_ram);

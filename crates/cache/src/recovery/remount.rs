@@ -92,17 +92,7 @@ pub(crate) fn take_up_disk(manager: &Manager) -> io::Result<()> {
     ledger.tiers.move_disk_to(root);
     ledger.unread.retain(|(_, removal)| !removal.is_stale());
     ledger.removals.retain(|removal| !removal.is_stale());
-    for folder in folders {
-        let evicted_at = ledger.evicted_at.get(&folder.digest);
-        let is_pinned =
-            ledger.pins.contains_key(&folder.digest) || pins.iter().any(|it| it.digest == folder.digest);
-        if !is_pinned && evicted_at.is_some_and(|&at| folder.is_unwanted_since(at)) {
-            tracing::info!(version = folder.digest.short(), "it was evicted while this disk was not mounted");
-            ledger.removals.push(folder.removal());
-        } else {
-            found.take_from_disk(&mut ledger, folder);
-        }
-    }
+    folders.into_iter().for_each(|folder| found.take_from_disk(&mut ledger, folder));
     pin_times.into_iter().for_each(|(digest, at)| ledger.note_pin_time(digest, at));
     pins.extend(found.pinned_copies());
     found.hand_over(&mut ledger, pins);

@@ -5,9 +5,8 @@
 use std::{
     collections::BTreeMap,
     io::{self, ErrorKind},
-    os::unix::fs::MetadataExt,
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::SystemTime,
 };
 
 use chainload_model::{Digest, Manifest, ModelRef};
@@ -66,8 +65,6 @@ pub(super) struct DiskFolder {
     other_names: Vec<String>,
     pub has_old_pin: bool,
     staged_seconds_left: u64,
-    /// When it was put on this disk, or last staged. `None` if that cannot be told.
-    wanted_at: Option<SystemTime>,
 }
 
 /// Returns the versions that earlier agents pinned, also those unpinned since: a tier that is off may have their pins.
@@ -164,7 +161,6 @@ impl Found {
             other_names,
             has_old_pin,
             staged_seconds_left,
-            ..
         } = folder;
         self.staged.push((id, staged_seconds_left));
         ledger.next_id = ledger.next_id.max(id.saturating_add(1));
@@ -299,7 +295,9 @@ impl Found {
             let replica = self.replicas.iter().find(|replica| replica.manifest.digest() == digest);
             let name = name.as_deref().or(replica.map(|replica| &*replica.name)).unwrap_or(NO_NAME);
             let model = ModelRef { name: name.to_owned(), digest };
-            for tier in Tier::ALL.into_iter().filter(|tier| !has_it.contains(tier)) {
+            // Only the disk's time outlasts a reboot.
+            let lacks_it = |&tier: &Tier| !has_it.contains(&tier) || tier == Tier::Disk && time(tier) < at;
+            for tier in Tier::ALL.into_iter().filter(lacks_it) {
                 let pin = model.clone();
                 if let Some(Err(error)) = in_root(tiers, tier, move |root| pins::write(root, &pin, at)) {
                     tracing::warn!(model = %model.short(), %tier, %error, "cannot keep a pin in this tier");
@@ -419,7 +417,6 @@ impl DiskFolder {
         let staged_seconds_left = files::stat(&dir.join(PREFETCHED))
             .map_or(0, |note| STAGED_SECONDS.saturating_sub(now.saturating_sub(note.st_mtime as u64)));
         let other_names = names::read(&dir);
-        let wanted_at = wanted_at(&dir).ok();
         Ok(Some(Self {
             id,
             digest,
@@ -431,26 +428,7 @@ impl DiskFolder {
             other_names,
             has_old_pin,
             staged_seconds_left,
-            wanted_at,
         }))
-    }
-
-    pub fn is_unwanted_since(&self, time: SystemTime) -> bool {
-        !self.has_old_pin && self.wanted_at.is_some_and(|at| at <= time)
-    }
-}
-
-/// By times of change, which no copying carries over.
-fn wanted_at(dir: &TierPath) -> io::Result<SystemTime> {
-    let changed = |name| {
-        let found = dir.join(name).symlink_metadata()?;
-        io::Result::Ok(
-            SystemTime::UNIX_EPOCH + Duration::new(found.ctime().max(0) as u64, found.ctime_nsec() as u32),
-        )
-    };
-    match changed(PREFETCHED) {
-        Err(error) if error.kind() == ErrorKind::NotFound => changed(RECORD),
-        staged => Ok(staged?.max(changed(RECORD)?)),
     }
 }
 

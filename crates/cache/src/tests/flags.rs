@@ -1,12 +1,16 @@
 //! A restart with a tier turned off.
 
-use std::path::PathBuf;
+use std::{
+    path::PathBuf,
+    time::{Duration, SystemTime},
+};
 
 use super::rig::*;
 use crate::*;
 
 /// Room for half of a model, and for a smaller one.
 const HALF: u64 = 11 * CHUNK as u64;
+const HOUR: Duration = Duration::from_secs(3600);
 
 async fn restart_with_half_of_a_version(off: Tier) -> (Node, Cache, Model) {
     let (mut node, model) = (Node::new([HALF, HALF, 0]), Model::new("spread"));
@@ -145,12 +149,21 @@ async fn an_unpin_with_no_memory_tier_holds() {
 
 #[tokio::test]
 async fn a_later_pin_is_not_undone_by_that_note_even_if_the_clock_was_set_back() {
-    let (node, model) = unpin_with_a_tier_off(Tier::Disk).await;
-    let note = std::fs::File::create(node.disk.path().join(format!("unpins/{}", model.digest()))).unwrap();
-    note.set_modified(std::time::SystemTime::now() + std::time::Duration::from_secs(3600)).unwrap();
-    let cache = node.open();
-    cache.manage().pin(model.digest()).unwrap();
-    assert!(model.status(&node.reboot(cache)).unwrap().pinned);
+    for holds_its_time in [false, true] {
+        let (node, model) = unpin_with_a_tier_off(Tier::Disk).await;
+        let (notes, later) = (node.config().unpins_dir.unwrap(), SystemTime::now() + HOUR);
+        if holds_its_time {
+            tiers::unpins::LastingUnpins(Some(notes)).record(model.digest(), Some(later)).unwrap();
+        } else {
+            std::fs::File::create(notes.join(model.digest().to_string()))
+                .unwrap()
+                .set_modified(later)
+                .unwrap();
+        }
+        let cache = node.open();
+        cache.manage().pin(model.digest()).unwrap();
+        assert!(model.status(&node.reboot(cache)).unwrap().pinned, "holds its time: {holds_its_time}");
+    }
 }
 
 /// With the folders of its copies, in memory and on disk. No agent runs.
@@ -242,19 +255,20 @@ async fn an_unpin_that_cannot_be_noted_fails_and_holds_once_it_is_repeated() {
     }
 }
 
-/// The clock has been set back since, so the note would undo it.
+/// Even an older one would undo it, if the tier that has its time were away.
 #[tokio::test]
-async fn a_pin_fails_while_a_later_note_of_an_unpin_cannot_be_removed() {
-    let (node, model) = unpin_with_a_tier_off(Tier::Disk).await;
-    let note = node.config().unpins_dir.unwrap().join(model.digest().to_string());
-    std::fs::remove_file(&note).and_then(|()| std::fs::create_dir(&note)).unwrap();
-    let later = std::time::SystemTime::now() + std::time::Duration::from_secs(3600);
-    std::fs::File::open(&note).unwrap().set_modified(later).unwrap();
-    let manager = node.open().manage();
-    let failure = manager.pin(model.digest()).unwrap_err();
-    assert!(failure.to_string().contains("--state-dir"), "{failure}");
-    std::fs::remove_dir(note).unwrap();
-    manager.pin(model.digest()).unwrap();
+async fn a_pin_fails_while_the_note_of_an_unpin_cannot_be_removed() {
+    for time in [SystemTime::now() + HOUR, SystemTime::now()] {
+        let (node, model) = unpin_with_a_tier_off(Tier::Disk).await;
+        let note = node.config().unpins_dir.unwrap().join(model.digest().to_string());
+        std::fs::remove_file(&note).and_then(|()| std::fs::create_dir(&note)).unwrap();
+        std::fs::File::open(&note).unwrap().set_modified(time).unwrap();
+        let manager = node.open().manage();
+        let failure = manager.pin(model.digest()).unwrap_err();
+        assert!(failure.to_string().contains("--state-dir"), "{failure}");
+        std::fs::remove_dir(note).unwrap();
+        manager.pin(model.digest()).unwrap();
+    }
 }
 
 #[tokio::test]
@@ -375,4 +389,17 @@ async fn a_note_that_is_restored_without_its_time_does_not_undo_a_later_pin() {
     std::thread::sleep(std::time::Duration::from_millis(20));
     std::fs::write(note, backup).unwrap();
     assert!(is_pinned(&node, &model), "the pin is lost");
+}
+
+/// That build's `pin` only opens the file that the `unpin` did not reach.
+#[tokio::test]
+async fn a_pin_that_an_earlier_build_made_again_outlasts_an_upgrade() {
+    let (mut node, model, [_, on_disk]) = pinned().await;
+    node.reboot(node.open());
+    node.caps[Tier::Disk as usize] = 0;
+    node.open().manage().unpin(model.digest()).unwrap();
+    node.caps[Tier::Disk as usize] = 2 * ONE;
+    std::fs::File::options().write(true).open(on_disk.join("pinned")).unwrap();
+    let is_pinned = is_pinned(&node, &model);
+    chainload_abilities::known_bug("L5b", "the pin is lost", || assert!(is_pinned, "the pin is lost"));
 }

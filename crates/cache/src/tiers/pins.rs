@@ -85,8 +85,11 @@ pub(crate) fn old_unpins(root: &TierPath, digest: Digest) -> io::Result<Vec<OldU
     Ok(signs)
 }
 
-pub(crate) fn is_missing(root: &TierPath, model: &ModelRef) -> bool {
-    stat(&path(root, model)).is_err_and(|error| error.kind() == ErrorKind::NotFound)
+/// Whether it is missing, or older than `time`.
+pub(crate) fn is_wanting(root: &TierPath, model: &ModelRef, time: Option<SystemTime>) -> bool {
+    let path = path(root, model);
+    let is_older = |time| fs::symlink_metadata(&path).and_then(|it| it.modified()).is_ok_and(|it| it < time);
+    stat(&path).map_or_else(|error| error.kind() == ErrorKind::NotFound, |_| time.is_some_and(is_older))
 }
 
 /// Returns whether there was one.
