@@ -44,7 +44,6 @@ use crate::{
     coding::Sender,
     origin::{
         lending,
-        outages::Outages,
         precheck::{self, Precheck},
         scrutiny::Scrutiny,
     },
@@ -124,7 +123,6 @@ struct Shared {
     serving: Serving,
     lending_bytes: Semaphore,
     precheck: Precheck,
-    outages: Outages,
     scrutiny: Scrutiny,
     counters: Arc<Counters>,
     departure: Departure,
@@ -166,7 +164,6 @@ impl Relay {
             serving: Serving::default(),
             lending_bytes: Semaphore::new(2 * lending::BUFFER_BYTES as usize),
             precheck: Precheck::new(),
-            outages: Outages::default(),
             scrutiny: Scrutiny::default(),
             counters,
             departure: Departure::default(),

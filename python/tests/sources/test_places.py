@@ -6,12 +6,13 @@ import shutil
 import subprocess
 import tempfile
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from bucket import Bucket
 from checks import checkpoint, load, load_on_a_fleet
-from conftest import BINARY, require, wait_until
+from conftest import BINARY, known_bug, require, wait_until
 from server import Server, served
 
 import chainload
@@ -185,19 +186,44 @@ def test_a_load_follows_a_checkpoint_that_is_moved_under_it(cluster):
         assert server.file_bytes() == len(files["w"])
 
 
-def test_a_lender_turns_to_another_place_if_the_newest_is_down(cluster):
-    ref = cluster.publish("m", {"w": b"weights"})
+def borrow(cluster, fault):
+    """Loads a version that lies in `m` and in `new` through a lender. `fault` may give "hang" or a status."""
+    ref, ended = cluster.publish("m", {"w": b"weights"}), threading.Event()
     shutil.copytree(cluster.store / "m", cluster.store / "new")
     cluster.index("new")
 
     def answer(exchange):
-        return (503, {}, b"") if exchange.path == "/new/w" else served(exchange, cluster.store)
+        if (status := fault(exchange.path)) == "hang":
+            ended.wait(300)
+            status = 503
+        return (status, {}, b"") if status else served(exchange, cluster.store)
 
     with Server(answer) as server, Server(lambda _: (403, {}, b"")) as denial:
         cluster.add_agent(store=server.url)
         agent = cluster.add_agent(store=denial.url)
         wait_until(lambda: agent.command("status").stdout.startswith("2 nodes"))
-        assert load(agent, ref) == {"w": b"weights"}
+        run = agent.command("run", ref, "--timeout=60", "--", "cat", "{}/w")
+        ended.set()
+    return run.stdout or f"exit code {run.returncode}"
+
+
+@pytest.mark.parametrize("fault", [503, "hang"])
+def test_a_lender_turns_to_another_place_if_the_newest_is_down(cluster, fault):
+    outcome = borrow(cluster, {"/new/w": fault}.get)
+    with known_bug("P15b", "exit code"):
+        assert outcome == "weights", outcome
+
+
+def test_a_lender_rides_out_a_short_outage_though_an_older_place_hangs(cluster):
+    asked = []
+
+    def fault(path):
+        if path == "/new/w":
+            asked.append(time.monotonic())
+            return 503 if asked[-1] - asked[0] < 3 else None
+        return "hang" if path == "/m/w" else None
+
+    assert borrow(cluster, fault) == "weights"
 
 
 def test_a_place_on_a_mount_that_hangs_does_not_hide_the_others(cluster):

@@ -155,7 +155,7 @@ pub async fn tell_name(lender: SocketAddr, model: ModelRef, shared: Arc<Shared>)
 
 /// Reads nothing of the chunk. It reports its own failure, as it may outlast the errand.
 async fn locate(model: ModelRef, id: ChunkId, shared: Arc<Shared>) -> Option<Location> {
-    let found = shared.store.places(&model).await;
+    let found = shared.store.locate(&model).await;
     let attempt = Attempt { version: model.digest, chunk: id, shared: &shared };
     match &found {
         Err(error @ StoreError::UnknownVersion(_)) => {
@@ -170,7 +170,7 @@ async fn locate(model: ModelRef, id: ChunkId, shared: Arc<Shared>) -> Option<Loc
         Err(error) => names::handle_failed(&model, attempt.failed(error), &shared),
         Ok(_) => {}
     }
-    shared.outages.choose(model.digest, found.ok()?, Instant::now())
+    found.ok()
 }
 
 /// Runs one errand. `folder` remembers where the last one's version lies, unless the store failed it.
@@ -220,7 +220,6 @@ pub async fn lend(
         let read = shared.store.read(&path, offset, len).await;
         let is_refused = read.is_err();
         let is_down = read.as_ref().is_err_and(|error| !error.is_permanent());
-        shared.outages.handle_read(model.digest, &place, is_down, Instant::now());
         let give_up = || {
             if is_refused {
                 session::send(shared, attempt.version, Input::Event(Event::NotLent(id)));

@@ -2,7 +2,6 @@
 
 pub mod lending;
 pub mod names;
-pub mod outages;
 pub mod precheck;
 pub mod restorer;
 pub mod scrutiny;
