@@ -11,6 +11,6 @@ Status: fixed
 
 **Test.** `python/tests/test_protocol.py::test_a_load_that_is_given_up_is_withdrawn_though_a_child_has_a_copy_of_its_socket`, which fails without the fix.
 
-**Cost.** None. A parent that is killed in mid-load shuts nothing down, so its load goes on for its child.
+**Cost.** None. A parent that is killed in mid-load shuts nothing down, so its load goes on for its child (H37b).
 
 **Review,** by a tester. Forked while an `open` waited and then timed out: the load was withdrawn and evicted nothing. A lease still held after a child had ended.

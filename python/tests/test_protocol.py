@@ -3,13 +3,17 @@
 import fcntl
 import json
 import multiprocessing
+import select
 import signal
 import socket
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from conftest import known_bug
 
 import chainload
 
@@ -123,3 +127,30 @@ def test_a_callback_that_has_fallen_behind_gets_each_stage_and_the_newest_report
             client.sendall("".join(f"{line}\n" for line in lines).encode())
             assert isinstance(load.exception(), KeyError)
     assert seen == [*reports[:2], reports[-1]]
+
+
+FORKS_AND_IS_KILLED = """
+import os, signal, sys, chainload
+def fork_and_die(_):
+    if os.fork():
+        os.kill(os.getpid(), signal.SIGKILL)
+    print("forked", flush=True)
+    sys.stdin.read()
+    os._exit(0)
+chainload.open("m@0", socket=sys.argv[1], on_progress=fork_and_die)
+"""
+
+
+def test_a_load_is_withdrawn_if_its_process_is_killed_and_leaves_a_child(tmp_path):
+    argv = [sys.executable, "-c", FORKS_AND_IS_KILLED, tmp_path / "socket"]
+    with (
+        socket.create_server(str(tmp_path / "socket"), family=socket.AF_UNIX) as listener,
+        subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as parent,
+        listener.accept()[0] as client,
+        client.makefile() as requests,
+    ):
+        requests.readline()
+        client.sendall(b'{"event":"progress","stage":"queued"}\n')
+        assert (parent.stdout.readline(), parent.wait()) == (b"forked\n", -signal.SIGKILL)
+        with known_bug("H37b", "the request lives on"):
+            assert select.select([client], [], [], 0)[0], "the request lives on"
