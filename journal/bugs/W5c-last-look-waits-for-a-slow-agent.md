@@ -1,12 +1,17 @@
-# W5c. With `--compile-cache`, a leased model waits for an agent that froze or restarted during the cache's wait
+# W5c. With `--compile-cache`, a leased model waits for an agent that went, froze or restarted during the cache's wait
 Status: open
 
-**How it showed.** The agent was frozen while `run` waited for the cache. The command did not start. By reading, an agent that has restarted hashes the version first.
+**How it showed.** The agent was killed or frozen while `run` waited for the cache. The command did not start until an agent answered, or `run` exited with 124. By reading, an agent that has restarted
+hashes the version first.
 
-**Found by** the fixer of W5b, on real processes.
+**Found by** a tester of the clients, on real processes.
 
-**Cause.** W5's last look waits for any agent that is there.
+**Cause.** W5's last look at the model needs the agent.
 
-**Fix.** None tried. A slow agent may be mending a write that left no trace in the file's times, so giving up on it would trade a delay for wrong bytes.
+**Fix.** Tried, as W5b, and undone. With no agent there, `run` started if each file's inode and time of change were as before the wait. A write by root through a mapping in tmpfs changes neither,
+so the command got wrong bytes, which is worse than a wait.
 
-**Test.** `python/tests/test_run_delays.py::test_it_starts_though_the_agent_freezes_meanwhile`, which is expected to fail.
+**Test.** `python/tests/test_run_delays.py::test_a_model_that_is_leased_starts_though_the_agent_fails_while_its_cache_is_awaited`, which is expected to fail.
+`python/tests/test_run_delays.py::test_it_waits_for_the_agent_if_a_file_has_been_written_meanwhile` fails with the fix that was undone.
+
+**Review,** Of the fix that was undone. by a tester. Killed the agent during the cache's wait and changed the model in nine ways. `run` waited and got right bytes in eight; after root read and then wrote through a mapping it started on wrong bytes, which the earlier build caught, and which is the stated cost. A run that started with no agent kept its lease under the next one.

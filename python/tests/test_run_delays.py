@@ -1,5 +1,6 @@
 """What goes wrong around `run` does not hold up a model that is ready."""
 
+import mmap
 import os
 import select
 import shutil
@@ -97,18 +98,29 @@ def waiting(cluster, held):
     return agent, run, file
 
 
-def test_a_model_that_is_leased_starts_though_the_agent_goes_while_its_cache_is_awaited(waiting):
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_model_that_is_leased_starts_though_the_agent_fails_while_its_cache_is_awaited(waiting, fault):
     agent, run, _ = waiting
-    agent.kill()
-    assert run.communicate(timeout=60)[0] == "weights"
+    agent.process.send_signal(fault)
+    with suppress(subprocess.TimeoutExpired):
+        run.wait(25)
+    with known_bug("W5c", "it waits"):
+        assert run.poll() == 0, "it waits"
 
 
-def test_it_waits_for_the_agent_if_a_file_has_been_written_meanwhile(waiting):
+@pytest.mark.parametrize("is_mapped", [False, True])
+def test_it_waits_for_the_agent_if_a_file_has_been_written_meanwhile(waiting, is_mapped):
+    require("root", not is_mapped or os.geteuid() == 0)
     agent, run, file = waiting
     agent.kill()
-    os.chmod(file, 0o644)
-    with open(file, "r+b") as spoilt:
-        spoilt.write(b"spoilt")
+    if is_mapped:
+        # In tmpfs, a write to a page that has been read changes none of the file's times.
+        with open(file, "r+b") as spoilt, mmap.mmap(spoilt.fileno(), 0) as mapping:
+            mapping[:6] = mapping[:6].upper()
+    else:
+        os.chmod(file, 0o644)
+        with open(file, "r+b") as spoilt:
+            spoilt.write(b"spoilt")
     # On a crowded machine the command may have begun by now, and nothing can be asked of that.
     was_in_time = not select.select([run.stderr], [], [], 0)[0]
     run.stderr.readline()
@@ -116,15 +128,6 @@ def test_it_waits_for_the_agent_if_a_file_has_been_written_meanwhile(waiting):
         run.wait(1)
     agent.start()
     assert run.communicate(timeout=60)[0] == "weights" or not was_in_time
-
-
-def test_it_starts_though_the_agent_freezes_meanwhile(waiting):
-    agent, run, _ = waiting
-    agent.process.send_signal(signal.SIGSTOP)
-    with suppress(subprocess.TimeoutExpired):
-        run.wait(25)
-    with known_bug("W5c", "it waits"):
-        assert run.poll() == 0, "it waits"
 
 
 def install(cluster, place, launcher=()):
@@ -153,3 +156,38 @@ def test_a_compile_cache_reaches_a_volume_below_its_place(cluster):
     (volume := cluster.dir / "place/graphs").mkdir(parents=True)
     script = 'mount -t tmpfs volume "$0" && exec "$@"'
     install(cluster, volume.parent, launcher=["unshare", "--mount", "sh", "-c", script, volume])
+
+
+# As on a slow mount.
+SLOW_CLOSE = r"""
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int close(int fd) {
+    if ((fcntl(fd, F_GETFL) & O_ACCMODE) == O_WRONLY) usleep(200000);
+    return syscall(SYS_close, fd);
+}
+"""
+
+
+@pytest.mark.parametrize(("count", "timeout", "is_copied"), [(40, 100, True), (400, 15, False)])
+def test_a_slow_copy_of_a_compile_cache_goes_on_until_the_timeout(cluster, count, timeout, is_copied):
+    files = {f"{it}.py": b"code" for it in range(count)} | {"large": os.urandom((2 << 20) + 1)}
+    ref, agent, place = cluster.publish("k", files), cluster.add_agent(), cluster.dir / "place"
+    agent.command("run", ref, "--", "true", check=True)
+    library = cluster.dir / "close.so"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=SLOW_CLOSE.encode(), check=True
+    )
+    flags = [
+        "--compile-cache",
+        ref,
+        "--compile-cache-wait=5",
+        "--compile-cache-dir",
+        place,
+        f"--timeout={timeout}",
+    ]
+    agent.command("run", ref, *flags, "--", "true", env=os.environ | {"LD_PRELOAD": str(library)}, check=True)
+    assert {it.name: it.read_bytes() for it in place.iterdir() if it.is_file()} == (
+        files if is_copied else {}
+    )

@@ -13,7 +13,7 @@ use std::{
         mpsc,
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use nix::{
@@ -73,17 +73,22 @@ pub fn spawn_deaf<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) 
     started.map(drop)
 }
 
-/// For work on a mount that may hang. At the limit it is left behind, until an exec or our exit ends it.
-/// If no thread can be had, it is done here.
+/// For work on a mount that may hang. It reports headway through its argument. At the limit, or after `patience` without
+/// headway, it is left behind, until an exec or our exit ends it. If no thread can be had, it is done here.
 pub fn deaf_within<T: Send + 'static>(
     limit: Duration,
-    work: impl Fn() -> T + Send + Sync + 'static,
+    patience: Duration,
+    work: impl Fn(&dyn Fn()) -> T + Send + Sync + 'static,
 ) -> Option<T> {
-    let (work, (done, outcome)) = (Arc::new(work), mpsc::channel());
+    let (work, (tell, news), began) = (Arc::new(work), mpsc::channel(), Instant::now());
     let shared = work.clone();
-    match spawn_deaf(move || done.send(shared())) {
-        Ok(()) => outcome.recv_timeout(limit).ok(),
-        Err(_) => Some(work()),
+    if spawn_deaf(move || tell.send(Some(shared(&|| _ = tell.send(None))))).is_err() {
+        return Some(work(&|| {}));
+    }
+    loop {
+        if let Some(outcome) = news.recv_timeout(patience.min(limit.checked_sub(began.elapsed())?)).ok()? {
+            return Some(outcome);
+        }
     }
 }
 

@@ -4,7 +4,6 @@
 
 mod compile_cache;
 mod early;
-mod stamps;
 pub mod supervisor;
 mod words;
 
@@ -16,12 +15,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_client::{Arriving, Error, Lease, LoadOptions, Progress, Refusal, RefusalKind, Stage, Tier};
+use chainload_client::{Arriving, Error, Lease, LoadOptions, Progress, Refusal, RefusalKind, Tier};
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
 use self::{
     compile_cache::CompileCache,
-    stamps::Stamps,
     words::{Labelled, substitute},
 };
 use super::VersionOnNode;
@@ -29,7 +27,7 @@ use crate::{output, progress::Meter, signals, units};
 
 /// How far beyond `--timeout` the last look at the leased versions may go, if a compile cache took all the time.
 const OVERTIME: Duration = Duration::from_secs(4);
-/// The last look at that cache and its copy have this long at least, out of the same overtime. So has that look.
+/// The last look at that cache, its copy and that look at the versions each have this long at least.
 const LEAST_FOR_A_LOOK: Duration = Duration::from_secs(2);
 /// A log whose reader has stalled must hold up neither the command nor our exit.
 const FOR_A_NOTE: Duration = Duration::from_secs(1);
@@ -109,24 +107,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     });
     let mut leases = leases.map_err(|error| explain(error, &label))?;
     meter.finish(if args.early { "ready to start" } else { "ready" });
-    let (before_delay, cache_variable) =
-        (cache.is_wanted().then(|| Stamps::of(&leases)), cache.install(time_left()));
-    if let Some(stamps) = before_delay {
+    let (is_delayed, cache_variable) = (cache.is_wanted(), cache.install(time_left()));
+    if is_delayed {
         // Root may have changed the files meanwhile, and the agent looks at them whenever it is asked.
         let left = |timeout: Duration| timeout.saturating_add(OVERTIME).saturating_sub(began.elapsed());
         let timeout = args.timeout.map(|timeout| left(timeout).max(LEAST_FOR_A_LOOK));
         let options = LoadOptions { no_wait: false, has_lease: true, timeout, ..options };
-        let (client, wanted) = client.clone().cancellable();
-        let mut wanted = Some(wanted);
-        let again = client.load_with(&models[0], &models[1..], &options, |progress| {
-            // An agent that has gone is not waited for, if there is nothing to mend.
-            wanted.take_if(|_| {
-                progress.stage == Stage::Connecting && stamps.is_some() && stamps == Stamps::of(&leases)
-            });
-        });
-        if !matches!(again, Err(Error::Cancelled)) {
-            leases = again.map_err(|error| explain(error, &label))?;
-        }
+        let again = client.load_with(&models[0], &models[1..], &options, |_| {});
+        leases = again.map_err(|error| explain(error, &label))?;
     }
 
     let held = || versions.iter().zip(&leases);

@@ -95,16 +95,20 @@ impl CompileCache {
         let lease = load.outcome.recv_timeout(wait).ok();
         let (cache, _first) = lease.context("it did not arrive in time (--compile-cache-wait)")??;
         // It may have arrived long before the model, so the agent looks at it again.
-        let (left, looked) =
-            (wait.saturating_sub(began.elapsed()).max(super::LEAST_FOR_A_LOOK), Instant::now());
+        let left = wait.saturating_sub(began.elapsed()).max(super::LEAST_FOR_A_LOOK);
         let options = LoadOptions { timeout: Some(left), has_lease: true, ..LoadOptions::default() };
         let lease = self.client.load(&cache, &options, |_| {})?;
         let place = self.flags.compile_cache_dir.clone().or_else(vllms_place);
         let place = place.context("there is no home directory; give --compile-cache-dir")?;
         let failure = format!("cannot copy it to {}", place.display());
-        let copy = move || copy::install(lease.path(), &place);
-        let copied = signals::deaf_within(left.saturating_sub(looked.elapsed()), copy);
-        copied.with_context(|| format!("{failure} in time (--compile-cache-wait)"))?.context(failure)
+        // A copy that is only slow is waited for: that costs less than compiling.
+        let limit = time_left.saturating_sub(began.elapsed()).max(super::LEAST_FOR_A_LOOK);
+        let patience = self.flags.compile_cache_wait.max(super::LEAST_FOR_A_LOOK);
+        let copied =
+            signals::deaf_within(limit, patience, move |step| copy::install(lease.path(), &place, step));
+        copied
+            .with_context(|| format!("{failure} in time (--compile-cache-wait, --timeout)"))?
+            .context(failure)
     }
 }
 

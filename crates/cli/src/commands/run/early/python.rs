@@ -78,7 +78,7 @@ impl PythonFolder {
         let patience = time_left.map_or(FOR_THE_HOME, |left| FOR_THE_HOME.min(left / 2));
         let folder = places.iter().filter(|it| it.is_absolute()).find_map(|place| match cache.clone() {
             Some(cache) if cache == *place => {
-                signals::deaf_within(patience, move || Self::write_in(&cache))?.ok()
+                signals::deaf_within(patience, patience, move |_| Self::write_in(&cache))?.ok()
             }
             _ => Self::write_in(place).ok(),
         });

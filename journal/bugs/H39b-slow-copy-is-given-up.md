@@ -1,0 +1,14 @@
+# H39b. A compile cache that had arrived was dropped while it was being copied
+Status: fixed
+
+**How it showed.** A cache came after 8 s, and needed 4 s to be copied. `run` started without it, and left the draft.
+
+**Found by** a tester of H39's fix, on real processes. No release had it.
+
+**Cause.** That fix counted the copy against `--compile-cache-wait`.
+
+**Fix.** The copy reports each name and each MiB. It is given up only after `--compile-cache-wait` without one, or at `--timeout`.
+
+**Test.** `python/tests/test_run_delays.py::test_a_slow_copy_of_a_compile_cache_goes_on_until_the_timeout`, which fails without the fix.
+
+**Cost.** A slow copy delays the command, as it did before H39. A home that hangs costs the whole of `--compile-cache-wait`, even after a late cache.
