@@ -13,3 +13,5 @@ Its fixer found a second way, by reading: `run --early --tier accel` moved the p
 **Test.** The three in `crates/cache/src/tests/pinned_path.rs`. Each fails without the fix.
 
 **Cost.** A copy to the accelerator that is whole but was never confirmed is dropped, and must be made again. `run --early --tier accel` of a version that is pinned in RAM waits for the whole copy, as it does if that is leased.
+
+**Review,** by a tester. The agent was killed at renames, links and unlinks of a pinned version's move, by prefetch, plain and early `run`: the path was whole in 39 of 39 runs, against 31 of 38 before. But a `run --with` that was given the RAM copy moves the path back to it when its other version arrives, and the confirmed accelerator copy is then dropped; the build before lost the path instead.

@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/rising.rs::evict_says_that_a_rising_version_is_loading`, which fails without the fix.
 
 **Cost.** `evict` must be repeated even if the move would have ended within 15 s.
+
+**Review,** by a tester. The finder's case was rerun on real processes: `evict` during the move exited with 76, the disk copy stayed, and the version ended up whole in the accelerator.

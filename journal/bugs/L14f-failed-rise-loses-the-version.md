@@ -12,3 +12,8 @@ Status: fixed
 **Test.** `crates/cache/src/tests/rising.rs::a_rise_that_runs_out_of_space_leaves_the_version_as_it_was`, which fails without the fix.
 
 **Cost.** The load fails even if the error has passed, and only the log has its cause. The files that moved are hashed again.
+
+**Review,** by a tester. With storage down, 491 moves ran out of space beside 133 plain and early readers, which all got the right bytes; the build before lost the version at the first. With room, 24 runs with kills at the renames lost nothing. If the agent is killed during a move that lacks space, the next load still loses the files that had moved (10 of 10, as before).
+
+**After the review.** A start now moves the files back, not on, if that makes the old copy whole and the new one has no reader. `a_rise_that_is_cut_short_by_a_restart_needs_no_more_room_to_be_served` fails without that.
+The tester's script then lost nothing in 18 kills. So a restart undoes a move: it must be made again, which for a version that has been pinned meanwhile [may wait](L14c-rise-is-not-planned.md).

@@ -12,3 +12,5 @@ Status: fixed
 **Test.** In `crates/cache/src/tests/flags.rs`, `but_not_to_a_load_that_is_refused` and `a_copy_that_could_not_be_read_gives_way_only_to_a_backup_that_then_fits`. Both fail without the fix.
 
 **Cost.** None.
+
+**Review,** by a tester. With either memory tier off, the kept part of a pinned version outlasted loads that were refused or had to wait (6 of 6; the build before lost it in all), and gave way to plain, early and prefetch loads that needed its room. The change to backups was only read.

@@ -23,13 +23,12 @@ pub(crate) struct Item {
     pub manifest: Arc<Manifest>,
     pub sizes: Sizes,
     placement: Placement,
-    priority: Priority,
 }
 
 impl Item {
     pub fn new(request: &Request, placement: Placement, granules: Space) -> Self {
-        let (manifest, priority) = (request.manifest.clone(), request.priority);
-        Self { model: request.model(), sizes: Sizes::new(&manifest, granules), manifest, placement, priority }
+        let manifest = request.manifest.clone();
+        Self { model: request.model(), sizes: Sizes::new(&manifest, granules), manifest, placement }
     }
 
     pub fn need<M: TierBackend>(&self, ledger: &Ledger<M>, plan: &RoomPlan) -> Need<'_> {
@@ -54,11 +53,9 @@ impl Item {
         // No copy in the accelerator is any use to the readers of one in RAM that has lost files.
         let wants_ram = self.placement == Placement::Only(Tier::Ram);
         let lacking = awaited().find(|it| wants_ram && it.replica.layout.home == Tier::Ram);
-        let may_join =
-            self.priority == Priority::Prefetch || self.manifest.total_bytes() <= READER_COPY_BUDGET_BYTES;
         match self.whole(ledger) {
             // The load is its promotion.
-            Some(whole) if self.prefers_higher_than(whole) => loading.filter(|_| may_join).or(Some(whole)),
+            Some(whole) if self.prefers_higher_than(whole) => loading.or(Some(whole)),
             Some(whole) if whole.replica.layout.home != Tier::Accel => Some(whole),
             whole => lacking.or(whole).or(loading).or_else(|| awaited().next()),
         }

@@ -1,5 +1,5 @@
 //! Carries out a [`Rise`]. Each file is in one copy or the other at every moment, and after a crash part-way the next
-//! agent moves the rest.
+//! agent moves them back.
 
 use std::{io, sync::atomic::AtomicBool, thread};
 
@@ -50,21 +50,25 @@ impl Copier {
     }
 }
 
-/// At start. Until the old copy has handed over all its files in the accelerator, neither copy has room to be finished.
+/// At start. Until one copy has all of their files in the accelerator, neither has room to be finished.
+/// They go back if that makes the old one whole, since the new one may yet run out of space.
 pub(crate) fn resume_rises(replicas: &[Replica]) {
     let unfinished_in = |home| replicas.iter().filter(move |it| it.layout.home == home && !it.is_complete());
     for source in unfinished_in(Ram).filter(|it| !it.is_leased()) {
         let Some(target) = unfinished_in(Accel).find(|it| it.model().digest == source.model().digest) else {
             continue;
         };
-        let is_left = |&file: &usize| {
-            source.layout.files[file] == Accel && source.holds_file(file) && !target.holds_file(file)
-        };
-        for file in (0..source.layout.files.len()).filter(is_left) {
-            match target.take_file(source, file) {
-                Ok(()) => source.set_file_held(file, false),
+        let files = || 0..source.layout.files.len();
+        let is_in_accel = |file: usize| source.layout.files[file] == Accel;
+        let goes_back = !target.is_leased()
+            && files().all(|it| source.holds_file(it) || is_in_accel(it) && target.holds_file(it));
+        let (from, to) = if goes_back { (target, source) } else { (source, target) };
+        let is_left = |&file: &usize| is_in_accel(file) && from.holds_file(file) && !to.holds_file(file);
+        for file in files().filter(is_left) {
+            match to.take_file(from, file) {
+                Ok(()) => from.set_file_held(file, false),
                 Err(error) => {
-                    tracing::warn!(dir = ?source.home(), %error, "cannot move a file to its new copy")
+                    tracing::warn!(dir = ?from.home(), %error, "cannot move a file to the other copy")
                 }
             }
         }

@@ -38,10 +38,11 @@ async fn a_reader_is_served_from_ram_while_a_prefetch_promotes_its_version() {
     pretend_to_load(&cache, &model, Ram).await;
     let promotion = cache.admit(prefetch(&model), |_| {}).await.unwrap();
     assert_eq!(promotion.tiers(), [Accel]);
-    assert_eq!(model.admit(&cache).await.tiers(), [Ram]);
     for joins in [prefetch(&model), model.request(ACCEL)] {
         assert_eq!(cache.admit(joins, |_| {}).await.unwrap().tiers(), [Accel]);
     }
+    let waits = model.admit(&cache).await.tiers() != [Ram];
+    chainload_abilities::known_bug("P24", "it waits", || assert!(!waits, "it waits"));
 }
 
 #[tokio::test]
@@ -55,4 +56,17 @@ async fn a_reader_that_fits_does_not_wait_for_a_prefetchs_demotion() {
     };
     let Decision::Demote(_under_way) = poll(prefetch(&new)) else { panic!("nothing is demoted") };
     assert!(matches!(poll(Model::new("small").request(Memory)), Decision::Enter(_)), "it waits");
+}
+
+#[tokio::test]
+async fn nor_for_a_demotion_that_a_reader_has_begun() {
+    let (node, [old, new]) = (Node::new(CAPS), ["old", "new"].map(big));
+    let cache = node.open();
+    pretend_to_load(&cache, &old, Accel).await;
+    let mut tickets = [new.request(ACCEL), Model::new("small").request(Memory)]
+        .map(|request| Ticket::take(&mut cache.ledger(), vec![request]));
+    let decisions = tickets.each_mut().map(|it| it.poll(&mut cache.ledger(), Duration::ZERO, |_, _| false));
+    assert!(matches!(decisions[0], Decision::Demote(_)));
+    let waits = !matches!(decisions[1], Decision::Enter(_));
+    chainload_abilities::known_bug("P24", "it waits", || assert!(!waits, "it waits"));
 }

@@ -57,3 +57,15 @@ async fn an_early_reader_does_not_take_its_path_to_an_unfinished_copy() {
     assert!(path.exists(), "it has no path");
     model.check(&path);
 }
+
+/// A reader of two versions shows the first again once the second has loaded.
+#[tokio::test]
+async fn a_plain_reader_that_came_first_does_not_take_its_path_back_from_the_accelerator() {
+    let (_node, cache, model, _) = pinned_in_ram().await;
+    let (plain, fill) = (model.admit(&cache).await, cache.admit(prefetch(&model), |_| {}).await.unwrap());
+    model.finish(fill.clone()).await;
+    [fill, plain].into_iter().for_each(|fill| _ = fill.show(View::Whole).unwrap());
+    settle(&cache);
+    let is_back = model.tiers(&cache) == [Ram];
+    chainload_abilities::known_bug("H20e", "back in RAM", || assert!(!is_back, "it is back in RAM"));
+}

@@ -100,9 +100,7 @@ impl Device for Full {
     }
 }
 
-#[tokio::test]
-async fn a_rise_that_runs_out_of_space_leaves_the_version_as_it_was() {
-    let (node, cache, model, _) = spread().await;
+fn restart_with_a_full_accelerator(node: &Node, cache: Cache) -> Cache {
     settle(&cache);
     drop(cache);
     let mut cache = None;
@@ -112,7 +110,24 @@ async fn a_rise_that_runs_out_of_space_leaves_the_version_as_it_was() {
                 .ok();
         cache.is_some()
     });
-    let cache = cache.unwrap();
+    cache.unwrap()
+}
+
+#[tokio::test]
+async fn a_rise_that_is_cut_short_by_a_restart_needs_no_more_room_to_be_served() {
+    for (files, chunks) in [(1, 0), (2, 0), (2, 6)] {
+        let (node, cache, model) = interrupted(files, chunks).await;
+        let cache = restart_with_a_full_accelerator(&node, cache);
+        assert_eq!(model.load(&cache).await.fetched_chunks, 0, "after {files} files");
+        settle(&cache);
+        node.check_ledger(&cache);
+    }
+}
+
+#[tokio::test]
+async fn a_rise_that_runs_out_of_space_leaves_the_version_as_it_was() {
+    let (node, cache, model, _) = spread().await;
+    let cache = restart_with_a_full_accelerator(&node, cache);
     if let Ok(fill) = cache.admit(model.request(ACCEL), |_| {}).await {
         fill.restore().await.unwrap_err();
     }
