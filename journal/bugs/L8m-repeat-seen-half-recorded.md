@@ -10,3 +10,4 @@ but that node never staged it again, and `status` said "evicted since". 3 of 3 r
 The earlier rollout is staged again only when it is due, and a replacement that is to blame has ended unstaged. So it does not matter how repeats overlap.
 **Test.** `crates/cli/tests/cluster/registry/fallback.rs::an_evicted_version_is_staged_again_although_a_repeat_was_seen_half_recorded`, which fails without the fix.
 **Cost.** None.
+**Review,** by a tester. On real agents the earlier version came back in 3 of 3 runs of a repeat with `--registry-dir` and slow syncs, and after a cancel, an expiry, three repeats, a third spoilt version and a pause. It stayed away when a sound replacement was cancelled or expired. By reading, the rewritten test is as strict as before.

@@ -8,3 +8,4 @@ the node staged the earlier one again, in 5 of 6 runs. Without the repeat it sta
 **Fix.** That of [L8m](L8m-repeat-seen-half-recorded.md). Nothing is forgotten until the earlier rollout is due, so `evict` finds the blame, and clears it.
 **Test.** `crates/cli/tests/cluster/registry/fallback.rs::an_operators_eviction_stands_after_a_repeat_of_the_spoilt_version`, which fails without the fix.
 **Cost.** None.
+**Review,** by a tester. On real agents an `evict` stood after a repeat and a cancel in 4 of 4 runs, with etcd, with a directory and for the disk tier, and also when it came before the replacement or without a repeat. By reading, the rewritten test is as strict: it no longer waits out a timeout, but requires `status` to say "evicted since".

@@ -11,3 +11,4 @@ If such a copy goes all the same while it is being staged, that is staged once m
 **Cost.** A rollout's JSON gains `number`. Those that an earlier build started count as the earliest, and have no order among themselves.
 The later version is missing until it has been fetched again, if the earlier one's backup to disk took its room, or if the tier could hold both but for a third version.
 By reading, it stays missing if that backup begins only after the earlier one is whole in memory; `status` then says so.
+**Review,** by a tester. The later version stayed through a restart that kept memory (8 of 8), and in the finder's three cases. As first fixed, the earlier rollout still evicted it for good when both began without a copy in memory: on a node that joined (8 of 8), and after a reboot (5 of 16). A new rollout was also wrongly refused if an earlier build had started it, even for the one that it replaced, or if one that was over had yet to be swept (3 of 3 each).

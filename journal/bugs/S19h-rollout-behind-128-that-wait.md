@@ -9,3 +9,4 @@ or else once nothing has come for 30 s. For any other, it does so after 6 minute
 **Test.** `crates/cli/tests/cluster/registry/floods.rs::a_rollout_that_needs_no_room_passes_128_that_wait_for_some`, which fails without the fix. The two longer times have only a unit test, in `turns.rs`.
 **Cost.** Only on a node with over 128 unfinished rollouts: one that has passed its turn on loses its place in the queue for room, and may read its manifest again.
 It may then wait for its next turn for 6 minutes for each 128 ahead of it, even if there is room for it by then.
+**Review,** by a tester. Behind 140 rollouts that waited for room, or for hung storage, two that needed neither were staged within 4 s, where the earlier build timed out. All the rest were staged once storage answered; of those that waited for room, 26 that had passed their turn on were refused by the rule of L8o, since a later rollout filled the tier. The 6 minutes were only read.

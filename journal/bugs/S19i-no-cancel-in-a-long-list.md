@@ -9,3 +9,4 @@ What agents delete by themselves still needs the whole list, since they chose it
 **Test.** `crates/cli/tests/cluster/registry/floods.rs::a_rollout_can_be_cancelled_while_the_list_is_too_long`, which fails without the fix.
 **Cost.** A cancel reads the list up to four times, with a round trip for each 128 entries.
 It still fails, and says why, if that version's own entries exceed the limit. Agents never write so many.
+**Review,** by a tester. `--cancel` removed the rollout and the one that it held, and spared another, behind 125, 9,000 and 70,000 entries (the last took 34 s). It now fails, and says why, if etcd is compacted past its revision between two pages: 3 of 10 times among 3,000 rollouts with a compaction each second, and never before. By reading, the rewritten test is stricter.

@@ -8,3 +8,4 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/registry/lost_members.rs::an_agent_that_has_moved_to_another_etcd_neither_obeys_its_former_fleet_nor_commands_it`, which fails without the fix.
 **Cost.** Eight bytes follow the command, which earlier builds ignore. The former fleet's commands fail, by name, until the node is [taken off its roster](../../docs/registry.md#who-is-the-fleet).
 An agent that is cut off from etcd cannot tell, and neither can those of two etcds with the same peer URLs and cluster token, or of two `--registry-dir`s. Only separate secrets keep fleets apart then.
+**Review,** by a tester. After a move, each fleet's commands were refused by the other, and the documented `etcdctl del` mended the former fleet at once. No command was refused as another etcd's, or wrongly confirmed, after etcd was emptied, restored (with the same or a new cluster id) or rebuilt, also with a paused agent; earlier builds and this one obeyed each other. A node that is restarted with no registry, or with a `--registry-dir`, still obeys its former fleet, and by reading so does one where either end is an earlier build.
