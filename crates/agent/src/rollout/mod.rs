@@ -173,6 +173,7 @@ impl Rollouts {
         let placement = rollout.tier.map_or(Placement::Memory, Placement::Only);
         let staging = match self.load_in_turns(&rollout, placement).await {
             Ok(()) => {
+                self.blame_earlier_than(&rollout);
                 // An `evict` from before must be over, or never begin, once we say so.
                 self.order.turn(Subject::Copy(digest), Wish::Keep, Instant::now()).await;
                 info!(model = %rollout.model.short(), rollout = %rollout.id, "staged");

@@ -1,4 +1,7 @@
 //! Where two rollouts do not both fit, the later one wins, also if the earlier one begins last, as after a restart.
+//!
+//! While a rollout is being staged, it is [to blame](super::fallback) for the loss of any later one's copy:
+//! of those that were here when it began, and of those that have come since.
 
 use std::collections::HashMap;
 
@@ -22,10 +25,7 @@ impl Rollouts {
     pub(super) fn later_than(&self, rollout: &Rollout) -> Vec<Later> {
         let mut later = HashMap::new();
         for (it, how) in self.staging.lock().values() {
-            if it.number > rollout.number
-                && it.model.digest != rollout.model.digest
-                && !matches!(how, Staging::Failed(_))
-            {
+            if is_before(rollout, it) && !matches!(how, Staging::Failed(_)) {
                 later.insert((it.model.digest, it.tier.map(|tier| tier as u8)), it.id.clone());
             }
         }
@@ -41,6 +41,16 @@ impl Rollouts {
             fulfils(copy, it).then(|| Later { id, tier: it.tier, copy: copy.clone() })
         });
         with_copy.collect()
+    }
+
+    /// Its copy has just come, and those that are still being staged may evict it.
+    pub(super) fn blame_earlier_than(&self, rollout: &Rollout) {
+        let staging = self.staging.lock();
+        let earlier =
+            staging.values().filter(|(it, how)| matches!(how, Staging::Running) && is_before(it, rollout));
+        let earlier = Vec::from_iter(earlier.map(|(it, _)| it.clone()));
+        drop(staging);
+        earlier.iter().for_each(|it| self.take_blame(it, std::slice::from_ref(&rollout.id)));
     }
 
     /// Refuses a rollout that fits only in their place.
@@ -80,4 +90,9 @@ impl Rollouts {
         }
         Ok(())
     }
+}
+
+/// One that an earlier build started has no number, so nobody knows its place. Those of one version share a copy.
+fn is_before(a: &Rollout, b: &Rollout) -> bool {
+    a.number != 0 && a.number < b.number && a.model.digest != b.model.digest
 }

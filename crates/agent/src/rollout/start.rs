@@ -57,7 +57,9 @@ impl Rollouts {
             let listed = self.registry.list_rollouts().await;
             let listed = listed.map_err(|error| self.registry_refusal(&new.model, &error))?;
             let mut earlier = decode(&listed);
-            new.number = earlier.iter().map(|it| it.number).max().unwrap_or(0).saturating_add(1);
+            // Targets remember those that are over, until they are swept.
+            let highest = ending::recorded(&listed).iter().map(|it| it.number).max();
+            new.number = highest.unwrap_or(0).saturating_add(1);
             earlier.retain(|old| are_rivals(old, &new));
             // Where it would do no harm, it is left to each target to try.
             if let Some(old) = earlier.first().filter(|_| !is_checked) {

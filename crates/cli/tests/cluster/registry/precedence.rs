@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf};
 use chainload_lab::{Fault, Model, Shape, Tiers};
 
 use super::*;
-use crate::cli::{cached, printed};
+use crate::cli::{cached, json, printed};
 
 const BYTES: u64 = 2_000_000;
 
@@ -41,13 +41,81 @@ fn a_later_rollout_is_staged_again_if_an_earlier_one_evicts_it_all_the_same() ->
     let server = cluster.load(0, &other)?;
     server.served()?;
     printed(&cluster, 0, &["prefetch", &new.reference])?;
+    // A repeat has the next number.
+    printed(&cluster, 0, &["prefetch", &new.reference])?;
     // As after a restart, an earlier one begins last. The tier could hold both, but for the server.
-    let mut earlier = crate::cli::json(&cluster, 0, "status")?["rollouts"][0].clone();
-    (earlier["id"], earlier["model"], earlier["number"]) = ("earlier".into(), json!(old.reference), 0.into());
-    let registry = PathBuf::from(flag(&cluster, 0, "--registry-dir"));
-    fs::write(registry.join("draft"), earlier.to_string())?;
-    fs::rename(registry.join("draft"), registry.join("rollouts/earlier"))?;
-    let is_staged = |line: &str| line.contains("staged") && line.contains("earlier");
+    stage_numbered(&cluster, &old, 1)?;
+    wait_until("the later one is back", || cached(&cluster, 0, &new)["ready"] == true)
+}
+
+/// As when both begin on an empty node, the later one has no copy yet when the earlier one begins.
+#[test]
+fn a_later_rollout_is_staged_again_if_an_earlier_one_that_was_waiting_evicts_it() -> Result<()> {
+    let (cluster, [other, new]) = node_with(5_000_000, 0)?;
+    let old = cluster.publish("large", Shape::of(2 * BYTES))?;
+    let server = cluster.load(0, &other)?;
+    server.served()?;
+    printed(&cluster, 0, &["prefetch", &old.reference, "--detach"])?;
+    wait_until("it waits for room", || printed(&cluster, 0, &["status"]).unwrap().contains("queued"))?;
+    printed(&cluster, 0, &["prefetch", &new.reference])?;
+    drop(server);
+    let is_staged = |line: &str| line.contains("staged") && line.contains("large@");
     wait_until("it is staged", || cluster.nodes[0].log().lines().any(is_staged))?;
     wait_until("the later one is back", || cached(&cluster, 0, &new)["ready"] == true)
+}
+
+#[test]
+fn a_rollout_that_an_earlier_build_starts_is_not_taken_for_an_earlier_one() -> Result<()> {
+    let (cluster, [old, new]) = node_with(3_000_000, 0)?;
+    printed(&cluster, 0, &["prefetch", &old.reference])?;
+    stage_numbered(&cluster, &new, 0)
+}
+
+#[test]
+fn a_new_rollout_is_later_than_one_that_is_over_but_still_recorded() -> Result<()> {
+    let (cluster, [old, new]) = node_with(3_000_000, 0)?;
+    for _ in 0..2 {
+        printed(&cluster, 0, &["prefetch", &old.reference])?;
+    }
+    let id = &json(&cluster, 0, "status")?["rollouts"][0]["id"];
+    record(
+        &cluster,
+        json!({"id": "e", "ends": [id], "with": new.reference, "expires_unix_seconds": u32::MAX}),
+    )?;
+    printed(&cluster, 0, &["prefetch", &new.reference, "--domains=rack-0"]).map(drop)
+}
+
+#[test]
+fn a_restart_does_not_let_an_earlier_builds_rollout_evict_a_later_one() -> Result<()> {
+    let (cluster, [old, new]) = node_with(3_000_000, 0)?;
+    stage_numbered(&cluster, &old, 0)?;
+    printed(&cluster, 0, &["prefetch", &new.reference])?;
+    cluster.refuse_files(&new);
+    cluster.strike(Fault::Crash, &[0])?.heal()?;
+    let is_evicted = || cached(&cluster, 0, &new)["ready"] != true;
+    wait_until("it is decided", || {
+        cluster.nodes[0].log().contains("whose rollout is later") || is_evicted()
+    })?;
+    chainload_abilities::known_bug("L8o", "it is evicted", || assert!(!is_evicted(), "it is evicted"));
+    Ok(())
+}
+
+fn record(cluster: &Cluster, entry: Value) -> Result<()> {
+    let registry = PathBuf::from(flag(cluster, 0, "--registry-dir"));
+    fs::create_dir_all(registry.join("rollouts"))?;
+    fs::write(registry.join("draft"), entry.to_string())?;
+    Ok(fs::rename(registry.join("draft"), registry.join("rollouts").join(entry["id"].as_str().unwrap()))?)
+}
+
+/// An earlier build's rollout reads as number 0.
+fn stage_numbered(cluster: &Cluster, model: &Model, number: u64) -> Result<()> {
+    let rollout = json!({
+        "id": "by-hand", "model": model.reference, "tier": null, "targets": {},
+        "expires_unix_seconds": u32::MAX, "number": number,
+    });
+    record(cluster, rollout)?;
+    let says = |what| cluster.nodes[0].log().lines().any(|it| it.contains(what) && it.contains("by-hand"));
+    wait_until("it has ended", || says("staged") || says("cannot stage"))?;
+    ensure!(!says("cannot stage"), "it was refused");
+    Ok(())
 }
