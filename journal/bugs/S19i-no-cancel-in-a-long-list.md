@@ -1,12 +1,13 @@
 # S19i. `prefetch --cancel` fails while etcd's list of rollouts is too long
-Status: fixed
+Status: partly fixed
 
 **How it showed.** With over 8,192 rollouts and endings in etcd, or 2 MiB of them, `--cancel` fails and says why. So only `etcdctl` can shorten the list.
 **Found by.** The fixer of [S19](S19-two-keys-freeze-the-fleet.md). It is the cost of that fix.
 **Cause.** `cancel` in `crates/agent/src/rollout/start.rs` and the registry's `cancel_rollouts` each begin with a whole listing, and a listing that was cut is an error.
-**Fix.** A cancel reads the list page by page, at one revision, and keeps only that version's rollouts, what they replace, and what holds or ends those.
+**Fix.** A cancel reads the list page by page, and keeps only that version's rollouts, what they replace, and what holds or ends those.
+The pages are of one revision. If etcd compacts that away, the rest are read at the newest; at first the cancel failed then, as the review found.
 What agents delete by themselves still needs the whole list, since they chose it from the part that they follow.
-**Test.** `crates/cli/tests/cluster/registry/floods.rs::a_rollout_can_be_cancelled_while_the_list_is_too_long`, which fails without the fix.
+**Test.** `crates/cli/tests/cluster/registry/floods.rs::a_rollout_can_be_cancelled_while_the_list_is_too_long` and `a_rollout_can_be_cancelled_while_etcd_compacts`, which fail without the fix.
 **Cost.** A cancel reads the list up to four times, with a round trip for each 128 entries.
-It still fails, and says why, if that version's own entries exceed the limit. Agents never write so many.
+**Still open.** It fails, and says why, if that version's own entries exceed the limit. Agents never write so many. `a_version_can_be_cancelled_whose_own_rollouts_make_the_list_too_long` is expected to fail.
 **Review,** by a tester. `--cancel` removed the rollout and the one that it held, and spared another, behind 125, 9,000 and 70,000 entries (the last took 34 s). It now fails, and says why, if etcd is compacted past its revision between two pages: 3 of 10 times among 3,000 rollouts with a compaction each second, and never before. By reading, the rewritten test is stricter.

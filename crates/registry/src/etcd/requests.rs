@@ -118,13 +118,20 @@ impl Etcd {
         all_live(&entries)
     }
 
-    /// Page by page, as they were at one moment, so only the chosen need room.
+    /// Page by page, so only the chosen need room. They are as at one moment, unless etcd compacts that away.
     pub async fn search_rollouts(&self, chosen: Choice<'_>) -> Result<Rollouts, RegistryError> {
         let search = async |client: Client| {
             let (mut found, mut last, mut revision) = (List::of(keys::ROLLOUTS, Vec::new()), None, 0);
             loop {
                 let range = Range::page(keys::ROLLOUTS, last.as_deref(), PAGE_ENTRIES).at(revision);
-                let Ranged { header, kvs } = client.call(RANGE, range).await?;
+                let Ranged { header, kvs } = match client.call(RANGE, range).await {
+                    // To begin again might never end.
+                    Err(status) if status.code() == Code::OutOfRange && revision != 0 => {
+                        revision = 0;
+                        continue;
+                    }
+                    page => page?,
+                };
                 if revision == 0 {
                     revision = header.unwrap_or_default().revision;
                 }

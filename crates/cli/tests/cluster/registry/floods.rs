@@ -217,3 +217,41 @@ fn a_rollout_can_be_cancelled_while_the_list_is_too_long() -> Result<()> {
     assert_eq!(super::rollouts::wanted(&cluster, 0), [""; 0]);
     Ok(())
 }
+
+#[test]
+fn a_rollout_can_be_cancelled_while_etcd_compacts() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1]))?;
+    let model = cluster.publish("m", Shape::of(1000))?;
+    printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--nodes=absent"])?;
+    put_rollouts(&cluster, (0..2000).map(|id| rollout(&format!("-{id}"), json!({"nodes": ["absent"]}))))?;
+    std::thread::scope(|scope| {
+        let cancel = scope.spawn(|| printed(&cluster, 0, &["prefetch", &model.reference, "--cancel"]));
+        while !cancel.is_finished() {
+            let put = etcd(&cluster, "kv/put", &json!({"key": STANDARD.encode("other")}))?;
+            etcd(&cluster, "kv/compaction", &json!({"revision": put["header"]["revision"]}))?;
+        }
+        cancel.join().unwrap()
+    })?;
+    wipe(&cluster, ["rollouts/-", "rollouts/."])?;
+    assert_eq!(super::rollouts::wanted(&cluster, 0), [""; 0]);
+    Ok(())
+}
+
+#[test]
+fn a_version_can_be_cancelled_whose_own_rollouts_make_the_list_too_long() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1]))?;
+    let model = cluster.publish("m", Shape::of(1000))?;
+    let of_model = |id: u32| {
+        let mut it = rollout(&id.to_string(), json!({"nodes": ["n".repeat(10_000)]}));
+        it["model"] = json!(model.reference);
+        it
+    };
+    put_rollouts(&cluster, (0..300).map(of_model))?;
+    let (mut code, mut said) = (0, String::new());
+    wait_until("etcd answers", || {
+        (code, said) = outcome(&cluster, 0, &["prefetch", &model.reference, "--cancel"]).unwrap();
+        code == 0 || said.contains("than a fleet needs")
+    })?;
+    chainload_abilities::known_bug("S19i", "than a fleet needs", || assert!(code == 0, "{said}"));
+    Ok(())
+}
