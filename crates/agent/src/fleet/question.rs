@@ -21,16 +21,24 @@ pub enum Question {
     Enrol { node: String, domain: String, addr: SocketAddr },
 }
 
+/// Follows a `Command`, if its sender is registered in an etcd. Earlier builds ignore it.
+#[derive(Serialize, Deserialize)]
+struct CommandTrailer {
+    cluster_id_le: [u8; 8],
+}
+
 impl Question {
     /// With the id of its sender's etcd, if that follows.
     pub fn decode(bytes: &[u8]) -> Option<(Self, Option<u64>)> {
         let (question, rest) = postcard::take_from_bytes(bytes.get(..MAX_BYTES).unwrap_or(bytes)).ok()?;
-        Some((question, rest.try_into().ok().map(u64::from_le_bytes)))
+        let trailer = postcard::from_bytes::<CommandTrailer>(rest).ok();
+        Some((question, trailer.map(|it| u64::from_le_bytes(it.cluster_id_le))))
     }
 
-    /// Earlier builds ignore what follows a question.
     pub fn encode_with(&self, cluster_id: Option<u64>) -> Vec<u8> {
-        self.encode().into_iter().chain(cluster_id.into_iter().flat_map(u64::to_le_bytes)).collect()
+        let Some(id) = cluster_id else { return self.encode() };
+        let trailer = CommandTrailer { cluster_id_le: id.to_le_bytes() };
+        postcard::to_stdvec(&(self, trailer)).expect("a Vec takes any length")
     }
 
     pub fn encode(&self) -> Vec<u8> {

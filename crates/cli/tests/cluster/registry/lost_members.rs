@@ -77,6 +77,24 @@ fn an_agent_that_has_moved_to_another_etcd_neither_obeys_its_former_fleet_nor_co
 }
 
 #[test]
+fn an_agent_that_has_moved_to_a_registry_folder_does_not_obey_its_former_fleet() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
+    cluster.start_agents([0])?;
+    let before = start_with(&cluster, 1, &[])?;
+    await_keys(&cluster, "members", 2)?;
+    let model = held_by(&cluster, &[1])?;
+    drop(before);
+    let folder = tempfile::tempdir()?;
+    let _moved =
+        start_with(&cluster, 1, &[("--etcd", ""), ("--registry-dir", folder.path().to_str().unwrap())])?;
+    wait_until("both know where they are", || cluster.all().all(|node| is_connected(&cluster, node)))?;
+    evict_everywhere(&cluster, &model)?;
+    let is_kept = !cached(&cluster, 1, &model).is_null();
+    chainload_abilities::known_bug("T6f", "it obeyed", || assert!(is_kept, "it obeyed"));
+    Ok(())
+}
+
+#[test]
 fn a_silent_agent_fails_a_command_after_its_lease_too_but_one_that_has_left_does_not() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1, 1]))?;
     let model = held_by(&cluster, &[1])?;

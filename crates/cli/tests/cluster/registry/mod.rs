@@ -44,7 +44,9 @@ fn agent_with(cluster: &Cluster, node: NodeId, flags: &[(&str, &str)]) -> Comman
     let usual: Vec<_> = usual.get_args().skip(1).collect();
     let kept = usual.chunks(2).filter(|pair| flags.iter().all(|(name, _)| pair[0] != *name));
     let mut command = cluster.command();
-    command.arg("agent").args(kept.flatten()).args(flags.iter().flat_map(|(name, value)| [name, value]));
+    // An empty value leaves the flag out.
+    let given = flags.iter().filter(|(_, value)| !value.is_empty());
+    command.arg("agent").args(kept.flatten()).args(given.flat_map(|(name, value)| [name, value]));
     command
 }
 
