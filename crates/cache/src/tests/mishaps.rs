@@ -292,5 +292,5 @@ fn a_clock_that_was_set_back_during_a_load_costs_no_other_version_its_place() {
         let is_kept = idle.status(&node.open()).is_some();
         assert!(is_kept && has_birth_times, "it is evicted");
     };
-    chainload_abilities::known_bug("H6c", "it is evicted", || super::rot::block_on(test));
+    chainload_abilities::known_bug("L6g", "it is evicted", || super::rot::block_on(test));
 }
