@@ -12,7 +12,7 @@ use chainload_cache::{AdmitError, Fill, Placement, Priority, Request, SealError,
 use chainload_client::{ModelRef, Progress, Refusal, RefusalKind};
 use chainload_model::Manifest;
 use chainload_relay::Awaited;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{
     loader::Loader,
@@ -20,6 +20,9 @@ use super::{
 };
 
 const BETWEEN_SAMPLES: Duration = Duration::from_millis(200);
+/// A prefetch's rests double from the first to the longest, so a job that keeps evicting it wastes about 30 tries a day.
+const FIRST_REST: Duration = Duration::from_secs(30);
+const LONGEST_REST: Duration = Duration::from_secs(3600);
 
 /// One reader's or one rollout's wish for a version. It shows in status until it is dropped.
 pub struct Load {
@@ -82,11 +85,13 @@ impl Load {
             let needs_link = matches!(&other.step, Step::Manifest | Step::Filling(_));
             needs_link && other.priority == Priority::Reader && other.model.digest != self.model.digest
         };
+        let (mut has_yielded, mut rest) = (false, FIRST_REST);
         loop {
             let waiting_for = "the loads that readers wait for".into();
             self.enter(Step::Queued { total_bytes: manifest.total_bytes(), waiting_for });
             let _ = states.wait_for(|all| !all.values().any(is_rival)).await;
             let fill = self.admit(manifest.clone(), placement, false).await?;
+            let has_begun_again = has_yielded && fill.held_bytes() == 0;
             let rival_appears = async { drop(states.wait_for(|all| all.values().any(is_rival)).await) };
             tokio::select! {
                 // A reader may have come during admission, and fetches cannot be called back.
@@ -99,7 +104,25 @@ impl Load {
                 }
             }
             tracing::info!(model = %self.model.short(), "a prefetch yields to a reader");
+            has_yielded = true;
+            drop(fill);
+            // Or it and a job that comes and goes would evict each other in every gap.
+            if has_begun_again {
+                self.rest(rest, manifest.total_bytes()).await;
+                rest = (rest * 2).min(LONGEST_REST);
+            }
         }
+    }
+
+    /// Ends early if a reader asks for the version, since that one makes room for it.
+    async fn rest(&self, rest: Duration, total_bytes: u64) {
+        let seconds = rest.as_secs();
+        tracing::info!(model = %self.model.short(), seconds, "a prefetch rests, since readers keep undoing its work");
+        let waiting_for = format!("the end of a rest of {seconds} s, since readers keep undoing its work");
+        self.enter(Step::Queued { total_bytes, waiting_for });
+        let is_read =
+            |it: &LoadState| it.priority == Priority::Reader && it.model.digest == self.model.digest;
+        _ = timeout(rest, self.loader.table.watch().wait_for(|all| all.values().any(is_read))).await;
     }
 
     pub fn progress(&self) -> Progress {

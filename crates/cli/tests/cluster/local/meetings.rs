@@ -79,6 +79,28 @@ fn a_prefetch_that_has_joined_a_cancelled_readers_load_still_yields() -> Result<
 }
 
 #[test]
+fn a_prefetch_that_a_job_keeps_evicting_rests_and_is_staged_once_that_has_ended() -> Result<()> {
+    let host = Host::new()?;
+    let (job, staged) = (host.publish("job", &[45 * CHUNK])?, host.publish("staged", &[45 * CHUNK])?);
+    let _agent = host.agent(&["--max-storage-rate", "1MB"])?;
+    host.load(&job)?;
+    succeeds(host.command(&["prefetch", &staged, "--detach"]))?;
+    let evictions = || host.log().matches("evicted model=job@").count();
+    let is_resting = || host.log().contains("a prefetch rests");
+    let is_staged = || version(&host, &staged)["ready"] == true;
+    for round in 1..=6 {
+        wait_until("the prefetch takes the room", || evictions() >= round || is_resting())?;
+        // A busy machine may let the prefetch finish first, and then nothing is left to thrash.
+        if is_resting() || is_staged() {
+            break;
+        }
+        assert!(round < 6, "they evict each other");
+        host.load(&job)?;
+    }
+    wait_until("it is staged", is_staged)
+}
+
+#[test]
 fn turning_the_accelerator_on_and_off_leaves_no_link_that_leads_nowhere() -> Result<()> {
     let host = Host::new()?;
     let model = host.publish("a", &[CHUNK])?;
