@@ -1,5 +1,5 @@
-# H46. A reader that needs a prefetch's room waits for its reads, even under `--no-wait`
-Status: open
+# H46. A reader that needed a prefetch's room waited for its reads, even under `--no-wait`
+Status: fixed
 
 **How it showed.** Storage gave a node 100 kB/s. Beside a prefetch, `run --no-wait` of a version that was whole on its disk sat for 42 s, the time of one read. At 20 MB/s it took 0.5 s.
 
@@ -7,6 +7,10 @@ Status: open
 
 **Cause.** A prefetch that yields lets its fetches land, and each keeps its room. Admission takes that for a short wait, which `--no-wait` accepts.
 
-**Fix.** None tried. The relay could abort those fetches after a short grace.
+**Fix.** Once a reader has asked for that room for 3 s, the relay gives those fetches up (`relay/src/session/preemption.rs`), whether from storage, a lender or a peer. The same runs took 3.4 s.
+They are kept if a reader on the node wants that very version, since it needs their chunks.
 
-**Test.** `crates/cache/src/tests/admission.rs::a_reader_that_will_not_wait_is_not_held_by_the_slow_read_of_a_prefetch` is expected to fail.
+**Test.** In `crates/cli/tests/cluster/rollouts.rs`: `a_reader_does_not_wait_for_a_prefetchs_slow_read_of_storage`, which fails without the fix, and `a_reader_does_not_wait_for_a_prefetchs_slow_fetch_from_a_peer`.
+They replace an expected failure in the cache's tests, which had no relay to give anything up.
+
+**Cost.** A read that is given up counts as made, so its domain reads that chunk again, and may warn of that. `--no-wait` still waits those 3 s.

@@ -55,6 +55,8 @@ pub enum Event {
     Lent(ChunkId),
     /// Storage has refused that read, and sent none of it.
     NotLent(ChunkId),
+    /// The load has stopped, and the room of its fetches in flight is needed. Each is still answered.
+    Abandon,
 }
 
 /// Who is registered, most senior first. It may be stale, and nodes may disagree.

@@ -358,6 +358,7 @@ impl Node {
             Event::ManifestFailed(source, failure) => {
                 self.member.handle_manifest_failed(source, failure, lines)
             }
+            Event::Abandon => self.member.abandon(lines),
             Event::NewName => self.member.handle_new_name(),
             Event::LendingFailed(failure) => self.member.handle_lending_failed(failure, lines),
         }

@@ -151,6 +151,11 @@ impl Fill {
         }
     }
 
+    /// Changes again and again while a reader waits for this prefetch's space, even after the fill has been dropped.
+    pub fn preemptions(&self) -> Option<watch::Receiver<()>> {
+        self.preempted.clone()
+    }
+
     /// Readies a complete version for its readers, and gives its directory: exactly the version's files,
     /// read-only. One on disk is synced instead, and gives `None`.
     pub async fn seal(&self) -> Result<Option<PathBuf>, SealError> {

@@ -152,14 +152,3 @@ async fn a_prefetch_that_fits_passes_one_that_waits_for_a_lease_but_not_a_reader
     let _urgent = queue(&cache, big.request(Memory)).await;
     assert!(matches!(hurried(&last).await, Err(AdmitError::WouldWait(WaitingFor::Turn { ahead: 1, .. }))));
 }
-
-#[tokio::test]
-async fn a_reader_that_will_not_wait_is_not_held_by_the_slow_read_of_a_prefetch() {
-    let (node, [staged, wanted]) = (Node::new([ONE, 0, 0]), ["a", "b"].map(Model::new));
-    let cache = node.open();
-    let prefetch = Request { priority: Priority::Prefetch, ..staged.request(Placement::Memory) };
-    let _read = cache.admit(prefetch, |_| {}).await.unwrap().slot(0).unwrap();
-    let reader = cache.admit(Request { no_wait: true, ..wanted.request(Placement::Memory) }, |_| {});
-    let is_answered = tokio::time::timeout(std::time::Duration::from_secs(10), reader).await.is_ok();
-    chainload_abilities::known_bug("H46", "it waits", || assert!(is_answered, "it waits"));
-}

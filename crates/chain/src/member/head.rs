@@ -346,6 +346,13 @@ impl Head {
         lines.act(Action::Abort(Source::Storage));
     }
 
+    /// The same, with what lenders read for us.
+    pub fn abandon_all(&mut self, lines: &mut Lines) {
+        self.abandoned = self.windows().flat_map(Window::chunks).map(|(chunk, _)| chunk).collect();
+        lines.act(Action::Abort(Source::Storage));
+        self.abort_borrowing(|_| true, lines);
+    }
+
     pub fn has_abandoned(&self, chunk: ChunkId) -> bool {
         self.abandoned.contains(chunk)
     }

@@ -212,6 +212,13 @@ impl Member {
         }
     }
 
+    pub fn abandon(&mut self, lines: &mut Lines) {
+        if let Some(load) = self.load.as_mut().filter(|load| !load.is_running) {
+            load.downloader.abort_all(lines);
+            load.head.abandon_all(lines);
+        }
+    }
+
     pub fn handle_restored(&mut self, chunk: ChunkId, lines: &mut Lines) {
         if let Some(load) = self.load.as_mut().filter(|load| load.is_running) {
             load.backstop.handle_fetched(chunk, true, lines.now);

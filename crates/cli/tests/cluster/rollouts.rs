@@ -1,7 +1,7 @@
 //! `chainload prefetch`.
 
 use anyhow::Result;
-use chainload_lab::{Cluster, Fault, Model, NodeId, Registry, Shape, Spec, Tiers, wait_until};
+use chainload_lab::{Cluster, Fault, Model, NodeId, Rates, Registry, Shape, Spec, Tiers, wait_until};
 use serde_json::Value;
 
 use crate::{
@@ -181,4 +181,33 @@ fn a_rollout_that_cannot_succeed_says_why() -> Result<()> {
         assert!(String::from_utf8(output.stderr)?.contains(phrase));
     }
     Ok(())
+}
+
+/// A prefetch's one fetch is made to take 200 s, which is longer than a test waits. Then a reader needs its room.
+fn a_reader_displaces_a_slow_prefetch(nodes: usize, is_held: bool, fault: Fault) -> Result<()> {
+    let tiers = Tiers { ram: 5_000_000, disk: 20_000_000, ..Tiers::default() };
+    let rates = Rates { node: Some(4_000_000), storage_per_node: Some(4_000_000), ..Rates::default() };
+    let cluster = start_joined(Spec { tiers, rates, ..Spec::new(BINARY, &[nodes]) })?;
+    let shape = |bytes| Shape { files: 1, chunk_bytes: 4 << 20, ..Shape::of(bytes) };
+    let (wanted, staged) = (cluster.publish("a", shape(3_000_000))?, cluster.publish("b", shape(4_000_000))?);
+    printed(&cluster, 0, &["prefetch", &wanted.reference, "--tier", "disk"])?;
+    if is_held {
+        cluster.load(1, &staged)?.served()?;
+    }
+    let (slow, before) = (cluster.strike(fault, &[0])?, cluster.received_bytes(0));
+    printed(&cluster, 0, &["prefetch", &staged.reference, "--detach"])?;
+    wait_until("it is fetching", || cluster.received_bytes(0) > before + 50_000)?;
+    cluster.load_with(0, &wanted, &["--no-wait"])?.served()?;
+    slow.heal()?;
+    wait_until("the prefetch has carried on", || cluster.all().all(|node| is_ready(&cluster, node, &staged)))
+}
+
+#[test]
+fn a_reader_does_not_wait_for_a_prefetchs_slow_read_of_storage() -> Result<()> {
+    a_reader_displaces_a_slow_prefetch(1, false, Fault::SlowStorage(0.005))
+}
+
+#[test]
+fn a_reader_does_not_wait_for_a_prefetchs_slow_fetch_from_a_peer() -> Result<()> {
+    a_reader_displaces_a_slow_prefetch(2, true, Fault::Slow(0.005))
 }

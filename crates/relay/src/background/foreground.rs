@@ -36,6 +36,10 @@ impl Foreground {
         self.readers.swap_remove(at.expect("each reader has its entry"));
     }
 
+    pub fn has_reader(&self, version: Digest) -> bool {
+        self.readers.contains(&version)
+    }
+
     pub fn handle_request(&mut self, version: Digest, age: u8, now: Instant) {
         self.requested.retain(|_, it| now < it.at + INHERITED);
         let until = now + AGE_STEP * (u8::MAX - age).into();
@@ -45,7 +49,7 @@ impl Foreground {
 
     /// The age of our word of a reader, as we pass it on. `None` if the version is in the background.
     pub fn age(&self, version: Digest, now: Instant) -> Option<u8> {
-        if self.readers.contains(&version) {
+        if self.has_reader(version) {
             return Some(0);
         }
         let Requested { until, .. } = self.requested.get(&version).filter(|it| now < it.at + INHERITED)?;

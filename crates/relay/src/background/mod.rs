@@ -91,6 +91,11 @@ impl Background {
         Awaited { background: self.clone(), version }
     }
 
+    /// By a reader on this node.
+    pub fn is_awaited(&self, version: Digest) -> bool {
+        self.state.lock().foreground.has_reader(version)
+    }
+
     pub fn contains(&self, version: Digest) -> bool {
         self.urgency(version).is_none()
     }

@@ -64,11 +64,12 @@ struct Read {
 }
 
 impl Origin {
-    pub fn new(model: ModelRef, shared: Arc<Shared>) -> Self {
+    /// It can abort the reads that the `earlier` one has left in flight.
+    pub fn new(model: ModelRef, shared: Arc<Shared>, earlier: Option<Self>) -> Self {
         let (folder, has_erred, lenders, queued_bytes) = Default::default();
         let own =
             Reader { model, folder, has_erred, store: shared.store.clone(), lenders, queued_bytes, shared };
-        Self { own: own.into(), threads: Vec::new(), aborts: BTreeMap::new() }
+        Self { own: own.into(), threads: Vec::new(), aborts: earlier.map(|it| it.aborts).unwrap_or_default() }
     }
 
     pub fn abort(&self, source: Source) {

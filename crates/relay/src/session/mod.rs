@@ -6,6 +6,7 @@ pub mod hearing;
 pub mod input;
 pub mod job;
 pub mod order;
+mod preemption;
 mod waiters;
 
 use std::{
@@ -40,6 +41,7 @@ use crate::{
         hearing::{Heard, Hearing, SLICE, Stopwatch},
         input::{Inbox, Input},
         job::Job,
+        preemption::Preemption,
         waiters::Waiters,
     },
 };
@@ -125,6 +127,8 @@ struct Session {
     /// What the node was last told that we hold, and what has landed since.
     have: ChunkSet,
     waiters: Waiters,
+    /// Of the latest load, if that is a prefetch.
+    preemption: Option<Preemption>,
     model: Option<ModelRef>,
     origin: Option<Origin>,
     restorer: Option<Restorer>,
@@ -174,6 +178,7 @@ impl Session {
             manifest: None,
             have: ChunkSet::default(),
             waiters: Waiters::default(),
+            preemption: None,
             model: None,
             origin: None,
             restorer: None,
@@ -306,7 +311,8 @@ impl Session {
                 self.shared.troubles.confirm(model.digest);
                 self.shared.troubles.handle_new_load(model.digest);
                 self.model = Some(model.clone());
-                self.origin = Some(Origin::new(model, self.shared.clone()));
+                self.origin = Some(Origin::new(model, self.shared.clone(), self.origin.take()));
+                self.preemption = Preemption::of(&fill);
                 self.manifest = Some(fill.manifest().clone());
                 self.waiters.fills.push((fill, reply));
             }
@@ -520,6 +526,15 @@ impl Session {
     fn do_chores(&mut self, inputs: &mpsc::UnboundedReceiver<Input>) -> bool {
         let (shared, version) = (self.shared.clone(), self.status.version);
         self.pipes.retain(|_, pipe| !pipe.is_closed());
+        // A reader of this very version would only have to ask for the same chunks again.
+        let is_unwanted = self.waiters.fill().is_none() && !shared.background.is_awaited(version);
+        if is_unwanted && self.preemption.take_if(Preemption::is_overdue).is_some() {
+            tracing::info!(
+                version = version.short(),
+                "giving up a prefetch's fetches, since a reader needs their room"
+            );
+            self.tell(Event::Abandon);
+        }
         // Chunks also arrive by being copied from other versions.
         if !self.status.loading && shared.cache.held(version) != self.have {
             self.restock();
