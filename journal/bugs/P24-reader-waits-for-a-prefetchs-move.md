@@ -11,7 +11,7 @@ Status: partly fixed
 
 **Test.** In `crates/cache/src/tests/big_moves.rs`: `a_reader_that_fits_does_not_wait_for_a_prefetchs_demotion` fails without the fix.
 
-**Cost.** A reader still waits if something must be evicted for it, or if its own version is spread and [is moving up](L14a-version-evicted-for-itself.md).
+**Cost.** A reader still waits if something must be evicted for it, or if its own version is spread and [is moving up](L14a-version-evicted-for-itself.md): that is [P24a](P24a-evicting-reader-waits-for-a-move.md).
 
 **Still open.** A reader waits for its own version's promotion. It also waits for a demotion that `run --tier accel` began, since that reader is ahead of it in the queue, and must not lose the room that it is making.
 `a_reader_is_served_from_ram_while_a_prefetch_promotes_its_version` and `nor_for_a_demotion_that_a_reader_has_begun` are expected to fail.

@@ -401,8 +401,11 @@ impl<M: TierBackend> Ledger<M> {
     pub fn refresh(&mut self) {
         self.versions.values_mut().flat_map(|version| &mut version.entries).for_each(Entry::give_back_unused);
         // One at a time, since each decision rests on the replicas that remain.
-        for id in self.entries().map(|(_, entry)| entry.replica.id).collect::<Vec<_>>() {
-            if self.find(id).is_some_and(|(version, entry)| version.is_useless(entry)) {
+        let all =
+            Vec::from_iter(self.entries().map(|(version, entry)| (version.model.digest, entry.replica.id)));
+        for (digest, id) in all {
+            let Some(version) = self.versions.get(&digest) else { continue };
+            if version.entries.iter().any(|entry| entry.replica.id == id && version.is_useless(entry)) {
                 self.remove(id);
             }
         }

@@ -70,3 +70,23 @@ async fn nor_for_a_demotion_that_a_reader_has_begun() {
     let waits = !matches!(decisions[1], Decision::Enter(_));
     chainload_abilities::known_bug("P24", "it waits", || assert!(!waits, "it waits"));
 }
+
+#[tokio::test]
+async fn a_reader_that_must_evict_does_not_wait_for_a_prefetchs_demotion() {
+    let node = Node::new([BIG + BIG / 4, 2 * BIG + BIG / 4, 0]);
+    let (cache, [idle, old, new, wanted]) = (node.open(), ["idle", "old", "new", "wanted"].map(big));
+    pretend_to_load(&cache, &idle, Ram).await;
+    pretend_to_load(&cache, &old, Accel).await;
+    let poll = |request| {
+        let mut ledger = cache.ledger();
+        let mut ticket = Ticket::take(&mut ledger, vec![request]);
+        let decision = ticket.poll(&mut ledger, Duration::ZERO, |_, _| false);
+        ticket.leave(&mut ledger);
+        decision
+    };
+    let Decision::Demote(under_way) = poll(prefetch(&new)) else { panic!("nothing is demoted") };
+    poll(wanted.request(Memory));
+    let has_room = idle.status(&cache).is_none();
+    chainload_abilities::known_bug("P24a", "it waits", || assert!(has_room, "it waits"));
+    drop(under_way);
+}

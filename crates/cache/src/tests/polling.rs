@@ -7,7 +7,11 @@ use std::{
 };
 
 use super::rig::*;
-use crate::*;
+use crate::{
+    admission::ticket::Ticket,
+    ledger::{backend::TierBackend, layout::Sizes, version::Purpose},
+    *,
+};
 
 /// A hundred loads wait beside a hundred cached versions.
 async fn leaves_the_thread_free(priority: Priority, is_pinned: bool) -> bool {
@@ -51,4 +55,44 @@ async fn readers_that_wait_for_room_leave_the_thread_free() {
 #[tokio::test]
 async fn and_so_do_those_that_wait_for_an_unpin() {
     assert!(leaves_the_thread_free(Priority::Reader, true).await, "they take the thread");
+}
+
+/// How many times longer `work` takes beside 1,600 versions than beside 50. The least of many tries leaves out a busy machine.
+fn growth_of(work: impl Fn(&Cache)) -> f64 {
+    let node = Node::new([100 << 20, 0, 0]);
+    let (cache, mut claims, mut times) = (node.open(), Vec::new(), Vec::new());
+    for numbers in [0..50, 50..1600] {
+        for number in numbers {
+            let (model, mut ledger) = (Model::sized(&format!("small-{number}"), &[10]), cache.ledger());
+            let layout = Sizes::new(&model.manifest, ledger.tiers.granules()).all_in(Tier::Accel);
+            claims.push(ledger.reserve(&model.name, &model.manifest, layout, None).claim(Purpose::Reader));
+        }
+        let time = |_| {
+            let began = Instant::now();
+            work(&cache);
+            began.elapsed()
+        };
+        times.extend((0..100).map(time).min());
+    }
+    times[1].div_duration_f64(times[0])
+}
+
+#[tokio::test]
+async fn refreshing_the_ledger_is_not_quadratic_in_the_versions() {
+    let growth = growth_of(|cache| cache.ledger().refresh());
+    assert!(growth < 200.0, "32 times the versions take {growth:.0} times as long");
+}
+
+#[tokio::test]
+async fn a_load_costs_the_thread_no_more_beside_many_versions() {
+    let new = Model::sized("new", &[10]);
+    let growth = growth_of(|cache| {
+        let mut ledger = cache.ledger();
+        let mut ticket = Ticket::take(&mut ledger, vec![new.request(Placement::Memory)]);
+        ticket.poll(&mut ledger, Duration::ZERO, |_, _| false);
+        ticket.leave(&mut ledger);
+    });
+    chainload_abilities::known_bug("R16a", "times as long", || {
+        assert!(growth < 3.0, "{growth:.0} times as long")
+    });
 }
