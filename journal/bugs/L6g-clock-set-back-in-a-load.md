@@ -8,5 +8,7 @@ Status: open
 **Cause.** A file that was made after the last mark is taken for [a replacement of one that readers still hold](W14a-deleted-but-open.md). Only the two times say so.
 
 **Fix.** None yet. Without that rule a tier could pass its cap, which is worse. Recording each file's inode would do, and changes the format.
+An attempt dropped the rule wherever the marks were last written before they were made. The test then passed, but the attempt was not kept: it sees only a step that is longer than the whole load,
+and after such a step a file that root had really replaced would go uncharged.
 
 **Test.** `crates/cache/src/tests/mishaps.rs::a_clock_that_was_set_back_during_a_load_costs_no_other_version_its_place`, which is expected to fail.

@@ -4,9 +4,9 @@ use std::time::Instant;
 
 use anyhow::Result;
 use chainload_abilities::known_bug;
-use chainload_lab::{Cluster, Rates, Shape, Spec, wait_until};
+use chainload_lab::{Cluster, Fault, Rates, Shape, Spec, wait_until};
 
-use crate::{BINARY, MODEL_BYTES, all_served, cli::printed};
+use crate::{BINARY, MODEL_BYTES, all_served, cli::printed, rollouts::start_joined};
 
 const CAP: u64 = 2_000_000;
 
@@ -87,6 +87,19 @@ fn a_domain_that_loads_alone_has_the_whole_cap_on_storage() -> Result<()> {
     let (model, since) = (cluster.publish("m", shape)?, Instant::now());
     cluster.load(0, &model)?.served()?;
     assert!(since.elapsed().as_secs() < 70, "it had only an eighth");
+    Ok(())
+}
+
+#[test]
+fn planners_that_work_side_by_side_share_the_cap_on_storage() -> Result<()> {
+    // A pause leaves two planners for only 20 s. Cuts leave eight, for as long as a test likes.
+    let agent_args = vec!["--max-storage-rate=100000".into()];
+    let cluster = start_joined(Spec { agent_args, ..Spec::new(BINARY, &[1; 8]) })?;
+    let model = cluster.publish("m", Shape { files: 1, chunk_bytes: 50_000, ..Shape::of(1_000_000) })?;
+    let _cuts = cluster.all().map(|node| cluster.strike(Fault::Cut, &[node])).collect::<Result<Vec<_>>>()?;
+    let since = Instant::now();
+    all_served(&cluster.load_on(cluster.all(), &model)?)?;
+    known_bug("P7f", "beyond the cap", || assert!(since.elapsed().as_secs() >= 70, "beyond the cap"));
     Ok(())
 }
 
