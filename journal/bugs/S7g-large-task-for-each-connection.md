@@ -7,3 +7,4 @@ Status: fixed
 **Fix.** An errand is boxed.
 **Test.** `the_task_of_a_connection_is_small` in `relay/src/peers/server.rs`, which fails without the fix.
 **Cost.** One allocation for each errand.
+**Review,** by a tester. On a real agent, 8,000 idle streams took memory from 17 to 129 MB, against 876 MB before the fix.

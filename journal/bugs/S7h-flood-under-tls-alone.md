@@ -9,3 +9,4 @@ Status: partly fixed
 would stop only those who lack it, and change the handshake. A secret closes the gap.
 **Test.** In `crates/wire/tests/wire/flood.rs`, `under_tls_alone_a_member_that_has_called_before_outlasts_a_flood_from_many_addresses` fails without the fix. `under_tls_alone_so_does_a_members_first_call` is expected to fail.
 **Cost.** With no secret, a set of up to 65,536 addresses, and as many unfinished handshakes as with one.
+**Review,** by a tester. On real processes under TLS alone, 100 ms apart and beside 2,500 silent connections a second, a member that had called before finished three of three loads; on the earlier build it finished none. A member that started after the flood began failed all three, as is listed. With a secret too, all succeeded.

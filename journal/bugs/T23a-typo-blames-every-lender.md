@@ -7,3 +7,4 @@ Status: fixed
 **Fix.** Such a lender looks for the version's manifest, which has no name. If its store has that, it only logs the name. It stands down as before.
 **Test.** `crates/cli/tests/cluster/storage_trouble.rs::a_mistyped_name_is_not_blamed_on_the_storage_of_lenders`, which fails without the fix. The next test there shows that a mirror which lacks the version is still reported.
 **Cost.** A read of one byte for each errand whose record is missing. A mirror that has the manifest and not the record is reported only once its own node loads. The node on which the name was typed still reports missing files.
+**Review,** by a tester. With six real agents, a mistyped name set `storage_failing` only on the node where it was typed, and a load under the right name cleared it. Before the fix all six reported it, and five still did after that load.

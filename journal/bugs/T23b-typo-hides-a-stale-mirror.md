@@ -7,3 +7,4 @@ Status: fixed
 **Fix.** It keeps one for each version and fault, up to 16, and shows the latest that counts. Those that are not shown, or will pass, make room first.
 **Test.** `crates/cli/tests/cluster/storage_trouble.rs::a_mistyped_digest_does_not_hide_a_stale_mirror`, which fails without the fix, and a unit test in `relay/src/stats/trouble.rs`.
 **Cost.** None.
+**Review,** by a tester. On real processes, a node with a stale mirror stayed in TROUBLE, with its gauge at 1, after a digest was mistyped on another node. Before the fix the report vanished.
