@@ -25,6 +25,6 @@ The fixes' own tests and the simulator had passed each time. A fix here should n
 ## Not tried
 
 Kubernetes and systemd, Azure and GCS, a real bucket, failing writeback, and a planner with the secret that lies cleverly.
-These were suspected from reading, and not run: a write error that is lost with its inode before the sync; a member that reads an unpublished file in a published folder through a lender;
-and a flood of connections that displaces far members when there is TLS but no secret.
+These were suspected from reading, and not run: a write error that is lost with its inode before the sync; a member that reads an unpublished file in a published folder through a lender (since shown: [S21](bugs/S21-errands-for-unpublished-files.md));
+and a flood of connections that displaces far members when there is TLS but no secret (since shown: [S7h](bugs/S7h-flood-under-tls-alone.md)).
 `--nodes` takes only 64 KiB of names, and says so badly.

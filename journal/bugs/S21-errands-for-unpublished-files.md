@@ -1,12 +1,14 @@
-# S21. A member read files that were never published, through a lender
-Status: partly fixed
+# S21. A member reads files that were never published, through a lender
+Status: open
 
 **How it showed.** An errand names a file, a range and a hash, and the answer tells whether they match, so 256 guesses give a byte. A token that `--include` had left out was read in 0.7 s.
-If a version was published from the store's root, any file of the store could be. The false hashes also set `storage_failing`.
-**Found by** a tester who reviewed the network code, on real processes. It takes the secret.
-**Cause.** A lender had no manifest, and took the errand on trust.
-**Fix.** From the first errand that storage does not bear out, and until it restarts, a lender checks every errand against the version's manifest (`relay/src/origin/scrutiny.rs`). That covers the guesses in flight too.
-**What is left.** Until that first miss, each agent confirms right guesses, so a member can test one guess on each: across a large fleet, that is a few bytes. Until then an errand's length is also the caller's word, up to 256 MiB.
-Checking from the start would close both. But every lender would then read every version's manifest before its first chunk, up to 18 MB for 640 GB, and that was not measured on a fleet.
-**Test.** In `crates/relay/src/tests/lenders.rs`, `a_file_that_was_not_published_cannot_be_read_by_guessing` fails without the fix. `not_even_a_first_guess_at_such_a_file_is_confirmed` is expected to fail.
-**Cost.** None while storage is sound. An agent that has met a false errand, or a file that was gone or changed, reads the manifest of each version that it lends, and lends none whose manifest it cannot read. It keeps 8 bytes a chunk, for 16 versions.
+If a version was published from the store's root, any file of the store can be; by reading, so can an `hf://` or `oci://` path within `--sources`, with the agent's logins.
+The length is the caller's word too, up to 256 MiB: one address took an agent from 14 to 291 MB. A false hash, or one errand for a made-up version, sets `storage_failing` on a healthy agent.
+**Found by** testers of the network code, on real processes. It takes the secret.
+**Cause.** A lender has no manifest, and takes the errand on trust. A version's record names neither its files nor its chunk size. A made-up version looks like a real one that a mirror lacks, which must be reported ([T23a](T23a-typo-blames-every-lender.md)).
+**Fix.** Tried, and undone. From the first errand that storage did not bear out, a lender checked every errand against the manifest, which it read from its own storage. That stopped all but the first guess.
+But one load of a version whose files were deleted turned the check on in every idle agent, and sound loads then slowed or failed with no attacker: see the review.
+Not tried: taking the manifest from the borrower, as its digest proves it, and refusing errands until it has come. Each lender would then fetch up to 18 MB before its first chunk.
+**Test.** In `crates/relay/src/tests/lenders.rs`, these are expected to fail: `a_file_that_was_not_published_cannot_be_read_by_guessing`, `an_errand_for_more_than_a_chunk_is_refused`,
+`a_false_hash_is_not_blamed_on_storage` and `a_made_up_version_is_not_blamed_on_storage`.
+**Review,** by a tester, of the fix that was undone. On real processes, guessing at unpublished files got nothing, also with 256 guesses in flight on six fresh agents, and loads still succeeded where each node had a different file or a stale one. But one request for a version whose files were deleted turns the check on in every idle agent, and plain loads then suffer: beside one slow lender a sound load took 69 s instead of 8, one version waited 50 s behind another's manifest, and 24 versions at once read manifests 215 times instead of 24. A load that needed a lender with a missing or damaged manifest failed, where the earlier build finished, and a member's errand for a made-up version still sets `storage_failing`.

@@ -45,7 +45,6 @@ use crate::{
     origin::{
         lending,
         precheck::{self, Precheck},
-        scrutiny::Scrutiny,
     },
     peers::{allowance::Allowances, loose::LooseManifests, server, serving::Serving},
     session::{
@@ -123,7 +122,6 @@ struct Shared {
     serving: Serving,
     lending_bytes: Semaphore,
     precheck: Precheck,
-    scrutiny: Scrutiny,
     counters: Arc<Counters>,
     departure: Departure,
     troubles: Troubles,
@@ -164,7 +162,6 @@ impl Relay {
             serving: Serving::default(),
             lending_bytes: Semaphore::new(2 * lending::BUFFER_BYTES as usize),
             precheck: Precheck::new(),
-            scrutiny: Scrutiny::default(),
             counters,
             departure: Departure::default(),
             link,

@@ -1,5 +1,5 @@
 //! An idle agent lends its link to storage: it reads a chunk, verifies it, passes it on and forgets
-//! it. It needs no room in any tier, nothing from the borrower's view of storage, and as a rule no manifest.
+//! it. It needs no manifest and no room in any tier, and nothing from the borrower's view of storage.
 
 use std::{
     collections::VecDeque,
@@ -21,7 +21,7 @@ use crate::{
     Count, Shared,
     background::Pacer,
     coding::{self, Content, Decoder},
-    origin::{names, precheck::PATIENCE, scrutiny, storage::Attempt},
+    origin::{names, precheck::PATIENCE, storage::Attempt},
     peers::{
         alarm::Alarm,
         allowance::{Share, Use},
@@ -203,8 +203,6 @@ pub async fn lend(
                 (model.clone(), shared.precheck.run(check).await.ok_or(None)?)
             }
         };
-        let claim = (file.as_str(), offset, len, hash);
-        scrutiny::check(&model, id, claim, shared).await?;
         let path = known.1.path_of(&file);
         let size = len.min(BUFFER_BYTES);
         // Frozen borrowers may hold all the room for minutes. Nothing has been read yet, so refusing costs no second read.
@@ -220,21 +218,13 @@ pub async fn lend(
         let read = shared.store.read(&path, offset, len).await;
         let is_refused = read.is_err();
         let is_down = read.as_ref().is_err_and(|error| !error.is_permanent());
-        let give_up = || {
+        let failed = |error| {
             if is_refused {
                 session::send(shared, attempt.version, Input::Event(Event::NotLent(id)));
             }
-        };
-        let failed = |error| {
-            give_up();
             attempt.failed(&error)
         };
-        let read = read.map(|it| VerifiedChunk::check(it, hash));
-        if !is_down && !matches!(read, Ok(Ok(_))) {
-            shared.scrutiny.handle_miss();
-        }
-        scrutiny::check(&model, id, claim, shared).await.inspect_err(|_| give_up())?;
-        let chunk = match read {
+        let chunk = match read.map(|it| VerifiedChunk::check(it, hash)) {
             Ok(Ok(chunk)) => chunk,
             Err(error) if is_down => return Err(failed(error)),
             bad => {

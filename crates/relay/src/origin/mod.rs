@@ -4,6 +4,5 @@ pub mod lending;
 pub mod names;
 pub mod precheck;
 pub mod restorer;
-pub mod scrutiny;
 pub mod storage;
 mod whereabouts;

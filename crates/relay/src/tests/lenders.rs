@@ -1,7 +1,8 @@
-//! A lender whose stream stalls in the middle of a chunk, or that has no room.
+//! A lender whose stream stalls in the middle of a chunk, that has no room, or that is sent false errands.
 
 use std::{sync::Arc, time::Duration};
 
+use chainload_abilities::known_bug;
 use chainload_cache::{Placement, Priority, Request};
 use chainload_chain::{Outcome, Source};
 use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
@@ -15,7 +16,7 @@ use tokio::{
 
 use super::{listener, relay};
 use crate::{
-    Hello,
+    Hello, Shared,
     origin::lending::{BUFFER_BYTES, Lenders, Reply},
     peers::allowance::Use,
     session::job::Job,
@@ -107,46 +108,91 @@ async fn a_lender_whose_room_is_held_by_frozen_borrowers_refuses_an_errand() {
     timeout(Duration::from_secs(60), async { while !matches!(ask().await, Reply::Read) {} }).await.unwrap();
 }
 
-/// Asks a new lender for each in turn, as the whole of a file. Of those, only "a" was published.
-async fn is_lent<const N: usize>(errands: [(&str, &[u8; 4]); N]) -> [bool; N] {
-    let (dir, store) = (TempDir::new().unwrap(), TempDir::new().unwrap());
-    std::fs::write(store.path().join("a"), b"lent").unwrap();
-    std::fs::write(store.path().join("token"), b"1234").unwrap();
-    let relay = super::relay_with_store(dir.path(), store.path());
-    relay.store.publish("a", "m", &Default::default(), 4, |_, _| {}).await.unwrap();
-    let files = vec![FileEntry { path: "a".into(), size: 4 }];
-    let digest = Manifest::new(4, files, vec![Digest::of(b"lent")]).unwrap().digest();
-    let model = ModelRef { name: "m".into(), digest };
-    let mut line = relay.call(relay.me, &Hello::Lend).await.unwrap();
-    let mut ask = async |file: &str, bytes: &[u8; 4]| {
-        let errand = (&model, file, 0u32, 0u64, 4u32, Digest::of(bytes), false, false, relay.me);
-        frame::write(&mut line, &errand).await.unwrap();
+/// A lender, and a member's line to it. Of its store only "a" is published, in chunks of 4 bytes.
+struct Lender {
+    relay: Arc<Shared>,
+    line: Connection,
+    model: ModelRef,
+    _dirs: [TempDir; 2],
+}
+
+impl Lender {
+    async fn new() -> Self {
+        let (dir, store) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        std::fs::write(store.path().join("a"), b"lentlent").unwrap();
+        std::fs::write(store.path().join("token"), b"1234").unwrap();
+        let relay = super::relay_with_store(dir.path(), store.path());
+        relay.store.publish("a", "m", &Default::default(), 4, |_, _| {}).await.unwrap();
+        let files = vec![FileEntry { path: "a".into(), size: 8 }];
+        let digest = Manifest::new(4, files, vec![Digest::of(b"lent"); 2]).unwrap().digest();
+        let line = relay.call(relay.me, &Hello::Lend).await.unwrap();
+        Self { relay, line, model: ModelRef { name: "m".into(), digest }, _dirs: [dir, store] }
+    }
+
+    /// Whether it confirms that the file has these bytes there.
+    async fn guess(&mut self, file: &str, offset: u64, bytes: &[u8]) -> bool {
+        // On a busy machine the store may be late, until the line knows where the version lies.
+        let model = self.model.clone();
+        let true_errand = async { while !self.ask(&model, "a", 0, b"lent").await {} };
+        timeout(Duration::from_secs(60), true_errand).await.unwrap();
+        self.ask(&model, file, offset, bytes).await
+    }
+
+    async fn ask(&mut self, model: &ModelRef, file: &str, offset: u64, bytes: &[u8]) -> bool {
+        let (len, hash) = (bytes.len() as u32, Digest::of(bytes));
+        let errand = (model, file, 0u32, offset, len, hash, false, false, self.relay.me);
+        frame::write(&mut self.line, &errand).await.unwrap();
         loop {
-            match frame::read(&mut line, 16).await.unwrap() {
+            match frame::read(&mut self.line, 16).await.unwrap() {
                 Reply::StillReading => {}
                 Reply::Failed => return false,
-                Reply::Read | Reply::ReadCoded => return line.read_u32().await.is_ok(),
+                Reply::Read | Reply::ReadCoded => {
+                    return self.line.read_exact(&mut bytes.to_vec()).await.is_ok();
+                }
             }
         }
-    };
-    let mut answers = [false; N];
-    for (answer, (file, bytes)) in answers.iter_mut().zip(errands) {
-        // On a busy machine the store may be late, until the line knows where the version lies.
-        timeout(Duration::from_secs(60), async { while !ask("a", b"lent").await {} }).await.unwrap();
-        *answer = ask(file, bytes).await;
     }
-    answers
 }
 
 #[tokio::test]
 async fn a_file_that_was_not_published_cannot_be_read_by_guessing() {
-    for miss in [("token", b"0000"), ("absent", b"0000")] {
-        assert_eq!(is_lent([miss, ("token", b"1234"), ("a", b"lent")]).await, [false, false, true]);
+    let (mut lender, mut read) = (Lender::new().await, String::new());
+    for offset in 0..4 {
+        for digit in b'0'..=b'9' {
+            if lender.guess("token", offset, &[digit]).await {
+                read.push(digit.into());
+            }
+        }
     }
+    known_bug("S21", "it read 1234", || assert!(read.is_empty(), "it read {read}"));
 }
 
 #[tokio::test]
-async fn not_even_a_first_guess_at_such_a_file_is_confirmed() {
-    let [is_lent] = is_lent([("token", b"1234")]).await;
-    chainload_abilities::known_bug("S21", "it is confirmed", || assert!(!is_lent, "it is confirmed"));
+async fn an_errand_for_more_than_a_chunk_is_refused() {
+    let is_lent = Lender::new().await.guess("a", 0, b"lentlent").await;
+    known_bug("S21", "it is lent", || assert!(!is_lent, "it is lent"));
+}
+
+#[tokio::test]
+async fn a_false_hash_is_not_blamed_on_storage() {
+    let mut lender = Lender::new().await;
+    assert!(!lender.guess("a", 0, b"lies").await);
+    let trouble = lender.relay.troubles.storage();
+    known_bug("S21", "WrongBytes", || assert!(trouble.is_none(), "{trouble:?}"));
+}
+
+#[tokio::test]
+async fn a_made_up_version_is_not_blamed_on_storage() {
+    let mut lender = Lender::new().await;
+    let made_up = ModelRef { name: "x".into(), digest: Digest::of(b"made up") };
+    assert!(!lender.ask(&made_up, "a", 0, b"lent").await);
+    // The look at storage may outlast the errand.
+    let blame = async {
+        while lender.relay.troubles.storage().is_none() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    _ = timeout(Duration::from_secs(60), blame).await;
+    let trouble = lender.relay.troubles.storage();
+    known_bug("S21", "Missing", || assert!(trouble.is_none(), "{trouble:?}"));
 }
