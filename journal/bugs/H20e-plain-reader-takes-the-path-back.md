@@ -3,6 +3,7 @@ Status: open
 
 **How it showed.** `run A --with x=X` was given A's copy in RAM, and waited for X. Meanwhile `--tier accel` moved A up. When X arrived, A's path went back to RAM, under the other reader.
 If A is pinned, the copy in the accelerator is then dropped; before [H20d](H20d-killed-before-the-link.md) the path was lost instead. The bytes are right throughout, and the version stays whole.
+If A is not pinned, the copy in RAM goes when its readers have ended, and there is no path until the next `run`.
 
 **Found by.** A tester of admission, on real processes.
 

@@ -16,5 +16,6 @@ On a debug agent on a busy machine, with 60 readers waiting beside 100 versions,
 
 **Cost.** Beside many cached versions, the first in line notices room up to 200 ms late. If many wait too, one that could pass them in the other tier, or whose drain has ended, may be up to 20 s late.
 Each change at the head of the line still costs a poll by all, and a load that waits for another of its own version polls as before.
+While 200 readers arrive at once, a cached `run` still takes 16 to 19 s.
 
 **Review,** by a tester. On a real agent with 100 to 300 cached versions and 20 to 200 waiting readers, none was starved or stuck through a lease's end, an unpin, a pause of the agent or a drain (33 s on both builds). Beside a standing line of 200, a cached `run` mostly took under 0.1 s, against 15 s before. While 200 arrive at once it still takes 16 to 19 s, as before.
