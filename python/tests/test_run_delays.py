@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from contextlib import suppress
 
 import pytest
@@ -187,7 +188,11 @@ def test_a_slow_copy_of_a_compile_cache_goes_on_until_the_timeout(cluster, count
         place,
         f"--timeout={timeout}",
     ]
+    began = time.monotonic()
     agent.command("run", ref, *flags, "--", "true", env=os.environ | {"LD_PRELOAD": str(library)}, check=True)
     assert {it.name: it.read_bytes() for it in place.iterdir() if it.is_file()} == (
         files if is_copied else {}
     )
+    if is_copied:
+        with known_bug("H39c", "the model is held up"):
+            assert time.monotonic() - began < 6, "the model is held up"
