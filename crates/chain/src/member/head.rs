@@ -145,9 +145,10 @@ impl Head {
     }
 
     /// Whether other loads hang on a chunk that we may well read yet, since our storage was working a moment ago.
+    /// Said for one second in four: that keeps putting the inquiry off, and lenders' turns move on in between.
     pub fn may_pass_check(&self, needs: &Needs, now: Time) -> bool {
         self.checked.is_some_and(|chunk| !needs.have.contains(chunk))
-            && self.read_at.is_some_and(|at| now < at + OUTAGE)
+            && self.read_at.is_some_and(|at| now < at + OUTAGE && (now - at).as_secs() % 4 == 2)
     }
 
     /// Returns all that we have not claimed.

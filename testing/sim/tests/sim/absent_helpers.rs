@@ -53,6 +53,21 @@ fn a_refused_load_waits_for_lenders_whose_mate_is_unplugged() {
 }
 
 #[test]
+fn a_refused_load_waits_for_a_successor_although_another_host_has_long_been_absent() {
+    let mut scenario = refused(&[2, 1, 3], &[0], 1.0).at(0.9, strike(2, Fault::Cut(Cut::Both)));
+    // The load takes half a minute.
+    scenario.models[0].bytes *= 20;
+    scenario.fleet.link = 700e3;
+    for host in [1, 3] {
+        scenario =
+            scenario.at(25.0, strike(host, Fault::Cut(Cut::Both))).at(25.0, strike(host, Fault::NoEtcd));
+    }
+    for report in play(scenario) {
+        assert!(report.failed_loads == 0 && report.waits.len() == 1, "not served: {report}");
+    }
+}
+
+#[test]
 fn a_load_that_nobody_can_supply_waits_only_for_the_absent_and_not_for_long() {
     let assert_fails_within = |seconds, others: &[Step]| {
         let scenario = racks(&[2, 2]).at(0.0, for_seconds(1.0 + seconds, Who::All, Fault::Denied));

@@ -141,3 +141,14 @@ fn a_load_without_a_manifest_fails_although_mates_retry_it_beside_silent_lenders
     assert_fails(alone);
     assert_fails(retried);
 }
+
+#[test]
+fn lenders_take_turns_while_a_reader_that_has_lost_its_storage_is_waited_for() {
+    let mut scenario = racks(&[2, 8]).at(0.0, lasting([0], Fault::Denied));
+    scenario.models[0] = Model { bytes: 4_000_000, files: 1, chunk_bytes: 1_000_000 };
+    scenario.fleet.readers = 4;
+    let scenario = scenario.at(0.0, lasting(1..9, Fault::ChunkErrors(3)));
+    for report in play(scenario.at(0.1, Step::Load(Who::Rack(0), 0))) {
+        assert!(report.waits.len() == 2 && report.slowest(true) < 20.0, "{report}");
+    }
+}

@@ -51,11 +51,13 @@ pub struct Inquiry {
     checked: Option<Time>,
     /// How long it has been missing. Neither counts the time in which the clocks stood still.
     waited: Time,
-    /// How long the absent have been waited for, in all inquiries. A load that outlasts one must not wait again.
+    /// How long the absent have been waited for, in all inquiries since the fleet last held more than ever.
+    /// A load that outlasts one must not wait again.
     awaited: Time,
     polled: Time,
     /// How many chunks the fleet held when last asked.
     held: u64,
+    most_held: u64,
     quiet_until: Time,
 }
 
@@ -69,6 +71,9 @@ impl Inquiry {
     pub fn note_held(&mut self, held: u64) {
         if mem::replace(&mut self.held, held) < held {
             self.put_off();
+        }
+        if self.most_held < held {
+            (self.most_held, self.awaited) = (held, Time::ZERO);
         }
     }
 
