@@ -11,10 +11,12 @@ We tried beginning no fetch across an uplink while another had taken 10 s. Of 2,
 A cure needs one queue for a whole domain and all its versions. The backstop of P1 bounds the wait. What the outside check's `calm-uneven` showed was [P12c](P12c-slow-link-begins-again.md).
 It can also pass on ordinary links. Another domain's node accepts no calls, while pauses keep changing the route (`lopsided` 8159124). A node that keeps pausing is among others that are mute (`lopsided` 20071187).
 A node that is denied storage and cut off takes 62 s to fail (`views` 20004371).
+A load that storage refuses has taken 85 s to fail, if two corrupt mates each alone hold some chunks (`views` 1928). They merge and part every 22 s, and each time the count of their quarantines begins again.
+That took up to 60 s before the fix of [R13](R13-mate-of-a-corrupt-planner.md). Counting by address mended that seed, but was tried on no other, and is not kept.
 A fast node can wait a minute for a chunk that a mate at 25 kB/s has read, if other slow mates or versions share that link. Promise 5 forbids it a read.
-No cure was tried for these. [P12a](P12a-accusers-come-one-by-one.md), [P12b](P12b-pausing-mate-that-accepts-no-calls.md) and [P12d](P12d-grant-lies-unread.md) are relatives.
+No cure was tried for the others. [P12a](P12a-accusers-come-one-by-one.md), [P12b](P12b-pausing-mate-that-accepts-no-calls.md) and [P12d](P12d-grant-lies-unread.md) are relatives.
 **Test.** `testing/sim/tests/sim/stalls.rs::a_rack_reads_for_itself_what_lies_with_a_far_slower_node_of_another` and that seed, which fail without the fix.
-`testing/sim/tests/sim/seeds.rs::no_seed_goes_a_minute_without_a_chunk` is expected to fail.
+`testing/sim/tests/sim/seeds.rs::no_seed_goes_a_minute_without_a_chunk` and `takes_over_a_minute_to_fail_beside_two_corrupt_mates` are expected to fail.
 **Cost.** Up to one more read of such a chunk in each other domain. After a failure, storage that takes half a minute over a chunk is read by those who wait.
 
 **Review.** The `tenth` family still allows 240 s without a chunk, and every other one 60. The later fixes were only read. In 100,000 fresh `lopsided` seeds, three more loads went a minute without a chunk, on ordinary links:

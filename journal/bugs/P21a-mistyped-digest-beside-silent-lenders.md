@@ -11,3 +11,4 @@ The planner does not disregard such reports, since that would also cut off a lar
 **Test.** `testing/sim/tests/sim/lenders.rs::a_load_without_a_manifest_fails_although_mates_retry_it_beside_silent_lenders`, which fails without the fix. There storage denies the loaders the manifest.
 On real processes, the load beside three retrying mates now fails after 15 s.
 **Cost.** Each node that joins in can still hold the others up once, for 10 to 20 s. A load that is retried at once gives lenders the shorter turns of [P8g](P8g-slow-lender-after-a-silent-one.md).
+**Review,** by a tester. On real processes, a mistyped digest beside two silent lenders and three retrying mates failed after 22 and 32 s, where the earlier build was still waiting at 90. Loads that followed cancelled ones beside a slow lender were served about as often as before. On both builds, one that begins just as a silent lender has failed can exit with 65 after 2 to 4 s, although that lender has recovered.

@@ -13,3 +13,4 @@ Behind 1,000 the first read comes after 7 s, and behind 1,100 after 8.5. A mate 
 that could pass only with the fixes first proposed. `silent_seniors_do_not_delay_a_cold_load` is expected to fail.
 On real processes, the loads of 16 s now take under 2 s, and read one copy.
 **Cost.** In such a domain, each older live agent calls every dead member too.
+**Review,** by a tester. Behind 1,100 dead seniors, loads on real agents that took 16 to 18 s took 2 to 5, no domain read a chunk twice, and the agents went idle afterwards. On both builds, another domain still reads a copy of its own if only the oldest live agent behind 1,000 dead ones holds the version. By reading, the new test is stricter than the one it replaced: it plays whole nodes, with refusing and with silent seniors, and checks the source of the first fetch and its time.

@@ -105,3 +105,15 @@ fn the_only_mate_of_a_corrupt_planner_is_fed_by_the_other_rack() {
         |host| scenario.clone().at(0.1, LOAD_ALL).at(0.6, for_good(Who::Host(host), Fault::Corrupt(1.0)));
     [4, 5].into_iter().for_each(|host| assert_copies_at_most(1.5, corrupt(host)));
 }
+
+#[test]
+fn the_only_mate_of_a_corrupt_fleet_planner_is_fed_by_the_other_rack() {
+    let mut fleet = Fleet::larkspur(vec![2, 2], 1.0);
+    (fleet.link, fleet.uplink, fleet.storage, fleet.storage_per_node) = (4e6, 40e6, 100e6, 1e6);
+    fleet.latency += ms(40);
+    let scenario = Scenario::new(fleet, Model { bytes: 8_000_000, files: 7, chunk_bytes: 64 << 10 });
+    let corrupt =
+        |host| scenario.clone().at(0.1, LOAD_ALL).at(0.6, for_good(Who::Host(host), Fault::Corrupt(1.0)));
+    let most = (0..4).flat_map(|host| play(corrupt(host))).map(|it| it.storage_copies).fold(0.0, f64::max);
+    known_bug("R13", "copies are read", || assert!(most <= 1.5, "{most} copies are read"));
+}

@@ -159,6 +159,11 @@ mod no_fresh_seed {
     }
 
     #[test]
+    fn takes_over_a_minute_to_fail_beside_two_corrupt_mates() {
+        expect_failure("P12", "promise 4 broken", Views, 1928);
+    }
+
+    #[test]
     fn reads_a_chunk_twice_after_a_false_fall() {
         expect_failure("R1", "proof: Fallen", Tenth, 20_007_653);
         expect_failure("R1", "all but stopped", Tenth, 22_003_935);
