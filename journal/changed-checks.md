@@ -294,3 +294,14 @@ Each failed once at a load of 170. No assertion or limit changed. These notes ar
 
 The other 28 files of tests and rigs that lost lines between 5fb41bb and 3fa21757 were read, and no limit was loosened. Most changes follow a new field or argument, and three are stricter: a listing may not read `/proc/locks` at all, one scene of R12 is no longer excused, and an evicted copy may not come back. One check was lost. [W2s](bugs/W2s-python-sees-the-links.md) rightly replaced the only test of `os.readlink` on a late file, but the new one does not call it, and all of `test_patience.py` passed with that stand-in turned off.
 It calls it again now, and fails without it.
+
+## Checks that changed after 3ff2a59
+
+Each was read by a tester who had not written it. The bugs' files have their words.
+
+| check | verdict |
+| --- | --- |
+| The simulator's rule of keeping quiet | The same for one version, and **looser for several,** since each now has its own allowance. `uneven` 22002152 and 24004573 pass by that alone. In the second, 1,115 of the 1,120 messages were offers, none repeated, and all had been held to the smallest version's allowance. |
+| The tests of L8m, L8n, L8o, L10d, S19g and S19i | As strict, or stricter. |
+| The tests of W5c and P15b, which are expected to fail | They took any failure for the known one. They no longer do. |
+| S21's four, which replace two | Sound. |

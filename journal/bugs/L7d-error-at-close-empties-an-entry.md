@@ -13,3 +13,5 @@ the caller syncs the folders, and a draft's number is random, so that a clash co
 **Test.** `python/tests/sources/test_umasks.py::test_a_write_that_fails_at_close_leaves_the_old_entry`, which fails without the fix.
 
 **Cost.** None.
+
+**Review,** by a tester. On a mount that fails at `close`, the manifest, record and tag all stayed and the command exited with 1. None of 534 confirmed publishes, nor a tag, was lost in 32 power cuts on ext4 and btrfs, and rclone with `--vfs-write-back=0s` loses a renamed file as often for a plain script, so that is its own fault. Found a regression of the new write: if the disk fails just after the rename and the file system goes read-only, `fsync`'s EROFS is ignored, so `tag` and `publish` exit with 0 and the entry is lost, where the earlier build exited with 77.

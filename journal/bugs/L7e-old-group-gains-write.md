@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `python/tests/sources/test_umasks.py::test_the_old_group_does_not_get_the_new_groups_right_to_write`, which fails without the fix.
 
 **Cost.** Such a group loses that right even if it had it. `publish` and `tag` need it only on the folder.
+
+**Review,** by a tester. Replaced a tag in 120 combinations of old mode, ACL, umask and membership. Nobody gained a right that neither the old file nor a new one gave, and no reader was lost when the publisher was in the old group.

@@ -12,3 +12,4 @@ Not tried: taking the manifest from the borrower, as its digest proves it, and r
 **Test.** In `crates/relay/src/tests/lenders.rs`, these are expected to fail: `a_file_that_was_not_published_cannot_be_read_by_guessing`, `an_errand_for_more_than_a_chunk_is_refused`,
 `a_false_hash_is_not_blamed_on_storage` and `a_made_up_version_is_not_blamed_on_storage`.
 **Review,** by a tester, of the fix that was undone. On real processes, guessing at unpublished files got nothing, also with 256 guesses in flight on six fresh agents, and loads still succeeded where each node had a different file or a stale one. But one request for a version whose files were deleted turns the check on in every idle agent, and plain loads then suffer: beside one slow lender a sound load took 69 s instead of 8, one version waited 50 s behind another's manifest, and 24 versions at once read manifests 215 times instead of 24. A load that needed a lender with a missing or damaged manifest failed, where the earlier build finished, and a member's errand for a made-up version still sets `storage_failing`.
+**Review,** by a tester. By reading, the undoing is the exact inverse of the fix in the relay's code, and leaves nothing of it. The four tests that are expected to fail each name their symptom, so another failure is not hidden, and three first show that a true errand is served. They were not run for this review.

@@ -11,3 +11,4 @@ Status: partly fixed
 To refuse where one is missing would put an agent that has lost etcd out of its own fleet's reach. Only separate secrets keep fleets apart then.
 `an_agent_that_has_moved_to_a_registry_folder_does_not_obey_its_former_fleet` is expected to fail.
 **Review,** by a tester. After a move, each fleet's commands were refused by the other, and the documented `etcdctl del` mended the former fleet at once. No command was refused as another etcd's, or wrongly confirmed, after etcd was emptied, restored (with the same or a new cluster id) or rebuilt, also with a paused agent; earlier builds and this one obeyed each other. A node that is restarted with no registry, or with a `--registry-dir`, still obeys its former fleet, and by reading so does one where either end is an earlier build.
+**Review,** by a tester. With the id as a type of its own, a moved node and its former fleet still refused each other's commands on real agents, and this build and the one before obeyed each other. By reading, the bytes are the same, and the snapshot now sees their type, though not that they follow a command.

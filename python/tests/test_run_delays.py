@@ -106,7 +106,8 @@ def test_a_model_that_is_leased_starts_though_the_agent_fails_while_its_cache_is
     with suppress(subprocess.TimeoutExpired):
         run.wait(25)
     with known_bug("W5c", "it waits"):
-        assert run.poll() == 0, "it waits"
+        assert run.poll() is not None, "it waits"
+        assert (run.returncode, run.stdout.read()) == (0, "weights")
 
 
 @pytest.mark.parametrize("is_mapped", [False, True])

@@ -204,13 +204,13 @@ def borrow(cluster, fault):
         wait_until(lambda: agent.command("status").stdout.startswith("2 nodes"))
         run = agent.command("run", ref, "--timeout=60", "--", "cat", "{}/w")
         ended.set()
-    return run.stdout or f"exit code {run.returncode}"
+    return f"exit code {run.returncode}" if run.returncode else run.stdout
 
 
 @pytest.mark.parametrize("fault", [503, "hang"])
 def test_a_lender_turns_to_another_place_if_the_newest_is_down(cluster, fault):
     outcome = borrow(cluster, {"/new/w": fault}.get)
-    with known_bug("P15b", "exit code"):
+    with known_bug("P15b", "exit code 65"):
         assert outcome == "weights", outcome
 
 

@@ -100,6 +100,29 @@ int close(int fd) {
 """
 
 
+# Runs a command as on a disk that has failed, so that its file system has turned read-only.
+FAILING_SYNC = r"""
+#include <errno.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int main(int argc, char **argv) {
+    struct sock_filter rules[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_fsync, 0, 1),
+        BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | EROFS),
+        BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+    };
+    struct sock_fprog filter = {4, rules};
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter)) return 99;
+    return execvp(argv[1], argv + 1);
+}
+"""
+
+
 @pytest.mark.parametrize("folder", ["manifests", "versions", "tags"])
 def test_a_write_that_fails_at_close_leaves_the_old_entry(cluster, folder):
     entries, library = publish(cluster, "a", 0o022), cluster.dir / "close.so"
@@ -112,3 +135,11 @@ def test_a_write_that_fails_at_close_leaves_the_old_entry(cluster, folder):
     assert cluster.command(*words, "--store", cluster.store, env=env).returncode == 1
     assert [it.read_bytes() for it in entries] == before
     assert not list(cluster.store.rglob("*#*"))
+
+
+def test_nothing_is_confirmed_on_a_file_system_that_has_failed(cluster):
+    entries, launcher = publish(cluster, "a", 0o022), cluster.dir / "failing"
+    subprocess.run(["cc", "-xc", "-", "-o", launcher], input=FAILING_SYNC.encode(), check=True)
+    for words in ["tag", entries[1].name, "prod"], ["publish", "a", "--name=m"]:
+        run = subprocess.run([launcher, BINARY, *words, "--store", cluster.store], capture_output=True)
+        assert run.returncode == 77, run

@@ -176,8 +176,8 @@ fn describe(root: &path::Path, place: &path::Path) -> Result<ListedFile, StoreEr
 
 pub(super) fn sync(opened: io::Result<impl std::os::fd::AsFd>) -> io::Result<()> {
     match rustix::fs::fsync(opened?) {
-        // A file system that is read-only, or that has nothing to sync.
-        Err(Errno::INVAL | Errno::ROFS | Errno::NOSYS | Errno::NOTSUP) => Ok(()),
+        // A file system that has nothing to sync. EROFS is not that: it comes from one that has failed.
+        Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => Ok(()),
         outcome => Ok(outcome?),
     }
 }
