@@ -1,5 +1,5 @@
 # H20e. A reader that was given a version's copy in RAM moves its path back from the accelerator
-Status: open
+Status: partly fixed
 
 **How it showed.** `run A --with x=X` was given A's copy in RAM, and waited for X. Meanwhile `--tier accel` moved A up. When X arrived, A's path went back to RAM, under the other reader.
 If A is pinned, the copy in the accelerator is then dropped; before [H20d](H20d-killed-before-the-link.md) the path was lost instead. The bytes are right throughout, and the version stays whole.
@@ -9,9 +9,14 @@ If A is not pinned, the copy in RAM goes when its readers have ended, and there 
 
 **Cause.** A reader's versions are all looked at and shown again once the last has arrived, and the path moves to whichever whole copy was shown last.
 
-**Fix.** None. [The change that let it happen in the other order too](P24-reader-waits-for-a-prefetchs-move.md) was undone. Leaving the path alone would hand this reader a copy that it has neither claimed nor checked.
-Admitting it again might work, and has not been tried.
+**Fix.** Before each look, a plain reader of a whole copy in RAM claims, checks and leases the whole one in the accelerator instead, if the path leads there. It keeps its own meanwhile, and takes that if the other fails.
 
-**Test.** `crates/cache/src/tests/pinned_path.rs::a_plain_reader_that_came_first_does_not_take_its_path_back_from_the_accelerator`, expected to fail.
+**Test.** `crates/cli/tests/cluster/tiers.rs::a_reader_that_waited_for_another_version_follows_its_own_to_the_accelerator`, which fails without the fix.
+On real processes, pinned or not and early or not, the path now stayed in the accelerator, also with kills, and if that copy had rotted or lost a file. The build before took it back.
+The first script no longer shows the bug on either build, since it relied on [a change that was undone](P24-reader-waits-for-a-prefetchs-move.md).
 
-**Cost.** None.
+**Cost.** If the copy in the accelerator was spoilt by `chown -R` meanwhile, the reader is served from RAM, but an unpinned version then leaves memory when it ends. Before, the spoilt copy stayed.
+Two drafts lost even a pinned version: one followed the path to a deleted copy, and one did not fall back.
+
+**Still open.** By reading: if the whole move happens while the reader's own copy is being checked, the path still goes back.
+`crates/cache/src/tests/pinned_path.rs::a_plain_reader_that_came_first_does_not_take_its_path_back_from_the_accelerator` plays that order, and is expected to fail.

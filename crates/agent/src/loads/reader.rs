@@ -86,17 +86,22 @@ impl Reader {
         // A promotion that the reader can do without is waited for, since its failure would end a command that had started.
         let early = |fill: &Fill| early.filter(|_| placement != Placement::Memory || !fill.is_quick_copy());
         let offer_each = || {
-            try_join_all(
-                self.loads
-                    .iter()
-                    .zip(&fills)
-                    .map(|(it, fill)| make_offer(it, fill.clone(), early(fill), self.pid)),
-            )
+            try_join_all(self.loads.iter().zip(&fills).map(|(load, fill)| async move {
+                // Or it would take the path back from a copy that was moved up while it waited.
+                if placement == Placement::Memory
+                    && let Some(moved) = fill.follow_up()
+                    && let Ok(offered) = make_offer(load, moved, None, self.pid).await
+                {
+                    return Ok(offered);
+                }
+                make_offer(load, fill.clone(), early(fill), self.pid).await
+            }))
         };
         let mut offered = offer_each().await?;
         let mut is_settled = view == View::Whole && fills.len() == 1;
         while !is_settled {
             offered = offer_each().await?;
+            let fills = Vec::from_iter(offered.iter().map(|it| it.fill.clone()));
             is_settled = Fill::are_unchanged(&fills, view).await;
         }
         Ok(offered)

@@ -19,6 +19,7 @@ use crate::{
     admission::ticket::POLL_INTERVAL,
     admission::ticket::READER_COPY_BUDGET_BYTES,
     disk::apart,
+    ledger::{backend::StoredReplica, version::Purpose},
     load::{
         race::Race,
         restore::{Copier, Pace},
@@ -227,6 +228,19 @@ impl Fill {
     /// What readers are given. [`Self::show`] makes it lead to this fill's files.
     pub fn stable_path(&self) -> PathBuf {
         self.replica().stable_path().link().shown()
+    }
+
+    /// For a reader of a whole copy in RAM, a hold on the whole one in the accelerator, if the path has moved there.
+    pub fn follow_up(&self) -> Option<Arc<Self>> {
+        (self.replica().layout.home == Tier::Ram && self.is_complete()).then_some(())?;
+        let mut ledger = self.copier.ledger.lock();
+        let mut entries = ledger.versions.get_mut(&self.manifest().digest())?.entries.iter_mut();
+        let is_up = |it: &Replica| it.layout.home == Tier::Accel && it.is_complete() && it.has_the_path();
+        let claim = entries.find(|it| is_up(&it.replica) && !it.replica.is_deleted())?.claim(Purpose::Reader);
+        drop(ledger);
+        // As on admission.
+        claim.0.create().ok()?;
+        Some(Arc::new(Self { copier: self.copier.clone(), claim, preempted: None }))
     }
 
     /// Returns false if a lease or a pin holds the stable path, which would lose files by it.

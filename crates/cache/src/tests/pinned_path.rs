@@ -58,7 +58,7 @@ async fn an_early_reader_does_not_take_its_path_to_an_unfinished_copy() {
     model.check(&path);
 }
 
-/// A reader of two versions shows the first again once the second has loaded.
+/// A reader shows its copy once that has been checked, however long that took.
 #[tokio::test]
 async fn a_plain_reader_that_came_first_does_not_take_its_path_back_from_the_accelerator() {
     let (_node, cache, model, _) = pinned_in_ram().await;

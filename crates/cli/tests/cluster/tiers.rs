@@ -7,7 +7,7 @@ use chainload_client::{Client, Tier};
 use chainload_lab::{Cluster, Fault, Model, Shape, Spec, Tiers, wait_until};
 use walkdir::WalkDir;
 
-use crate::{BINARY, MODEL_BYTES, all_served, spec};
+use crate::{BINARY, MODEL_BYTES, all_served, cli::cached, spec};
 
 const ROOM_FOR_ONE: u64 = MODEL_BYTES + 500_000;
 
@@ -160,4 +160,30 @@ fn a_leased_version_is_mended_under_its_second_name_once_the_first_is_withdrawn(
     wait_until("it is mended", || lost.exists())?;
     reader.wait()?;
     prod.check(&path)
+}
+
+#[test]
+fn a_reader_that_waited_for_another_version_follows_its_own_to_the_accelerator() -> Result<()> {
+    let tiers = Tiers { accel: 5 * ROOM_FOR_ONE, ram: ROOM_FOR_ONE, disk: 0 };
+    let cluster = Cluster::start(Spec { tiers, ..spec(&[1]) })?;
+    let model = cluster.publish("m", Shape::of(MODEL_BYTES))?;
+    let slow = cluster.publish("slow", Shape::of(4 * MODEL_BYTES))?;
+    let prefetch = |tier| cluster.cli(0, &["prefetch", &model.reference, "--tier", tier]);
+    assert!(prefetch("ram")?.status.success());
+    assert!(cluster.cli(0, &["pin", &model.reference])?.status.success());
+    let begun = cluster.load(0, &slow)?;
+    wait_until("its manifest is cached", || bytes_in(&cluster, &slow, Tier::Accel) > 0)?;
+    drop(begun);
+
+    let outage = cluster.strike(Fault::NoStorage, &[])?;
+    let reader = cluster.load_with(0, &model, &[&format!("--with=slow={}", slow.reference)])?;
+    wait_until("it is given the copy in RAM", || cached(&cluster, 0, &model)["leased"] == true)?;
+    cluster.load_with(0, &model, &["--tier=accel"])?.served()?;
+    outage.heal()?;
+    reader.served()?;
+    drop(reader);
+    let has_left = |tier| bytes_in(&cluster, &model, tier) == 0;
+    wait_until("one copy is left", || has_left(Tier::Ram) || has_left(Tier::Accel))?;
+    assert!(has_left(Tier::Ram), "it is back in RAM");
+    Ok(())
 }
