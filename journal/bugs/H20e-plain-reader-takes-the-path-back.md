@@ -15,7 +15,7 @@ If A is not pinned, the copy in RAM goes when its readers have ended, and there 
 On real processes, pinned or not and early or not, the path now stayed in the accelerator, also with kills, and if that copy had rotted or lost a file. The build before took it back.
 The first script no longer shows the bug on either build, since it relied on [a change that was undone](P24-reader-waits-for-a-prefetchs-move.md).
 
-**Cost.** If the copy in the accelerator was spoilt by `chown -R` meanwhile, the reader is served from RAM, but an unpinned version then leaves memory when it ends. Before, the spoilt copy stayed.
+**Cost.** If the copy in the accelerator was spoilt by `chown -R` meanwhile, the reader is served from RAM, but an unpinned version then leaves memory when it ends. Before, the spoilt copy stayed until the next `run`, which failed.
 Two drafts lost even a pinned version: one followed the path to a deleted copy, and one did not fall back.
 
 **Still open.** By reading: if the whole move happens while the reader's own copy is being checked, the path still goes back.

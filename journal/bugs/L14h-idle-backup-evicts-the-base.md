@@ -8,6 +8,9 @@ Status: open
 **Cause.** A backup knows a base only by its name. That of a version in use waits for every load to copy, but that of an idle one does not.
 
 **Fix.** None. An idle version that waited for an unrelated load could be evicted from memory meanwhile, and lose its only copy, which is worse.
-Telling a base by its chunks would be exact, but means comparing manifests outside the ledger's lock. That is untried.
+
+**Tried, and not kept.** A backup waited while its victim shared a chunk's hash with a load that had yet to copy. The test below then passed. But in a second test of the cache, with that load held up,
+another load evicted the waiting version, which was then in no tier. Without the change it was on disk. So a whole version is lost to save part of one.
+The trial also compared whole manifests under the ledger's lock, at every poll. Choosing another victim, and not waiting, is untried.
 
 **Test.** `crates/cache/src/tests/tiers.rs::the_backup_of_an_idle_version_leaves_the_base_of_a_fine_tune_with_a_name_of_its_own` is expected to fail.
