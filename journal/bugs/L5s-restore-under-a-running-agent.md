@@ -7,7 +7,8 @@ Status: open
 
 **Cause.** The agent reads the tier's folder again only if the folder itself has been replaced.
 
-**Fix.** None tried. The check of each minute could take up unknown folders, but it cannot tell when a restore has ended, and a copy with no record yet would be removed.
+**Fix.** None. A trial took up each unknown folder that had a record, every second, and the test below then passed. But the agent cannot tell when a restore has ended:
+in a second test of the cache, a folder that had its record and marks, and no data yet, was deleted under the restore. That is worse than not counting it. Waiting until a folder has stopped changing is untried.
 By reading, the path for a replaced folder (`recovery/remount.rs`) cannot be borrowed either: it first drops every copy on disk from the ledger, and interrupts their prefetches.
 
 **Test.** `crates/cache/src/tests/remount.rs::a_copy_that_is_restored_into_the_folder_of_a_running_agent_is_counted` is expected to fail.

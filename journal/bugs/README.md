@@ -17,7 +17,7 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 ## What is left to do
 
 - **Each round of [testers](../testers.md) has found new bugs,** in the fixes too.
-- **No fix has been tried** for H20e, L5s, P19a, P24a and R1e. Their files say what might work.
+- **No fix has been tried** for P19a, P24a and R1e. Their files say what might work.
 - **Promise 5:** [the fresh seeds](../../docs/limits.md#open-bugs) are not yet a million.
 - **`scripts/test` has never run the checker's `crawl`,** which times real links, and [still fails now and then](../checking-the-fixes.md#the-projects-own-checker-on-58ed6a6). The simulator plays its cases there, to the same limit.
 - **One check is looser than at first, by one chunk:** [the window after a slow first chunk](../changed-checks.md#the-deleted-tests).
