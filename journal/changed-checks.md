@@ -304,4 +304,6 @@ Each was read by a tester who had not written it. The bugs' files have their wor
 | The simulator's rule of keeping quiet | The same for one version, and **looser for several,** since each now has its own allowance. `uneven` 22002152 and 24004573 pass by that alone. In the second, 1,115 of the 1,120 messages were offers, none repeated, and all had been held to the smallest version's allowance. |
 | The tests of L8m, L8n, L8o, L10d, S19g and S19i | As strict, or stricter. |
 | The tests of W5c and P15b, which are expected to fail | They took any failure for the known one. They no longer do. |
+| H46's two, which replace one | They cover more, but allowed 120 s where it allowed 10. They now allow 10. |
+| The tests of L5k, L5m, L14f and P24, whose fixes were undone or changed | Sound. |
 | S21's four, which replace two | Sound. |

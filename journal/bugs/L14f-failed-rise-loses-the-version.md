@@ -19,3 +19,5 @@ Status: fixed
 The tester's script then lost nothing in 18 kills. So a restart undoes a move: it must be made again, which for a version that has been pinned meanwhile [may wait](L14c-rise-is-not-planned.md).
 
 **Review,** by another developer. On real processes, with storage down and too little space, none of 36 kills at a rename or a mark lost the version, nor did 12 second kills during the start that moves the files back. With room, 30 runs served it whole, also when pinned or asked for in the accelerator.
+
+**Review,** by a tester. After the second fix, 12 kills during a move that lacked space lost nothing with storage down, where the earlier build lost the version in 5 of 6. So it was in 30 runs with room, and in 30 more of which 20 killed the next start too; in those 30 the version then moved up again. By reading, the older test is unchanged but for a shared helper.

@@ -22,3 +22,5 @@ But then the clock was set back an hour, and one start could not see `--state-di
 A lost copy is worse than one too many.
 
 **Review,** by a tester. An `evict` before a late mount removed the copy on that disk, and spared one that was pinned there or loaded again. But a backup of the tier's folder that was made before an `evict`, and renamed into place after it, lost that version, 4 times of 4, where the earlier build kept it.
+
+**Review,** by a tester. By reading, the two tests that were removed tested only the fix that was undone. The bug keeps its expected failure, and the new test guards the backup that the fix lost.

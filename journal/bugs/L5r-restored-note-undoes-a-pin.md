@@ -17,3 +17,5 @@ Status: fixed
 
 **After the review.** A restored note could still undo a pin that was made again while the disk was away, since the disk came back with the old pin's time. A start or a mount now writes that anew.
 `a_pin_that_was_made_again_while_the_disk_was_away_outlasts_a_restored_note`, in `remount.rs`, fails without that. It costs a sync for each such pin. The test of a clock that is set back now has notes in both formats.
+
+**Review,** by a tester. After the second fix, a pin that was made again while the disk was away outlasted a restored note and a reboot, whether the disk came back at a start, by a mount or by its flag; the earlier build lost it in all three. A later `unpin` held in 6 of 6, and 9 power cuts under load lost no confirmed pin. On a disk that keeps whole seconds only, a pin that is dated in the future is written anew every second.

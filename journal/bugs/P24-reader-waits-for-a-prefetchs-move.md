@@ -20,3 +20,5 @@ Status: partly fixed
 then lost its copy in the accelerator, which is worse than a wait. [H20e](H20e-plain-reader-takes-the-path-back.md) would have to be fixed first.
 
 **Review,** by a tester. Plain and early readers in a loop beside a prefetch's move of 1.1 GB, pinned or not and with kills, were all served within 1 s in 14 rounds. A reader that is given the RAM copy can now move the path back there under a `--tier accel` reader, if that started early or the plain one has a slow `--with`. A reader of another version still waits for a long demotion that `run --tier accel` began.
+
+**Review,** by a tester. By reading, the test of a reader during a promotion keeps its other checks, and expects only the undone part to fail.

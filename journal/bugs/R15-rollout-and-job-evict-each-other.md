@@ -11,6 +11,9 @@ Status: fixed
 The same ten rounds took 59 MB, and the last seven runs did not wait.
 
 **Test.** `crates/cli/tests/cluster/local/meetings.rs::a_prefetch_that_a_job_keeps_evicting_rests_and_is_staged_once_that_has_ended` fails without the fix.
+The first form, which the review below is of, also rested a prefetch that had lost nothing: `python/tests/test_operating.py::test_a_prefetch_that_has_lost_nothing_does_not_rest` fails on that.
 
 **Cost.** Such a rollout may be staged up to an hour after the job has ended, unless it is cancelled and started again. It still tries about 30 times a day, and each try costs the job its version.
 One that yields twice before it has its first chunk rests too.
+
+**Review,** by a tester. A job that kept evicting a rollout made it rest, and it was staged 31 s after the job, against 5 s before; a reader, a second `prefetch`, a cancel with a new `prefetch`, or a restart staged it within 4 s, and none hung. But with ample room, one small `run` before the first chunk and another much later also start a rest, though nothing was evicted: 37 s against 7 s, 3 times of 3. Rests longer than the first were not run.

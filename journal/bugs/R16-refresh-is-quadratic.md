@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/cache/src/tests/polling.rs::refreshing_the_ledger_is_not_quadratic_in_the_versions`. Without the fix, 32 times the versions took 511 times as long, and with it 33.
 
 **Cost.** None.
+
+**Review,** by a tester. On six real agents, 60 loads beside 0, 400 and 800 cached versions took 4.6, 7.8 and 11 s, against 4.1, 9.7 and 18.8 s before, in one run each. With 300 at once beside 300, neither build took the planner for faulty or read a chunk twice, so that run shows nothing about R16a.

@@ -3,6 +3,7 @@
 import json
 import os
 import socket
+import time
 from urllib.request import urlopen
 
 import pytest
@@ -52,3 +53,34 @@ def test_a_rollout_cannot_be_cancelled_for_some_nodes(cluster, flag):
     agent.command("prefetch", ref, "--detach", "--domains=rack", env=env, check=True)
     assert agent.command("prefetch", ref, "--cancel", flag).returncode == 2
     agent.command("prefetch", ref, "--cancel", check=True)
+
+
+def test_a_prefetch_that_has_lost_nothing_does_not_rest(cluster, held, capfd):
+    ref, log = cluster.publish("m", {"a.safetensors": b"a" * 1000, "b.safetensors": b"b" * 1000}), []
+    agent = cluster.add_agent(store=held.url)
+
+    def yield_to(name, held_bytes):
+        def is_filling():
+            loads = json.loads(agent.command("status", "--json").stdout)["nodes"][0]["loads"]
+            return ("fetching", held_bytes) in [
+                (it["progress"]["stage"], it["progress"]["held_bytes"]) for it in loads
+            ]
+
+        wait_until(lambda: is_filling() or is_resting())
+        agent.command("run", cluster.publish(name, {name: name.encode()}), "--", "true", check=True)
+
+    def is_resting():
+        log.append(capfd.readouterr().err)
+        return "a prefetch rests" in "".join(log)
+
+    wait_until(lambda: agent.command("status").stdout.startswith("1 node"))
+    agent.command("prefetch", ref, "--detach", check=True)
+    yield_to("first", 0)
+    time.sleep(1)
+    # On a busy machine one run may make it yield twice with nothing, and then it rests rightly.
+    is_excused = is_resting()
+    held.release("a.safetensors")
+    yield_to("second", 1000)
+    held.release_all()
+    agent.command("prefetch", ref, "--timeout=100", check=True)
+    assert is_excused or not is_resting()

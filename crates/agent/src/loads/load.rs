@@ -85,7 +85,7 @@ impl Load {
             let needs_link = matches!(&other.step, Step::Manifest | Step::Filling(_));
             needs_link && other.priority == Priority::Reader && other.model.digest != self.model.digest
         };
-        let (mut has_yielded, mut rest) = (false, FIRST_REST);
+        let (mut has_yielded, mut had_bytes, mut rest) = (false, false, FIRST_REST);
         loop {
             let waiting_for = "the loads that readers wait for".into();
             self.enter(Step::Queued { total_bytes: manifest.total_bytes(), waiting_for });
@@ -104,10 +104,13 @@ impl Load {
                 }
             }
             tracing::info!(model = %self.model.short(), "a prefetch yields to a reader");
-            has_yielded = true;
+            let has_bytes = fill.held_bytes() > 0;
+            // Its first chunks ever are headway, and no repeat.
+            let is_in_vain = has_begun_again && (had_bytes || !has_bytes);
+            (has_yielded, had_bytes) = (true, had_bytes || has_bytes);
             drop(fill);
             // Or it and a job that comes and goes would evict each other in every gap.
-            if has_begun_again {
+            if is_in_vain {
                 self.rest(rest, manifest.total_bytes()).await;
                 rest = (rest * 2).min(LONGEST_REST);
             }

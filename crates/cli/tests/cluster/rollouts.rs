@@ -197,7 +197,7 @@ fn a_reader_displaces_a_slow_prefetch(nodes: usize, is_held: bool, fault: Fault)
     let (slow, before) = (cluster.strike(fault, &[0])?, cluster.received_bytes(0));
     printed(&cluster, 0, &["prefetch", &staged.reference, "--detach"])?;
     wait_until("it is fetching", || cluster.received_bytes(0) > before + 50_000)?;
-    cluster.load_with(0, &wanted, &["--no-wait"])?.served()?;
+    cluster.load_with(0, &wanted, &["--no-wait", "--timeout=10"])?.served()?;
     slow.heal()?;
     wait_until("the prefetch has carried on", || cluster.all().all(|node| is_ready(&cluster, node, &staged)))
 }
