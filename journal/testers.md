@@ -66,8 +66,6 @@ The fixes' own tests and the simulator had passed each time. A fix here should n
 Kubernetes and systemd, real NFS, a real bucket (Azure and GCS ran on stand-ins), real memory pressure, and a planner with the secret that lies cleverly.
 These were suspected from reading, or seen once, and not followed up:
 
-- A target that is wrongly given up, as in P9d, may report its rollout as spoilt, and so bring back the one that it replaced.
-- `prefetch` may wait until its rollout expires for a registered node with a wrong secret.
 - After a rollback to fe1f93d, a replaced rollout that was on hold was staged again.
 - Overlapping leases in RAM may starve a reader that is second in line, behind a blocked `--tier accel` reader.
 - A failed `os.execv` kept a Python lease after `close()`. A tiny `ulimit -f` killed `run --early` and `--compile-cache`.

@@ -6,6 +6,8 @@ Status: open
 - That node has been cut from etcd for over 10 s.
 - The loader's planner is cut from it.
 
+In a rollout, such a failure marks the version spoilt: [L8r](L8r-one-bad-view-marks-a-rollout-spoilt.md).
+
 **Found by.** A tester of the core, on real processes.
 **Cause.** An idle node calls nobody, and only planners summon it. A domain's planner summons the members that etcd lists now, and the fleet's planner only seats. A loader obeys `GiveUp` without asking anyone itself.
 **Fix.** None. Waiting for the absent ([P9c](P9c-given-up-before-all-have-answered.md)) was tried on all three, and only delays the first and the last. These were thought through, and not built:

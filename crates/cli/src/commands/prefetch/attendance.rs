@@ -60,6 +60,11 @@ mod tests {
 
     /// Shows it a fleet whose members are all registered and silent, and returns who counts and who is lost.
     fn poll(attendance: &mut Attendance, now: Instant, silent: &[Member], doubt: bool) -> (usize, String) {
+        let registry_error = doubt.then(String::new);
+        show(attendance, now, FleetStatus { silent: silent.into(), registry_error, ..FleetStatus::default() })
+    }
+
+    fn show(attendance: &mut Attendance, now: Instant, mut fleet: FleetStatus) -> (usize, String) {
         let model = format!("m@{}", "0".repeat(64)).parse().unwrap();
         let targets = Targets::default();
         let rollout = Rollout {
@@ -71,8 +76,6 @@ mod tests {
             replaces: Vec::new(),
             number: 1,
         };
-        let registry_error = doubt.then(String::new);
-        let mut fleet = FleetStatus { silent: silent.into(), registry_error, ..FleetStatus::default() };
         attendance.take(&mut fleet, &rollout, now);
         (fleet.silent.len(), attendance.lost(now).join(","))
     }
@@ -92,5 +95,20 @@ mod tests {
         poll(&mut it, now, &[], true);
         assert_eq!(poll(&mut it, now + GRACE, &[], false), (1, "".into()));
         assert_eq!(poll(&mut it, now + GRACE * 2, &[], false), (1, "a".into()));
+    }
+
+    #[test]
+    fn a_registered_target_that_keeps_refusing_is_not_waited_for() {
+        let (mut it, now, target) = (Attendance::default(), Instant::now(), member("a", 1));
+        let fleet = || FleetStatus {
+            silent: vec![target.clone()],
+            refusals: vec![(target.addr, "it has another cluster secret".into())],
+            ..FleetStatus::default()
+        };
+        show(&mut it, now, fleet());
+        let (_, lost) = show(&mut it, now + GRACE * 60, fleet());
+        chainload_abilities::known_bug("T6g", "still waited for", || {
+            assert_eq!(lost, "a", "still waited for")
+        });
     }
 }

@@ -9,7 +9,10 @@ use super::{
     rollouts::wanted,
     *,
 };
-use crate::cli::{cached, printed};
+use crate::{
+    cli::{cached, printed},
+    storage_views::stale_mirror,
+};
 
 fn publish_large_and_spoilt(cluster: &Cluster) -> Result<Model> {
     let shape = Shape::of(2_800_000);
@@ -196,5 +199,28 @@ fn an_operators_eviction_stands_after_a_repeat_of_the_spoilt_version() -> Result
     catch_up(&ousted.cluster, "last")?;
     assert!(cached(&ousted.cluster, 0, &ousted.old).is_null(), "it is back");
     assert!(outcome(&ousted.cluster, 0, &["status"])?.1.contains("evicted since"), "it is on its way back");
+    Ok(())
+}
+
+/// Node 2 could read it for node 0, but its senior has another secret.
+#[test]
+fn one_targets_bad_view_of_a_sound_version_does_not_bring_the_earlier_one_back() -> Result<()> {
+    let mut cluster = Cluster::without_agents(with_etcd(&[1, 2]))?;
+    let (old, mirror) = (publish_apart(&cluster, "old")?, tempfile::tempdir()?);
+    cluster.publish("next", Shape::of(2000))?;
+    let next = cluster.publish_folder("next", "llama", Shape::of(2000).chunk_bytes)?;
+    stale_mirror(&cluster, &next, mirror.path())?;
+    cluster.nodes[0].store_url = mirror.path().display().to_string();
+    cluster.start_agents([0])?;
+    printed(&cluster, 0, &["prefetch", &old.reference, "--domains=rack-0"])?;
+    let secret = tempfile::NamedTempFile::new()?;
+    fs::write(&secret, "another secret, of this test alone")?;
+    let _senior = start_with(&cluster, 1, &[("--secret-file", &secret.path().to_string_lossy())])?;
+    await_keys(&cluster, "members", 2)?;
+    cluster.start_agents([2])?;
+    await_keys(&cluster, "members", 3)?;
+    outcome(&cluster, 0, &["prefetch", &next.reference, "--domains=rack-0"])?;
+    let is_back = wanted(&cluster, 0).contains(&old.reference);
+    chainload_abilities::known_bug("L8r", "it is back", || assert!(!is_back, "it is back"));
     Ok(())
 }

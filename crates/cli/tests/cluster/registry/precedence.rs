@@ -100,6 +100,20 @@ fn a_restart_does_not_let_an_earlier_builds_rollout_evict_a_later_one() -> Resul
     Ok(())
 }
 
+#[test]
+fn an_earlier_rollout_that_cannot_be_fetched_leaves_its_room_to_a_later_one() -> Result<()> {
+    let (cluster, [old, new]) = node_with(3_000_000, 0)?;
+    cluster.refuse_files(&old);
+    record_numbered(&cluster, &old, 1)?;
+    wait_until("it has its room", || !cached(&cluster, 0, &old).is_null())?;
+    printed(&cluster, 0, &["prefetch", &new.reference, "--detach"])?;
+    let is_staged = || cached(&cluster, 0, &new)["ready"] == true;
+    let waits = || outcome(&cluster, 0, &["status"]).unwrap().1.contains("held by old@");
+    wait_until("it is decided", || waits() || is_staged())?;
+    chainload_abilities::known_bug("L8q", "it waits", || assert!(is_staged(), "it waits"));
+    Ok(())
+}
+
 fn record(cluster: &Cluster, entry: Value) -> Result<()> {
     let registry = PathBuf::from(flag(cluster, 0, "--registry-dir"));
     fs::create_dir_all(registry.join("rollouts"))?;
@@ -108,12 +122,16 @@ fn record(cluster: &Cluster, entry: Value) -> Result<()> {
 }
 
 /// An earlier build's rollout reads as number 0.
-fn stage_numbered(cluster: &Cluster, model: &Model, number: u64) -> Result<()> {
+fn record_numbered(cluster: &Cluster, model: &Model, number: u64) -> Result<()> {
     let rollout = json!({
         "id": "by-hand", "model": model.reference, "tier": null, "targets": {},
         "expires_unix_seconds": u32::MAX, "number": number,
     });
-    record(cluster, rollout)?;
+    record(cluster, rollout)
+}
+
+fn stage_numbered(cluster: &Cluster, model: &Model, number: u64) -> Result<()> {
+    record_numbered(cluster, model, number)?;
     let says = |what| cluster.nodes[0].log().lines().any(|it| it.contains(what) && it.contains("by-hand"));
     wait_until("it has ended", || says("staged") || says("cannot stage"))?;
     ensure!(!says("cannot stage"), "it was refused");
