@@ -307,3 +307,20 @@ Each was read by a tester who had not written it. The bugs' files have their wor
 | H46's two, which replace one | They cover more, but allowed 120 s where it allowed 10. They now allow 10. |
 | The tests of L5k, L5m, L14f and P24, whose fixes were undone or changed | Sound. |
 | S21's four, which replace two | Sound. |
+
+## The other checks that lost lines after 3fa21757
+
+Read up to 25c75df1 by a tester who had written none of them. None was run for this. No limit was loosened, and no test was lost.
+
+| check | what changed | verdict |
+| --- | --- | --- |
+| `what_a_slow_reader_has_begun_is_read_by_another_rack` | It had to pass, and is now an expected failure, since P23's fix was undone. | **Weaker,** as P23 says. It stops at the first of its six scenes that is held up, so the later ones are not played. The limit is the same. |
+| The simulator's tests of R13, P8g and P8d | Three expected failures must now pass, in the same scenes. Each has a harder case that is expected to fail. | Stricter. |
+| H20d's expected failure | It moved to `pinned_path.rs`, and must pass. | Stricter. It also checks the bytes and the tier. |
+| Two tests of an unpin's note, in `flags.rs` | Each plays two cases, where it played one. The note that is dated an hour ahead is tried in its old format and its new one. | Stricter. |
+| L5m's expected failure, and the backup beside a companion | Their setups became helpers. | As strict: the same scenes and assertions. |
+| The chart's alerts | Two more cases of `AgentDown`. | Stricter. The old cases are judged at the same times. |
+| The simulator's manifest fetches | Five may go to lenders at once, where a new one ended the last. | As strict. The real relay does the same, by the same constant. |
+| The faults `ChunkErrors` and `LoseBulk` | New, and used only where a test asks for them. | As strict. The other faults act as before. |
+| The lab's etcd | Each has a cluster id of its own. | As strict. |
+| The rest | Imports, visibility, a new argument or a helper's option. | As strict. No assertion changed. |

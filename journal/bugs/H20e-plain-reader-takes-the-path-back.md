@@ -20,5 +20,6 @@ Two drafts lost even a pinned version: one followed the path to a deleted copy, 
 
 **Still open.** By reading: if the whole move happens while the reader's own copy is being checked, the path still goes back.
 `crates/cache/src/tests/pinned_path.rs::a_plain_reader_that_came_first_does_not_take_its_path_back_from_the_accelerator` plays that order, and is expected to fail.
+Two cases with a damaged copy in the accelerator have no test, and no fix was tried. One is in the review. In the other, the waiting reader is killed before its other version arrives, and the damaged copy displaces the sound, pinned one in RAM (3 of 3, also before this fix).
 
 **Review,** by a tester. In 84 trials that damaged, filled, unmounted or evicted a copy under a waiting reader, and 78 rounds with kills, rivals, early and Python readers, none got wrong bytes, lost its lease or hung; four failed on a read-only tier, as on the earlier build. But if the accelerator's copy is damaged, and the reader or the agent is killed while that is being mended, a pinned version stays whole in RAM and has no path until the next `run`: 9 times of 15, against none before. The earlier build did the same, 3 times of 3, when a `--tier accel` reader began the mending.

@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `python/tests/sources/test_umasks.py::test_nothing_is_confirmed_on_a_file_system_that_has_failed`, which fails without the fix.
 
 **Cost.** None.
+
+**Review,** by a tester. `publish`, `tag` and a load worked with the version on each of 21 kinds of read-only mount inside a directory store, as before: ext2, ext3, ext4, xfs and btrfs (the last three also remounted), a btrfs snapshot, squashfs, erofs, overlay, tmpfs, a bind mount and three FUSE file systems. NFS and SMB were not tried, and the failing disk was not staged again.

@@ -205,7 +205,7 @@ impl FleetPlanner {
         if is_reading {
             self.inquiry.put_off();
         }
-        self.inquiry.note_held(self.roster.held.len());
+        self.inquiry.note_held(&self.roster.held);
         // A census holds the inquiry up, and does not begin it again.
         if self.roster.awaits_census() {
             return;

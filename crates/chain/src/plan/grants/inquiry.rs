@@ -11,7 +11,7 @@
 
 use std::mem;
 
-use chainload_model::ChunkId;
+use chainload_model::{ChunkId, ChunkSet};
 
 use crate::{
     Time, ms,
@@ -51,13 +51,13 @@ pub struct Inquiry {
     checked: Option<Time>,
     /// How long it has been missing. Neither counts the time in which the clocks stood still.
     waited: Time,
-    /// How long the absent have been waited for, in all inquiries since the fleet last held more than ever.
-    /// A load that outlasts one must not wait again.
+    /// How long the absent have been waited for, in all inquiries. A load that outlasts one must not wait again.
     awaited: Time,
+    /// The first chunk that they were waited for. Only its arrival renews the wait, since retries of a bad source gain others.
+    awaited_for: Option<ChunkId>,
     polled: Time,
     /// How many chunks the fleet held when last asked.
     held: u64,
-    most_held: u64,
     quiet_until: Time,
 }
 
@@ -68,12 +68,12 @@ impl Inquiry {
     }
 
     /// A node that gains the fleet a chunk can read, though it fails in between. Retries of a bad source soon gain none.
-    pub fn note_held(&mut self, held: u64) {
-        if mem::replace(&mut self.held, held) < held {
+    pub fn note_held(&mut self, held: &ChunkSet) {
+        if mem::replace(&mut self.held, held.len()) < held.len() {
             self.put_off();
         }
-        if self.most_held < held {
-            (self.most_held, self.awaited) = (held, Time::ZERO);
+        if self.awaited_for.take_if(|chunk| held.contains(*chunk)).is_some() {
+            self.awaited = Time::ZERO;
         }
     }
 
@@ -94,6 +94,9 @@ impl Inquiry {
         self.missing = known.or(missing.map(|missing| (missing, now)));
         let elapsed = now - mem::replace(&mut self.polled, now);
         let awaits_absent = is_anyone_absent && known.is_some() && self.awaited < ABSENCE;
+        if is_anyone_absent {
+            self.awaited_for = self.awaited_for.or(self.chunk());
+        }
         if awaits_absent {
             self.awaited += elapsed;
         }
@@ -169,6 +172,17 @@ mod tests {
         let mut poll = |at| inquiry.poll(Some(Missing::Chunk(7)), Hope::Nobody, true, ms(at));
         let ends = (0..19_000).step_by(50).filter(|&at| matches!(poll(at), Some(Command::GiveUp)));
         assert_eq!(Vec::from_iter(ends), [16_500, 18_500]);
+    }
+
+    #[test]
+    fn retries_that_gain_other_chunks_do_not_renew_the_wait_for_the_absent() {
+        let mut inquiry = Inquiry::default();
+        let is_given_up = |&at: &u64| {
+            inquiry.note_held(&ChunkSet::all(at as u32 / 4000));
+            let command = inquiry.poll(Some(Missing::Chunk(99)), Hope::Nobody, true, ms(at));
+            matches!(command, Some(Command::GiveUp))
+        };
+        assert_eq!((0..60_000).step_by(50).find(is_given_up), Some(16_500));
     }
 
     #[test]
