@@ -27,7 +27,7 @@ The knock tells the two crowds apart, so each has its own rule:
 
 We broke each rule on purpose. With plain oldest-first, `a_flood_displaces_itself_and_not_a_slow_member` fails.
 With a single pool, all the first tests still passed, because a crowd of members in one process knocks before
-the listener looks. `a_member_that_has_knocked_outlasts_a_flood_from_its_own_address` was added, and does fail.
+the listener looks. `a_member_that_has_sent_its_client_hello_outlasts_a_flood_from_its_own_address` was added, and does fail.
 
 The second rule was wrong. A knock can be recorded, and 512 replays of one shut the port for as long as their sender
 liked. Remembering nonces would not do, since whoever holds a member's port for a minute collects thousands. Instead, if a

@@ -16,7 +16,7 @@ An earlier eleven runs, with the Python tests, at a load of 20 to 160, had one f
 | The rolling upgrade, and `test_a_kill_costs_only_time` | [The tests](changed-checks.md#two-tests-that-raced-a-restart) |
 | `an_honest_fleet_at_one_address_is_kept`, `a_flood_of_subscriptions_…`, `the_manifests_of_waiting_loads_…` and `a_peer_that_reads_late_…` | [The tests](changed-checks.md#four-scenes-that-a-busy-machine-spoilt) |
 
-`chunks_from_a_corrupting_relay_reach_no_reader` failed once too, and its cause, [R13](bugs/R13-mate-of-a-corrupt-planner.md), has since been fixed.
+`chunks_from_a_corrupting_relay_reach_no_reader` failed once too, and its cause, [R13](bugs/R13-mate-of-a-corrupt-planner.md), has since been fixed for that test's fleet.
 
 **On two cores,** at e61a541, 1,125 of the 1,128 Rust tests passed, in 50 minutes. Three of the cache's timed out while the rest of the machine, at a load of 300,
 had [jammed every file lock](bugs/S18-readers-of-proc-locks.md). They take 5 to 50 s on two cores without that. The Python tests passed five times on two cores, at 1ed3a99.

@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** `evict` must be repeated even if the move would have ended within 15 s.
 
-**Review,** by a tester. The finder's case was rerun on real processes: `evict` during the move exited with 76, the disk copy stayed, and the version ended up whole in the accelerator.
+**Review,** by a tester. The first case was rerun on real processes: `evict` during the move exited with 76, the disk copy stayed, and the version ended up whole in the accelerator.

@@ -18,6 +18,6 @@ Status: fixed
 **After the review.** A start now moves the files back, not on, if that makes the old copy whole and the new one has no reader. `a_rise_that_is_cut_short_by_a_restart_needs_no_more_room_to_be_served` fails without that.
 The tester's script then lost nothing in 18 kills. So a restart undoes a move: it must be made again, which for a version that has been pinned meanwhile [may wait](L14c-rise-is-not-planned.md).
 
-**Review,** by another developer. On real processes, with storage down and too little space, none of 36 kills at a rename or a mark lost the version, nor did 12 second kills during the start that moves the files back. With room, 30 runs served it whole, also when pinned or asked for in the accelerator.
+**Review,** by a second person. On real processes, with storage down and too little space, none of 36 kills at a rename or a mark lost the version, nor did 12 second kills during the start that moves the files back. With room, 30 runs served it whole, also when pinned or asked for in the accelerator.
 
 **Review,** by a tester. After the second fix, 12 kills during a move that lacked space lost nothing with storage down, where the earlier build lost the version in 5 of 6. So it was in 30 runs with room, and in 30 more of which 20 killed the next start too; in those 30 the version then moved up again. By reading, the older test is unchanged but for a shared helper.

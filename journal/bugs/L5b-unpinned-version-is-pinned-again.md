@@ -4,6 +4,8 @@ Status: partly fixed
 **How it showed.** Pin a version, restart with `--disk-size 0`, unpin it, and restart with the disk. It is pinned again, as `ls` shows. So it is after an `unpin`
 by an earlier build, and an upgrade. Nothing is lost, and a second `unpin` holds.
 
+**Found by.** The review of [L5](L5-pin-goes-with-its-copy.md)'s fix.
+
 **Cause.** A version is pinned if any tier says so, and an agent knows nothing of a tier that its flags leave out.
 
 **Fix.** Undoing an earlier agent's pin leaves an empty file `unpin.DIGEST` in each memory tier. A start that finds no pin newer than it removes them all. In doubt the pin stays.

@@ -11,7 +11,7 @@ Status: fixed
 
 **Test.** In `crates/cache/src/tests/remount.rs`: `a_pin_that_was_left_beneath_a_mount_does_not_undo_an_unpin` and `an_unpin_holds_on_either_side_of_a_mount`. Each fails without the fix.
 
-**Cost.** An empty file in `--state-dir` for each unpinned version, and 5 s more for `unpin` if that hangs. If the note cannot be written the agent only warns, and the pin can come back as in [L5b](L5b-unpinned-version-is-pinned-again.md).
+**Cost.** A small file in `--state-dir` for each unpinned version, and 5 s more for `unpin` if that hangs. If the note cannot be written the agent only warns, and the pin can come back as in [L5b](L5b-unpinned-version-is-pinned-again.md).
 
 **Review,** by a tester. The first script passes, an `unpin` held across mounts, a kill and a reboot, and a later pin by the earlier build overruled the note. With `--state-dir` on the same disk as the tier, the pin still came back in both ways, 3 times of 3 each, where the earlier build kept the `unpin`. If that folder turns read-only, `pin` now fails for a version that was once unpinned, though the pin holds.
 These are [L5l](L5l-state-dir-on-the-same-disk.md) and [L5m](L5m-pin-needs-the-state-dir.md).

@@ -5,7 +5,7 @@ Status: fixed
 but that node never staged it again, and `status` said "evicted since". 3 of 3 runs with the starting agent's syncs delayed by 0.7 s, and probably 1 of about 14 without. With etcd, 0 of 3.
 **Found by.** A tester of [L8k](L8k-spoilt-version-keeps-the-earlier-out.md), on real processes.
 **Cause.** The directory's `start_together` adds the repeat, syncs, and only then removes the first rollout. A target that looks in between begins the repeat while the first still runs.
-`note_earlier_losses` in `crates/agent/src/rollout/fallback.rs` then takes the eviction for another's doing, and gives the earlier version up.
+`crates/agent/src/rollout/fallback.rs` then took the eviction for another's doing, and gave the earlier version up.
 **Fix.** One rule, in `fallback.rs`. A replacement that begins takes the blame if a copy that it replaces goes, and a repeat shares it. `evict` clears the blame.
 The earlier rollout is staged again only when it is due, and a replacement that is to blame has ended unstaged. So it does not matter how repeats overlap.
 **Test.** `crates/cli/tests/cluster/registry/fallback.rs::an_evicted_version_is_staged_again_although_a_repeat_was_seen_half_recorded`, which fails without the fix.

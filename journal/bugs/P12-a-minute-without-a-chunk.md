@@ -2,6 +2,7 @@
 Status: partly fixed
 
 **How it showed.** The chunk lay with a node of another rack that was 400 times slower, though their own rack had never read it.
+**Found by.** The outside check, and the simulator's failing seeds.
 **Cause.** A slow loader's chunks were counted on, and a load's first fetch was never moved, for want of a time to compare it
 with.
 **Fix.** A member that takes seconds over a chunk, on a link under a fourteenth of a waiting loader's, is a suspect, so other

@@ -2,6 +2,7 @@
 Status: partly fixed
 
 **How it showed.** A link at 6% or 7% broke promise 5 in every run, and one at a tenth now and then.
+**Found by.** The first reproductions.
 **Cause.** The threshold was a fourteenth, the rates went by whole chunks, and a full queue was taken for proof.
 **Fix.** A fourteenth only gets a link gone around. A proof needs bytes that arrive evenly for over a second at under a nineteenth
 of the peak, on a link that is not busy sending. A false verdict lifts as soon as more arrives. Four more false proofs were traced in `tenth`, and each is closed:

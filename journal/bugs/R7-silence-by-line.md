@@ -2,6 +2,7 @@
 Status: partly fixed
 
 **How it showed.** `uneven` 1059004 gave up on a node that it had just heard on another line.
+**Found by.** The first reproductions, in the simulator.
 **Cause.** Only lines for planning counted, and a new call got 5 s whatever else was heard.
 **Fix.** A word on any line ends a silence, about any version, and so does a chunk. A node that is still heard gets twice as long to answer a call.
 Silence on one line accuses nobody. Where our own chunks could explain it, silence counts only after up to 30 s: on a slow link that already had a queue,

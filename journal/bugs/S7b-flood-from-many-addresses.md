@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** 512 silent connections from as many addresses closed one that was opened before them and had not yet spoken.
+**Found by.** That was not recorded. [The security review](../security-review.md) lists it.
 **Cause.** Until that packet, nothing tells a member from a stranger, so any listener with a cap must sometimes drop one. The member took that for a failed call.
 **Fix.** A call that is cut off during its handshake is made again at once, up to twice, within its old time limit. With a secret, a member whose packet is on time was always admitted; for TLS alone, see S7h.
 **What lost.** `TCP_DEFER_ACCEPT`, on a real agent with a backlog of 4,096. It kept the late member beside 2,000 silent connections, but not beside 5,000, since

@@ -9,8 +9,8 @@ then read one.
 **Fix.** In a Python process that was started early, `os.readlink` of such a file gives its real path. Native code that does the
 same can still get EINVAL, as part of W2a.
 
-**Test.** `python/tests/test_patience.py::test_what_was_listed_as_a_link_can_still_be_followed_once_the_version_is_whole`, which
-fails without the fix.
+**Test.** `python/tests/test_patience.py::test_a_file_is_no_link_before_or_after_the_version_is_whole`, which replaced one that
+failed without the fix.
 
 **Cost.** None.
 
