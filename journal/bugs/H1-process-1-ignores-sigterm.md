@@ -4,6 +4,8 @@ Status: fixed
 **How it showed.** A pod that was deleted while it waited kept its place in the queue, and started its server if the model came before
 SIGKILL.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The kernel drops a signal for process 1 unless it has a handler.
 
 **Fix.** As process 1, every command but the agent, which has its own, installs handlers for TERM, INT, HUP and QUIT that exit with 128 plus

@@ -4,6 +4,8 @@ Status: fixed
 **How it showed.** While the hub's token or `CHAINLOAD_STORE_TOKEN_FILE` was on a mount that hung, not even a cached version was
 served. The same went for a cloud's workload identity.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** They were read on the agent's thread.
 
 **Fix.** Ours are read under a watchdog, on threads of their own, and a hang counts as an outage of storage. The check at start is

@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** 12 MB took 45 s with etcd given by name, and 0.05 s with it given by address.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** Look-ups ran on the agent's pool of eight threads. They cannot be cancelled, so those of abandoned tries filled it. The stores'
 HTTP clients did the same.
 **Fix.** `watchdog/src/errand.rs` looks a name up on a thread of its own, once at a time, for etcd, stores, hubs and registries. etcd's

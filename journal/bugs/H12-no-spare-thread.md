@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** At a limit on tasks, an `ls` killed it.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** Tokio panics if its blocking pool is empty and cannot start a thread. The agent's emptied after a second, and the
 store's began empty.
 **Fix.** The agent's pool starts one thread at once, and its threads never end, so work queues instead. The store has a small pool

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** The agent died of SIGBUS.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Large chunks are received through a mapping, on the assumption that its file never shrinks.
 
 **Fix.** A handler for SIGBUS puts a spare page under any such mapping, and leaves other faults to the handler before it. The file gets its

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** They still waited after 90 s, and would have for a day.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Only reads had a timer.
 
 **Fix.** Every other request to a bucket is given up after 30 s of silence, plus a second for each 16 KiB that it sends. It is

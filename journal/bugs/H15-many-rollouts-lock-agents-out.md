@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** After 74 rollouts of 1,300 named nodes each, no agent could register, and no rollout could be started or cancelled.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** An agent lists all rollouts as it registers, and took no answer over 4 MiB.
 **Fix.** It takes answers of up to 256 MiB, so it can read what an earlier build left. A rollout that would take the live ones over 1 MiB is
 refused, and expired ones go with their leases.

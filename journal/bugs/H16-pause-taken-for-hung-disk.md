@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** About half of such pauses ended in "the disk hangs", on a sound disk.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The watchdog counted time in which the process did not run.
 
 **Fix.** A time limit is a series of steps of at most 100 ms, each of which counts for no more than was planned (`Patience`).

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** 750 MB on a sound device of 25 MB/s failed after 21 s.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** btrfs ignores the range of an `msync`, so the first piece was the whole file.
 
 **Fix.** Pieces of 32 MiB are written out with `sync_file_range`, 20 s each, and one `fsync` follows. Where that call does nothing, as on overlayfs, the `fsync` gets the time of all the pieces.

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** Every later load waited for "evicted files that are still open", on a node with no reader.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The accelerator's part followed its link to the tier that has the leases, and took a missing tier for a live lease.
 
 **Fix.** A removal that has both parts asks the part with the leases itself.

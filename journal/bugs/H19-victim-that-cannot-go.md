@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** With an immutable folder on the victim, a load waited for ever, even under `--no-wait`, although another version could have gone.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The victim's lease file could not be unlinked, which looked like a live lease. The failure was dropped, and the next poll chose the same victim.
 
 **Fix.** An unleased victim leaves the ledger all the same, with a warning. Its removal keeps its space and goes on trying, so another victim is chosen.

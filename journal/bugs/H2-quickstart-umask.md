@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** All four agents refused `members`, and the four `run`s waited for them.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The page made that folder with `mkdir`, so the group could write to it.
 
 **Fix.** The agent makes the folder itself. `scripts/test-quickstart` now runs under umask 002.

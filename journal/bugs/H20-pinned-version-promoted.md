@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** A version that was pinned in RAM moved up at its next `run`. The pin then held it there, and `run --tier accel` of another waited for ever.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** `Item::may_rise` ignored the pin.
 
 **Fix.** A pinned version does not rise, unless someone asks for `--tier accel`.

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** While a set waited for space, even `prefetch --tier disk` made no progress.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Only the set's first version was marked as queued. The others counted as using the link.
 
 **Fix.** All are marked.

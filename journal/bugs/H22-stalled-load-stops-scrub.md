@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** Rot went unfound for as long as a prefetch waited, which may be a day.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The scrub stood still while any replica was claimed and unfinished.
 
 **Fix.** That rule is gone. The agent already pauses the scrub while bytes move.

@@ -3,6 +3,8 @@ Status: partly fixed
 
 **How it showed.** `evict` refused, and a load that needed the room never started, for a reader that had ended before the move.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Dead ties were cleared only when somebody looked. An agent that cannot see the machine's processes takes each for alive.
 
 **Fix.** The agent clears them every second, and when it hands over. The `tie-keeper` of [W12a](W12a-agent-moves-between-containers.md) marks

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** `run --early -- timeout 600 SERVER` ignored Ctrl-C for the server's whole life. Ctrl-Z stopped only `run`.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** `run` took it for granted that the command had had the terminal's signal.
 
 **Fix.** A signal to `run`'s group is passed to a command that has left it, and to the whole of the command's own group. Ctrl-Z stops `run`,

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** After `exit 1`, SIGTERM, or a SIGHUP under `nohup`, nothing ended a daemon whose weights never came.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** `run` left as soon as such a command had, and counted signals that its caller ignores.
 
 **Fix.** `run` never leaves anything behind while weights are due: it watches it, or stops it as after a failed load. If it had to stop

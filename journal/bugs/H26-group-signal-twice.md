@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** `kill %1` arrived once from the kernel and once from `run`. Many servers take the second as "quit now".
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The kernel does not say whether a signal was for the group. `run` cannot leave the group, since it is often a session's leader.
 
 **Fix.** An idle `signal-witness` in the group reports what it gets. `run` passes a signal on only if the witness has not had it from the

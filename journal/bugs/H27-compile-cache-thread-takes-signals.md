@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** SIGTERM killed `run` itself, and so the server got SIGKILL.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The supervisor blocks signals in its own thread. The compile cache's thread was older, and took them.
 
 **Fix.** That thread starts with every signal blocked.

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** `/dev/shm/chainload` got mode 750, and members of `--socket-group` could not enter it.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The agent made that folder before it set its own umask.
 
 **Fix.** It sets the umask first. A folder that an older agent left keeps its mode until the next reboot, or a `chmod 755`.

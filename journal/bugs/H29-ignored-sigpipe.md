@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** systemd ignores SIGPIPE for its services. Under `run`, the same server died of it.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Rust ignores SIGPIPE before `main`, and puts it back to the default for each command that it starts.
 
 **Fix.** `run` notes its caller's choice before Rust starts, and restores it just before the exec.

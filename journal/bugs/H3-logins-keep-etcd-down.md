@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** With 400 agents to a core of etcd, none was connected after four minutes.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** Every connection and every request logged in. Agents gave up on late logins and made new ones, while etcd went on hashing for the
 old.
 **Fix.** `etcd/login.rs`: an agent keeps its token while a cheap read shows that it works. It logs in only to a member that answers, one

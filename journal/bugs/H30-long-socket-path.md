@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** The server started, and was ended at once "because its model cannot be had".
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** To follow a load, clients make the socket's path absolute. An address holds only 107 bytes.
 
 **Fix.** Both clients reach a longer path through its descriptor in `/proc/self/fd`. Python's `timeout=math.inf`, which raised

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** Every `run` waited for an agent that was there.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The agent could not write the path as JSON, and dropped the connection, which a client takes for a restart.
 
 **Fix.** The agent refuses such a memory tier at its start, behind a link or a relative path too.

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** The command got `{}` in place of its directory.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Such a word was passed on untouched.
 
 **Fix.** The substitution works on bytes.

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** `ls`, `pin`, `unpin` and `evict` refused `--nodes` and `--domains` with exit 2.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** clap counts a variable as present, whatever its value.
 
 **Fix.** The conflict is checked on the values. `--nodes` and `--domains` also override `CHAINLOAD_FLEET=true`. `--fleet` with their

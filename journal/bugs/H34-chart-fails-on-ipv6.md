@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** The agent refused `--listen=2001:db8::1:7400`.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The template joined the node's address and the port with no brackets.
 
 **Fix.** The init container, which has a shell, writes `listen` and `metrics-listen` into the agent's config file.

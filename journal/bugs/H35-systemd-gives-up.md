@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** By reading the unit. An agent whose name does not resolve yet at boot would stay down.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** `RestartSec=1` is within the default limit of five starts in 10 s.
 
 **Fix.** `StartLimitIntervalSec=0`.

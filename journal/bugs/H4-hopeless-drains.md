@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** A server held one version, and a load of another queued behind it. New readers of the first waited 1, 2, 4 … 128 s.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Drains doubled without limit, whether or not the leases in the way ever ended.
 
 **Fix.** `queue/drain.rs` notes the leases in the load's way. A drain begins only once the load would fit beside those of them that are left,

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** `--early` did not start early, and `--no-wait` waited, until all of the version was on disk. The prefetch yielded 90 times a second.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Disk and memory have separate lines, so the prefetch was admitted again before the reader could look.
 
 **Fix.** A prefetch to disk waits while a reader of its version is on its way in. A reader tells it to yield only if it could then enter, so one that waits for a lease does not stop it.

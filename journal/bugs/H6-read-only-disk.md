@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** The running agent carried on. The next one exited at every start, so even what was in memory could not be had.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Only ENOSPC, EDQUOT and EIO counted as a bad disk.
 
 **Fix.** For the disk, every error counts but those of a wrong path, wrong permissions or a shortage. A read-only disk is still read. One that cannot be opened is off, and `status` says so.

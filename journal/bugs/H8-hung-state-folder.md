@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** The agent logged that the tier was off, never served, and ignored SIGTERM.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The state folder was made and read on the agent's thread, with no time limit.
 
 **Fix.** Both get 5 s, on a thread that can be left behind, and the agent goes on with no state. Peers are saved outside the blocking pool.

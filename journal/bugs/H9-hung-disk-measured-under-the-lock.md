@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** A prefetch let go of a copy whose disk hung, and the whole agent stopped.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The ledger walked the copy's folder under its lock.
 
 **Fix.** The ledger reads a stored number, which the sync or a thread of its own provides. No descriptor on disk is closed under the lock either.

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** After a cut, the manifest, the record and the tag were there, and the model's file was empty.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The files were hashed from the page cache. Only our own small files were synced.
 
 **Fix.** Before hashing, `publish` syncs each file, each link's target, and every folder above them. `publish` and `tag` also sync

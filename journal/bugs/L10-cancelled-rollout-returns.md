@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** A start timed out on the frozen member, and was repeated on another. The first copy was applied after the cancellation.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** The write was unconditional, and so not safe to repeat.
 **Fix.** Every start and cancellation writes `/chainload/turn`. A start is one transaction, which also deletes what it replaces, and holds
 only if that key has not changed since the agent listed the rollouts. So a late copy does nothing, whether or not the first was confirmed.

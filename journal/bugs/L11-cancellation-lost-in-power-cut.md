@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** On a copy of the disk taken just after `--cancel`, the rollout was still there.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** Its folder was synced after a start, but not after a deletion.
 **Fix.** Every change ends by syncing the folder and those above it, off the agent's thread. An error in reading a rollout fails the
 listing, where it used to hide that rollout.

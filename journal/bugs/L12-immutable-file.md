@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** The next load failed with "Operation not permitted", and the copy was given up but could not be unlinked.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** After hashing a file, the agent set its mode and time, and made its folder writable, whether or not they needed it.
 
 **Fix.** A sound file or folder is left alone, and one that has the right mode need not take the time. A file that is both spoilt and

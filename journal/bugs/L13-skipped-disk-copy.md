@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** Two versions loaded at once. The second gave up while the first had its whole size reserved, and a reboot fetched all of it.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** A backup that gave up was tried again only by a new load or a restart, and logged nothing.
 
 **Fix.** `Backups::catch_up` runs every second. It writes a version that is whole in memory once it fits in free space. One that is leased or pinned may also displace

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** A prefetch yielded, and kept its part of the accelerator. When it resumed, it evicted a version that had been confirmed as staged a second before.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Demotion was tried only for loads with no unfinished copy.
 
 **Fix.** It is tried for those too. A reader that may not wait for so long a copy moves its own chunks to a new copy in the free tier, and evicts nothing.

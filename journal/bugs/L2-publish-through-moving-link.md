@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** Yesterday's version could not be loaded, though its files were untouched.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The record named the link.
 
 **Fix.** Links in PATH are resolved. For each file behind a link below PATH, the record also names the target. The link itself

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** After a power cut during a prefetch, after a failed sync, or after `data` was deleted, the next prefetch exited with 0 over holes.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** "Staged" rested on marks that were written with no sync of their data, and that outlived a failed sync.
 
 **Fix.** A mark is 1 when its chunk is written, and 2 once the data, the record and the folders have been synced (`tiers/disk_copy.rs`, `disk/sync.rs`).

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** All three exited with 0. After a cut the pin was gone, the unpinned version was pinned, and the evicted one was back.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Nothing was synced.
 
 **Fix.** Each syncs the disk's folder before it answers. `evict` unlinks the record itself, and syncs, whether or not the ledger still knows the version.

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** A pinned version came back unpinned after a restart before its first chunk, after root deleted its one file, or after a reboot if the disk had dropped it.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** A pin lived only in a copy's folder, and in that copy's entry in the ledger.
 
 **Fix.** The ledger has a set of pins, and every tier has an empty file `pin.DIGEST.NAME` for each (`tiers/pins.rs`). A version is pinned if any tier says so.

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** After one EIO from `record`, the copy was gone, and the log said nothing. A spell of errors from `data` did the same, a chunk at a time.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Both copies of the record were taken in one read, and any error counted as proof that the copy was unusable.
 
 **Fix.** The two copies share no block, and are read apart, twice if need be. Without marks, every chunk is read back. A folder whose record still cannot be read

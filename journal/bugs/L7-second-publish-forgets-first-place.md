@@ -4,6 +4,8 @@ Status: fixed
 **How it showed.** Someone published a scratch copy and deleted it. The tagged version was dead, though its first folder was
 whole.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The record was overwritten, unread.
 
 **Fix.** A publish adds a place to the record. The newest is read first, but any in the store before a hub or a registry. An agent

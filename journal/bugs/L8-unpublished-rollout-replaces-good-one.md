@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** `prefetch --detach` of a withdrawn version, or of another model's digest, said "rollout started".
+**Found by** the first reviews, of fe1f93d.
 **Cause.** Only the manifest was checked, which has no name and outlasts a withdrawal.
 **Fix.** The version's record is checked too. If storage does not answer, the rollout starts only if it replaces no other version's. Nor
 does it replace one if no target's tier could ever hold it. For the model's own files, see L8a.

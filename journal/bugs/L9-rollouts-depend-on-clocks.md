@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** All three showed with a clock that was off by more than a rollout had left.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** A rollout held one node's wall time, which every node compared with its own.
 **Fix.** In etcd a rollout lies under a lease of its lifetime, and is live while its key is there. No agent deletes one by the time of day.
 One that an earlier build wrote has no lease, and is still read, judged by its stored time, and open to cancelling. A directory has one

@@ -3,6 +3,7 @@ Status: fixed
 
 **How it showed.** Three agents, one partition and a pause of 0.8 s in every 3 left a load at 0%. The first reproduction now loads
 in 34 s.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** Every way out of a stall needed evidence that had lasted, and each new plan threw the evidence away.
 **Fix.** `member/backstop.rs`: one clock that only a chunk sets back. After 25 to 33 s the load reads its own storage, by lot,
 until a chunk comes another way. The clock runs at a tenth while a read is under way or every link of the chain answers, so a far

@@ -3,6 +3,7 @@ Status: fixed
 
 **How it showed.** One node lacked the first file, another the second, and the rest were denied. Every load failed in 12 of 33
 trials.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** A lender had one more turn for each checked chunk, and could spend it on another chunk. The last 1.5 s of an inquiry
 ran while lenders were still trying.
 **Fix.** During a check a lender stands down only for failing on that chunk. The last 1.5 s begin when the last hope has gone, and

@@ -3,6 +3,7 @@ Status: fixed
 
 **How it showed.** They held all of a lender's buffer. A third borrower's errand waited for room, and was told that the lender was
 still reading.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** The wait for room had no limit, and the lender passed every probe.
 **Fix.** A lender waits 1 s for room that others hold, and 5 s for room that the borrower's own address holds, and then refuses.
 Nothing has been read by then. The fuzzer's `late-lenders` scene, in which lenders answer probes and never deliver, now has to

@@ -2,6 +2,7 @@
 Status: partly fixed
 
 **How it showed.** Eight endless flows into a link of 4 MB/s with a queue of 1 s, and chunks of 32 KiB. Loads got 28 to 75 kB/s, where a plain download got 240 to 440.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** Traces of real agents show four.
 - A window allows for the *quickest* fetch. Lost packets make most take two to six times as long, so it settled at 2 to 6 chunks, and grants at 6.
 - A new connection loses its first burst in the full queue, and takes 10 s to recover. A peer had only one.

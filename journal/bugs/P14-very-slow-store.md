@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** Each read was dropped at 24 s and made again, for ever. A hub or a registry had 20 s.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The wait for a store that answers no probe is capped, since other nodes wait for the chunk too. Nothing told a slow
 store from a dead one.
 

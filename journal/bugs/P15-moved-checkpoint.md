@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** A load under way, and any that joined it, failed when the old folder was deleted.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** A transfer looked up the folder once.
 
 **Fix.** Before storage is blamed for a chunk, the record is read again and its other places are tried (`Store::read_elsewhere`,

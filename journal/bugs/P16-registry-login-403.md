@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** Every load from the repository failed until the agent was restarted, even after `docker login`.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Only 401 led to a new login.
 
 **Fix.** After a 403 to a kept login, the request is made once without it. The registry's 401 then leads to a new login as usual.

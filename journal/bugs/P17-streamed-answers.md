@@ -4,6 +4,8 @@ Status: fixed
 **How it showed.** Each right answer was taken for an outage. So were an odd `Last-Modified`, a range of unknown total, and
 answers such as 400 and 451.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** `object_store` fails on any header that it lacks or cannot parse, and we took every unknown error for a passing one.
 
 **Fix.** It is shown only the length and the range of a web server's answer, in the form that it wants. A wrong range, a redirect

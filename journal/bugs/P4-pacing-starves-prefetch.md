@@ -3,6 +3,7 @@ Status: fixed
 
 **How it showed.** After five small loads, seconds apart, a prefetch of 40 MB did not end in 15 s, and a `run` of it did not start
 in 45 s.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** The link's rate was measured across the idle time between loads, and a transfer that is held to half of it never
 measures more. A paced fetch slept through a reader's arrival, and booked turns without limit.
 **Fix.** A sample with a pause of over 1 s is dropped. A measurement holds back only 16 times the bytes that it was made on, and

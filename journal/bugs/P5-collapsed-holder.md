@@ -3,6 +3,7 @@ Status: partly fixed
 
 **How it showed.** On real links, a load of 1 s was held up for over 10 s in 58 of 124 trials with chunks of 1 MiB. It now was in
 none of 132, with chunks of 128 KiB and 1 MiB, and the first reproduction takes 7 or 8 s.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** Speeds went by whole chunks, which take seconds on such a link. The test for a fall needed the loader's own peak rate,
 waited for its own fetches, and began again with each plan.
 **Fix.** What arrives is counted by the byte (`health/inflow.rs`). The test gives up fetches that are in its way, outlasts a plan,

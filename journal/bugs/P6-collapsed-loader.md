@@ -2,6 +2,7 @@
 Status: partly fixed
 
 **How it showed.** The checker's `crawl` failed on seeds 1010 and 5010. It now passes both.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** Begun reads cannot be stolen, and the loader was seldom proven to have fallen, since its own reads kept its queue full.
 **Fix.** The proof of P5 also covers a loader's own link and a lender's. A fallen loader gives up its reads once, stops borrowing,
 and loses its permit and its grant. Later:

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** 16 nodes of one domain read 16 copies. With `/run` kept, they read one.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** With the disk tier off, peers were remembered beside the socket, and `/run` is a tmpfs. The chart gave no
 `--state-dir`. The file was not synced either.
 

@@ -3,6 +3,7 @@ Status: fixed
 
 **How it showed.** A denied node exited with 65 after 1.6 s, while its mate was loading another version from slow storage. The
 first reproduction now loads in 3 s.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** A busy agent stood down as a lender, and the planner took no lenders for no hope. Also, a chunk that was read for a
 check was never reported to the fleet.
 **Fix.** No load is given up before a `Check`, which brings back busy and slow lenders. A domain reports a checked chunk that it

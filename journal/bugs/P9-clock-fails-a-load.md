@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** With storage that took 30 s for a chunk, a denied node exited with 65. In the first reproduction it now waits.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** Neither the planner's clock nor the node's own asked whether anyone was making headway.
 **Fix.** The planner's stops while any loader's reads are not failing, or a lender that has not failed is reading. The node's own
 is now the backstop of P1.

@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** `roomy` 1050406 read a chunk again that such a member held.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** A domain that wanted nothing stopped calling the roll, and still told the fleet that it was whole.
 **Fix.** It goes on calling. While a member is missing, nothing is proven lost. An agent that the registry has yet to announce
 cannot be called (`churn` 5000684), so a census that follows a drop stays open for a second (`plan/roster/census.rs`). An agent that

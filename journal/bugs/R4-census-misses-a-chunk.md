@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** `relayed` 3000044: two racks evicted a version while a third was fetching it.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** A domain reported the loss only of chunks that the fleet knew it to have, and no census was held of a lost chunk that
 was also granted.
 **Fix.** Every loss is reported, and followed by a census. By reading, the same race is left if the fleet's planner changes at

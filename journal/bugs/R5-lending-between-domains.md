@@ -3,6 +3,7 @@ Status: fixed
 
 **How it showed.** `tenth` 20 and 8077. It also kept a rack from reading for itself what it had once lent to a holder that then
 collapsed.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** A lender keeps no copy, so its domain needed the fleet's word not to read the chunk again. That word rests on timeouts,
 which promise 4 needs.
 **Fix.** Idle agents lend to another domain only when no loader can read storage. So while nothing fails, a domain reads only what

@@ -3,6 +3,7 @@ Status: fixed
 
 **How it showed.** On real links, a lender at 25 kB/s was given up after 15 to 18 s, in about 1 run of 8. It was not in 4 runs
 since, which is too few to tell.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** A lender that had never delivered was sent 16 KiB of ballast, and taken for fallen if that took 10 s.
 **Fix.** A lender that has never carried much more answers ahead of that ballast. A domain offers no lender that it has found
 slow, unless a load would otherwise fail.

@@ -3,6 +3,7 @@ Status: partly fixed
 
 **How it showed.** The simulator excused `delayed` fleets from two rules, and small chunks from its limit on messages. Without
 that, 8 and 26 of 1,000 seeds failed.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** Far nodes and domains were judged slow, so that others read what they held. A fleet planner granted reads while a far holder was still
 joining. Each small chunk had an offer of its own.
 **Fix.** A node that trades with a peer over 180 ms away is not judged by its speed, nor is its domain. A planner waits for a far domain whose kernel

@@ -3,6 +3,7 @@ Status: fixed
 
 **How it showed.** The attacker got an agent to dial it, copied the three messages to and from a real agent, dropped the dialer,
 and kept the connection.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** The proofs named neither end, and nothing after them was authenticated.
 **Fix.** The dialer's proof covers both addresses of its TCP connection. A call to an address that is not the listener's is
 refused. If both ends see the same addresses, and that is the advertised one, no program is in between and the connection stays

@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** A route of 300 kB made an agent dial 50,000 addresses. One of 6 MB took 16 GB.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** No list in a message was bounded but `Hurry`'s, and nothing counted the connections that a peer had us open.
 **Fix.** Every list has a cap, 1,024 addresses or 64 of anything else, enforced where it is decoded (`chain/src/talk/bounds.rs`).
 An honest sender cuts its list to the cap, so it is never refused. Exits and feeds are capped in sum too. Connections that we open

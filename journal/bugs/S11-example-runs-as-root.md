@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** By reading the chart. Root may pin, evict and prefetch on every node.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The pod set no user, so it ran as its image's.
 
 **Fix.** It runs as `example.user`, with `runAsNonRoot`, no capabilities, and a home under `/tmp`. No cluster has run it.

@@ -4,6 +4,8 @@ Status: fixed
 **How it showed.** Each empty file that was 1,000 folders deep cost 10 s of a blocking thread, and a manifest could hold
 thousands.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Making folders costs the cube of their depth, and only a path's length was bounded.
 
 **Fix.** A manifest's folders are at most 64 deep, and their depths add up to at most 2^20. That holds wherever one is decoded.

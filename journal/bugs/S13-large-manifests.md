@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** Ten sparse files of 256 MiB took 2.2 GB of an agent whose tier was 50 MB.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Each manifest was bounded, and their sum was not.
 
 **Fix.** All manifests that are being read, from storage or from peers, share two allowances. The first MiB of each is free, bytes

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** A flood of made-up digests under 65,536 uids took the agent to 1.8 GB, and another user's load from 0.04 s to 8.7 s.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Each uid had a fresh allowance, and nothing bounded their sum.
 
 **Fix.** Each range in `/etc/subuid` counts as one user, for connections too. An agent in a container cannot see that file, so all users but

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** A login in `--etcd` was logged with each failure, and a syntax error in the config file printed its line.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** URLs and lines were repeated as given.
 
 **Fix.** An etcd URL with `@` is refused without being repeated. A syntax error gives only the line's number and what is wrong.

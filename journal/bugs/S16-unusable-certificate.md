@@ -3,6 +3,7 @@ Status: fixed
 
 **How it showed.** After a renewal without the name `chainload`, or without server use, the agent logged "reloaded" and no peer
 could call it. It also started on an expired certificate.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** The certificate was checked only as a client's, and only on reload.
 **Fix.** It is checked as a client's and as a server's whenever it is read. The same check, dated 14 days ahead, gives an hourly
 warning and a finding in `doctor`.

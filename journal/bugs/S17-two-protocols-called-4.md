@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** Builds of 0de7aac and fe1f93d admitted each other and then stalled, with nothing in the log.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** The snapshot of the messages was accepted seven times without a new number.
 **Fix.** The protocol became 6 ([now 8](S17a-two-protocols-called-6.md)), and speaks to nothing older. 5 is skipped, because builds of 4 would take it for their neighbour.
 **Test.** `crates/wire/tests/wire/admission.rs::the_builds_from_before_the_first_release_are_refused_by_name`, which fails

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** A server's user read the secret, and then unpinned and evicted a model through the agent's port.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** deploying.md installed it for the group `chainload`, which is also the socket's, and so has every server in it.
 
 **Fix.** It is installed for the agent's user alone, and the page says the same of keys and credentials. The agent warns, at its

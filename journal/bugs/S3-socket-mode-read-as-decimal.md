@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** The socket got mode 432, which everybody may write to, and the tiers were opened to match.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** TOML's number was printed in decimal, and read again as octal. YAML does the same to `0660` on its way to the variable.
 
 **Fix.** A mode must let the owner read and write, so it is from 600 to 777. No mode is that large in decimal, so none can be misread,

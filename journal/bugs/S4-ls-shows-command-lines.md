@@ -4,6 +4,8 @@ Status: fixed
 **How it showed.** Another user, in another container, read a server's `--api-key` in `ls --json`. Sixteen readers with 1.8 MB of arguments
 took the agent to 1.8 GB.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The agent read all of `/proc/PID/cmdline`, for `ls`, for `evict`'s error and for its log.
 
 **Fix.** It reads `/proc/PID/comm`: the program's name, in at most 15 bytes. Control characters are replaced. Unlike `cmdline`, that file

@@ -4,6 +4,8 @@ Status: fixed
 **How it showed.** The owner of the cache's folder planted a link, and root's `run` wrote through it. By swapping the draft for a link, that
 user had root move a private file out.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The copy worked by path, and moved whatever it found in its draft.
 
 **Fix.** It works through open folders, and moves or removes only the names that the published cache has. `chainload_paths::open_dirs`

@@ -3,6 +3,7 @@ Status: fixed
 
 **How it showed.** After a `Join` with a wrong count of chunks, or `Revoke(4294967295)`, the agent spun, served nothing and
 ignored SIGTERM.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** A node's two planners passed a grant back and forth inside `poll_action`, where no time passes.
 **Fix.** A planner takes the count from its own manifest. A domain owes no more than it has granted, and does not ask again in the
 tick in which it returns a grant. Behind those, one event sets off at most 100 rounds, and the fuzzers fail on any that reaches

@@ -3,6 +3,7 @@ Status: fixed
 
 **How it showed.** 32 connections repeated a message of 20 bytes, for a version of 160,000 chunks. `/healthz` took 4 s, and a load
 of 8 MB never began.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** Each message walks all the held chunks, nothing counted that work, and a session handled 256 without yielding.
 **Fix.** A session times the work that each message sets off, by its thread's CPU clock, and charges it to the sender's address.
 Ticks are [paid for apart](S7a-ticks-starve-messages.md). An address that has had half of the thread waits, in order, while

@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** 100 idle followers, and one that lost every other chunk of a made-up version, made the planner take 850 MB.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** The set was copied and encoded for each follower, and the queue of unsent messages was bounded by their number and not
 their size.
 **Fix.** Members, who ignore the set, are sent an empty one, and domains share one copy until it is encoded. Unsent bytes count

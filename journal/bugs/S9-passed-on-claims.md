@@ -3,6 +3,7 @@ Status: fixed
 
 **How it showed.** Four made-up versions used up a domain planner's allowance at the fleet's planner, which then hung up on it for
 every real version. It called again 150,000 times in a minute.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** A planner that had answered always got a fresh chance, at once.
 **Fix.** One that answers and hangs up eight times in quick succession, with no command in between, is passed over for 20 s, and
 its summons are refused. A planner that is only late or silent is treated as before.

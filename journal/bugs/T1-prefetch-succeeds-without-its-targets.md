@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** After etcd stalled, or one node lost it or restarted, `prefetch` printed "staged on 1 of 1 nodes".
+**Found by** the first reviews, of fe1f93d.
 **Cause.** Each poll took whoever was registered at that moment for the fleet. Only `pin` and `evict` had a guard, and it noticed only what
 had hit the asker.
 **Fix.** `Fleet::find` is the one answer to who the fleet is, and carries any doubt. It goes by a roster in etcd, which outlasts the 10 s

@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** `prefetch` stayed at "7 of 12 nodes" with no reason given, and `registry_connected` was 1.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** Answered renewals were taken as proof that the member worked. It passes those on to the leader.
 **Fix.** Every 9 s an agent makes an empty linearizable read. If that takes 8 s, it logs so, `registry_connected` is 0, `doctor` fails, and
 it moves to a member that answers. If none does it stays and renews its lease, so an overloaded etcd gets no more work. Requests pass over

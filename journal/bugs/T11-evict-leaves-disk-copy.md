@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** On a read-only disk, `evict` exited with 0, and the version was back after a restart. So was a pin that was undone while the disk tier was off.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** `evict` did not look at what became of the removal, and a disk that was off at start was forgotten.
 
 **Fix.** `evict` fails unless the records on disk are durably gone. It and `unpin` go to the disk even if the ledger knows nothing, so a repeat is as truthful as the first try.

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** `run NAME@SHORT` exited at once with 66 before the store was mounted, where a whole digest waits.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** A missing root was taken for an empty listing, and the agent made any trouble with a listing final.
 
 **Fix.** A missing root is an outage. The agent answers `unavailable`, and `run` and Python ask again each second, saying why,

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** With a `Link` header in another lawful form, two of five files were published.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Only one spelling of the first header was understood, and anything else meant the last page.
 
 **Fix.** All `Link` headers are parsed as RFC 8288 says, and a broken one that mentions `next` is an error. The listing must hold

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** A registry that lied in small reads swapped two files and dropped a third. The layer's checksum still passed.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** A tar's headers, and each layer's first bytes, were read apart from the bytes that were verified.
 
 **Fix.** Each such read is remembered by its hash, and compared while the layer is verified. An archive is verified even if it

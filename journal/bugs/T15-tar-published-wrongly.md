@@ -4,6 +4,8 @@ Status: fixed
 **How it showed.** A sparse file got a wrong name and wrong bytes, a deleted file stayed, and three kinds of compressed tar became
 one packed file.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** What was not recognised was taken for a plain file.
 
 **Fix.** Sparse members, whiteouts, and global headers that set a name or a size are refused. So is a title such as `x.tar.br`,

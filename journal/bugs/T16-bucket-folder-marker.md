@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** An empty folder was published as a model of one empty file, and an empty subfolder changed the version.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The listing loses the marker's last slash, and a marker was dropped only if something lay under it.
 
 **Fix.** Each other empty object is looked up by its listed name. A marker is not found so, and is dropped.

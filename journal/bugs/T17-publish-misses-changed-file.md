@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** After `cp -p` or a write through a mapping during the hashing, it printed a version that was not in the folder.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The two listings compared only inode, size and mtime.
 
 **Fix.** They compare ctime too, and ask an NFS server afresh (not run on NFS). The sync of L1 makes the next write through a

@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** One idle node with a bad credential raised `storage_rereads_total`, although storage sent each chunk once.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** A lender says that it has read a chunk before it tries, as promise 5 needs, and never took that back.
 **Fix.** It reports a read that storage refused (`Report::unread`), and the next read of that chunk is not counted. The chunk
 still counts as read when grants are decided, which is the safe side.

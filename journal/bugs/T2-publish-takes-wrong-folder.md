@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** Each printed a digest and exited with 0.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Every relative path was tried from the store's root first.
 
 **Fix.** A path that begins with `/`, `./` or `../` means what it does to a shell, and a bucket refuses it. An empty path is

@@ -4,6 +4,8 @@ Status: fixed
 **How it showed.** A file that was rewritten during the copy was published half old and half new. A folder whose weights were
 links was published without them.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Only the copy was watched for changes, and links were skipped.
 
 **Fix.** After the copy, each file is read again and compared, and the folder is listed again. If anything differs, the copy is

@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** A node staged a version and lost it to another load. `prefetch` said "2 of 2", and `ls --fleet` "1 of 2".
+**Found by** the first reviews, of fe1f93d.
 **Cause.** A node remembered `Staged` for ever.
 **Fix.** Each status asks the cache. A copy that is no longer whole in the tier that was asked for is reported as failed: "staged, but has
 been evicted since". One that has moved up from RAM to the accelerator still counts.

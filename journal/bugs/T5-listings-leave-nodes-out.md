@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** Just after etcd had hung or been emptied, a listing spoke of one node of six.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** As for T1: the survey threw away what `pin` and `evict` knew.
 **Fix.** Listings use the same `Fleet::find`. After a stall the roster still names everyone. After etcd was emptied they warn, in
 `registry_error`, for 30 s. An asker that has restarted meanwhile calls the peers that it remembers, and warns if etcd lacks a live one.

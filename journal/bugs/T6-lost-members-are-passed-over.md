@@ -3,6 +3,7 @@ Status: fixed
 
 **How it showed.** With the NOSPACE alarm raised, a rack lost a member every 10 s. `evict --fleet` then reached one node of eight, and
 `doctor` said "ok".
+**Found by** the first reviews, of fe1f93d.
 **Cause.** A refused seat or chair ended the session, and renewals began only after a write. And the fleet was whoever held a 10 s lease.
 **Fix.** A refused office is logged and tried again later, and a session can resume with reads alone. The alarm is a doubt for every fleet
 command, and fails `doctor`. Each agent is also on a roster until it is found gone, with a mark under a 10 minute lease. A lapsed agent is

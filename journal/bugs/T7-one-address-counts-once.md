@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** Three machines without `--listen` each registered 127.0.0.1:7400. `evict --fleet` reached one, and exited with 0.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** Members were told apart by their addresses alone.
 **Fix.** A member is its name, domain and address. Two at one address are both counted, and are a doubt that names them, so commands and
 `doctor` fail. A loopback address is not refused at start: agents on one machine may well use an etcd elsewhere.

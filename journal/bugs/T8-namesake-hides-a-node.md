@@ -2,6 +2,7 @@
 Status: fixed
 
 **How it showed.** The second hid the first, which was alive, and `evict --fleet` exited with 0.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** They shared one key in etcd.
 **Fix.** The agent that is displaced logs an error, and registers again under a key of its own. Both are listed, commanded and peers of each
 other, and `doctor` warns. A restart at another address still inherits its seniority.

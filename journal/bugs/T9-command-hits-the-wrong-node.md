@@ -3,6 +3,7 @@ Status: fixed
 
 **How it showed.** Node `old` crashed, and within its lease another agent got its address. That one lost the version, and the exit code was
 0.
+**Found by** the first reviews, of fe1f93d.
 **Cause.** A command named no node.
 **Fix.** A command names its node and domain, and any other agent refuses it. A status counts only if it comes from the member that was
 meant.

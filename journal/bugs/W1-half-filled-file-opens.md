@@ -4,6 +4,8 @@ Status: fixed
 **How it showed.** An early reader that was root, or the agent's user, resolved the path of `config.json` and opened the weights beside it.
 So did a running reader whose file was being fetched again.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** A file was filled under its real name, at its full size, and only its mode hid it.
 
 **Fix.** A file is filled as `filling/N`, and renamed into `model/` once it is verified. It is moved out again when a chunk is found rotten

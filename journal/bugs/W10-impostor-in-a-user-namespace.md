@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** A client in a user namespace with the host's `/` got another user's bytes from a socket in `/tmp`, and exited with 0.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Clients trust the owner of `/`, and their own user. A namespace shows every user that it does not map as one number, 65534, so
 either could be anybody.
 

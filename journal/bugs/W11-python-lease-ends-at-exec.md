@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** A launcher opened a model and became its engine. The next load evicted the model under it.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The lock was opened with close-on-exec.
 
 **Fix.** The descriptor is inheritable, and numbered beyond those that shell scripts redirect. The new program may still close it,

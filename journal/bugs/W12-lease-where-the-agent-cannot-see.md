@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** With the agent in a container of its own, another load evicted the model under a running command.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The agent could not tie the lease to the reader's process, and did not say so.
 
 **Fix.** `ready` has `"unseen":true` if the agent cannot see the client, or has another namespace's `/proc`. `run` then stays as the

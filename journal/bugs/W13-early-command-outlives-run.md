@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** After SIGKILL of `run`, a server behind `setpriv` lived on. It had closed its descriptors, and its model was evicted.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The kernel forgets the parent-death signal at a change of user, and the lease was tied only to `run`.
 
 **Fix.** An idle `lease-keeper`, in a process group of its own, holds the locks and a pidfd of the command from before its exec. If `run`

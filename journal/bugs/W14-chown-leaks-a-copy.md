@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** After five starts of a container that ran `chown -R` on its model, 47 MB lay in a tier capped at 20.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Folders that the agent could not put right were moved aside, and charged to nobody.
 
 **Fix.** They are charged at once, and by the next agent. An agent that is root removes the files. Any other evicts to make room, or else

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** A load that fitted under the cap failed with "No space left on device".
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The scrub and the re-hashing opened files without telling the ledger.
 
 **Fix.** A check holds off the unlinking of its replica, which stays charged meanwhile. It gives up at its next chunk once the replica is

@@ -4,6 +4,8 @@ Status: fixed
 **How it showed.** vLLM left out a late projection, or guessed a dtype. transformers loaded an old `.bin` because the safetensors
 file was late. Each exited with 0.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** A file that has not arrived fails `stat`, and these engines then go on with something else. Only vLLM's plug-in hook
 cured that.
 

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** Real vLLM, given a folder of links to the version's files, served embeddings without their projection.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Only a path's folder was resolved, and only `stat` and `open` were replaced.
 
 **Fix.** A path is followed one link at a time. `access`, `lstat`, `scandir`, `listdir` and `link` have stand-ins too, and

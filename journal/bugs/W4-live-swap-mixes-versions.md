@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** Without shard 5 of 9, real vLLM answered as neither version does. With an index file, the engine died.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** The top-level safetensors files were left out of the comparison, and vLLM keeps the old values of what it is not given.
 
 **Fix.** Both versions must have the same files, and each shard the same tensor names, types and shapes.

@@ -4,6 +4,8 @@ Status: fixed
 **How it showed.** Root wrote to a cached version while `run --with` loaded another, or while `run` waited for a compile cache. The command
 got the wrong bytes.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Each version was checked once, as soon as it was whole. In the same way a file could be written while another of its version was
 being hashed, and a compile cache while its model loaded.
 

@@ -4,6 +4,8 @@ Status: fixed
 **How it showed.** A root server changed its weights through a mapping, and exited while the agent was being restarted. The next reader got
 its bytes.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Such a write changes none of a file's times, and the next agent trusted a saved fingerprint of those.
 
 **Fix.** A gap in the watch ends all trust. Nothing is saved, and an agent hashes all that it finds in memory. It begins at once, on all

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** A file that root made while another was being hashed was given to every later reader.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Strays were removed before the hashing, and the folders' fingerprint was taken after it.
 
 **Fix.** The folders are listed after their fingerprint is taken. Unless they hold exactly the version's names, the seal begins again.

@@ -3,6 +3,8 @@ Status: fixed
 
 **How it showed.** Root linked a half-filled file elsewhere, wrote through that name and removed it. Readers got the changed bytes.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Only the folder was watched, which hears only of its own names.
 
 **Fix.** Until a file is finished its inode is watched too. A new link fires that watch, and so does any close by a writer beyond the

@@ -4,6 +4,8 @@ Status: fixed
 **How it showed.** Under `run A --early -- run B -- ENGINE`, the engine was never told of A, and so took its late files for
 absent.
 
+**Found by** the first reviews, of fe1f93d.
+
 **Cause.** Every `run` removed or replaced `CHAINLOAD_ARRIVING`.
 
 **Fix.** A plain `run` leaves the variable alone. An early one lists its own versions first, and then those that it inherited.
