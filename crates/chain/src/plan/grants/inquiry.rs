@@ -186,6 +186,18 @@ mod tests {
     }
 
     #[test]
+    fn a_wait_for_the_manifest_leaves_as_long_for_a_later_chunk() {
+        let mut inquiry = Inquiry::default();
+        for at in (0..11_000).step_by(50) {
+            inquiry.poll(Some(Missing::Manifest), Hope::Nobody, true, ms(at));
+        }
+        inquiry.note_held(&ChunkSet::all(7));
+        let mut poll = |at| inquiry.poll(Some(Missing::Chunk(7)), Hope::Nobody, true, ms(at));
+        let end = (11_000..22_000).step_by(50).find(|&at| matches!(poll(at), Some(Command::GiveUp)));
+        chainload_abilities::known_bug("P9c", "given up", || assert!(end.is_none(), "given up at {end:?}"));
+    }
+
+    #[test]
     fn nothing_is_commanded_while_others_keep_supplying_what_is_missing() {
         let moving_on = |at| Some(Missing::Chunk(at as u32 / 900));
         assert_eq!(first_command(moving_on, Hope::Loaders), None);
