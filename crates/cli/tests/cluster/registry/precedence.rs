@@ -65,6 +65,25 @@ fn a_later_rollout_is_staged_again_if_an_earlier_one_that_was_waiting_evicts_it(
 }
 
 #[test]
+fn a_rollout_that_was_only_waiting_is_not_blamed_for_a_readers_eviction() -> Result<()> {
+    let (cluster, [other, new]) = node_with(5_000_000, 0)?;
+    let old = cluster.publish("large", Shape::of(2 * BYTES))?;
+    let server = cluster.load(0, &other)?;
+    server.served()?;
+    printed(&cluster, 0, &["prefetch", &old.reference, "--detach"])?;
+    wait_until("it waits for room", || printed(&cluster, 0, &["status"]).unwrap().contains("queued"))?;
+    printed(&cluster, 0, &["prefetch", &new.reference])?;
+    cluster.load(0, &cluster.publish("wanted", Shape::of(BYTES))?)?.served()?;
+    wait_until("the reader has evicted it", || cached(&cluster, 0, &new)["ready"] != true)?;
+    drop(server);
+    let is_staged = |line: &str| line.contains("staged") && line.contains("large@");
+    wait_until("it is staged", || cluster.nodes[0].log().lines().any(is_staged))?;
+    let stays = wait_until("it has gone", || cached(&cluster, 0, &old)["ready"] != true).is_err();
+    chainload_abilities::known_bug("L8s", "it is evicted", || assert!(stays, "it is evicted"));
+    Ok(())
+}
+
+#[test]
 fn a_rollout_that_an_earlier_build_starts_is_not_taken_for_an_earlier_one() -> Result<()> {
     let (cluster, [old, new]) = node_with(3_000_000, 0)?;
     printed(&cluster, 0, &["prefetch", &old.reference])?;
