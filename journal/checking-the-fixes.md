@@ -4,9 +4,78 @@ Someone who wrote none of the code ran the outside check and the first reproduct
 from the documents alone. It plays 26 stretches on fleets of up to 24 real agents, records every call, and judges the record against
 [the list of promises](../docs/promises.md). It is not `testing/checker`, and is not in this repository.
 
-**No run showed a wrong byte, a mix, a broken lease or a lost confirmation. On a quiet machine, three runs on e23fd4a broke promise 14, as an agent panicked ([since fixed](bugs/H36-restock-keeps-stale-chunks.md)), and promise 6, in 3 of 456 trials.**
-One run on 5a61420 broke nothing, though that build mends neither. One each on cd463f6 and 893ef53, the latest build checked, broke promise 6 once. [Testers with checkers of their own](testers.md) broke more.
-Before those, 0dca94f broke promises 5, 6, 11 and 15 while the machine's file locks were jammed ([S18](bugs/S18-readers-of-proc-locks.md)).
+**No run showed a wrong byte, a mix, a broken lease or a lost confirmation. On da872ac, which lacks only the two lines of [L8s](bugs/L8s-waiting-rollout-is-blamed.md)'s fix, each of three runs broke one promise: 6 twice, and 4 once,** on an overloaded machine.
+Of the earlier runs, those on 6a35f2d and 5a61420 broke nothing, and one each on cd463f6 and 893ef53 broke promise 6. Three on e23fd4a broke it in 3 of 456 trials, and promise 14, as an agent panicked ([since fixed](bugs/H36-restock-keeps-stale-chunks.md)).
+0dca94f broke promises 5, 6, 11 and 15 while the machine's file locks were jammed ([S18](bugs/S18-readers-of-proc-locks.md)). [Testers with checkers of their own](testers.md) broke more.
+
+## The last outside check, on da872ac
+
+Someone who wrote none of the code ran the outside check whole on three fresh seeds, with twenty fresh seeds of `calm-uneven` and the first reproductions beside them. The 32 cores were overloaded, at a load of 69 to 322 with a median of 216, part of it from work at idle priority. No limit was changed, and these are all the runs.
+**Each whole run broke one promise: 6 twice, and 4 once. All three are known issues.** No reader saw a wrong byte, a mix or a broken lease, no confirmation was lost, and no agent crashed.
+
+| seed | 382960 | 689972 | 854447 | twenty of `calm-uneven` |
+| --- | --- | --- | --- | --- |
+| calls, and `run`s among them | 17,695 and 7,672 | 17,587 and 7,415 | 17,612 and 7,585 | |
+| faults | 886 | 890 | 869 | none |
+| the rig was starved | 65 times, up to 1.2 s | 51, up to 1.8 s | 51, up to 1.1 s | |
+| promises held, broken, inconclusive | 45, 1, 0 | 44, 1, 1 | 44, 1, 0 | none broken |
+| 4. Loads finish | held | **broken, 1 of 7,100** | held | held |
+| 5. One read for each domain | held | inconclusive, 1 of 44 | held | inconclusive, 5 of 50 |
+| 6. A slow node stalls nobody | **broken, 1 of 152** | held | **broken, 1 of 152** | |
+
+The twenty seeds were 138603, 148553, 150648, 161889, 247044, 322764, 353071, 372783, 390078, 396516, 397416, 460890, 529190, 615663, 697119, 800207, 891632, 912575, 917447 and 964969. Promises 10, 19, 20, 21, 26, 27, 34, 38, 47, 48, 54, 57, 58 and 59 are never exercised.
+**On 854447, `stampede` did not finish,** so promise 7 went unjudged there. Its sandbox ended after 34 s, apparently by SIGKILL, and not for want of memory. That was not traced. Played once more, by itself, at a load of about 110, it broke nothing.
+
+| promise | seed | what happened |
+| --- | --- | --- |
+| 6 | 382960, 854447 | A mate's link fell to 1 Mbit/s as a load began, and a healthy node was held up for 10.6 s in `collapse` and 12.7 s in `collapse-pair`, against 10. [P6](bugs/P6-collapsed-loader.md) covers both, and 2 of 456 trials is within the README's rate. |
+| 4 | 689972 | In `calm-uneven`, a fast node got no chunk for 63 s, against 62. Its last chunk lay with nodes of other racks at 25 kB/s, and its own rack had not read it. The README's [P12](bugs/P12-a-minute-without-a-chunk.md) covers such links, **but this is the form that P12's fix was meant to end.** It showed in 1 of 23 plays. |
+| 5, inconclusive | 689972, 150648, 161889, 322764, 396516, 397416 | In `calm-uneven`, a node at 25 kB/s gave up a read after 7 to 10 s without a byte, while connections were silent, and its rack read that chunk again. Such silence counts as a failure, as [R7](bugs/R7-silence-by-line.md) states. |
+
+**Of the 144 first reproductions, 141 ran once: 136 said fixed, one showed a bug, and four failed their controls.** The three that need real engines were not run. None of the five is among the README's known issues. The copies below were run to find causes, and do not replace these verdicts.
+
+| script | it said | what was found |
+| --- | --- | --- |
+| [H3](bugs/H3-logins-keep-etcd-down.md), logins keep etcd down | **bug:** none of 50 agents was back after 90 s, and etcd had used 26 s of CPU | Probably a starved etcd, but the script keeps no log. In copies that log, at a load of 137 to 220, the logins needed about 26 s of CPU, and ended almost together. Three plain ones said fixed, and so did one with etcd held to a third of a core. With a quarter it gave the same verdict, and all were back after 121 s. |
+| [L10](bugs/L10-cancelled-rollout-returns.md), a frozen etcd member | **its control failed:** "rollouts stand just after their cancelling" | **Unexplained.** It says that if `status` lists a rollout, but also if `status` reports trouble with etcd, and it keeps no log. Ten copies that log, with 128 freezes at a load of 127 to 220, saw neither, and said fixed. |
+| [W3](bugs/W3-links-hide-late-files.md), [H14](bugs/H14-silent-bucket.md) | their controls failed, as before | Copies with the same mends as before ran once, and said fixed. |
+| [S1](bugs/S1-handshake-passed-on.md), a writer to etcd steals models | its control failed, as before | A copy whose test peer has the handshake of protocol 8 ran once, and said fixed. **The nine other scripts that refer to the old peer were not mended, so their "fixed" is no proof.** |
+
+[P5](bugs/P5-collapsed-holder.md)'s script said fixed, though an agent's first load took 12 s, which is over promise 6's 10.
+
+## The project's own checker and the external judge on da872ac
+
+A release build without link-time optimisation, run by someone who wrote none of the code, on 32 overloaded cores. These are all the runs, and none was repeated.
+**The checker's `rollouts` failed on every seed, which is new. Promise 6 broke in 2 of 280 races, and 4 of the judge's 12 runs missed a limit.** No run showed a wrong byte, a mix or a broken lease.
+
+| stretches | seeds | load | outcome |
+| --- | --- | --- | --- |
+| all 23, apart, with `upgrade` to this code built as protocol 9 | 803110, 286454, 796757 | 73 to 322 | 66 of 69 passed. **`rollouts` failed three times.** |
+| `crawl` and `mirrors` | 7301, 303802, 353599, 439660, 577081, 651813, 655860, 752416, 773621, 814144, 823072 | 125 to 240 | `mirrors` passed. In `crawl`, **577081 took 15.2 s**, beside a crawler that had just been restarted ([P5](bugs/P5-collapsed-holder.md)), and **814144 took 10.2 s**, beside its rack's collapsed planner ([P6](bugs/P6-collapsed-loader.md)). |
+| `rollouts` on 6a35f2d, as a control | 286454 | 130 to 175 | passed |
+
+In `rollouts`, a reader evicts a later rollout's version while an earlier rollout waits for room. The earlier one is then fetched whole, and evicted within 0.3 s, as the later one is staged again.
+By reading, that comes from the second fix of [L8o](bugs/L8o-earlier-rollout-evicts-a-later-one.md), which blames a rollout that only waits. "The later one wins" allows the outcome, but the checker does not. It is [L8s](bugs/L8s-waiting-rollout-is-blamed.md), since fixed.
+In `exhaustion` on 286454, an agent panicked twice for want of memory for a thread's stack. The checker, which causes that want, counted no breach.
+
+The judge ran three at a time, at a load of 93 to 208, and found no promise broken.
+
+| scenario and figure | limit | seed 441796 | 412686 | 851040 |
+| --- | --: | --: | --: | --: |
+| `stragglers`: the slowest of three phases, s | 18 | 17.3 | 17.1 | 17.2 |
+| `partitions`: copies read beside a slow rack | 1.3 | 1.09 | 1.09 | 1.09 |
+| `bad-neighbour`: beside a stale mirror, s | 7.8 | 7.0 | **8.3** | 7.2 |
+| the same, for the nodes that have it, s | 7.8 | 7.1 | **8.2** | 7.1 |
+| `collapse`: fallen from the start, s | 6 | **7.0** | **8.1** | 5.0 |
+| `collapse`: the only mate, s | 6 | 5.5 | **6.7** | **9.1** |
+
+Every other figure was within its limit. `collapse` is P6, though within the 10 s of promise 6. The stale mirror's miss, at a load of 137, was not traced.
+In a fresh clone, `cargo lab demo` worked, and so did `cargo lab cluster` and the commands that it prints. `scripts/test` was not run.
+
+## The outside check and the first reproductions on 6a35f2d
+
+One whole run, on the fresh seed 376720, at a load of 40 to 158, by someone who wrote none of the code. **No promise broke:** 46 held, in 18,973 calls and 893 faults, and promise 6 in all 152 trials.
+Beside it, 138 of 141 first reproductions said fixed, and those of W3, H14 and S1 failed their controls. Mended copies of the first two said fixed. P5's said fixed, though its first load took 12 s.
 
 ## The outside check and the first reproductions on 893ef53
 

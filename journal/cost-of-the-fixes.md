@@ -15,6 +15,8 @@ external judge, and the figure is when the last is serving. The goal is 90 s. Ea
 | FP8 | e876be8 | 89.1, **90.2**, **90.8** | 43.4-44.4 |
 | FP8 | fe1f93d again | 88.9, 87.9, 88.7 | 39.1-40.6 |
 | FP8 | 74a7ff5, with P18's second fix | 89.2, 88.3, 88.9 | 41.9-42.4 |
+| FP8 | fe1f93d a third time | **90.5**, 89.2, **91.1** | 40.3-41.2 |
+| FP8 | 3ff2a59 | 89.0, 89.2, 88.8 | 42.5-43.1 |
 | in whole racks | fe1f93d | 84.5, 84.6, **101.3** | 34.9-38.3 |
 | in whole racks | 58ed6a6 | 84.9, 84.7, 85.3 | 37.8-39.3 |
 | in whole racks | fe1f93d again | 84.8, 84.5, 84.2 | 35.0-35.3 |
@@ -22,8 +24,8 @@ external judge, and the figure is when the last is serving. The goal is 90 s. Ea
 | with faults | fe1f93d | 86.8, 84.0, 84.4 | 37.5-40.7 |
 | with faults | bc0019a | 87.1, 85.5, 84.9 | 41.6-42.2 |
 
-The two FP8 runs that missed also waited longest for the host's processors, so part of that gap may not be ours. The old build's run of 101.3 s waited ten times
-as long for them as any other. The judge's own limit for FP8 is 89 s, which one run of 74a7ff5 missed.
+The two FP8 runs of e876be8 that missed also waited longest for the host's processors, so part of that gap may not be ours. The old build's run of 101.3 s waited ten times
+as long for them as any other. The judge's own limit for FP8 is 89 s, which one run each of 74a7ff5 and 3ff2a59 missed. In its third set, the old build waited four to eight times as long for processors as the new one.
 Without faults, every run read one copy from storage, to within 0.1%, and no rack read a chunk twice. With them, fe1f93d read 1.006 to 1.033 copies, and bc0019a 1.016 to 1.029.
 
 On links that are not shaped, three agents and 8 GB show no cost beyond the noise. `publish` was seen at 0.4 s once before, and now takes 1.7 to 2.2 s.

@@ -22,3 +22,5 @@ An earlier eleven runs, with the Python tests, at a load of 20 to 160, had one f
 had [jammed every file lock](bugs/S18-readers-of-proc-locks.md). They take 5 to 50 s on two cores without that. The Python tests passed five times on two cores, at 1ed3a99.
 
 At loads of 300 other tests time out too, and [R12](bugs/R12-juniors-plan-apart.md) could fail the upgrade, until a senior that has paused came to name its deputy.
+
+**The tests that were added after 3ff2a59,** up to da872ac, all passed once on two shared cores, at a load of 100 to 280: 94 in Rust and 38 in Python. The whole suite was not run there again.

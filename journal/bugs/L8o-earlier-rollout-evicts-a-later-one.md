@@ -11,7 +11,8 @@ The review below is of the first form, which saw only the copies that were there
 **Test.** Five in `crates/cli/tests/cluster/registry/precedence.rs`, each of which fails without its part of the fix.
 **Cost.** A rollout's JSON gains `number`.
 The later version is missing until it has been fetched again, if both began without a copy (after a reboot, or on a new node), if the earlier one's backup to disk took its room, or if the tier could hold both but for a third version.
-**Still open.** A rollout that an earlier build started has no number, and so no order: taking it for the earliest refused new rollouts. `a_restart_does_not_let_an_earlier_builds_rollout_evict_a_later_one` is expected to fail.
+**Still open.** Since [L8s](L8s-waiting-rollout-is-blamed.md), a later rollout of another model is not staged again if it had no copy when the earlier one began: `so_is_a_later_rollout_of_another_model` is expected to fail.
+A rollout that an earlier build started has no number, and so no order: taking it for the earliest refused new rollouts. `a_restart_does_not_let_an_earlier_builds_rollout_evict_a_later_one` is expected to fail.
 The later version also stays missing if the earlier one's backup to disk begins only after that is whole in memory, as in 2 of 57 trials on real agents. `status` says so in both cases.
 An earlier rollout that cannot be fetched is [L8q](L8q-stalled-rollout-keeps-its-room.md).
 **Review,** by a tester. The later version stayed through a restart that kept memory (8 of 8), and in the three cases that first showed it. As first fixed, the earlier rollout still evicted it for good when both began without a copy in memory: on a node that joined (8 of 8), and after a reboot (5 of 16). A new rollout was also wrongly refused if an earlier build had started it, even for the one that it replaced, or if one that was over had yet to be swept (3 of 3 each).

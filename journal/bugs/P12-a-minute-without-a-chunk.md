@@ -22,3 +22,5 @@ No cure was tried for the others. [P12a](P12a-accusers-come-one-by-one.md), [P12
 
 **Review.** The `tenth` family still allows 240 s without a chunk, and every other one 60. The later fixes were only read. In 100,000 fresh `lopsided` seeds, three more loads went a minute without a chunk, on ordinary links:
 8124132, 8147286 and 8159124. They do so at bc0019a too, and end after 309, 121 and 92 s. In the last two, a planner keeps pausing for just under a second while another node accepts no calls. No cure was tried.
+
+**Seen again** at da872ac, in 1 of 23 plays of the outside check's `calm-uneven` (seed 689972): a fast node waited 63 s for a chunk that only slow nodes of other racks held, though its own rack had never read it. That was not traced.

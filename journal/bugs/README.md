@@ -16,14 +16,17 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 
 ## What is left to do
 
-- **Each round of [testers](../testers.md) has found new bugs,** in the fixes too.
-- **No fix has been tried** for P19a, P24a and R1e. Their files say what might work.
-- **Promise 5:** [the fresh seeds](../../docs/limits.md#open-bugs) are not yet a million.
-- **`scripts/test` has never run the checker's `crawl`,** which times real links, and [still fails now and then](../checking-the-fixes.md#the-projects-own-checker-on-58ed6a6). The simulator plays its cases there, to the same limit.
-- **One check is looser than at first, by one chunk:** [the window after a slow first chunk](../changed-checks.md#the-deleted-tests).
-- **Each attack on the security table has found something serious,** and the last needed no secret. A planner's steps still have no time limit, and `scripts/fuzz fleet` can find one that is too slow.
-- **Not yet run on one final build:** every stretch of the project's checker on three seeds. The external judge's `swap` has not been timed.
-- **Some later fixes were only read by a second person.** Each file's review says which.
-- **0.2.0** is in the manifests, but not yet dated in the changelog.
+- **Each round of [testers](../testers.md) has found new bugs,** in the fixes too. The last made 40 finds, after 44.
+- **No fix has been tried** for H37b, H39a, L7f, L7g, L8q, L8r, P6f, P9e, P19a, P24a, R1e, R16a and T6g, nor for what is left of H20e, L8o, P8d, P8g, P9c, R13, S7h, S19g, S19i and T6f. Their files say what might work.
+- **Some cases have no test of their own,** though the known issues name them: parts of H20e, L5b, L8o, L8r, P6f, P7f, P8g, R16a, S19g and S21, and remainders of H37a, L5r, L7c, P21b, R14, R15 and S19f, whose files say "fixed".
+  The files of H39, H41, P15c, T12d, T23a and T23d admit slight remainders that are not listed at all.
+- **Promise 5:** [the fresh seeds](../../docs/limits.md#open-bugs) are not yet a million on one build, and the latest that failed are not traced.
+- **`scripts/test` runs only five of the checker's stretches.** The others [last found](../checking-the-fixes.md) a bug in `rollouts` ([L8s](L8s-waiting-rollout-is-blamed.md), fixed), and `crawl`, which times real links, fails on about one seed in five.
+- **An agent panics if a new thread cannot get its stack,** as when its address space is capped. Promise 14 makes no exception for that, though the checker does. It has no test or file.
+- **Two first reproductions did not say fixed on da872ac,** on an overloaded machine, and copies of them then did: H3's, probably for a starved etcd, and L10's, for no known cause.
+- **Two checks are looser than at first:** [the window after a slow first chunk](../changed-checks.md#the-deleted-tests), by one chunk, and [the simulator's rule of keeping quiet](../changed-checks.md#checks-that-changed-after-3ff2a59), for several versions.
+- **Each attack on the security table has found something,** most lately [S21](S21-errands-for-unpublished-files.md) and [S7h](S7h-flood-under-tls-alone.md). A planner's steps still have no time limit, and `scripts/fuzz fleet` can find one that is too slow.
+- **The external judge's `swap` has not been timed.**
+- **Some fixes were only read by a second person.** Each file's review says which. Many of the older files do not say who found their bug.
 - **One test failed once for no known cause:** `supervisor::it_does_the_same_as_process_1`, at a load of 83. It then passed some 3,000 times. 600 runs with pauses and timeouts of 10 to 400 ms all gave 124,
   and reading found no race. It had exited with 1 within 0.2 s. `unshare` itself does that if `/` has mode 000, or its child gets SIGKILL: both were shown.

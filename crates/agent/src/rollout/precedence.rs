@@ -1,7 +1,7 @@
 //! Where two rollouts do not both fit, the later one wins, also if the earlier one begins last, as after a restart.
 //!
 //! While a rollout is being staged, it is [to blame](super::fallback) for the loss of any later one's copy:
-//! of those that were here when it began, and of those that have come since.
+//! of those that were here when it began, and of its own model's that have come since.
 
 use std::collections::HashMap;
 
@@ -44,10 +44,11 @@ impl Rollouts {
     }
 
     /// Its copy has just come, and those that are still being staged may evict it.
+    /// So may a reader while they wait, which only an earlier version of the same model should pay for.
     pub(super) fn blame_earlier_than(&self, rollout: &Rollout) {
         let staging = self.staging.lock();
-        let earlier =
-            staging.values().filter(|(it, how)| matches!(how, Staging::Running) && is_before(it, rollout));
+        let is_earlier = |it: &Rollout| is_before(it, rollout) && it.model.name == rollout.model.name;
+        let earlier = staging.values().filter(|(it, how)| matches!(how, Staging::Running) && is_earlier(it));
         let earlier = Vec::from_iter(earlier.map(|(it, _)| it.clone()));
         drop(staging);
         earlier.iter().for_each(|it| self.take_blame(it, std::slice::from_ref(&rollout.id)));

@@ -1,6 +1,6 @@
 //! Where two rollouts do not both fit, the later one wins, though neither replaces the other.
 
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, time::Duration};
 
 use chainload_lab::{Fault, Model, Shape, Tiers};
 
@@ -48,38 +48,52 @@ fn a_later_rollout_is_staged_again_if_an_earlier_one_evicts_it_all_the_same() ->
     wait_until("the later one is back", || cached(&cluster, 0, &new)["ready"] == true)
 }
 
+/// A large rollout of this name waits for room, a later one of "new" passes it, and then the large one is staged.
 /// As when both begin on an empty node, the later one has no copy yet when the earlier one begins.
-#[test]
-fn a_later_rollout_is_staged_again_if_an_earlier_one_that_was_waiting_evicts_it() -> Result<()> {
+fn stage_after_being_passed(name: &str, has_reader: bool) -> Result<(Cluster, [Model; 2])> {
     let (cluster, [other, new]) = node_with(5_000_000, 0)?;
-    let old = cluster.publish("large", Shape::of(2 * BYTES))?;
+    let shape = Shape::of(2 * BYTES);
+    cluster.publish("large", shape)?;
+    let old = cluster.publish_folder("large", name, shape.chunk_bytes)?;
     let server = cluster.load(0, &other)?;
     server.served()?;
-    printed(&cluster, 0, &["prefetch", &old.reference, "--detach"])?;
+    printed(&cluster, 0, &["prefetch", &old.reference, "--detach", "--domains=rack-0"])?;
     wait_until("it waits for room", || printed(&cluster, 0, &["status"]).unwrap().contains("queued"))?;
     printed(&cluster, 0, &["prefetch", &new.reference])?;
+    if has_reader {
+        cluster.load(0, &cluster.publish("wanted", Shape::of(BYTES))?)?.served()?;
+        wait_until("the reader has evicted it", || cached(&cluster, 0, &new)["ready"] != true)?;
+    }
     drop(server);
-    let is_staged = |line: &str| line.contains("staged") && line.contains("large@");
+    let short = &old.reference[..name.len() + 9];
+    let is_staged = |line: &str| line.contains("staged") && line.contains(short);
     wait_until("it is staged", || cluster.nodes[0].log().lines().any(is_staged))?;
+    Ok((cluster, [old, new]))
+}
+
+/// Ten times what it takes to stage one again.
+const SETTLING: Duration = Duration::from_secs(3);
+
+#[test]
+fn a_later_rollout_is_staged_again_if_an_earlier_one_that_was_waiting_evicts_it() -> Result<()> {
+    let (cluster, [_, new]) = stage_after_being_passed("new", false)?;
     wait_until("the later one is back", || cached(&cluster, 0, &new)["ready"] == true)
 }
 
 #[test]
+fn so_is_a_later_rollout_of_another_model() -> Result<()> {
+    let (cluster, [_, new]) = stage_after_being_passed("large", false)?;
+    std::thread::sleep(SETTLING);
+    let is_back = cached(&cluster, 0, &new)["ready"] == true;
+    chainload_abilities::known_bug("L8o", "it stays away", || assert!(is_back, "it stays away"));
+    Ok(())
+}
+
+#[test]
 fn a_rollout_that_was_only_waiting_is_not_blamed_for_a_readers_eviction() -> Result<()> {
-    let (cluster, [other, new]) = node_with(5_000_000, 0)?;
-    let old = cluster.publish("large", Shape::of(2 * BYTES))?;
-    let server = cluster.load(0, &other)?;
-    server.served()?;
-    printed(&cluster, 0, &["prefetch", &old.reference, "--detach"])?;
-    wait_until("it waits for room", || printed(&cluster, 0, &["status"]).unwrap().contains("queued"))?;
-    printed(&cluster, 0, &["prefetch", &new.reference])?;
-    cluster.load(0, &cluster.publish("wanted", Shape::of(BYTES))?)?.served()?;
-    wait_until("the reader has evicted it", || cached(&cluster, 0, &new)["ready"] != true)?;
-    drop(server);
-    let is_staged = |line: &str| line.contains("staged") && line.contains("large@");
-    wait_until("it is staged", || cluster.nodes[0].log().lines().any(is_staged))?;
-    let stays = wait_until("it has gone", || cached(&cluster, 0, &old)["ready"] != true).is_err();
-    chainload_abilities::known_bug("L8s", "it is evicted", || assert!(stays, "it is evicted"));
+    let (cluster, [old, _]) = stage_after_being_passed("large", true)?;
+    std::thread::sleep(SETTLING);
+    assert_eq!(cached(&cluster, 0, &old)["ready"], true);
     Ok(())
 }
 
