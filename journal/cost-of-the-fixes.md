@@ -23,10 +23,15 @@ external judge, and the figure is when the last is serving. The goal is 90 s. Ea
 | in whole racks | 61a949a | 84.9, 85.3, 85.1 | 37.9-38.7 |
 | with faults | fe1f93d | 86.8, 84.0, 84.4 | 37.5-40.7 |
 | with faults | bc0019a | 87.1, 85.5, 84.9 | 41.6-42.2 |
+| with faults, on a crowded host | fe1f93d | 84.6, **133.5**, **99.9** | 38.5-38.9 |
+| with faults, on a crowded host | 2f93c20 | **194.0**, **95.0**, 85.1 | 43.6-44.5 |
 
 The two FP8 runs of e876be8 that missed also waited longest for the host's processors, so part of that gap may not be ours. The old build's run of 101.3 s waited ten times
 as long for them as any other. The judge's own limit for FP8 is 89 s, which one run each of 74a7ff5 and 3ff2a59 missed. In its third set, the old build waited four to eight times as long for processors as the new one.
 Without faults, every run read one copy from storage, to within 0.1%, and no rack read a chunk twice. With them, fe1f93d read 1.006 to 1.033 copies, and bc0019a 1.016 to 1.029.
+
+**The last set with faults missed 90 s in two runs of three, on both builds,** and was not repeated. In the runs of 194.0 and 133.5 s, the machine waited 3,461 and 1,822 s in all for its host's processors, against 22 to 208 in the others.
+Those two read 4.8 and 2.5 copies from storage, and in the first the judge counted 34 breaches, whose details were not kept. Such waits do not explain the runs of 95.0 and 99.9 s. The other four read 1.008 to 1.019 copies.
 
 On links that are not shaped, three agents and 8 GB show no cost beyond the noise. `publish` was seen at 0.4 s once before, and now takes 1.7 to 2.2 s.
 
