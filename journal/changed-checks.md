@@ -306,6 +306,7 @@ Each was read by a tester who had not written it. The bugs' files have their wor
 | The tests of W5c and P15b, which are expected to fail | They took any failure for the known one. They no longer do. |
 | H46's two, which replace one | They cover more, but allowed 120 s where it allowed 10. They now allow 10. |
 | The tests of L5k, L5m, L14f and P24, whose fixes were undone or changed | Sound. |
+| L8o's test of a rollout that was waiting | **Weaker:** it now plays two versions of one model, and its scene with two models is an expected failure. L8s's test looks only once, after 3 s. |
 | S21's four, which replace two | Sound. |
 
 ## The other checks that lost lines after 3fa21757

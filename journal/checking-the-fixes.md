@@ -4,11 +4,16 @@ Someone who wrote none of the code ran the outside check and the first reproduct
 from the documents alone. It plays 26 stretches on fleets of up to 24 real agents, records every call, and judges the record against
 [the list of promises](../docs/promises.md). It is not `testing/checker`, and is not in this repository.
 
-**No run showed a wrong byte, a mix, a broken lease or a lost confirmation. On da872ac, which lacks only the two lines of [L8s](bugs/L8s-waiting-rollout-is-blamed.md)'s fix, each of three runs broke one promise: 6 twice, and 4 once,** on an overloaded machine.
+**No run showed a wrong byte, a mix, a broken lease or a lost confirmation. One run on the final code, 42a253e, broke nothing. On da872ac, which lacks only the two lines of [L8s](bugs/L8s-waiting-rollout-is-blamed.md)'s fix, each of three runs broke one promise: 6 twice, and 4 once,** on an overloaded machine.
 Of the earlier runs, those on 6a35f2d and 5a61420 broke nothing, and one each on cd463f6 and 893ef53 broke promise 6. Three on e23fd4a broke it in 3 of 456 trials, and promise 14, as an agent panicked ([since fixed](bugs/H36-restock-keeps-stale-chunks.md)).
 0dca94f broke promises 5, 6, 11 and 15 while the machine's file locks were jammed ([S18](bugs/S18-readers-of-proc-locks.md)). [Testers with checkers of their own](testers.md) broke more.
 
-## The last outside check, on da872ac
+## The last outside check, on 42a253e
+
+One whole run, on the fresh seed 523282, at a load of 85 to 146, by someone who wrote none of the code. **No promise broke:** 46 held, and 14 are never exercised, in 19,013 calls and 884 faults.
+The checker's `rollouts` passed on the three seeds that had failed on da872ac. Later commits change only documents.
+
+## The outside check on da872ac
 
 Someone who wrote none of the code ran the outside check whole on three fresh seeds, with twenty fresh seeds of `calm-uneven` and the first reproductions beside them. The 32 cores were overloaded, at a load of 69 to 322 with a median of 216, part of it from work at idle priority. No limit was changed, and these are all the runs.
 **Each whole run broke one promise: 6 twice, and 4 once. All three are known issues.** No reader saw a wrong byte, a mix or a broken lease, no confirmation was lost, and no agent crashed.

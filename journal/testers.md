@@ -38,6 +38,8 @@ Each file's review has the details. These fixes were undone, in whole or in part
 [L5k](bugs/L5k-evict-misses-an-unmounted-disk.md), [L5m](bugs/L5m-pin-needs-the-state-dir.md), [P15b](bugs/P15b-lender-stays-with-a-place-that-is-down.md), [P24](bugs/P24-reader-waits-for-a-prefetchs-move.md),
 [S21](bugs/S21-errands-for-unpublished-files.md) and [W5c](bugs/W5c-last-look-waits-for-a-slow-agent.md).
 
+Later fixes of fixes were tested too, and each round of that found something more. [P9c](bugs/P9c-given-up-before-all-have-answered.md) and [L8o](bugs/L8o-earlier-rollout-evicts-a-later-one.md) took three forms each, and are still only partly fixed.
+
 ## On 5fb41bb
 
 Five testers made 44 finds, many of which take no fault at all. So the outside check, which that build had all but passed, covers less than it seems to.
