@@ -7,14 +7,14 @@ COPY crates crates
 COPY python/src python/src
 # Cargo reads every member of the workspace, though it builds none of these.
 COPY testing testing
-RUN cargo build --locked --release --package chainload
+RUN cargo build --locked --profile dist --package chainload
 
 FROM debian:bookworm-slim
 # curl and jq are for node-domain.
 RUN apt-get update \
     && apt-get install -y --no-install-recommends ca-certificates curl jq \
     && rm -rf /var/lib/apt/lists/*
-COPY --from=build /src/target/release/chainload /usr/local/bin/
+COPY --from=build /src/target/dist/chainload /usr/local/bin/
 COPY deploy/helm/node-domain /usr/local/bin/
 ENTRYPOINT ["chainload"]
 CMD ["agent"]
