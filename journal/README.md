@@ -67,6 +67,7 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 - [changed-checks](changed-checks.md): A review of six checks that changed along with the code that they judge.
 - [benchmark-page](benchmark-page.md): The page of figures is written from saved runs of one commit.
 - [simulator](simulator.md): What the simulator models, what it found, and its error.
+- [fresh-seeds](fresh-seeds.md): How often fresh seeds failed, and which.
 - [local-cluster](local-cluster.md): A cluster of real processes that needs no root.
 - [independent-check](independent-check.md): What a checker written from the documents alone found.
 - [checking-the-fixes](checking-the-fixes.md): The fixes, run against the list of promises and the first reproductions.

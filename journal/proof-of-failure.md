@@ -118,4 +118,4 @@ We replayed a few, and mended none. One lead: `transfer/drain.rs` skips the fill
 
 ## What is left
 
-[Known limits](../docs/limits.md#open-bugs) has the seeds that still fail, and the times beside a link that collapses.
+[The sweeps](fresh-seeds.md) have the seeds that still fail, and the times beside a link that collapses.

@@ -1,8 +1,8 @@
 # Bugs
 
 One file for each bug found in or since commit fe1f93d: how it showed, its cause, its fix, its test, what the fix cost, and what a second person tried against it.
-An id with a letter, such as W1a, is a relative that was found later. Those whose second line is not `Status: fixed` are the README's
-[known issues](../../README.md#known-issues), and `scripts/test` checks that each has a test that is expected to fail.
+An id with a letter, such as W1a, is a relative that was found later. Those whose second line is not `Status: fixed` are the
+[known issues](../../docs/known-issues.md), and `scripts/test` checks that each has a test that is expected to fail.
 
 | group | what went wrong |
 | --- | --- |
@@ -20,7 +20,7 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 - **No fix has been tried** for H37b, H39a, L7f, L7g, L8q, L8r, P6f, P9e, P19a, P24a, R1e, R16a and T6g, nor for what is left of H20e, L8o, P8d, P8g, P9c, R13, S7h, S19g, S19i and T6f. Their files say what might work.
 - **Some cases have no test of their own,** though the known issues name them: parts of H20e, L5b, L8o, L8r, P6f, P7f, P8g, R16a, S19g and S21, and remainders of H37a, L5r, L7c, L8s, P21b, R14, R15 and S19f, whose files say "fixed".
   The files of H39, H41, P15c, T12d, T23a and T23d admit slight remainders that are not listed at all.
-- **Promise 5:** [the fresh seeds](../../docs/limits.md#open-bugs) are not yet a million on one build, and the latest that failed are not traced.
+- **Promise 5:** [the fresh seeds](../fresh-seeds.md) are not yet a million on one build, and the latest that failed are not traced.
 - **`scripts/test` runs only five of the checker's stretches.** The others [last found](../checking-the-fixes.md) a bug in `rollouts` ([L8s](L8s-waiting-rollout-is-blamed.md), fixed), and `crawl`, which times real links, fails on about one seed in five.
 - **An agent panics if a new thread cannot get its stack,** as when its address space is capped. Promise 14 makes no exception for that, though the checker does. It has no test or file.
 - **Two first reproductions did not say fixed on da872ac,** on an overloaded machine, and copies of them then did: H3's, probably for a starved etcd, and L10's, for no known cause.
