@@ -4,6 +4,7 @@
 //! its [`Action`]s. It sees chunk numbers only: the bytes travel around it, and are checked there,
 //! so no plan, however stale or wrong, can give a reader a wrong byte. All its state is soft.
 
+pub mod council;
 mod event;
 mod health;
 mod lanes;

@@ -1,10 +1,9 @@
 //! Who is in the fleet, and in what order of seniority: in etcd or, on one machine, in a directory.
 //!
 //! Seniority is the election. The longest-standing member of a domain holds that domain's seat, and
-//! a few seats, the [`council`], are ranked in turn. A [`View`] is advice: it may be stale, and when the
+//! a few seats, the council, are ranked in turn. A [`View`] is advice: it may be stale, and when the
 //! registry is down the last one stands for ever, across restarts too.
 
-pub mod council;
 mod deadline;
 mod directory;
 mod endings;

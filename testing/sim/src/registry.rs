@@ -5,8 +5,8 @@ use std::{
     sync::Arc,
 };
 
+use chainload_chain::council::{self, Move};
 use chainload_chain::{Addr, Directory};
-use chainload_registry::council::{self, Move};
 
 use crate::{HostId, Sites, Time, ms, world::addr_of};
 

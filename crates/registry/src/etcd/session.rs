@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use chainload_chain::council::{self, Move};
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -21,7 +22,6 @@ use super::{
 };
 use crate::{
     Peer, View,
-    council::{self, Move},
     publisher::{Reporter, Term},
 };
 

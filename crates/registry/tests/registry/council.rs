@@ -1,6 +1,6 @@
 //! What agents know of the seats in etcd.
 
-use chainload_registry::council::SIZE;
+use chainload_chain::council::SIZE;
 
 use crate::{
     server::{Etcd, backend},
