@@ -3,8 +3,6 @@ FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
-# The binary carries the part of the Python package that makes an early command wait.
-COPY python/src python/src
 # Cargo reads every member of the workspace, though it builds none of these.
 COPY testing testing
 RUN cargo build --locked --profile dist --package chainload

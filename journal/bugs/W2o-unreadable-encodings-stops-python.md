@@ -1,5 +1,5 @@
 # W2o. Under `run --early`, Python cannot start if it may list our folder but not read its files
-Status: open
+Status: fixed
 
 **How it showed.** A fatal `PermissionError`, before any of the program had run. `run` lets everyone read those files, so it takes a `chmod` or a sandbox's policy. A folder that cannot be listed is passed over.
 
@@ -14,3 +14,5 @@ The same file misleads the `modulefinder` of Pythons before 3.8, which [W2p](W2p
 **Cost.** None.
 
 **Review.** None yet.
+
+**Fixed** by deleting the folder: `run` no longer touches `PYTHONPATH`. The gate makes every program wait instead.

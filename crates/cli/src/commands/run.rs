@@ -91,14 +91,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         client.resolve_retrying(&version.model, time_left(), |progress| meter.show(0, 0, &detail(progress)))
     });
     let models = models.collect::<Result<Vec<_>, _>>().map_err(|error| explain(error, &label))?;
-    let python_folder = args.early.then(|| early::PythonFolder::write(time_left())).flatten();
     let options = LoadOptions {
         tier: Some(args.tier),
         no_wait: args.no_wait,
         timeout: time_left(),
         has_lease: false,
         whole_process: true,
-        early: python_folder.is_some(),
+        early: args.early,
     };
     let mut cache = CompileCache::new(args.compile_cache, client.clone());
     let leases = client.load_with(&models[0], &models[1..], &options, |progress| {
@@ -129,8 +128,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let arriving: Vec<_> =
             models.iter().zip(&leases).map(|(model, lease)| client.arriving(model, lease)).collect();
         early::announce(&mut command, &arriving)?;
-        if let Some(folder) = python_folder.filter(|_| !arriving.iter().all(Arriving::is_whole)) {
-            folder.put_on_path(&mut command);
+        if !arriving.iter().all(Arriving::is_whole) {
             return Err(supervisor::supervise(command, arriving, time_left()));
         }
     }

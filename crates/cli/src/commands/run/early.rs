@@ -1,13 +1,8 @@
-//! What `run --early` puts in its command's environment, so that a file that is late does not pass for one
-//! that the model lacks.
-
-mod python;
+//! What `run --early` does before its command starts.
 
 use std::{io, process::Command};
 
 use chainload_client::{ARRIVING_VARIABLE, Arriving};
-
-pub use self::python::PythonFolder;
 
 /// Names our versions, and after them those of any `run --early` that we are nested in.
 pub fn announce(command: &mut Command, ours: &[Arriving]) -> io::Result<()> {
