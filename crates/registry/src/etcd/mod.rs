@@ -7,6 +7,7 @@ mod login;
 mod messages;
 mod mirror;
 mod requests;
+mod roster;
 mod session;
 
 use std::{

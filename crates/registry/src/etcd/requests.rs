@@ -1,25 +1,20 @@
 //! What people ask of etcd. A request may be repeated on another member, and the first copy may still be
 //! applied long afterwards. So each write either names what can never come back, or is conditional.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::atomic::Ordering::Relaxed,
-    time::Duration,
-};
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tonic::{Code, Status};
 
 use super::{
     Etcd, PATIENCE,
-    client::{Client, DELETE, GRANT, PUT, RANGE, REVOKE, STATUS, TIME_TO_LIVE, TXN, describe, is_silence},
+    client::{Client, DELETE, GRANT, PUT, RANGE, TIME_TO_LIVE, TXN, describe, is_silence},
     keys,
     messages::*,
     mirror::{List, too_long},
 };
 use crate::{
-    LEAVE_TIMEOUT, Peer, RegistryError, Rollouts, Roster,
-    publisher::Reporter,
+    RegistryError, Rollouts,
     rollouts::{Choice, NewRollout, make_room},
 };
 
@@ -31,88 +26,10 @@ const MOST_ELECTIONS: usize = 30;
 const MAX_LEASE_SECONDS: u64 = 9_000_000_000;
 /// Each lost race is another's start or cancellation that went through.
 const MOST_RACES: u32 = 200;
-/// Well under etcd's limit on the steps of a transaction.
-const MAX_STRUCK_AT_ONCE: usize = 100;
 /// etcd takes values of up to 1.5 MB, so a page fits in an answer.
 const PAGE_ENTRIES: usize = 128;
 
 impl Etcd {
-    pub async fn roster(&self, reporter: &Reporter) -> Result<Roster, RegistryError> {
-        let prefixes = [keys::MEMBERS, keys::RECENT, keys::ROSTER, keys::ROLLOUTS];
-        let look = async |client: Client| {
-            let pulse = self.take_pulse(&client, reporter);
-            let (lists, health, pulse) =
-                tokio::join!(list(&client, prefixes), client.call(STATUS, ()), pulse);
-            match (pulse.and(lists), health) {
-                (lists, Ok(Health { errors })) => Ok((lists?, errors)),
-                // Some releases tell their health only to root.
-                (lists, Err(status)) if !is_silence(&status) => Ok((lists?, Vec::new())),
-                (_, Err(status)) => Err(status),
-            }
-        };
-        let (lists, errors) = self.ask(look).await?;
-        let cut = lists.iter().zip(prefixes).find(|(list, _)| list.is_cut()).map(|(_, it)| too_long(it));
-        let [members, recent, all, rollouts] = lists;
-        let registered: Vec<_> = members.iter().filter_map(keys::member).collect();
-        let marks: HashMap<_, _> = recent.iter().map(|entry| (&*entry.key, &*entry.value)).collect();
-        let present: HashSet<_> = registered.iter().collect();
-        let addrs: HashSet<_> = registered.iter().map(|peer| peer.addr).collect();
-        let names: HashSet<_> = members.iter().map(|entry| &*entry.key).collect();
-        let absent = all.iter().filter_map(keys::on_roster).filter(|peer| !present.contains(peer));
-        let (mut lapsed, mut former, mut succeeded) = (Vec::new(), Vec::new(), Vec::new());
-        for peer in absent {
-            let is_marked = |mark: &str| {
-                !addrs.contains(&peer.addr)
-                    && marks.get(keys::on(keys::RECENT, &peer).as_bytes()) == Some(&mark.as_bytes())
-            };
-            let has_heir = names.contains(keys::put_member(&peer, 0).key.as_bytes());
-            if is_marked(keys::NAMESAKE) || (is_marked(keys::RUNNING) && !has_heir) {
-                lapsed.push(peer);
-            } else {
-                succeeded.extend(is_marked(keys::RUNNING).then(|| peer.clone()));
-                former.push(peer);
-            }
-        }
-        let alarm = errors.iter().find_map(|error| error.split_once("alarm:")).map(|(_, alarm)| {
-            format!("etcd has raised the alarm {}, so agents cannot register", alarm.trim())
-        });
-        Ok(Roster { registered, lapsed, former, succeeded, rollouts: live(&rollouts), alarm, cut })
-    }
-
-    /// Writes only if it is not there. A late copy brings back a name that the next command strikes off.
-    pub async fn enrol(&self, peer: &Peer) -> Result<(), RegistryError> {
-        let entry = keys::put_on_roster(peer);
-        self.send(TXN, Txn::only_if(Compare::modified(&entry.key, 0), vec![entry.into()])).await
-    }
-
-    /// Takes these off the roster, unless they have been registered lately.
-    pub async fn strike(&self, gone: &[Peer]) -> Result<(), RegistryError> {
-        let strike = |peer| {
-            let is_not_recent = Compare::leased(&keys::on(keys::RECENT, peer), 0);
-            let delete = Delete { key: keys::on(keys::ROSTER, peer) };
-            Step::from(Txn::only_if(is_not_recent, vec![delete.into()]))
-        };
-        for batch in gone.chunks(MAX_STRUCK_AT_ONCE) {
-            self.send::<_, ()>(TXN, Txn::always(batch.iter().map(strike).collect())).await?;
-        }
-        Ok(())
-    }
-
-    /// Our mark keeps us on the roster, in case our successor cannot register. If this fails, we look as if we had crashed.
-    pub async fn leave(&self, me: &Peer) {
-        let Some(leases) = self.leases.lock().take() else { return };
-        let revoke = |id| self.send::<_, ()>(REVOKE, LeaseId { id });
-        let mark = async {
-            let mark = keys::put_mark(me, keys::STOPPED, leases.long);
-            let mark = Txn::only_if(Compare::leased(&mark.key, leases.long), vec![mark.into()]);
-            // A full etcd refuses that.
-            if self.send::<_, ()>(TXN, mark).await.is_err() {
-                _ = revoke(leases.long).await;
-            }
-        };
-        _ = timeout(LEAVE_TIMEOUT, futures::future::join(mark, revoke(leases.short))).await;
-    }
-
     pub async fn rollouts(&self) -> Result<Rollouts, RegistryError> {
         let [entries] = self.ask(async |client| list(&client, [keys::ROLLOUTS]).await).await?;
         all_live(&entries)
@@ -239,7 +156,7 @@ impl Etcd {
         Ok(rollouts.len())
     }
 
-    async fn send<Q, A>(&self, method: &'static str, question: Q) -> Result<A, RegistryError>
+    pub(super) async fn send<Q, A>(&self, method: &'static str, question: Q) -> Result<A, RegistryError>
     where
         Q: prost::Message + Clone + 'static,
         A: prost::Message + Default + 'static,
@@ -253,7 +170,7 @@ impl Etcd {
 
     /// These requests are rare, and on a connection of their own cannot hold up renewals.
     /// A member that takes the call and fails is passed over, by later requests too.
-    async fn ask<A, F>(&self, request: impl Fn(Client) -> F) -> Result<A, RegistryError>
+    pub(super) async fn ask<A, F>(&self, request: impl Fn(Client) -> F) -> Result<A, RegistryError>
     where
         F: Future<Output = Result<A, Status>>,
     {
@@ -291,7 +208,7 @@ impl Etcd {
 }
 
 /// What lies under each prefix, at one moment.
-async fn list<const N: usize>(client: &Client, prefixes: [&str; N]) -> Result<[List; N], Status> {
+pub(super) async fn list<const N: usize>(client: &Client, prefixes: [&str; N]) -> Result<[List; N], Status> {
     let mut lists = client.list(&prefixes).await?.1.into_iter();
     Ok(prefixes.map(|prefix| List::of(prefix, lists.next().expect("a list for each prefix"))))
 }
@@ -300,6 +217,6 @@ fn all_live(entries: &List) -> Result<Rollouts, RegistryError> {
     if entries.is_cut() { Err(RegistryError::Invalid(too_long(keys::ROLLOUTS))) } else { Ok(live(entries)) }
 }
 
-fn live(entries: &List) -> Rollouts {
+pub(super) fn live(entries: &List) -> Rollouts {
     entries.iter().filter_map(keys::live_rollout).collect()
 }

@@ -1,0 +1,96 @@
+//! Reading and changing the roster. As in `requests`, a write may be applied twice, and late.
+
+use std::collections::{HashMap, HashSet};
+
+use tokio::time::timeout;
+
+use super::{
+    Etcd,
+    client::{Client, REVOKE, STATUS, TXN, is_silence},
+    keys,
+    messages::*,
+    mirror::too_long,
+    requests::{list, live},
+};
+use crate::{LEAVE_TIMEOUT, Peer, RegistryError, Roster, publisher::Reporter};
+
+/// Well under etcd's limit on the steps of a transaction.
+const MAX_STRUCK_AT_ONCE: usize = 100;
+
+impl Etcd {
+    pub async fn roster(&self, reporter: &Reporter) -> Result<Roster, RegistryError> {
+        let prefixes = [keys::MEMBERS, keys::RECENT, keys::ROSTER, keys::ROLLOUTS];
+        let look = async |client: Client| {
+            let pulse = self.take_pulse(&client, reporter);
+            let (lists, health, pulse) =
+                tokio::join!(list(&client, prefixes), client.call(STATUS, ()), pulse);
+            match (pulse.and(lists), health) {
+                (lists, Ok(Health { errors })) => Ok((lists?, errors)),
+                // Some releases tell their health only to root.
+                (lists, Err(status)) if !is_silence(&status) => Ok((lists?, Vec::new())),
+                (_, Err(status)) => Err(status),
+            }
+        };
+        let (lists, errors) = self.ask(look).await?;
+        let cut = lists.iter().zip(prefixes).find(|(list, _)| list.is_cut()).map(|(_, it)| too_long(it));
+        let [members, recent, all, rollouts] = lists;
+        let registered: Vec<_> = members.iter().filter_map(keys::member).collect();
+        let marks: HashMap<_, _> = recent.iter().map(|entry| (&*entry.key, &*entry.value)).collect();
+        let present: HashSet<_> = registered.iter().collect();
+        let addrs: HashSet<_> = registered.iter().map(|peer| peer.addr).collect();
+        let names: HashSet<_> = members.iter().map(|entry| &*entry.key).collect();
+        let absent = all.iter().filter_map(keys::on_roster).filter(|peer| !present.contains(peer));
+        let (mut lapsed, mut former, mut succeeded) = (Vec::new(), Vec::new(), Vec::new());
+        for peer in absent {
+            let is_marked = |mark: &str| {
+                !addrs.contains(&peer.addr)
+                    && marks.get(keys::on(keys::RECENT, &peer).as_bytes()) == Some(&mark.as_bytes())
+            };
+            let has_heir = names.contains(keys::put_member(&peer, 0).key.as_bytes());
+            if is_marked(keys::NAMESAKE) || (is_marked(keys::RUNNING) && !has_heir) {
+                lapsed.push(peer);
+            } else {
+                succeeded.extend(is_marked(keys::RUNNING).then(|| peer.clone()));
+                former.push(peer);
+            }
+        }
+        let alarm = errors.iter().find_map(|error| error.split_once("alarm:")).map(|(_, alarm)| {
+            format!("etcd has raised the alarm {}, so agents cannot register", alarm.trim())
+        });
+        Ok(Roster { registered, lapsed, former, succeeded, rollouts: live(&rollouts), alarm, cut })
+    }
+
+    /// Writes only if it is not there. A late copy brings back a name that the next command strikes off.
+    pub async fn enrol(&self, peer: &Peer) -> Result<(), RegistryError> {
+        let entry = keys::put_on_roster(peer);
+        self.send(TXN, Txn::only_if(Compare::modified(&entry.key, 0), vec![entry.into()])).await
+    }
+
+    /// Takes these off the roster, unless they have been registered lately.
+    pub async fn strike(&self, gone: &[Peer]) -> Result<(), RegistryError> {
+        let strike = |peer| {
+            let is_not_recent = Compare::leased(&keys::on(keys::RECENT, peer), 0);
+            let delete = Delete { key: keys::on(keys::ROSTER, peer) };
+            Step::from(Txn::only_if(is_not_recent, vec![delete.into()]))
+        };
+        for batch in gone.chunks(MAX_STRUCK_AT_ONCE) {
+            self.send::<_, ()>(TXN, Txn::always(batch.iter().map(strike).collect())).await?;
+        }
+        Ok(())
+    }
+
+    /// Our mark keeps us on the roster, in case our successor cannot register. If this fails, we look as if we had crashed.
+    pub async fn leave(&self, me: &Peer) {
+        let Some(leases) = self.leases.lock().take() else { return };
+        let revoke = |id| self.send::<_, ()>(REVOKE, LeaseId { id });
+        let mark = async {
+            let mark = keys::put_mark(me, keys::STOPPED, leases.long);
+            let mark = Txn::only_if(Compare::leased(&mark.key, leases.long), vec![mark.into()]);
+            // A full etcd refuses that.
+            if self.send::<_, ()>(TXN, mark).await.is_err() {
+                _ = revoke(leases.long).await;
+            }
+        };
+        _ = timeout(LEAVE_TIMEOUT, futures::future::join(mark, revoke(leases.short))).await;
+    }
+}
