@@ -24,6 +24,7 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 - [joining-the-registry](joining-the-registry.md): An agent joins etcd in two round trips.
 - [peer-handshake](peer-handshake.md): How agents recognise each other.
 - [upgrades](upgrades.md): Protocol versions and secrets change without splitting the fleet.
+- [encrypting-by-default](encrypting-by-default.md): TLS bound to the secret, in one round trip; and how protocol 9 refuses 8.
 - [fleet-commands](fleet-commands.md): `evict` and `pin` go straight to each node, once, and are stored nowhere.
 
 ## Speed

@@ -23,7 +23,7 @@ chainload bench --json --nodes 3 --racks 1 --unthrottled --model-size 2GB --file
 | | TLS | 12.0, 13.5, 14.3, 15.0, 16.3 | 2.49, 3.18, 5.07, 3.54, 4.00 |
 
 Each run moves 4 GB between agents, so by the medians **TLS adds 0.6 to 0.9 CPU-seconds a GB for each hop**, both
-ends together. Extrapolated, a node that relays 7.1 GB/s needs four to seven more cores. So TLS is off by default.
+ends together. Extrapolated, a node that relays 7.1 GB/s needs four to seven more cores. So TLS was off by default, [until 0.3.0](encrypting-by-default.md).
 
 The machine was busy with other work, so the waits say little, and nothing here shows TLS at line rate.
 

@@ -1,5 +1,7 @@
 # S1b. A call can be passed on between two places that have the same addresses
-Status: partly fixed
+Status: fixed
+
+In 0.3.0 [agents encrypt by default](../encrypting-by-default.md), which closes what is called left below. `--encrypt false` declares that the network has no such attacker.
 
 **How it showed.** An agent with the fleet's secret advertised 127.0.0.1. A user of two machines got an agent on the other to call that address,
 caught the call, and made it again from the same port on the first. It was admitted.
@@ -12,7 +14,7 @@ protecting every later byte can. That is built, for proxies and as mutual TLS, a
 Nothing cheaper closes it. A name for each network in the proof is a secret for each network, which operators can have now. etcd's cluster id follows from its addresses, so twins may share it, and an agent
 must talk while etcd is down. Protecting only what the caller sends would keep `sendfile`, and stop the attacker's own commands, but it could still read each chunk that it passed on.
 **Test.** `crates/wire/tests/wire/twins.rs`, with two network namespaces, and `route::tests::a_call_is_not_taken_for_its_twin_on_another_machine` fail without the fix.
-`a_call_is_not_taken_for_its_twin_in_another_network` is expected to fail.
+`twins::a_call_is_not_taken_over_by_its_twin_in_another_network` makes the call on real sockets: it is admitted with `--encrypt false`, and not by default.
 **Cost.** No new format. Calls within a machine are encrypted if one end is an earlier build, or has no `/proc`.
 **Review.** Real agents loaded from each other in plain TCP over IPv4, IPv6, both loopbacks and one shared address, and from a container on the host's network. With `/proc/sys` hidden they
 encrypted only on loopback. With no `/proc` at all no agent starts, as before. What is left was shown on real agents: it reads a model, and mutual TLS stops it.

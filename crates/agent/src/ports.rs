@@ -44,6 +44,9 @@ pub fn listen(
         }
     };
     let addr = config.advertised(listener.as_ref().map_or(wanted, Listener::local_addr))?;
+    if config.trust_proxy && config.security.encrypts() {
+        warn!("--trust-proxy does nothing without --encrypt false; calls are encrypted");
+    }
     let advertised = Advertised { addr, trusts_proxy: config.trust_proxy };
     Ok((addr, async move {
         let mut listener = match listener {

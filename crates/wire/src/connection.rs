@@ -2,6 +2,8 @@ use std::fs::File;
 use std::io::{self, IoSlice};
 use std::os::unix::fs::FileExt;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::task::{Context, Poll};
 use std::time::Instant;
 
@@ -28,7 +30,7 @@ pub struct Connection {
 #[derive(Debug)]
 enum Stream {
     Plain(Socket),
-    Encrypted(Box<Encrypted>),
+    Encrypted(Encrypted),
 }
 
 /// A connection on its way to another thread's runtime.
@@ -44,7 +46,7 @@ impl Connection {
     }
 
     pub(crate) fn encrypted(stream: Encrypted, protocol: u16) -> Self {
-        Self { stream: Stream::Encrypted(Box::new(stream)), protocol, picked_up: Instant::now() }
+        Self { stream: Stream::Encrypted(stream), protocol, picked_up: Instant::now() }
     }
 
     pub(crate) fn picked_up_at(self, picked_up: Instant) -> Self {
@@ -65,11 +67,19 @@ impl Connection {
         matches!(self.stream, Stream::Encrypted(_))
     }
 
+    /// Under TLS, counts the bytes that have come. They can be read only as whole records, which on a poor link take long.
+    pub fn encrypted_bytes(&self) -> Option<Arc<AtomicU64>> {
+        match &self.stream {
+            Stream::Plain(_) => None,
+            Stream::Encrypted(stream) => Some(stream.get_ref().0.read_bytes.clone()),
+        }
+    }
+
     /// For addresses and socket options. Reading or writing it would bypass TLS.
     pub fn tcp(&self) -> &TcpStream {
         match &self.stream {
             Stream::Plain(socket) => socket.tcp(),
-            Stream::Encrypted(stream) => stream.get_ref().0.get_ref().tcp(),
+            Stream::Encrypted(stream) => stream.get_ref().0.socket.tcp(),
         }
     }
 
@@ -119,7 +129,7 @@ impl Connection {
     fn socket(&mut self) -> &mut Socket {
         match &mut self.stream {
             Stream::Plain(socket) => socket,
-            Stream::Encrypted(stream) => stream.get_mut().0.get_mut(),
+            Stream::Encrypted(stream) => &mut stream.get_mut().0.socket,
         }
     }
 
@@ -150,11 +160,11 @@ impl Socket {
         Self(Some(tcp))
     }
 
-    fn tcp(&self) -> &TcpStream {
+    pub fn tcp(&self) -> &TcpStream {
         self.0.as_ref().expect(ATTACHED)
     }
 
-    fn stream(&mut self) -> Pin<&mut TcpStream> {
+    pub fn stream(&mut self) -> Pin<&mut TcpStream> {
         Pin::new(self.0.as_mut().expect(ATTACHED))
     }
 }
@@ -162,15 +172,25 @@ impl Socket {
 trait Duplex: AsyncRead + AsyncWrite + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Unpin> Duplex for T {}
 
-/// Implements reading and writing by way of the type's `stream` method.
-macro_rules! forward_io {
-    ($wrapper:ty) => {
-        impl AsyncRead for $wrapper {
-            fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Poll<io::Result<()>> {
-                self.get_mut().stream().poll_read(cx, buf)
-            }
+impl AsyncRead for Connection {
+    /// A hang-up looks the same with TLS as without. Whatever agents send has a known length, so none passes for its end.
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Poll<io::Result<()>> {
+        match self.get_mut().stream().poll_read(cx, buf) {
+            Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::UnexpectedEof => Poll::Ready(Ok(())),
+            read => read,
         }
+    }
+}
 
+impl AsyncRead for Socket {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Poll<io::Result<()>> {
+        self.get_mut().stream().poll_read(cx, buf)
+    }
+}
+
+/// Implements writing by way of the type's `stream` method.
+macro_rules! forward_writes {
+    ($wrapper:ty) => {
         impl AsyncWrite for $wrapper {
             fn poll_write(self: Pin<&mut Self>, cx: &mut Context, buf: &[u8]) -> Poll<io::Result<usize>> {
                 self.get_mut().stream().poll_write(cx, buf)
@@ -199,5 +219,7 @@ macro_rules! forward_io {
     };
 }
 
-forward_io!(Connection);
-forward_io!(Socket);
+pub(crate) use forward_writes;
+
+forward_writes!(Connection);
+forward_writes!(Socket);

@@ -22,7 +22,7 @@ impl Dialer {
     }
 
     pub fn encrypts(&self) -> bool {
-        self.security.current().tls.is_some()
+        self.security.encrypts()
     }
 
     /// Has no timeout: only the caller knows how long this peer is worth waiting for.

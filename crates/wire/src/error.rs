@@ -9,7 +9,7 @@ pub enum WireError {
     #[error("the peer is not a Chainload agent")]
     NotAnAgent,
     #[error(
-        "the peer speaks protocol version {theirs} and this agent speaks {ours}; only neighbours work together, so upgrade the older one"
+        "the peer speaks protocol version {theirs} and this agent speaks {ours}; these do not work together, so upgrade the older one"
     )]
     Version { ours: u16, theirs: u16 },
     #[error("the peer does not have this agent's cluster secret; give every agent the same --secret-file")]

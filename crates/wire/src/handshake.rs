@@ -2,26 +2,29 @@
 //!
 //! ```text
 //! dialer                                       listener
-//!   greeting, route, prove("knock", these)  ->
-//!                                           <-  greeting, prove("answer", all of that)
-//!   prove("dialer", all of that)            ->
+//!   greeting, route, prove("knock", these)
+//!   TLS: its first flight                   ->
+//!                                               greeting, prove("answer", all of that)
+//!                                               prove("key", that and its throwaway key)
+//!                                           <-  TLS: its flight, signed with that key
+//!   TLS: finished
+//!   prove("dialer", that and the session)   ->
 //! ```
 //!
-//! Each greeting has a fresh nonce, so the last two proofs cannot be replayed, and each proof names its
+//! Each greeting has a fresh nonce, so the later proofs cannot be replayed, and each proof names its
 //! purpose, so none can be reflected. The first message, the *client hello*, can be replayed and admits nobody.
 //! It is there so that a stranger gets no proof to guess the secret against, and so that the listener can tell
 //! members from a flood by their first packet.
 //!
 //! A client hello's proof is two halves, one for each of the dialer's secrets. The listener goes on with any
-//! that it has too, so a secret is changed with no extra round trip. The proofs cover the version in each
-//! greeting, so nobody in between can talk two agents down to an older one. This exchange is the same in every
-//! version from 6 on.
+//! that it has too, so a secret is changed with no extra round trip. The proofs cover each greeting's version
+//! and mode, so nobody in between can talk two agents down to an older protocol, or out of encrypting.
 //!
-//! The route is the connection's two addresses. From it the listener learns [whether the call was passed
-//! on](crate::route), and its greeting says what follows from that: plain TCP, TLS, or a refusal.
+//! The listener vouches for its TLS key, and the dialer for the session (RFC 9266). So each knows that the other end
+//! of this very session has the secret. With certificates, the listener vouches for the session too, a round trip later.
 //!
-//! TLS starts after the answer. The dialer's proof then also covers the TLS session, and the listener returns
-//! one like it, so nobody without the secret can sit between two agents, even with a certificate.
+//! TLS is left out only if both agents trust the network, and the route, which is the connection's two addresses,
+//! shows that [the call was not passed on](crate::route). A dialer that trusts it begins TLS only when told to.
 
 use std::io;
 use std::sync::Arc;
@@ -33,7 +36,7 @@ use tokio::net::TcpStream;
 
 use crate::route::{Advertised, Machine, Path, Route};
 use crate::security::{Credentials, Key};
-use crate::tls::{Ends, channel_binding};
+use crate::tls::{Ends, channel_binding, shown_key};
 use crate::{Connection, PROTOCOL_VERSION, Security, WireError, throwaway, version};
 
 const MAGIC: [u8; 6] = *b"CHAINL";
@@ -49,28 +52,67 @@ pub(crate) async fn introduce(
     let (ours, keys) = (Greeting::new(Mode::of(&credentials))?, credentials.keys());
     let opening = [ours.bytes(), Route::new(tcp.local_addr()?, tcp.peer_addr()?, machine).bytes()].concat();
     let halves = keys.map(|key| client_hello(&opening, &key).to_le_bytes());
-    tcp.write_all(&[&opening, halves.as_flattened()].concat()).await?;
-    let (theirs, answer) = (Greeting::receive(&mut tcp).await?, read_array::<32>(&mut tcp).await?);
-    if theirs.mode == Mode::Misdirected {
-        return Err(WireError::Misdirected);
-    }
-    let protocol = ours.agree_with(&theirs)?;
-    let greetings = [opening, theirs.bytes()].concat();
-    let key = keys.into_iter().find(|key| key.prove("answer", &[&greetings]) == answer);
-    let key = key.ok_or(WireError::WrongSecret)?;
-
-    let Some(tls) = theirs.mode.tls(&credentials)? else {
-        tcp.write_all(key.prove("dialer", &[&greetings]).as_bytes()).await?;
-        return Ok(Connection::plain(tcp, protocol));
+    let hello = [&opening, halves.as_flattened()].concat();
+    let hear = async |tcp: &mut TcpStream, first_flight: &[u8]| {
+        tcp.write_all(&[&hello, first_flight].concat()).await?;
+        Answer::receive(tcp, &ours, &opening, keys).await
     };
-    let mut stream = tls.connect(tcp).await.map_err(blame_tls)?;
+
+    let (answer, stream) = if let Some(tls) = ours.mode.tls(&credentials)? {
+        let (mut begun, first_flight) = tls.begin(tcp)?;
+        (hear(begun.tcp(), &first_flight).await?, begun.finish().await)
+    } else {
+        let answer = hear(&mut tcp, &[]).await?;
+        let Some(tls) = answer.mode.tls(&credentials)? else {
+            tcp.write_all(answer.key.prove("dialer", &[&answer.greetings]).as_bytes()).await?;
+            return Ok(Connection::plain(tcp, answer.protocol));
+        };
+        (answer, tls.connect(tcp).await)
+    };
+    let (Answer { key, greetings, protocol, key_proof, .. }, mut stream) =
+        (answer, stream.map_err(blame_tls)?);
+    if ours.mode != Mode::Certificates {
+        check(key_proof, key.prove("key", &[&greetings, shown_key(&stream)]))?;
+    }
     let session = channel_binding(&stream)?;
     stream.write_all(key.prove("dialer", &[&greetings, &session]).as_bytes()).await?;
     stream.flush().await?;
-    // In TLS 1.3 this read is also where we hear that our certificate was refused.
-    let proof = read_array(&mut stream).await.map_err(blame_tls)?;
-    check(proof, key.prove("listener", &[&greetings, &session]))?;
+    if ours.mode == Mode::Certificates {
+        // In TLS 1.3 this read is also where we hear that our certificate was refused.
+        let proof = read_array(&mut stream).await.map_err(blame_tls)?;
+        check(proof, key.prove("listener", &[&greetings, &session]))?;
+    }
     Ok(Connection::encrypted(stream, protocol))
+}
+
+/// What a dialer has heard from a listener that knows the secret.
+struct Answer {
+    key: Key,
+    protocol: u16,
+    mode: Mode,
+    greetings: Vec<u8>,
+    /// For the throwaway key that the listener is about to show, if it is.
+    key_proof: [u8; 32],
+}
+
+impl Answer {
+    async fn receive(
+        tcp: &mut TcpStream,
+        ours: &Greeting,
+        opening: &[u8],
+        keys: [Key; 2],
+    ) -> Result<Self, WireError> {
+        let (theirs, proof) = (Greeting::receive(tcp).await?, read_array::<32>(tcp).await?);
+        if theirs.mode == Mode::Misdirected {
+            return Err(WireError::Misdirected);
+        }
+        let protocol = ours.agree_with(&theirs)?;
+        let greetings = [opening, &theirs.bytes()].concat();
+        let key = keys.into_iter().find(|key| key.prove("answer", &[&greetings]) == proof);
+        let key = key.ok_or(WireError::WrongSecret)?;
+        let key_proof = if theirs.mode == Mode::Throwaway { read_array(tcp).await? } else { NO_PROOF };
+        Ok(Self { key, protocol, mode: theirs.mode, greetings, key_proof })
+    }
 }
 
 /// A dialer whose client hello was right, and who has yet to show that it was not a recording.
@@ -80,6 +122,7 @@ pub(crate) struct Caller {
     key: Key,
     protocol: u16,
     mode: Mode,
+    is_indirect: bool,
     greetings: Vec<u8>,
     picked_up: Instant,
 }
@@ -102,6 +145,7 @@ impl Caller {
         }
         let credentials = security.current();
         let mut ours = Greeting::new(Mode::of(&credentials))?;
+        let mut is_indirect = false;
         let verdict = heard.and_then(|(theirs, route, proof)| {
             let protocol = ours.agree_with(&theirs)?;
             let opening = [theirs.bytes(), route.bytes()].concat();
@@ -114,9 +158,10 @@ impl Caller {
                     ours.mode = Mode::Misdirected;
                     return Err(WireError::Misdirected);
                 }
+                _ if theirs.mode == Mode::Throwaway => ours.mode = Mode::Throwaway,
                 // With no secret there is nothing to protect.
                 Path::Indirect if ours.mode == Mode::Plain && credentials.secret.is_some() => {
-                    ours.mode = Mode::Throwaway;
+                    (ours.mode, is_indirect) = (Mode::Throwaway, true);
                 }
                 Path::Indirect | Path::Direct => {}
             }
@@ -124,10 +169,19 @@ impl Caller {
         });
         let picked_up = Instant::now();
         // A refused agent still gets our greeting, from which it can tell its operator what is wrong.
-        let answer = verdict.as_ref().map_or(NO_PROOF, |(key, _, all)| key.prove("answer", &[all]).into());
-        tcp.write_all(&[&ours.bytes()[..], &answer].concat()).await?;
+        let mut answer = ours.bytes();
+        match &verdict {
+            Ok((key, _, greetings)) => {
+                answer.extend(key.prove("answer", &[greetings]).as_bytes());
+                if ours.mode == Mode::Throwaway {
+                    answer.extend(key.prove("key", &[greetings, &throwaway::get()?.public_key]).as_bytes());
+                }
+            }
+            Err(_) => answer.extend(NO_PROOF),
+        }
+        tcp.write_all(&answer).await?;
         let (key, protocol, greetings) = verdict?;
-        Ok(Self { tcp, credentials, key, protocol, mode: ours.mode, greetings, picked_up })
+        Ok(Self { tcp, credentials, key, protocol, mode: ours.mode, is_indirect, greetings, picked_up })
     }
 
     /// No dialer sends the same one twice.
@@ -137,12 +191,12 @@ impl Caller {
 
     /// Whether the connection is to be encrypted only because it was passed on.
     pub fn is_indirect(&self) -> bool {
-        self.mode == Mode::Throwaway
+        self.is_indirect
     }
 
     /// The listener's second step.
     pub async fn admit(self) -> Result<Connection, WireError> {
-        let Self { mut tcp, credentials, key, protocol, mode, greetings, picked_up } = self;
+        let Self { mut tcp, credentials, key, protocol, mode, greetings, picked_up, .. } = self;
         let Some(tls) = mode.tls(&credentials)? else {
             check(read_array(&mut tcp).await?, key.prove("dialer", &[&greetings]))?;
             return Ok(Connection::plain(tcp, protocol).picked_up_at(picked_up));
@@ -150,13 +204,15 @@ impl Caller {
         let mut stream = tls.accept(tcp).await.map_err(blame_tls)?;
         let session = channel_binding(&stream)?;
         check(read_array(&mut stream).await?, key.prove("dialer", &[&greetings, &session]))?;
-        stream.write_all(key.prove("listener", &[&greetings, &session]).as_bytes()).await?;
-        stream.flush().await?;
+        if mode == Mode::Certificates {
+            stream.write_all(key.prove("listener", &[&greetings, &session]).as_bytes()).await?;
+            stream.flush().await?;
+        }
         Ok(Connection::encrypted(stream, protocol).picked_up_at(picked_up))
     }
 }
 
-/// What follows the answer. A dialer says one of the first two, and the listener decides.
+/// What follows the answer. A dialer says one of the first three, and the listener decides.
 #[derive(Clone, Copy, PartialEq)]
 enum Mode {
     Plain,
@@ -169,13 +225,17 @@ impl Mode {
     const ALL: [Self; 4] = [Self::Plain, Self::Certificates, Self::Throwaway, Self::Misdirected];
 
     fn of(credentials: &Credentials) -> Self {
-        if credentials.tls.is_some() { Self::Certificates } else { Self::Plain }
+        match credentials.tls {
+            Some(_) => Self::Certificates,
+            None if credentials.trusts_network => Self::Plain,
+            None => Self::Throwaway,
+        }
     }
 
     fn tls(self, credentials: &Credentials) -> io::Result<Option<&Ends>> {
         match &credentials.tls {
             Some(tls) => Ok(Some(&tls.ends)),
-            None => (self == Self::Throwaway).then(throwaway::ends).transpose(),
+            None => (self == Self::Throwaway).then(|| Ok(&throwaway::get()?.ends)).transpose(),
         }
     }
 }
@@ -198,7 +258,7 @@ impl Greeting {
     }
 
     fn bytes(&self) -> Vec<u8> {
-        [&MAGIC[..], &self.version.to_be_bytes(), &[self.mode as u8], &self.nonce].concat()
+        [&MAGIC[..], &version::encode(self.version), &[self.mode as u8], &self.nonce].concat()
     }
 
     async fn receive(tcp: &mut TcpStream) -> Result<Self, WireError> {
@@ -206,8 +266,7 @@ impl Greeting {
         if magic != MAGIC {
             return Err(WireError::NotAnAgent);
         }
-        let version = u16::from_be_bytes([high, low]);
-        version::agree(PROTOCOL_VERSION, version)?;
+        let version = version::decode([high, low])?;
         let [mode, nonce @ ..] = read_array::<17>(tcp).await?;
         Ok(Self { version, mode: *Mode::ALL.get(usize::from(mode)).ok_or(WireError::NotAnAgent)?, nonce })
     }
@@ -252,32 +311,60 @@ mod tests {
     use super::*;
     use crate::Secret;
 
-    /// Anyone can be an end of a session with a throwaway key. This proxy has one with each agent.
-    #[tokio::test]
-    async fn a_proof_from_one_session_is_refused_in_another() -> io::Result<()> {
-        let security = Security::new(Some(Secret::new(b"s")), None).unwrap();
-        let (proxy, door) =
+    const HELLO_BYTES: usize = Greeting::BYTES + Route::BYTES + 32;
+    const ANSWER_BYTES: usize = Greeting::BYTES + 2 * 32;
+
+    fn secret() -> Security {
+        Security::new(Some(Secret::new(b"s")), None).unwrap()
+    }
+
+    /// What a dialer and a listener make of a call that `proxy` has carried, given its connection to each.
+    async fn call_through<T>(
+        dialer: Security,
+        proxy: impl AsyncFnOnce(TcpStream, TcpStream) -> io::Result<T>,
+    ) -> io::Result<[Result<Connection, WireError>; 2]> {
+        let (front, door) =
             (TcpListener::bind("127.0.0.1:0").await?, TcpListener::bind("127.0.0.1:0").await?);
-        let advertised = Advertised { addr: proxy.local_addr()?, trusts_proxy: false };
+        let advertised = Advertised { addr: front.local_addr()?, trusts_proxy: false };
         let dial =
-            async { introduce(TcpStream::connect(advertised.addr).await?, &security, Machine::here()).await };
+            async { introduce(TcpStream::connect(advertised.addr).await?, &dialer, Machine::here()).await };
         let admit = async {
-            Caller::answer(door.accept().await?.0, &security, Machine::here(), Some(advertised))
-                .await?
-                .admit()
-                .await
+            let tcp = door.accept().await?.0;
+            Caller::answer(tcp, &secret(), Machine::here(), Some(advertised)).await?.admit().await
         };
-        let attack = async {
+        let carry = async {
             let (mut near, mut far) =
-                (proxy.accept().await?.0, TcpStream::connect(door.local_addr()?).await?);
-            far.write_all(&read_array::<{ Greeting::BYTES + Route::BYTES + 32 }>(&mut near).await?).await?;
-            near.write_all(&read_array::<{ Greeting::BYTES + 32 }>(&mut far).await?).await?;
-            let (mut near, mut far) =
-                (throwaway::ends()?.accept(near).await?, throwaway::ends()?.connect(far).await?);
+                (front.accept().await?.0, TcpStream::connect(door.local_addr()?).await?);
+            far.write_all(&read_array::<HELLO_BYTES>(&mut near).await?).await?;
+            near.write_all(&read_array::<ANSWER_BYTES>(&mut far).await?).await?;
+            proxy(near, far).await
+        };
+        let (dialed, admitted, _) = tokio::join!(dial, admit, carry);
+        Ok([dialed, admitted])
+    }
+
+    /// Anyone can be an end of a session with a throwaway key. This proxy has one with each agent.
+    async fn call_through_two_sessions(dialer: Security, ends: &Ends) -> [Result<Connection, WireError>; 2] {
+        let proxy = async |near, far| {
+            let (mut near, mut far) = (ends.accept(near).await?, ends.connect(far).await?);
             tokio::io::copy_bidirectional(&mut near, &mut far).await
         };
-        let (dialed, admitted, _) = tokio::join!(dial, admit, attack);
-        assert!(matches!(admitted, Err(WireError::WrongSecret)) && dialed.is_err());
-        Ok(())
+        call_through(dialer, proxy).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_key_that_the_listener_did_not_vouch_for_is_refused() {
+        for dialer in [secret(), secret().trusting_the_network()] {
+            let [dialed, admitted] =
+                call_through_two_sessions(dialer, &throwaway::make().unwrap().ends).await;
+            assert!(matches!(dialed, Err(WireError::WrongSecret)) && admitted.is_err());
+        }
+    }
+
+    /// This proxy even has the listener's key.
+    #[tokio::test]
+    async fn a_proof_from_one_session_is_refused_in_another() {
+        let [_, admitted] = call_through_two_sessions(secret(), &throwaway::get().unwrap().ends).await;
+        assert!(matches!(admitted, Err(WireError::WrongSecret)));
     }
 }

@@ -10,6 +10,7 @@ mod error;
 pub mod frame;
 mod handshake;
 mod listener;
+mod read_ahead;
 pub mod reserve;
 mod route;
 mod security;

@@ -17,10 +17,11 @@ const ALSO: &[u8] = b"\nalso ";
 pub struct Security(Arc<Mutex<Arc<Credentials>>>);
 
 /// One handshake uses one of these from start to end.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Credentials {
     pub secret: Option<Secret>,
-    pub tls: Option<Tls>,
+    pub tls: Option<Arc<Tls>>,
+    pub trusts_network: bool,
 }
 
 /// The key that every agent of a cluster shares; or two, while it is being changed.
@@ -37,8 +38,17 @@ pub(crate) struct Key([u8; 32]);
 impl Security {
     /// Reads the TLS files, if there are any, so that a bad one is found at start-up.
     pub fn new(secret: Option<Secret>, tls: Option<TlsFiles>) -> Result<Self, SecurityError> {
-        let credentials = Credentials { secret, tls: tls.as_ref().map(Tls::load).transpose()? };
-        Ok(Self(Arc::new(Mutex::new(credentials.into()))))
+        let tls = tls.as_ref().map(Tls::load).transpose()?.map(Arc::new);
+        Ok(Self::with(Credentials { secret, tls, trusts_network: false }))
+    }
+
+    /// Does without encryption where the peer trusts the network too, and there are no certificates.
+    pub fn trusting_the_network(self) -> Self {
+        Self::with(Credentials { trusts_network: true, ..Credentials::clone(&self.current()) })
+    }
+
+    fn with(credentials: Credentials) -> Self {
+        Self(Arc::new(Mutex::new(credentials.into())))
     }
 
     /// Reads the files again, and says whether they had changed. After an error, nothing has. Connections
@@ -46,9 +56,9 @@ impl Security {
     pub fn reload(&self) -> Result<bool, SecurityError> {
         let old = self.current();
         let secret = old.secret.as_ref().map(|old| old.file.as_deref().map_or(Ok(old.clone()), Secret::read));
-        let new =
-            Credentials { secret: secret.transpose()?, tls: old.tls.as_ref().map(Tls::reload).transpose()? };
-        let contents = |it: &Credentials| (it.keys(), it.tls.as_ref().map(Tls::fingerprint));
+        let tls = old.tls.as_deref().map(Tls::reload).transpose()?.map(Arc::new);
+        let new = Credentials { secret: secret.transpose()?, tls, trusts_network: old.trusts_network };
+        let contents = |it: &Credentials| (it.keys(), it.tls.as_deref().map(Tls::fingerprint));
         let has_changed = contents(&new) != contents(&old);
         *self.0.lock() = new.into();
         Ok(has_changed)
@@ -62,6 +72,12 @@ impl Security {
     /// Whether a stranger is turned away.
     pub fn authenticates(&self) -> bool {
         self.secret_count() > 0 || self.current().tls.is_some()
+    }
+
+    /// Whether every connection is encrypted, whatever the peer would do without.
+    pub fn encrypts(&self) -> bool {
+        let current = self.current();
+        current.tls.is_some() || !current.trusts_network
     }
 
     pub fn secret_count(&self) -> u8 {

@@ -1,15 +1,16 @@
-//! TLS 1.3 with no certificates, for agents that share a secret and have somebody between them.
+//! TLS 1.3 with no certificates, for agents that share only a secret.
 //!
-//! The listener shows a key that it has just made (RFC 7250), and the dialer takes any. That says nothing of who is
-//! there. The handshake then proves the secret over the session's channel binding (RFC 9266), as SCRAM-PLUS does,
-//! which fails unless both agents are the ends of one session.
+//! The listener shows a key that it has made itself (RFC 7250), and the dialer takes any. That says nothing of who is
+//! there, so the handshake ties both the key and the session to the secret.
 
 use std::io;
 use std::sync::{Arc, LazyLock};
 
 use rustix::rand::{GetRandomFlags, getrandom};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key};
+use rustls::crypto::{
+    CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key,
+};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::sign::CertifiedKey;
@@ -21,20 +22,32 @@ use crate::tls::Ends;
 /// What comes before the 32 bytes of an Ed25519 key in PKCS #8 (RFC 8410, section 10.3).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-/// Made on first use, which most agents never come to.
-pub(crate) fn ends() -> io::Result<&'static Ends> {
-    static ENDS: LazyLock<Result<Ends, Error>> = LazyLock::new(make);
-    ENDS.as_ref().map_err(io::Error::other)
+pub(crate) struct Throwaway {
+    pub ends: Ends,
+    pub public_key: Vec<u8>,
 }
 
-fn make() -> Result<Ends, Error> {
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+/// This process's own, made on first use.
+pub(crate) fn get() -> io::Result<&'static Throwaway> {
+    static OURS: LazyLock<Result<Throwaway, Error>> = LazyLock::new(make);
+    OURS.as_ref().map_err(io::Error::other)
+}
+
+pub(crate) fn make() -> Result<Throwaway, Error> {
+    // Both ends are ours, so there is nothing to negotiate. A post-quantum exchange would add 2.3 kB to each call.
+    let provider = Arc::new(CryptoProvider {
+        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        kx_groups: vec![aws_lc_rs::kx_group::X25519],
+        ..aws_lc_rs::default_provider()
+    });
     let mut seed = [0; 32];
     getrandom(&mut seed, GetRandomFlags::empty()).map_err(|_| Error::FailedToGetRandomBytes)?;
     let key = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &seed].concat());
     let key = provider.key_provider.load_private_key(key.into())?;
-    let public = key.public_key().expect("an Ed25519 key has one").to_vec();
-    let shown = AlwaysResolvesServerRawPublicKeys::new(CertifiedKey::new(vec![public.into()], key).into());
+    let public_key = key.public_key().expect("an Ed25519 key has one").to_vec();
+    let shown = AlwaysResolvesServerRawPublicKeys::new(
+        CertifiedKey::new(vec![public_key.clone().into()], key).into(),
+    );
     let server = ServerConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&TLS13])?
         .with_no_client_auth()
@@ -45,7 +58,7 @@ fn make() -> Result<Ends, Error> {
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(any_key))
         .with_no_client_auth();
-    Ok(Ends::new(client, server))
+    Ok(Throwaway { ends: Ends::new(client, server), public_key })
 }
 
 #[derive(Debug)]

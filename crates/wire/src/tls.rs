@@ -14,21 +14,18 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
-use tokio::io::BufReader;
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{Connect, TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::SecurityError;
 use crate::connection::Socket;
+use crate::read_ahead::ReadAhead;
 
 /// The DNS name in every agent's certificate. Agents are equals that dial whatever address the registry
 /// gives, so a certificate vouches for membership and not for an address.
 const AGENT_NAME: &str = "chainload";
 
-/// rustls asks for 4 KiB at a time, which would be four system calls for each record.
-const READ_AHEAD_BYTES: usize = 64 * 1024;
-
-pub(crate) type Encrypted = TlsStream<BufReader<Socket>>;
+pub(crate) type Encrypted = Box<TlsStream<ReadAhead>>;
 
 /// PEM files. The certificate must carry the DNS name `chainload` and suit both clients and servers.
 #[derive(Clone, Debug)]
@@ -51,6 +48,9 @@ pub(crate) struct Ends {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
+
+/// A dialer's handshake, whose first flight has been taken out of it.
+pub(crate) struct Begun(Box<Connect<ReadAhead>>);
 
 impl Tls {
     /// Refuses a certificate that an agent with these same files would not admit, or not call: it would cut us off.
@@ -122,12 +122,30 @@ impl Ends {
         Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }
     }
 
+    /// The caller sends the first flight, and may use the socket until the listener's own flight is due.
+    pub fn begin(&self, tcp: TcpStream) -> io::Result<(Begun, Vec<u8>)> {
+        let (mut flight, mut written) = (Vec::new(), Err(io::Error::other("cannot begin a TLS session")));
+        let take = |session: &mut ClientConnection| written = session.write_tls(&mut flight);
+        let begun = Begun(self.connector.connect_with(agent_name(), buffered(tcp), take).into());
+        written.map(|_| (begun, flight))
+    }
+
     pub async fn connect(&self, tcp: TcpStream) -> io::Result<Encrypted> {
-        Ok(self.connector.connect(agent_name(), buffered(tcp)).await?.into())
+        Begun(self.connector.connect(agent_name(), buffered(tcp)).into()).finish().await
     }
 
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<Encrypted> {
-        Ok(self.acceptor.accept(buffered(tcp)).await?.into())
+        Ok(Box::new(self.acceptor.accept(buffered(tcp)).await?.into()))
+    }
+}
+
+impl Begun {
+    pub fn tcp(&mut self) -> &mut TcpStream {
+        Connect::get_mut(&mut self.0).expect("it has not ended").socket.stream().get_mut()
+    }
+
+    pub async fn finish(self) -> io::Result<Encrypted> {
+        Ok(Box::new(self.0.await?.into()))
     }
 }
 
@@ -152,14 +170,19 @@ fn agent_name() -> ServerName<'static> {
     ServerName::try_from(AGENT_NAME).expect("a valid DNS name")
 }
 
-fn buffered(tcp: TcpStream) -> BufReader<Socket> {
-    BufReader::with_capacity(READ_AHEAD_BYTES, Socket::new(tcp))
+fn buffered(tcp: TcpStream) -> ReadAhead {
+    ReadAhead::new(Socket::new(tcp))
+}
+
+/// The key with which the other end has signed this session.
+pub(crate) fn shown_key(stream: &Encrypted) -> &[u8] {
+    stream.get_ref().1.peer_certificates().and_then(<[_]>::first).map_or(&[], |key| key)
 }
 
 /// A value that only the two ends of this very session can compute (RFC 9266).
 pub(crate) fn channel_binding(stream: &Encrypted) -> io::Result<[u8; 32]> {
     const LABEL: &[u8] = b"EXPORTER-Channel-Binding";
-    match stream {
+    match &**stream {
         TlsStream::Client(stream) => stream.get_ref().1.export_keying_material([0; 32], LABEL, None),
         TlsStream::Server(stream) => stream.get_ref().1.export_keying_material([0; 32], LABEL, None),
     }

@@ -6,10 +6,26 @@
 use crate::WireError;
 
 /// Raise this when any message between agents changes its meaning or its encoding, once for each release.
-pub const PROTOCOL_VERSION: u16 = 8;
+pub const PROTOCOL_VERSION: u16 = 9;
 
-/// Builds of 4 and of 6 send other messages, even among themselves. There was no 5 or 7, which they would have admitted.
-const FIRST_NEIGHBOURLY: u16 = 8;
+/// No build speaks both this version and an earlier one.
+const FIRST_NEIGHBOURLY: u16 = 9;
+
+/// A greeting says 900 for 9. An agent of version 8 would take a bare 9 for its neighbour, and blame the secret when it
+/// was refused. This way it blames the version.
+const SCALE: u16 = 100;
+
+pub(crate) fn encode(version: u16) -> [u8; 2] {
+    (version * SCALE).to_be_bytes()
+}
+
+/// Refuses all but a version that we speak.
+pub(crate) fn decode(bytes: [u8; 2]) -> Result<u16, WireError> {
+    match u16::from_be_bytes(bytes) {
+        said if said.is_multiple_of(SCALE) => agree(PROTOCOL_VERSION, said / SCALE).map(|_| said / SCALE),
+        theirs => Err(WireError::Version { ours: PROTOCOL_VERSION, theirs }),
+    }
+}
 
 pub(crate) fn agree(ours: u16, theirs: u16) -> Result<u16, WireError> {
     let older = ours.min(theirs);
@@ -27,7 +43,7 @@ mod tests {
     #[test]
     fn neighbours_speak_the_older_version_and_others_do_not_speak() {
         let spoken =
-            [(8, 8), (8, 9), (9, 8), (11, 10), (8, 10), (8, 6), (8, 7)].map(|(a, b)| agree(a, b).ok());
-        assert_eq!(spoken, [Some(8), Some(8), Some(8), Some(10), None, None, None]);
+            [(9, 9), (9, 10), (10, 9), (11, 10), (9, 11), (9, 8), (9, 7)].map(|(a, b)| agree(a, b).ok());
+        assert_eq!(spoken, [Some(9), Some(9), Some(9), Some(10), None, None, None]);
     }
 }

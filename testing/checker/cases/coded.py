@@ -40,7 +40,7 @@ def on_the_wire(cluster, damage, rng):
     """Peers reach one agent through a proxy that spoils its answers. It is the only holder, and then a loader."""
     flags = own_registry(cluster, f"coded-{len(cluster.guests)}")
     with Mangler(damage, rng) as mangler, fleet(cluster, (8, 8, 9), **flags) as nodes:
-        with cluster.guest(rack=8, advertise=mangler.address, trust_proxy=True, **flags) as liar:
+        with cluster.guest(rack=8, advertise=mangler.address, encrypt="false", trust_proxy=True, **flags) as liar:
             mangler.target = (liar.ip, 7400)
             cluster.wait_until_whole([*nodes, liar])
             held, cold = (cluster.models.weights("coded") for _ in range(2))

@@ -224,10 +224,6 @@ impl Cluster {
         let extra = &self.spec.agent_args;
         flags.retain(|(flag, _)| !extra.iter().any(|arg| arg.split('=').next() == Some(flag)));
         let mut command = self.command();
-        // The proxies stand for links, and a link that corrupts must get at the bare chunks.
-        if self.spec.rates.need_proxies() {
-            command.env("CHAINLOAD_TRUST_PROXY", "true").envs(self.spec.env.iter().cloned());
-        }
         command.arg("agent").args(flags.iter().flat_map(|(flag, value)| [*flag, value])).args(extra);
         command
     }

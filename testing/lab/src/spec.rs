@@ -62,6 +62,13 @@ impl Spec {
         }
     }
 
+    /// Agents then encrypt nothing. So a link that corrupts gets at the chunks, and does not just break the connection.
+    pub fn in_the_clear(mut self) -> Self {
+        let settings = [("CHAINLOAD_ENCRYPT", "false"), ("CHAINLOAD_TRUST_PROXY", "true")];
+        self.env.extend(settings.map(|(name, value)| (name.into(), value.into())));
+        self
+    }
+
     pub fn node_count(&self) -> usize {
         self.racks.iter().sum()
     }

@@ -50,10 +50,10 @@ pub struct Args {
     /// Where peers reach this agent [default: --listen, or for 0.0.0.0 what the node's name resolves to]
     #[arg(long, env = "CHAINLOAD_ADVERTISE", value_name = "IP:PORT")]
     advertise: Option<SocketAddr>,
-    // Through a proxy, saves a handshake two round trips, and a hop takes 0.3 to 0.7 CPU-s a GB instead of 1.0.
+    // Through a proxy, saves a handshake a round trip, and a hop takes 0.3 to 0.7 CPU-s a GB instead of 1.0.
     // Off, since a handshake can then be passed on. Turn it on only if nobody else can stand in for the proxy, and
-    // cores are short. See journal/bugs/S1-handshake-passed-on.md.
-    /// Do not encrypt calls that come through a proxy or NAT. Whoever can stand in for it can then act as an agent
+    // cores are short. See journal/encrypting-by-default.md.
+    /// With --encrypt false, do not even encrypt calls that come through a proxy or NAT. Whoever can stand in for it can then act as an agent
     #[arg(long, env = "CHAINLOAD_TRUST_PROXY")]
     trust_proxy: bool,
     /// Where to listen for this node's readers
@@ -170,14 +170,17 @@ struct Access {
     /// A file with the secret that every agent of the cluster shares
     #[arg(long, env = "CHAINLOAD_SECRET_FILE", value_name = "PATH")]
     secret_file: Option<PathBuf>,
+    /// Whether to encrypt what passes between agents. Only two that both say false do without, so say it only on a trusted network
+    #[arg(long, env = "CHAINLOAD_ENCRYPT", value_name = "BOOL", action = ArgAction::Set, default_value_t = true)]
+    encrypt: bool,
     // Saves handing out a secret, and nothing else that was measured. Off, since anyone who reaches the port can
     // then read and evict every model. Turn it on only for a trial on a closed network. See
     // journal/peer-handshake.md.
     /// Do without a secret, and so serve anyone who reaches --listen
     #[arg(long, env = "CHAINLOAD_INSECURE", value_parser = BoolishValueParser::new())]
     insecure: bool,
-    // Keeps chunks and commands from being read or changed on the wire. Off, since it needs certificates, and adds
-    // 0.6 to 0.9 CPU-s a GB to each hop. Turn it on if others can tap the network. See journal/tls-cost.md.
+    // Gives each agent a credential that expires. Off, since it needs certificates, and the secret encrypts as well.
+    // Turn it on where a shared secret is not allowed. See journal/encrypting-by-default.md.
     /// The cluster's CA, in PEM; turns on mutual TLS between agents
     #[arg(long, env = "CHAINLOAD_TLS_CA", value_name = "PATH")]
     tls_ca: Option<PathBuf>,
@@ -341,6 +344,10 @@ impl Access {
             (None, None, None) => None,
             _ => bail!("--tls-ca, --tls-cert and --tls-key go together"),
         };
+        ensure!(
+            self.encrypt || tls.is_none(),
+            "mutual TLS always encrypts; leave out --encrypt false, or the --tls flags"
+        );
         let secret = match &self.secret_file {
             Some(path) => Some(Secret::read(path)?),
             None if tls.is_some() || self.insecure || !listen.ip().is_loopback() => None,
@@ -350,7 +357,8 @@ impl Access {
             }
             None => Some(Secret::read(&users_secret().context("cannot make a secret; give --secret-file")?)?),
         };
-        Ok(Security::new(secret, tls)?)
+        let security = Security::new(secret, tls)?;
+        Ok(if self.encrypt { security } else { security.trusting_the_network() })
     }
 }
 

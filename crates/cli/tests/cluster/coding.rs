@@ -66,7 +66,7 @@ fn large_odd_chunks_cross_unthrottled_links() -> Result<()> {
 
 #[test]
 fn codings_that_are_damaged_on_the_way_reach_no_reader() -> Result<()> {
-    let cluster = Cluster::start(spec(&[4]))?;
+    let cluster = Cluster::start(spec(&[4]).in_the_clear())?;
     let model = publish(&cluster, Data::Bf16)?;
     let loads = cluster.load_on(cluster.all(), &model)?;
     under_way(&cluster, 1, &model)?;

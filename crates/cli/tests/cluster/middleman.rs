@@ -8,7 +8,7 @@ use crate::{MODEL_BYTES, all_served};
 #[test]
 fn a_fleet_loads_through_proxies_that_nobody_vouches_for() -> Result<()> {
     let mut spec = crate::spec(&[2, 2]);
-    spec.env.push(("CHAINLOAD_TRUST_PROXY".into(), "false".into()));
+    spec.env.push(("CHAINLOAD_ENCRYPT".into(), "false".into()));
     let cluster = Cluster::start(spec)?;
     let model = cluster.publish("m", Shape::of(MODEL_BYTES))?;
     all_served(&cluster.load_on(cluster.all(), &model)?)?;

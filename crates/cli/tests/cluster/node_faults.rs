@@ -14,7 +14,11 @@ const PLANNER: NodeId = 0;
 
 /// Two racks on etcd, where [`PLANNER`] is the most senior agent.
 fn start() -> Result<(Cluster, Model)> {
-    let cluster = Cluster::without_agents(Spec { registry: Registry::Etcd, ..spec(&[4, 2]) })?;
+    start_with(|spec| spec)
+}
+
+fn start_with(change: fn(Spec) -> Spec) -> Result<(Cluster, Model)> {
+    let cluster = Cluster::without_agents(change(Spec { registry: Registry::Etcd, ..spec(&[4, 2]) }))?;
     cluster.start_agents([PLANNER])?;
     cluster.load(PLANNER, &cluster.publish("first", Shape::of(1000))?)?.served()?;
     cluster.start_agents(PLANNER + 1..cluster.nodes.len())?;
@@ -38,7 +42,14 @@ fn planner(_: &Cluster, _: &Model) -> Vec<NodeId> {
 }
 
 fn survive(fault: Fault, pick: fn(&Cluster, &Model) -> Vec<NodeId>) -> Result<()> {
-    let (cluster, model) = start()?;
+    survive_in(start()?, fault, pick)
+}
+
+fn survive_in(
+    (cluster, model): (Cluster, Model),
+    fault: Fault,
+    pick: fn(&Cluster, &Model) -> Vec<NodeId>,
+) -> Result<()> {
     let mut loads = cluster.load_on(cluster.all(), &model)?;
     under_way(&cluster, 1, &model)?;
     let victims = pick(&cluster, &model);
@@ -120,6 +131,7 @@ fn an_unplugged_head_is_bypassed() -> Result<()> {
 
 #[test]
 fn chunks_from_a_corrupting_relay_reach_no_reader() -> Result<()> {
+    survive_in(start_with(Spec::in_the_clear)?, Fault::Corrupt, head)?;
     survive(Fault::Corrupt, head)
 }
 

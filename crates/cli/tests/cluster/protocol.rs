@@ -12,7 +12,6 @@ const SOURCES: [&str; 5] =
 const NOT_SENT: [&str; 5] = ["ShortRef", "Status", "Tier", "TransferStatus", "UpstreamStatus"];
 
 const ADVICE: &str = "If this version has been released, raise PROTOCOL_VERSION and follow docs/upgrading.md. \
-    If it has not, raise it by two, and FIRST_NEIGHBOURLY with it, unless earlier builds can ignore the change. \
     Then accept the change with `INSTA_UPDATE=always cargo test --test cluster protocol::`.";
 
 #[test]

@@ -13,7 +13,7 @@ use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::{HEADER_BYTES, PIECE_BYTES};
-use crate::peers::alarm::Alarm;
+use crate::peers::alarm::{Alarm, Arrival};
 
 /// One connection's. A read that stalls can be tried again; any other error ends the stream.
 pub struct Decoder {
@@ -29,6 +29,8 @@ pub struct Decoder {
     /// A piece that did not fit where it was wanted, and how much of it has been handed out since.
     spilled: (Vec<u8>, usize),
     wire_bytes: u64,
+    /// Counted when they came, and yet to be read.
+    sealed: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -42,7 +44,17 @@ enum Next {
 impl Decoder {
     pub fn new(alarm: Alarm) -> Self {
         let (coded, spilled) = Default::default();
-        Self { alarm, arrived: None, next: Next::Bare, left: 0, coded, filled: 0, spilled, wire_bytes: 0 }
+        Self {
+            alarm,
+            arrived: None,
+            next: Next::Bare,
+            left: 0,
+            coded,
+            filled: 0,
+            spilled,
+            wire_bytes: 0,
+            sealed: 0,
+        }
     }
 
     /// Begins the next chunk.
@@ -80,8 +92,10 @@ impl Decoder {
                     }
                 }
                 Next::Bare => {
-                    let count = self.alarm.read(from, raw).await?;
-                    break self.count(count)?;
+                    let arrival = self.alarm.read(from, raw).await?;
+                    if let count @ 1.. = self.count(arrival)? {
+                        break count;
+                    }
                 }
             }
         };
@@ -131,20 +145,27 @@ impl Decoder {
             let room = &mut self.coded[self.filled..len];
             // A header usually comes with the end of the chunk before it, and then needs no alarm.
             let at_once = (len == HEADER_BYTES).then(|| from.read(room).now_or_never()).flatten();
-            let count = match at_once {
-                Some(count) => count?,
+            let arrival = match at_once {
+                Some(count) => Arrival::Read(count?),
                 None => self.alarm.read(from, room).await?,
             };
-            self.filled += self.count(count)?;
+            self.filled += self.count(arrival)?;
         }
         self.filled = 0;
         Ok(())
     }
 
-    fn count(&mut self, bytes: usize) -> io::Result<usize> {
-        self.wire_bytes += bytes as u64;
-        self.arrived.iter().for_each(|arrived| _ = arrived.fetch_add(bytes as u64, Relaxed));
-        if bytes == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(bytes) }
+    /// Returns how many bytes were read.
+    fn count(&mut self, arrival: Arrival) -> io::Result<usize> {
+        let (read, new) = match arrival {
+            Arrival::Read(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Arrival::Read(bytes) => (bytes, (bytes as u64).saturating_sub(self.sealed)),
+            Arrival::Sealed(bytes) => (0, bytes),
+        };
+        self.sealed = self.sealed + new - read as u64;
+        self.wire_bytes += new;
+        self.arrived.iter().for_each(|arrived| _ = arrived.fetch_add(new, Relaxed));
+        Ok(read)
     }
 }
 

@@ -5,14 +5,20 @@ use std::{sync::Arc, time::Duration};
 use chainload_cache::{Placement, Priority, Request};
 use chainload_chain::{Event, Outcome, Source};
 use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
-use chainload_wire::frame;
+use chainload_wire::{Advertised, Dialer, Security, frame};
 use tempfile::TempDir;
-use tokio::{io::AsyncWriteExt, sync::mpsc, time::sleep};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::mpsc,
+    time::sleep,
+};
 
 use super::{listener, relay};
 use crate::{
+    coding::Decoder,
     origin::lending::{Lenders, Reply},
-    peers::{manifests::fetch_manifest, pipe::Pipe},
+    peers::{alarm::Alarm, manifests::fetch_manifest, pipe::Pipe},
     session::{input::Input, job::Job},
 };
 
@@ -114,4 +120,35 @@ async fn a_lender_may_take_longer_than_a_stall_to_read_a_manifest() {
         fetched = fetch_manifest(source, &model, &relay) => assert!(fetched.is_ok()),
         sent = send => panic!("{sent:?}"),
     }
+}
+
+/// The chunk is one TLS record, of which nothing can be read until the end.
+#[tokio::test]
+async fn a_record_that_trickles_in_is_no_stall_and_its_bytes_count_as_they_come() {
+    const CHUNK: [u8; 6000] = [7; 6000];
+    let (mut source, link) = (listener(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (behind, addr) = (source.local_addr(), link.local_addr().unwrap());
+    source.advertise(Advertised { addr, trusts_proxy: false });
+    tokio::spawn(async move {
+        let (mut from_near, mut to_near) = link.accept().await?.0.into_split();
+        let (mut from_far, mut to_far) = TcpStream::connect(behind).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_near, &mut to_far).await });
+        while tokio::io::copy(&mut (&mut from_far).take(300), &mut to_near).await? > 0 {
+            sleep(STEP).await;
+        }
+        std::io::Result::Ok(())
+    });
+    let dialer = Dialer::new(Security::default(), None);
+    let (near, mut far) = tokio::join!(dialer.dial(addr), source.accept());
+    let mut near = near.unwrap();
+    let (mut decoder, mut got) = (Decoder::new(Alarm::new(&near).unwrap()), [0; CHUNK.len()]);
+    let arrived = decoder.arrived.insert(Arc::default()).clone();
+    decoder.expect(CHUNK.len() as u32, false);
+    far.write_all(&CHUNK).await.unwrap();
+    let (read, midway) = tokio::join!(decoder.read(&mut near, &mut got), async {
+        sleep(STEP * 10).await;
+        arrived.load(std::sync::atomic::Ordering::Relaxed) as usize
+    });
+    assert_eq!((read.unwrap(), decoder.wire_bytes() as usize), (CHUNK.len(), CHUNK.len()));
+    assert!(got == CHUNK && (1..CHUNK.len()).contains(&midway), "{midway}");
 }

@@ -5,7 +5,7 @@ use chainload_wire::{Dialer, Listener, PROTOCOL_VERSION, Secret, Security, TlsFi
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::{ANSWER_BYTES, Authority, OPENING_BYTES, Server, pass_on, read, secret};
+use crate::{ANSWER_BYTES, Authority, OPENING_BYTES, Server, pass_on, read, secret, trusting};
 
 #[tokio::test]
 async fn only_the_same_secret_is_admitted() {
@@ -23,37 +23,37 @@ async fn only_the_same_secret_is_admitted() {
 #[tokio::test]
 async fn a_stranger_gets_no_proof_to_guess_against() {
     let server = Server::start(secret("s"));
-    let opening = [&b"CHAINL"[..], &PROTOCOL_VERSION.to_be_bytes(), &[0; OPENING_BYTES - 8]].concat();
+    let opening = [&b"CHAINL"[..], &(PROTOCOL_VERSION * 100).to_be_bytes(), &[0; OPENING_BYTES - 8]].concat();
     assert_eq!(exchange(server.addr, &opening).await[25..], [0; 32]);
 }
 
 #[tokio::test]
 async fn a_recorded_handshake_shows_no_secret_and_fools_neither_side() {
     const SECRET: &str = "the cluster's secret";
-    let (mut server, tap) = Server::behind_proxy(secret(SECRET)).await;
-    let (opening, answer, proof) = record(&mut server, tap, secret(SECRET)).await;
+    let (mut server, tap) = Server::behind_proxy(trusting(SECRET)).await;
+    let (opening, answer, proof) = record(&mut server, tap, trusting(SECRET)).await;
     let heard = [&opening[..], &answer, &proof].concat();
     assert!(!heard.windows(8).any(|window| SECRET.as_bytes().starts_with(window)));
 
     exchange(server.addr, &[&opening[..], &proof].concat()).await;
-    server.connect(secret(SECRET)).await.unwrap();
-    let replayed = dial_impostor(secret(SECRET), |_| answer).await;
+    server.connect(trusting(SECRET)).await.unwrap();
+    let replayed = dial_impostor(trusting(SECRET), |_| answer).await;
     assert!(matches!(replayed, WireError::WrongSecret));
 }
 
 #[tokio::test]
 async fn a_reflected_proof_fools_neither_side() {
     let reflect = |opening: Vec<u8>| [&opening[..25], &opening[OPENING_BYTES - 32..]].concat();
-    assert!(matches!(dial_impostor(secret("s"), reflect).await, WireError::WrongSecret));
+    assert!(matches!(dial_impostor(trusting("s"), reflect).await, WireError::WrongSecret));
 
-    let (mut server, tap) = Server::behind_proxy(secret("s")).await;
-    let (opening, ..) = record(&mut server, tap, secret("s")).await;
+    let (mut server, tap) = Server::behind_proxy(trusting("s")).await;
+    let (opening, ..) = record(&mut server, tap, trusting("s")).await;
     let mut impostor = TcpStream::connect(server.addr).await.unwrap();
     impostor.write_all(&opening).await.unwrap();
     let answer = read(&mut impostor, ANSWER_BYTES).await;
     impostor.write_all(&answer[25..]).await.unwrap();
     assert_eq!(impostor.read(&mut [0]).await.unwrap(), 0);
-    server.connect(secret("s")).await.unwrap();
+    server.connect(trusting("s")).await.unwrap();
 }
 
 #[tokio::test]
@@ -63,7 +63,7 @@ async fn another_protocol_version_is_named_on_both_sides() {
     assert!(error.contains(&format!("version 999 and this agent speaks {PROTOCOL_VERSION}")), "{error}");
 
     let server = Server::start(secret("s"));
-    assert_eq!(exchange(server.addr, &newer).await[6..8], PROTOCOL_VERSION.to_be_bytes());
+    assert_eq!(exchange(server.addr, &newer).await[6..8], (PROTOCOL_VERSION * 100).to_be_bytes());
 }
 
 #[tokio::test]
@@ -181,21 +181,21 @@ async fn agents_talk_if_they_have_any_secret_in_common() {
 
 #[tokio::test]
 async fn a_version_that_is_altered_on_the_way_admits_nobody() {
-    let (mut server, tap) = Server::behind_proxy(secret("s")).await;
-    let (mut opening, ..) = record(&mut server, tap, secret("s")).await;
-    opening[6..8].copy_from_slice(&(PROTOCOL_VERSION + 1).to_be_bytes());
+    let (mut server, tap) = Server::behind_proxy(trusting("s")).await;
+    let (mut opening, ..) = record(&mut server, tap, trusting("s")).await;
+    opening[6..8].copy_from_slice(&((PROTOCOL_VERSION + 1) * 100).to_be_bytes());
     assert_eq!(exchange(server.addr, &opening).await[ANSWER_BYTES - 32..], [0; 32]);
 }
 
 #[tokio::test]
-async fn the_builds_from_before_the_first_release_are_refused_by_name() {
+async fn protocols_before_9_are_refused_by_name() {
     let server = Server::start(secret("s"));
-    for old in [4u16, 5, 6, 7] {
+    for old in 4u16..=8 {
         let greeting = [&b"CHAINL"[..], &old.to_be_bytes()].concat();
         let error = dial_impostor(secret("s"), |_| greeting.clone()).await;
         assert!(matches!(error, WireError::Version { theirs, .. } if theirs == old), "{error}");
-        // A build of 4 or 6 admits its neighbours, and names any other version.
+        // Such a build admits its neighbours, and names any other version.
         let ours = exchange(server.addr, &greeting).await;
-        assert!(u16::from_be_bytes([ours[6], ours[7]]) > 7);
+        assert!(u16::from_be_bytes([ours[6], ours[7]]) > 9);
     }
 }

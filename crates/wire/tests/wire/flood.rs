@@ -45,7 +45,7 @@ async fn a_member_that_has_sent_its_client_hello_outlasts_a_flood_from_its_own_a
     pass_on(&mut far, &mut near, ANSWER_BYTES).await;
 
     let _flood = flood(&server, [127, 0, 0, 1]).await;
-    pass_on(&mut near, &mut far, 32).await;
+    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
     timeout(PATIENCE, server.admitted.recv()).await.unwrap();
 }
 

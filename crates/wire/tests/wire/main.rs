@@ -2,6 +2,7 @@
 
 mod admission;
 mod certificates;
+mod encryption;
 mod flood;
 mod frames;
 mod middleman;
@@ -27,6 +28,10 @@ fn secret(text: &str) -> Security {
     Security::new(Some(Secret::new(text.as_bytes())), None).unwrap()
 }
 
+fn trusting(text: &str) -> Security {
+    secret(text).trusting_the_network()
+}
+
 /// A child has a copy of every test's sockets until it has started.
 static FORKING: std::sync::Mutex<()> = std::sync::Mutex::new(());
 
@@ -34,7 +39,7 @@ static FORKING: std::sync::Mutex<()> = std::sync::Mutex::new(());
 fn take_port<T>(old: T, addr: SocketAddr) -> Listener {
     let _no_child = FORKING.lock();
     drop(old);
-    Listener::bind(addr, secret("s")).unwrap()
+    Listener::bind(addr, trusting("s")).unwrap()
 }
 
 async fn pass_on(from: &mut TcpStream, to: &mut TcpStream, len: usize) -> Vec<u8> {
@@ -60,7 +65,7 @@ impl Server {
         Self::advertising(None, security)
     }
 
-    /// With the proxy's door. It is trusted, so what passes it is a plain handshake.
+    /// With the proxy's door. It is trusted, so what passes it is what a link would carry.
     async fn behind_proxy(security: Security) -> (Self, TcpListener) {
         let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let advertised = Advertised { addr: door.local_addr().unwrap(), trusts_proxy: true };

@@ -1,4 +1,5 @@
-//! Somebody with no secret is called by an agent, and passes the call on to another.
+//! Somebody with no secret is called by an agent, and passes the call on to another. Even agents that trust the
+//! network are safe from that.
 
 use std::net::SocketAddr;
 
@@ -7,7 +8,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::io::InspectReader;
 
-use crate::{ANSWER_BYTES, OPENING_BYTES, Server, pass_on, secret, take_port};
+use crate::{Server, take_port, trusting};
 
 const MODEL: &[u8] = b"the weights of a private model";
 
@@ -18,33 +19,37 @@ async fn door() -> (TcpListener, SocketAddr) {
 }
 
 async fn dial(addr: SocketAddr) -> Result<Connection, WireError> {
-    Dialer::new(secret("s"), None).dial(addr).await
+    Dialer::new(trusting("s"), None).dial(addr).await
 }
 
-/// Passes the handshake on, drops its dialer, and speaks in its place. Returns whether it was admitted.
+/// Passes the handshake on, drops its dialer, and speaks in its place. Returns whether it was heard.
 async fn take_over(dialer: TcpStream, server: &mut Server) -> bool {
     take_over_on(TcpStream::connect(server.addr).await.unwrap(), dialer, server).await
 }
 
 pub async fn take_over_on(mut victim: TcpStream, mut dialer: TcpStream, server: &mut Server) -> bool {
-    pass_on(&mut dialer, &mut victim, OPENING_BYTES).await;
-    pass_on(&mut victim, &mut dialer, ANSWER_BYTES).await;
-    let mut third = vec![0; 1 << 16];
-    let len = dialer.read(&mut third).await.unwrap_or(0);
+    let mut flight = vec![0; 1 << 16];
+    let len = dialer.read(&mut flight).await.unwrap();
+    victim.write_all(&flight[..len]).await.unwrap();
+    let (mut from_dialer, mut to_dialer) = dialer.split();
+    let len = tokio::select! {
+        third = from_dialer.read(&mut flight) => third.unwrap_or(0),
+        _ = tokio::io::copy(&mut victim, &mut to_dialer) => 0,
+    };
     drop(dialer);
-    _ = victim.write_all(&[&third[..len], b"evict"].concat()).await;
+    _ = victim.write_all(&[&flight[..len], b"evict"].concat()).await;
     _ = victim.shutdown().await;
     let mut answer = Vec::new();
     tokio::select! {
         biased;
-        _ = server.admitted.recv() => true,
+        Some(mut admitted) = server.admitted.recv() => !admitted.is_encrypted() || admitted.read_u8().await.is_ok(),
         _ = victim.read_to_end(&mut answer) => false,
     }
 }
 
 #[tokio::test]
 async fn the_attack_works_from_a_proxy_that_the_operator_has_vouched_for() {
-    let (mut server, door) = Server::behind_proxy(secret("s")).await;
+    let (mut server, door) = Server::behind_proxy(trusting("s")).await;
     tokio::spawn(dial(door.local_addr().unwrap()));
     assert!(take_over(door.accept().await.unwrap().0, &mut server).await);
 }
@@ -52,13 +57,13 @@ async fn the_attack_works_from_a_proxy_that_the_operator_has_vouched_for() {
 /// As a writer to etcd can arrange.
 #[tokio::test]
 async fn a_call_to_another_address_admits_nobody() {
-    let trusting = Server::behind_proxy(secret("s")).await.0;
-    for mut server in [Server::start(secret("s")), trusting] {
+    let proxied = Server::behind_proxy(trusting("s")).await.0;
+    for mut server in [Server::start(trusting("s")), proxied] {
         let (bait, addr) = door().await;
         let dialed = tokio::spawn(dial(addr));
         assert!(!take_over(bait.accept().await.unwrap().0, &mut server).await);
         assert!(matches!(dialed.await.unwrap(), Err(WireError::Misdirected)));
-        assert!(!server.connect(secret("s")).await.unwrap().0.is_encrypted());
+        assert!(!server.connect(trusting("s")).await.unwrap().0.is_encrypted());
     }
 }
 
@@ -77,7 +82,7 @@ async fn a_trusted_proxy_does_not_vouch_for_the_address_behind_it() {
 #[tokio::test]
 async fn whoever_holds_the_advertised_address_cannot_take_a_call_over() {
     let (squatter, addr) = door().await;
-    let mut server = Server::advertising(Some(Advertised { addr, trusts_proxy: false }), secret("s"));
+    let mut server = Server::advertising(Some(Advertised { addr, trusts_proxy: false }), trusting("s"));
     tokio::spawn(dial(addr));
     assert!(!take_over(squatter.accept().await.unwrap().0, &mut server).await);
 }
@@ -92,13 +97,13 @@ async fn whoever_holds_the_port_until_its_agent_is_back_cannot_take_a_call_over(
     let caught = squatter.accept().await.unwrap().0;
     let mut server = Server::serve(take_port(squatter, addr));
     assert!(!take_over(caught, &mut server).await);
-    server.connect(secret("s")).await.unwrap();
+    server.connect(trusting("s")).await.unwrap();
 }
 
 #[tokio::test]
 async fn a_proxy_carries_a_call_and_can_neither_read_it_nor_add_to_it() {
     let (proxy, addr) = door().await;
-    let mut server = Server::advertising(Some(Advertised { addr, trusts_proxy: false }), secret("s"));
+    let mut server = Server::advertising(Some(Advertised { addr, trusts_proxy: false }), trusting("s"));
     let (mut onward, mut seen) = (TcpStream::connect(server.addr).await.unwrap(), Vec::new());
     let carry = async {
         let (reader, writer) = onward.split();

@@ -31,7 +31,8 @@ impl Chaos {
         let bytes = self.shape.bytes;
         self.spec.tiers = Tiers { accel: bytes * 5 / 4, ram: bytes * 3 / 2, disk: bytes * 3 / 2 };
         let span = Duration::from_secs_f64(self.spec.floor_seconds(bytes).unwrap_or(1.0));
-        let (cluster, mut random) = (Cluster::start(self.spec)?, fastrand::Rng::with_seed(self.seed));
+        let (cluster, mut random) =
+            (Cluster::start(self.spec.in_the_clear())?, fastrand::Rng::with_seed(self.seed));
         let (racks, caps) = (cluster.nodes.iter().map(|node| node.rack).collect(), cluster.spec.tiers);
         let mut record = Record { racks, caps, chunk_bytes: self.shape.chunk_bytes, ..Record::default() };
         let mut versions = Vec::new();

@@ -116,11 +116,10 @@ impl Held {
 
 impl HeldUp {
     fn new() -> Result<Self> {
-        let cluster = Cluster::without_agents(Spec::new(BINARY, &[2]))?;
+        let cluster = Cluster::without_agents(Spec::new(BINARY, &[2]).in_the_clear())?;
         let proxy = TcpListener::bind("127.0.0.1:0")?;
         let (addr, peer) = (proxy.local_addr()?.to_string(), flag(&cluster, 1, "--listen"));
-        let _peer =
-            start(&cluster, 1, agent_with(&cluster, 1, &[("--advertise", &addr)]).arg("--trust-proxy"))?;
+        let _peer = start_with(&cluster, 1, &[("--advertise", &addr)])?;
         let model = cluster.publish("llama", Shape::of(1000))?;
         printed(&cluster, 1, &["run", &model.reference, "--", "true"])?;
         let (name, (hold, held)) = (cluster.nodes[1].name.clone(), mpsc::channel());
