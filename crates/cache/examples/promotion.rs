@@ -33,6 +33,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     };
     let tier = |dir: &Path| Some(TierConfig { dir: dir.into(), cap_bytes: 2 * manifest.total_bytes() });
     let cache = Cache::open(Config {
+        can_spread: true,
         unpins_dir: None,
         accel: tier(memory.path()),
         ram: tier(memory.path()),

@@ -71,6 +71,12 @@ pub enum AdmitError {
         size(*.needed_bytes), size(*.largest_file_bytes),
     )]
     TooTight { needed_bytes: u64, largest_file_bytes: u64 },
+    #[error(
+        "it can never fit: it needs {}, and would have to be spread over {} of accel and {} of ram, but this node has no \
+         gate to show a spread version as one folder; raise --ram-size, or run `chainload gate`",
+        size(*.needed_bytes), size(*.accel_bytes), size(*.ram_bytes),
+    )]
+    NeedsGate { needed_bytes: u64, accel_bytes: u64, ram_bytes: u64 },
     #[error("it would have to wait for {0}")]
     WouldWait(WaitingFor),
     #[error("cannot write to its tier: {0}")]

@@ -58,7 +58,7 @@ impl World<'_> {
                 reader.no_wait
                     && (lacked_room || queue(cache).len() > 1 || !has_room(cache, manifest, reader))
             }
-            AdmitError::TooTight { .. } | AdmitError::Io(_) => false,
+            AdmitError::TooTight { .. } | AdmitError::NeedsGate { .. } | AdmitError::Io(_) => false,
         };
         if !is_right {
             self.violate("promise 3", format!("host {host} had room for model {model}, but said {refusal}"));

@@ -174,7 +174,7 @@ impl Load {
         });
         admitted.await.map_err(|error| {
             let kind = match error {
-                AdmitError::NeverFits { .. } => RefusalKind::TooLarge,
+                AdmitError::NeverFits { .. } | AdmitError::NeedsGate { .. } => RefusalKind::TooLarge,
                 AdmitError::WouldWait(_) => RefusalKind::NoRoom,
                 AdmitError::TooTight { .. } | AdmitError::Io(_) => RefusalKind::Failed,
             };

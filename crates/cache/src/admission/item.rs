@@ -122,7 +122,10 @@ impl Item {
         &self,
         ledger: &'l Ledger<M>,
     ) -> impl Iterator<Item = &'l Entry<M::Replica>> {
-        self.entries(ledger).filter(|entry| entry.replica.layout.satisfies(self.placement))
+        self.entries(ledger).filter(|entry| {
+            let layout = &entry.replica.layout;
+            layout.satisfies(self.placement) && (ledger.tiers.can_spread() || layout.tiers().count() == 1)
+        })
     }
 
     fn entries<'l, M: TierBackend>(

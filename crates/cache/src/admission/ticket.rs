@@ -16,7 +16,7 @@ use crate::{
         backend::{StoredReplica, TierBackend},
         contents::ReplicaId,
         credit::Credit,
-        packing::rules_out,
+        packing::{pack, rules_out},
         plan::{Hold, Need, RoomPlan, Spot, Step},
         rise::Rise,
         version::{Claim, Purpose},
@@ -132,7 +132,7 @@ impl Ticket {
         let mut started = None;
         let delay = match self.attempt(ledger, now) {
             Ok(Move::Claim(ids)) => return self.enter(ledger, &ids),
-            Ok(Move::Refuse) => return Decision::Refuse(self.never_fits(ledger.tiers.caps())),
+            Ok(Move::Refuse) => return Decision::Refuse(self.never_fits(&ledger.tiers)),
             Ok(Move::Demote(id)) => {
                 self.has_demoted = true;
                 started = ledger.reserve_demotion(id).map(Decision::Demote);
@@ -428,11 +428,19 @@ impl Ticket {
         Some(ids)
     }
 
-    fn never_fits(&self, caps: Space) -> AdmitError {
+    fn never_fits(&self, tiers: &impl TierBackend) -> AdmitError {
+        let (caps, sizes) = (tiers.caps(), Vec::from_iter(self.items.iter().map(|it| &it.sizes)));
         let files = self.items.iter().flat_map(|item| item.manifest.files());
         let needed_bytes = self.whole_bytes(self.items.iter());
         let largest_file_bytes = files.map(|file| file.size).max().unwrap_or(0);
-        if !rules_out(&Vec::from_iter(self.items.iter().map(|it| &it.sizes)), self.placement, caps) {
+        if !tiers.can_spread() && pack(&sizes, self.placement, caps, true).is_some() {
+            return AdmitError::NeedsGate {
+                needed_bytes,
+                accel_bytes: caps[Tier::Accel],
+                ram_bytes: caps[Tier::Ram],
+            };
+        }
+        if tiers.can_spread() && !rules_out(&sizes, self.placement, caps) {
             return AdmitError::TooTight { needed_bytes, largest_file_bytes };
         }
         AdmitError::NeverFits {

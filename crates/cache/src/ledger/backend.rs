@@ -20,6 +20,11 @@ pub trait TierBackend {
     /// The most that writing one byte can bring into memory.
     fn huge_page_bytes(&self) -> u64;
 
+    /// Whether a version that lies in both memory tiers can be shown to readers as one folder.
+    fn can_spread(&self) -> bool {
+        true
+    }
+
     /// Gives a new replica its place. It takes no space yet.
     fn place(&self, contents: Contents) -> Self::Replica;
 }

@@ -449,6 +449,7 @@ impl<M: TierBackend> Ledger<M> {
             stuck: self.removals.iter().filter(|it| it.is_stuck()).map(PendingRemoval::space).sum(),
             candidates,
             may_preempt,
+            may_spread: self.tiers.can_spread(),
             copy_budget_bytes: u64::MAX,
         }
     }

@@ -26,17 +26,28 @@ enum Miss {
     GaveUp,
 }
 
-/// A layout for each version, or `None`. Earlier versions have the first claim on the accelerator.
-pub(crate) fn pack(versions: &[&Sizes], placement: Placement, room: Space) -> Option<Vec<Layout>> {
-    search(versions, placement, room).ok()
+/// A layout for each version, or `None`. Earlier versions have the first claim on the accelerator. None is spread if
+/// each can lie in one tier.
+pub(crate) fn pack(
+    versions: &[&Sizes],
+    placement: Placement,
+    room: Space,
+    may_spread: bool,
+) -> Option<Vec<Layout>> {
+    search(versions, placement, room, may_spread).ok()
 }
 
-/// Whether it is certain that they do not fit.
+/// Whether it is certain that they do not fit, even if they are spread.
 pub(crate) fn rules_out(versions: &[&Sizes], placement: Placement, room: Space) -> bool {
-    search(versions, placement, room) == Err(Miss::NoWay)
+    search(versions, placement, room, true) == Err(Miss::NoWay)
 }
 
-fn search(versions: &[&Sizes], placement: Placement, room: Space) -> Result<Vec<Layout>, Miss> {
+fn search(
+    versions: &[&Sizes],
+    placement: Placement,
+    room: Space,
+    may_spread: bool,
+) -> Result<Vec<Layout>, Miss> {
     // With a tier that is off or full, there is nothing to choose.
     let only = match placement {
         Placement::Only(tier) => Some(tier),
@@ -60,8 +71,15 @@ fn search(versions: &[&Sizes], placement: Placement, room: Space) -> Result<Vec<
     let most = (EXHAUSTIVE_WORK / files.max(1)).max(1).ilog2() as usize;
     let mut miss = if versions.len() <= most.max(EXHAUSTIVE_VERSIONS) { Miss::NoWay } else { Miss::GaveUp };
     // Each try says which versions lie wholly in the accelerator.
-    for is_whole in iter::once(greedy.clone()).chain(subsets(versions.len(), most).filter(|it| *it != greedy))
-    {
+    let tries = || iter::once(greedy.clone()).chain(subsets(versions.len(), most).filter(|it| *it != greedy));
+    for is_whole in tries() {
+        let homes =
+            || versions.iter().zip(&is_whole).map(|(sizes, &is)| (sizes, if is { Accel } else { Ram }));
+        if homes().map(|(sizes, tier)| sizes.whole(tier)).sum::<Space>().fits_in(room) {
+            return Ok(homes().map(|(sizes, tier)| sizes.all_in(tier)).collect());
+        }
+    }
+    for is_whole in tries().take_while(|_| may_spread) {
         let part =
             |wanted| versions.iter().zip(&is_whole).filter(move |&(_, &is)| is == wanted).map(|it| *it.0);
         let in_accel: Space = part(true).map(|sizes| sizes.whole(Accel)).sum();

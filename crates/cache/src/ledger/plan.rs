@@ -27,6 +27,8 @@ pub(crate) struct RoomPlan {
     /// The first is the best one to lose.
     pub candidates: Vec<Candidate>,
     pub may_preempt: bool,
+    /// Whether a new copy may lie in both memory tiers.
+    pub may_spread: bool,
     /// How much may be demoted just to get a better tier.
     pub copy_budget_bytes: u64,
 }
@@ -81,7 +83,7 @@ impl RoomPlan {
     pub fn could_ever_fit(&self, needs: &[Need], placement: Placement) -> bool {
         choices(&only_held(needs)).any(|needs| {
             let cached = self.candidates.iter().filter(|candidate| is_needed(&needs, candidate.id));
-            place(&needs, placement, self.caps - cached.map(|candidate| candidate.space).sum()).is_some()
+            self.place(&needs, placement, self.caps - cached.map(|candidate| candidate.space).sum()).is_some()
         })
     }
 
@@ -102,7 +104,14 @@ impl RoomPlan {
     }
 
     /// What is cached stays where it is if the rest can be fitted around it, and is otherwise loaded anew.
+    /// Nothing is spread if evictions can make room for each version in one tier.
     pub fn admit(&self, needs: &[Need], placement: Placement) -> Step {
+        if self.may_spread && placement == Placement::Memory && self.caps[Accel].min(self.caps[Ram]) > 0 {
+            let step = Self { may_spread: false, ..self.clone() }.admit(needs, placement);
+            if !matches!(step, Step::Wait { .. }) {
+                return step;
+            }
+        }
         self.wait_for(needs, placement).unwrap_or_else(|| self.search(needs, placement))
     }
 
@@ -134,8 +143,9 @@ impl RoomPlan {
         {
             return step;
         }
-        self.make_room(|room| place(needs, placement, room).is_some())
-            .unwrap_or_else(|| Step::Place(place(needs, placement, self.caps - self.used).expect("it fits")))
+        self.make_room(|room| self.place(needs, placement, room).is_some()).unwrap_or_else(|| {
+            Step::Place(self.place(needs, placement, self.caps - self.used).expect("it fits"))
+        })
     }
 
     /// An unfinished replica is tied to its tiers. If they are full and others are not, its chunks move there.
@@ -143,12 +153,12 @@ impl RoomPlan {
         let is_whole = |&(_, growth): &(ReplicaId, Space)| growth == Space::default();
         let anew =
             Vec::from_iter(needs.iter().map(|need| Need { cached: need.cached.filter(is_whole), ..*need }));
-        place(&anew, placement, self.caps - self.used).map(Step::Place)
+        self.place(&anew, placement, self.caps - self.used).map(Step::Place)
     }
 
     /// The way to put all that is not cached in the accelerator while nothing leaves memory, if there is one.
     pub fn promote(&self, needs: &[Need]) -> Option<Step> {
-        let spots = |freed: Space| place(needs, Placement::Only(Accel), self.caps - (self.used - freed));
+        let spots = |freed: Space| self.place(needs, Placement::Only(Accel), self.caps - (self.used - freed));
         if let Some(spots) = spots(Space::default()) {
             return Some(Step::Place(spots));
         }
@@ -161,6 +171,16 @@ impl RoomPlan {
             }
         }
         fewest(&demoted, |freed| spots(freed).is_some()).map(|ids| Step::Demote(ids[0]))
+    }
+
+    fn place(&self, needs: &[Need], placement: Placement, room: Space) -> Option<Vec<Spot>> {
+        let new: Vec<_> = needs.iter().filter(|need| need.cached.is_none()).map(|need| need.sizes).collect();
+        growth(needs).fits_in(room).then_some(())?;
+        let mut layouts = pack(&new, placement, room - growth(needs), self.may_spread)?.into_iter();
+        let spot = |need: &Need| {
+            need.cached.map(|(id, _)| Spot::Cached(id)).or_else(|| layouts.next().map(Spot::New))
+        };
+        needs.iter().map(spot).collect()
     }
 
     /// `None` if it fits as things are.
@@ -226,15 +246,6 @@ fn choices<'a>(needs: &[Need<'a>]) -> impl Iterator<Item = Vec<Need<'a>>> {
             .map(|need| Need { cached: need.cached.filter(|_| kept.next() == Some(true)), ..*need })
             .collect()
     })
-}
-
-fn place(needs: &[Need], placement: Placement, room: Space) -> Option<Vec<Spot>> {
-    let new: Vec<_> = needs.iter().filter(|need| need.cached.is_none()).map(|need| need.sizes).collect();
-    growth(needs).fits_in(room).then_some(())?;
-    let mut layouts = pack(&new, placement, room - growth(needs))?.into_iter();
-    let spot =
-        |need: &Need| need.cached.map(|(id, _)| Spot::Cached(id)).or_else(|| layouts.next().map(Spot::New));
-    needs.iter().map(spot).collect()
 }
 
 fn growth(needs: &[Need]) -> Space {

@@ -126,6 +126,7 @@ fn a_load_takes_ram_rather_than_wait_for_a_demotion_beyond_its_budget() {
     let needs = [Need { sizes: &sizes, cached: None, held: None }];
     let candidates = vec![Candidate { id: 7, space, hold: Hold::Free, demoted_bytes: Some(ONE) }];
     let mut plan = RoomPlan {
+        may_spread: true,
         caps: Space([ONE, ONE, 0]),
         used: space,
         stuck: Space::default(),

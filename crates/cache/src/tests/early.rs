@@ -13,7 +13,7 @@ use super::rig::*;
 use crate::*;
 
 /// The model spreads over both memory tiers.
-const CAPS: [u64; 3] = [3 * CHUNK as u64, 5 * CHUNK as u64, 0];
+const CAPS: [u64; 3] = [3 * CHUNK as u64, 4 * CHUNK as u64, 0];
 
 fn model() -> Model {
     Model::sized("early", &[2 * CHUNK, 0, 9, 2 * CHUNK])

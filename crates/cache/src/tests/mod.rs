@@ -30,6 +30,7 @@ mod rig;
 mod rising;
 mod rot;
 mod scribbles;
+mod spreading;
 mod tampering;
 mod tiers;
 mod together;

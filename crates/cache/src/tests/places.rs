@@ -52,6 +52,7 @@ fn a_reader_that_resumes_and_cannot_wait_for_a_demotion_takes_ram_and_evicts_not
     let candidate =
         |id, bytes, demoted_bytes| Candidate { id, space: in_accel(bytes), hold: Hold::Free, demoted_bytes };
     let plan = RoomPlan {
+        may_spread: true,
         caps: Space([ONE * 5 / 4, ONE, 0]),
         used: in_accel(ONE * 5 / 4),
         stuck: Space::default(),
@@ -114,7 +115,7 @@ async fn what_would_fit_is_never_said_to_never_fit() {
         let manifest = manifest_of(&Vec::from_iter((0..30).map(|_| random.u64(1..1_000_000))));
         let sizes = Sizes::new(&manifest, PAGES);
         let room = room_to_share(&mut random, &sizes);
-        pack(&[&sizes], Memory, room).is_none().then_some((manifest, room))
+        pack(&[&sizes], Memory, room, true).is_none().then_some((manifest, room))
     };
     let (manifest, room) = (0..1000).find_map(draw).expect("the search gives up on some");
     let (node, request) = (Node::new(room.0), Request { manifest, ..Model::new("tight").request(Memory) });
@@ -164,7 +165,7 @@ fn shards_of_few_sizes_or_like_ones_are_shared_out_with_a_megabyte_to_spare() {
         let (sizes, room) = shards(&mut random, count, kinds, 100_000..130_000, PAGES);
         let room = room + Space::only(Ram, 1 << 20);
         assert!(
-            pack(&[&sizes], Memory, room).is_some_and(|it| it[0].space.fits_in(room)),
+            pack(&[&sizes], Memory, room, true).is_some_and(|it| it[0].space.fits_in(room)),
             "{count}, {kinds}"
         );
     }
@@ -177,7 +178,7 @@ fn the_search_leaves_no_branch_in_which_eleven_files_would_fit() {
         let (count, kinds) = (random.usize(1..=11), random.usize(1..=11));
         let granules = Space([0; 3].map(|_| [PAGE as u64, 8 * PAGE as u64][random.usize(..2)]));
         let (sizes, room) = shards(&mut random, count, kinds, 0..40, granules);
-        assert!(pack(&[&sizes], Memory, room).is_some_and(|it| it[0].space.fits_in(room)));
+        assert!(pack(&[&sizes], Memory, room, true).is_some_and(|it| it[0].space.fits_in(room)));
     }
 }
 
@@ -186,7 +187,7 @@ fn files_of_unlike_sizes_are_shared_out_with_no_page_to_spare() {
     let mut random = fastrand::Rng::with_seed(1);
     let all = Vec::from_iter((0..50).map(|_| shards(&mut random, 30, 30, 1..1_000_000, PAGES)));
     assert!(!all.iter().any(|(sizes, room)| rules_out(&[sizes], Memory, *room)));
-    let are_placed = all.iter().all(|(sizes, room)| pack(&[sizes], Memory, *room).is_some());
+    let are_placed = all.iter().all(|(sizes, room)| pack(&[sizes], Memory, *room, true).is_some());
     chainload_abilities::known_bug("T18a", "no way was found", || assert!(are_placed, "no way was found"));
 }
 

@@ -46,9 +46,9 @@ proptest! {
         let sizes = Sizes::new(&model.manifest, Space([PAGE; 3]));
         let used: Space = candidates.iter().map(|candidate| candidate.space).sum();
         let caps = used + Space([spare.0 * PAGE, spare.1 * PAGE, 0]);
-        let mut plan = RoomPlan { caps, used, stuck: Space::default(), candidates, may_preempt: true, copy_budget_bytes: u64::MAX };
+        let mut plan = RoomPlan { may_spread: true, caps, used, stuck: Space::default(), candidates, may_preempt: true, copy_budget_bytes: u64::MAX };
         let kept = plan.candidates.iter().filter(|candidate| matches!(candidate.hold, Hold::Kept(_)));
-        let could_fit = pack(&[&sizes], placement, caps - kept.map(|candidate| candidate.space).sum()).is_some();
+        let could_fit = pack(&[&sizes], placement, caps - kept.map(|candidate| candidate.space).sum(), true).is_some();
         for steps in 0.. {
             prop_assert!(steps <= 30, "each candidate is preempted, demoted and evicted at most once");
             let step = plan.admit(&[Need { sizes: &sizes, cached: None, held: None }], placement);

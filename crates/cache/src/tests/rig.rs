@@ -179,12 +179,8 @@ impl Node {
         config(self.memory.path(), self.disk.path(), self.caps)
     }
 
-    /// Waits for the threads of an earlier cache to let go.
     pub fn open(&self) -> Cache {
-        wait_for(|| match Cache::open(self.config()) {
-            Err(OpenError::InUse { .. }) => None,
-            opened => Some(opened.unwrap()),
-        })
+        open(self.config())
     }
 
     pub fn root(&self, tier: Tier) -> PathBuf {
@@ -252,12 +248,21 @@ impl Node {
     }
 }
 
+/// Waits for the threads of an earlier cache to let go.
+pub fn open(config: Config) -> Cache {
+    wait_for(|| match Cache::open(config.clone()) {
+        Err(OpenError::InUse { .. }) => None,
+        opened => Some(opened.unwrap()),
+    })
+}
+
 pub fn config(memory: &Path, disk: &Path, caps: [u64; 3]) -> Config {
     let tier = |dir: &Path, cap_bytes| Some(TierConfig { dir: dir.into(), cap_bytes });
     Config {
         accel: tier(memory, caps[0]),
         ram: tier(memory, caps[1]),
         disk: tier(disk, caps[2]),
+        can_spread: true,
         unpins_dir: Some(disk.join("unpins")),
     }
 }

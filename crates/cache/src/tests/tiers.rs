@@ -320,7 +320,7 @@ fn with_long_paths() -> Model {
 #[tokio::test]
 async fn the_links_to_home_take_no_room() {
     for model in [with_long_paths(), Model::sized("many", &[CHUNK; 70])] {
-        let node = Node::new([ONE, 4 * ONE, 0]);
+        let node = Node::new([ONE, model.manifest.total_bytes(), 0]);
         let cache = node.open();
         model.load(&cache).await;
         let layout = cache.ledger().entries().next().unwrap().1.replica.layout.clone();
@@ -333,7 +333,7 @@ async fn the_links_to_home_take_no_room() {
 #[test]
 fn a_resolved_file_has_its_neighbours_whatever_their_paths() {
     let test = async {
-        let node = Node::new([ONE, 4 * ONE, 0]);
+        let node = Node::new([ONE, ONE, 0]);
         let reader = with_long_paths().load(&node.open()).await;
         let file = files_under(&reader.dir).into_iter().find(|it| it.is_symlink()).unwrap();
         let beside = files_under(file.canonicalize().unwrap().parent().unwrap());

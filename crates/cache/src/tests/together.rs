@@ -67,9 +67,12 @@ proptest! {
         let versions = sizes_of(&Vec::from_iter(&models(&sizes)));
         let all = versions.iter().map(|it| it.whole(Ram)[Ram]).sum::<u64>() + spare_pages * PAGE;
         let room = Space([all * accel_percent / 100, all - all * accel_percent / 100, 0]);
-        let packed = pack(&Vec::from_iter(&versions), placement, room);
+        let packed = pack(&Vec::from_iter(&versions), placement, room, true);
         prop_assert_eq!(packed.is_some(), fits_somehow(&versions, placement, room));
         prop_assert!(packed.is_none() || !rules_out(&Vec::from_iter(&versions), placement, room));
+        let whole = pack(&Vec::from_iter(&versions), placement, room, false);
+        let unspread = packed.clone().filter(|all| all.iter().all(|layout| layout.tiers().count() == 1));
+        prop_assert_eq!(whole, unspread, "nothing is spread unless it must be, and may be");
         prop_assert!(packed.iter().flatten().map(|layout| layout.space).sum::<Space>().fits_in(room));
     }
 }

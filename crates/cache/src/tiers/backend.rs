@@ -30,6 +30,10 @@ impl TierBackend for Tiers {
         BYTES.unwrap_or(2 << 20)
     }
 
+    fn can_spread(&self) -> bool {
+        self.can_spread
+    }
+
     fn place(&self, contents: Contents) -> Replica {
         Replica::new(contents, self)
     }

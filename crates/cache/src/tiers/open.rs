@@ -32,6 +32,8 @@ pub struct Config {
     pub accel: Option<TierConfig>,
     pub ram: Option<TierConfig>,
     pub disk: Option<TierConfig>,
+    /// Whether a gate can show a version that lies in both memory tiers as one folder. If not, none is put there.
+    pub can_spread: bool,
     /// Made if need be, for notes of unpins. It should outlast a reboot, and be the same whichever tiers are on.
     pub unpins_dir: Option<PathBuf>,
 }
@@ -59,6 +61,7 @@ pub struct Tiers {
     pub caps: Space,
     /// What a file's size is rounded up to: a page, a huge page or a disk block.
     pub granules: Space,
+    pub(crate) can_spread: bool,
     pub accel: Arc<dyn Device>,
     pub(crate) watchdog: Arc<Watchdog>,
     /// Why the disk tier is off, though it was asked for. It may hold versions and pins that we cannot see.
@@ -78,6 +81,7 @@ impl Tiers {
             roots: [None, None, None],
             caps: Space::default(),
             granules,
+            can_spread: config.can_spread,
             accel,
             watchdog,
             disk_trouble: None,

@@ -300,6 +300,7 @@ impl Tiers {
             accel: tier(self.accel_dir.as_ref(), "accel", self.accel_size)?.map(nameable).transpose()?,
             ram: tier(self.ram_dir.as_ref(), "ram", ram_size)?.map(nameable).transpose()?,
             disk: tier(Some(&self.disk_dir), "disk", self.disk_size)?,
+            can_spread: true,
             unpins_dir: None,
         })
     }
