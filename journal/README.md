@@ -58,6 +58,8 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 
 - [reading-storage](reading-storage.md): Publishing, reading, and when to give up on a read.
 - [storage-views](storage-views.md): A load fails only on its own node's evidence.
+- [whole-checkpoints](whole-checkpoints.md): `publish` and `tag` refuse only what the files prove to be unfinished.
+- [numbered-tags](numbered-tags.md): Each move of a tag has a number of its own.
 - [sources](sources.md): Models may stay on a hub or in an OCI registry.
 - [installing](installing.md): The wheel, the Helm chart and `doctor`.
 

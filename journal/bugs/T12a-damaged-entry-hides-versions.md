@@ -10,7 +10,7 @@ Status: fixed
 **Test.** `python/tests/sources/test_odd_stores.py::test_a_damaged_tag_or_record_is_named_and_hides_no_other_version`, which fails
 without the fix.
 
-**Cost.** It exits with 0 after such a warning.
+**Cost.** In 0.2.0 it exited with 0 after such a warning. It now exits with 1.
 
 **Review.** Only read, and its test run. Nothing was found.
 A second reviewer cut a record short: `versions` warned that it was not whole, and listed the rest.

@@ -43,6 +43,7 @@ CHANGES = {
 def test_only_the_weights_may_differ(cluster, monkeypatch, change):
     agent, engine, swap = cluster.add_agent(), Mock(), runpy.run_path(EXAMPLE)["swap"]
     monkeypatch.setenv("CHAINLOAD_SOCKET", str(agent.socket))
+    monkeypatch.setenv("CHAINLOAD_ALLOW_INCOMPLETE", "true")
     old = chainload.open(cluster.publish("today", TODAY))
     files = TODAY | {SHARD: shard(1)} | change
     new = cluster.publish("tomorrow", {name: data for name, data in files.items() if data is not None})

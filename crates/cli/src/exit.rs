@@ -42,7 +42,10 @@ pub fn code(error: &anyhow::Error) -> u8 {
             | StoreError::UnknownDigits(_)
             | StoreError::UnknownTag(_)
             | StoreError::NotAtSource(_) => NO_SUCH_VERSION,
-            StoreError::Missing(_) | StoreError::Shrunk(_) | StoreError::Damaged { .. } => BAD_DATA,
+            StoreError::Missing(_)
+            | StoreError::Shrunk(_)
+            | StoreError::Damaged { .. }
+            | StoreError::Incomplete(_) => BAD_DATA,
             StoreError::Denied { .. } => DENIED,
             StoreError::Unavailable { .. } | StoreError::RateLimited { .. } => FAILED,
         };

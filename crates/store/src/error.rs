@@ -20,6 +20,12 @@ pub enum StoreError {
     Denied { path: String, cause: String },
     #[error("{path} is damaged; publishing the version again mends it: {cause}")]
     Damaged { path: String, cause: String },
+    #[error(
+        "the checkpoint is incomplete, so servers could not start from it:\n  {}\n\
+         Mend those files, or publish without them by --exclude. --allow-incomplete takes it as it is.",
+        .0.join("\n  ")
+    )]
+    Incomplete(Vec<String>),
     /// A hub or a registry lacks it.
     #[error("{0}")]
     NotAtSource(String),

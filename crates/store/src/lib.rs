@@ -8,6 +8,7 @@
 //! .chainload/versions/NAME@DIGEST.HASH   a note of one such folder
 //! .chainload/trails/NAME@DIGEST.tDIGITS  markers that lead to the notes without a listing
 //! .chainload/tags/NAME@TAG               the digest that a tag points to
+//! .chainload/tags/NAME@TAG@...           its numbered moves
 //! ```
 //!
 //! Nothing here is trusted: manifests are checked against their digest, and chunks by the caller.
@@ -15,6 +16,7 @@
 mod backend;
 mod buffer;
 mod catalog;
+mod checkpoint;
 mod error;
 mod lookup;
 mod publish;
@@ -22,13 +24,14 @@ mod record;
 mod retry;
 mod selection;
 mod source;
+mod tags;
 mod threads;
 mod trail;
 
 use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 
 pub use buffer::ManifestBuffer;
-pub use catalog::{PublishedVersion, Tag};
+pub use catalog::{Catalog, PublishedVersion};
 pub use error::StoreError;
 use object_store::ObjectStore;
 pub use publish::DEFAULT_CHUNK_BYTES;
@@ -36,6 +39,7 @@ pub use record::{Location, VersionRecord};
 pub use retry::retrying;
 pub use selection::{DRAFT_PREFIX, Selection, is_draft};
 pub use source::is_source;
+pub use tags::Tag;
 
 use crate::{
     backend::{Backend, credentials::Credential, directory::Directory, parse_path, remote::Remote},
@@ -47,6 +51,7 @@ use crate::{
 pub struct Store {
     backend: Arc<Backend>,
     sources: Sources,
+    allows_incomplete: bool,
 }
 
 impl Store {
@@ -74,12 +79,17 @@ impl Store {
         if matches!(backend, Backend::Directory(_)) {
             Credential::find(None).map_err(invalid)?;
         }
-        Ok(Self { backend: backend.into(), sources: Sources::default() })
+        Ok(Self { backend: backend.into(), sources: Sources::default(), allows_incomplete: false })
     }
 
     /// Reads from no hub or registry but those under these prefixes, such as `hf://our-org`.
     pub fn with_only_sources(self, prefixes: &[String]) -> Self {
         Self { sources: self.sources.only(prefixes), ..self }
+    }
+
+    /// Whether to publish and tag a checkpoint though it is plainly unfinished, or its files are gone.
+    pub fn with_incomplete_allowed(self, allows_incomplete: bool) -> Self {
+        Self { allows_incomplete, ..self }
     }
 
     /// For a caller that tries again, or has others to turn to. If a directory stays silent for this long while a file
@@ -133,7 +143,7 @@ impl Store {
             Backend::Directory(_) => self.backend.clone(),
             Backend::Remote(remote) => Backend::Remote(remote.reopen().map_err(StoreError::Invalid)?).into(),
         };
-        Ok(Self { backend, sources: self.sources.reopen() })
+        Ok(Self { backend, sources: self.sources.reopen(), ..*self })
     }
 
     async fn read_whole(&self, path: &str, max_bytes: usize) -> Result<ManifestBuffer, StoreError> {

@@ -16,11 +16,15 @@ from checks import (
     read_folder,
     size,
 )
-from conftest import wait_until
+from conftest import Cluster, wait_until
 from hub import Hub, sha256
 from server import Server
+from test_whole import HARMED
 
 import chainload
+
+# What `publish` reads of each weights file, to learn whether it is whole.
+GLANCE_BYTES = 4096
 
 
 @pytest.fixture
@@ -66,7 +70,7 @@ def test_a_fleet_reads_one_copy_of_the_commit_that_was_published(hub, cluster):
     hub.gated.add("org/llama")
     ref = cluster.index("hf://org/llama@refs/pr/1")
     header_bytes = 8 + 256 * 1024
-    assert hub.site.file_bytes() + hub.cdn.file_bytes() == size(files) + header_bytes
+    assert hub.site.file_bytes() + hub.cdn.file_bytes() == size(files) + header_bytes + 2 * GLANCE_BYTES
     assert size(read_folder(cluster.store)) < 10_000, "the store gets no copy"
 
     hub.push("org/llama", checkpoint(), branch="refs/pr/1")
@@ -97,7 +101,7 @@ def test_only_the_chosen_files_are_read(hub, cluster):
         "hf://org/llama", "--include", "*.json", "--include", "*.pth", "--exclude", "config.*x"
     )
     del files["model.safetensors"]
-    assert hub.site.file_bytes() + hub.cdn.file_bytes() == size(files)
+    assert hub.site.file_bytes() + hub.cdn.file_bytes() == size(files) + GLANCE_BYTES
     assert load(cluster.add_agent(), ref) == files
 
 
@@ -281,3 +285,9 @@ def test_a_copy_in_the_store_rescues_a_load_that_waits_for_the_hub(hub, cluster)
     wait_until(lambda: any(it.status == 503 for it in hub.cdn.log))
     assert cluster.publish("m", files) == ref
     assert server.wait() == 0
+
+
+def test_a_repository_that_lacks_a_shard_is_refused(hub: Hub, cluster: Cluster) -> None:
+    for phrase, files in HARMED.items():
+        hub.push("org/llama", files)
+        assert_fails(cluster.try_index("hf://org/llama"), BAD_DATA, phrase)

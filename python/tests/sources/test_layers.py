@@ -10,8 +10,10 @@ import tarfile
 
 import pytest
 from checks import BAD_DATA, BAD_REQUEST, assert_fails, load
+from conftest import Cluster
 from server import Server, ranged
 from test_oci import ORAS_FILE, archive, digest, log_in
+from test_whole import HARMED
 
 FILES = {name: name.encode() * 100_000 for name in "abc"}
 
@@ -159,3 +161,9 @@ def test_a_login_that_is_refused_with_403_is_renewed(registry, cluster):
         ref = cluster.index(registry.artifact)
         assert load(agent, ref) == {"w": b"weights"}
         agent.command("evict", ref, check=True)
+
+
+def test_an_archive_that_lacks_a_shard_is_refused(registry: Registry, cluster: Cluster) -> None:
+    for phrase, files in HARMED.items():
+        registry.layers = [(None, archive(files))]
+        assert_fails(cluster.try_index(registry.artifact), BAD_DATA, phrase)

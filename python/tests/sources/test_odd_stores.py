@@ -217,7 +217,8 @@ def test_a_damaged_tag_or_record_is_named_and_hides_no_other_version(cluster):
         (cluster.store / ".chainload" / entry).write_text("")
     listed = cluster.command("versions", "--store", cluster.store)
     assert sound in listed.stdout and "prod" in listed.stdout
-    assert all(phrase in listed.stderr for phrase in ["not whole", "sound:old", damaged])
+    assert_fails(listed, 1, "not whole", "sound:old", damaged)
+    assert cluster.command("versions", "--json", "--store", cluster.store).returncode == 1
 
 
 @pytest.mark.parametrize(

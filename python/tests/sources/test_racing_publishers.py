@@ -10,8 +10,7 @@ from contextlib import contextmanager
 import pytest
 from bucket import Bucket
 from checks import load
-from conftest import BINARY, known_bug, wait_until
-from server import Server
+from conftest import BINARY, wait_until
 
 FILES = {"w": b"weights"}
 
@@ -108,58 +107,3 @@ def test_a_version_keeps_its_first_and_last_folders_among_too_many(cluster):
         assert said.count("too many places") == (number >= 32)
     folders = folders_in(cluster, cluster.store)
     assert (len(folders), folders[0], folders[-1]) == (32, "00", "34")
-
-
-@pytest.mark.parametrize("last", [0, 2], ids=["rolled back", "moved on"])
-def test_a_tag_stays_though_an_earlier_request_lands_late(cluster, last):
-    with Bucket({f"{it}/w": bytes([it]) for it in range(3)}, has_conditions=True) as bucket:
-        flags = ["--store", bucket.store]
-        refs = [cluster.index(str(it), store=bucket.store) for it in range(3)]
-        for version in 0, 1, last:
-            cluster.command("tag", refs[version], "prod", *flags, check=True)
-        bucket.answer([it for it in bucket.log if it.method == "PUT" and "/tags/" in it.path][1])
-        assert cluster.command("resolve", "m:prod", *flags).stdout.strip() == refs[last]
-
-
-def test_a_tag_stays_in_a_bucket_that_ignores_conditions(cluster):
-    with Bucket({f"{it}/w": bytes([it]) for it in range(2)}, has_conditions=False) as bucket:
-        flags = ["--store", bucket.store]
-        refs = [cluster.index(str(it), store=bucket.store) for it in range(2)]
-        for ref in refs:
-            cluster.command("tag", ref, "prod", *flags, check=True)
-        bucket.answer(next(it for it in bucket.log if it.method == "PUT" and "/tags/" in it.path))
-        tagged = cluster.command("resolve", "m:prod", *flags, check=True).stdout.strip()
-    with known_bug("L15", "the tag went back"):
-        assert tagged == refs[1], "the tag went back"
-
-
-def test_a_crowd_that_sets_one_tag_all_succeed(cluster):
-    with Bucket({"m/w": FILES["w"]}, has_conditions=True) as bucket, ThreadPoolExecutor(16) as pool:
-        words = ["tag", cluster.index("m", store=bucket.store), "prod", "--store", bucket.store]
-        assert list(pool.map(lambda _: cluster.command(*words).returncode, range(16))) == [0] * 16
-
-
-@pytest.mark.parametrize("oddity", ["no ETag", "always 412", "one timeout"])
-def test_a_tag_drops_its_condition_only_in_a_bucket_that_cannot_judge_it(cluster, oddity):
-    timeouts = iter([True])
-
-    def answer(exchange):
-        if "/tags/" not in exchange.path:
-            return bucket.answer(exchange)
-        if "If-Match" in exchange.headers and oddity == "always 412":
-            return 412, {}, b""
-        if "If-Match" in exchange.headers and oddity == "one timeout" and next(timeouts, False):
-            return 400, {}, b"<Error><Code>RequestTimeout</Code></Error>"
-        status, headers, body = bucket.answer(exchange)
-        if oddity == "no ETag" and exchange.method == "HEAD":
-            headers.pop("ETag", None)
-        return status, headers, body
-
-    with Bucket({f"{it}/w": bytes([it]) for it in range(2)}, has_conditions=True) as bucket:
-        with Server(answer) as gateway:
-            flags = ["--store", bucket.store.replace(bucket.url, gateway.url)]
-            for ref in [cluster.index(str(it), store=bucket.store) for it in range(2)]:
-                cluster.command("tag", ref, "prod", *flags, check=True)
-            assert cluster.command("resolve", "m:prod", *flags).stdout.strip() == ref
-        last = [it for it in gateway.log if it.method == "PUT"][-1]
-        assert ("If-Match" in last.headers) == (oddity == "one timeout")

@@ -7,7 +7,7 @@ import struct
 import subprocess
 
 import pytest
-from conftest import BINARY, known_bug, require
+from conftest import BINARY, Cluster, known_bug, require
 
 OTHER = 61_007
 ACL = "system.posix_acl_access"
@@ -79,6 +79,30 @@ def test_a_publisher_who_may_not_chown_locks_no_owner_out(cluster):
     assert "check that agents can still read it" in tagged.stderr
     with known_bug("L7g", "the owner is locked out"):
         assert tag.st_uid == OTHER or tag.st_mode & 0o044, "the owner is locked out"
+
+
+@pytest.mark.parametrize("umask", [0o000, 0o022, 0o077])
+def test_an_upload_widens_no_files_mode(cluster: Cluster, umask: int) -> None:
+    require("root", os.geteuid() == 0)
+    (folder := cluster.dir / "cache").mkdir(0o700)
+    (folder / "closed").mkdir(0o700)
+    modes = {
+        "public": 0o644,
+        "fixed": 0o444,
+        "ours": 0o640,
+        "theirs": 0o640,
+        "own": 0o600,
+        "closed/in": 0o644,
+    }
+    for name, mode in modes.items():
+        (folder / name).write_text(name)
+        (folder / name).chmod(mode)
+    shutil.chown(folder / "theirs", group=OTHER)
+    said = cluster.command("publish", folder, "--upload", "--name=m", "--store", cluster.store, umask=umask)
+    assert said.returncode == 0 and "check that agents can read them" in said.stderr
+    [copy] = (cluster.store / "chainload-uploads/m").iterdir()
+    expected = {name: mode & ~umask for name, mode in (modes | {"theirs": 0o600, "closed/in": 0o600}).items()}
+    assert {name: stat.S_IMODE((copy / name).stat().st_mode) for name in modes} == expected
 
 
 # As on a mount that sends a file's bytes when it is first closed, and then fails.

@@ -36,13 +36,22 @@ pub struct Args {
     /// PATH is a local folder, such as a compile cache: copy it into the store first
     #[arg(long, env = "CHAINLOAD_UPLOAD", value_parser = BoolishValueParser::new())]
     upload: bool,
+    // Lets a part of a checkpoint be a version. Off, since a fleet would stage it and then fail to start. Turn it on if
+    // the part is meant, or the check is wrong. See journal/whole-checkpoints.md.
+    /// Publish even if a shard is missing or cut short, or a download is unfinished
+    #[arg(long, env = "CHAINLOAD_ALLOW_INCOMPLETE", value_parser = BoolishValueParser::new())]
+    allow_incomplete: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let selection = Selection::new(&args.include, &args.exclude)?;
     let chunk_bytes = args.chunk_size.unwrap_or(DEFAULT_CHUNK_BYTES);
-    let upload =
-        async |store: Store| store.upload(args.path.as_ref(), &args.name, &selection, chunk_bytes).await;
+    let upload = async |store: Store| {
+        store
+            .with_incomplete_allowed(args.allow_incomplete)
+            .upload(args.path.as_ref(), &args.name, &selection, chunk_bytes)
+            .await
+    };
     let upload = args.upload.then(|| args.store.with(upload)).transpose()?;
     let (mut meter, mut speed) = (Meter::new(&args.name), Speedometer::default());
     let progress = |done: u64, total: u64| {
@@ -59,7 +68,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     let model = args.store.with(async |store| match &upload {
         Some(upload) => store.publish_upload(upload, &args.name, &selection, progress).await,
-        None => store.publish(&args.path, &args.name, &selection, chunk_bytes, progress).await,
+        None => {
+            let store = store.with_incomplete_allowed(args.allow_incomplete);
+            store.publish(&args.path, &args.name, &selection, chunk_bytes, progress).await
+        }
     })?;
     meter.finish("published");
     for pattern in selection.unused_excludes() {

@@ -1,6 +1,6 @@
 use std::time::{Duration, SystemTime};
 
-use chainload_store::PublishedVersion;
+use chainload_store::{Catalog, PublishedVersion};
 use clap::builder::BoolishValueParser;
 
 use super::StoreLocation;
@@ -21,7 +21,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let versions = args.store.with(async |store| {
+    let Catalog { versions, damage } = args.store.with(async |store| {
         // A new store is empty too, so that is no error.
         if let Err(doubt) = store.check_is_mounted().await {
             output::note(format_args!("warning: {doubt}"));
@@ -29,10 +29,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         store.versions(args.name.as_deref()).await
     })?;
     if args.json {
-        return Ok(output::json(&versions)?);
+        output::json(&versions)?;
+    } else {
+        let header = "VERSION\tTAGS\tSIZE\tFILES\tPUBLISHED\tFOLDER";
+        output::line(output::table(header, versions.iter().map(row)))?;
     }
-    let header = "VERSION\tTAGS\tSIZE\tFILES\tPUBLISHED\tFOLDER";
-    Ok(output::line(output::table(header, versions.iter().map(row)))?)
+    let causes = String::from_iter(damage.iter().map(|cause| format!("\n  {cause}")));
+    anyhow::ensure!(damage.is_empty(), "this listing is not whole:{causes}");
+    Ok(())
 }
 
 fn row(PublishedVersion { model, tags, record }: &PublishedVersion) -> String {

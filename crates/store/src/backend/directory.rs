@@ -130,9 +130,13 @@ impl Directory {
     }
 
     /// One of our own files, in one attempt. [`Self::sync`] makes its name last.
-    pub async fn write(&self, path: &Path, bytes: PutPayload) -> Result<(), StoreError> {
-        let (root, place) = (self.root.clone(), path.clone());
-        let outcome = blocking(move || replace(&real_root(&root)?.join(place.as_ref()), &bytes)).await;
+    pub async fn write(&self, path: &Path, bytes: PutPayload, forerunner: &Path) -> Result<(), StoreError> {
+        let (root, place, forerunner) = (self.root.clone(), path.clone(), forerunner.clone());
+        let write = move || {
+            let root = real_root(&root)?;
+            replace(&root.join(place.as_ref()), &bytes, &root.join(forerunner.as_ref()))
+        };
+        let outcome = blocking(write).await;
         outcome.map_err(|error| match (error.to_string(), StoreError::from_io(path, error)) {
             (cause, StoreError::Missing(path)) => StoreError::Unavailable { path, cause },
             (_, error) => error,

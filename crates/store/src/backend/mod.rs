@@ -17,6 +17,8 @@ use self::{directory::Directory, remote::Remote};
 use crate::StoreError;
 
 pub const OWN_FOLDER: &str = ".chainload";
+/// The attribute that holds a file's POSIX ACL.
+pub const ACL: &str = "system.posix_acl_access";
 
 pub enum Backend {
     Directory(Directory),

@@ -13,20 +13,21 @@ use std::{
 use object_store::PutPayload;
 use rustix::fs::{XattrFlags, fgetxattr, fsetxattr, lgetxattr};
 
+use super::ACL;
+
 const GROUP_READS: u32 = 0o040;
 const GROUP_WRITES: u32 = 0o020;
 const ALL_READ: u32 = 0o044;
-const ACL: &str = "system.posix_acl_access";
 const MAX_ACL_BYTES: usize = 64 << 10;
 
-/// The caller syncs the folders.
-pub fn replace(path: &Path, bytes: &PutPayload) -> io::Result<()> {
+/// The file keeps the readers of `forerunner`, which is usually `path` itself. The caller syncs the folders.
+pub fn replace(path: &Path, bytes: &PutPayload, forerunner: &Path) -> io::Result<()> {
     path.parent().map_or(Ok(()), fs::create_dir_all)?;
     // No name of ours has a `#`, so listings pass over a draft that a crash has left.
     let mut draft = path.as_os_str().to_owned();
     draft.push(format!("#{}", fastrand::u32(..)));
     let file = File::create_new(&draft)?;
-    let outcome = fill(file, path, bytes).and_then(|()| fs::rename(&draft, path));
+    let outcome = fill(file, forerunner, bytes).and_then(|()| fs::rename(&draft, path));
     outcome.inspect_err(|_| _ = fs::remove_file(&draft))
 }
 

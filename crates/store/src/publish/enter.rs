@@ -118,7 +118,7 @@ impl Store {
 
         let payload = PutPayload::from(record.encode()?);
         if let Backend::Directory(directory) = &*self.backend {
-            directory.write(&path, payload).await?;
+            directory.write(&path, payload, &path).await?;
             directory.sync(&[path.as_ref()]).await?;
         } else {
             let outcome = match objects.put_opts(&path, payload.clone(), mode.into()).await {

@@ -2,6 +2,7 @@
 
 mod enter;
 mod headers;
+mod modes;
 mod upload;
 
 use std::time::Duration;
@@ -52,7 +53,7 @@ impl Store {
         chunk_bytes: u32,
         progress: impl FnMut(u64, u64),
     ) -> Result<ModelRef, StoreError> {
-        self.publish_if(path, name, selection, chunk_bytes, progress, |_| true).await
+        self.index(path, name, selection, chunk_bytes, progress, None).await
     }
 
     pub async fn publish_upload(
@@ -62,18 +63,19 @@ impl Store {
         selection: &Selection,
         progress: impl FnMut(u64, u64),
     ) -> Result<ModelRef, StoreError> {
-        let is_same = |copy: &Manifest| copy.digest() == upload.manifest.digest();
-        self.publish_if(&upload.path, name, selection, upload.manifest.chunk_bytes(), progress, is_same).await
+        let original = &upload.manifest;
+        self.index(&upload.path, name, selection, original.chunk_bytes(), progress, Some(original)).await
     }
 
-    async fn publish_if(
+    /// `original` is that of an upload, which has been vouched for, and which its copy must equal.
+    async fn index(
         &self,
         path: &str,
         name: &str,
         selection: &Selection,
         chunk_bytes: u32,
         progress: impl FnMut(u64, u64),
-        is_right: impl Fn(&Manifest) -> bool,
+        original: Option<&Manifest>,
     ) -> Result<ModelRef, StoreError> {
         check_name(name).map_err(|cause| StoreError::Invalid(cause.to_string()))?;
         // Fail now, not after the hashing, if the store cannot be written at all.
@@ -122,6 +124,9 @@ impl Store {
             tokio::time::sleep(CLOCK_TICK).await;
             needs_second_look = directory.is_in_memory(folder);
         }
+        if original.is_none() {
+            self.vouch_for_files(&files, &location, selection).await?;
+        }
         let hashes = self.hash_files(&listed, chunk_bytes, progress).await?;
         check_unchanged(&listed, &self.list(&start, selection).await?)?;
         if needs_second_look && hashes != self.hash_files(&listed, chunk_bytes, |_, _| {}).await? {
@@ -130,7 +135,7 @@ impl Store {
 
         let manifest = Manifest::new(chunk_bytes, files, hashes)
             .map_err(|cause| StoreError::Invalid(format!("cannot index {path}: {cause}")))?;
-        if !is_right(&manifest) {
+        if original.is_some_and(|original| original.digest() != manifest.digest()) {
             let cause = "it does not read back as it was written, so nothing was published; try again".into();
             return Err(StoreError::Unavailable { path: path.into(), cause });
         }
@@ -159,6 +164,7 @@ impl Store {
             )));
         }
         check(&files, selection, chunk_bytes)?;
+        self.vouch_for_files(&files, &location, selection).await?;
         let hashes = self.sources.hash(&listing, chunk_bytes, progress).await?;
         let manifest = Manifest::new(chunk_bytes, files, hashes)
             .map_err(|cause| StoreError::Invalid(format!("cannot index {url}: {cause}")))?;

@@ -10,15 +10,17 @@ use tokio::{
     io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
 };
 
-use super::{changed, check, check_unchanged};
+use super::{changed, check, check_unchanged, modes::Access};
 use crate::{
-    Selection, Store, StoreError,
+    Location, Selection, Store, StoreError,
     backend::{
-        ListedFile,
+        Backend, ListedFile,
+        directory::Directory,
         folder::stamp,
         inside::{open_beneath, open_folder},
         parse_path,
     },
+    blocking,
     retry::retrying,
 };
 
@@ -53,13 +55,30 @@ impl Store {
         let entries =
             Vec::from_iter(files.iter().map(|it| FileEntry { path: it.path.clone(), size: it.size }));
         check(&entries, selection, chunk_bytes)?;
+        self.objects()?;
+        let local =
+            Self { backend: Backend::Directory(Directory::new(folder.clone())).into(), ..self.clone() };
+        local.vouch_for_files(&entries, &Location::default(), selection).await?;
+        let access = |file: &ListedFile| Access::of(folder, &file.path).map_err(|_| changed(&file.path));
+        let accesses = files.iter().map(access).collect::<Result<Vec<_>, _>>()?;
+        if let Some((file, _)) = files.iter().zip(&accesses).find(|(_, access)| !access.is_public()) {
+            let fate = match &*self.backend {
+                Backend::Directory(_) => "their copies are as private, so check that agents can read them",
+                Backend::Remote(_) => {
+                    "a bucket has no modes, so its policy alone says who can read their copies"
+                }
+            };
+            tracing::warn!("not everyone may read some files, such as {}; {fate}", file.path);
+        }
+        let (top, copy) = (&top, copy.as_str());
         let upload = async {
-            let hashes = stream::iter(&files)
-                .map(|file| retrying(|| self.upload_file(&top, &copy, &file.path, chunk_bytes)));
+            let hashes = stream::iter(files.iter().zip(accesses)).map(|(file, access)| {
+                retrying(move || self.upload_file(top, copy, &file.path, access, chunk_bytes))
+            });
             let hashes: Vec<_> = hashes.buffered(FILES_IN_FLIGHT).try_collect().await?;
             // Times alone would miss a write through a mapping.
             for (file, hash) in files.iter().zip(&hashes) {
-                if copy_file(&top, &file.path, chunk_bytes, tokio::io::sink()).await? != *hash {
+                if copy_file(top, &file.path, chunk_bytes, tokio::io::sink()).await? != *hash {
                     return Err(changed(&file.path));
                 }
             }
@@ -72,7 +91,7 @@ impl Store {
                 _ = self.objects()?.delete(&path).await;
             }
         }
-        outcome.map(|manifest| Upload { path: copy, manifest })
+        outcome.map(|manifest| Upload { path: copy.to_owned(), manifest })
     }
 
     async fn upload_file(
@@ -80,15 +99,18 @@ impl Store {
         top: &OwnedFd,
         copy: &str,
         file: &str,
+        access: Access,
         chunk_bytes: u32,
     ) -> Result<Vec<Digest>, StoreError> {
-        copy_file(
-            top,
-            file,
-            chunk_bytes,
-            BufWriter::new(self.objects()?, parse_path(&format!("{copy}/{file}"))?),
-        )
-        .await
+        let path = parse_path(&format!("{copy}/{file}"))?;
+        let Backend::Directory(directory) = &*self.backend else {
+            return copy_file(top, file, chunk_bytes, BufWriter::new(self.objects()?, path)).await;
+        };
+        // Publishing the copy syncs it, and reads it back.
+        let place = directory.root().join(path.as_ref());
+        let target = blocking(move || access.create(&place)).await;
+        copy_file(top, file, chunk_bytes, File::from_std(target.map_err(|it| StoreError::from_io(path, it))?))
+            .await
     }
 }
 

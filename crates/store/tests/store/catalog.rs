@@ -21,8 +21,8 @@ async fn a_tag_moves_between_published_versions_only() {
     assert!(matches!(store.tag(&unknown, "prod").await, Err(StoreError::UnknownVersion(_))));
     assert!(matches!(store.tag(&first, "../x").await, Err(StoreError::Invalid(_))));
 
-    assert_eq!(store.versions(None).await.unwrap().len(), 3);
-    let versions = store.versions(Some("org/m")).await.unwrap().into_iter();
+    assert_eq!(store.versions(None).await.unwrap().versions.len(), 3);
+    let versions = store.versions(Some("org/m")).await.unwrap().versions.into_iter();
     let mut listed: Vec<_> =
         versions.map(|version| (version.record.bytes, version.model, version.tags)).collect();
     listed.sort();
@@ -50,9 +50,13 @@ async fn a_tag_that_two_move_at_once_always_names_one_of_their_versions() {
         }
     };
     tokio::join!(point_at(&models[0]), point_at(&models[1]), read);
-    let tags = store.versions(None).await.unwrap().into_iter().flat_map(|version| version.tags);
+    let tags = store.versions(None).await.unwrap().versions.into_iter().flat_map(|version| version.tags);
     assert_eq!(Vec::from_iter(tags), ["prod"]);
-    assert_eq!(fs::read_dir(root.path().join(".chainload/tags")).unwrap().count(), 1);
+    let names = fs::read_dir(root.path().join(".chainload/tags")).unwrap();
+    let names = Vec::from_iter(names.map(|it| it.unwrap().file_name().into_string().unwrap()));
+    let is_move = |name: &&String| name.rsplit('@').next().unwrap().parse::<u64>().is_ok();
+    assert_eq!(names.iter().filter(is_move).count(), 1 + 20, "each move has a number of its own");
+    assert!(!names.iter().any(|name| name.contains('#')), "a draft is left");
 }
 
 #[tokio::test]

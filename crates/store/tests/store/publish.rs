@@ -111,7 +111,7 @@ async fn a_version_whose_manifest_could_not_be_written_does_not_exist() {
     write(root.path(), &[("m/a", vec![1]), (".chainload/manifests", vec![])]);
     let store = open(root.path());
     assert!(store.publish("m", "m", &Selection::default(), CHUNK_BYTES, |_, _| {}).await.is_err());
-    assert!(store.versions(None).await.unwrap().is_empty());
+    assert!(store.versions(None).await.unwrap().versions.is_empty());
 }
 
 #[tokio::test]
@@ -138,7 +138,7 @@ async fn the_manifest_carries_the_header_of_each_true_safetensors_file() {
     ];
     let root = tempfile::tempdir().unwrap();
     write(&root.path().join("m"), &files);
-    let store = open(root.path());
+    let store = open(root.path()).with_incomplete_allowed(true);
     let model = publish(&store, "m", "m").await;
     let manifest = store.manifest(&model).await.unwrap();
     assert_eq!([0, 1, 2, 3, 4].map(|file| manifest.header(file)), [None, None, Some(&*long), None, None]);

@@ -39,7 +39,7 @@ async fn a_bucket_publishes_lists_tags_and_loads_like_a_directory() {
 
     let tag = store.tag(&model, "prod").await.unwrap();
     assert_eq!(store.resolve(&tag).await.unwrap(), model);
-    let versions = store.versions(Some("org/m")).await.unwrap();
+    let versions = store.versions(Some("org/m")).await.unwrap().versions;
     assert!(matches!(&versions[..], [only] if only.model == model && only.tags == ["prod"]));
 
     assert!(matches!(store.read("m/gone", 0, 1).await, Err(StoreError::Missing(_))));

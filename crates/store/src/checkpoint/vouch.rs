@@ -1,0 +1,155 @@
+//! The reads behind the rule, for `publish` and for `tag`.
+
+use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{
+    claim::{Claim, Ends, Need},
+    rule::{Files, Verdict, judge},
+};
+use crate::{
+    Location, Selection, Store, StoreError, VersionRecord, backend::Backend, is_source, retry::retrying,
+};
+
+const FILES_AT_ONCE: usize = 16;
+/// Of faults, and of warnings.
+const MAX_SHOWN: usize = 10;
+/// A few seconds' reading. It covers the last chunk of each file, up to about 128 large ones.
+const MAX_SAMPLE_BYTES: u64 = 256 << 20;
+/// Where `hf download --local-dir` keeps a file until it is whole.
+const HUB_DOWNLOADS: &str = ".cache/huggingface/download";
+
+impl Store {
+    /// Fails if the files that `selection` took at `location` are plainly unfinished.
+    pub(crate) async fn vouch_for_files(
+        &self,
+        files: &[FileEntry],
+        location: &Location,
+        selection: &Selection,
+    ) -> Result<(), StoreError> {
+        let mut downloads = Vec::new();
+        if !is_source(&location.folder) && selection.left_out().any(|(name, _)| name == ".cache") {
+            let folder = location.path_of(HUB_DOWNLOADS);
+            // It is no part of the version, so it need not be readable.
+            let names = retrying(|| self.names_in(&folder)).await.unwrap_or_default();
+            let names = names.iter().filter(|name| name.ends_with(".incomplete"));
+            downloads.extend(names.map(|name| format!("{HUB_DOWNLOADS}/{name}")));
+        }
+        let claims = self.claims(files.iter().map(|file| (file, location.path_of(&file.path)))).await?;
+        self.pronounce(judge(&claims, &downloads))
+    }
+
+    /// Fails if a published version's files are gone, or are plainly unfinished.
+    pub(crate) async fn vouch_for_version(
+        &self,
+        model: &ModelRef,
+        record: &VersionRecord,
+    ) -> Result<(), StoreError> {
+        if self.allows_incomplete {
+            return Ok(());
+        }
+        let faults = async {
+            let manifest = retrying(|| self.manifest(model)).await?;
+            let found = self.find_files(&manifest, record).await?;
+            Ok(judge(&self.claims(found.into_iter()).await?, &[]).faults)
+        };
+        match faults.await {
+            Ok(faults) => self.pronounce(Verdict { faults, warnings: Vec::new() }),
+            // Whoever moves tags need not be allowed to read weights.
+            Err(error @ (StoreError::Denied { .. } | StoreError::Invalid(_))) => {
+                tracing::warn!("cannot check that the version's files are still there: {error}");
+                Ok(())
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn pronounce(&self, Verdict { faults, warnings }: Verdict) -> Result<(), StoreError> {
+        let shown = |mut all: Vec<String>| {
+            let more = all.split_off(MAX_SHOWN.min(all.len())).len();
+            all.extend((more > 0).then(|| format!("and {more} more")));
+            all
+        };
+        let (faults, warnings) = (shown(faults), shown(warnings));
+        let allowed = faults.iter().filter(|_| self.allows_incomplete);
+        allowed.chain(&warnings).for_each(|sentence| tracing::warn!("{sentence}"));
+        if faults.is_empty() || self.allows_incomplete { Ok(()) } else { Err(StoreError::Incomplete(faults)) }
+    }
+
+    /// Each file comes with the path at which to read it.
+    async fn claims<'a>(
+        &self,
+        files: impl Iterator<Item = (&'a FileEntry, String)>,
+    ) -> Result<Files<'a>, StoreError> {
+        let claims = stream::iter(files).map(|(file, path)| async move {
+            Ok((file.path.as_str(), (file.size, self.claim(file, &path).await?)))
+        });
+        claims.buffer_unordered(FILES_AT_ONCE).try_collect().await
+    }
+
+    async fn claim(&self, file: &FileEntry, path: &str) -> Result<Claim, StoreError> {
+        let read = |start: u64, end: u64| retrying(move || self.read(path, start, (end - start) as u32));
+        let mut ends = Ends::new(&file.path, file.size);
+        loop {
+            match ends.claim() {
+                Ok(claim) => return Ok(claim),
+                Err(Need::Head(bytes)) => ends.head.extend(read(ends.head.len() as u64, bytes).await?),
+                Err(Need::Tail(bytes)) => ends.tail = read(file.size - bytes, file.size).await?,
+            }
+        }
+    }
+
+    /// Where each file still is. A trainer that saves over a checkpoint keeps every size, so as many last chunks as we
+    /// can afford are hashed too.
+    async fn find_files<'a>(
+        &self,
+        manifest: &'a Manifest,
+        record: &VersionRecord,
+    ) -> Result<Vec<(&'a FileEntry, String)>, StoreError> {
+        let last_chunk = |file| manifest.chunks_of_file(file).next_back().map(|id| manifest.chunk(id));
+        let all_bytes: u64 =
+            (0..manifest.files().len()).filter_map(last_chunk).map(|it| u64::from(it.len)).sum();
+        let stride = all_bytes.div_ceil(MAX_SAMPLE_BYTES) as usize;
+        let found = stream::iter(manifest.files().iter().enumerate()).map(|(at, file)| async move {
+            let path = match last_chunk(at) {
+                // Loads never read an empty file.
+                None => String::new(),
+                Some(chunk) if at % stride == 0 => {
+                    self.find_file(record, file, chunk.len, Some(chunk.hash)).await?
+                }
+                Some(_) => self.find_file(record, file, 1, None).await?,
+            };
+            Ok((file, path))
+        });
+        found.buffer_unordered(FILES_AT_ONCE).try_collect().await
+    }
+
+    /// The first place that has the file's last `len` bytes.
+    async fn find_file(
+        &self,
+        record: &VersionRecord,
+        file: &FileEntry,
+        len: u32,
+        hash: Option<Digest>,
+    ) -> Result<String, StoreError> {
+        use StoreError::{Incomplete, Invalid, Missing, NotAtSource, Shrunk};
+        let (mut loss, mut doubt) = (None, None::<StoreError>);
+        for path in record.places().map(|place| place.path_of(&file.path)) {
+            let is_local = matches!(&*self.backend, Backend::Directory(_)) && !is_source(&path);
+            let lost = match retrying(|| self.read(&path, file.size - u64::from(len), len)).await {
+                Ok(bytes) if hash.is_none_or(|hash| hash == Digest::of(&bytes)) => return Ok(path),
+                Ok(_) => format!("{path} has changed since it was published"),
+                Err(error @ (Missing(_) | Shrunk(_) | NotAtSource(_))) => error.to_string(),
+                // A broken link.
+                Err(Invalid(cause)) if is_local => cause,
+                Err(error) => {
+                    doubt = doubt.filter(|it| !it.is_permanent()).or(Some(error));
+                    continue;
+                }
+            };
+            loss.get_or_insert(Incomplete(vec![lost]));
+        }
+        let outage = doubt.take_if(|it| !it.is_permanent());
+        Err(outage.or(loss).or(doubt).expect("a record names a place"))
+    }
+}

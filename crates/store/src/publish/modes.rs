@@ -1,0 +1,61 @@
+//! An upload's copy in a directory store is no more open than its original.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    path::Path,
+};
+
+use crate::backend::ACL;
+
+const OWNER_READS: u32 = 0o400;
+const OWNER: u32 = 0o600;
+const OWNER_AND_GROUP: u32 = 0o660;
+const ALL: u32 = 0o666;
+const SETS_GROUP: u32 = 0o2000;
+
+/// Who can get at a file, given the folders that lead to it.
+#[derive(Clone, Copy)]
+pub struct Access {
+    mode: u32,
+    group: u32,
+}
+
+impl Access {
+    /// `top` itself does not count: it is what the publisher chose to share, and temporary folders are all private.
+    pub fn of(top: &Path, file: &str) -> io::Result<Self> {
+        let own = fs::symlink_metadata(top.join(file))?;
+        let (mut mode, group) = (own.mode() & ALL, own.gid());
+        for step in Path::new(file).ancestors().filter(|it| *it != Path::new("")).map(|it| top.join(it)) {
+            let meta = fs::symlink_metadata(&step)?;
+            let right = if meta.is_dir() { 0o1 } else { 0o4 };
+            let (has_group, have_others) = (meta.mode() & right << 3 != 0, meta.mode() & right != 0);
+            // With an ACL, the group's bits speak of those whom the list names.
+            let is_plain = || rustix::fs::lgetxattr(&step, ACL, &mut [0u8; 0]).is_err();
+            mode &= match (has_group, have_others) {
+                (true, true) => ALL,
+                (true, false) if meta.gid() == group && is_plain() => OWNER_AND_GROUP,
+                _ => OWNER,
+            };
+        }
+        Ok(Self { mode, group })
+    }
+
+    pub fn is_public(self) -> bool {
+        self.mode & 0o004 != 0
+    }
+
+    /// The umask narrows it further. A group's right passes to another group only if the store's folder names that one.
+    pub fn create(self, path: &Path) -> io::Result<File> {
+        let folder = path.parent().expect("it is in the store");
+        fs::create_dir_all(folder)?;
+        let keeps_group = self.is_public()
+            || folder.metadata()?.mode() & SETS_GROUP != 0
+            || rustix::process::getegid().as_raw() == self.group;
+        let mode = if keeps_group { self.mode } else { self.mode & OWNER };
+        // An earlier try may have left it.
+        _ = fs::remove_file(path);
+        File::options().write(true).create_new(true).mode(mode | OWNER_READS).open(path)
+    }
+}

@@ -1,0 +1,125 @@
+"""A confirmed tag stays until it is moved, whatever lands late and whatever the store lacks."""
+
+import json
+import random
+import re
+import shutil
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from bucket import Bucket
+from checks import NO_SUCH_VERSION, assert_fails, load, read_folder
+from conftest import BINARY, Cluster, wait_until
+from server import Exchange, Server, served
+
+# Written by 0.2.0: a version in each format of manifest, a tag set in the folder, and one moved in a bucket.
+OLD_STORE = Path(__file__).parent / "store-0.2.0"
+FOLDERS = {f"{it}/w": bytes([it]) for it in range(3)}
+
+
+def publish_all(cluster: Cluster, bucket: Bucket) -> list[str]:
+    return [cluster.index(path[0], store=bucket.store) for path in FOLDERS]
+
+
+def tag(cluster: Cluster, ref: str, store: str | Path) -> None:
+    tagged = cluster.command("tag", ref, "prod", "--store", store)
+    assert tagged.returncode == 0, tagged.stderr
+
+
+def resolve(cluster: Cluster, store: str | Path, name: str = "m:prod") -> str:
+    return cluster.command("resolve", name, "--store", store, check=True).stdout.strip()
+
+
+def writes_tag(exchange: Exchange) -> bool:
+    return exchange.method == "PUT" and "/tags/" in exchange.path
+
+
+@pytest.mark.parametrize("has_conditions", [False, True], ids=["without conditions", "with conditions"])
+@pytest.mark.parametrize("last", [0, 2], ids=["rolled back", "moved on"])
+def test_a_tag_stays_though_any_earlier_request_lands_late(
+    cluster: Cluster, last: int, has_conditions: bool
+) -> None:
+    with Bucket(dict(FOLDERS), has_conditions=has_conditions) as bucket:
+        refs = publish_all(cluster, bucket)
+        for version in 0, 1, last:
+            tag(cluster, refs[version], bucket.store)
+        writes = list(filter(writes_tag, bucket.log))
+        for write in writes + random.sample(writes, len(writes)):
+            bucket.answer(write)
+            assert resolve(cluster, bucket.store) == resolve(cluster, f"{bucket.url}/bucket") == refs[last]
+        tag(cluster, refs[1], bucket.store)
+        assert resolve(cluster, bucket.store) == refs[1]
+
+
+@pytest.mark.parametrize("held", range(4))
+def test_the_request_of_a_killed_command_undoes_no_later_one(cluster: Cluster, held: int) -> None:
+    is_held, may_land, writes = threading.Event(), threading.Event(), []
+
+    def hold(exchange: Exchange) -> None:
+        if writes_tag(exchange) and not is_held.is_set():
+            writes.append(exchange)
+            if len(writes) > held:
+                is_held.set()
+                may_land.wait()
+
+    with Bucket(dict(FOLDERS)) as bucket:
+        refs = publish_all(cluster, bucket)
+        tag(cluster, refs[0], bucket.store)
+        bucket.before = hold
+        with subprocess.Popen([BINARY, "tag", refs[1], "prod", "--store", bucket.store]) as killed:
+            assert is_held.wait(60)
+            killed.kill()
+        assert resolve(cluster, bucket.store) in refs[:2]
+        tag(cluster, refs[2], bucket.store)
+        may_land.set()
+        wait_until(lambda: writes[-1].status)
+        assert resolve(cluster, bucket.store) == refs[2]
+
+
+def test_a_crowd_that_sets_one_tag_all_succeed_and_share_no_number(cluster: Cluster) -> None:
+    with Bucket(dict(FOLDERS)) as bucket, ThreadPoolExecutor(18) as pool:
+        list(pool.map(lambda ref: tag(cluster, ref, bucket.store), publish_all(cluster, bucket) * 6))
+        moves = [it.path for it in bucket.log if writes_tag(it) and re.search(r"%40\d+$", it.path)]
+        assert len(moves) == len(set(moves)) == 18
+
+
+def test_a_tag_needs_no_listing_no_head_and_no_condition(cluster: Cluster) -> None:
+    def answer(exchange: Exchange) -> tuple[int, dict[str, str], bytes]:
+        has_condition = any(name.lower().startswith("if-") for name in exchange.headers)
+        if "?" in exchange.path or exchange.method == "HEAD" or has_condition:
+            return 501, {}, b""
+        status, headers, body = bucket.answer(exchange)
+        return 403 if status == 404 else status, headers, body
+
+    with Bucket(dict(FOLDERS)) as bucket, Server(answer) as gateway:
+        for ref in publish_all(cluster, bucket):
+            tag(cluster, ref, bucket.store.replace(bucket.url, gateway.url))
+            assert resolve(cluster, f"{gateway.url}/bucket") == ref
+
+
+def test_the_versions_and_tags_of_0_2_0_carry_over(cluster: Cluster) -> None:
+    shutil.copytree(OLD_STORE, cluster.store, dirs_exist_ok=True)
+    listed = json.loads(cluster.command("versions", "--json", "--store", cluster.store, check=True).stdout)
+    assert {it["folder"]: it["tags"] for it in listed} == {"plain": ["prod"], "tensors": ["in-bucket"]}
+    refs = {it["folder"]: it["model"] for it in listed}
+    with Server(lambda exchange: served(exchange, cluster.store)) as web:
+        agent = cluster.add_agent(store=web.url)
+        for label, folder in [("prod", "plain"), ("in-bucket", "tensors")]:
+            assert resolve(cluster, web.url, f"org/m:{label}") == refs[folder]
+            assert load(agent, refs[folder]) == read_folder(OLD_STORE / folder)
+            again = cluster.command("publish", folder, "--name=org/m", "--store", cluster.store)
+            assert again.stdout.strip() == refs[folder]
+
+        head = ".chainload/tags/org/m@prod"
+        for _ in range(2):
+            tag(cluster, refs["tensors"], cluster.store)
+            assert resolve(cluster, web.url, "org/m:prod") == refs["tensors"]
+            # 0.2.0 reads this file, and writes it when it moves the tag.
+            assert "org/m@" + (cluster.store / head).read_text().strip() == refs["tensors"]
+            shutil.copy(OLD_STORE / head, cluster.store / head)
+            assert resolve(cluster, web.url, "org/m:prod") == refs["plain"]
+        (cluster.store / head).unlink()
+        assert_fails(cluster.command("resolve", "org/m:prod", "--store", web.url), NO_SUCH_VERSION)
