@@ -60,7 +60,7 @@ pub use admission::outlook::Outlook;
 pub use cache::{Cache, Parts};
 pub use chainload_model::Tier;
 pub use disk::apart;
-pub use leases::{Offer, Tie, mark_descendants};
+pub use leases::{Daemons, Offer, Tie, drop_mark, is_lease, mark_descendants};
 pub use load::fill::{Fill, SealError};
 pub use load::slot::{CommitError, Slot, SlotError};
 pub use manage::Manager;

@@ -64,6 +64,7 @@ pub fn code(error: &anyhow::Error) -> u8 {
             RefusalKind::Denied => DENIED,
             RefusalKind::Failed | RefusalKind::Unavailable => FAILED,
         },
+        Some(Error::Spoilt { .. }) => BAD_DATA,
         Some(Error::NoAgent { .. }) => NO_AGENT,
         Some(Error::Denied { .. } | Error::Impostor { .. }) => DENIED,
         Some(Error::TimedOut { .. }) => TIMED_OUT,

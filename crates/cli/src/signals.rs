@@ -74,7 +74,7 @@ pub fn spawn_deaf<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) 
 }
 
 /// For work on a mount that may hang. It reports headway through its argument. At the limit, or after `patience` without
-/// headway, it is left behind, until an exec or our exit ends it. If no thread can be had, it is done here.
+/// headway, it is left behind, until our exit ends it. If no thread can be had, it is done here.
 pub fn deaf_within<T: Send + 'static>(
     limit: Duration,
     patience: Duration,

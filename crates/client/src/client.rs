@@ -29,6 +29,7 @@ pub struct Client {
     socket: PathBuf,
     deadline: Option<Instant>,
     wanted: Option<Weak<()>>,
+    checks_itself: bool,
 }
 
 /// Dropping it cancels its client's loads, within a quarter of a second.
@@ -64,7 +65,14 @@ pub struct LoadOptions {
 
 impl Client {
     pub fn new(socket: impl Into<PathBuf>) -> Self {
-        Self { socket: socket.into(), deadline: None, wanted: None }
+        Self { socket: socket.into(), deadline: None, wanted: None, checks_itself: false }
+    }
+
+    // Saves a thread, and lets a program outlive one spoilt model of many; there is no gain to measure. Off, since a
+    // program that never asks would serve wrong bytes. Turn it on if it asks often. See journal/spoilt-readers.md.
+    /// Its leases never end the process. The caller must ask [`Lease::check`] instead, before it trusts what it has read.
+    pub fn checking_itself(self) -> Self {
+        Self { checks_itself: true, ..self }
     }
 
     /// Stops waiting for answers at this time. A load has a timeout of its own.
@@ -271,7 +279,7 @@ impl Client {
             early: options.early,
             with: with.into(),
         })?;
-        let leases: Result<_, _> = match self.outcome(&mut connection, deadline, on_progress)? {
+        let leases: Result<Vec<_>, _> = match self.outcome(&mut connection, deadline, on_progress)? {
             Some(Reply::Ready { path, lease, with: others, unseen }) if others.len() == with.len() => {
                 let offers = [Offer { path, lease }].into_iter().chain(others);
                 offers
@@ -284,7 +292,8 @@ impl Client {
         // An answer proves that the same agent kept the version in place until we had our lock.
         connection.send(Request::Leased { whole_process: options.whole_process })?;
         match connection.receive(deadline)? {
-            Some(Reply::Done { .. }) => leases.map(Some),
+            Some(Reply::Done { .. }) if self.checks_itself => leases.map(Some),
+            Some(Reply::Done { .. }) => leases?.into_iter().map(|it| it.guarded().map(Some)).collect(),
             Some(other) => Err(unexpected(&other)),
             None => Ok(None),
         }

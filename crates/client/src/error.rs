@@ -23,6 +23,8 @@ pub enum Error {
     Cancelled,
     #[error("cannot lock {path}; the agent's directories must be visible here, at the same paths")]
     Lease { path: PathBuf, source: io::Error },
+    #[error("{path} was spoilt while in use: {cause}; start again, and the agent mends it")]
+    Spoilt { path: PathBuf, cause: String },
     #[error("cannot read {path}")]
     File { path: PathBuf, source: io::Error },
     #[error("the agent's reply makes no sense ({0}); use the same release for client and agent")]

@@ -1,32 +1,81 @@
 use std::{
     fs::File,
-    os::fd::{AsFd, BorrowedFd},
+    io::{self, Write},
+    os::{
+        fd::{AsFd, BorrowedFd},
+        unix::fs::{FileExt, MetadataExt},
+    },
     path::{Path, PathBuf},
+    process,
+    sync::mpsc::{self, RecvTimeoutError},
+    thread,
+    time::Duration,
 };
 
+use nix::sys::signal::SigSet;
+
 use crate::Error;
+
+/// How often a lease is checked, by whoever ends its reader. A check is one `fstat`.
+pub const BETWEEN_CHECKS: Duration = Duration::from_millis(100);
+/// `EX_DATAERR`, as `chainload run` gives.
+const SPOILT_CODE: i32 = 65;
+const MOST_CAUSE_BYTES: usize = 4096;
 
 /// Keeps a version in memory until it is dropped, or the process ends.
 ///
 /// It is a shared `flock`, held by the kernel, so it outlives the agent and needs no renewing.
+///
+/// If the version's files prove spoilt meanwhile, the process says why on standard error, and exits with 65.
+/// A program that would rather [check](Self::check) for that itself uses [`Client::checking_itself`](crate::Client::checking_itself).
 #[derive(Debug)]
 pub struct Lease {
     path: PathBuf,
     lock: File,
+    lock_path: PathBuf,
     is_tied: bool,
+    /// Its end is that of the thread that checks.
+    _guarded: Option<mpsc::Sender<()>>,
 }
 
 impl Lease {
     pub(crate) fn take(path: PathBuf, lock_path: PathBuf, is_tied: bool) -> Result<Self, Error> {
         match File::open(&lock_path).and_then(|lock| Ok(lock.try_lock_shared().map(|()| lock)?)) {
-            Ok(lock) => Ok(Self { path, lock, is_tied }),
+            Ok(lock) => Ok(Self { path, lock, lock_path, is_tied, _guarded: None }),
             Err(source) => Err(Error::Lease { path: lock_path, source }),
+        }
+    }
+
+    /// Has a thread end the process if [`Self::check`] ever fails.
+    pub(crate) fn guarded(self) -> Result<Self, Error> {
+        let ((guarded, dropped), path) = (mpsc::channel(), self.path.clone());
+        // Opened afresh, so that the thread has no share in the lock.
+        let started = File::open(&self.lock_path).and_then(|file| {
+            thread::Builder::new().name("lease-guard".into()).spawn(move || {
+                _ = SigSet::all().thread_block();
+                while dropped.recv_timeout(BETWEEN_CHECKS) == Err(RecvTimeoutError::Timeout) {
+                    if let Some(cause) = why_spoilt(&file) {
+                        _ = writeln!(io::stderr(), "error: {}", Error::Spoilt { path, cause });
+                        process::exit(SPOILT_CODE);
+                    }
+                }
+            })
+        });
+        match started {
+            Ok(_) => Ok(Self { _guarded: Some(guarded), ..self }),
+            Err(source) => Err(Error::Lease { path: self.lock_path, source }),
         }
     }
 
     /// A read-only directory that holds exactly the version's files.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Fails with [`Error::Spoilt`], and from then on, once the agent has found a file changed, rotten or gone under
+    /// this lease. What was read from it may be wrong, so load it again. This never blocks, and needs no agent.
+    pub fn check(&self) -> Result<(), Error> {
+        why_spoilt(&self.lock).map_or(Ok(()), |cause| Err(Error::Spoilt { path: self.path.clone(), cause }))
     }
 
     /// Whether it lasts as long as this process, even without its descriptor. That must have been asked for,
@@ -41,4 +90,18 @@ impl AsFd for Lease {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.lock.as_fd()
     }
+}
+
+/// [`Lease::check`], for a process that has only inherited the descriptor. A lease's file is empty until the agent
+/// writes the cause there, and the agent never deletes one that is locked.
+pub fn why_spoilt(lease: &File) -> Option<String> {
+    let found = lease.metadata().ok()?;
+    if found.len() == 0 {
+        return (found.nlink() == 0).then(|| "its folder in the tier was deleted".into());
+    }
+    let mut cause = [0; MOST_CAUSE_BYTES];
+    _ = lease.read_at(&mut cause, 0);
+    // A full tier has no room for the words.
+    let cause = String::from_utf8_lossy(&cause).trim_end_matches('\0').to_owned();
+    Some(if cause.is_empty() { "see the agent's log".into() } else { cause })
 }

@@ -1,4 +1,4 @@
-//! A blocking client for the local Chainload agent. It starts no thread and needs no runtime.
+//! A blocking client for the local Chainload agent. It needs no runtime, and starts one idle thread for each [`Lease`].
 //!
 //! ```no_run
 //! # fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -29,7 +29,7 @@ pub use chainload_model::{ModelRef, ShortRef, Tier};
 pub use client::{CancelOnDrop, Client, LoadOptions};
 pub use early::{ARRIVING_VARIABLE, Arriving, Files, Tensor};
 pub use error::Error;
-pub use lease::Lease;
+pub use lease::{BETWEEN_CHECKS, Lease, why_spoilt};
 pub use progress::{Progress, Stage};
 pub use refusal::{Refusal, RefusalKind};
 pub use safetensors::Dtype;

@@ -1,8 +1,10 @@
 //! Finds the daemons that a reader has left, which may have neither its descriptors nor its environment.
 //!
 //! `run` puts a random number in the soft limit on file locks. Linux ignores that limit, hands it down through fork
-//! and exec, and shows it to all. So anybody can copy the number, and it counts only with the reader's user and groups.
-//! What is known here is only in memory, and the next agent searches again.
+//! and exec, and shows it to all. `run`'s keeper holds the lease while there are [daemons](super::daemons) with it.
+//!
+//! A `run` of 0.2.0 has no keeper, and may still be running or in an engine's image. Its tie has its mark, and the
+//! agent does the searching. What it knows of that is only in memory, and the next agent searches again.
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -42,21 +44,28 @@ enum Bearer {
     Nobody,
 }
 
-/// Call it before a lease is tied to this process. A limit that the caller has set is left alone.
+/// Gives this process a mark of its own. A hard limit prevents that.
 pub fn mark_descendants() {
-    let (limit, pid) = (getrlimit(Resource::Locks), std::process::id());
-    if limit.current.is_none_or(|number| maker_of(number).is_some_and(|maker| maker != pid)) {
-        let number = SIGN + fastrand::u64(..SIGN / PIDS) * PIDS + u64::from(pid);
-        _ = setrlimit(Resource::Locks, Rlimit { current: Some(number), ..limit });
-    }
+    let number = SIGN + fastrand::u64(..SIGN / PIDS) * PIDS + u64::from(std::process::id());
+    _ = setrlimit(Resource::Locks, Rlimit { current: Some(number), ..getrlimit(Resource::Locks) });
+}
+
+/// For a process that must not pass for a reader.
+pub fn drop_mark() {
+    let maximum = getrlimit(Resource::Locks).maximum;
+    _ = setrlimit(Resource::Locks, Rlimit { current: maximum, maximum });
 }
 
 impl Mark {
+    pub fn on(pid: u32) -> Option<Self> {
+        Some(Self { number: number_of(pid).ok()??, owner: owner_in(&status_of(pid).ok()?) })
+    }
+
     /// Not one that it has inherited, which its elders and their other children bear too.
     pub fn made_by(pid: u32) -> Option<Self> {
         let (number, status) = (number_of(pid).ok()??, status_of(pid).ok()?);
         let own_pid = field(&status, "NSpid:").last().and_then(|it| it.parse().ok()).unwrap_or(pid);
-        (maker_of(number)? == own_pid).then(|| Self { number, owner: owner_in(&status) })
+        (number % PIDS == u64::from(own_pid)).then(|| Self { number, owner: owner_in(&status) })
     }
 
     /// Looks at one process at most. Until there has been a [`search`], the answer is yes.
@@ -99,53 +108,57 @@ pub fn search() -> io::Result<()> {
     if marks.is_empty() {
         return Ok(());
     }
-    let (mut found, mut seen) = (BTreeMap::new(), HashSet::new());
-    for _ in 0..LISTINGS {
-        let seen_before = seen.len();
-        for entry in fs::read_dir("/proc")? {
-            let pid = entry?.file_name().to_str().and_then(|name| name.parse().ok());
-            let Some(pid) = pid.filter(|&pid| seen.insert(pid)) else { continue };
-            let number = unless_gone(number_of(pid))?;
-            for &mark in marks.iter().filter(|mark| Some(mark.number) == number) {
-                if mark.is_on(pid)? {
-                    found.entry(mark).or_insert(Bearer::Process(pid));
-                }
-            }
+    let mut found = BTreeMap::new();
+    each_marked(|pid, number| {
+        for &mark in marks.iter().filter(|mark| mark.number == number && mark.is_on(pid).unwrap_or(true)) {
+            found.entry(mark).or_insert(Bearer::Process(pid));
         }
-        if seen.len() == seen_before {
-            break;
-        }
-    }
+    })?;
     let outcome = |mark| (mark, (found.remove(&mark).unwrap_or(Bearer::Nobody), Instant::now()));
     BEARERS.lock().extend(marks.into_iter().map(outcome));
     Ok(())
 }
 
-fn maker_of(number: u64) -> Option<u32> {
-    (number / SIGN == 1).then_some((number % PIDS) as u32)
+/// Gives `visit` the pid and the number of each process that has a mark.
+pub fn each_marked(mut visit: impl FnMut(u32, u64)) -> io::Result<()> {
+    let mut seen = HashSet::new();
+    for _ in 0..LISTINGS {
+        let seen_before = seen.len();
+        for entry in fs::read_dir("/proc")? {
+            let pid = entry?.file_name().to_str().and_then(|name| name.parse().ok());
+            let Some(pid) = pid.filter(|&pid| seen.insert(pid)) else { continue };
+            unless_gone(number_of(pid))?.inspect(|&number| visit(pid, number));
+        }
+        if seen.len() == seen_before {
+            break;
+        }
+    }
+    Ok(())
 }
 
-fn number_of(pid: u32) -> io::Result<Option<u64>> {
+/// `None` if its limit is no mark.
+pub fn number_of(pid: u32) -> io::Result<Option<u64>> {
     let limits = fs::read_to_string(format!("/proc/{pid}/limits"))?;
-    Ok(field(&limits, "Max file locks").next().and_then(|soft| soft.parse().ok()))
+    let soft = field(&limits, "Max file locks").next().and_then(|soft| soft.parse::<u64>().ok());
+    Ok(soft.filter(|number| number / SIGN == 1))
 }
 
-fn status_of(pid: u32) -> io::Result<String> {
+pub fn status_of(pid: u32) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/status"))?).into_owned())
 }
 
-fn owner_in(status: &str) -> u64 {
+pub fn owner_in(status: &str) -> u64 {
     let real = ["Uid:", "Gid:"].into_iter().flat_map(|name| field(status, name).next());
     let hash = blake3::hash(Vec::from_iter(real.chain(field(status, "Groups:"))).join(" ").as_bytes());
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
-fn field<'a>(text: &'a str, name: &str) -> impl Iterator<Item = &'a str> + use<'a> {
+pub fn field<'a>(text: &'a str, name: &str) -> impl Iterator<Item = &'a str> + use<'a> {
     text.lines().find_map(|line| line.strip_prefix(name)).unwrap_or_default().split_whitespace()
 }
 
 /// Or hidden from us, as the reader was not.
-fn unless_gone<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+pub fn unless_gone<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
     outcome.or_else(|error| match error.raw_os_error() {
         Some(libc::ENOENT | libc::ESRCH | libc::EACCES | libc::EPERM) => Ok(T::default()),
         _ => Err(error),

@@ -3,10 +3,13 @@
 //! A lease is a shared `flock`. Each reader locks a file of its own in the replica's folder. Nobody can list
 //! that folder or guess the name, so nobody else can take the lock, or keep the reader from taking it.
 //! The name ends with the process that asked, since to ask `/proc/locks` would hold up every lock on the machine.
-//! A command that closes the descriptors it inherits would drop its lock, so a lease can also be tied
-//! to a process, and through its [`mark`] to the daemons that it leaves.
-//! An agent that cannot see that process goes by the [`Tie`]'s keeper.
+//! Its file is empty, until the agent writes there why the reader must not go on.
+//!
+//! `run` and Python hold the lock in processes of their own too. Any other client that closes its descriptors can have
+//! its lease tied to its process. An agent that cannot see that process goes by the [`Tie`]'s keeper.
 
+mod closing;
+mod daemons;
 mod mark;
 mod process;
 pub(crate) mod untie;
@@ -20,8 +23,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
+pub use daemons::Daemons;
 use mark::Mark;
-pub use mark::mark_descendants;
+pub use mark::{drop_mark, mark_descendants};
 use parking_lot::Mutex;
 use process::Process;
 
@@ -86,7 +90,8 @@ impl Leases<'_> {
 
     /// `shown` is the folder's path for the reader, and `pid` is its process, if we can see that.
     pub fn offer(self, shown: &Path, pid: Option<u32>) -> io::Result<Offer> {
-        let reader = pid.and_then(|pid| Process::of(pid).ok()).map(|it| format!("-{it}")).unwrap_or_default();
+        let reader = pid.and_then(|pid| Process::of(pid).ok());
+        let reader = reader.map(|it| format!("-{}", it.marked())).unwrap_or_default();
         let name = OsString::from(format!("{LEASE}-{}{reader}", chainload_paths::unguessable()?));
         let mut on_offer = ON_OFFER.lock();
         let lock = File::options().write(true).create_new(true).mode(0o444).open(self.0.join(&name))?;
@@ -96,14 +101,7 @@ impl Leases<'_> {
     }
 
     pub fn tie_to_process(self, pid: u32) -> io::Result<Option<Tie>> {
-        let (process, path) =
-            (Process::of(pid)?.marked(), |it: Process| self.0.join(format!("{TIE_PREFIX}{it}")));
-        // Earlier builds cannot read a name with a mark, so that is the file's second.
-        let file = File::create(path(process.unmarked()))?;
-        match fs::hard_link(path(process.unmarked()), path(process)) {
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
-            _ => {}
-        }
+        let file = File::create(self.0.join(format!("{TIE_PREFIX}{}", Process::of(pid)?.marked())))?;
         Ok(file.try_lock().is_ok().then_some(Tie(file)))
     }
 
@@ -171,10 +169,26 @@ impl Leases<'_> {
         let (unseen, seen): (Vec<_>, Vec<_>) = tied.partition(Process::is_in_another_namespace);
         let seen = seen.iter().map(|it| it.mark.and_then(Mark::bearer).unwrap_or(it.pid));
         let mut holders = BTreeMap::from_iter(seen.map(|pid| (pid, process::command_of(pid))));
+        let mut left = BTreeMap::new();
         for (entry, reader) in entries.iter().filter_map(|entry| Some((entry, locking_process(entry)?))) {
-            if !reader.is_in_another_namespace() && !holders.contains_key(&reader.pid) && may_be_held(entry) {
+            if !reader.is_in_another_namespace()
+                && !holders.contains_key(&reader.pid)
+                && may_be_held(&entry.path())
+            {
                 holders.insert(reader.pid, reader.command());
+                let mark = reader.mark.filter(|_| reader.is_ended_run());
+                left.extend(mark.map(|mark| (mark.number, (reader.pid, Daemons::of(mark, self.0)))));
             }
+        }
+        // A daemon is named in place of the `run` that left it.
+        if !left.is_empty() {
+            _ = mark::each_marked(|pid, number| {
+                if let Some(&(run, _)) = left.get(&number).filter(|(_, daemons)| daemons.may_include(pid)) {
+                    left.remove(&number);
+                    holders.remove(&run);
+                    holders.insert(pid, process::command_of(pid));
+                }
+            });
         }
         let unseen = BTreeSet::from_iter(unseen.into_iter().map(Process::unmarked));
         let advise = |it: Process| Holder {
@@ -223,7 +237,7 @@ impl Leases<'_> {
         let may_be_alive = |entry: &fs::DirEntry| {
             let is_alive = match tied_process(entry) {
                 Some(process) => may_be_tied(entry, &process),
-                None if is_lock(entry) => may_be_held(entry),
+                None if is_lock(entry) => may_be_held(&entry.path()),
                 None => return false,
             };
             if !is_alive && entry.file_name() != LEASE {
@@ -231,8 +245,10 @@ impl Leases<'_> {
             }
             is_alive
         };
-        let is_in_doubt =
-            |entry: &_| tied_process(entry).and_then(|it| it.mark).is_some_and(Mark::is_in_doubt);
+        let is_in_doubt = |entry: &fs::DirEntry| match locking_process(entry) {
+            Some(reader) => reader.is_ended_run() && closing::note(entry.path()),
+            None => tied_process(entry).and_then(|it| it.mark).is_some_and(Mark::is_in_doubt),
+        };
         let describe = move |entry| may_be_alive(&entry).then(|| (entry.ino(), is_in_doubt(&entry)));
         Ok(fs::read_dir(self.0)?.filter_map(move |it| it.map_or(Some((0, false)), describe)))
     }
@@ -246,6 +262,12 @@ impl Drop for Offer {
     }
 }
 
+/// Whether this is the path of a reader's lock.
+pub fn is_lease(path: &Path) -> bool {
+    let names = Vec::from_iter(path.iter().rev().take(3).map(|name| name.to_string_lossy()));
+    matches!(&names[..], [file, _, root] if file.starts_with(LEASE) && root.starts_with("chainload-"))
+}
+
 fn is_inconclusive(error: io::Error) -> bool {
     error.kind() != ErrorKind::NotFound
 }
@@ -254,9 +276,9 @@ fn is_lock(entry: &fs::DirEntry) -> bool {
     entry.file_name().to_string_lossy().starts_with(LEASE)
 }
 
-fn may_be_held(lease: &fs::DirEntry) -> bool {
+fn may_be_held(lease: &Path) -> bool {
     let on_offer = ON_OFFER.lock();
-    on_offer.contains(&lease.file_name()) || may_be_locked(&lease.path())
+    lease.file_name().is_some_and(|name| on_offer.contains(name)) || may_be_locked(lease)
 }
 
 fn may_be_locked(path: &Path) -> bool {

@@ -7,7 +7,7 @@ use rustix::{
     process::{Pid, test_kill_process},
 };
 
-use super::mark::Mark;
+use super::mark::{Mark, number_of};
 
 /// The kernel gives the machine's own pid namespace this number.
 const HOST_NAMESPACE: u64 = 0xEFFF_FFFC;
@@ -22,7 +22,7 @@ pub struct Process {
     started: u64,
     /// The pid namespace of the agent that tied it.
     namespace: Option<u64>,
-    /// Once it has ended, the tie lasts while some process has this.
+    /// Only a `run` has one. Once it has ended, its tie lasts while some process has this.
     pub mark: Option<Mark>,
 }
 
@@ -68,9 +68,21 @@ impl Process {
         }
     }
 
-    /// Once it has ended, its pid may be another's.
+    pub fn is_ended_run(&self) -> bool {
+        self.mark.is_some() && !self.is_in_another_namespace() && !self.may_be_alive()
+    }
+
+    /// For a `run`, its command's. Once it has ended, its pid may be another's.
     pub fn command(&self) -> String {
-        if self.may_be_alive() { command_of(self.pid) } else { EXITED.into() }
+        if !self.may_be_alive() {
+            return EXITED.into();
+        }
+        let child = self.mark.and_then(|mark| {
+            let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", self.pid)).ok()?;
+            let mut children = children.split_whitespace().filter_map(|pid| pid.parse().ok());
+            children.find(|&pid| number_of(pid).is_ok_and(|it| it == Some(mark.number)))
+        });
+        command_of(child.unwrap_or(self.pid))
     }
 
     /// Whether the agent that tied it numbered processes otherwise than we do.

@@ -270,7 +270,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         registry,
         state_dir,
         tiers: chainload_cache::Config { unpins_dir: Some(unpins_dir), ..tiers.config()? },
-        tie_keeper: tie_keeper::start(),
+        tie_keeper: tie_keeper::on_demand(),
         scrub_period: tiers.scrub_every,
         restore_from_peers: transfers.restore_from_peers,
         relay: RelayConfig {

@@ -1,16 +1,16 @@
-//! `run` takes the lease and then becomes the command, so nothing stands between the command and its
-//! streams, signals and exit code. Only a load that may yet fail needs a [`supervisor`], or a lease that
-//! the agent cannot tie to the command.
+//! `run` takes the leases, starts the command, and stays as its [`supervisor`]: it holds the leases whatever the
+//! command does, and ends the command if its files never come, or prove spoilt.
 
 mod compile_cache;
 mod early;
+mod held;
 pub mod supervisor;
 mod words;
 
 use std::{
     ffi::OsString,
     io,
-    os::{fd::OwnedFd, unix::process::CommandExt},
+    os::fd::IntoRawFd,
     process::Command,
     time::{Duration, Instant},
 };
@@ -20,6 +20,7 @@ use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
 use self::{
     compile_cache::CompileCache,
+    held::Held,
     words::{Labelled, substitute},
 };
 use super::VersionOnNode;
@@ -74,7 +75,7 @@ pub struct CannotStart {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (client, began) = (args.version.socket.client(), Instant::now());
+    let (client, began) = (args.version.socket.client().checking_itself(), Instant::now());
     output::drop_notes_after(FOR_A_NOTE);
     let time_left = || args.timeout.map(|timeout| timeout.saturating_sub(began.elapsed()));
     let versions = [vec![Labelled { label: String::new(), model: args.version.model }], args.with].concat();
@@ -96,7 +97,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         no_wait: args.no_wait,
         timeout: time_left(),
         has_lease: false,
-        whole_process: true,
+        whole_process: false,
         early: args.early,
     };
     let mut cache = CompileCache::new(args.compile_cache, client.clone());
@@ -123,26 +124,25 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     command.args(&words[1..]).envs(held().map(|(version, lease)| (version.variable(), lease.path())));
     command.envs(cache_variable);
     signals::pass_on_sigpipe(&mut command);
-    let _inherited = leases.iter().map(inheritable).collect::<io::Result<Vec<_>>>()?;
+    leases.iter().try_for_each(hand_down)?;
+    let mut awaited = Vec::new();
     if args.early {
         let arriving: Vec<_> =
             models.iter().zip(&leases).map(|(model, lease)| client.arriving(model, lease)).collect();
         early::announce(&mut command, &arriving)?;
         if !arriving.iter().all(Arriving::is_whole) {
-            return Err(supervisor::supervise(command, arriving, time_left()));
+            awaited = arriving;
         }
     }
-    if !leases.iter().all(Lease::is_tied) {
-        return Err(supervisor::supervise(command, Vec::new(), None));
-    }
-    Err(CannotStart { program: words[0].clone(), source: command.exec() }.into())
+    Err(supervisor::supervise(command, &Held::new(client, models, leases), awaited, time_left()))
 }
 
-/// The copy stays open across exec, and its number is beyond those that shell scripts redirect.
-fn inheritable(lease: &Lease) -> io::Result<OwnedFd> {
+/// Leaves a copy open for all that we start. Its number is beyond those that shell scripts redirect.
+fn hand_down(lease: &Lease) -> io::Result<()> {
     let copy = rustix::io::fcntl_dupfd_cloexec(lease, 100).or_else(|_| rustix::io::dup(lease))?;
     rustix::io::fcntl_setfd(&copy, rustix::io::FdFlags::empty())?;
-    Ok(copy)
+    _ = copy.into_raw_fd();
+    Ok(())
 }
 
 /// A refusal names the model already.

@@ -34,7 +34,7 @@ pub struct Arriving {
     path: PathBuf,
     /// Under `run --early`, the command has it instead.
     #[serde(skip)]
-    _lease: Option<Lease>,
+    lease: Option<Lease>,
 }
 
 impl Client {
@@ -47,13 +47,13 @@ impl Client {
     ) -> Result<Arriving, Error> {
         let lease = self.load(model, &LoadOptions { early: true, ..options.clone() }, on_progress)?;
         let arriving = self.arriving(model, &lease);
-        Ok(Arriving { _lease: Some(lease), ..arriving })
+        Ok(Arriving { lease: Some(lease), ..arriving })
     }
 
     /// For waiting on a version while `lease`, or a copy of it, is held elsewhere.
     pub fn arriving(&self, model: &ModelRef, lease: &Lease) -> Arriving {
         let socket = std::path::absolute(self.socket()).unwrap_or_else(|_| self.socket().into());
-        Arriving { socket, model: model.clone(), path: lease.path().into(), _lease: None }
+        Arriving { socket, model: model.clone(), path: lease.path().into(), lease: None }
     }
 }
 
@@ -82,6 +82,11 @@ impl Arriving {
     /// Waits for the whole version.
     pub fn wait(&self, timeout: Option<Duration>, on_progress: impl FnMut(&Progress)) -> Result<(), Error> {
         self.wait_until(Until::Whole, timeout, on_progress, || self.is_whole().then_some(()))
+    }
+
+    /// As [`Lease::check`]. Under `run`, which sees to that itself, it always passes.
+    pub fn check(&self) -> Result<(), Error> {
+        self.lease.as_ref().map_or(Ok(()), Lease::check)
     }
 
     pub fn is_whole(&self) -> bool {

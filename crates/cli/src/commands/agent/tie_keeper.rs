@@ -2,11 +2,10 @@
 //!
 //! That one may be in a container that cannot see them. The keeper can, and its pid namespace cannot end before
 //! theirs. It holds a lock on each tie while the process lives, and then marks the tie as ended.
-
-#![expect(unsafe_code, reason = "the standard library cannot close descriptors that it does not own")]
+//! Neither `run` nor Python asks for a tie, so most agents never start one.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io::{self, IoSlice, IoSliceMut},
     mem::MaybeUninit,
     os::{
@@ -14,14 +13,11 @@ use std::{
         unix::process::CommandExt,
     },
     process,
-    sync::Arc,
+    sync::{Arc, LazyLock},
 };
 
 use chainload_agent::{Tie, TieKeeper};
-use nix::{
-    libc,
-    sys::signal::{SIGTERM, SigSet},
-};
+use nix::sys::signal::{SIGTERM, SigSet};
 use rustix::{
     cmsg_space,
     event::{PollFd, PollFlags, poll},
@@ -34,19 +30,21 @@ use rustix::{
 };
 use tracing::warn;
 
-use crate::commands::run::supervisor::helper::{Helper, Line};
+use crate::commands::run::supervisor::{
+    helper::{Helper, Line},
+    inherited,
+};
 
 pub const NAME: &str = "tie-keeper";
 
-/// Process 1 needs none, since every process that it can see ends with it.
-pub fn start() -> Option<TieKeeper> {
-    if process::id() == 1 {
-        return None;
-    }
-    let helper = Helper::start(NAME, |command| command.process_group(0).current_dir("/"));
-    let line =
-        helper.and_then(Helper::detach).inspect_err(|error| warn!(%error, "cannot start {NAME}")).ok()?;
-    Some(Arc::new(move |pid, tie| hand_over(&line, pid, &tie)))
+/// It starts with the first tie. Process 1 needs none, since every process that it can see ends with it.
+pub fn on_demand() -> Option<TieKeeper> {
+    let line = LazyLock::new(|| {
+        let helper = Helper::start(NAME, |command| command.process_group(0).current_dir("/"));
+        helper.and_then(Helper::detach).inspect_err(|error| warn!(%error, "cannot start {NAME}")).ok()
+    });
+    let keep = move |pid, tie| hand_over(line.as_ref().ok_or(io::ErrorKind::NotConnected)?, pid, &tie);
+    (process::id() != 1).then(|| Arc::new(keep) as TieKeeper)
 }
 
 /// The lock holds while the message is on its way, so the agent may die at once.
@@ -64,13 +62,8 @@ fn hand_over(line: &Line, pid: u32, tie: &Tie) -> io::Result<()> {
 pub fn serve(line: Line) -> io::Result<()> {
     // Standard input is the same socket.
     drop(line);
-    // These are the agent's caller's, such as a lock that its successor needs. `close_range` needs Linux 5.9.
-    let open = fs::read_dir("/proc/self/fd")?.flatten();
-    let open: Vec<i32> = open.filter_map(|it| it.file_name().to_str()?.parse().ok()).collect();
-    for descriptor in open.into_iter().filter(|&it| it > 2) {
-        // SAFETY: nothing here owns one.
-        unsafe { libc::close(descriptor) };
-    }
+    // These are the agent's caller's, such as a lock that its successor needs.
+    drop(inherited::close_all_but_leases());
     // A service manager that ends all of the agent's processes must not have to wait for the readers.
     SigSet::from(SIGTERM).thread_unblock()?;
     let maximum = getrlimit(Resource::Nofile).maximum;

@@ -104,8 +104,9 @@ impl CompileCache {
         // A copy that is only slow is waited for: that costs less than compiling.
         let limit = time_left.saturating_sub(began.elapsed()).max(super::LEAST_FOR_A_LOOK);
         let patience = self.flags.compile_cache_wait.max(super::LEAST_FOR_A_LOOK);
-        let copied =
-            signals::deaf_within(limit, patience, move |step| copy::install(lease.path(), &place, step));
+        // A copy that is left behind must not keep the lease.
+        let source = lease.path().to_owned();
+        let copied = signals::deaf_within(limit, patience, move |step| copy::install(&source, &place, step));
         copied
             .with_context(|| format!("{failure} in time (--compile-cache-wait, --timeout)"))?
             .context(failure)

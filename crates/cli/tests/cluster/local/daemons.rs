@@ -4,6 +4,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
 
+const LOADERS: u32 = 61_031;
 /// Reads what the test writes to `run`, and ends when that is closed.
 const DAEMON: &str = "setsid -f env -i /bin/bash -c 'exec 100<&-; echo $$; read _'";
 
@@ -45,14 +46,15 @@ fn a_daemon_keeps_the_lease_through_a_restart_of_the_agent_and_ends_it() -> Resu
 }
 
 #[test]
-fn a_tie_also_has_the_name_that_earlier_builds_read() -> Result<()> {
+fn a_daemon_that_a_run_of_0_2_0_has_left_keeps_the_lease() -> Result<()> {
     let host = Host::new()?;
     let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
-    let _reader = host.reader(&model)?;
-    // They take `tied-PID-START-host`, and nothing after it.
-    let parts = |tie: &PathBuf| tie.file_name().unwrap().to_string_lossy().split('-').count();
-    assert!(leases::names_of_ties(&host).iter().any(|tie| parts(tie) == 4));
-    Ok(())
+    let mut run = leases::tied_reader(&host, &[&model, "daemon"])?;
+    let input = run.0.stdin.take();
+    assert_eq!(run.exit_code()?, 0);
+    assert!(is_leased(&host, &model)?);
+    drop(input);
+    wait_until("the lease ends", || !is_leased(&host, &model).unwrap())
 }
 
 #[test]
@@ -79,16 +81,18 @@ fn a_child_can_give_up_the_lease() -> Result<()> {
 }
 
 #[test]
-fn a_copy_of_the_mark_is_no_lease_without_the_readers_user_and_groups() -> Result<()> {
+fn a_copy_of_the_mark_is_no_lease_for_one_who_may_not_load() -> Result<()> {
     let Some(host) = Host::for_root()? else { return Ok(()) };
-    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&["--socket-group", &LOADERS.to_string()])?);
     for (flags, counts) in [
         (format!("--reuid={STRANGER}"), false),
         (format!("--regid={STRANGER} --keep-groups"), false),
         (format!("--groups={STRANGER}"), false),
+        (format!("--reuid={STRANGER} --egid={LOADERS} --keep-groups"), false),
         (String::new(), true),
     ] {
-        let script = "ulimit -x; read _";
+        // It leaves a process with no lease, or `run` would not look for any.
+        let script = "ulimit -x; exec 100<&-; ulimit -Sx unlimited; sleep 5 & read _";
         let mut run = Background::start(&mut host.command(&["run", &model, "--", "bash", "-c", script]))?;
         let copy =
             format!("ulimit -Sx {}; exec setpriv {flags} sh -c 'echo; read _'", run.lines().next().unwrap());
@@ -102,11 +106,56 @@ fn a_copy_of_the_mark_is_no_lease_without_the_readers_user_and_groups() -> Resul
 }
 
 #[test]
-fn a_daemon_that_changes_its_user_keeps_the_lease() -> Result<()> {
-    let Some(host) = Host::for_root()? else { return Ok(()) };
+fn a_daemon_that_changes_its_user_keeps_the_lease_even_out_of_the_agents_sight() -> Result<()> {
+    let Some(host) = Host::for_root()?.filter(|_| chainload_abilities::can_mount()) else { return Ok(()) };
+    let (model, mut agent) = (host.publish("a", &[10])?, host.program(None, "unshare"));
+    agent.args([
+        "--pid",
+        "--kill-child",
+        "--mount-proc",
+        BINARY,
+        "agent",
+        "--socket-group",
+        &LOADERS.to_string(),
+    ]);
+    let _agent = host.start(agent, "home/socket")?;
+    for groups in
+        [format!("--regid={LOADERS} --clear-groups"), format!("--regid={STRANGER} --groups={LOADERS}")]
+    {
+        let daemon = leave_a_daemon(&host, &model, &format!("setpriv --reuid={STRANGER} {groups} {DAEMON}"))?;
+        std::thread::sleep(10 * chainload_client::BETWEEN_CHECKS);
+        assert!(is_leased(&host, &model)?);
+        drop(daemon);
+        wait_until("the lease ends", || !is_leased(&host, &model).unwrap())?;
+    }
+    Ok(())
+}
+
+#[test]
+fn what_the_command_of_a_killed_run_has_started_keeps_the_lease() -> Result<()> {
+    let host = Host::new()?;
     let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
-    let _daemon = leave_a_daemon(&host, &model, &format!("setpriv --reuid={STRANGER} {DAEMON}"))?;
-    let is_leased = is_leased(&host, &model)?;
-    chainload_abilities::known_bug("W11f", "it has no lease", || assert!(is_leased, "it has no lease"));
+    let script = format!("{DAEMON}; exec sleep 600");
+    let mut run = Background::start(&mut host.command(&["run", &model, "--", "bash", "-c", &script]))?;
+    let (input, pid) = (run.0.stdin.take(), run.lines().next().unwrap().parse::<u32>()?);
+    drop(run);
+    let holder =
+        || host.connect().unwrap().ask("list", &model).unwrap()["versions"][0]["holders"][0]["pid"].take();
+    wait_until("the daemon is named", || holder() == pid)?;
+    std::thread::sleep(10 * chainload_client::BETWEEN_CHECKS);
+    assert!(is_leased(&host, &model)?);
+    drop(input);
+    wait_until("the lease ends", || !is_leased(&host, &model).unwrap())
+}
+
+#[test]
+fn only_the_command_keeps_a_descriptor_of_its_callers() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let script = r#"exec "$0" run $1 -- bash -c 'echo up >&7; exec 7>&-; read _' 7>&1 >/dev/null"#;
+    let mut run = Background::start(host.program(None, "bash").args(["-c", script, BINARY, &model]))?;
+    assert_eq!(Vec::from_iter(run.lines()), ["up"]);
+    let holder = host.connect()?.ask("list", &model)?["versions"][0]["holders"][0].take();
+    assert_eq!(holder, json!({"pid": run.0.id(), "command": "bash"}));
     Ok(())
 }

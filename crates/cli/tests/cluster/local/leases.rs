@@ -39,6 +39,29 @@ fn a_leased_version_in_both_tiers_stays_whole_when_the_agent_restarts_without_on
     Ok(())
 }
 
+/// A client of the socket that has only its tie for a lease. With `daemon` it does what a `run` of 0.2.0 does, whose
+/// command leaves one.
+const TIED: &str = r#"
+import json, os, resource, socket, sys
+if "daemon" in sys.argv:
+    resource.setrlimit(10, ((1 << 62) + (7 << 22) + os.getpid(), -1))
+with socket.socket(socket.AF_UNIX) as agent:
+    agent.connect(os.environ["CHAINLOAD_SOCKET"])
+    with agent.makefile("rw") as line:
+        for op in "load", "leased":
+            print(json.dumps(dict(protocol=1, op=op, model=sys.argv[1], whole_process=True)), file=line, flush=True)
+            while json.loads(line.readline())["event"] == "progress":
+                pass
+if "daemon" not in sys.argv or not os.fork():
+    print(flush=True)
+    sys.stdin.read()"#;
+
+pub(super) fn tied_reader(host: &Host, words: &[&str]) -> Result<Background> {
+    let mut reader = Background::start(host.program(None, "python3").args(["-c", TIED]).args(words))?;
+    ensure!(reader.lines().next().is_some(), "no reader started: {}", host.log());
+    Ok(reader)
+}
+
 /// An agent that sees no process but its own.
 fn agent_in_a_container(host: &Host) -> Result<Background> {
     let mut agent = host.program(None, "unshare");
@@ -46,18 +69,10 @@ fn agent_in_a_container(host: &Host) -> Result<Background> {
     host.start(agent, "home/socket")
 }
 
-pub(super) fn names_of_ties(host: &Host) -> Vec<PathBuf> {
+fn ties(host: &Host) -> Vec<PathBuf> {
     let mut files = files_under(&host.path("home/ram"));
     files.retain(|file| file.file_name().is_some_and(|name| name.to_string_lossy().starts_with("tied-")));
     files
-}
-
-/// One name of each.
-fn ties(host: &Host) -> Vec<PathBuf> {
-    let mut names = names_of_ties(host);
-    names.sort();
-    names.dedup_by(|long, short| long.to_string_lossy().starts_with(&*short.to_string_lossy()));
-    names
 }
 
 #[test]
@@ -81,7 +96,7 @@ fn a_command_that_closes_its_lock_keeps_its_lease_where_the_agent_cannot_see_it(
 fn a_dead_readers_tie_is_not_left_for_an_agent_that_could_not_judge_it() -> Result<()> {
     let host = Host::new()?;
     let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
-    let (living, dying) = (host.reader(&model)?, host.reader(&model)?);
+    let (living, dying) = (tied_reader(&host, &[&model])?, tied_reader(&host, &[&model])?);
     assert_eq!(ties(&host).len(), 2);
     drop(dying);
     wait_until("one tie is left", || ties(&host).len() == 1)?;
@@ -92,7 +107,7 @@ fn a_dead_readers_tie_is_not_left_for_an_agent_that_could_not_judge_it() -> Resu
 /// A reader, and the agent in a container that has replaced the one on the machine that served it.
 fn after_a_move_into_a_container(host: &Host, model: &str, kills_keeper: bool) -> Result<[Background; 2]> {
     let agent = host.agent(&[])?;
-    let (reader, _) = host.reader(model)?;
+    let reader = tied_reader(host, &[model])?;
     if kills_keeper {
         let mut kill = host.program(None, "pkill");
         kill.args(["-x", "-P", &agent.0.id().to_string(), "tie-keeper"]);
@@ -101,7 +116,7 @@ fn after_a_move_into_a_container(host: &Host, model: &str, kills_keeper: bool) -
     }
     drop(agent);
     // As an agent on the machine itself names it, wherever this test runs.
-    for tie in names_of_ties(host) {
+    for tie in ties(host) {
         let mut parts = Vec::from_iter(tie.file_name().unwrap().to_str().unwrap().split('-'));
         parts[3] = "host";
         fs::rename(&tie, tie.with_file_name(parts.join("-")))?;
@@ -124,7 +139,26 @@ fn a_lease_ends_with_a_reader_that_outlives_the_agents_move_into_a_container() -
 }
 
 #[test]
-fn a_lease_ends_with_such_a_reader_although_its_keeper_was_killed() -> Result<()> {
+fn a_lease_of_runs_needs_nothing_of_the_agents_to_hold_and_end_through_such_a_move() -> Result<()> {
+    if !chainload_abilities::can_mount() {
+        return Ok(());
+    }
+    let host = Host::new()?;
+    let (model, agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let reader = host.reader(&model)?;
+    let keepers =
+        Command::new("pgrep").args(["-x", "-P", &agent.0.id().to_string(), "tie-keeper"]).output()?;
+    assert!(keepers.stdout.is_empty() && ties(&host).is_empty());
+    drop(agent);
+    let _agent = agent_in_a_container(&host)?;
+    let evict = || host.connect().unwrap().ask("evict", &model).unwrap();
+    assert_eq!(evict()["kind"], "in_use");
+    drop(reader);
+    wait_until("the lease ends", || evict()["event"] == "done")
+}
+
+#[test]
+fn a_tie_that_nobody_can_judge_holds_until_the_operator_deletes_it() -> Result<()> {
     if !chainload_abilities::can_mount() {
         return Ok(());
     }
@@ -134,10 +168,7 @@ fn a_lease_ends_with_such_a_reader_although_its_keeper_was_killed() -> Result<()
     let evict = || host.connect().unwrap().ask("evict", &model).unwrap();
     assert!(evict()["message"].as_str().unwrap().contains("if it has ended, delete tied-"));
     drop(reader);
-    chainload_abilities::known_bug("H23", "a dead reader holds its model", || {
-        assert_eq!(evict()["event"], "done", "a dead reader holds its model");
-    });
-    names_of_ties(&host).into_iter().try_for_each(fs::remove_file)?;
+    ties(&host).into_iter().try_for_each(fs::remove_file)?;
     assert_eq!(evict()["event"], "done");
     Ok(())
 }
@@ -171,7 +202,7 @@ fn a_keeper_holds_nothing_of_the_agents_and_ends_with_its_last_reader() -> Resul
     agent.args(["--no-fork", "home/lock", BINARY, "agent"]);
     without_close_range(&mut agent);
     let agent = host.start(agent, "home/socket")?;
-    let reader = host.reader(&model)?;
+    let reader = tied_reader(&host, &[&model])?;
     let keeper = Command::new("pgrep").args(["-P", &agent.0.id().to_string()]).output()?.stdout;
     let program = format!("/proc/{}/exe", String::from_utf8(keeper)?.trim());
     drop(agent);
@@ -183,7 +214,7 @@ fn a_keeper_holds_nothing_of_the_agents_and_ends_with_its_last_reader() -> Resul
 
 const KILL_KEEPER: &str = "while pkill -x tie-keeper; do sleep 0.01; done";
 
-/// A container whose agent has tied a lease to a command that has closed its lock, and has then been killed.
+/// A container whose agent has served a command that has closed its lock, and has then been killed.
 /// The command runs `meanwhile` before it says that it has started.
 fn reader_in_a_container(host: &Host, model: &str, meanwhile: &str) -> Result<Background> {
     let script = r#""$0" agent &
@@ -232,9 +263,7 @@ fn a_lease_outlasts_such_a_move_although_its_keeper_was_killed() -> Result<()> {
     let model = host.publish("a", &[10])?;
     let _both = (reader_in_a_container(&host, &model, KILL_KEEPER)?, agent_in_a_container(&host)?);
     let answer = host.connect()?.ask("evict", &model)?;
-    chainload_abilities::known_bug("W12a", "evicted under its reader", || {
-        assert!(answer["event"] != "done", "evicted under its reader");
-    });
+    assert_eq!(answer["kind"], "in_use");
     Ok(())
 }
 

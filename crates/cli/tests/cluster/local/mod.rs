@@ -166,7 +166,7 @@ impl Host {
         Ok(succeeds(self.run(model, &format!("diff -r $0 store/{name} >&2 && echo $0")))?.into())
     }
 
-    /// A reader that has closed its lock, and so has only its process for a lease.
+    /// A command that has closed its copy of the lock.
     fn reader(&self, model: &str) -> Result<(Background, PathBuf)> {
         let script = "exec 100<&-; echo $0; exec sleep 600";
         let mut reader =

@@ -188,3 +188,17 @@ fn a_command_that_run_may_not_kill_keeps_its_lease() -> Result<()> {
     drop(input);
     wait_until("the lease ends", || !is_leased())
 }
+
+#[test]
+fn sigtstp_and_sigcont_to_a_plain_run_alone_reach_its_command() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let mut run = host.program(None, "env");
+    run.args(["--default-signal", BINARY, "run", &model, "--", "sh", "-c", "echo $$; read _"]);
+    let mut run = Background::start(run.process_group(0))?;
+    let both = [run.lines().next().unwrap(), run.0.id().to_string()];
+    kill_process(Pid::from_child(&run.0), Signal::TSTP)?;
+    wait_until("both stop", || both.iter().all(|pid| state(pid) == Some('T')))?;
+    kill_process(Pid::from_child(&run.0), Signal::CONT)?;
+    wait_until("both go on", || both.iter().all(|pid| state(pid) == Some('S')))
+}

@@ -6,6 +6,7 @@ use std::{
     fs::File,
     io,
     os::unix::process::CommandExt,
+    path::PathBuf,
     process::{self, Command},
     time::Instant,
 };
@@ -29,28 +30,32 @@ use rustix::{
 
 use super::{
     helper::Helper,
-    keeper,
+    inherited, keeper,
     witness::{Sent, Target, Witness},
 };
 use crate::signals;
 
-/// These suspend us along with the command, or the shell would never get its prompt back.
-const JOB_CONTROL: [signal::Signal; 3] = [signal::SIGTSTP, signal::SIGTTIN, signal::SIGTTOU];
+/// The kernel sends these to the whole group, and they suspend us along with the command.
+const JOB_CONTROL: [signal::Signal; 2] = [signal::SIGTTIN, signal::SIGTTOU];
 /// A terminal sends these to the whole process group, which needs no witness.
-const FROM_TERMINAL: [i32; 3] = [libc::SIGINT, libc::SIGQUIT, libc::SIGWINCH];
+const FROM_TERMINAL: [i32; 4] = [libc::SIGINT, libc::SIGQUIT, libc::SIGWINCH, libc::SIGTSTP];
 
 pub struct Child {
     pid: Pid,
     status: Option<WaitStatus>,
     signals: SignalFd,
     witness: Witness,
-    _keeper: Option<Helper>,
+    keeper: Option<Helper>,
+    /// The copies that the command and the helpers inherit.
+    leases: Vec<(PathBuf, File)>,
+    /// SIGTSTP has come, and no SIGCONT since.
+    is_told_to_suspend: bool,
     /// The first signal that asked for an end.
     told_to_end: Option<i32>,
 }
 
 impl Child {
-    /// For the main thread. The command is killed if we are, so it never runs on with nobody watching its load.
+    /// For the main thread. The command is killed if we are, so it never runs on with nobody watching its model.
     pub fn spawn(command: &mut Command) -> io::Result<Self> {
         let mut taken = SigSet::all();
         JOB_CONTROL.into_iter().for_each(|signal| taken.remove(signal));
@@ -84,7 +89,9 @@ impl Child {
             status: None,
             signals,
             witness,
-            _keeper: keeper,
+            keeper,
+            leases: inherited::close_all_but_leases(),
+            is_told_to_suspend: false,
             told_to_end: None,
         })
     }
@@ -95,9 +102,9 @@ impl Child {
     }
 
     /// Until a signal comes or a child ends. It passes on the signals, and reaps the children, adopted ones too.
-    pub fn wait(&mut self, deadline: Option<Instant>) {
-        let deadline = deadline.into_iter().chain(self.witness.deadline()).min();
-        let left = deadline.and_then(|it| it.saturating_duration_since(Instant::now()).try_into().ok());
+    pub fn wait(&mut self, deadline: Instant) {
+        let deadline = self.witness.deadline().map_or(deadline, |it| it.min(deadline));
+        let left = deadline.saturating_duration_since(Instant::now()).try_into().ok();
         let mut sources = vec![PollFd::new(&self.signals, PollFlags::IN)];
         sources.extend(self.witness.line().map(|line| PollFd::new(line, PollFlags::IN)));
         _ = poll(&mut sources, left.as_ref());
@@ -107,6 +114,8 @@ impl Child {
             while let Ok(Some(signal)) = self.signals.read_signal() {
                 let (number, sender) = (signal.ssi_signo as i32, signal.ssi_pid);
                 self.told_to_end = self.told_to_end.or(signals::asks_for_an_end(number).then_some(number));
+                self.is_told_to_suspend =
+                    number == libc::SIGTSTP || self.is_told_to_suspend && number != libc::SIGCONT;
                 if signal.ssi_code == libc::SI_KERNEL && FROM_TERMINAL.contains(&number) {
                     from_terminal.push((number, Target::Group));
                 } else if number != libc::SIGCHLD && sender != process::id() {
@@ -119,6 +128,9 @@ impl Child {
             match target {
                 Target::Us => self.signal(number),
                 Target::Group => self.signal_if_outside_our_group(number),
+            }
+            if number == libc::SIGTSTP && std::mem::take(&mut self.is_told_to_suspend) {
+                suspend_ourselves();
             }
         }
         while let Ok(Some((pid, status))) = wait(WaitOptions::NOHANG) {
@@ -142,11 +154,17 @@ impl Child {
         self.told_to_end.is_none() && self.has_succeeded()
     }
 
+    /// Ends the helpers, and leaves the leases with a keeper if anything that the command started still runs.
+    pub fn leave(self) {
+        drop((self.witness, self.keeper));
+        self.leases.first().inspect(|(path, _)| keeper::leave_if_needed(path));
+    }
+
     /// Ends this process as the command ended. But it is no success if what it left had to be stopped.
     pub fn exit_alike(self, has_stopped_others: bool) -> ! {
         let status = self.status.expect("the command has ended");
         let instead = self.told_to_end.filter(|_| has_stopped_others && self.has_succeeded());
-        drop(self);
+        self.leave();
         let Some(number) = status.terminating_signal().or(instead) else {
             process::exit(status.exit_status().unwrap_or(1))
         };
@@ -162,7 +180,7 @@ impl Child {
         process::exit(128 + number)
     }
 
-    fn has_succeeded(&self) -> bool {
+    pub fn has_succeeded(&self) -> bool {
         self.status.is_some_and(|status| status.exit_status() == Some(0))
     }
 
@@ -178,4 +196,10 @@ impl Child {
             _ => {}
         }
     }
+}
+
+/// Or the shell would never get its prompt back.
+fn suspend_ourselves() {
+    let only = SigSet::from(signal::SIGTSTP);
+    _ = (signal::raise(signal::SIGTSTP), only.thread_unblock(), only.thread_block());
 }

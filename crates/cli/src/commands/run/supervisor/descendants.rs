@@ -51,8 +51,7 @@ impl Descendants {
     }
 
     fn list(&self) -> io::Result<Vec<Process>> {
-        if waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_err()
-        {
+        if !have_children() {
             return Ok(Vec::new());
         }
         let us = pid_in(&fs::read_link("/proc/self")?).ok_or(io::ErrorKind::NotFound)?;
@@ -71,6 +70,11 @@ impl Descendants {
         }
         Ok(found)
     }
+}
+
+/// Whatever the command has left is among them, or beneath one.
+pub fn have_children() -> bool {
+    waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok()
 }
 
 /// A process's folder, the process, and its parent's pid.

@@ -1,11 +1,12 @@
-//! While weights are still arriving, `run --early` stays as its command's parent, to end it if they never come.
-//! Any `run` stays, to hold the leases, if the agent cannot see the command's process.
+//! `run` stays as its command's parent. It holds the leases, and ends the command if its weights never come, or its
+//! files prove spoilt.
 //!
 //! It takes one thread, one more for each version until that is whole, and two idle [`helper`] processes.
 
 mod child;
 mod descendants;
 pub mod helper;
+pub mod inherited;
 mod keeper;
 mod title;
 mod witness;
@@ -18,11 +19,11 @@ use std::{
 };
 
 use anyhow::Context;
-use chainload_client::Arriving;
+use chainload_client::{Arriving, BETWEEN_CHECKS};
 use rustix::process::Signal;
 
 use self::{child::Child, descendants::Descendants};
-use super::{CannotStart, detail, explain};
+use super::{CannotStart, detail, explain, held::Held};
 use crate::{exit, output, progress::Meter};
 
 /// Between SIGTERM and SIGKILL.
@@ -35,7 +36,12 @@ const LATE_NEWS: Duration = Duration::from_millis(250);
 const FOR_THE_LOG: Duration = Duration::from_millis(250);
 
 /// Returns only if the command cannot be started.
-pub fn supervise(mut command: Command, versions: Vec<Arriving>, timeout: Option<Duration>) -> anyhow::Error {
+pub fn supervise(
+    mut command: Command,
+    held: &Held,
+    versions: Vec<Arriving>,
+    timeout: Option<Duration>,
+) -> anyhow::Error {
     let descendants = Descendants::from_now_on();
     let mut child = match Child::spawn(&mut command) {
         Ok(child) => child,
@@ -62,12 +68,17 @@ pub fn supervise(mut command: Command, versions: Vec<Arriving>, timeout: Option<
         let wait = if child.has_ended() { LATE_NEWS } else { Duration::ZERO };
         let news = failures.recv_timeout(wait);
         let is_arriving = matches!(news, Err(RecvTimeoutError::Timeout));
-        if let Ok(error) = news {
-            let error = error.context("stopping the command, because its model cannot be had");
+        let is_success = !is_arriving && child.has_succeeded();
+        let failure = match news {
+            Ok(error) => Err(error.context("stopping the command, because its model cannot be had")),
+            Err(_) if is_success => held.look_last().context("the command may have read a wrong model"),
+            Err(_) => held.check().context("stopping the command, because its model has changed"),
+        };
+        if let Err(error) = failure {
             let report = || output::can_note_within(FOR_THE_LOG).then(|| exit::report(&error));
             let reported = report();
             stop(&mut child, &descendants);
-            drop(child);
+            child.leave();
             process::exit(reported.or_else(report).unwrap_or_else(|| exit::code(&error)).into());
         }
         if child.has_ended() {
@@ -80,7 +91,7 @@ pub fn supervise(mut command: Command, versions: Vec<Arriving>, timeout: Option<
                 child.exit_alike(has_left_others);
             }
         }
-        child.wait(None);
+        child.wait(Instant::now() + BETWEEN_CHECKS);
     }
 }
 
@@ -104,12 +115,12 @@ fn stop(child: &mut Child, descendants: &Descendants) {
     signal_all(child, Signal::TERM);
     let kill_at = Instant::now() + GRACE;
     while remain(child) && Instant::now() < kill_at {
-        child.wait(Some(kill_at));
+        child.wait(kill_at);
     }
     let leave_at = Instant::now() + AFTER_KILL;
     while remain(child) && Instant::now() < leave_at {
         // Again and again, for those that were being born meanwhile.
         signal_all(child, Signal::KILL);
-        child.wait(Some(Instant::now() + AFTER_KILL / 20));
+        child.wait(Instant::now() + AFTER_KILL / 20);
     }
 }

@@ -7,20 +7,19 @@ use std::{
     time::{Duration, Instant},
 };
 
-use nix::{
-    libc,
-    sys::{
-        signal::{SigSet, Signal, killpg},
-        signalfd::{SfdFlags, SignalFd},
-    },
-    unistd::{Pid, getpgid},
+use nix::sys::{
+    signal::SigSet,
+    signalfd::{SfdFlags, SignalFd},
 };
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::retry_on_intr,
 };
 
-use super::helper::{ECHO, Helper, Line, can_be_disguised};
+use super::{
+    helper::{ECHO, Helper, Line, can_be_disguised},
+    inherited,
+};
 
 pub const NAME: &str = "signal-witness";
 /// systemd and its like signal each process in turn. Whichever of us hears first waits this long for the other.
@@ -113,24 +112,17 @@ impl Witness {
 }
 
 pub fn serve(line: Line) -> io::Result<()> {
+    drop(inherited::close_all_but_leases());
+    chainload_cache::drop_mark();
     let signals = SignalFd::with_flags(&SigSet::all(), SfdFlags::SFD_NONBLOCK)?;
-    let mut command = None;
     loop {
         let mut sources = [PollFd::new(&line, PollFlags::IN), PollFd::new(&signals, PollFlags::IN)];
         retry_on_intr(|| poll(&mut sources, None))?;
         let question = (!sources[0].revents().is_empty()).then(|| line.receive()).transpose()?;
         while let Some(signal) = signals.read_signal()? {
-            // Ctrl-Z stops `run`, which so cannot pass it on to a command that has a group of its own.
-            if let Some(command) = command
-                && signal.ssi_signo == libc::SIGTSTP as u32
-                && getpgid(Some(command)) == Ok(command)
-            {
-                _ = killpg(command, Signal::SIGTSTP);
-            }
             line.send(signal.ssi_signo, signal.ssi_pid)?;
         }
         if let Some((_, number)) = question {
-            command = command.or(Some(Pid::from_raw(number as i32)));
             line.send(ECHO, number)?;
         }
     }
