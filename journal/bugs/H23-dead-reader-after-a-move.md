@@ -1,5 +1,7 @@
 # H23. A dead reader held its model for ever once the agent moved into a PID namespace
-Status: partly fixed
+Status: fixed
+
+**Closed in 0.3.0.** `run` [always stays](../staying-run.md) and makes no tie, which `a_lease_of_runs_needs_nothing_of_the_agents_to_hold_and_end_through_such_a_move` tests. Another client's tie that nobody can judge still holds until it is deleted, as the protocol's page says. The rest of this file is of 0.2.0.
 
 **How it showed.** `evict` refused, and a load that needed the room never started, for a reader that had ended before the move.
 

@@ -1,5 +1,7 @@
 # W11f. Under `run`, a daemon that closes its descriptors had no lease
-Status: partly fixed
+Status: fixed
+
+**Closed in 0.3.0.** `run`'s own keeper holds the lock while any process has the mark and may load, whatever its user ([the design](../staying-run.md)). `a_daemon_that_changes_its_user_keeps_the_lease_even_out_of_the_agents_sight` tests it. A daemon that resets `ulimit -x` gives up its lease, as the manual says. The rest of this file is of 0.2.0.
 
 **How it showed.** The command forked and exited, and its child closed every descriptor. The model could then be evicted. Files that are already open or mapped keep their bytes.
 

@@ -1,6 +1,8 @@
 # W11h. After a rollback, a running command that had closed its descriptors lost its lease
 Status: fixed
 
+**Retired in 0.3.0,** which cannot be rolled back to a build before 0.2.0. A tie has one name again, and the test has gone.
+
 **How it showed.** In the review of [W11f](W11f-daemon-under-run-drops-its-lease.md). The agent was replaced by 0.1.0 under such a command, and `evict` removed its model.
 
 **Cause.** That fix put the mark at the end of the tie's name. An earlier build ignores a name that it cannot read.

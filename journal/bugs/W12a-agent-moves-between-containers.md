@@ -1,5 +1,7 @@
 # W12a. A command that has closed its lock loses its lease if the agent moves to a container that cannot see it
-Status: partly fixed
+Status: fixed
+
+**Closed in 0.3.0.** `run` [always stays](../staying-run.md) and holds the lock, so it needs no tie. A client of the socket that asks for a tie and then closes its lock still needs `tie-keeper` for such a move, as the protocol's page says. The rest of this file is of 0.2.0.
 
 **How it showed.** An agent in the reader's container tied the lease, and was killed. The next, in another container, evicted the model
 under the command. Files that it has open or mapped keep their bytes, but it can open no more. The Helm chart's agent sees the whole machine, and is not affected.
