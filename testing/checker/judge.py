@@ -307,9 +307,7 @@ def run_is_transparent(history):
             if "last" in load and not was_stopped(load) and ended["code"] != asked["code"]:
                 yield f"{name(load)}: the command's exit code was not run's own"
             if started := load.get("started"):
-                # Only `run --early` may stay as the parent.
-                run = [started["pid"], *[started["parent"]] * (asked["style"] == "early")]
-                if ended["pid"] not in run or started["group"] != ended["pid"]:
+                if started["parent"] != ended["pid"] or started["group"] != ended["pid"]:
                     yield f"{name(load)}: the command's process or group was not run's own"
             if ("started" not in load or was_stopped(load)) and not ended["stderr"].strip():
                 yield f"{name(load)}: failed without saying why"

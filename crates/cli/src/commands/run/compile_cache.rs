@@ -71,7 +71,7 @@ impl CompileCache {
         let options = LoadOptions { no_wait: true, ..LoadOptions::default() };
         _ = signals::spawn_deaf(move || {
             let exact = client.resolve_retrying(&cache, None, |_| {});
-            sender.send(exact.and_then(|it| client.load(&it, &options, |_| {}).map(|lease| (it, lease))))
+            _ = sender.send(exact.and_then(|it| client.load(&it, &options, |_| {}).map(|lease| (it, lease))))
         });
         self.load = Some(Pending { outcome, _wanted });
     }
