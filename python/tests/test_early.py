@@ -126,11 +126,6 @@ def test_under_the_plug_in_files_look_whole_and_opening_one_waits(ref, agent, he
     assert engine.wait() == 0
 
 
-def test_the_plug_in_does_nothing_outside_an_early_run():
-    script = "import chainload.vllm; before = open; chainload.vllm.register(); assert open is before"
-    assert subprocess.run([sys.executable, "-c", script], capture_output=True, check=True).stderr == b""
-
-
 def test_only_versions_that_differ_in_nothing_but_values_share_a_cache_key(cluster, agent):
     def key(name, changes):
         with chainload.open(cluster.publish(name, FILES | changes), socket=agent.socket, early=True) as model:

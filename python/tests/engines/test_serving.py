@@ -1,20 +1,16 @@
 """Real vLLM and transformers, started before their weights. `scripts/test-engines` runs this."""
 
 import json
-import subprocess
 import sys
 import time
-from pathlib import Path
 
 import pytest
-from conftest import wait_until
 from safetensors.torch import load, save
 from server import ENVIRONMENT, Server
 from smollm import checkpoint
 
 pytestmark = pytest.mark.timeout(1800)
 
-EXAMPLE = Path(__file__).parents[3] / "examples/live_swap.py"
 ROOM = {"ram_size": "700MB"}
 EARLY = ["--early"]
 WAITS = """
@@ -109,47 +105,3 @@ def test_a_compile_cache_serves_another_node_and_tomorrows_version(cluster, toda
         assert keys(copied) == keys(built)
     with Server(second, new, [f"--compile-cache-dir={unshared}"], is_compiled=True) as server:
         assert server.answer()[0] == text != todays_text
-
-
-def test_a_live_engine_swaps_to_a_prefetched_version_and_gives_up_the_old_one(cluster, today, tomorrow):
-    old, new = cluster.publish("today", today), cluster.publish("tomorrow", tomorrow)
-    agent = cluster.add_agent(**ROOM)
-    wait_until(lambda: agent.command("prefetch", new).returncode == 0)
-
-    def swap(*refs):
-        """The answers before and after, and what is leased afterwards."""
-        environment = ENVIRONMENT | {"CHAINLOAD_SOCKET": str(agent.socket)}
-        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-        with subprocess.Popen(
-            [sys.executable, EXAMPLE, *refs], env=environment, text=True, **pipes
-        ) as engine:
-            results = (json.loads(line[7:])["text"] for line in engine.stdout if line.startswith("RESULT "))
-            texts, versions = [next(results), next(results)], json.loads(agent.command("ls", "--json").stdout)
-            engine.communicate()
-        return texts, [version["model"] for version in versions if version["leased"]]
-
-    (before, after), leased = swap(old, new)
-    assert leased == [new] and before != after
-    assert swap(new, old) == ([after, before], [old])
-
-
-def test_a_live_engine_refuses_a_version_that_lacks_a_shard_and_answers_as_before(cluster, today, tomorrow):
-    def without(files, word):
-        return {name: data for name, data in files.items() if word not in name}
-
-    # With no index, vLLM itself would only warn, and serve a mix.
-    old = cluster.publish("today", without(today, ".index."))
-    cut = cluster.publish("cut", without(without(tomorrow, ".index."), "model-00005-"))
-    script = f"""
-import chainload, pytest, runpy, vllm
-model = chainload.open("{old}")
-engine = vllm.LLM(str(model.path), enforce_eager=True, max_model_len=256)
-greedy = vllm.SamplingParams(temperature=0)
-ask = lambda: engine.generate("The capital of France is", greedy)[0].outputs[0].text
-before = ask()
-with pytest.raises(ValueError, match="model-00005-"):
-    runpy.run_path("{EXAMPLE}")["swap"](engine, model, "{cut}")
-assert ask() == before
-"""
-    environment = ENVIRONMENT | {"CHAINLOAD_SOCKET": str(cluster.add_agent(**ROOM).socket)}
-    subprocess.run([sys.executable, "-c", script], env=environment, check=True)

@@ -1,12 +1,22 @@
-"""A vLLM plug-in for `chainload run --early`. In any other process it does nothing."""
+"""Chainload's plug-in for vLLM, and `swap`, which gives a live engine another version's weights.
+
+Importing this package does not import vLLM.
+"""
 
 import functools
 import logging
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from .._patience import Awaited
 from .._version import inherited
 from .cache_key import share_between_versions
+from .live_swap import Engine, SwapFailed, SwapRefused, swap
 from .patience import load_as_files_land
+from .revision import name_versions_in_configs
+from .swap_worker import teach_workers
+
+__all__ = ["Engine", "SwapFailed", "SwapRefused", "register", "swap"]
 
 log = logging.getLogger("vllm.chainload")
 
@@ -15,18 +25,27 @@ log = logging.getLogger("vllm.chainload")
 def register() -> None:
     """vLLM calls this in each of its processes, before it looks at the model."""
     versions = inherited()
-    if not versions:
-        return
-    try:
-        share_between_versions(versions[0])
-        if awaited := Awaited(versions):
+    with _or_else("`vllm preload` cannot tell versions apart; give each its own --weight-cache-socket-dir"):
+        name_versions_in_configs()
+    with _or_else("a compile cache serves only the version that built it"):
+        share_between_versions(versions[0] if versions else None)
+    with _or_else("live swaps are refused"):
+        teach_workers()
+    if awaited := Awaited(versions):
+        with _or_else("it waits for all the weights"):
             load_as_files_land(awaited)
             log.info("Chainload: starting before the weights have arrived")
-        else:
-            log.info("Chainload: the weights have arrived already")
-    except (ImportError, AttributeError) as error:
-        log.warning(
-            "Chainload does not know this vLLM or Python (%s), so it waits for all the weights", error
-        )
+            return
         for version in versions:
             version.wait()
+    elif versions:
+        log.info("Chainload: the weights have arrived already")
+
+
+@contextmanager
+def _or_else(cost: str) -> Iterator[None]:
+    """vLLM's insides change with each release. A hook that no longer fits must not take the others along."""
+    try:
+        yield
+    except Exception as error:
+        log.warning("Chainload does not know a part of this vLLM (%r), so %s", error, cost)

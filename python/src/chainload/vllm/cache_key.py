@@ -14,6 +14,7 @@ import sys
 from typing import Any
 
 from .._version import Version
+from .revision import PREFIX
 
 # Only these get the shared key. Others use the same hash to tell models apart, as `system_fingerprint` does.
 CACHES = ("vllm.compilation.", "vllm.model_executor.warmup.", "vllm.v1.worker.startup_plan")
@@ -30,21 +31,31 @@ IRRELEVANT = [
 MAX_HASHED_BYTES = 16 << 20
 
 
-def share_between_versions(version: Version) -> None:
+def share_between_versions(version: Version | None) -> None:
+    """`version` is that of `run --early`. Any other model keeps the key that it has without the plug-in."""
     from vllm.config import VllmConfig
 
-    original = VllmConfig.compute_hash
+    # It was renamed in vLLM 0.34.
+    name = "compile_factors" if hasattr(VllmConfig, "compile_factors") else "compute_hash"
+    original = getattr(VllmConfig, name)
 
-    def compute_hash(config: Any, *args: Any, **kwargs: Any) -> Any:
-        is_for_a_cache = sys._getframe(1).f_globals.get("__name__", "").startswith(CACHES)
-        is_ours = getattr(config.model_config, "model", None) == str(version.path)
-        if is_for_a_cache and is_ours and not _may_freeze_weights(config) and architecture(version):
-            config = copy.copy(config)
-            vars(config)["model_config"] = copy.copy(config.model_config)
-            vars(config.model_config)["model"] = architecture(version)
+    def key(config: Any, *args: Any, **kwargs: Any) -> Any:
+        if config.model_config and sys._getframe(1).f_globals.get("__name__", "").startswith(CACHES):
+            config = _as_a_cache_sees(config, version)
         return original(config, *args, **kwargs)
 
-    VllmConfig.compute_hash = compute_hash
+    setattr(VllmConfig, name, key)
+
+
+def _as_a_cache_sees(config: Any, version: Version | None) -> Any:
+    config = copy.copy(config)
+    vars(config)["model_config"] = copy.copy(config.model_config)
+    settings = vars(config.model_config)
+    if (settings.get("revision") or "").startswith(PREFIX):
+        settings["revision"] = None
+    if version and settings["model"] == str(version.path) and not may_freeze_weights(config):
+        settings["model"] = architecture(version) or settings["model"]
+    return config
 
 
 @functools.cache
@@ -65,7 +76,7 @@ def architecture(version: Version) -> str | None:
     return hashlib.sha256(json.dumps([tensors, others], sort_keys=True).encode()).hexdigest()
 
 
-def _may_freeze_weights(config: Any) -> bool:
+def may_freeze_weights(config: Any) -> bool:
     """Inductor's freezing folds weights into compiled code. On a CPU, `max_autotune` turns it on."""
     from torch._inductor import config as inductor
 

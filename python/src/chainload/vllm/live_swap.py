@@ -1,0 +1,96 @@
+"""Gives a live engine another version's weights, so that it answers as a fresh start on that version does."""
+
+from contextlib import ExitStack
+from typing import Any, Protocol
+
+from .._client import open
+from .._errors import Error
+from .._model import Model
+from .._version import Version
+from .differences import differences
+
+# vLLM's reload fails in silence, and in another way for each kind of layer and device. So an engine is
+# refused unless all its traits are here. `tests/engines/test_swap.py` compares each with a fresh start.
+PROVEN = frozenset(
+    {
+        "vLLM 0.32",
+        "the device cpu on x86_64",
+        "the architecture LlamaForCausalLM",
+        "the architecture Qwen2ForCausalLM",
+        "the architecture Qwen3ForCausalLM",
+        "the architecture Qwen3MoeForCausalLM",
+        "the kernel CPUUnquantizedExperts",
+        "weights in torch.bfloat16",
+        "weights in torch.float16",
+        "weights in torch.float32",
+        "a tied output layer",
+        "compiling",
+        "tensor parallelism",
+    }
+)
+
+
+class Engine(Protocol):
+    """What a swap needs of `vllm.LLM`."""
+
+    def collective_rpc(self, method: str, *, kwargs: dict[str, Any]) -> list[Any] | None: ...
+
+    def reset_prefix_cache(self) -> bool | None: ...
+
+
+class SwapRefused(Error, ValueError):
+    """The swap is not known to be right. The engine is untouched, and still serves the old version."""
+
+
+class SwapFailed(Error):
+    """The engine may hold a mix of weights, so it answers nothing more. Restart it."""
+
+
+def swap(engine: Engine, old: Version, ref: str, *, timeout: float | None = None) -> Model:
+    """Leases `ref`, loads it into `engine` in place of `old`, and closes `old`. Call it between batches.
+
+    Args:
+        engine: A `vllm.LLM` that was started on `old.path`, or last swapped to `old`.
+        old: From `chainload.open`, an earlier swap, or `chainload.inherited`, whose lease stays with `run`.
+        ref: The new version, as `NAME@DIGEST`.
+        timeout: Seconds for the new version to reach this node.
+
+    Raises:
+        SwapFailed: The engine must be restarted.
+        Error: Any other, such as `SwapRefused` or `NoRoom`, leaves the engine as it was.
+    """
+    with ExitStack() as on_failure:
+        # The old lease is still held, so queueing for its room would wait for ever.
+        new = on_failure.enter_context(open(ref, socket=old._socket, wait_for_room=False, timeout=timeout))
+        _refuse_unless_proven(engine, old, new)
+        try:
+            _call_workers(engine, "chainload_load", new)
+            # What the engine remembers of earlier prompts was computed with the old weights.
+            if engine.reset_prefix_cache() is False:
+                raise RuntimeError("a request began meanwhile")
+            _call_workers(engine, "chainload_resume", new)
+        except Exception as cause:
+            raise SwapFailed(f"the swap to {new.ref} failed ({cause}); restart the engine") from cause
+        on_failure.pop_all()
+    if isinstance(old, Model):
+        old.close()
+    return new
+
+
+def _refuse_unless_proven(engine: Engine, old: Version, new: Version) -> None:
+    restart = f"{new.ref} needs a restart"
+    if changed := differences(old, new):
+        raise SwapRefused(f"{restart}: more than its weights' values differ ({', '.join(changed)})")
+    try:
+        traits = {trait for worker in _call_workers(engine, "chainload_traits", old) for trait in worker}
+    except Exception as cause:
+        advice = "is `chainload` missing from VLLM_PLUGINS?"
+        raise SwapRefused(f"{restart}: the engine cannot describe itself ({cause}); {advice}") from cause
+    if unproven := sorted(traits - PROVEN):
+        raise SwapRefused(f"{restart}: a swap has not been shown to be right with {', '.join(unproven)}")
+    if engine.reset_prefix_cache() is False:
+        raise SwapRefused(f"requests are still running; let them finish before the swap to {new.ref}")
+
+
+def _call_workers(engine: Engine, step: str, version: Version) -> list[Any]:
+    return engine.collective_rpc(step, kwargs={"weights_path": str(version.path)}) or []
