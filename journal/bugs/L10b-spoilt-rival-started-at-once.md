@@ -1,6 +1,8 @@
 # L10b. A spoilt rollout ended a good one that had started at the same moment
 Status: fixed
 
+[The redesign of rollouts](../rollouts.md) has since deleted the mechanism below, and the tests that were only of that.
+
 **How it showed.** Two agents started a sound and a spoilt version at once. Whenever the spoilt one wrote second, the sound one was gone, and the one before both went on.
 **Cause.** A start put on hold the rollouts that it had listed, before its checks and its turn. Any that had come since were deleted.
 **Fix.** Such a start writes nothing, lists again, and tries again.

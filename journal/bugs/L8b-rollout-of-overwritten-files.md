@@ -1,6 +1,8 @@
 # L8b. A rollout of a version whose files were overwritten replaced the good one
 Status: fixed
 
+[The redesign of rollouts](../rollouts.md) has since deleted the mechanism below, and the tests that were only of that.
+
 **How it showed.** Files were overwritten with others of the same size after `publish`. The rollout started, and ended the one before it.
 **Cause.** Only reading the whole version shows that it cannot be staged, and the old rollout was deleted before that.
 **Fix.** The new rollout names those that it replaces. They stay in the registry, on hold: nobody stages or lists them. A target that finds the new one's

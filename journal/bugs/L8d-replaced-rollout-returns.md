@@ -1,6 +1,8 @@
 # L8d. A replaced rollout came back, though the version that replaced it was sound
 Status: fixed
 
+[The redesign of rollouts](../rollouts.md) has since deleted the mechanism below, and the tests that were only of that.
+
 **How it showed.** In three ways, while no target had yet staged the new version. A node too small for it took the old rollout up again, and `--cancel` of
 the new one then left the old one for good. A new rollout with a short `--lifetime` expired, and the old one returned everywhere. And a node that
 went back staged the old version a second time, after it had been evicted. No release had this.

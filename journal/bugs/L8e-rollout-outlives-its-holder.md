@@ -1,6 +1,8 @@
 # L8e. A rollout on hold came back after the one that had replaced it was itself replaced
 Status: fixed
 
+[The redesign of rollouts](../rollouts.md) has since deleted the mechanism below, and the tests that were only of that.
+
 **How it showed.** Three rollouts followed each other before any target staged one, with lifetimes of 1, 24 and 2 hours. The third was spoilt, and the first returned,
 though the second had been sound. No release had this.
 **Cause.** By [L8d](L8d-replaced-rollout-returns.md), the third ended the second at once, but kept the first on hold.

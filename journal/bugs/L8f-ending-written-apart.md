@@ -1,6 +1,8 @@
 # L8f. A start that failed had replaced a rollout, which then came back
 Status: fixed
 
+[The redesign of rollouts](../rollouts.md) has since deleted the mechanism below, and the tests that were only of that.
+
 **How it showed.** etcd stopped answering between a short rollout and its [ending](L8b-rollout-of-overwritten-files.md). `prefetch` exited with 1, but the new rollout was in force, and nothing kept the old one from returning after it. No release had this.
 **Cause.** They were two starts. By reading, a late second one could also end a good rollout after the spoilt one had been cancelled.
 **Fix.** They are one transaction, and count together towards the 1 MiB.

@@ -1,6 +1,8 @@
 # L8g. A good rollout was lost, or undid an eviction, because an ending was deleted too late
 Status: fixed
 
+[The redesign of rollouts](../rollouts.md) has since deleted the mechanism below, and the tests that were only of that.
+
 **How it showed.** A spoilt version with a short `--lifetime` exited with 65, and `status` listed the earlier rollout again. The only target was killed, and the earlier rollout ended with the spoilt one.
 With a lifetime of 3 s and no kill, it ended for a few seconds, and was then staged again where it had been evicted. Both in etcd and in a directory. No release had this.
 **Cause.** A target waits up to 7 s before it deletes the [ending](L8b-rollout-of-overwritten-files.md). And it forgot a rollout as soon as that was over, though it was still recorded.

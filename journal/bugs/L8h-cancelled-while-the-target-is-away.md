@@ -1,6 +1,8 @@
 # L8h. Cancelling a spoilt rollout ended the good one too, if whoever had found it spoilt was away
 Status: fixed
 
+[The redesign of rollouts](../rollouts.md) has since deleted the mechanism below, and the tests that were only of that.
+
 **How it showed.** `prefetch` exited with 65, and `status` listed the earlier rollout again. The only target was paused or killed. `--cancel` of the spoilt version then exited with 0,
 and both were gone. Both in etcd and in a directory. No release had this.
 **Cause.** `--cancel` asked the targets whether the version was spoilt, and took silence for no.

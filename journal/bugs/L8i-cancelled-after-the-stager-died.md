@@ -1,5 +1,7 @@
 # L8i. A replaced rollout goes on, if its replacement was found spoilt and whoever then staged it dies at once
-Status: partly fixed
+Status: fixed
+
+**Closed** by [the redesign of rollouts](../rollouts.md). A replacement writes over the one key, so there is nothing left to come back. The rest of this file is from before that.
 
 **How it showed.** One target found a version spoilt. Its files were mended, and another target staged it and was killed before it had deleted the earlier rollout. `--cancel` of the new one left the earlier one in force,
 against promise 37, even if `status` had said "staged". So did the new one's expiry. No release had this.

@@ -1,6 +1,8 @@
 # L8j. After a spoilt replacement, the earlier rollout went on only for nodes that found it spoilt themselves
 Status: fixed
 
+[The redesign of rollouts](../rollouts.md) has since deleted the mechanism below, and the tests that were only of that.
+
 **How it showed.** `prefetch` exited with 65, and `status` listed the earlier rollout again. A node that joined never staged that, if the spoilt version had been withdrawn, was too large for it, or had to wait for a server's room.
 **Found by.** A tester of the operator's tools, on real processes.
 **Cause.** A target asked only its own staging, and `status` only the nodes that answered. The lasting record, [a replacement with no ending](L8h-cancelled-while-the-target-is-away.md), was heeded only by `--cancel`.

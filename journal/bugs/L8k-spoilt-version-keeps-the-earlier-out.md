@@ -1,6 +1,8 @@
 # L8k. A spoilt replacement left a node without the earlier version, though that rollout went on
 Status: fixed
 
+[The redesign of rollouts](../rollouts.md) has since deleted the mechanism below, and the tests that were only of that.
+
 **How it showed.** A spoilt version waited for a server's room. When the server ended, it evicted the earlier version and failed, and the node had neither.
 And a node that joined never began the earlier one while storage answered 503 for the spoilt version's files.
 **Found by.** A tester of the fix to [L8j](L8j-earlier-rollout-goes-on-only-for-finders.md), on real processes.

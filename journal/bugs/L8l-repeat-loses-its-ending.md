@@ -1,6 +1,8 @@
 # L8l. With `--registry-dir`, the repeat of a mended version could lose its ending
 Status: fixed
 
+[The redesign of rollouts](../rollouts.md) has since deleted the mechanism below, and the tests that were only of that.
+
 **How it showed.** A spoilt version was mended and started again. In 8 of 230 tries, the rollout that it replaced was listed again, and outlived `--cancel`.
 **Found by.** A tester of the fix to [L8j](L8j-earlier-rollout-goes-on-only-for-finders.md), on real processes.
 **Cause.** A start in a directory adds its files before it removes those that they replace. A target that looked in between saw the rollout that it had found spoilt beside

@@ -1,6 +1,8 @@
 # L8m. A repeat of a spoilt version can still leave a node with neither version
 Status: fixed
 
+[The redesign of rollouts](../rollouts.md) has since deleted the mechanism below, and the tests that were only of that.
+
 **How it showed.** With `--registry-dir`, a spoilt version had evicted the earlier one on a node, was started again, and was then cancelled. The earlier rollout was in force,
 but that node never staged it again, and `status` said "evicted since". 3 of 3 runs with the starting agent's syncs delayed by 0.7 s, and probably 1 of about 14 without. With etcd, 0 of 3.
 **Found by.** A tester of [L8k](L8k-spoilt-version-keeps-the-earlier-out.md), on real processes.

@@ -1,6 +1,8 @@
 # L8n. After a repeat of a spoilt version, an operator's `evict` of the earlier one does not stand
 Status: fixed
 
+[The redesign of rollouts](../rollouts.md) has since deleted the mechanism below, and the tests that were only of that.
+
 **How it showed.** A spoilt version had evicted the earlier one on a node, and was started again. `evict --fleet` of the earlier one exited with 0. Once the spoilt one was cancelled,
 the node staged the earlier one again, in 5 of 6 runs. Without the repeat it stayed away.
 **Found by.** A tester of [L8k](L8k-spoilt-version-keeps-the-earlier-out.md), on real processes. It is a regression of that fix's second part.

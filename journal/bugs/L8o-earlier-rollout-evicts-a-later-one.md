@@ -1,5 +1,7 @@
 # L8o. A restart staged an earlier rollout again, which evicted the version of a later one
-Status: partly fixed
+Status: fixed
+
+**Closed** by [the redesign of rollouts](../rollouts.md). The cache is told the order of the plan, and neither an earlier rollout nor its backup to disk may evict a later one. A rollout with no number is the earliest. That also ends what was left of L8s, since nobody is blamed. The rest of this file is from before that.
 
 **How it showed.** A tier had room for one version. The earlier rollout had other targets, or another tier, so the later one did not replace it. After a restart the node fetched the earlier version,
 evicted the one that `prefetch` had confirmed, and never fetched that again.

@@ -1,5 +1,7 @@
 # L8q. An earlier rollout that cannot be fetched keeps a later one from its room
-Status: open
+Status: fixed
+
+**Closed** by [the redesign of rollouts](../rollouts.md). The plan drops an earlier rollout that does not fit, and where a lease is what makes the room short, the later prefetch preempts it. The rest of this file is from before that.
 
 **How it showed.** Memory held one version, and two rollouts with different targets were live. Storage answered 503 for the earlier one's files, which no peer held. On a node that joined, that one took the room, and the later one still waited after 75 s (12 of 12 runs).
 It came within 15 s once the earlier one was cancelled, or storage mended. A `run` of the later version succeeds, but the earlier one evicts it again afterwards.

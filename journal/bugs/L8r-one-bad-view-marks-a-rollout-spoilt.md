@@ -1,5 +1,7 @@
 # L8r. One target's bad view of storage marks a sound rollout spoilt
-Status: open
+Status: fixed
+
+**Closed** by [the redesign of rollouts](../rollouts.md). A failure is only its own node's, and is written nowhere. The rest of this file is from before that.
 
 **How it showed.** Storage gave one target 403, and the node that could have helped was out of reach ([P9d](P9d-helper-out-of-the-planners-reach.md)). `prefetch` exited with 65, the target staged the replaced version again, and that rollout outlived a cancel of the new one (4 of 4 runs).
 A healthy second target, whose storage hung for a minute, gave the new version up after 30 s, and did not try again (3 of 3).

@@ -1,6 +1,8 @@
 # L8s. A rollout that was only waiting was blamed for a reader's eviction, and lost its room just after it was staged
 Status: fixed
 
+[The redesign of rollouts](../rollouts.md) has since deleted the mechanism below, and the tests that were only of that.
+
 **How it showed.** A large rollout waited for a lease. A later, small one of another model passed it and was staged, and a reader then evicted that. Once the large one was staged, the small one was staged again, and evicted it.
 The checker's `rollouts` failed on this, on three seeds of three.
 

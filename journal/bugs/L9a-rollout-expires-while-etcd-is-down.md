@@ -1,6 +1,8 @@
 # L9a. A rollout whose time ran out while etcd was down lived a second time
 Status: fixed
 
+[The redesign of rollouts](../rollouts.md) has since deleted the mechanism below, and the tests that were only of that.
+
 **How it showed.** By reading, and then in the test.
 **Cause.** etcd starts every lease afresh when it restarts, and the starting agent tried only once to end the rollout.
 **Fix.** It tries every 5 s, until etcd has answered.

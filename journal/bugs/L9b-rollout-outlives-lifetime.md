@@ -1,5 +1,7 @@
 # L9b. A rollout outlives `--lifetime` if etcd restarts, and all who counted its time do too
-Status: partly fixed
+Status: fixed
+
+**Closed** by [the redesign of rollouts](../rollouts.md). Not mended, but made the stated meaning: `--lifetime` is "at least", and nobody counts beside etcd. The rest of this file is from before that.
 
 **How it showed.** After a restart of etcd, the rollout's lease had its whole lifetime left.
 **Cause.** etcd 3.4 starts every lease afresh when it restarts or elects a leader. Only the starting agent kept the true time, in memory.

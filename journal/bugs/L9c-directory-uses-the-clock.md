@@ -1,5 +1,7 @@
 # L9c. With `--registry-dir`, a rollout's life depends on the machine's clock
-Status: partly fixed
+Status: fixed
+
+**Closed** by [the redesign of rollouts](../rollouts.md). `--lifetime` is now "at least". A rollout ends only once the date and the time since boot both say so, so a wrong clock can only lengthen it. Expired files are deleted, so a reboot revives only one that expired while no agent ran. The rest of this file is from before that.
 
 **How it showed.** The clock jumped two days ahead, and the rollout was gone.
 **Cause.** A directory has no leases, so the rollout held only the time of day at which it ends.

@@ -1,6 +1,8 @@
 # L9d. An agent ended a live rollout by a clock that only had the name of the starter's
 Status: fixed
 
+[The redesign of rollouts](../rollouts.md) has since deleted the mechanism below, and the tests that were only of that.
+
 **How it showed.** An agent in a time namespace started a rollout in a directory, and stopped. For the next, in a new namespace that was two days ahead,
 the rollout was over. A copy of a running virtual machine is in the same position: it has the same boot id, and another time since boot.
 **Cause.** The fix to L9b named the clock by the boot id and the namespace's inode number, which the kernel uses again.

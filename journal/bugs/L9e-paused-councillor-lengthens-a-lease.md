@@ -1,6 +1,8 @@
 # L9e. A councillor that had been paused lengthened a rollout
 Status: fixed
 
+[The redesign of rollouts](../rollouts.md) has since deleted the mechanism below, and the tests that were only of that.
+
 **How it showed.** The council was paused for 35 s, and later restarted. A rollout of 90 s lived 116 s, though etcd ran throughout. No release had this.
 **Cause.** The shortening of [L9b](L9b-rollout-outlives-lifetime.md) took off the time that it had meant to sleep, and moved the rollout to a lease that had more left than the old one.
 **Fix.** The new lease is at most 2 s longer than what the old one has left.

@@ -1,6 +1,8 @@
 # S19h. A rollout behind 128 that wait stands still
 Status: fixed
 
+[The redesign of rollouts](../rollouts.md) has since deleted the mechanism below, and the tests that were only of that.
+
 **How it showed.** Behind 128 rollouts that waited for room on a node, a rollout to disk and one of a version already in RAM both stood still, and `prefetch` said "fetching".
 **Found by.** A tester of [S19b](S19b-made-up-rollouts.md), on real processes. It is the cost of that fix.
 **Cause.** `stage` in `crates/agent/src/rollout/mod.rs` keeps one of the node's 128 turns for as long as its load waits, for room or for storage.

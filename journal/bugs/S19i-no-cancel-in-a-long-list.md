@@ -1,5 +1,7 @@
 # S19i. `prefetch --cancel` fails while etcd's list of rollouts is too long
-Status: partly fixed
+Status: fixed
+
+**Closed** by [the redesign of rollouts](../rollouts.md). A cancel ends what it finds on each page, and keeps no list. The rest of this file is from before that.
 
 **How it showed.** With over 8,192 rollouts and endings in etcd, or 2 MiB of them, `--cancel` fails and says why. So only `etcdctl` can shorten the list.
 **Found by.** The fixer of [S19](S19-two-keys-freeze-the-fleet.md). It is the cost of that fix.

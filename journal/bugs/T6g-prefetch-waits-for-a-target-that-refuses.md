@@ -1,5 +1,7 @@
 # T6g. `prefetch` waits until its rollout expires for a registered target that refuses it
-Status: open
+Status: fixed
+
+**Closed** by [the redesign of rollouts](../rollouts.md). Any target that has not answered for a minute counts as away, registered or not. The rest of this file is from before that.
 
 **How it showed.** One of two agents had another secret. `prefetch --lifetime 100s` said "no answer from b" for 100 s, and exited with 1, though b had staged the version (3 of 3 runs). The default lifetime is a day.
 **Found by.** A tester of rollouts, on real processes.

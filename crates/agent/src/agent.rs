@@ -108,7 +108,7 @@ impl Agent {
             loader.clone(),
             order.clone(),
         ));
-        let manager = Manager::new(me.clone(), cache.clone(), loader.table.clone(), rollouts.clone(), order);
+        let manager = Manager::new(me.clone(), cache.clone(), loader.table.clone(), order);
         let resolver = Resolver {
             node: me.node.clone(),
             store: store.clone(),
@@ -138,7 +138,6 @@ impl Agent {
             registry: registry.clone(),
             relay: relay.clone(),
             manager: manager.clone(),
-            surveyor: surveyor.clone(),
         };
         let doctor = Doctor {
             me: me.clone(),

@@ -22,7 +22,6 @@ use crate::{
     loads::{LoadState, LoadTable},
     order::{Order, Subject, Wish},
     refusal,
-    rollout::Rollouts,
 };
 
 /// Each takes a thread, and may wait for the disk.
@@ -39,7 +38,6 @@ pub struct Manager {
     me: Member,
     cache: Cache,
     loads: LoadTable,
-    rollouts: Arc<Rollouts>,
     order: Order,
     last_list: Arc<Mutex<Option<TimedList>>>,
     turns: Arc<Semaphore>,
@@ -49,12 +47,11 @@ pub struct Manager {
 type TimedList = (Instant, Vec<CachedVersion>);
 
 impl Manager {
-    pub fn new(me: Member, cache: Cache, loads: LoadTable, rollouts: Arc<Rollouts>, order: Order) -> Self {
+    pub fn new(me: Member, cache: Cache, loads: LoadTable, order: Order) -> Self {
         Self {
             me,
             cache,
             loads,
-            rollouts,
             order,
             last_list: Arc::default(),
             turns: Arc::new(Semaphore::new(COMMANDS_AT_ONCE)),
@@ -123,7 +120,7 @@ impl Manager {
         }
         let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
         let (cache, digest) = (self.cache.clone(), model.digest);
-        let (loads, rollouts) = (self.loads.clone(), self.rollouts.clone());
+        let loads = self.loads.clone();
         if matches!(action, Action::Pin) {
             cache.note_name(model);
         }
@@ -138,10 +135,7 @@ impl Manager {
             Action::EvictDryRun => check_evictable(&cache, digest, is_wanted).map(done("found evictable")),
             Action::Evict => match check_evictable(&cache, digest, is_wanted) {
                 // The disk may have kept it at an earlier try.
-                Ok(()) | Err(ManageError::NotCached) => {
-                    rollouts.note_eviction(digest);
-                    cache.manage().evict(digest).map(done("evicted"))
-                }
+                Ok(()) | Err(ManageError::NotCached) => cache.manage().evict(digest).map(done("evicted")),
                 Err(refusal) => Err(refusal),
             },
         };

@@ -19,6 +19,7 @@ use crate::{
     leases::untie,
     ledger::{
         backend::{PendingRemoval, StoredReplica},
+        ranking::Ranking,
         version::{STAGED_SECONDS, held_by},
     },
     load::{admit::Admitter, backup::Backups, restore::Copier},
@@ -134,6 +135,11 @@ impl Cache {
     pub async fn look_for_deletions(&self, digest: Digest) {
         let scrubber = self.scrubber(Duration::ZERO);
         _ = crate::disk::apart(move || scrubber.look_for_deletions(digest)).await;
+    }
+
+    /// Says which prefetches give way to which, from now on. One that is not listed has no rank.
+    pub fn rank_prefetches(&self, highest_first: impl IntoIterator<Item = (Digest, Placement)>) {
+        self.ledger().ranking = Ranking::new(highest_first);
     }
 
     /// A rollout still counts on the version's copy on disk. Say so at least every few minutes.

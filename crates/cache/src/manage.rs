@@ -165,7 +165,7 @@ impl Manager {
                 Ok(false) if pause(&mut ledger) => {}
                 Ok(false) => return Err(ManageError::StillOnDisk),
                 Err(Obstacle::Pinned) => return Err(ManageError::Pinned),
-                Err(Obstacle::Loading) => return Err(ManageError::Loading),
+                Err(Obstacle::Loading | Obstacle::Staged) => return Err(ManageError::Loading),
                 Err(Obstacle::Leased) => {
                     let replicas = ledger.versions[&digest].replicas();
                     drop(ledger);

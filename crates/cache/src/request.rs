@@ -54,6 +54,8 @@ pub enum Obstacle {
     Leased,
     Loading,
     Pinned,
+    /// Only to the prefetch of an earlier rollout.
+    Staged,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -119,7 +121,8 @@ impl fmt::Display for WaitingFor {
             }
             Self::Space { needed_bytes, held_by } => {
                 let describe = |(model, obstacle): &(ModelRef, Obstacle)| {
-                    let why = ["leased", "loading", "pinned"][*obstacle as usize];
+                    let why =
+                        ["leased", "loading", "pinned", "staged by a later rollout"][*obstacle as usize];
                     format!("{}@{} ({why})", model.name, model.digest.short())
                 };
                 write!(f, "{} of space, held by {}", size(*needed_bytes), join(held_by, ", ", describe))

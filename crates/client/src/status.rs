@@ -121,6 +121,7 @@ pub struct Sources {
 /// A wish that some nodes hold a version before any reader asks for it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rollout {
+    /// New with each start, even of the same version.
     pub id: String,
     pub model: ModelRef,
     /// `None` is the best memory tier with room.
@@ -128,10 +129,10 @@ pub struct Rollout {
     pub targets: Targets,
     /// By the clock of the agent that started it. etcd ends it by a lease instead.
     pub expires_unix_seconds: u64,
-    /// The ids of earlier rollouts, which end once a target has staged this one, and go on if its files are spoilt.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub replaces: Vec<String>,
-    /// Higher than that of any rollout that was there when it started. 0 if an earlier build started it.
+    /// The version that it replaced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub previous: Option<ModelRef>,
+    /// Higher than that of any rollout that was there when it started.
     #[serde(default)]
     pub number: u64,
 }

@@ -3,8 +3,8 @@
 //! ```text
 //! members/DOMAIN/NUMBER    a peer, alive while its file is locked; lower numbers are senior
 //! seats/NUMBER             likewise
-//! rollouts/ID
-//! turn                     locked while a rollout is started
+//! rollouts/KEY
+//! turn                     locked while rollouts are changed
 //! ```
 //!
 //! The kernel drops a lock however its process dies, so there are no leases to renew. A disk may
@@ -22,6 +22,7 @@ use std::{
 };
 
 use chainload_watchdog::Errand;
+use serde_json::Value;
 use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, sleep, timeout},
@@ -30,7 +31,7 @@ use tokio::{
 use crate::{
     LEAVE_TIMEOUT, Peer, RegistryError, Rollouts, View, escape,
     publisher::{Reporter, Term},
-    rollouts::{Choice, NewRollout, has_expired, make_room},
+    rollouts::{Choice, NewRollout, has_expired, with_uptime},
     unescape,
 };
 
@@ -148,35 +149,25 @@ impl Directory {
         self.read(live_rollouts).await
     }
 
-    pub async fn start_together(&self, new: &[NewRollout<'_>]) -> Result<(), RegistryError> {
+    pub async fn start_rollout(&self, new: &NewRollout<'_>) -> Result<Option<Value>, RegistryError> {
         let turn = self.take_turn().await?;
-        let mut ended = make_room(new, &self.rollouts().await?)?;
-        let files = Vec::from_iter(new.iter().map(|it| (escape(it.id), it.value.to_string())));
-        self.change_rollouts(move |folder| {
-            // The writing goes on even if the caller gives up.
-            let _turn = turn;
-            ended.extend(read_rollouts(folder)?.into_iter().filter(|it| has_expired(&it.1)).map(|it| it.0));
-            let mut drafts = Vec::new();
-            for (name, json) in files {
-                let (draft, mut file) = new_draft(folder)?;
-                file.write_all(json.as_bytes())?;
-                file.sync_all()?;
-                drafts.push((draft, name));
-            }
-            drafts.into_iter().try_for_each(|(draft, name)| fs::rename(draft, folder.join(name)))?;
+        let Some((value, replaced)) = new.beside(&self.rollouts().await?)? else { return Ok(None) };
+        let (name, value) = (escape(new.key), with_uptime(value, new.lifetime));
+        self.change_rollouts(turn, move |folder| {
+            let (draft, mut file) = new_draft(folder)?;
+            file.write_all(value.to_string().as_bytes())?;
+            file.sync_all()?;
+            fs::rename(draft, folder.join(name))?;
             // The new one must be there before the old ones are not.
             File::open(folder)?.sync_all()?;
-            remove_rollouts(folder, &ended)
+            remove_rollouts(folder, &replaced).map(|()| Some(value))
         })
         .await
     }
 
-    /// Among those who start rollouts. Nobody goes out of turn, since one that is frozen in its own may yet write.
+    /// Among those who change rollouts. Nobody goes out of turn, since one that is frozen in its own may yet write.
     async fn take_turn(&self) -> Result<File, RegistryError> {
-        // Private, since whoever can open it can lock it.
-        let open =
-            |root: &Path| File::options().append(true).create(true).mode(0o600).open(root.join("turn"));
-        let (turn, began) = (self.read(open).await?, Instant::now());
+        let (turn, began) = (self.read(open_turn).await?, Instant::now());
         loop {
             match turn.try_lock() {
                 Ok(()) => return Ok(turn),
@@ -191,18 +182,22 @@ impl Directory {
     }
 
     pub async fn cancel_rollouts(&self, chosen: Choice<'_>) -> Result<usize, RegistryError> {
-        let ids: Vec<_> =
+        let turn = self.take_turn().await?;
+        let keys: Vec<_> =
             self.rollouts().await?.into_iter().filter(|it| chosen(&it.1)).map(|it| it.0).collect();
-        self.change_rollouts(move |folder| remove_rollouts(folder, &ids).map(|()| ids.len())).await
+        self.change_rollouts(turn, move |folder| remove_rollouts(folder, &keys).map(|()| keys.len())).await
     }
 
     /// Returns once the change would outlast a power cut, as would the folders that lead to it.
     async fn change_rollouts<T: Clone + Send + 'static>(
         &self,
+        turn: File,
         change: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> Result<T, RegistryError> {
         let folder = self.root.join("rollouts");
         let durably = move || -> io::Result<T> {
+            // The writing goes on even if the caller gives up.
+            let _turn = turn;
             fs::create_dir_all(&folder)?;
             let outcome = change(&folder)?;
             let (folder, device) = (folder.canonicalize()?, folder.metadata()?.dev());
@@ -288,10 +283,26 @@ fn look(root: &Path, me: &Peer, places: &mut Places, reporter: &Reporter) -> io:
     Ok(View { members, seats })
 }
 
+/// It is private, since whoever can open it can lock it.
+fn open_turn(root: &Path) -> io::Result<File> {
+    File::options().append(true).create(true).mode(0o600).open(root.join("turn"))
+}
+
 fn live_rollouts(root: &Path) -> io::Result<Rollouts> {
     let mut rollouts = read_rollouts(&root.join("rollouts"))?;
-    rollouts.retain(|_, rollout| !has_expired(rollout));
+    if rollouts.extract_if(.., |_, it| has_expired(it)).count() > 0 {
+        // If it is another's turn, the next poll does it.
+        _ = remove_expired(root);
+    }
     Ok(rollouts)
+}
+
+/// Or a reboot would start their time afresh.
+fn remove_expired(root: &Path) -> io::Result<()> {
+    let (turn, folder) = (open_turn(root)?, root.join("rollouts"));
+    turn.try_lock()?;
+    let expired = read_rollouts(&folder)?.into_iter().filter(|it| has_expired(&it.1));
+    remove_rollouts(&folder, &Vec::from_iter(expired.map(|it| it.0)))
 }
 
 /// Expired ones too. What does not parse is passed over.

@@ -4,9 +4,7 @@
 //! a few seats, the council, are ranked in turn. A [`View`] is advice: it may be stale, and when the
 //! registry is down the last one stands for ever, across restarts too.
 
-mod deadline;
 mod directory;
-mod endings;
 mod etcd;
 mod memory;
 mod publisher;
@@ -22,12 +20,10 @@ use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::AbortHandle,
-    time::sleep,
 };
 
 use crate::{
     directory::Directory,
-    endings::Endings,
     etcd::Etcd,
     publisher::{Reporter, Term},
 };
@@ -98,7 +94,6 @@ struct Inner {
     view: watch::Receiver<Option<View>>,
     refresher: Refresher,
     membership: Option<AbortHandle>,
-    endings: Arc<Endings>,
 }
 
 enum Service {
@@ -135,18 +130,7 @@ impl Registry {
             }
         };
         let membership = task.map(|task| task.abort_handle());
-        let registry = Self(Arc::new(Inner {
-            me,
-            service,
-            reporter,
-            view,
-            refresher: Refresher(refresher),
-            membership,
-            endings: Arc::default(),
-        }));
-        registry.resume_deadlines();
-        registry.follow_leases();
-        Ok(registry)
+        Ok(Self(Arc::new(Inner { me, service, reporter, view, refresher: Refresher(refresher), membership })))
     }
 
     /// `None` only at the start, for at most 15 s.
@@ -185,7 +169,9 @@ impl Registry {
             Service::Directory(directory) => {
                 only(directory.all_members().await?, directory.rollouts().await?)
             }
-            Service::Alone => only(vec![self.0.me.clone()], self.list_rollouts().await?),
+            Service::Alone => {
+                only(vec![self.0.me.clone()], self.watch_rollouts().borrow().clone().unwrap_or_default())
+            }
         };
         roster.registered.sort_by(|a, b| a.domain.cmp(&b.domain));
         Ok(roster)
@@ -225,84 +211,6 @@ impl Registry {
         match &self.0.service {
             Service::Etcd(etcd) => etcd.strike(gone).await,
             Service::Directory(_) | Service::Alone => Ok(()),
-        }
-    }
-
-    /// `None` until the registry has answered. The last value stands while it is down.
-    pub fn watch_rollouts(&self) -> watch::Receiver<Option<Rollouts>> {
-        self.0.reporter.rollouts().subscribe()
-    }
-
-    /// Asks the registry, so it includes every write that has returned.
-    pub async fn list_rollouts(&self) -> Result<Rollouts, RegistryError> {
-        match &self.0.service {
-            Service::Etcd(etcd) => etcd.rollouts().await,
-            Service::Directory(directory) => directory.rollouts().await,
-            Service::Alone => Ok(self.watch_rollouts().borrow().clone().unwrap_or_default()),
-        }
-    }
-
-    /// The chosen part of [`Self::list_rollouts`], even if the whole is too long.
-    pub async fn search_rollouts(&self, chosen: Choice<'_>) -> Result<Rollouts, RegistryError> {
-        match &self.0.service {
-            Service::Etcd(etcd) => etcd.search_rollouts(chosen).await,
-            _ => Ok(self.list_rollouts().await?.into_iter().filter(|(_, it)| chosen(it)).collect()),
-        }
-    }
-
-    /// At most how long a rollout has left. `None` if only the time of day could tell.
-    pub async fn time_left(&self, id: &str) -> Result<Option<Duration>, RegistryError> {
-        match &self.0.service {
-            Service::Etcd(etcd) => etcd.time_left(id).await,
-            _ => Ok(self.list_rollouts().await?.get(id).and_then(deadline::time_left)),
-        }
-    }
-
-    pub async fn start_rollout(&self, new: NewRollout<'_>) -> Result<(), RegistryError> {
-        self.start_together(&[new]).await
-    }
-
-    /// All or none. In a directory they appear in this order, an instant apart.
-    pub async fn start_together(&self, new: &[NewRollout<'_>]) -> Result<(), RegistryError> {
-        new.iter().try_for_each(|it| check_label("a rollout's id", it.id))?;
-        let stamp = |it: &NewRollout| deadline::stamp(it.value.clone(), it.lifetime, &self.0.me.node);
-        let values = Vec::from_iter(new.iter().map(stamp));
-        let new = Vec::from_iter(new.iter().zip(&values).map(|(it, value)| NewRollout { value, ..*it }));
-        match &self.0.service {
-            Service::Etcd(etcd) => etcd.start_together(&new).await?,
-            Service::Directory(directory) => directory.start_together(&new).await?,
-            Service::Alone => {
-                let mut live = self.list_rollouts().await?;
-                rollouts::make_room(&new, &live)?.iter().for_each(|id| _ = live.remove(id));
-                live.extend(new.iter().map(|it| (it.id.to_owned(), it.value.clone())));
-                self.0.reporter.set_rollouts(live);
-            }
-        }
-        for it in new {
-            tokio::spawn(self.end_after(sleep(it.lifetime), [(it.id.to_owned(), it.value.clone())].into()));
-        }
-        Ok(())
-    }
-
-    /// Like [`Self::cancel_rollouts`], for a choice that was made from a search.
-    pub async fn search_and_cancel(&self, chosen: Choice<'_>) -> Result<usize, RegistryError> {
-        match &self.0.service {
-            Service::Etcd(etcd) => etcd.cancel(etcd.search_rollouts(chosen), chosen).await,
-            _ => self.cancel_rollouts(chosen).await,
-        }
-    }
-
-    /// Returns how many there were. It fails while the list is too long, since the choice may rest on a part of it.
-    pub async fn cancel_rollouts(&self, chosen: Choice<'_>) -> Result<usize, RegistryError> {
-        match &self.0.service {
-            Service::Etcd(etcd) => etcd.cancel(etcd.rollouts(), chosen).await,
-            Service::Directory(directory) => directory.cancel_rollouts(chosen).await,
-            Service::Alone => {
-                let mut rollouts = self.list_rollouts().await?;
-                let cancelled = rollouts.extract_if(.., |_, rollout| chosen(rollout)).count();
-                self.0.reporter.set_rollouts(rollouts);
-                Ok(cancelled)
-            }
         }
     }
 

@@ -2,10 +2,7 @@
 //! Status goes through a delegate and tries another if that one is silent, but a delegate that was only
 //! paused would repeat a command long after the operator had moved on.
 
-use std::{
-    collections::HashSet,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use chainload_cache::ManageError;
 use chainload_client::{
@@ -20,7 +17,6 @@ use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
 use super::{
-    Surveyor,
     members::Fleet,
     question::{MAX_QUESTIONS_AT_ONCE, Question},
 };
@@ -38,7 +34,6 @@ pub struct Commander {
     pub registry: Registry,
     pub relay: Relay,
     pub manager: Manager,
-    pub surveyor: Surveyor,
 }
 
 struct Silence;
@@ -48,11 +43,6 @@ impl Commander {
         let mut fleet = Fleet::find(&self.me, &self.registry, &self.relay, targets).await;
         let places = Places::of(&fleet.members);
         let is_meant = |it: &Rollout| it.model.digest == model.digest && it.targets.include_any(&places);
-        // Only the targets know whether a replaced rollout has been taken up again.
-        let replaced: HashSet<_> = fleet.rollouts.iter().flat_map(|it| &it.replaces).collect();
-        if fleet.rollouts.iter().any(|it| is_meant(it) && replaced.contains(&it.id)) {
-            fleet.rollouts = self.surveyor.survey(targets, false).await.rollouts;
-        }
         fleet.rollouts.retain(is_meant);
         tracing::info!(?action, model = %model.short(), nodes = fleet.members.len(), "commanding the fleet");
         let commands = stream::iter(fleet.members).map(|member| async move {

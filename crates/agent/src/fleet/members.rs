@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
 use super::question::{MAX_QUESTIONS_AT_ONCE, Question};
-use crate::rollout::{self, ending::Ending};
+use crate::rollout;
 
 const REGISTRY_TIMEOUT: Duration = Duration::from_secs(5);
 /// For an agent that is probably gone.
@@ -21,7 +21,6 @@ pub struct Fleet {
     /// Those of the members that are not registered.
     pub lapsed: Vec<Member>,
     pub rollouts: Vec<Rollout>,
-    pub endings: Vec<Ending>,
     /// Why there may be live agents that are not among the members.
     pub doubt: Option<String>,
 }
@@ -64,7 +63,6 @@ impl Fleet {
             members: among(targets, members),
             lapsed: among(targets, lapsed()),
             rollouts: rollout::decode(&roster.rollouts),
-            endings: rollout::ending::all(&roster.rollouts).collect(),
             // It does not keep us from striking names off, which is how a roster that is too long gets shorter.
             doubt: roster.cut.clone().or(doubt),
         }
@@ -77,7 +75,6 @@ impl Fleet {
             members: among(targets, members),
             lapsed: Vec::new(),
             rollouts: Vec::new(),
-            endings: Vec::new(),
             doubt: Some(doubt),
         }
     }

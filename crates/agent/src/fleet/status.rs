@@ -27,10 +27,7 @@ use super::{
     packing::{Quotas, Ration, pack},
     question::{MAX_QUESTIONS_AT_ONCE, Question},
 };
-use crate::{
-    report::Reporter,
-    rollout::{ending, in_force},
-};
+use crate::report::Reporter;
 
 /// An answer may queue behind chunks on a full link.
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -65,7 +62,7 @@ impl Default for SpareCalls {
 
 impl Surveyor {
     pub async fn survey(&self, targets: &Targets, with_versions: bool) -> FleetStatus {
-        let Fleet { members, lapsed, rollouts, endings, doubt } =
+        let Fleet { members, lapsed, rollouts, doubt } =
             Fleet::find(&self.me, &self.registry, &self.relay, targets).await;
         let mut status = FleetStatus {
             asked: self.me.node.clone(),
@@ -87,11 +84,7 @@ impl Surveyor {
         status.nodes.retain(|node| unheard.remove(&node.member));
         status.nodes.sort_by_cached_key(|it| (it.member.domain.clone(), it.member.node.clone()));
         status.silent = members.iter().filter(|member| unheard.contains(member)).cloned().collect();
-        let suspects = ending::lacking(&rollouts, &endings);
-        // Whoever is told that an earlier rollout goes on, or that its replacement is staged, can count on it.
-        let trouble = ending::settle(&self.registry, endings, &rollouts, &status.nodes).await.err();
-        status.registry_error = status.registry_error.or(trouble);
-        status.rollouts = in_force(rollouts, &suspects, &status.nodes);
+        status.rollouts = rollouts;
         let heard = status.nodes.iter().flat_map(|node| node.refusals.clone()).chain(self.relay.refusals());
         let refusals: BTreeMap<_, _> = heard.filter(|(peer, _)| asked.contains(peer)).collect();
         status.refusals = refusals.into_iter().collect();

@@ -51,13 +51,6 @@ impl LoadTable {
         self.0.borrow().values().cloned().collect()
     }
 
-    pub fn is_queued(&self, version: Digest) -> bool {
-        self.0
-            .borrow()
-            .values()
-            .any(|it| it.model.digest == version && matches!(it.step, Step::Queued { .. }))
-    }
-
     pub(super) fn has(&self, version: Digest) -> bool {
         self.0.borrow().values().any(|load| load.model.digest == version)
     }

@@ -1,18 +1,13 @@
-//! Rollouts. The registry holds only the wish; each agent stages what concerns it, and is asked how far
-//! it has come. An agent stages a rollout once in its life, so it never fights a later eviction,
-//! unless that was for a replacement which then failed, or for an earlier rollout.
-//!
-//! Only staging shows that a version can be had. So a replaced rollout stays in the registry, on hold, until
-//! some target has staged its replacement. Only if a target finds that one's files spoilt is the earlier one taken up again.
+//! Rollouts are desired state. The registry holds only the wish, which no target ever writes. Each agent works out
+//! a [plan](plan::plan) from the wishes that concern it, makes its cache follow that, and is asked how far it has come.
+//! A restart forgets what was tried, so every live rollout is tried again.
 
-pub mod ending;
-mod fallback;
-mod precedence;
+mod plan;
 mod start;
-mod turns;
+mod stored;
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::HashMap,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -20,18 +15,21 @@ use std::{
 use chainload_cache::{Cache, Placement, Priority};
 use chainload_client::{
     CachedVersion, ModelRef, Refusal, RefusalKind, Tier,
-    status::{Member, NodeStatus, Rollout, Staging},
+    status::{Member, Rollout, Staging},
 };
 use chainload_model::Digest;
 use chainload_registry::Registry;
 use chainload_store::Store;
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::{Notify, Semaphore},
+    time::sleep,
+};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 
-pub use self::ending::decode;
-use self::{ending::Ending, fallback::Fallback, turns::Turns};
+use self::plan::{Attempt, Caps, Step, Want, plan};
+pub use self::stored::decode;
 use crate::{
     loads::{Load, Loader},
     manage::describe,
@@ -43,8 +41,12 @@ use crate::{
 const REST_PER_LOOK: u32 = 100;
 const LEAST_REST: Duration = Duration::from_secs(5);
 const MOST_REST: Duration = Duration::from_secs(60);
-/// Between looks at whether a replacement that another has found spoilt waits for room here.
-const BETWEEN_QUEUE_LOOKS: Duration = Duration::from_secs(1);
+/// Readers and operators change the cache without a word to us.
+const BETWEEN_PLANS: Duration = Duration::from_secs(1);
+/// A search for a manifest starts a session here and on the planners, which lasts for seconds even if the digest is
+/// made up. So rollouts start no more than one local user may: this many at once, and then ten a second.
+const SEARCH_BURST: usize = 128;
+const SEARCH_PERIOD: Duration = Duration::from_millis(100 * SEARCH_BURST as u64);
 
 pub struct Rollouts {
     me: Member,
@@ -53,13 +55,28 @@ pub struct Rollouts {
     cache: Cache,
     loader: Arc<Loader>,
     order: Order,
-    /// How far this node has come with each rollout that concerns it.
-    staging: Mutex<BTreeMap<String, (Rollout, Staging)>>,
-    fallback: Mutex<Fallback>,
-    /// A replacement has been staged, or has failed. Or so has any rollout that has blame to settle.
-    finished: Notify,
-    turns: Turns,
+    /// Those that concern this node, newest first.
+    ours: Mutex<Vec<Arc<Ours>>>,
+    /// Something that the plan rests on has been learnt.
+    news: Notify,
+    searches: Arc<Semaphore>,
 }
+
+struct Ours {
+    rollout: Rollout,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    total_bytes: u64,
+    outcome: Option<Result<(), Refusal>>,
+    /// The version of a newer rollout, if the last plan had no room for both.
+    yields_to: Option<ModelRef>,
+}
+
+/// What the cache holds now.
+struct Copies(HashMap<Digest, CachedVersion>);
 
 impl Rollouts {
     pub fn new(
@@ -70,6 +87,7 @@ impl Rollouts {
         loader: Arc<Loader>,
         order: Order,
     ) -> Self {
+        let searches = Arc::new(Semaphore::new(SEARCH_BURST));
         Self {
             me,
             registry,
@@ -77,222 +95,195 @@ impl Rollouts {
             cache,
             loader,
             order,
-            staging: Mutex::default(),
-            fallback: Mutex::default(),
-            finished: Notify::new(),
-            turns: Turns::default(),
+            ours: Mutex::default(),
+            news: Notify::new(),
+            searches,
         }
     }
 
     /// A copy counts as staged only while it is there.
     pub fn staging(&self) -> Vec<(String, Staging)> {
-        let all: Vec<_> = self.staging.lock().values().cloned().collect();
-        let versions = if all.is_empty() { Vec::new() } else { self.cache.manage().versions() };
-        let versions: Vec<_> = versions.into_iter().map(describe).collect();
-        let as_it_is = |(rollout, staging): (Rollout, _)| match staging {
-            Staging::Staged if !versions.iter().any(|copy| fulfils(copy, &rollout)) => {
-                let cause = "it was staged, but has been evicted since, or has lost files; prefetch it again, and pin it";
-                (rollout.id, Staging::Failed(refusal(&self.me, RefusalKind::Failed, &rollout.model, cause)))
+        let ours = self.ours.lock().clone();
+        let copies = self.copies_for(&ours);
+        let staging = |Ours { rollout, state }: &Ours| {
+            let failed =
+                |cause: &str| Staging::Failed(refusal(&self.me, RefusalKind::Failed, &rollout.model, cause));
+            let state = state.lock();
+            match (&state.outcome, &state.yields_to) {
+                (Some(Ok(())), _) if copies.fulfil(rollout) => Staging::Staged,
+                (Some(Ok(())), _) => failed(
+                    "it was staged, but has been evicted since, or has lost files; prefetch it again, and pin it",
+                ),
+                (Some(Err(refusal)), _) => Staging::Failed(refusal.clone()),
+                (None, Some(newer)) => failed(&no_room_beside(newer)),
+                (None, None) => Staging::Running,
             }
-            staging => (rollout.id, staging),
         };
-        all.into_iter().map(as_it_is).collect()
+        ours.iter().map(|it| (it.rollout.id.clone(), staging(it))).collect()
     }
 
     /// The version of a rollout that would stage it here after a restart, as far as this node has heard.
     pub fn would_stage(&self, digest: Digest) -> Option<ModelRef> {
-        let read = |entries: &_| (decode(entries), Vec::from_iter(ending::all(entries)));
-        let (wanted, endings) = self.registry.watch_rollouts().borrow().as_ref().map(read)?;
-        let suspects = ending::lacking(&wanted, &endings);
-        let mut due = in_force(wanted, &suspects, &[]).into_iter();
-        due.find(|it| it.model.digest == digest && it.targets.include(&self.me)).map(|it| it.model)
+        self.ours.lock().iter().map(|it| &it.rollout.model).find(|it| it.digest == digest).cloned()
     }
 
-    /// Starts and stops staging as the registry changes. Never returns.
+    /// Makes the cache follow the plan. Never returns.
     pub async fn follow(self: &Arc<Self>) {
-        tokio::join!(self.follow_changes(), ending::sweep(&self.registry));
-    }
-
-    async fn follow_changes(self: &Arc<Self>) {
-        let mut changes = self.registry.watch_rollouts();
-        let (mut tasks, mut called_off) = (HashMap::new(), HashSet::new());
+        let (mut changes, mut tasks) = (self.registry.watch_rollouts(), HashMap::new());
+        changes.mark_changed();
         loop {
-            let read = |entries: &_| {
-                (ending::recorded(entries), decode(entries), Vec::from_iter(ending::all(entries)))
-            };
-            let (recorded, wanted, mut endings) =
-                changes.borrow_and_update().as_ref().map(read).unwrap_or_default();
-            let staging = |it: &Rollout| self.staging.lock().get(&it.id).map(|(_, staging)| staging.clone());
-            let is_spoilt = |it: &Rollout| staging(it).as_ref().is_some_and(shows_spoilt);
-            // It may have been mended, so we try it first. Side by side, either could evict the other.
-            let suspects = ending::lacking(&wanted, &endings);
-            let gets_nowhere = |it: &Rollout| match staging(it) {
-                Some(Staging::Failed(_)) => true,
-                Some(Staging::Running) => self.loader.table.is_queued(it.model.digest),
-                Some(Staging::Staged) | None => false,
-            };
-            let on_hold =
-                on_hold(&wanted, |it| is_spoilt(it) || (suspects.contains(&it.id) && gets_nowhere(it)));
-            let due: HashSet<_> =
-                wanted.iter().map(|it| &it.id).filter(|&id| !on_hold.contains(id)).collect();
-            let spoilt = Ending::ids_of(wanted.iter().filter(|it| is_spoilt(it)));
-            endings.retain(|ending| spoilt.contains(&ending.id));
-            let endings = HashSet::from_iter(endings.into_iter().map(|ending| ending.id));
-            self.registry.end_rollouts_soon(&Vec::from_iter(&endings - &called_off));
-            called_off = endings;
-            self.settle_blame(&due);
-            let mut earlier = std::mem::take(&mut tasks);
-            for rollout in recorded.into_iter().filter(|it| it.targets.include(&self.me)) {
-                // One that is done with is remembered, so that it is not staged twice.
-                let so_far = staging(&rollout);
-                if !due.contains(&rollout.id) && matches!(so_far, None | Some(Staging::Running)) {
-                    continue;
-                }
-                let id = rollout.id.clone();
-                let task = earlier.remove(&id).filter(|_| so_far.is_some()).unwrap_or_else(|| {
-                    self.staging.lock().insert(id.clone(), (rollout.clone(), Staging::Running));
-                    AbortOnDropHandle::new(tokio::spawn(self.clone().stage(rollout)))
-                });
-                tasks.insert(id, task);
-            }
-            drop(earlier);
-            self.staging.lock().retain(|id, _| tasks.contains_key(id));
-            let is_trying =
-                suspects.iter().any(|id| matches!(self.staging.lock().get(id), Some((_, Staging::Running))));
-            self.fallback.lock().suspects = suspects;
+            let has_any = !self.ours.lock().is_empty();
             tokio::select! {
-                () = sleep(BETWEEN_QUEUE_LOOKS), if is_trying => {}
-                changed = changes.changed() => changed.expect("the agent keeps its registry"),
-                () = self.finished.notified() => {}
+                changed = changes.changed() => {
+                    changed.expect("the agent keeps its registry");
+                    let wanted = changes.borrow_and_update().as_ref().map(decode);
+                    self.take_up(wanted.unwrap_or_default());
+                }
+                () = self.news.notified() => {}
+                () = sleep(BETWEEN_PLANS), if has_any => {}
+            }
+            let mut earlier = std::mem::take(&mut tasks);
+            for ours in self.replan() {
+                let begin = || AbortOnDropHandle::new(tokio::spawn(self.clone().stage(ours.clone())));
+                tasks.insert(ours.rollout.id.clone(), earlier.remove(&ours.rollout.id).unwrap_or_else(begin));
             }
         }
     }
 
-    async fn stage(self: Arc<Self>, rollout: Rollout) {
-        let digest = rollout.model.digest;
-        let placement = rollout.tier.map_or(Placement::Memory, Placement::Only);
-        let staging = match self.load_in_turns(&rollout, placement).await {
-            Ok(()) => {
-                self.blame_earlier_than(&rollout);
-                // An `evict` from before must be over, or never begin, once we say so.
-                self.order.turn(Subject::Copy(digest), Wish::Keep, Instant::now()).await;
-                info!(model = %rollout.model.short(), rollout = %rollout.id, "staged");
-                self.registry.end_rollouts_soon(&rollout.replaces);
-                self.give_up(&rollout.replaces);
-                Staging::Staged
+    fn take_up(&self, mut wanted: Vec<Rollout>) {
+        wanted.retain(|it| it.targets.include(&self.me));
+        let mut ours = self.ours.lock();
+        let mut known: HashMap<_, _> = ours.drain(..).map(|it| (it.rollout.id.clone(), it)).collect();
+        ours.extend(wanted.into_iter().map(|rollout| {
+            known.remove(&rollout.id).unwrap_or_else(|| Arc::new(Ours { rollout, state: Mutex::default() }))
+        }));
+    }
+
+    /// Tells the cache the plan's order, and returns the rollouts to stage or to keep.
+    fn replan(&self) -> Vec<Arc<Ours>> {
+        let ours = self.ours.lock().clone();
+        let copies = self.copies_for(&ours);
+        let steps = plan(&Vec::from_iter(ours.iter().map(|it| it.want(&copies))), self.caps(&copies));
+        let steps = Vec::from_iter(ours.iter().zip(steps));
+        for &(it, step) in &steps {
+            let newer = if let Step::Yield(place) = step { Some(&ours[place].rollout.model) } else { None };
+            let before = std::mem::replace(&mut it.state.lock().yields_to, newer.cloned());
+            if let (None, Some(newer)) = (before, newer) {
+                warn!(rollout = %it.rollout.id, cause = no_room_beside(newer), "cannot stage");
             }
-            Err(refusal) => {
-                warn!(rollout = %rollout.id, cause = %refusal, "cannot stage");
-                Staging::Failed(refusal)
+        }
+        let planned = steps.iter().filter(|(_, step)| step.is_in_plan());
+        self.cache.rank_prefetches(planned.map(|(it, _)| (it.rollout.model.digest, it.placement())));
+        let active = steps.into_iter().filter(|(_, step)| matches!(step, Step::Stage | Step::Keep));
+        active.map(|(it, _)| it.clone()).collect()
+    }
+
+    /// Listing the cache looks at every lease, so a node with no rollout is spared it.
+    fn copies_for(&self, ours: &[Arc<Ours>]) -> Copies {
+        let versions = if ours.is_empty() { Vec::new() } else { self.cache.manage().versions() };
+        Copies(versions.into_iter().map(|it| (it.model.digest, describe(it))).collect())
+    }
+
+    fn caps(&self, copies: &Copies) -> Caps {
+        let mut caps = Caps::default();
+        for usage in self.cache.manage().usage() {
+            match usage.tier {
+                Tier::Accel => caps.accel_bytes = usage.cap_bytes,
+                Tier::Ram => caps.ram_bytes = usage.cap_bytes,
+                Tier::Disk => {
+                    // Coded copies take less than their size, which is as good as a larger cap.
+                    let raw_bytes: u64 = copies.0.values().filter_map(|it| it.tiers.get(&Tier::Disk)).sum();
+                    caps.disk_bytes =
+                        usage.cap_bytes.saturating_add(raw_bytes.saturating_sub(usage.used_bytes));
+                }
             }
-        };
-        let has_failed = matches!(staging, Staging::Failed(_));
-        let concerns_others = !rollout.replaces.is_empty() || self.is_blamed(&rollout);
-        self.staging.lock().insert(rollout.id.clone(), (rollout, staging));
-        if concerns_others {
-            self.finished.notify_one();
         }
-        if has_failed {
-            return;
+        caps
+    }
+
+    async fn stage(self: Arc<Self>, ours: Arc<Ours>) {
+        let Rollout { id, model, tier, .. } = &ours.rollout;
+        if ours.state.lock().outcome.is_none() {
+            let outcome = self.load(&ours).await;
+            match &outcome {
+                Ok(()) => info!(model = %model.short(), rollout = %id, "staged"),
+                Err(refusal) => warn!(rollout = %id, cause = %refusal, "cannot stage"),
+            }
+            self.news.notify_one();
+            if ours.state.lock().outcome.insert(outcome).is_err() {
+                return;
+            }
         }
-        // Someone may be counting on this copy, for as long as the rollout lasts.
+        // Someone may be counting on this copy, for as long as the plan keeps it.
         let mut took = Duration::ZERO;
         loop {
-            if placement == Placement::Only(Tier::Disk) {
-                self.cache.keep_staged(digest);
+            if *tier == Some(Tier::Disk) {
+                self.cache.keep_staged(model.digest);
             }
             sleep((took * REST_PER_LOOK).clamp(LEAST_REST, MOST_REST)).await;
             let began = Instant::now();
-            self.cache.look_for_deletions(digest).await;
+            self.cache.look_for_deletions(model.digest).await;
             took = began.elapsed();
         }
     }
 
-    async fn load_in_turns(&self, rollout: &Rollout, placement: Placement) -> Result<(), Refusal> {
-        let mut is_first = true;
-        loop {
-            let turn = self.turns.take(std::mem::take(&mut is_first)).await;
-            if self.loader.is_new(&rollout.model) {
-                turn.keep_for_a_search();
-            }
-            let load = Load::begin(&self.loader, rollout.model.clone(), Priority::Prefetch);
-            let later = self.later_than(rollout);
-            self.take_blame(rollout, &rollout.replaces);
-            self.take_blame(rollout, &Vec::from_iter(later.iter().map(|it| it.id.clone())));
-            let work = async {
-                self.check_fits_beside(&later, rollout, &load).await?;
-                load.ahead_of_readers(placement).await
-            };
-            tokio::select! {
-                biased;
-                outcome = work => return outcome,
-                refusal = self.stall_of_suspect(rollout, &load), if !rollout.replaces.is_empty() => return Err(refusal),
-                () = self.turns.is_up(&turn, || load.progress()) => info!(rollout = %rollout.id, "a rollout passes its turn on"),
-            }
+    async fn load(&self, ours: &Ours) -> Result<(), Refusal> {
+        let model = &ours.rollout.model;
+        if self.loader.is_new(model) {
+            let search = self.searches.clone().acquire_owned().await.expect("it is never closed");
+            // In a task, so that the rollout's end does not give it back.
+            tokio::spawn(async move {
+                sleep(SEARCH_PERIOD).await;
+                drop(search);
+            });
         }
+        let load = Load::begin(&self.loader, model.clone(), Priority::Prefetch);
+        let total_bytes = load.manifest().await?.total_bytes();
+        ours.state.lock().total_bytes = total_bytes;
+        self.news.notify_one();
+        // The plan may have no room for it after all, and it should evict nothing in vain.
+        tokio::task::yield_now().await;
+        load.ahead_of_readers(ours.placement()).await?;
+        // An `evict` from before must be over, or never begin, once we say that it is staged.
+        self.order.turn(Subject::Copy(model.digest), Wish::Keep, Instant::now()).await;
+        Ok(())
     }
 }
 
-/// Leaves out those that are on hold. The `suspects` are the replacements that [lack an ending](ending::lacking).
-pub fn in_force(
-    mut rollouts: Vec<Rollout>,
-    suspects: &HashSet<String>,
-    nodes: &[NodeStatus],
-) -> Vec<Rollout> {
-    let found = Findings::of(nodes);
-    let on_hold =
-        on_hold(&rollouts, |it| found.is_spoilt(it) || (suspects.contains(&it.id) && !found.is_staged(it)));
-    rollouts.retain(|it| !on_hold.contains(&it.id));
-    rollouts
-}
+impl Ours {
+    fn placement(&self) -> Placement {
+        self.rollout.tier.map_or(Placement::Memory, Placement::Only)
+    }
 
-fn on_hold(rollouts: &[Rollout], is_spoilt: impl Fn(&Rollout) -> bool) -> HashSet<String> {
-    let holding = rollouts.iter().filter(|it| !it.replaces.is_empty() && !is_spoilt(it));
-    holding.flat_map(|it| it.replaces.clone()).collect()
-}
-
-/// Any other failure, such as a tier that is too small, says nothing of the version.
-fn shows_spoilt(staging: &Staging) -> bool {
-    matches!(staging, Staging::Failed(refusal) if refusal.kind == RefusalKind::BadSource)
-}
-
-/// What some nodes say of the rollouts, by id.
-struct Findings<'a> {
-    staged: HashSet<&'a String>,
-    spoilt: HashSet<&'a String>,
-}
-
-impl<'a> Findings<'a> {
-    fn of(nodes: &'a [NodeStatus]) -> Self {
-        let ids = |shows: fn(&Staging) -> bool| {
-            nodes
-                .iter()
-                .flat_map(|node| &node.staging)
-                .filter(|(_, it)| shows(it))
-                .map(|(id, _)| id)
-                .collect()
+    fn want(&self, copies: &Copies) -> Want {
+        let State { total_bytes, ref outcome, .. } = *self.state.lock();
+        let attempt = match outcome {
+            None => Attempt::Unfinished,
+            Some(Ok(())) => Attempt::Succeeded,
+            Some(Err(_)) => Attempt::Failed,
         };
-        Self { staged: ids(|it| matches!(it, Staging::Staged)), spoilt: ids(shows_spoilt) }
-    }
-
-    /// One node has found it so, and none has staged it.
-    fn is_spoilt(&self, rollout: &Rollout) -> bool {
-        self.spoilt.contains(&rollout.id) && !self.is_staged(rollout)
-    }
-
-    fn is_staged(&self, rollout: &Rollout) -> bool {
-        self.staged.contains(&rollout.id)
+        let Rollout { ref model, tier, .. } = self.rollout;
+        Want { digest: model.digest, tier, total_bytes, is_whole: copies.fulfil(&self.rollout), attempt }
     }
 }
 
-/// A version that has moved up from RAM to the accelerator is as good.
-fn fulfils(copy: &CachedVersion, rollout: &Rollout) -> bool {
-    // A pin with no copy is listed with no tiers, and no bytes.
-    let is_all_in = |tier| copy.tiers.get(&tier) >= Some(&copy.total_bytes);
-    copy.model.digest == rollout.model.digest
-        && match rollout.tier {
+impl Copies {
+    /// A version that has moved up from RAM to the accelerator is as good.
+    fn fulfil(&self, rollout: &Rollout) -> bool {
+        let Some(copy) = self.0.get(&rollout.model.digest) else { return false };
+        // A pin with no copy is listed with no tiers, and no bytes.
+        let is_all_in = |tier| copy.tiers.get(&tier) >= Some(&copy.total_bytes);
+        match rollout.tier {
             None | Some(Tier::Ram) => copy.ready,
             Some(Tier::Accel) => copy.ready && is_all_in(Tier::Accel),
             Some(Tier::Disk) => is_all_in(Tier::Disk),
         }
+    }
+}
+
+fn no_room_beside(newer: &ModelRef) -> String {
+    format!(
+        "it does not fit beside {}, whose rollout is later; cancel either, or prefetch it again",
+        newer.short()
+    )
 }

@@ -152,9 +152,7 @@ impl Session<'_> {
                 let start = agent.rollouts.start(model, tier, targets, lifetime_seconds, &agent.surveyor);
                 return Ok(Some(Reply::Rollout(self.obey(start).await??)));
             }
-            Request::CancelPrefetch { model } => {
-                self.obey(agent.rollouts.cancel(&model, &agent.surveyor)).await??
-            }
+            Request::CancelPrefetch { model } => self.obey(agent.rollouts.cancel(&model)).await??,
         }
         Ok(Some(Reply::Done { until_reboot: false, rollout: None }))
     }

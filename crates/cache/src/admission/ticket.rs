@@ -348,7 +348,15 @@ impl Ticket {
         if (self.placement, self.priority) == (Placement::Memory, Priority::Reader) {
             plan.copy_budget_bytes = READER_COPY_BUDGET_BYTES;
         }
+        if let Some(rank) = self.rank(ledger) {
+            ledger.heed_ranks(&mut plan, rank, self.placement);
+        }
         plan
+    }
+
+    fn rank<M: TierBackend>(&self, ledger: &Ledger<M>) -> Option<usize> {
+        let rank = ledger.ranking.of(self.items[0].model.digest, self.placement.is_disk());
+        rank.filter(|_| self.priority == Priority::Prefetch)
     }
 
     fn take_step<M: TierBackend>(
@@ -357,6 +365,7 @@ impl Ticket {
         plan: &RoomPlan,
         step: Step,
     ) -> Result<Move, Delay> {
+        let step = ledger.sparing_higher(step, self.rank(ledger));
         let fits = !matches!(step, Step::Wait { .. });
         if fits && ledger.make_way(self.items.iter().map(|it| &it.manifest), self.placement) {
             return Err(MAKING_ROOM);

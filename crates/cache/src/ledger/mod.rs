@@ -8,6 +8,7 @@ pub(crate) mod layout;
 pub(crate) mod links;
 pub(crate) mod packing;
 pub(crate) mod plan;
+pub(crate) mod ranking;
 pub(crate) mod rise;
 pub(crate) mod version;
 
@@ -49,6 +50,7 @@ pub struct Ledger<M: TierBackend> {
     pub(crate) unpinned_at: BTreeMap<Digest, SystemTime>,
     pub(crate) queue: Queue,
     pub(crate) policy: Box<dyn Policy>,
+    pub(crate) ranking: ranking::Ranking,
     pub(crate) counters: Counters,
     pub(crate) losses: broadcast::Sender<Digest>,
     pub(crate) next_id: ReplicaId,
@@ -75,6 +77,7 @@ impl<M: TierBackend> Ledger<M> {
             unpinned_at: BTreeMap::new(),
             queue: Queue::default(),
             policy,
+            ranking: Default::default(),
             counters: Counters::default(),
             losses: broadcast::Sender::new(LOSS_BACKLOG),
             next_id: first_id,

@@ -223,6 +223,7 @@ impl Backups {
             let partial = version.on_disk().map(|entry| (entry.replica.id, entry.growth()));
             let sizes = Sizes::new(&manifest, ledger.tiers.granules);
             let may_go = |id| ledger.find(id).is_some_and(|(of, entry)| may_displace(&ledger, of, entry));
+            let may_go = |id| may_go(id) && !ledger.outranks_backup(id, digest);
             let mut plan = ledger.plan(true, false).among(|candidate| may_go(candidate.id));
             plan.used = plan.used - ledger.spare_unread(&[digest]);
             let free = ledger.free();

@@ -28,7 +28,7 @@ pub struct Args {
     #[arg(long, env = "CHAINLOAD_TIER")]
     #[arg(value_parser = PossibleValuesParser::new(["accel", "ram", "disk"]).try_map(|tier| tier.parse::<Tier>()))]
     tier: Option<Tier>,
-    /// For how long nodes that join or restart stage it too
+    /// For at least how long nodes that join or restart stage it too
     #[arg(long, env = "CHAINLOAD_LIFETIME", value_name = "TIME", value_parser = parse_duration, default_value = "24h")]
     lifetime: Duration,
     // Frees the terminal, and makes no rollout quicker. Off, so that exit code 0 means staged. Turn it on if
@@ -75,6 +75,11 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
     let tally = status::Tally::of(&rollout, &fleet);
     output::line(format_args!("{label}: {tally}"))?;
     if let Some(&refusal) = tally.failures.first() {
+        if let Some(command) = way_back(&rollout) {
+            output::note(format_args!(
+                "the rollout that this one replaced is over; to go back, run `{command}`"
+            ));
+        }
         let failed = format!("{} of {} nodes could not stage it", tally.failures.len(), tally.nodes);
         return Err(Error::Refused(refusal.clone())).context(failed);
     }
@@ -85,6 +90,16 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
         bail!("the fleet has no {names}; check the name, or it will be staged on joining");
     }
     Ok(())
+}
+
+/// The command that puts the replaced version back in this rollout's place.
+fn way_back(Rollout { previous, tier, targets, .. }: &Rollout) -> Option<String> {
+    let mut command = format!("chainload prefetch {}", previous.as_ref()?);
+    command.extend(tier.map(|tier| format!(" --tier {tier}")));
+    for (flag, names) in [("--domains", &targets.domains), ("--nodes", &targets.nodes)] {
+        command.extend((!names.is_empty()).then(|| format!(" {flag} {}", names.join(","))));
+    }
+    Some(command)
 }
 
 /// Until every target has staged the version, failed to, or stayed away. Also names the last kind.

@@ -5,7 +5,7 @@
 //! /chainload/seats/DOMAIN           ADDRESS NODE           under the lease of the domain's senior member
 //! /chainload/council/NUMBER         ADDRESS DOMAIN/NODE    under the lease of a seat's holder
 //! /chainload/sites/SITE/NUMBER      ADDRESS DOMAIN/NODE    likewise, for the council of one site
-//! /chainload/rollouts/ID            JSON                   under a lease of its lifetime
+//! /chainload/rollouts/KEY           JSON                   under a lease of its lifetime
 //! /chainload/turn                                          written by each start or cancellation of a rollout
 //! /chainload/roster/DOMAIN/NODE     ADDRESS                until the agent is found gone
 //! /chainload/recent/DOMAIN/NODE     MARK                   under the agent's long lease
@@ -60,8 +60,8 @@ pub fn put_mark(peer: &Peer, mark: &str, lease: i64) -> Put {
     Put { key: on(RECENT, peer), value: mark.to_owned(), lease }
 }
 
-pub fn of_rollout(id: &str) -> String {
-    format!("{ROLLOUTS}{id}")
+pub fn of_rollout(key: &str) -> String {
+    format!("{ROLLOUTS}{key}")
 }
 
 pub fn next_turn() -> Put {

@@ -221,29 +221,20 @@ pub struct Grant {
     pub ttl_seconds: i64,
 }
 
-/// Asks to renew, to revoke, or for the time to live.
+/// Asks to renew or to revoke.
 #[derive(Clone, Message)]
 pub struct LeaseId {
     #[prost(int64, tag = "1")]
     pub id: i64,
 }
 
-/// Answers a grant, a renewal or a question. A lease that is gone has no time to live.
+/// Answers a grant or a renewal. A lease that is gone has no time to live.
 #[derive(Clone, Message)]
 pub struct Lease {
     #[prost(int64, tag = "2")]
     pub id: i64,
     #[prost(int64, tag = "3")]
     pub ttl_seconds: i64,
-}
-
-/// Answers a question, with what a restart of etcd would give the lease.
-#[derive(Clone, Message)]
-pub struct LeaseTerm {
-    #[prost(int64, tag = "3")]
-    pub ttl_seconds: i64,
-    #[prost(int64, tag = "4")]
-    pub granted_seconds: i64,
 }
 
 #[derive(Clone, Message)]

@@ -1,21 +1,25 @@
 //! What people ask of etcd. A request may be repeated on another member, and the first copy may still be
 //! applied long afterwards. So each write either names what can never come back, or is conditional.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
+use serde_json::Value;
 use tokio::time::sleep;
 use tonic::{Code, Status};
 
 use super::{
     Etcd, PATIENCE,
-    client::{Client, DELETE, GRANT, PUT, RANGE, TIME_TO_LIVE, TXN, describe, is_silence},
+    client::{Client, DELETE, GRANT, PUT, RANGE, REVOKE, TXN, describe, is_silence},
     keys,
     messages::*,
     mirror::{List, too_long},
 };
 use crate::{
     RegistryError, Rollouts,
-    rollouts::{Choice, NewRollout, make_room},
+    rollouts::{Choice, NewRollout},
 };
 
 /// About as long as etcd takes to replace its leader.
@@ -30,130 +34,63 @@ const MOST_RACES: u32 = 200;
 const PAGE_ENTRIES: usize = 128;
 
 impl Etcd {
-    pub async fn rollouts(&self) -> Result<Rollouts, RegistryError> {
-        let [entries] = self.ask(async |client| list(&client, [keys::ROLLOUTS]).await).await?;
-        all_live(&entries)
-    }
-
-    /// Page by page, so only the chosen need room. They are as at one moment, unless etcd compacts that away.
-    pub async fn search_rollouts(&self, chosen: Choice<'_>) -> Result<Rollouts, RegistryError> {
-        let search = async |client: Client| {
-            let (mut found, mut last, mut revision) = (List::of(keys::ROLLOUTS, Vec::new()), None, 0);
-            loop {
-                let range = Range::page(keys::ROLLOUTS, last.as_deref(), PAGE_ENTRIES).at(revision);
-                let Ranged { header, kvs } = match client.call(RANGE, range).await {
-                    // To begin again might never end.
-                    Err(status) if status.code() == Code::OutOfRange && revision != 0 => {
-                        revision = 0;
-                        continue;
-                    }
-                    page => page?,
-                };
-                if revision == 0 {
-                    revision = header.unwrap_or_default().revision;
-                }
-                last = kvs.get(PAGE_ENTRIES - 1).map(|entry| entry.key.clone());
-                for entry in kvs {
-                    if keys::live_rollout(&entry).is_some_and(|(_, value)| chosen(&value)) {
-                        found.insert(entry, false);
-                    }
-                    tokio::task::yield_now().await;
-                }
-                if last.is_none() || found.is_cut() {
-                    return Ok(found);
-                }
-            }
-        };
-        all_live(&self.ask(search).await?)
-    }
-
-    /// At most how long a rollout's lease has left. `None` if it has none.
-    pub async fn time_left(&self, id: &str) -> Result<Option<Duration>, RegistryError> {
-        let key = &keys::of_rollout(id);
-        let ask = async |client: Client| {
-            let [entries] = list(&client, [key]).await?;
-            let Some(entry) = entries.iter().find(|it| it.key == key.as_bytes() && it.lease != 0) else {
-                return Ok(None);
-            };
-            let lease: Lease = client.call(TIME_TO_LIVE, LeaseId { id: entry.lease }).await?;
-            match u64::try_from(lease.ttl_seconds) {
-                // A member that has just ceased to lead says that every lease lasts for ever.
-                Ok(seconds) if seconds > MAX_LEASE_SECONDS => Err(Status::unavailable("no leader")),
-                // etcd rounds down.
-                seconds => Ok(seconds.ok().map(|seconds| Duration::from_secs(seconds + 1))),
-            }
-        };
-        self.ask(ask).await
-    }
-
-    /// Moves a rollout to a lease of at most `left`, if a restart of etcd would give it more than `slack` beyond that.
-    pub async fn shorten(&self, id: &str, left: Duration, slack: Duration) -> Result<(), RegistryError> {
-        let key = keys::of_rollout(id);
-        let [entries] = self.ask(async |client| list(&client, [&key]).await).await?;
-        let entry = entries.iter().find(|it| it.key == key.as_bytes() && it.lease != 0).cloned();
-        let Some(KeyValue { value, lease, mod_revision, .. }) = entry else { return Ok(()) };
-        let LeaseTerm { ttl_seconds, granted_seconds } =
-            self.send(TIME_TO_LIVE, LeaseId { id: lease }).await?;
-        // Our count is behind if we were paused, or began it after a restart of etcd.
-        let left = left.min(Duration::from_secs(ttl_seconds.max(0) as u64 + 1));
-        let is_due = granted_seconds > (left + slack).as_secs() as i64;
-        let Some(value) = String::from_utf8(value).ok().filter(|_| is_due) else { return Ok(()) };
-        let lease: Lease = self.send(GRANT, Grant { ttl_seconds: left.as_secs() as i64 + 1 }).await?;
-        let is_unchanged = Compare::modified(&key, mod_revision);
-        self.send(TXN, Txn::only_if(is_unchanged, vec![Put { key, value, lease: lease.id }.into()])).await
-    }
-
     /// In one transaction, which holds only if no rollout has been started or cancelled since we looked.
-    pub async fn start_together(&self, new: &[NewRollout<'_>]) -> Result<(), RegistryError> {
-        let mut puts = Vec::new();
-        // The first is the shortest, so its time begins last.
-        for new in new.iter().rev() {
-            let ttl_seconds = new.lifetime.as_secs().clamp(1, MAX_LEASE_SECONDS) as i64;
-            let lease: Lease = self.send(GRANT, Grant { ttl_seconds }).await?;
-            puts.insert(
-                0,
-                Put { key: keys::of_rollout(new.id), value: new.value.to_string(), lease: lease.id },
-            );
-        }
+    pub async fn start_rollout(&self, new: &NewRollout<'_>) -> Result<Option<Value>, RegistryError> {
+        let ttl_seconds = new.lifetime.as_secs().clamp(1, MAX_LEASE_SECONDS) as i64;
+        let lease: Lease = self.send(GRANT, Grant { ttl_seconds }).await?;
         for race in 1..=MOST_RACES {
             let [entries, turns] =
                 self.ask(async |client| list(&client, [keys::ROLLOUTS, keys::TURN]).await).await?;
-            if entries.iter().any(|entry| puts.iter().any(|put| entry.lease == put.lease)) {
+            if let Some(entry) = entries.iter().find(|entry| entry.lease == lease.id) {
                 // A copy whose answer we did not get.
-                return Ok(());
+                return Ok(keys::live_rollout(entry).map(|(_, value)| value));
             }
-            let replaced = make_room(new, &all_live(&entries)?)?;
-            let deletes = replaced.iter().map(|id| Step::from(Delete { key: keys::of_rollout(id) }));
-            let steps =
-                deletes.chain(puts.iter().cloned().chain([keys::next_turn()]).map(Step::from)).collect();
+            if entries.is_cut() {
+                return Err(RegistryError::Invalid(too_long(keys::ROLLOUTS)));
+            }
+            let Some((value, replaced)) = new.beside(&live(&entries))? else { return Ok(None) };
+            let put = Put { key: keys::of_rollout(new.key), value: value.to_string(), lease: lease.id };
+            let deletes = replaced.iter().map(|key| Step::from(Delete { key: keys::of_rollout(key) }));
+            let steps = deletes.chain([put, keys::next_turn()].map(Step::from)).collect();
             let is_our_turn =
                 Compare::modified(keys::TURN, turns.iter().next().map_or(0, |it| it.mod_revision));
             if self.send::<_, TxnDone>(TXN, Txn::only_if(is_our_turn, steps)).await?.succeeded {
-                return Ok(());
+                return Ok(Some(value));
             }
             sleep(Duration::from_millis(fastrand::u64(..10 * u64::from(race.min(50))))).await;
         }
         Err(RegistryError::Invalid("too many are being started at once; try again".into()))
     }
 
-    /// Deletes what `listing` gives, which is begun only once no earlier start can still land.
-    pub async fn cancel(
-        &self,
-        listing: impl Future<Output = Result<Rollouts, RegistryError>>,
-        chosen: Choice<'_>,
-    ) -> Result<usize, RegistryError> {
+    /// Page by page, so that it works however long the list is.
+    pub async fn cancel_rollouts(&self, chosen: Choice<'_>) -> Result<usize, RegistryError> {
         // First, so that no start which is still on its way can follow. A full etcd would refuse that too.
         let take_turn = async |client: Client| match client.call(PUT, keys::next_turn()).await {
             Err(status) if status.code() == Code::ResourceExhausted => Ok(()),
             outcome => outcome,
         };
         self.ask(take_turn).await?;
-        let mut rollouts = listing.await?;
-        rollouts.retain(|_, value| chosen(value));
-        for id in rollouts.keys() {
-            self.send::<_, ()>(DELETE, Delete { key: keys::of_rollout(id) }).await?;
-        }
-        Ok(rollouts.len())
+        // Outside the walk, since that may begin again on another member.
+        let count = AtomicUsize::new(0);
+        let walk = async |client: Client| {
+            let mut last = None;
+            loop {
+                let range = Range::page(keys::ROLLOUTS, last.as_deref(), PAGE_ENTRIES);
+                let page: Ranged = client.call(RANGE, range).await?;
+                for entry in &page.kvs {
+                    if let Some((key, value)) = keys::live_rollout(entry).filter(|it| chosen(&it.1)) {
+                        count.fetch_add(1, Relaxed);
+                        end(&client, &key, &value, entry.lease).await?;
+                    }
+                    tokio::task::yield_now().await;
+                }
+                last = page.kvs.get(PAGE_ENTRIES - 1).map(|entry| entry.key.clone());
+                if last.is_none() {
+                    return Ok(count.load(Relaxed));
+                }
+            }
+        };
+        self.ask(walk).await
     }
 
     pub(super) async fn send<Q, A>(&self, method: &'static str, question: Q) -> Result<A, RegistryError>
@@ -213,10 +150,18 @@ pub(super) async fn list<const N: usize>(client: &Client, prefixes: [&str; N]) -
     Ok(prefixes.map(|prefix| List::of(prefix, lists.next().expect("a list for each prefix"))))
 }
 
-fn all_live(entries: &List) -> Result<Rollouts, RegistryError> {
-    if entries.is_cut() { Err(RegistryError::Invalid(too_long(keys::ROLLOUTS))) } else { Ok(live(entries)) }
-}
-
 pub(super) fn live(entries: &List) -> Rollouts {
     entries.iter().filter_map(keys::live_rollout).collect()
+}
+
+/// A later start may use the key again, but never the lease. So a late copy of a revocation ends nothing else.
+/// A key of 0.2.0 is the rollout's id, which is never used again, while its lease may be changed.
+async fn end(client: &Client, key: &str, value: &Value, lease: i64) -> Result<(), Status> {
+    if lease == 0 || value["id"] == key {
+        return client.call(DELETE, Delete { key: keys::of_rollout(key) }).await;
+    }
+    match client.call(REVOKE, LeaseId { id: lease }).await {
+        Err(status) if status.code() == Code::NotFound => Ok(()),
+        outcome => outcome,
+    }
 }

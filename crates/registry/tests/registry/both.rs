@@ -1,5 +1,6 @@
 //! One suite, run against etcd and against the embedded registry.
 
+use chainload_registry::Rollouts;
 use serde_json::json;
 
 use crate::*;
@@ -27,6 +28,7 @@ on_both_backends!(
     the_seat_passes_on_when_its_holder_leaves_or_dies,
     agents_that_start_together_agree,
     rollouts_reach_members_present_and_future,
+    each_of_many_starts_at_once_sees_the_one_before,
 );
 
 async fn the_first_view_is_complete_and_in_order_of_arrival(backend: &Backend) {
@@ -140,7 +142,7 @@ async fn rollouts_reach_members_present_and_future(backend: &Backend) {
     put(&a1, "org/m@1", &json!({"tier": "ram"})).await;
     put(&a1, "..", &json!(2)).await;
     let both = json!({"org/m@1": {"tier": "ram"}, "..": 2});
-    assert_eq!(json!(b1.list_rollouts().await.unwrap()), both);
+    assert_eq!(json!(b1.roster().await.unwrap().rollouts), both);
     let late = join(backend, "c1").await;
     until("the rollouts", || has(&b1, both.clone()) && has(&late, both.clone())).await;
     assert_eq!(b1.cancel_rollouts(&|it| it.is_object()).await.unwrap(), 1);
@@ -148,12 +150,31 @@ async fn rollouts_reach_members_present_and_future(backend: &Backend) {
     until("the cancellation", || has(&late, json!({"..": 2}))).await;
 }
 
+async fn each_of_many_starts_at_once_sees_the_one_before(backend: &Backend) {
+    let agents = [join(backend, "a1").await, join(backend, "b1").await];
+    let value = &|live: &Rollouts| Some(json!(live.get("m").map_or(0, |it| it.as_u64().unwrap()) + 1));
+    let new = || NewRollout { key: "m", value, lifetime: Duration::from_secs(3600), replaces: &|_| false };
+    futures::future::try_join_all((0..6).map(|at| agents[at % 2].start_rollout(new()))).await.unwrap();
+    assert_eq!(json!(agents[0].roster().await.unwrap().rollouts), json!({"m": 6}));
+}
+
+#[tokio::test]
+async fn an_agent_alone_ends_a_rollout_on_time_but_not_the_next_under_its_key() {
+    let alone = start(&Backend::Alone, "a1", None);
+    for key in ["replaced", "brief"] {
+        let (value, lifetime) = (&|_: &_| Some(json!(key)), Duration::from_secs(1));
+        alone.start_rollout(NewRollout { key, value, lifetime, replaces: &|_| false }).await.unwrap();
+    }
+    put(&alone, "replaced", &json!(2)).await;
+    until("its end", || json!(*alone.watch_rollouts().borrow()) == json!({"replaced": 2})).await;
+}
+
 #[tokio::test]
 async fn an_agent_alone_is_its_own_senior_and_keeps_its_own_rollouts() {
     let alone = start(&Backend::Alone, "a1", None);
     assert_eq!(first_view(&alone).await, view(&["a1"], &["a1"]));
     put(&alone, "m", &json!(1)).await;
-    assert_eq!(json!(alone.list_rollouts().await.unwrap()), json!({"m": 1}));
+    assert_eq!(json!(alone.roster().await.unwrap().rollouts), json!({"m": 1}));
     assert_eq!(alone.cancel_rollouts(&|_| true).await.unwrap(), 1);
 }
 
@@ -164,17 +185,11 @@ async fn of_rollouts_that_replace_each_other_at_once_in_a_directory_one_stands()
     let registries = [join(&backend, "a1").await, join(&backend, "a2").await];
     let start = async |at: usize| {
         let (id, lifetime) = (&at.to_string(), Duration::from_secs(3600));
-        let new = NewRollout {
-            id,
-            value: &serde_json::json!(at),
-            lifetime,
-            replaces: &|_| true,
-            unless: &|_| false,
-        };
+        let new = NewRollout { key: id, value: &|_| Some(json!(at)), lifetime, replaces: &|_| true };
         registries[at].start_rollout(new).await.unwrap();
     };
     tokio::join!(start(0), start(1));
-    assert_eq!(registries[0].list_rollouts().await.unwrap().len(), 1);
+    assert_eq!(registries[0].roster().await.unwrap().rollouts.len(), 1);
 }
 
 #[tokio::test]
@@ -183,11 +198,10 @@ async fn of_two_rollouts_in_a_directory_one_stands_though_an_agent_freezes_in_it
     let backend = Backend::Directory(dir.path().into());
     let start = async |id: &str, replaces: &(dyn Fn(&serde_json::Value) -> bool + Sync)| {
         let new = NewRollout {
-            id,
-            value: &json!(id),
+            key: id,
+            value: &|_| Some(json!(id)),
             lifetime: Duration::from_secs(3600),
             replaces,
-            unless: &|_| false,
         };
         join(&backend, id).await.start_rollout(new).await
     };
@@ -199,6 +213,6 @@ async fn of_two_rollouts_in_a_directory_one_stands_though_an_agent_freezes_in_it
     };
     start("a1", &|_| true).await.unwrap();
     start("a2", &freeze).await.unwrap();
-    assert_eq!(join(&backend, "a4").await.list_rollouts().await.unwrap().len(), 1);
+    assert_eq!(join(&backend, "a4").await.roster().await.unwrap().rollouts.len(), 1);
     start("a5", &|_| true).await.expect("the turn is free again");
 }

@@ -40,14 +40,9 @@ async fn join(backend: &Backend, node: &str) -> Registry {
 }
 
 /// Starts a rollout that lives for an hour, and replaces no other.
-async fn put(registry: &Registry, id: &str, value: &serde_json::Value) {
-    let new = NewRollout {
-        id,
-        value,
-        lifetime: Duration::from_secs(3600),
-        replaces: &|_| false,
-        unless: &|_| false,
-    };
+async fn put(registry: &Registry, key: &str, value: &serde_json::Value) {
+    let lifetime = Duration::from_secs(3600);
+    let new = NewRollout { key, value: &|_| Some(value.clone()), lifetime, replaces: &|_| false };
     registry.start_rollout(new).await.unwrap();
 }
 

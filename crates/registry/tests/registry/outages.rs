@@ -90,14 +90,10 @@ async fn an_etcd_that_is_past_its_quota_keeps_its_members_and_lets_rollouts_be_c
 #[tokio::test]
 async fn a_rollout_whose_time_ran_out_while_etcd_was_down_is_ended_once_it_is_back() {
     let mut etcd = Etcd::start().await;
-    let (a1, value) = (join(&backend([&etcd]), "a1").await, &json!(1));
-    // Rollouts are ended by their value. This stands for the same one, with a lease that has begun afresh.
-    put(&a1, "renewed", value).await;
+    let (a1, lifetime) = (join(&backend([&etcd]), "a1").await, Duration::from_secs(5));
+    let new = NewRollout { key: "m", value: &|_| Some(json!(1)), lifetime, replaces: &|_| false };
+    a1.start_rollout(new).await.unwrap();
     until("it is seen", || a1.watch_rollouts().borrow().iter().flatten().count() == 1).await;
-    let lifetime = Duration::from_secs(5);
-    a1.start_rollout(NewRollout { id: "m", value, lifetime, replaces: &|_| false, unless: &|_| false })
-        .await
-        .unwrap();
     etcd.kill();
     tokio::time::sleep(lifetime + Duration::from_secs(1)).await;
     etcd.spawn("http", &[]);
@@ -149,7 +145,7 @@ async fn agents_move_to_another_member_when_theirs_dies() {
     sees(&a1, &["a1", "a2"], &["a1", "b1"]).await;
     sees(&a2, &["a1", "a2"], &["a1", "b1"]).await;
     put(&a1, "m", &json!(1)).await;
-    assert_eq!(b1.list_rollouts().await.unwrap().len(), 1);
+    assert_eq!(b1.roster().await.unwrap().rollouts.len(), 1);
 }
 
 #[tokio::test]

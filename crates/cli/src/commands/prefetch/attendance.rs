@@ -12,16 +12,15 @@ const GRACE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Attendance {
-    /// With since when each has been away: gone, silent and not registered, or deaf to the rollout.
+    /// With since when each has been away: gone, silent, or deaf to the rollout.
     seen: HashMap<Member, Option<Instant>>,
 }
 
 impl Attendance {
     /// Adds the targets that `fleet` no longer lists to its silent ones.
     pub fn take(&mut self, fleet: &mut FleetStatus, rollout: &Rollout, now: Instant) {
-        let lapsed: HashSet<_> = fleet.lapsed.iter().collect();
         let answered = fleet.nodes.iter().map(|node| (&node.member, node.staging(rollout).is_none()));
-        let silent = fleet.silent.iter().map(|member| (member, lapsed.contains(member)));
+        let silent = fleet.silent.iter().map(|member| (member, true));
         let listed: HashMap<_, _> = answered.chain(silent).collect();
 
         // An agent may come back at another address.
@@ -50,7 +49,7 @@ impl Attendance {
 
 #[cfg(test)]
 mod tests {
-    use chainload_client::status::Targets;
+    use chainload_client::status::{Sources, Targets};
 
     use super::*;
 
@@ -58,10 +57,17 @@ mod tests {
         Member { node: node.into(), domain: "rack".into(), addr: ([127, 0, 0, 1], port).into() }
     }
 
-    /// Shows it a fleet whose members are all registered and silent, and returns who counts and who is lost.
-    fn poll(attendance: &mut Attendance, now: Instant, silent: &[Member], doubt: bool) -> (usize, String) {
+    /// Shows it a fleet whose members are all staging the rollout, and returns how many count and who is lost.
+    fn poll(attendance: &mut Attendance, now: Instant, members: &[Member], doubt: bool) -> (usize, String) {
+        let node = |member| {
+            serde_json::json!({
+                "member": member, "tiers": [], "loads": [], "received": Sources::default(), "wire_bytes": 0,
+                "staging": [["id", "running"]], "refusals": [],
+            })
+        };
+        let nodes = serde_json::from_value(members.iter().map(node).collect()).unwrap();
         let registry_error = doubt.then(String::new);
-        show(attendance, now, FleetStatus { silent: silent.into(), registry_error, ..FleetStatus::default() })
+        show(attendance, now, FleetStatus { nodes, registry_error, ..FleetStatus::default() })
     }
 
     fn show(attendance: &mut Attendance, now: Instant, mut fleet: FleetStatus) -> (usize, String) {
@@ -73,11 +79,11 @@ mod tests {
             tier: None,
             targets,
             expires_unix_seconds: 0,
-            replaces: Vec::new(),
+            previous: None,
             number: 1,
         };
         attendance.take(&mut fleet, &rollout, now);
-        (fleet.silent.len(), attendance.lost(now).join(","))
+        (fleet.nodes.len() + fleet.silent.len(), attendance.lost(now).join(","))
     }
 
     #[test]
@@ -106,9 +112,7 @@ mod tests {
             ..FleetStatus::default()
         };
         show(&mut it, now, fleet());
-        let (_, lost) = show(&mut it, now + GRACE * 60, fleet());
-        chainload_abilities::known_bug("T6g", "still waited for", || {
-            assert_eq!(lost, "a", "still waited for")
-        });
+        assert_eq!(show(&mut it, now + GRACE / 2, fleet()), (1, "".into()));
+        assert_eq!(show(&mut it, now + GRACE, fleet()), (1, "a".into()));
     }
 }

@@ -200,7 +200,6 @@ fn a_rollout_that_needs_no_room_passes_128_that_wait_for_some() -> Result<()> {
 fn a_rollout_can_be_cancelled_while_the_list_is_too_long() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1]))?;
     let [old, model] = [(); 2].map(|()| cluster.publish("m", Shape::of(1000)).unwrap());
-    // No target stages it, so the earlier one stays on hold, and must end with it.
     for it in [&old, &model] {
         printed(&cluster, 0, &["prefetch", &it.reference, "--detach", "--nodes=absent"])?;
     }
@@ -252,6 +251,7 @@ fn a_version_can_be_cancelled_whose_own_rollouts_make_the_list_too_long() -> Res
         (code, said) = outcome(&cluster, 0, &["prefetch", &model.reference, "--cancel"]).unwrap();
         code == 0 || said.contains("than a fleet needs")
     })?;
-    chainload_abilities::known_bug("S19i", "than a fleet needs", || assert!(code == 0, "{said}"));
+    assert!(code == 0, "{said}");
+    assert_eq!(super::rollouts::wanted(&cluster, 0), [""; 0]);
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! Fleet commands and rollouts, while etcd or the path to it is in trouble.
 
 mod abandoned;
-mod fallback;
+mod carried_over;
 mod floods;
 mod gate;
 mod listings;

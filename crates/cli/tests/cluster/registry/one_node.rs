@@ -59,14 +59,14 @@ fn in_a_directory_a_rollout_outlasts_a_reboot_with_a_wrong_clock() -> Result<()>
     let model = cluster.publish("llama", Shape::of(1000))?;
     printed(&cluster, 0, &["prefetch", &model.reference])?;
     let folder = std::path::Path::new(&flag(&cluster, 0, "--registry-dir")).join("rollouts");
-    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
     for file in fs::read_dir(folder)?.flatten() {
-        fs::write(file.path(), fs::read_to_string(file.path())?.replace(boot.trim(), "earlier"))?;
+        // As it looks after a reboot.
+        let mut rollout: Value = serde_json::from_slice(&fs::read(file.path())?)?;
+        rollout["uptime"]["at_start"]["secs"] = u32::MAX.into();
+        fs::write(file.path(), rollout.to_string())?;
     }
-    assert_ne!(json(&cluster, 0, "status")?["rollouts"], json!([]));
     fs::write(cluster.log_dir.join("spy.log.later"), "")?;
-    let rollouts = json(&cluster, 0, "status")?["rollouts"].take();
-    chainload_abilities::known_bug("L9c", "it is gone", || assert!(rollouts != json!([]), "it is gone"));
+    assert_ne!(json(&cluster, 0, "status")?["rollouts"], json!([]));
     Ok(())
 }
 
@@ -76,7 +76,9 @@ fn in_a_directory_a_rollout_ends_on_time_without_the_agent_that_started_it() -> 
     let model = cluster.publish("llama", Shape::of(1000))?;
     printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--lifetime=2"])?;
     cluster.nodes[0].kill_agent();
-    wait_until("it has ended", || json(&cluster, 1, "status").is_ok_and(|it| it["rollouts"] == json!([])))
+    wait_until("it has ended", || json(&cluster, 1, "status").is_ok_and(|it| it["rollouts"] == json!([])))?;
+    let folder = std::path::Path::new(&flag(&cluster, 0, "--registry-dir")).join("rollouts");
+    wait_until("no reboot can bring it back", || fs::read_dir(&folder).unwrap().count() == 0)
 }
 
 #[test]

@@ -35,7 +35,7 @@ fn a_restart_does_not_let_an_earlier_rollout_evict_a_later_one() -> Result<()> {
 }
 
 #[test]
-fn a_later_rollout_is_staged_again_if_an_earlier_one_evicts_it_all_the_same() -> Result<()> {
+fn an_earlier_rollout_that_fits_but_for_a_lease_waits_and_evicts_no_later_one() -> Result<()> {
     let (cluster, [old, new]) = node_with(5_000_000, 0)?;
     let other = cluster.publish("other", Shape::of(BYTES))?;
     let server = cluster.load(0, &other)?;
@@ -44,13 +44,20 @@ fn a_later_rollout_is_staged_again_if_an_earlier_one_evicts_it_all_the_same() ->
     // A repeat has the next number.
     printed(&cluster, 0, &["prefetch", &new.reference])?;
     // As after a restart, an earlier one begins last. The tier could hold both, but for the server.
-    stage_numbered(&cluster, &old, 1)?;
-    wait_until("the later one is back", || cached(&cluster, 0, &new)["ready"] == true)
+    record_numbered(&cluster, &old, 1)?;
+    wait_until("it says so", || {
+        printed(&cluster, 0, &["status"]).unwrap().contains("staged by a later rollout")
+    })?;
+    drop(server);
+    wait_until("it is staged", || cached(&cluster, 0, &old)["ready"] == true)?;
+    assert_eq!(cached(&cluster, 0, &new)["ready"], true);
+    assert_eq!(cluster.reads(&new).repeated_bytes(), 0);
+    Ok(())
 }
 
-/// A large rollout of this name waits for room, a later one of "new" passes it, and then the large one is staged.
+/// A large rollout of this name waits for room, a later one of "new" passes it, and then the lease in its way ends.
 /// As when both begin on an empty node, the later one has no copy yet when the earlier one begins.
-fn stage_after_being_passed(name: &str, has_reader: bool) -> Result<(Cluster, [Model; 2])> {
+fn pass_one_that_waits(name: &str, has_reader: bool) -> Result<(Cluster, [Model; 2])> {
     let (cluster, [other, new]) = node_with(5_000_000, 0)?;
     let shape = Shape::of(2 * BYTES);
     cluster.publish("large", shape)?;
@@ -65,9 +72,6 @@ fn stage_after_being_passed(name: &str, has_reader: bool) -> Result<(Cluster, [M
         wait_until("the reader has evicted it", || cached(&cluster, 0, &new)["ready"] != true)?;
     }
     drop(server);
-    let short = &old.reference[..name.len() + 9];
-    let is_staged = |line: &str| line.contains("staged") && line.contains(short);
-    wait_until("it is staged", || cluster.nodes[0].log().lines().any(is_staged))?;
     Ok((cluster, [old, new]))
 }
 
@@ -75,33 +79,27 @@ fn stage_after_being_passed(name: &str, has_reader: bool) -> Result<(Cluster, [M
 const SETTLING: Duration = Duration::from_secs(3);
 
 #[test]
-fn a_later_rollout_is_staged_again_if_an_earlier_one_that_was_waiting_evicts_it() -> Result<()> {
-    let (cluster, [_, new]) = stage_after_being_passed("new", false)?;
-    wait_until("the later one is back", || cached(&cluster, 0, &new)["ready"] == true)
-}
-
-#[test]
-fn so_is_a_later_rollout_of_another_model() -> Result<()> {
-    let (cluster, [_, new]) = stage_after_being_passed("large", false)?;
-    std::thread::sleep(SETTLING);
-    let is_back = cached(&cluster, 0, &new)["ready"] == true;
-    chainload_abilities::known_bug("L8o", "it stays away", || assert!(is_back, "it stays away"));
+fn an_earlier_rollout_that_was_waiting_evicts_no_later_one_and_is_staged_once_that_is_cancelled() -> Result<()>
+{
+    for name in ["new", "large"] {
+        let (cluster, [old, new]) = pass_one_that_waits(name, false)?;
+        std::thread::sleep(SETTLING);
+        assert_eq!(cached(&cluster, 0, &new)["ready"], true);
+        assert_eq!(cluster.reads(&new).repeated_bytes(), 0);
+        assert!(printed(&cluster, 0, &["status"])?.contains("does not fit beside new@"));
+        printed(&cluster, 0, &["prefetch", &new.reference, "--cancel"])?;
+        wait_until("it is staged", || cached(&cluster, 0, &old)["ready"] == true)?;
+    }
     Ok(())
 }
 
 #[test]
 fn a_rollout_that_was_only_waiting_is_not_blamed_for_a_readers_eviction() -> Result<()> {
-    let (cluster, [old, _]) = stage_after_being_passed("large", true)?;
+    let (cluster, [old, _]) = pass_one_that_waits("large", true)?;
+    wait_until("it is staged", || cached(&cluster, 0, &old)["ready"] == true)?;
     std::thread::sleep(SETTLING);
     assert_eq!(cached(&cluster, 0, &old)["ready"], true);
     Ok(())
-}
-
-#[test]
-fn a_rollout_that_an_earlier_build_starts_is_not_taken_for_an_earlier_one() -> Result<()> {
-    let (cluster, [old, new]) = node_with(3_000_000, 0)?;
-    printed(&cluster, 0, &["prefetch", &old.reference])?;
-    stage_numbered(&cluster, &new, 0)
 }
 
 #[test]
@@ -129,22 +127,72 @@ fn a_restart_does_not_let_an_earlier_builds_rollout_evict_a_later_one() -> Resul
     wait_until("it is decided", || {
         cluster.nodes[0].log().contains("whose rollout is later") || is_evicted()
     })?;
-    chainload_abilities::known_bug("L8o", "it is evicted", || assert!(!is_evicted(), "it is evicted"));
+    assert!(!is_evicted(), "it is evicted");
     Ok(())
 }
 
 #[test]
 fn an_earlier_rollout_that_cannot_be_fetched_leaves_its_room_to_a_later_one() -> Result<()> {
-    let (cluster, [old, new]) = node_with(3_000_000, 0)?;
-    cluster.refuse_files(&old);
-    record_numbered(&cluster, &old, 1)?;
-    wait_until("it has its room", || !cached(&cluster, 0, &old).is_null())?;
-    printed(&cluster, 0, &["prefetch", &new.reference, "--detach"])?;
-    let is_staged = || cached(&cluster, 0, &new)["ready"] == true;
-    let waits = || outcome(&cluster, 0, &["status"]).unwrap().1.contains("held by old@");
-    wait_until("it is decided", || waits() || is_staged())?;
-    chainload_abilities::known_bug("L8q", "it waits", || assert!(is_staged(), "it waits"));
+    // The larger tier could hold both, but for the server.
+    for (ram, served_bytes) in [(3_000_000, 1000), (5_000_000, BYTES)] {
+        let (cluster, [old, new]) = node_with(ram, 0)?;
+        let server = cluster.load(0, &cluster.publish("other", Shape::of(served_bytes))?)?;
+        server.served()?;
+        cluster.refuse_files(&old);
+        printed(&cluster, 0, &["prefetch", &old.reference, "--detach"])?;
+        wait_until("it has its room", || !cached(&cluster, 0, &old).is_null())?;
+        printed(&cluster, 0, &["prefetch", &new.reference, "--timeout=25"])?;
+    }
     Ok(())
+}
+
+#[test]
+fn a_later_rollout_that_fails_leaves_its_room_to_an_earlier_one() -> Result<()> {
+    let (cluster, [old, new]) = node_with(3_000_000, 0)?;
+    printed(&cluster, 0, &["prefetch", &old.reference])?;
+    assert_eq!(outcome(&cluster, 0, &["prefetch", &super::replacements::spoil(new)?.reference])?.0, 65);
+    cluster.strike(Fault::Reboot, &[0])?.heal()?;
+    wait_until("both have been tried", || {
+        let said = outcome(&cluster, 0, &["status"]).unwrap().1;
+        said.contains("mend that in storage") && said.contains("staged on 1 of 1")
+    })
+}
+
+#[test]
+fn a_new_rollout_evicts_the_earliest_however_busy_that_is() -> Result<()> {
+    let (cluster, [old, new]) = node_with(5_000_000, 0)?;
+    for model in [&old, &new] {
+        printed(&cluster, 0, &["prefetch", &model.reference])?;
+    }
+    (0..5).try_for_each(|_| cluster.load(0, &old)?.served().map(drop))?;
+    wait_until("its leases have ended", || cached(&cluster, 0, &old)["leased"] == false)?;
+    printed(&cluster, 0, &["prefetch", &cluster.publish("newest", Shape::of(BYTES))?.reference])?;
+    assert_eq!(cached(&cluster, 0, &new)["ready"], true);
+    Ok(())
+}
+
+#[test]
+fn the_backup_of_an_earlier_rollout_displaces_no_later_one_from_the_disk() -> Result<()> {
+    let (cluster, [old, new]) = node_with(3_000_000, 3_000_000)?;
+    printed(&cluster, 0, &["prefetch", &new.reference, "--tier=disk"])?;
+    stage_numbered(&cluster, &old, 0)?;
+    std::thread::sleep(SETTLING);
+    assert_eq!(cached(&cluster, 0, &new)["tiers"], json!({"disk": new.bytes}));
+    assert_eq!(cluster.reads(&new).repeated_bytes(), 0);
+    Ok(())
+}
+
+#[test]
+fn a_later_rollout_to_any_memory_moves_down_for_an_earlier_one_to_the_accelerator() -> Result<()> {
+    let tiers = Tiers { accel: 3_000_000, ram: 3_000_000, disk: 0 };
+    let cluster = Cluster::start(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
+    let [old, new] = ["old", "new"].map(|name| cluster.publish(name, Shape::of(BYTES)).unwrap());
+    printed(&cluster, 0, &["prefetch", &new.reference])?;
+    record(
+        &cluster,
+        json!({"id": "by-hand", "model": old.reference, "tier": "accel", "targets": {}, "expires_unix_seconds": u32::MAX}),
+    )?;
+    wait_until("both are staged", || [&old, &new].iter().all(|it| cached(&cluster, 0, it)["ready"] == true))
 }
 
 fn record(cluster: &Cluster, entry: Value) -> Result<()> {
@@ -154,7 +202,6 @@ fn record(cluster: &Cluster, entry: Value) -> Result<()> {
     Ok(fs::rename(registry.join("draft"), registry.join("rollouts").join(entry["id"].as_str().unwrap()))?)
 }
 
-/// An earlier build's rollout reads as number 0.
 fn record_numbered(cluster: &Cluster, model: &Model, number: u64) -> Result<()> {
     let rollout = json!({
         "id": "by-hand", "model": model.reference, "tier": null, "targets": {},

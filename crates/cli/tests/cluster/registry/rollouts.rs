@@ -35,17 +35,6 @@ pub fn rollout_entries(cluster: &Cluster) -> Result<Vec<Value>> {
     Ok(found["kvs"].as_array().cloned().unwrap_or_default())
 }
 
-/// As a restart of etcd would, but by far.
-fn lengthen_leases(cluster: &Cluster) -> Result<()> {
-    let lease = etcd(cluster, "lease/grant", &json!({"TTL": 3600}))?["ID"].take();
-    for entry in rollout_entries(cluster)? {
-        let put = json!({"request_put": {"key": entry["key"], "value": entry["value"], "lease": lease}});
-        let is_there = json!({"key": entry["key"], "target": "VERSION", "result": "GREATER", "version": 0});
-        etcd(cluster, "kv/txn", &json!({"compare": [is_there], "success": [put]}))?;
-    }
-    Ok(())
-}
-
 #[test]
 fn a_copy_that_has_been_evicted_is_not_counted_as_staged() -> Result<()> {
     let cluster = start_joined(Spec::new(BINARY, &[2]))?;
@@ -136,58 +125,6 @@ fn a_rollout_lives_by_its_lease_and_not_by_any_clock() -> Result<()> {
 }
 
 #[test]
-fn a_restarted_agent_ends_its_rollout_on_time_whatever_its_lease_has_left() -> Result<()> {
-    let cluster = start_joined(with_etcd(&[1]))?;
-    let model = cluster.publish("llama", Shape::of(1000))?;
-    printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--lifetime=20"])?;
-    cluster.nodes[0].kill_agent();
-    lengthen_leases(&cluster)?;
-    let _agent = start(&cluster, 0, &mut agent_with(&cluster, 0, &[]))?;
-    await_keys(&cluster, "rollouts", 0)
-}
-
-#[test]
-fn the_council_ends_a_rollout_on_time_when_its_starter_is_gone() -> Result<()> {
-    let cluster = Cluster::without_agents(with_etcd(&[1]))?;
-    let model = cluster.publish("llama", Shape::of(1000))?;
-    cluster.start_agents([0])?;
-    await_keys(&cluster, "members", 1)?;
-    let started = Instant::now();
-    let lease = etcd(&cluster, "lease/grant", &json!({"TTL": 10}))?["ID"].take();
-    put_rollout(&cluster, "orphan", &model, u64::MAX, &lease)?;
-    wait_until("it has ended", || {
-        // As each restart of etcd does.
-        etcd(&cluster, "lease/keepalive", &json!({"ID": lease})).unwrap();
-        rollout_entries(&cluster).is_ok_and(|entries| entries.is_empty())
-    })?;
-    assert!(started.elapsed() >= Duration::from_secs(10), "it ended early");
-    Ok(())
-}
-
-#[test]
-fn a_copy_of_the_starters_machine_does_not_end_a_rollout_by_its_own_time_since_boot() -> Result<()> {
-    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
-    cluster.start_agents([0])?;
-    let [model, later] = ["llama", "later"].map(|name| cluster.publish(name, Shape::of(1000)).unwrap());
-    printed(&cluster, 0, &["prefetch", &model.reference])?;
-    // As it looks from a machine with the same boot's id, which has been up for longer.
-    let entry = rollout_entries(&cluster)?.remove(0);
-    let mut rollout: Value = serde_json::from_slice(&STANDARD.decode(entry["value"].as_str().unwrap())?)?;
-    rollout["deadline"]["at"]["secs"] = 0.into();
-    put(
-        &cluster,
-        &format!("/chainload/rollouts/{}", rollout["id"].as_str().unwrap()),
-        &rollout,
-        &entry["lease"],
-    )?;
-    cluster.start_agents([1])?;
-    await_keys(&cluster, "members", 2)?;
-    printed(&cluster, 1, &["prefetch", &later.reference])?;
-    assert!(wanted(&cluster, 1).contains(&model.reference));
-    Ok(())
-}
-
-#[test]
 fn a_restart_of_etcd_keeps_a_rollout_and_brings_back_none_that_was_cancelled() -> Result<()> {
     let cluster = Cluster::without_agents(with_etcd(&[2]))?;
     cluster.start_agents([0])?;
@@ -209,65 +146,15 @@ fn a_restart_of_etcd_keeps_a_rollout_and_brings_back_none_that_was_cancelled() -
 }
 
 #[test]
-fn the_time_that_a_rollout_has_had_still_counts_when_etcd_restarts_and_every_agent_is_gone() -> Result<()> {
+fn a_rollout_lasts_at_least_its_lifetime_and_then_ends_though_etcd_restarts_and_every_agent_is_gone()
+-> Result<()> {
     let cluster = start_joined(with_etcd(&[1]))?;
-    let model = cluster.publish("llama", Shape::of(1000))?;
-    let began = Instant::now();
-    printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--lifetime=200"])?;
-    let term = || -> Option<u64> {
-        let lease = rollout_entries(&cluster).ok()?.first()?["lease"].clone();
-        etcd(&cluster, "lease/timetolive", &json!({"ID": lease})).ok()?["grantedTTL"].as_str()?.parse().ok()
-    };
-    wait_until("its age is written down", || term().is_some_and(|term| term < 198))?;
+    let (model, started) = (cluster.publish("llama", Shape::of(1000))?, Instant::now());
+    printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--lifetime=10"])?;
     cluster.nodes[0].kill_agent();
-    let age = began.elapsed().as_secs() + 1;
     cluster.strike(Fault::NoEtcd, &[])?.heal()?;
-    wait_until("it has no less than its due", || term().is_some_and(|term| (200 - age..198).contains(&term)))
-}
-
-#[test]
-fn a_councillor_that_was_paused_does_not_lengthen_a_rollout() -> Result<()> {
-    let cluster = start_joined(with_etcd(&[1]))?;
-    let model = cluster.publish("llama", Shape::of(1000))?;
-    printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--lifetime=200"])?;
-    let lease = || -> Result<Value> { Ok(rollout_entries(&cluster)?[0]["lease"].take()) };
-    let left = || -> Result<Duration> {
-        let answer = etcd(&cluster, "lease/timetolive", &json!({"ID": lease()?}))?;
-        Ok(Duration::from_secs(answer["TTL"].as_str().context("it is gone")?.parse()?))
-    };
-    let is_moved = |from| wait_until("it has a new lease", || lease().is_ok_and(|it| it != from));
-    is_moved(lease()?)?;
-    let pause = cluster.strike(Fault::Freeze, &[0])?;
-    // The agent is in a wait of at most 15 s.
-    std::thread::sleep(Duration::from_secs(35));
-    let (before, had) = (lease()?, left()?);
-    let due = Instant::now() + had;
-    pause.heal()?;
-    is_moved(before)?;
-    let gain = (Instant::now() + left()?).saturating_duration_since(due);
-    assert!(gain < Duration::from_secs(15), "it has gained {gain:?}");
-    Ok(())
-}
-
-#[test]
-fn a_rollout_gains_no_time_when_etcd_restarts_and_every_agent_is_gone() -> Result<()> {
-    let cluster = start_joined(with_etcd(&[1]))?;
-    let model = cluster.publish("llama", Shape::of(1000))?;
-    printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--lifetime=3600"])?;
-    let started = Instant::now();
-    cluster.nodes[0].kill_agent();
-    let lease = rollout_entries(&cluster)?[0]["lease"].take();
-    let left = || -> Option<u64> {
-        etcd(&cluster, "lease/timetolive", &json!({"ID": lease})).ok()?["TTL"].as_str()?.parse().ok()
-    };
-    wait_until("it has aged", || left().is_some_and(|left| left < 3595))?;
-    cluster.strike(Fault::NoEtcd, &[])?.heal()?;
-    let mut life = None;
-    wait_until("etcd is back", || {
-        life = left().map(|left| started.elapsed().as_secs() + left);
-        life.is_some()
-    })?;
-    chainload_abilities::known_bug("L9b", "too long", || assert!(life <= Some(3601), "it lives too long"));
+    await_keys(&cluster, "rollouts", 0)?;
+    assert!(started.elapsed() >= Duration::from_secs(10), "it ended early");
     Ok(())
 }
 
@@ -282,6 +169,35 @@ fn a_rollout_from_before_leases_lives_until_its_stored_time() -> Result<()> {
     printed(&cluster, 0, &["prefetch", &live.reference, "--cancel"]).map(drop)
 }
 
+/// Sends etcd once more, last first, all that has passed the gate with this in it.
+fn repeat(cluster: &Cluster, gate: &Gate, text: &str) -> Result<()> {
+    let sent = gate.state().sent.clone();
+    ensure!(sent.iter().any(|sent| gate::contains(sent, text)), "nothing has {text}");
+    for request in sent.iter().rev().filter(|sent| gate::contains(sent, text)) {
+        let mut late = TcpStream::connect(etcd_addr(cluster))?;
+        // Without what came after the request, such as the goodbye.
+        late.write_all(gate::until_last_data(request))?;
+        late.set_read_timeout(Some(Duration::from_secs(1)))?;
+        _ = late.read_to_end(&mut Vec::new());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_cancellation_that_reaches_etcd_again_ends_no_later_rollout_under_the_same_key() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
+    let gate = Gate::open(etcd_addr(&cluster))?;
+    let _agent = start_with(&cluster, 0, &[("--etcd", &gate.url)])?;
+    cluster.start_agents([1])?;
+    let model = cluster.publish("llama", Shape::of(1000))?;
+    for (node, flag) in [(1, "--detach"), (0, "--cancel"), (1, "--detach")] {
+        printed(&cluster, node, &["prefetch", &model.reference, flag])?;
+    }
+    repeat(&cluster, &gate, "/chainload/rollouts/")?;
+    assert_eq!(wanted(&cluster, 1), [model.reference]);
+    Ok(())
+}
+
 #[test]
 fn a_request_that_reaches_etcd_again_brings_back_no_cancelled_or_replaced_rollout() -> Result<()> {
     let cluster = Cluster::without_agents(with_etcd(&[1]))?;
@@ -292,14 +208,7 @@ fn a_request_that_reaches_etcd_again_brings_back_no_cancelled_or_replaced_rollou
         printed(&cluster, 0, &["prefetch", &model.reference, "--detach"])?;
     }
     printed(&cluster, 0, &["prefetch", &models[0].reference, "--cancel"])?;
-    let sent = gate.state().sent.clone();
-    for request in sent.iter().rev().filter(|sent| gate::contains(sent, "expires_unix_seconds")) {
-        let mut late = TcpStream::connect(etcd_addr(&cluster))?;
-        // Without what came after the request, such as the goodbye.
-        late.write_all(gate::until_last_data(request))?;
-        late.set_read_timeout(Some(Duration::from_secs(1)))?;
-        _ = late.read_to_end(&mut Vec::new());
-    }
+    repeat(&cluster, &gate, "expires_unix_seconds")?;
     assert_eq!(wanted(&cluster, 0), [&*models[2].reference]);
     Ok(())
 }

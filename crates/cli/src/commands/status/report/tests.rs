@@ -79,7 +79,7 @@ fn fleet(racks: u8, rack_nodes: u8) -> FleetStatus {
         tier: None,
         targets: Targets::default(),
         expires_unix_seconds: 0,
-        replaces: Vec::new(),
+        previous: None,
         number: 1,
     };
     FleetStatus { nodes, silent, rollouts: vec![rollout], ..FleetStatus::default() }

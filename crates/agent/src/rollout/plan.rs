@@ -1,0 +1,125 @@
+//! What a node does about its rollouts: newest first, as many as fit, passing over any that has failed here.
+//! No I/O, no clock, and no memory of earlier plans.
+//!
+//! The sums leave out leases, pins and bookkeeping. So a rollout is refused only if it cannot fit whatever readers do.
+//! The rest is the cache's to decide, which is told the plan's order, and never evicts against it.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashSet;
+
+use chainload_client::Tier;
+use chainload_model::Digest;
+
+/// Rollouts that are being fetched, or wait for room. The rest cost nothing meanwhile.
+const MAX_STAGING: usize = 128;
+
+/// What a node knows of one of its rollouts.
+#[derive(Clone, Copy, Debug)]
+pub struct Want {
+    pub digest: Digest,
+    pub tier: Option<Tier>,
+    /// Zero until its manifest has come, so that a search which hangs holds up no other.
+    pub total_bytes: u64,
+    /// Its copy is there now.
+    pub is_whole: bool,
+    pub attempt: Attempt,
+}
+
+/// An agent makes one for each rollout, so it never fights a reader's eviction, or an operator's.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Attempt {
+    Unfinished,
+    Succeeded,
+    Failed,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Caps {
+    pub accel_bytes: u64,
+    pub ram_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    Stage,
+    /// Until fewer are being staged.
+    Queue,
+    /// It is staged, and no older rollout may evict it.
+    Keep,
+    /// It does not fit beside the newer ones. This is the place of one of those.
+    Yield(usize),
+    /// It has failed, or its copy has gone since.
+    PassOver,
+}
+
+/// A step for each, which depends on no older one.
+pub fn plan(newest_first: &[Want], caps: Caps) -> Vec<Step> {
+    let Caps { accel_bytes, ram_bytes, disk_bytes } = caps;
+    let mut pools = [
+        Pool::new(&[Some(Tier::Accel)], accel_bytes),
+        Pool::new(&[Some(Tier::Ram)], ram_bytes),
+        Pool::new(&[Some(Tier::Accel), Some(Tier::Ram), None], accel_bytes.saturating_add(ram_bytes)),
+        Pool::new(&[Some(Tier::Disk)], disk_bytes),
+    ];
+    // One that is whole needs only a check, and does not queue behind those that may wait for long.
+    let (mut checking, mut fetching) = (0, 0);
+    let step = |(place, want): (usize, &Want)| {
+        if want.attempt == Attempt::Failed || (want.attempt == Attempt::Succeeded && !want.is_whole) {
+            return Step::PassOver;
+        }
+        let mut pools = Vec::from_iter(pools.iter_mut().filter(|pool| pool.tiers.contains(&want.tier)));
+        // One that can never fit takes no room. It is tried all the same, for the cache to say why.
+        if pools.iter().all(|pool| want.total_bytes <= pool.cap_bytes) {
+            match pools.iter().find_map(|pool| pool.in_the_way_of(want)) {
+                None => pools.iter_mut().for_each(|pool| pool.add(place, want)),
+                Some(_) if want.is_whole => {}
+                Some(newer) => return Step::Yield(newer),
+            }
+        }
+        if want.attempt == Attempt::Succeeded {
+            return Step::Keep;
+        }
+        let count = if want.is_whole { &mut checking } else { &mut fetching };
+        *count += 1;
+        if *count <= MAX_STAGING { Step::Stage } else { Step::Queue }
+    };
+    newest_first.iter().enumerate().map(step).collect()
+}
+
+impl Step {
+    pub fn is_in_plan(self) -> bool {
+        matches!(self, Self::Stage | Self::Queue | Self::Keep)
+    }
+}
+
+/// The room that the rollouts to these tiers have between them. Those of one version share a copy.
+struct Pool {
+    tiers: &'static [Option<Tier>],
+    cap_bytes: u64,
+    used_bytes: u64,
+    versions: HashSet<Digest>,
+    /// The size and the place of the largest.
+    largest: (u64, usize),
+}
+
+impl Pool {
+    fn new(tiers: &'static [Option<Tier>], cap_bytes: u64) -> Self {
+        Self { tiers, cap_bytes, used_bytes: 0, versions: HashSet::new(), largest: (0, 0) }
+    }
+
+    fn in_the_way_of(&self, want: &Want) -> Option<usize> {
+        let fits =
+            self.versions.contains(&want.digest) || want.total_bytes <= self.cap_bytes - self.used_bytes;
+        (!fits).then_some(self.largest.1)
+    }
+
+    fn add(&mut self, place: usize, want: &Want) {
+        if want.total_bytes > 0 && self.versions.insert(want.digest) {
+            self.used_bytes += want.total_bytes;
+            self.largest = self.largest.max((want.total_bytes, place));
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! Random histories of one node, whose cache does no more than the real one promises: it spares what ranks higher.
+
+use proptest::prelude::*;
+
+use super::*;
+
+const CAP_BYTES: u64 = 10;
+const CAPS: Caps = Caps { accel_bytes: 0, ram_bytes: CAP_BYTES, disk_bytes: CAP_BYTES };
+/// Of each version. The last can never fit.
+const SIZES: [u64; 8] = [1, 2, 3, 4, 5, 7, 10, 11];
+
+#[derive(Clone, Debug)]
+enum Event {
+    Start {
+        key: usize,
+        version: usize,
+    },
+    Cancel {
+        key: usize,
+    },
+    /// The load of one of those being staged takes its next step: it learns its size, or it ends.
+    Advance {
+        which: usize,
+        fails: bool,
+    },
+    Evict {
+        version: usize,
+    },
+    Restart {
+        is_reboot: bool,
+    },
+}
+
+#[derive(Default)]
+struct Node {
+    /// By key, newest first.
+    wants: Vec<(usize, Want)>,
+    /// A version, and whether the copy is on disk.
+    copies: Vec<(Digest, bool)>,
+}
+
+fn digest(version: usize) -> Digest {
+    Digest([version as u8; 32])
+}
+
+fn want(version: usize, tier: Option<Tier>, total_bytes: u64) -> Want {
+    Want { digest: digest(version), tier, total_bytes, is_whole: false, attempt: Attempt::Unfinished }
+}
+
+fn copy_of(want: &Want) -> (Digest, bool) {
+    (want.digest, want.tier == Some(Tier::Disk))
+}
+
+fn fit(copies: impl IntoIterator<Item = (Digest, bool)>) -> bool {
+    let mut used_bytes = [0, 0];
+    for (digest, on_disk) in HashSet::<_>::from_iter(copies) {
+        used_bytes[usize::from(on_disk)] += SIZES[usize::from(digest.0[0])];
+    }
+    used_bytes.iter().all(|&bytes| bytes <= CAP_BYTES)
+}
+
+impl Node {
+    fn plan(&self) -> Vec<(Want, Step)> {
+        let as_it_is = |(_, it): &(_, Want)| Want { is_whole: self.copies.contains(&copy_of(it)), ..*it };
+        let wants = Vec::from_iter(self.wants.iter().map(as_it_is));
+        wants.iter().copied().zip(plan(&wants, CAPS)).collect()
+    }
+
+    /// Of those in the plan, and in the same tier.
+    fn newer_copies(&self, place: usize) -> Vec<(Digest, bool)> {
+        let (plan, (_, on_disk)) = (self.plan(), copy_of(&self.wants[place].1));
+        let newer = plan[..place].iter().filter(|(_, step)| step.is_in_plan());
+        newer.map(|(want, _)| copy_of(want)).filter(|copy| copy.1 == on_disk).collect()
+    }
+
+    fn staging(&self) -> Vec<usize> {
+        self.plan().iter().enumerate().filter(|(_, it)| it.1 == Step::Stage).map(|(place, _)| place).collect()
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Start { key, version } => {
+                self.handle(Event::Cancel { key });
+                let tier = [None, Some(Tier::Ram), Some(Tier::Disk)][key % 3];
+                self.wants.insert(0, (key, want(version, tier, 0)));
+            }
+            Event::Cancel { key } => self.wants.retain(|it| it.0 != key),
+            Event::Advance { which, fails } => {
+                if let Some(&place) = self.staging().iter().cycle().nth(which) {
+                    self.advance(place, fails);
+                }
+            }
+            Event::Evict { version } => self.copies.retain(|it| it.0 != digest(version)),
+            Event::Restart { is_reboot } => {
+                self.copies.retain(|&(_, on_disk)| on_disk || !is_reboot);
+                for (_, want) in &mut self.wants {
+                    (want.total_bytes, want.attempt) = (0, Attempt::Unfinished);
+                }
+            }
+        }
+    }
+
+    fn advance(&mut self, place: usize, fails: bool) {
+        let (newer, want) = (self.newer_copies(place), &mut self.wants[place].1);
+        let copy = copy_of(want);
+        let (mut kept, free): (Vec<_>, Vec<_>) = self.copies.iter().partition(|it| newer.contains(it));
+        kept.push(copy);
+        if want.total_bytes == 0 {
+            want.total_bytes = SIZES[usize::from(want.digest.0[0])];
+        } else if fails || !fit([copy]) {
+            want.attempt = Attempt::Failed;
+        } else if fit(kept.clone()) {
+            for other in free {
+                kept.extend(fit(kept.iter().copied().chain([other])).then_some(other));
+            }
+            (self.copies, want.attempt) = (kept, Attempt::Succeeded);
+        }
+    }
+}
+
+fn event() -> impl Strategy<Value = Event> {
+    prop_oneof![
+        4 => (0..7usize, 0..SIZES.len()).prop_map(|(key, version)| Event::Start { key, version }),
+        1 => (0..7usize).prop_map(|key| Event::Cancel { key }),
+        10 => (0..7usize, prop::bool::weighted(0.1)).prop_map(|(which, fails)| Event::Advance { which, fails }),
+        1 => (0..SIZES.len()).prop_map(|version| Event::Evict { version }),
+        1 => any::<bool>().prop_map(|is_reboot| Event::Restart { is_reboot }),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1000))]
+
+    #[test]
+    fn after_any_history_a_rollout_is_staged_or_has_a_reason(history in prop::collection::vec(event(), 0..80)) {
+        let mut node = Node::default();
+        for event in history {
+            node.handle(event);
+            let plan = node.plan();
+            for (place, &(want, step)) in plan.iter().enumerate() {
+                prop_assert!(step != Step::Stage || want.attempt == Attempt::Unfinished, "it is staged twice");
+                prop_assert_eq!(step == Step::Keep, want.attempt == Attempt::Succeeded && want.is_whole);
+                if let Step::Yield(to) = step {
+                    let newer = node.newer_copies(place);
+                    prop_assert!(to < place && newer.contains(&copy_of(&plan[to].0)));
+                    prop_assert!(!fit(newer.into_iter().chain([copy_of(&want)])), "it would fit");
+                }
+            }
+            let is_fetching = |(it, step): &&(Want, Step)| {
+                *step == Step::Stage && !it.is_whole && (1..=CAP_BYTES).contains(&it.total_bytes)
+            };
+            prop_assert!(fit(plan.iter().filter(is_fetching).map(|it| copy_of(&it.0))), "they contend for room");
+        }
+        // Oldest first, which is the worst order.
+        for _ in 0..3 * node.wants.len() {
+            for place in (0..node.wants.len()).rev() {
+                if node.staging().contains(&place) {
+                    node.advance(place, false);
+                }
+            }
+        }
+        for place in node.staging() {
+            let there = node.newer_copies(place).into_iter().filter(|it| node.copies.contains(it));
+            prop_assert!(!fit(there.chain([copy_of(&node.wants[place].1)])), "it waits for nothing");
+        }
+    }
+
+    #[test]
+    fn an_empty_node_ends_with_the_newest_that_fit_in_whatever_order_they_load(
+        starts in prop::collection::vec((0..7usize, 0..SIZES.len()), 0..12),
+        order in prop::collection::vec(0..7usize, 7),
+    ) {
+        let mut node = Node::default();
+        starts.into_iter().for_each(|(key, version)| node.handle(Event::Start { key, version }));
+        let mut expected = Vec::new();
+        for place in 0..node.wants.len() {
+            node.advance(place, false);
+            let copy = copy_of(&node.wants[place].1);
+            expected.extend(fit(expected.iter().copied().chain([copy])).then_some(copy));
+        }
+        order.into_iter().for_each(|which| node.handle(Event::Advance { which, fails: false }));
+        prop_assert_eq!(node.staging(), [0; 0]);
+        prop_assert_eq!(HashSet::<_>::from_iter(node.copies), HashSet::from_iter(expected));
+    }
+}
+
+#[test]
+fn a_rollout_to_any_memory_shares_both_tiers_with_those_that_name_one() {
+    let caps = Caps { accel_bytes: 5, ram_bytes: 5, disk_bytes: 0 };
+    let (accel, ram) = (Some(Tier::Accel), Some(Tier::Ram));
+    let wants = [want(0, None, 5), want(1, accel, 3), want(2, accel, 3), want(3, ram, 3), want(4, ram, 2)];
+    assert_eq!(plan(&wants, caps), [Step::Stage, Step::Stage, Step::Yield(1), Step::Yield(0), Step::Stage]);
+}
+
+#[test]
+fn only_so_many_are_fetched_at_once_but_a_whole_one_passes_them() {
+    let mut wants = vec![want(0, None, 1); MAX_STAGING + 1];
+    wants.push(Want { is_whole: true, ..want(1, None, 1) });
+    assert_eq!(plan(&wants, CAPS)[MAX_STAGING - 1..], [Step::Stage, Step::Queue, Step::Stage]);
+}

@@ -1,0 +1,51 @@
+//! Rollouts as the registry holds them: one key for each model name, tier and set of targets.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, HashSet},
+};
+
+use chainload_client::status::{Rollout, Targets};
+use chainload_model::Digest;
+use chainload_registry::Rollouts;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+/// Rollouts with one key replace each other. Stored rollouts rest on it, so it must never change.
+pub fn key_of(rollout: &Rollout) -> String {
+    let Targets { domains, nodes } = &rollout.targets;
+    let place =
+        json!([rollout.model.name, rollout.tier, BTreeSet::from_iter(domains), BTreeSet::from_iter(nodes)]);
+    Digest::of(place.to_string().as_bytes()).to_string()
+}
+
+/// Newest first.
+///
+/// A field that this build does not know is ignored. If to ignore one would be wrong, as for one that narrows the
+/// targets, its writer also names it under `needs`, and this build then passes the rollout over.
+pub fn decode(entries: &Rollouts) -> Vec<Rollout> {
+    // 0.2.0 kept a replaced rollout for a while, beside a longer-lived entry that `ends` it.
+    let ended = entries.values().filter_map(|value| value["ends"].as_array()).flatten();
+    let mut taken: HashSet<_> = ended.filter_map(Value::as_str).map(str::to_owned).collect();
+    let known = entries.values().filter(|value| value["needs"].as_array().is_none_or(Vec::is_empty));
+    let mut rollouts = Vec::from_iter(known.filter_map(|value| Rollout::deserialize(value).ok()));
+    rollouts.sort_by_key(|it| Reverse(it.number));
+    rollouts.retain(|it| taken.insert(it.id.clone()));
+    rollouts
+}
+
+#[test]
+fn unknown_fields_are_ignored_unless_they_are_needed_and_keys_never_change() {
+    let entry = |id: &str, nodes: &[&str], needs: &[&str]| {
+        let rollout = json!({
+            "id": id, "model": format!("m@{}", Digest::of(id.as_bytes())), "tier": "ram", "targets": {"nodes": nodes},
+            "expires_unix_seconds": 1, "number": id.len(), "serve": true, "needs": needs,
+        });
+        (id.to_owned(), rollout)
+    };
+    let entries = [entry("a", &["x", "y"], &[]), entry("bb", &["y", "x"], &[]), entry("c", &[], &["share"])];
+    let rollouts = decode(&entries.into());
+    assert_eq!(Vec::from_iter(rollouts.iter().map(|it| &it.id)), ["bb", "a"]);
+    let key = Digest::of(br#"["m","ram",[],["x","y"]]"#).to_string();
+    assert!(rollouts.iter().all(|it| key_of(it) == key));
+}

@@ -1,0 +1,71 @@
+//! The rollouts that a real 0.2.0 left in a registry go on, for as long as they would have, and can be ended.
+
+use std::{fs, path::Path};
+
+use chainload_lab::Model;
+
+use super::{rollouts::wanted, *};
+use crate::cli::{cached, json, printed};
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/rollouts-0.2.0");
+
+/// As the script beside the fixtures does.
+fn publish(cluster: &Cluster, folder: &str, name: &str) -> Result<Model> {
+    fs::create_dir_all(cluster.store_dir().join(folder))?;
+    fs::write(cluster.store_dir().join(folder).join("file"), folder)?;
+    cluster.publish_folder(folder, name, 4096)
+}
+
+fn check_they_go_on(cluster: &Cluster, entries: &[Value]) -> Result<()> {
+    let [plain, replaced, next, brief] =
+        [("plain", "plain"), ("replaced", "llama"), ("next", "llama"), ("brief", "brief")]
+            .map(|(folder, name)| publish(cluster, folder, name).unwrap());
+    cluster.start_agents([0])?;
+    wait_until("they are staged", || {
+        [&plain, &next].iter().all(|it| cached(cluster, 0, it)["ready"] == true)
+    })?;
+    wait_until("the brief one is over", || !wanted(cluster, 0).contains(&brief.reference))?;
+    assert_eq!(wanted(cluster, 0), [&*next.reference, &plain.reference]);
+    for listed in json(cluster, 0, "status")?["rollouts"].as_array().unwrap() {
+        let stored = entries.iter().find(|it| it["id"] == listed["id"]).context("it has another id")?;
+        assert_eq!(listed["expires_unix_seconds"], stored["expires_unix_seconds"]);
+    }
+
+    printed(cluster, 0, &["prefetch", &next.reference, "--cancel"])?;
+    let successor = publish(cluster, "successor", "plain")?;
+    printed(cluster, 0, &["prefetch", &successor.reference, "--nodes=node-0-0"])?;
+    assert_eq!(wanted(cluster, 0), [successor.reference]);
+    assert!(cached(cluster, 0, &replaced).is_null(), "the one that was on hold came back");
+    Ok(())
+}
+
+#[test]
+fn rollouts_of_the_first_release_carry_over_in_etcd() -> Result<()> {
+    let (cluster, mut values) = (Cluster::without_agents(with_etcd(&[1]))?, Vec::new());
+    wait_until("etcd answers", || etcd(&cluster, "lease/leases", &json!({})).is_ok())?;
+    for entry in serde_json::from_slice::<Vec<Value>>(&fs::read(format!("{FIXTURES}/etcd.json"))?)? {
+        let lease = etcd(&cluster, "lease/grant", &json!({"TTL": entry["seconds"]}))?["ID"].take();
+        let value = serde_json::from_str(entry["value"].as_str().unwrap())?;
+        put(&cluster, entry["key"].as_str().unwrap(), &value, &lease)?;
+        values.push(value);
+    }
+    check_they_go_on(&cluster, &values)
+}
+
+#[test]
+fn rollouts_of_the_first_release_carry_over_in_a_directory() -> Result<()> {
+    let (cluster, mut values) = (Cluster::without_agents(Spec::new(BINARY, &[1]))?, Vec::<Value>::new());
+    for file in fs::read_dir(format!("{FIXTURES}/directory"))? {
+        values.push(serde_json::from_slice(&fs::read(file?.path())?)?);
+    }
+    // Only the dates move, so that the brief one has 10 s left on whatever day this runs.
+    let expiry = |value: &Value| value["expires_unix_seconds"].as_u64().unwrap();
+    let (first, now) = (values.iter().map(expiry).min().unwrap(), std::time::UNIX_EPOCH.elapsed()?.as_secs());
+    let folder = Path::new(&flag(&cluster, 0, "--registry-dir")).join("rollouts");
+    fs::create_dir_all(&folder)?;
+    for value in &mut values {
+        value["expires_unix_seconds"] = json!(expiry(value) - first + now + 10);
+        fs::write(folder.join(value["id"].as_str().unwrap()), value.to_string())?;
+    }
+    check_they_go_on(&cluster, &values)
+}
