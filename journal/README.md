@@ -67,6 +67,7 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 
 ## Testing and measuring
 
+- [build-and-test-times](build-and-test-times.md): Fat LTO is kept only for what we ship, and the suite's stages run side by side.
 - [test-rigs](test-rigs.md): The rigs share one judge, one shaper and one name for each fault.
 - [combinations](combinations.md): A seeded test that draws features together, and which known bugs it finds.
 - [changed-checks](changed-checks.md): A review of six checks that changed along with the code that they judge.

@@ -1,3 +1,4 @@
+import os
 import subprocess
 import sys
 import time
@@ -30,6 +31,8 @@ GLANCE_BYTES = 4096
 @pytest.fixture
 def hub(monkeypatch, tmp_path):
     hub = Hub()
+    for inherited in [name for name in os.environ if name.startswith("HF_")]:
+        monkeypatch.delenv(inherited)
     monkeypatch.setenv("HF_ENDPOINT", hub.site.url)
     monkeypatch.setenv("HF_HOME", str(tmp_path / "home"))
     monkeypatch.setenv("HF_TOKEN", "hf_member")

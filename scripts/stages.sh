@@ -1,0 +1,70 @@
+# Sourced by scripts/test: its stages, and what runs them side by side.
+
+checks=(lints rust sweeps upgrade python checker)
+sweeps='test(a_thousand_random_fleets)'
+
+stage_build() {
+    cargo nextest run --locked --workspace --no-run
+}
+
+stage_packages() {
+    pip install --quiet --editable './python[test]'
+}
+
+# What only computes runs under `nice`, so that it takes no time from tests that watch a clock.
+stage_lints() {
+    cargo fmt --all --check
+    ruff format --no-cache --check python testing
+    ruff check --no-cache python testing
+    (cd python && nice -n 19 mypy --cache-dir "$target/mypy")
+    scripts/licences
+    # Cargo locks its folder while it works, and the other stages would wait for that.
+    nice -n 19 cargo clippy --locked --workspace --all-targets --target-dir "$target/lints" -- -D warnings
+}
+
+stage_rust() {
+    cargo nextest run --locked --workspace -E "not $sweeps"
+    timeout 10m cargo test --locked --workspace --doc --quiet
+}
+
+stage_sweeps() {
+    nice -n 19 cargo nextest run --locked --workspace -E "$sweeps"
+}
+
+stage_upgrade() {
+    timeout 30m scripts/test-upgrade
+}
+
+stage_python() {
+    (cd python && pytest -p no:cacheprovider --numprocesses auto --maxprocesses 8 --dist worksteal --durations 5)
+    (cd testing/machines && pytest -p no:cacheprovider --timeout 120)
+}
+
+stage_checker() {
+    if [[ ,${CHAINLOAD_TEST_WITHOUT:-}, == *,root,* ]]; then
+        echo "testing/checker (needs root)" >>"$CHAINLOAD_TEST_SKIPS"
+        return
+    fi
+    timeout 10m testing/checker/check "$CHAINLOAD_TEST_BINARY" --seeds 1 --only early combinations --seconds 40 \
+        --out "$target/checker"
+}
+
+# Runs the stages, one for every four cores at a time. Shows each one's output as it ends, and fails if any did.
+run_stages() {
+    mkdir -p "$target/logs"
+    printf '%s\n' "$@" | xargs --max-args 1 --max-procs $((($(nproc) + 3) / 4)) \
+        bash -c 'target=$0; source scripts/stages.sh; run_stage "$1"' "$target" && return
+    step "FAILED: $(cd "$target/logs" && grep -l '^== .* FAILED' "$@" | xargs). The output is above, and in $target/logs"
+    exit 1
+}
+
+run_stage() {
+    local log=$target/logs/$1 verdict=passed
+    echo "== $1 has begun"
+    # Not followed by `||`, under which -e would have no effect.
+    (set -euo pipefail; "stage_$1") &>"$log"
+    (($? == 0)) || verdict=FAILED
+    echo "== $1 $verdict after $SECONDS s" >>"$log"
+    flock "$target/logs" cat "$log"
+    [[ $verdict == passed ]]
+}
