@@ -3,12 +3,15 @@
 //! ```text
 //! members/DOMAIN/NUMBER    a peer, alive while its file is locked; lower numbers are senior
 //! seats/NUMBER             likewise
+//! recent/DOMAIN/NODE/ADDR  a peer that was alive when the file was last written
 //! rollouts/KEY
 //! turn                     locked while rollouts are changed
 //! ```
 //!
 //! The kernel drops a lock however its process dies, so there are no leases to renew. A disk may
 //! hang, so one thread of its own does the reading, and each change that must be synced gets another.
+
+mod recent;
 
 use std::{
     fs::{self, File, TryLockError},
@@ -138,6 +141,11 @@ impl Directory {
         outcome.map_err(|cause| self.error(cause))
     }
 
+    /// Those who have been members within the last ten minutes.
+    pub async fn recent(&self) -> Result<Vec<Peer>, RegistryError> {
+        self.read(recent::list).await
+    }
+
     pub async fn all_members(&self) -> Result<Vec<Peer>, RegistryError> {
         let list = |root: &Path| -> io::Result<Vec<_>> {
             paths_in(&root.join("members"))?.iter().map(|domain| living(domain, usize::MAX)).collect()
@@ -265,6 +273,8 @@ fn poll(root: &Path, me: &Peer, places: &mut Places, reporter: &Reporter) -> io:
 
 fn look(root: &Path, me: &Peer, places: &mut Places, reporter: &Reporter) -> io::Result<View> {
     let (domain, seats) = (root.join("members").join(escape(&me.domain)), root.join("seats"));
+    recent::mark(root, me)?;
+    reporter.allegiance.tell(recent::fleet_id(root)?);
     if !Entry::shows(&places.member, me)? {
         if places.member.is_some() {
             reporter.forgotten();

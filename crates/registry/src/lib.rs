@@ -6,16 +6,20 @@
 
 mod directory;
 mod etcd;
+mod fleet_id;
 mod memory;
 mod publisher;
+mod roll_call;
 mod rollouts;
 mod roster;
 
-use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::HashSet, io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 pub use etcd::{EtcdConfig, EtcdLogin};
+pub use fleet_id::FleetId;
+pub use roll_call::Echo;
 pub use rollouts::{Choice, NewRollout, Rollouts};
-pub use roster::Roster;
+pub use roster::{Roster, Trace};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -109,10 +113,13 @@ impl Registry {
         check_label("a node's name", &me.node)?;
         check_label("a domain's name", &me.domain)?;
         let state_dir = state_dir.filter(|_| matches!(backend, Backend::Etcd(_)));
-        let (reporter, view) = publisher::start(me.clone(), state_dir);
+        let (reporter, view) = publisher::start(me.clone(), state_dir.clone());
         let (refresher, requests) = mpsc::unbounded_channel();
         let (service, task) = match backend {
             Backend::Etcd(config) => {
+                if let Some(dir) = state_dir {
+                    tokio::spawn(reporter.allegiance.clone().remember_in(dir, config.endpoints.clone()));
+                }
                 let etcd = Arc::new(Etcd::new(config)?);
                 let task = tokio::spawn(etcd.clone().stay_registered(me.clone(), reporter.clone()));
                 (Service::Etcd(etcd), Some(task))
@@ -124,6 +131,7 @@ impl Registry {
                 (Service::Directory(directory), Some(task))
             }
             Backend::Alone => {
+                reporter.allegiance.tell(FleetId::random());
                 reporter.listed(View::alone(&me), Term::default());
                 reporter.set_rollouts(Rollouts::new());
                 (Service::Alone, None)
@@ -147,12 +155,9 @@ impl Registry {
         self.0.reporter.is_current() && !self.0.reporter.is_stalled()
     }
 
-    /// Of the etcd in which this agent is registered now.
-    pub fn cluster_id(&self) -> Option<u64> {
-        match &self.0.service {
-            Service::Etcd(etcd) if self.is_connected() => etcd.cluster_id(),
-            _ => None,
-        }
+    /// `None` until this agent has reached the registry that it now has, in this life or an earlier one.
+    pub fn fleet_id(&self) -> Option<FleetId> {
+        self.0.reporter.allegiance.get()
     }
 
     /// Whether the registry has lost this agent, or gone back to a backup, so lately that others may have yet to register.
@@ -167,7 +172,10 @@ impl Registry {
             Service::Etcd(etcd) => etcd.roster(&self.0.reporter).await?,
             // The kernel keeps these entries, so none lapses while its agent lives.
             Service::Directory(directory) => {
-                only(directory.all_members().await?, directory.rollouts().await?)
+                let roster = only(directory.all_members().await?, directory.rollouts().await?);
+                let present = HashSet::<_>::from_iter(&roster.registered);
+                let gone = directory.recent().await?.into_iter().filter(|peer| !present.contains(peer));
+                Roster { absent: gone.map(|peer| (peer, Trace::Stopped)).collect(), ..roster }
             }
             Service::Alone => {
                 only(vec![self.0.me.clone()], self.watch_rollouts().borrow().clone().unwrap_or_default())
@@ -194,7 +202,7 @@ impl Registry {
         matches!(self.0.service, Service::Etcd(_))
     }
 
-    /// Puts an agent that cannot register on the roster, as a [former](Roster::former) member.
+    /// Puts an agent that cannot register on the roster, as [old](Trace::Old).
     pub async fn enrol(&self, peer: &Peer) -> Result<(), RegistryError> {
         check_label("a node's name", &peer.node)?;
         check_label("a domain's name", &peer.domain)?;
@@ -206,7 +214,7 @@ impl Registry {
         }
     }
 
-    /// Takes [former](Roster::former) members off the roster.
+    /// Takes [old](Trace::Old) members off the roster.
     pub async fn strike(&self, gone: &[Peer]) -> Result<(), RegistryError> {
         match &self.0.service {
             Service::Etcd(etcd) => etcd.strike(gone).await,

@@ -32,19 +32,19 @@ pub async fn keep(dir: PathBuf, mut views: watch::Receiver<Option<View>>) {
         tokio::time::sleep(DEBOUNCE).await;
         let Some(bytes) = views.borrow_and_update().as_ref().map(View::encode) else { continue };
         let place = dir.clone();
-        let save = move || save(&place, &bytes).map_err(|error| error.to_string());
+        let save = move || save(&place, FILE, &bytes).map_err(|error| error.to_string());
         if let Some(Err(error)) = Errand::default().run(save).await {
             tracing::warn!(dir = %dir.display(), %error, "cannot remember peers for a restart");
         }
     }
 }
 
-fn save(dir: &Path, bytes: &[u8]) -> io::Result<()> {
-    let draft = dir.join(FILE).with_extension("new");
+pub fn save(dir: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let draft = dir.join(name).with_extension("new");
     fs::create_dir_all(dir)?;
     fs::write(&draft, bytes)?;
     fs::File::open(&draft)?.sync_data()?;
-    fs::rename(draft, dir.join(FILE))
+    fs::rename(draft, dir.join(name))
 }
 
 impl View {

@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{MAX_PEERS, Peer, Rollouts, View, memory};
+use crate::{MAX_PEERS, Peer, Rollouts, View, fleet_id::Allegiance, memory};
 
 /// Remembered peers are nearly always right, so there is little to gain by waiting for better.
 const WAIT_WITH_MEMORY: Duration = Duration::from_secs(1);
@@ -31,6 +31,7 @@ pub struct Reporter {
     /// Unbounded, because its reader never waits for anything else and a backend waits between reports.
     reports: mpsc::UnboundedSender<Report>,
     rollouts: watch::Sender<Option<Rollouts>>,
+    pub allegiance: Allegiance,
     current: Arc<AtomicBool>,
     /// We are registered, but hear no news.
     stalled: Arc<AtomicBool>,
@@ -68,7 +69,18 @@ pub fn start(me: Peer, state_dir: Option<PathBuf>) -> (Reporter, watch::Receiver
     tokio::spawn(run(Publisher::new(me, remembered.clone(), Instant::now()), inbox, views));
     let remembered = Arc::new((remembered.unwrap_or_default(), Instant::now() + LINGER));
     let (rollouts, current, stalled, forgotten) = Default::default();
-    (Reporter { reports, rollouts, current, stalled, forgotten, remembered }, view)
+    (
+        Reporter {
+            allegiance: Allegiance::default(),
+            reports,
+            rollouts,
+            current,
+            stalled,
+            forgotten,
+            remembered,
+        },
+        view,
+    )
 }
 
 async fn run(

@@ -3,24 +3,38 @@
 //! Membership lapses within seconds, so that nobody plans around a dead agent. But a live agent's lapses too,
 //! whenever it or etcd is in trouble. So an agent also stays on a roster, until it is found gone.
 
+use std::{collections::HashSet, time::Duration};
+
 use crate::{Peer, Rollouts};
+
+/// For this long, an agent that has gone fails the commands that should reach it. It outlasts a reboot or
+/// a switch's, and a machine that has gone for good should not fail them for ever.
+pub(crate) const LATELY: Duration = Duration::from_secs(600);
 
 /// The registry at one moment.
 #[derive(Clone, Debug, Default)]
 pub struct Roster {
     /// By domain, then by seniority.
     pub registered: Vec<Peer>,
-    /// Registered within the last ten minutes, and never left: dead, paused or cut off.
-    pub lapsed: Vec<Peer>,
-    /// Stopped, lapsed for longer, or succeeded by an agent with the same name or address. Gone, unless they answer.
-    pub former: Vec<Peer>,
-    /// Those of `former` whose name another has taken within the ten minutes. That one may be a mere namesake.
-    pub succeeded: Vec<Peer>,
+    /// The others on the roster.
+    pub absent: Vec<(Peer, Trace)>,
+    /// Those, registered or not, that have run beside another of their name. Neither of the two is the other's successor.
+    pub namesakes: HashSet<Peer>,
     pub rollouts: Rollouts,
     /// Why agents cannot register.
     pub alarm: Option<String>,
     /// Why these lists are not whole.
     pub cut: Option<String>,
+}
+
+/// What the registry knows of an agent that is not registered. All but the last were, within the last ten minutes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Trace {
+    /// Dead, paused or cut off.
+    Lapsed,
+    /// Its process is known to have ended.
+    Stopped,
+    Old,
 }
 
 impl Roster {

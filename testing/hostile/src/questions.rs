@@ -115,6 +115,11 @@ fn run(bytes: &[u8]) -> bool {
             let others = vec![rig.member.local_addr(); others.len().min(MAX_OTHERS)];
             question = [&encode(&(STATUS, others)), rest].concat();
         }
+        // Or it would obey none.
+        if let Ok(((COMMAND, Some(0)), rest)) = postcard::take_from_bytes::<(u32, Option<u64>)>(&question) {
+            let identity = serde_json::from_slice::<serde_json::Value>(&rig.ask(encode(&IDENTITY), b""));
+            question = [&encode(&(COMMAND, identity.expect("JSON")["fleet"].as_u64())), rest].concat();
+        }
         rig.ask(question, answer)
     });
     match kind {
@@ -142,7 +147,7 @@ fn seeds() -> Vec<Vec<u8>> {
     let model = ModelRef { name: "m".into(), digest: sample::manifest().digest() };
     let mut seeds = vec![encode(&encode(&IDENTITY))];
     for action in [Action::Pin, Action::Unpin, Action::Evict] {
-        seeds.push(encode(&encode(&(COMMAND, action, &model, "n", "d"))));
+        seeds.push(encode(&encode(&(COMMAND, Some(0u64), action, &model, "n", "d"))));
     }
     for answer in status_seeds() {
         for (with_versions, answer) in [(true, compress_to_vec(&answer, 6)), (false, answer)] {

@@ -10,7 +10,7 @@ use chainload_client::{
     command::{Action, Outcome, Report},
     status::{Member, Places, Rollout, Targets},
 };
-use chainload_registry::Registry;
+use chainload_registry::{FleetId, Registry};
 use chainload_relay::Relay;
 use chainload_wire::Security;
 use futures::{StreamExt, stream};
@@ -60,7 +60,7 @@ impl Commander {
         model: &ModelRef,
         node: &str,
         domain: &str,
-        cluster_id: Option<u64>,
+        fleet: Option<FleetId>,
         picked_up: Instant,
     ) -> Outcome {
         if !self.security.authenticates() {
@@ -69,10 +69,12 @@ impl Commander {
         if (node, domain) != (&self.me.node, &self.me.domain) {
             return Outcome::Failed(format!("its address leads to {} in {}", self.me.node, self.me.domain));
         }
-        if cluster_id.zip(self.registry.cluster_id()).is_some_and(|(theirs, ours)| theirs != ours) {
-            return Outcome::Failed("it is registered in another etcd".into());
+        match (self.registry.fleet_id(), fleet) {
+            (None, _) => Outcome::Failed("it has yet to reach its registry".into()),
+            (_, None) => Outcome::Failed("the asked agent has yet to reach its registry".into()),
+            (ours, theirs) if ours != theirs => Outcome::Failed("it is of another fleet".into()),
+            _ => self.obey(action, model, picked_up).await,
         }
-        self.obey(action, model, picked_up).await
     }
 
     async fn tell(&self, member: &Member, action: Action, model: &ModelRef) -> Result<Outcome, Silence> {
@@ -80,8 +82,8 @@ impl Commander {
             return Ok(self.obey(action, model, Instant::now()).await);
         }
         let Member { node, domain, addr } = member.clone();
-        let question = Question::Command { action, model: model.clone(), node, domain };
-        let question = question.encode_with(self.registry.cluster_id());
+        let fleet = self.registry.fleet_id();
+        let question = Question::Command { fleet, action, model: model.clone(), node, domain }.encode();
         let call = || timeout(PICK_UP_TIMEOUT, self.relay.ask(addr, question.clone()));
         let answer = match call().await {
             Ok(Ok(answer)) => answer,

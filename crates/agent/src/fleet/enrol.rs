@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use chainload_client::status::Member;
-use chainload_registry::{Peer, Registry};
+use chainload_registry::{Echo, Peer, Registry};
 use chainload_relay::Relay;
 use tokio::{
     sync::Semaphore,
@@ -61,7 +61,7 @@ impl Enroller {
         let turn = self.turn.clone().try_acquire_owned().ok().filter(|_| self.registry.is_connected());
         let Some(turn) = turn else { return Vec::new() };
         let enrol = async {
-            hail(&self.relay, vec![peer.clone()], &[]).await.contains(&peer)
+            hail(&peer, &self.registry, &self.relay).await.0 == Echo::Alive
                 && self.registry.enrol(&peer).await.is_ok()
         };
         let is_enrolled = timeout(ANSWER_TIMEOUT, enrol).await == Ok(true);

@@ -1,14 +1,18 @@
 //! Who the fleet is. Every request to many agents gets its answer here, along with any reason to doubt it.
 
-use std::{collections::HashSet, io::ErrorKind::*, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    io::ErrorKind::*,
+    time::Duration,
+};
 
 use chainload_client::status::{Member, Rollout, Targets};
-use chainload_registry::{Peer, Registry, Roster};
+use chainload_registry::{Echo, Peer, Registry, Roster, Trace};
 use chainload_relay::Relay;
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
-use super::question::{MAX_QUESTIONS_AT_ONCE, Question};
+use super::question::{Identity, MAX_QUESTIONS_AT_ONCE, Question};
 use crate::rollout;
 
 const REGISTRY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,35 +33,41 @@ impl Fleet {
     pub async fn find(me: &Member, registry: &Registry, relay: &Relay, targets: &Targets) -> Self {
         // Before the listing, so that a newcomer is not taken for one whom the registry has lost.
         let known = registry.known_peers();
-        let roster = match timeout(REGISTRY_TIMEOUT, registry.roster()).await {
+        let mut roster = match timeout(REGISTRY_TIMEOUT, registry.roster()).await {
             Ok(Ok(roster)) => roster,
             Ok(Err(error)) => return Self::remembered(me, registry, targets, error.to_string()),
             Err(_) => return Self::remembered(me, registry, targets, "the registry does not answer".into()),
         };
-        let listed: HashSet<_> =
-            roster.registered.iter().chain(&roster.lapsed).chain(&roster.former).collect();
-        let unlisted = known.iter().filter(|peer| !listed.contains(peer));
-        let mut unsure: HashSet<_> = roster.former.iter().chain(unlisted).collect();
-        unsure.retain(|peer| targets.include(&member(peer)) && member(peer) != *me);
-        let heard = hail(relay, unsure.iter().copied().cloned().collect(), &roster.succeeded).await;
-        let (alive, others): (HashSet<_>, HashSet<_>) = heard.into_iter().partition(|it| unsure.contains(it));
+        let listed = roster.registered.iter().chain(roster.absent.iter().map(|(peer, _)| peer));
+        let listed: HashSet<_> = listed.cloned().collect();
+        let unlisted: HashSet<_> = known.into_iter().filter(|peer| !listed.contains(peer)).collect();
+        roster.absent.extend(unlisted.iter().map(|peer| (peer.clone(), Trace::Old)));
+        roster.absent.retain(|(peer, _)| targets.include(&member(peer)) && member(peer) != *me);
+
+        let calls = roster.to_hail().into_iter().map(async |peer| (peer, hail(peer, registry, relay).await));
+        let heard: HashMap<_, _> =
+            stream::iter(Vec::from_iter(calls)).buffer_unordered(MAX_QUESTIONS_AT_ONCE).collect().await;
+        let echo = |peer: &Peer| heard.get(peer).map_or(Echo::Silence, |(echo, _)| *echo);
+        let absent = roster.must_answer(echo);
+
         // It may be of another fleet, so it is not commanded.
-        let stranger = others.iter().find(|it| !listed.contains(it) && member(it) != *me).map(|it| {
+        let mut others = heard.values().filter_map(|(_, other)| other.as_ref());
+        let stranger = others.find(|it| !listed.contains(it) && member(it) != *me).map(|it| {
             format!("{} answers at {}, where another was, and has not registered", it.node, it.addr)
         });
-
         let is_lost = !roster.registered.iter().any(|peer| member(peer) == *me)
             || registry.was_lately_forgotten()
-            || alive.iter().any(|peer| !listed.contains(peer));
+            || unlisted.iter().any(|peer| echo(peer) == Echo::Alive);
         let doubt = doubt(&roster, targets, is_lost).or(stranger);
-        let gone = roster.former.iter().filter(|peer| unsure.contains(peer) && !alive.contains(peer));
-        let gone: Vec<_> = gone.cloned().collect();
+        let is_gone =
+            |it: &&(Peer, Trace)| it.1 == Trace::Old && listed.contains(&it.0) && echo(&it.0) != Echo::Alive;
+        let gone = Vec::from_iter(roster.absent.iter().filter(is_gone).map(|(peer, _)| peer.clone()));
         if doubt.is_none() && !gone.is_empty() {
             let registry = registry.clone();
             tokio::spawn(async move { registry.strike(&gone).await });
         }
 
-        let lapsed = || roster.lapsed.iter().chain(&alive).map(member);
+        let lapsed = || absent.iter().copied().map(member);
         let members = [me.clone()].into_iter().chain(roster.registered.iter().map(member)).chain(lapsed());
         Self {
             members: among(targets, members),
@@ -90,24 +100,21 @@ fn doubt(roster: &Roster, targets: &Targets, is_lost: bool) -> Option<String> {
     roster.alarm.clone().or(clash).or(returning)
 }
 
-/// Those who answer at these peers' addresses. The `suspects` count too if all is silent there.
-pub(super) async fn hail(relay: &Relay, peers: Vec<Peer>, suspects: &[Peer]) -> HashSet<Peer> {
-    let suspects = &HashSet::<_>::from_iter(suspects);
-    let calls = stream::iter(peers).map(|peer| async move {
-        let call = async { relay.ask(peer.addr, Question::Identity.encode()).await?.await };
-        match timeout(HAIL_TIMEOUT, call).await {
-            Ok(Ok(answer)) => {
-                let Member { node, domain, addr } = serde_json::from_slice(&answer).ok()?;
-                Some(Peer { node, domain, addr }).filter(|it| it.addr == peer.addr)
-            }
-            // Where a machine would refuse the call, a proxy hangs up.
-            Ok(Err(error)) if !matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable) => {
-                None
-            }
-            _ => suspects.contains(&peer).then_some(peer),
+/// With whoever answers in the peer's place, unless that one is known to be of another fleet.
+pub(super) async fn hail(peer: &Peer, registry: &Registry, relay: &Relay) -> (Echo, Option<Peer>) {
+    let call = async { relay.ask(peer.addr, Question::Identity.encode()).await?.await };
+    let may_be_ours = |it: &Identity| it.fleet.is_none() || it.fleet == registry.fleet_id();
+    match timeout(HAIL_TIMEOUT, call).await {
+        Ok(Ok(answer)) => match serde_json::from_slice(&answer).ok().filter(may_be_ours).map(|it| it.peer) {
+            Some(found) if found == *peer => (Echo::Alive, None),
+            other => (Echo::Gone, other.filter(|it| it.addr == peer.addr)),
+        },
+        // Where a machine would refuse the call, a proxy hangs up.
+        Ok(Err(error)) if !matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable) => {
+            (Echo::Gone, None)
         }
-    });
-    calls.buffer_unordered(MAX_QUESTIONS_AT_ONCE).filter_map(std::future::ready).collect().await
+        _ => (Echo::Silence, None),
+    }
 }
 
 fn among(targets: &Targets, members: impl Iterator<Item = Member>) -> Vec<Member> {

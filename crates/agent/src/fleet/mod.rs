@@ -7,12 +7,16 @@ mod packing;
 mod question;
 mod status;
 
+use chainload_client::status::Member;
 use chainload_registry::Peer;
 use chainload_relay::Relay;
 use futures::FutureExt;
 
 pub use self::{command::Commander, status::Surveyor};
-use self::{enrol::Enroller, question::Question};
+use self::{
+    enrol::Enroller,
+    question::{Identity, Question},
+};
 
 pub fn answer_peers(relay: &Relay, surveyor: Surveyor, commander: Commander) {
     let enroller = Enroller::new(surveyor.registry.clone(), relay.clone());
@@ -20,18 +24,20 @@ pub fn answer_peers(relay: &Relay, surveyor: Surveyor, commander: Commander) {
     relay.answer_with(move |question, picked_up| {
         let (surveyor, commander, enroller) = (surveyor.clone(), commander.clone(), enroller.clone());
         async move {
-            let (question, cluster_id) = Question::decode(&question).unzip();
-            match question {
+            match Question::decode(&question) {
                 Some(Question::Status { others, with_versions }) => {
                     surveyor.answer_peer(others, with_versions).await
                 }
-                Some(Question::Command { action, model, node, domain }) => {
-                    let outcome = commander
-                        .obey_peer(action, &model, &node, &domain, cluster_id.flatten(), picked_up)
-                        .await;
+                Some(Question::Command { fleet, action, model, node, domain }) => {
+                    let outcome = commander.obey_peer(action, &model, &node, &domain, fleet, picked_up).await;
                     serde_json::to_vec(&outcome).expect("it is plain data")
                 }
-                Some(Question::Identity) => serde_json::to_vec(&commander.me).expect("it is plain data"),
+                Some(Question::Identity) => {
+                    let (Member { node, domain, addr }, registry) = (commander.me, commander.registry);
+                    let fleet = registry.fleet_id().filter(|_| registry.is_connected());
+                    serde_json::to_vec(&Identity { peer: Peer { node, domain, addr }, fleet })
+                        .expect("it is plain data")
+                }
                 // Or anyone at all could write to etcd.
                 Some(Question::Enrol { node, domain, addr }) if commander.security.authenticates() => {
                     enroller.answer_peer(Peer { node, domain, addr }).await

@@ -1,13 +1,6 @@
 //! One connection to one etcd member. After any failure it is dropped, and another is made.
 
-use std::{
-    error::Error,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{error::Error, time::Duration};
 
 use futures::{Stream, channel::mpsc::UnboundedSender};
 use hyper_util::client::legacy::connect::{HttpConnector, dns::Name};
@@ -22,7 +15,7 @@ use tonic_prost::ProstCodec;
 
 use super::{
     keys,
-    messages::{Header, KeyValue, Range, Ranged},
+    messages::{KeyValue, Range, Ranged},
 };
 
 pub const RANGE: &str = "/etcdserverpb.KV/Range";
@@ -51,8 +44,6 @@ pub struct Client {
     pub token: Option<Token>,
     /// How long each answer may take.
     pub patience: Duration,
-    /// Where each listing notes which etcd gave it.
-    pub cluster_id: Arc<AtomicU64>,
 }
 
 impl Client {
@@ -78,7 +69,7 @@ impl Client {
         };
         let ((channel, at), _) = futures::future::select_ok((0..endpoints.len()).map(attempt)).await?;
         let grpc = Grpc::new(channel).max_decoding_message_size(MAX_ANSWER_BYTES);
-        Ok((Self { grpc, token: None, patience, cluster_id: Arc::default() }, at))
+        Ok((Self { grpc, token: None, patience }, at))
     }
 
     pub fn with_patience(&self, patience: Duration) -> Self {
@@ -94,17 +85,10 @@ impl Client {
     /// A revision, and what lay under each prefix then. A full etcd would refuse a transaction, even of reads.
     pub async fn list(&self, prefixes: &[&str]) -> Result<(i64, Vec<Vec<KeyValue>>), Status> {
         let first: Ranged = self.call(RANGE, Range::under(prefixes[0])).await?;
-        let revision = self.note(first.header);
+        let revision = first.header.unwrap_or_default().revision;
         let rest = prefixes[1..].iter().map(|prefix| self.call(RANGE, Range::under(prefix).at(revision)));
         let rest: Vec<Ranged> = futures::future::try_join_all(rest).await?;
         Ok((revision, [first.kvs].into_iter().chain(rest.into_iter().map(|list| list.kvs)).collect()))
-    }
-
-    /// Notes which etcd has answered, and gives its revision.
-    pub fn note(&self, header: Option<Header>) -> i64 {
-        let Header { cluster_id, revision } = header.unwrap_or_default();
-        self.cluster_id.store(cluster_id, Relaxed);
-        revision
     }
 
     pub async fn call<Q, A>(&self, method: &'static str, question: Q) -> Result<A, Status>

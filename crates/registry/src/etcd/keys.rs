@@ -7,6 +7,7 @@
 //! /chainload/sites/SITE/NUMBER      ADDRESS DOMAIN/NODE    likewise, for the council of one site
 //! /chainload/rollouts/KEY           JSON                   under a lease of its lifetime
 //! /chainload/turn                                          written by each start or cancellation of a rollout
+//! /chainload/fleet                  CLUSTER ID             which fleet this is
 //! /chainload/roster/DOMAIN/NODE     ADDRESS                until the agent is found gone
 //! /chainload/recent/DOMAIN/NODE     MARK                   under the agent's long lease
 //! ```
@@ -23,6 +24,7 @@ const COUNCIL: &str = "/chainload/council/";
 const SITES: &str = "/chainload/sites/";
 pub const ROLLOUTS: &str = "/chainload/rollouts/";
 pub const TURN: &str = "/chainload/turn";
+pub const FLEET: &str = "/chainload/fleet";
 pub const ROSTER: &str = "/chainload/roster/";
 pub const RECENT: &str = "/chainload/recent/";
 /// The marks under [`RECENT`].

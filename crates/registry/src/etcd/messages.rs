@@ -111,6 +111,8 @@ pub struct Compare {
     create_revision: Option<i64>,
     #[prost(int64, optional, tag = "6")]
     mod_revision: Option<i64>,
+    #[prost(bytes, optional, tag = "7")]
+    value: Option<Vec<u8>>,
     #[prost(int64, optional, tag = "8")]
     lease: Option<i64>,
     #[prost(bytes, tag = "64")]
@@ -128,6 +130,11 @@ impl Compare {
     pub fn modified(key: &str, revision: i64) -> Self {
         const MODIFICATION: i32 = 2;
         Self { target: MODIFICATION, key: key.into(), mod_revision: Some(revision), ..Self::default() }
+    }
+
+    pub fn holds(key: &str, value: &str) -> Self {
+        const VALUE: i32 = 3;
+        Self { target: VALUE, key: key.into(), value: Some(value.into()), ..Self::default() }
     }
 
     /// A key that is not there has lease 0.

@@ -1,6 +1,7 @@
 //! The registry in etcd: configuration and reconnection.
 
 mod client;
+mod identity;
 mod keys;
 mod liveness;
 mod login;
@@ -16,7 +17,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicI64, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -83,8 +84,6 @@ pub struct Etcd {
     created: AtomicI64,
     /// The last that etcd told us, or 0.
     revision: AtomicI64,
-    /// Likewise.
-    cluster_id: Arc<AtomicU64>,
 }
 
 impl Etcd {
@@ -104,7 +103,6 @@ impl Etcd {
             leases: Mutex::default(),
             created: AtomicI64::default(),
             revision: AtomicI64::default(),
-            cluster_id: Arc::default(),
         })
     }
 
@@ -123,14 +121,7 @@ impl Etcd {
     }
 
     async fn connect(&self, patience: Duration) -> Result<(Client, usize), Status> {
-        let (mut client, at) =
-            Client::connect(&self.endpoints().await, self.favourite.load(Relaxed), patience).await?;
-        client.cluster_id = self.cluster_id.clone();
-        Ok((client, at))
-    }
-
-    pub fn cluster_id(&self) -> Option<u64> {
-        Some(self.cluster_id.load(Relaxed)).filter(|&id| id != 0)
+        Client::connect(&self.endpoints().await, self.favourite.load(Relaxed), patience).await
     }
 
     async fn admit(&self, client: &mut Client) -> Result<(), Status> {
@@ -173,6 +164,9 @@ impl Etcd {
         let mut admitted = self.admit(&mut client).await;
         if admitted.is_ok() && self.revision.load(Relaxed) > 0 {
             admitted = self.take_pulse(&client, reporter).await;
+        }
+        if admitted.is_ok() {
+            admitted = identity::learn(&client, &reporter.allegiance).await;
         }
         let (failure, next) = match admitted {
             Err(refusal) => (refusal, at + 1),

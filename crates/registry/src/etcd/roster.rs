@@ -12,7 +12,7 @@ use super::{
     mirror::too_long,
     requests::{list, live},
 };
-use crate::{LEAVE_TIMEOUT, Peer, RegistryError, Roster, publisher::Reporter};
+use crate::{LEAVE_TIMEOUT, Peer, RegistryError, Roster, Trace, publisher::Reporter};
 
 /// Well under etcd's limit on the steps of a transaction.
 const MAX_STRUCK_AT_ONCE: usize = 100;
@@ -37,27 +37,21 @@ impl Etcd {
         let registered: Vec<_> = members.iter().filter_map(keys::member).collect();
         let marks: HashMap<_, _> = recent.iter().map(|entry| (&*entry.key, &*entry.value)).collect();
         let present: HashSet<_> = registered.iter().collect();
-        let addrs: HashSet<_> = registered.iter().map(|peer| peer.addr).collect();
-        let names: HashSet<_> = members.iter().map(|entry| &*entry.key).collect();
-        let absent = all.iter().filter_map(keys::on_roster).filter(|peer| !present.contains(peer));
-        let (mut lapsed, mut former, mut succeeded) = (Vec::new(), Vec::new(), Vec::new());
-        for peer in absent {
-            let is_marked = |mark: &str| {
-                !addrs.contains(&peer.addr)
-                    && marks.get(keys::on(keys::RECENT, &peer).as_bytes()) == Some(&mark.as_bytes())
+        let (mut absent, mut namesakes) = (Vec::new(), HashSet::new());
+        for peer in all.iter().filter_map(keys::on_roster) {
+            let mark = marks.get(keys::on(keys::RECENT, &peer).as_bytes()).map(|mark| str::from_utf8(mark));
+            namesakes.extend((mark == Some(Ok(keys::NAMESAKE))).then(|| peer.clone()));
+            let trace = match mark {
+                None => Trace::Old,
+                Some(Ok(keys::STOPPED)) => Trace::Stopped,
+                Some(_) => Trace::Lapsed,
             };
-            let has_heir = names.contains(keys::put_member(&peer, 0).key.as_bytes());
-            if is_marked(keys::NAMESAKE) || (is_marked(keys::RUNNING) && !has_heir) {
-                lapsed.push(peer);
-            } else {
-                succeeded.extend(is_marked(keys::RUNNING).then(|| peer.clone()));
-                former.push(peer);
-            }
+            absent.extend((!present.contains(&peer)).then_some((peer, trace)));
         }
         let alarm = errors.iter().find_map(|error| error.split_once("alarm:")).map(|(_, alarm)| {
             format!("etcd has raised the alarm {}, so agents cannot register", alarm.trim())
         });
-        Ok(Roster { registered, lapsed, former, succeeded, rollouts: live(&rollouts), alarm, cut })
+        Ok(Roster { registered, absent, namesakes, rollouts: live(&rollouts), alarm, cut })
     }
 
     /// Writes only if it is not there. A late copy brings back a name that the next command strikes off.
@@ -79,18 +73,14 @@ impl Etcd {
         Ok(())
     }
 
-    /// Our mark keeps us on the roster, in case our successor cannot register. If this fails, we look as if we had crashed.
+    /// Our mark stays, and tells our successor at another address from a namesake. If this fails, we look as if we had crashed.
     pub async fn leave(&self, me: &Peer) {
         let Some(leases) = self.leases.lock().take() else { return };
-        let revoke = |id| self.send::<_, ()>(REVOKE, LeaseId { id });
-        let mark = async {
-            let mark = keys::put_mark(me, keys::STOPPED, leases.long);
-            let mark = Txn::only_if(Compare::leased(&mark.key, leases.long), vec![mark.into()]);
-            // A full etcd refuses that.
-            if self.send::<_, ()>(TXN, mark).await.is_err() {
-                _ = revoke(leases.long).await;
-            }
-        };
-        _ = timeout(LEAVE_TIMEOUT, futures::future::join(mark, revoke(leases.short))).await;
+        let mark = keys::put_mark(me, keys::STOPPED, leases.long);
+        let [is_ours, is_plain] =
+            [Compare::leased(&mark.key, leases.long), Compare::holds(&mark.key, keys::RUNNING)];
+        let mark = Txn::only_if(is_ours, vec![Txn::only_if(is_plain, vec![mark.into()]).into()]);
+        let revoke = self.send::<_, ()>(REVOKE, LeaseId { id: leases.short });
+        _ = timeout(LEAVE_TIMEOUT, futures::future::join(self.send::<_, ()>(TXN, mark), revoke)).await;
     }
 }

@@ -124,7 +124,7 @@ impl<'a> Session<'a> {
             outcome => outcome?,
         };
         self.has_seat = done.succeeded;
-        let revision = self.client.note(done.header);
+        let revision = done.header.unwrap_or_default().revision;
         let lists = done.steps.into_iter().filter_map(|step| Some(step.ranged?.kvs)).collect();
         self.start_mirror(lists, revision).await?;
         Ok(revision)

@@ -30,6 +30,26 @@ fn pass_ten_minutes(cluster: &Cluster) -> Result<()> {
     etcd(cluster, "kv/deleterange", &json!({"key": key, "range_end": end})).map(drop)
 }
 
+fn stop(cluster: &Cluster, node: NodeId) -> Result<()> {
+    cluster.nodes[node].signal(Signal::TERM)?;
+    wait_until("it has stopped", || cluster.nodes[node].exit_status().is_some())
+}
+
+/// Returns two nodes, of which the second holds the model, has been stopped, and can no longer reach etcd by this gate.
+fn stopped_and_shut_out() -> Result<(Cluster, Model, Gate)> {
+    let cluster = Cluster::without_agents(with_etcd(&[1, 1]))?;
+    let gate = Gate::open(etcd_addr(&cluster))?;
+    cluster.start_agents([0])?;
+    let mut second = start_with(&cluster, 1, &[("--etcd", &gate.url)])?;
+    let (model, state) = (held_by(&cluster, &[1])?, flag(&cluster, 1, "--state-dir"));
+    let memory = |file| std::fs::read_to_string(format!("{state}/{file}")).unwrap_or_default();
+    wait_until("it remembers", || memory("peers").contains("node-0-0") && !memory("fleet").is_empty())?;
+    rustix::process::kill_process(rustix::process::Pid::from_child(&second.0), Signal::TERM)?;
+    second.exit_code()?;
+    gate.shut();
+    Ok((cluster, model, gate))
+}
+
 #[test]
 fn an_agent_that_has_lost_etcd_is_still_listed_and_commanded() -> Result<()> {
     let cluster = Cluster::without_agents(with_etcd(&[1, 2]))?;
@@ -72,30 +92,44 @@ fn an_agent_that_has_moved_to_another_etcd_neither_obeys_its_former_fleet_nor_co
         ensure!(!cached(&cluster, node, &model).is_null(), "it was evicted: {said}");
         Ok(said)
     };
-    assert!(evict(0, 1)?.contains("another etcd"));
+    assert!(evict(0, 1)?.contains("another fleet"));
     evict(1, 0).map(drop)
 }
 
 #[test]
-fn an_agent_that_has_moved_to_a_registry_folder_does_not_obey_its_former_fleet() -> Result<()> {
+fn nor_does_one_that_has_moved_to_a_folder_to_no_registry_or_to_an_etcd_that_it_cannot_reach() -> Result<()> {
     let cluster = Cluster::without_agents(with_etcd(&[2]))?;
     cluster.start_agents([0])?;
     let before = start_with(&cluster, 1, &[])?;
-    await_keys(&cluster, "members", 2)?;
-    let model = held_by(&cluster, &[1])?;
+    let (model, state) = (held_by(&cluster, &[0, 1])?, flag(&cluster, 1, "--state-dir"));
+    let memory = || std::fs::read_to_string(format!("{state}/peers")).unwrap_or_default();
+    wait_until("it remembers its mate", || memory().contains("node-0-0"))?;
     drop(before);
     let folder = tempfile::tempdir()?;
-    let _moved =
-        start_with(&cluster, 1, &[("--etcd", ""), ("--registry-dir", folder.path().to_str().unwrap())])?;
-    wait_until("both know where they are", || cluster.all().all(|node| is_connected(&cluster, node)))?;
-    evict_everywhere(&cluster, &model)?;
-    let is_kept = !cached(&cluster, 1, &model).is_null();
-    chainload_abilities::known_bug("T6f", "it obeyed", || assert!(is_kept, "it obeyed"));
-    Ok(())
+    let in_folder = [("--etcd", ""), ("--registry-dir", folder.path().to_str().unwrap())];
+    for flags in [&[("--etcd", "http://127.0.0.1:1")][..], &[("--etcd", "")], &in_folder] {
+        let _moved = start_with(&cluster, 1, flags)?;
+        for (from, to) in [(0, 1), (1, 0)] {
+            // By now it has fallen back on the peers that it remembers.
+            std::thread::sleep(std::time::Duration::from_secs(from as u64 * 2));
+            let name = &cluster.nodes[to].name;
+            let (code, said) = outcome(&cluster, from, &["evict", &model.reference, "--nodes", name])?;
+            assert!(code == 1 && !cached(&cluster, to, &model).is_null(), "{flags:?}: {said}");
+        }
+    }
+    // Its former fleet lets go of it as of any other that has left.
+    let _moved = start_with(&cluster, 1, &in_folder)?;
+    wait_until("it knows where it is", || is_connected(&cluster, 1))?;
+    await_keys(&cluster, "members", 1)?;
+    pass_ten_minutes(&cluster)?;
+    assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+    assert!(!cached(&cluster, 1, &model).is_null());
+    await_keys(&cluster, "roster", 1)
 }
 
 #[test]
-fn a_silent_agent_fails_a_command_after_its_lease_too_but_one_that_has_left_does_not() -> Result<()> {
+fn a_silent_agent_fails_a_command_after_its_lease_too_and_for_ten_minutes_so_does_one_that_has_left()
+-> Result<()> {
     let cluster = start_joined(with_etcd(&[1, 1]))?;
     let model = held_by(&cluster, &[1])?;
     let pause = cluster.strike(Fault::Freeze, &[1])?;
@@ -104,27 +138,55 @@ fn a_silent_agent_fails_a_command_after_its_lease_too_but_one_that_has_left_does
     assert!(code == 1 && said.contains("node-1-0"), "{said}");
     pause.heal()?;
     wait_until("it is back", || cluster.nodes[1].log().matches("registered in etcd").count() > 1)?;
-    cluster.nodes[1].signal(Signal::TERM)?;
-    wait_until("it has stopped", || cluster.nodes[1].exit_status().is_some())?;
-    assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+    stop(&cluster, 1)?;
+    let (code, said) = evict_everywhere(&cluster, &model)?;
+    assert!(code == 1 && said.contains("node-1-0"), "{said}");
     pass_ten_minutes(&cluster)?;
     assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
     await_keys(&cluster, "roster", 1)
 }
 
 #[test]
+fn every_command_names_an_agent_that_is_restarting_and_succeeds_once_it_is_back_at_any_address() -> Result<()>
+{
+    for registry in [Registry::Etcd, Registry::Embedded] {
+        let cluster = start_joined(Spec { registry, ..Spec::new(BINARY, &[1, 1]) })?;
+        let model = held_by(&cluster, &[0, 1])?;
+        stop(&cluster, 1)?;
+        for verb in ["pin", "unpin", "evict", "ls"] {
+            let (code, said) = outcome(&cluster, 0, &[verb, &model.reference, "--fleet"])?;
+            assert!(code == 1 && said.contains("node-1-0"), "{verb} with {registry:?}: {said}");
+        }
+        assert_eq!(outcome(&cluster, 0, &["evict", &model.reference, "--nodes=node-0-0"])?.0, 0);
+        let _back = start_with(&cluster, 1, &[("--listen", "127.0.0.1:0"), ("--advertise", "")])?;
+        wait_until("it has joined", || is_connected(&cluster, 1))?;
+        assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+        assert!(cached(&cluster, 1, &model).is_null());
+    }
+    Ok(())
+}
+
+#[test]
 fn an_agent_that_is_restarted_and_cannot_register_is_still_commanded() -> Result<()> {
-    let cluster = start_joined(with_etcd(&[1, 1]))?;
-    let model = held_by(&cluster, &[1])?;
-    cluster.nodes[1].signal(Signal::TERM)?;
-    wait_until("it has stopped", || cluster.nodes[1].exit_status().is_some())?;
+    let (cluster, model, gate) = stopped_and_shut_out()?;
     // Someone who watches finds it silent meanwhile.
     for _ in 0..3 {
         printed(&cluster, 0, &["status"])?;
     }
-    let _misconfigured = start_with(&cluster, 1, &[("--etcd", "http://127.0.0.1:1")])?;
+    let _shut_out = start_with(&cluster, 1, &[("--etcd", &gate.url)])?;
     assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
     assert!(cached(&cluster, 1, &model).is_null());
+    Ok(())
+}
+
+#[test]
+fn an_agent_that_is_cut_off_from_an_etcd_that_is_then_emptied_is_still_of_its_fleet() -> Result<()> {
+    let (cluster, model, gate) = stopped_and_shut_out()?;
+    let _shut_out = start_with(&cluster, 1, &[("--etcd", &gate.url)])?;
+    cluster.strike(Fault::EtcdEmptied, &[])?.heal()?;
+    await_keys(&cluster, "roster", 2)?;
+    let (_, said) = outcome(&cluster, 0, &["evict", &model.reference, "--fleet"])?;
+    assert!(cached(&cluster, 1, &model).is_null(), "{said}");
     Ok(())
 }
 
@@ -132,9 +194,8 @@ fn an_agent_that_is_restarted_and_cannot_register_is_still_commanded() -> Result
 fn an_agent_that_is_restarted_under_another_name_and_cannot_register_is_missed_aloud() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1, 1]))?;
     let model = held_by(&cluster, &[1])?;
-    cluster.nodes[1].signal(Signal::TERM)?;
-    wait_until("it has stopped", || cluster.nodes[1].exit_status().is_some())?;
-    assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+    stop(&cluster, 1)?;
+    pass_ten_minutes(&cluster)?;
     std::fs::remove_dir_all(flag(&cluster, 1, "--state-dir")).ok();
     let _renamed = start_with(&cluster, 1, &[("--etcd", "http://127.0.0.1:1"), ("--node", "renamed")])?;
     let mut last = Default::default();
@@ -148,17 +209,11 @@ fn an_agent_that_is_restarted_under_another_name_and_cannot_register_is_missed_a
 
 #[test]
 fn an_agent_that_was_struck_off_and_comes_back_without_etcd_is_commanded_again() -> Result<()> {
-    let cluster = start_joined(with_etcd(&[1, 1]))?;
-    let model = held_by(&cluster, &[1])?;
-    let (state, peer) = (flag(&cluster, 1, "--state-dir"), &cluster.nodes[0].name);
-    let memory = || std::fs::read_to_string(format!("{state}/peers")).unwrap_or_default();
-    wait_until("it remembers a peer", || memory().contains(peer))?;
-    cluster.nodes[1].signal(Signal::TERM)?;
-    wait_until("it has stopped", || cluster.nodes[1].exit_status().is_some())?;
+    let (cluster, model, gate) = stopped_and_shut_out()?;
     pass_ten_minutes(&cluster)?;
     assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
     await_keys(&cluster, "roster", 1)?;
-    let _misconfigured = start_with(&cluster, 1, &[("--etcd", "http://127.0.0.1:1")])?;
+    let _shut_out = start_with(&cluster, 1, &[("--etcd", &gate.url)])?;
     await_keys(&cluster, "roster", 2)?;
     assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
     assert!(cached(&cluster, 1, &model).is_null());
@@ -190,13 +245,13 @@ fn an_agent_that_lets_anyone_in_enrols_nobody() -> Result<()> {
 }
 
 #[test]
-fn an_agent_that_has_never_reached_etcd_is_commanded_or_missed_aloud() -> Result<()> {
+fn an_agent_that_has_never_reached_etcd_fails_a_command_that_names_it() -> Result<()> {
     let cluster = Cluster::without_agents(with_etcd(&[2]))?;
     cluster.start_agents([0])?;
     let _misconfigured = start_with(&cluster, 1, &[("--etcd", "http://127.0.0.1:1")])?;
     let model = held_by(&cluster, &[1])?;
-    let is_missed = evict_everywhere(&cluster, &model)?.0 == 0 && !cached(&cluster, 1, &model).is_null();
-    chainload_abilities::known_bug("T6b", "missed in silence", || assert!(!is_missed, "missed in silence"));
+    let (code, said) = outcome(&cluster, 0, &["evict", &model.reference, "--nodes=node-0-0,node-0-1"])?;
+    assert!(code == 1 && said.contains("the fleet has no") && said.contains("node-0-1"), "{said}");
     Ok(())
 }
 

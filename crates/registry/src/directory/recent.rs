@@ -1,0 +1,66 @@
+//! Who has lately been in a directory's fleet, and which fleet that is.
+
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::LazyLock,
+    time::Duration,
+};
+
+use chainload_model::Digest;
+
+use super::{new_draft, paths_in};
+use crate::{FleetId, Peer, escape, roster::LATELY};
+
+const RENEW_EVERY: Duration = Duration::from_secs(60);
+
+/// Leaves a mark that outlasts us, or renews it if that is due.
+pub fn mark(root: &Path, me: &Peer) -> io::Result<()> {
+    let folder = root.join("recent").join(escape(&me.domain)).join(escape(&me.node));
+    let path = folder.join(me.addr.to_string());
+    if age(&path)?.is_some_and(|age| age < RENEW_EVERY) {
+        return Ok(());
+    }
+    let (draft, mut file) = new_draft(&folder)?;
+    let written = file.write_all(&serde_json::to_vec(me)?).and_then(|()| fs::rename(&draft, path));
+    written.inspect_err(|_| _ = fs::remove_file(draft))
+}
+
+/// Those who were here lately. Older marks are deleted.
+pub fn list(root: &Path) -> io::Result<Vec<Peer>> {
+    let within = |folders: Vec<PathBuf>| {
+        folders
+            .iter()
+            .filter(|it| it.is_dir())
+            .map(|it| paths_in(it))
+            .collect::<io::Result<Vec<_>>>()
+            .map(|it| it.concat())
+    };
+    let mut peers = Vec::new();
+    for path in within(within(paths_in(&root.join("recent"))?)?)? {
+        match age(&path)? {
+            Some(age) if age < LATELY => peers.extend(serde_json::from_slice::<Peer>(&fs::read(path)?)),
+            _ => _ = fs::remove_file(path),
+        }
+    }
+    Ok(peers)
+}
+
+/// `None` if it is not there.
+fn age(path: &Path) -> io::Result<Option<Duration>> {
+    match path.metadata() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        found => Ok(Some(found?.modified()?.elapsed().unwrap_or_default())),
+    }
+}
+
+/// The fleet is those who have this very folder, on this machine.
+pub fn fleet_id(root: &Path) -> io::Result<FleetId> {
+    static BOOT: LazyLock<String> =
+        LazyLock::new(|| fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default());
+    let folder = root.metadata()?;
+    let hash = Digest::of(format!("{} {} {}", *BOOT, folder.dev(), folder.ino()).as_bytes());
+    Ok(FleetId(u64::from_str_radix(&hash.short(), 16).expect("twelve hexadecimal digits")))
+}

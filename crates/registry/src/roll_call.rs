@@ -1,0 +1,199 @@
+//! Who must answer, before a request to the fleet may succeed.
+//!
+//! **An agent must answer if it is registered, if it is found alive, or if it was lately in the fleet and has not
+//! come back in another place.** It makes no difference why it went, since its node keeps its copies and pins either way.
+
+use std::collections::HashMap;
+
+use crate::{Peer, Roster, Trace};
+
+/// What is found at an absent agent's address.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Echo {
+    Alive,
+    /// The call is refused, or taken by another agent, or by one of another fleet.
+    Gone,
+    Silence,
+}
+
+impl Roster {
+    /// Those of the absent whose [`Echo`] can make a difference. A call to any other would only cost time.
+    pub fn to_hail(&self) -> Vec<&Peer> {
+        let mut bearers = HashMap::<_, usize>::new();
+        for peer in self.registered.iter().chain(self.absent.iter().map(|(peer, _)| peer)) {
+            *bearers.entry(&peer.node).or_default() += 1;
+        }
+        let unsure =
+            self.absent.iter().filter(|(peer, trace)| *trace == Trace::Old || bearers[&peer.node] > 1);
+        unsure.map(|(peer, _)| peer).collect()
+    }
+
+    /// Those of the absent that must answer, as all the registered must.
+    pub fn must_answer(&self, echo: impl Fn(&Peer) -> Echo) -> Vec<&Peer> {
+        let alive = self.absent.iter().map(|(peer, _)| peer).filter(|peer| echo(peer) == Echo::Alive);
+        let mut present = HashMap::<_, Vec<_>>::new();
+        for peer in self.registered.iter().chain(alive).filter(|peer| !self.namesakes.contains(peer)) {
+            present.entry(&peer.node).or_default().push(peer);
+        }
+        // A name need only be distinct within its domain.
+        let has_successor = |old: &Peer| {
+            let mut same_name = present.get(&old.node).into_iter().flatten();
+            same_name.any(|new| new.domain == old.domain || new.addr == old.addr)
+        };
+        let must = |(peer, trace): &&(Peer, Trace)| match (trace, echo(peer)) {
+            (_, Echo::Alive) => true,
+            (Trace::Old, _) => false,
+            // It may be paused, and its name borrowed.
+            (Trace::Lapsed, Echo::Silence) => true,
+            (Trace::Lapsed | Trace::Stopped, _) => self.namesakes.contains(peer) || !has_successor(peer),
+        };
+        self.absent.iter().filter(must).map(|(peer, _)| peer).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum State {
+        Registered,
+        CutOffFromEtcd,
+        Paused,
+        Crashed,
+        Stopped,
+    }
+
+    #[derive(Clone, Copy, Debug)]
+    enum Event {
+        /// A node's agent starts at this port, if that is free, and may fail to register.
+        Start(usize, u16, bool),
+        Become(usize, State),
+        TenMinutesPass,
+    }
+
+    /// What really happens to three nodes, and what the registry keeps of it.
+    #[derive(Default)]
+    struct World {
+        nodes: [Option<(Peer, State)>; 3],
+        traces: HashMap<Peer, Trace>,
+        /// Whether each has been registered within ten minutes.
+        is_recent: [bool; 3],
+    }
+
+    impl World {
+        fn running(&self) -> impl Iterator<Item = &(Peer, State)> {
+            self.nodes.iter().flatten().filter(|(_, state)| ![State::Crashed, State::Stopped].contains(state))
+        }
+
+        fn apply(&mut self, event: Event) {
+            let runs = |node: usize| self.running().any(|(peer, _)| peer.node == node.to_string());
+            match event {
+                Event::Start(node, port, registers) => {
+                    if !runs(node) && self.running().all(|(peer, _)| peer.addr.port() != port) {
+                        let state = if registers { State::Registered } else { State::CutOffFromEtcd };
+                        self.nodes[node] = Some((peer(&node.to_string(), "rack", port), state));
+                    }
+                }
+                Event::Become(node, new) if runs(node) => {
+                    let (peer, state) = self.nodes[node].as_mut().unwrap();
+                    if (std::mem::replace(state, new), new) == (State::Registered, State::Stopped) {
+                        self.traces.insert(peer.clone(), Trace::Stopped);
+                    }
+                }
+                Event::Become(..) => {}
+                Event::TenMinutesPass => {
+                    self.traces.values_mut().for_each(|trace| *trace = Trace::Old);
+                    self.is_recent = [false; 3];
+                }
+            }
+            for (node, is_recent) in self.nodes.iter().zip(&mut self.is_recent) {
+                if let Some((peer, State::Registered)) = node {
+                    self.traces.insert(peer.clone(), Trace::Lapsed);
+                    *is_recent = true;
+                }
+            }
+        }
+
+        fn roster(&self) -> Roster {
+            let registered = self.running().filter(|it| it.1 == State::Registered).map(|it| it.0.clone());
+            let registered = Vec::from_iter(registered);
+            let absent = self.traces.clone().into_iter().filter(|it| !registered.contains(&it.0)).collect();
+            Roster { registered, absent, ..Roster::default() }
+        }
+
+        /// An address with no agent refuses calls, or drops them.
+        fn echo(&self, called: &Peer, if_vacant: Echo) -> Echo {
+            match self.running().find(|(peer, _)| peer.addr == called.addr) {
+                Some((_, State::Paused)) => Echo::Silence,
+                Some((peer, _)) if peer == called => Echo::Alive,
+                Some(_) => Echo::Gone,
+                None => if_vacant,
+            }
+        }
+    }
+
+    fn peer(node: &str, domain: &str, port: u16) -> Peer {
+        Peer { node: node.into(), domain: domain.into(), addr: ([127, 0, 0, 1], port).into() }
+    }
+
+    fn event() -> impl Strategy<Value = Event> {
+        use State::*;
+        let state = prop::sample::select(&[Registered, CutOffFromEtcd, Paused, Crashed, Stopped]);
+        prop_oneof![
+            5 => (0..3usize, 0..4u16, any::<bool>()).prop_map(|(node, port, it)| Event::Start(node, port, it)),
+            5 => (0..3usize, state).prop_map(|(node, state)| Event::Become(node, state)),
+            1 => Just(Event::TenMinutesPass),
+        ]
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(2000))]
+
+        #[test]
+        fn a_command_succeeds_only_if_every_recent_node_obeys_and_does_once_all_are_back(
+            history in prop::collection::vec(event(), 0..40),
+            if_vacant in prop::sample::select(&[Echo::Gone, Echo::Silence]),
+        ) {
+            let mut world = World::default();
+            for event in history {
+                world.apply(event);
+                let (roster, echo) = (world.roster(), |peer: &Peer| world.echo(peer, if_vacant));
+                let absent = roster.must_answer(echo);
+                let if_hailed = |peer: &Peer| if roster.to_hail().contains(&peer) { echo(peer) } else { Echo::Silence };
+                prop_assert_eq!(&absent, &roster.must_answer(if_hailed));
+
+                let told = Vec::from_iter(roster.registered.iter().chain(absent));
+                let succeeds = told.iter().all(|peer| echo(peer) == Echo::Alive);
+                let recent = world.nodes.iter().zip(world.is_recent).filter(|it| it.1).flat_map(|it| it.0);
+                if succeeds {
+                    prop_assert!(recent.clone().all(|(peer, _)| told.contains(&peer)));
+                }
+                // Unless an address that one of them has left gives no sign.
+                if recent.clone().all(|(_, state)| *state == State::Registered) {
+                    let is_unclear = |it: &(Peer, Trace)| (it.1, echo(&it.0)) == (Trace::Lapsed, Echo::Silence);
+                    prop_assert_eq!(succeeds, !roster.absent.iter().any(is_unclear));
+                }
+                let mut alive = world.traces.keys().filter(|peer| echo(peer) == Echo::Alive);
+                prop_assert!(alive.all(|peer| told.contains(&peer)));
+            }
+        }
+    }
+
+    #[test]
+    fn an_agent_of_the_same_name_is_no_successor_in_another_domain_or_if_the_two_ran_together() {
+        let old = peer("a", "rack", 1);
+        let must_answer = |new: &Peer, namesake: Option<&Peer>| {
+            let (registered, absent) = (vec![new.clone()], vec![(old.clone(), Trace::Stopped)]);
+            let namesakes = namesake.into_iter().cloned().collect();
+            Roster { registered, absent, namesakes, ..Roster::default() }.must_answer(|_| Echo::Gone)
+                == [&old]
+        };
+        let twin = peer("a", "rack", 2);
+        assert!(!must_answer(&twin, None) && !must_answer(&peer("a", "renamed", 1), None));
+        assert!(must_answer(&peer("a", "other", 2), None));
+        assert!(must_answer(&twin, Some(&twin)) && must_answer(&twin, Some(&old)));
+    }
+}

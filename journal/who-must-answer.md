@@ -1,0 +1,36 @@
+# Who must answer a fleet command
+
+An outside check stopped one of two agents, as any upgrade does, and `evict --fleet` exited with 0. The node came back and went on serving the version.
+That was by design: a table of five cases said who counted, and a cleanly stopped agent counted only if it answered. Reading the code found three more ways to the same
+untrue 0. An agent was excused when another node took its address, as pods do. One that stopped while etcd was full deleted its own mark. And a directory kept no trace of a dead agent at all.
+
+| option | why not |
+| --- | --- |
+| Keep commands in etcd, and replay them to an agent that joins | It acts hours later, on a version that has since been wanted again: see [fleet-commands](fleet-commands.md). |
+| Wait for the absent agent | It may never come. A script can repeat the command, which is the same. |
+| Count stopped agents for commands, but not for listings or `prefetch` | Two answers to one question, and `ls --fleet` would hide a copy that `evict` fails for. |
+| **Count whoever was registered within ten minutes, whatever became of it** | Chosen. |
+
+The price is that a node which is removed or renamed fails commands for ten minutes, unless it is dismissed. A fleet that scales down all day will have to dismiss its nodes.
+
+One excuse is left, since an agent may come back at another address, and must not be counted twice. The rule is a pure function, in `registry/src/roll_call.rs`.
+Its property test plays random histories of three nodes that start, move, pause, crash, stop and lose etcd. After each step it checks that success
+means that every recent node was told, and that a command succeeds again once all are back.
+
+## Which fleet
+
+[T6f](bugs/T6f-node-moved-to-another-etcd.md) was left open because a command was refused only if both ends had etcd's cluster id, and these differed.
+
+| option | why not |
+| --- | --- |
+| A flag with the fleet's name | With the default, nothing changes. |
+| An id in the handshake | An agent that has never reached etcd could then share no chunks, and a cold start without etcd would stampede storage. |
+| Compare `--etcd` | One fleet's agents may have different URLs, and two fleets the same. |
+| etcd's cluster id, remembered | Two etcds that are set up alike have the same. |
+| **A random id in etcd, remembered with the URLs that it came from** | Chosen. In a directory, the folder's inode and the boot are the id. |
+
+Where either end knows no id, the command is refused, and so fails by name. That changes one case: an agent that is restarted with a mistyped `--etcd` used to obey, and now refuses, since
+it cannot be told from one that has moved. Two tests that used a wrong URL for "cannot register" now shut the right one instead.
+Running agents write their id back to an etcd that was emptied, so one that is cut off meanwhile still obeys. An id that was only read from disk is never written back, or a node would carry it into a new fleet.
+
+Not closed: a node that moves to an etcd with the very same URL is of its former fleet until it first reaches the new one.
