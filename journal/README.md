@@ -26,6 +26,7 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 - [upgrades](upgrades.md): Protocol versions and secrets change without splitting the fleet.
 - [encrypting-by-default](encrypting-by-default.md): TLS bound to the secret, in one round trip; and how protocol 9 refuses 8.
 - [who-must-answer](who-must-answer.md): One rule for who a fleet command must reach, and an id for each fleet.
+- [errands](errands.md): A lender is told only a version and a chunk's number.
 - [fleet-commands](fleet-commands.md): `evict` and `pin` go straight to each node, once, and are stored nowhere.
 - [rollouts](rollouts.md): A rollout is one key, and a node's plan is a pure function of the keys.
 

@@ -44,6 +44,7 @@ use crate::{
     coding::Sender,
     origin::{
         lending,
+        lent_manifests::LentManifests,
         precheck::{self, Precheck},
     },
     peers::{allowance::Allowances, loose::LooseManifests, server, serving::Serving},
@@ -121,6 +122,7 @@ struct Shared {
     upkeep: Upkeep,
     serving: Serving,
     lending_bytes: Semaphore,
+    lent_manifests: LentManifests,
     precheck: Precheck,
     counters: Arc<Counters>,
     departure: Departure,
@@ -161,6 +163,7 @@ impl Relay {
             upkeep: Upkeep::default(),
             serving: Serving::default(),
             lending_bytes: Semaphore::new(2 * lending::BUFFER_BYTES as usize),
+            lent_manifests: LentManifests::default(),
             precheck: Precheck::new(),
             counters,
             departure: Departure::default(),

@@ -19,10 +19,9 @@ pub fn manifest() -> Arc<Manifest> {
     Arc::new(Manifest::new(CHUNK_BYTES as u32, files.into(), hashes).expect("the sample is sound"))
 }
 
-/// The one version in the relay's store.
+/// The one version in the relay's store. It is cached too, so the relay calls no borrower for its manifest.
 pub fn lent_model() -> ModelRef {
-    let manifest = Manifest::new(4, vec![FileEntry { path: "a".into(), size: 4 }], vec![Digest::of(b"lent")]);
-    ModelRef { name: "m".into(), digest: manifest.expect("the sample is sound").digest() }
+    ModelRef { name: "m".into(), digest: manifest().digest() }
 }
 
 pub fn chunks() -> impl Iterator<Item = &'static [u8]> {

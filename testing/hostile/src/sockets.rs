@@ -3,7 +3,6 @@
 use std::{net::SocketAddr, time::Duration};
 
 use chainload_cache::{Placement, Tier};
-use chainload_model::Digest;
 use chainload_registry::View;
 use chainload_relay::{Hello, Relay};
 use chainload_store::Store;
@@ -56,11 +55,13 @@ impl Rig {
             let cache = sample::open_cache(root.path());
             sample::load(&cache, Placement::Only(Tier::Ram)).await;
             let stored = root.path().join("store");
-            std::fs::create_dir(&stored)
-                .and_then(|()| std::fs::write(stored.join("a"), b"lent"))
-                .expect("room");
+            std::fs::create_dir_all(stored.join("m/b")).expect("room");
+            for (path, bytes) in sample::FILES {
+                std::fs::write(stored.join("m").join(path), bytes).expect("room");
+            }
             let store = Store::open(&stored.to_string_lossy()).expect("a directory");
-            store.publish("a", "m", &Default::default(), 4, |_, _| {}).await.expect("a writable store");
+            store.publish("m", "m", &Default::default(), 4, |_, _| {}).await.expect("a writable store");
+            store.locate(&sample::lent_model()).await.expect("it is the cached version");
             let listener = bind();
             let relay = listener.local_addr();
             // Without a view it makes no plans, so it never calls an address that the bytes name.
@@ -131,10 +132,7 @@ fn relay_seeds() -> Vec<Vec<u8>> {
     let version = sample::manifest().digest();
     let numbers = [0u32, 14 | 1 << 31, 15].map(u32::to_le_bytes).concat();
     let (model, by) = (sample::lent_model(), std::net::SocketAddr::from(([127, 0, 0, 1], 1)));
-    let errand = |len: u32| {
-        [framed(&Hello::Lend), framed(&(&model, "a", 0u32, 0u64, len, Digest::of(b"lent"), true, false, by))]
-            .concat()
-    };
+    let errand = |id: u32| [framed(&Hello::Lend), framed(&(&model, id, true, false, true, by))].concat();
     let mut seeds = vec![
         framed(&Hello::Manifest(version)),
         [framed(&Hello::Chunks { version, by, is_bulk: false }), numbers.clone()].concat(),
@@ -142,8 +140,8 @@ fn relay_seeds() -> Vec<Vec<u8>> {
         framed(&Hello::Ask(vec![1, 2, 3])),
         framed(&Hello::Rotten(version, 0)),
         framed(&Hello::LendManifest(model.clone())),
-        errand(4),
-        errand(200 << 20),
+        errand(0),
+        errand(1 << 20),
     ];
     let control = |message| [framed(&Hello::Control(version)), framed(message)].concat();
     seeds.extend(fleet::sample_messages().iter().map(control));

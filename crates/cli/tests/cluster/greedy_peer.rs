@@ -345,11 +345,10 @@ fn chunks_from_disk_that_are_never_taken_take_little_memory() -> Result<()> {
 #[test]
 fn a_borrower_that_never_reads_stops_no_other() -> Result<()> {
     let cluster = pair()?;
-    let model = cluster.publish("lent", Shape { files: 1, ..Shape::of(MODEL_BYTES) })?;
-    let (file, reference) = ("part-00000.bin", &model.reference);
-    let (hash, by) = (Digest::of(&fs::read(model.source.join(file))?), cluster.nodes[1].addr);
+    let model = cluster
+        .publish("lent", Shape { files: 1, chunk_bytes: MODEL_BYTES as _, ..Shape::of(MODEL_BYTES) })?;
     let mut errand = Vec::new();
-    frame::encode(&(reference, file, 0u32, 0u64, MODEL_BYTES as u32, hash, false, false, by), &mut errand);
+    frame::encode(&(&model.reference, 0u32, false, false, true, cluster.nodes[1].addr), &mut errand);
     let errand: &[u8] = errand.leak();
     let (_, runtime) = survive(&cluster, 16, move |peer: Peer| async move {
         let mut connection = peer.call(Some(Hello::Lend)).await?;

@@ -1,16 +1,18 @@
 //! An idle agent lends its link to storage: it reads a chunk, verifies it, passes it on and forgets
-//! it. It needs no manifest and no room in any tier, and nothing from the borrower's view of storage.
+//! it. It needs no room in any tier, and nothing from the borrower's view of storage. An errand names only a version
+//! and a chunk's number, so it can reach nothing that was not published.
 
 use std::{
     collections::VecDeque,
     io,
     net::SocketAddr,
+    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use chainload_chain::{Event, Failure, Node};
-use chainload_model::{ChunkId, Digest, MAX_CHUNKS, Manifest, ModelRef, VerifiedChunk};
+use chainload_model::{Chunk, ChunkId, MAX_CHUNKS, Manifest, ModelRef, VerifiedChunk};
 use chainload_store::{Location, StoreError};
 use chainload_wire::{Connection, frame};
 use parking_lot::Mutex;
@@ -42,14 +44,19 @@ const MAX_IDLE: usize = 128;
 #[derive(Serialize, Deserialize)]
 struct Errand {
     model: ModelRef,
-    file: String,
     id: ChunkId,
-    offset: u64,
-    len: u32,
-    hash: Digest,
     takes_coding: bool,
     is_background: bool,
+    /// The borrower's own storage is failing it, so it would rather wait for the lender to get ready than be refused.
+    is_patient: bool,
     by: SocketAddr,
+}
+
+/// What a connection knows of the version of its last errand, unless the store failed that.
+pub struct Known {
+    model: ModelRef,
+    place: Location,
+    manifest: Arc<Manifest>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -71,7 +78,6 @@ impl Lenders {
         &self,
         lender: SocketAddr,
         model: &ModelRef,
-        file: String,
         job: &mut Job,
         shared: &Shared,
     ) -> io::Result<()> {
@@ -79,18 +85,15 @@ impl Lenders {
             Some(idle) => idle,
             None => (shared.room_for_stream(1)?, shared.call(lender, &Hello::Lend).await?),
         };
-        let (offset, len, hash) = (job.chunk.offset, job.chunk.len, job.chunk.hash);
-        let takes_coding = shared.config.coding && coding::may_decode(len as usize);
+        let takes_coding = shared.config.coding && coding::may_decode(job.chunk.len as usize);
         let is_background = shared.background.contains(model.digest);
+        let is_patient = shared.troubles.storage_for(model.digest).is_some();
         let errand = Errand {
             model: model.clone(),
-            file,
             id: job.id,
-            offset,
-            len,
-            hash,
             takes_coding,
             is_background,
+            is_patient,
             by: shared.me,
         };
         step(frame::write(&mut connection, &errand)).await?;
@@ -147,9 +150,8 @@ async fn receive(
 /// An errand for a chunk that no version has. The lender learns the name, reads nothing, and hangs up.
 pub async fn tell_name(lender: SocketAddr, model: ModelRef, shared: Arc<Shared>) -> io::Result<()> {
     let (_room, mut connection) = (shared.room_for_stream(1)?, shared.call(lender, &Hello::Lend).await?);
-    let (file, offset, len, takes_coding, is_background) = Default::default();
-    let (id, hash, by) = (MAX_CHUNKS, model.digest, shared.me);
-    let errand = Errand { model, file, id, offset, len, hash, takes_coding, is_background, by };
+    let (takes_coding, is_background, is_patient) = Default::default();
+    let errand = Errand { model, id: MAX_CHUNKS, takes_coding, is_background, is_patient, by: shared.me };
     step(frame::write(&mut connection, &errand)).await
 }
 
@@ -173,19 +175,36 @@ async fn locate(model: ModelRef, id: ChunkId, shared: Arc<Shared>) -> Option<Loc
     found.ok()
 }
 
-/// Runs one errand. `folder` remembers where the last one's version lies, unless the store failed it.
+/// Runs one errand.
 pub async fn lend(
     connection: &mut Connection,
-    folder: &mut Option<(ModelRef, Location)>,
+    last: &mut Option<Known>,
     pacer: &mut Pacer,
     shared: &Arc<Shared>,
 ) -> io::Result<()> {
-    let Errand { model, file, id, offset, len, hash, takes_coding, is_background, by } =
+    let Errand { model, id, takes_coding, is_background, is_patient, by } =
         frame::read(connection, MAX_FRAME_BYTES).await?;
     let model = names::choose(model, shared);
-    if len > Manifest::MAX_CHUNK_BYTES || id >= MAX_CHUNKS {
+    if id >= MAX_CHUNKS {
         return Err(io::ErrorKind::InvalidData.into());
     }
+    let from = connection.tcp().peer_addr()?.ip();
+    let get_ready = async {
+        if let known @ Some(_) = last.take().filter(|known| known.model == model) {
+            return known;
+        }
+        let place = shared.precheck.run(locate(model.clone(), id, shared.clone())).await?;
+        // On a slow link it takes long to come. A borrower with another way to the chunk should take that meanwhile.
+        let manifest = shared.lent_manifests.get(&model, (from, by), shared);
+        let manifest = if is_patient { manifest.await } else { timeout(PATIENCE, manifest).await.ok()? }?;
+        Some(Known { model: model.clone(), place, manifest })
+    };
+    let known = keep_waiting(connection, pin!(get_ready)).await?;
+    let Some(Known { mut place, manifest, .. }) = known.filter(|it| id < it.manifest.chunk_count()) else {
+        return frame::write(connection, &Reply::Failed).await;
+    };
+    let Chunk { file, offset, len, hash } = manifest.chunk(id);
+    let file = &manifest.files()[file].path;
     let Some(_reading) = shared.departure.begin_read() else {
         return frame::write(connection, &Reply::Failed).await;
     };
@@ -193,17 +212,10 @@ pub async fn lend(
     let turn =
         pacer.admit(connection, (model.digest, len, (!is_background).then_some(0)), &shared.background)?;
     let allowance = shared.allowances.of(connection, Use::LentBytes)?;
-    let mut read = std::pin::pin!(async {
+    let read = pin!(async {
         turn.await;
         let attempt = Attempt { version: model.digest, chunk: id, shared };
-        let known = match folder.take().filter(|(known, _)| *known == model) {
-            Some(known) => known,
-            None => {
-                let check = locate(model.clone(), id, shared.clone());
-                (model.clone(), shared.precheck.run(check).await.ok_or(None)?)
-            }
-        };
-        let path = known.1.path_of(&file);
+        let path = place.path_of(file);
         let size = len.min(BUFFER_BYTES);
         // Frozen borrowers may hold all the room for minutes. Nothing has been read yet, so refusing costs no second read.
         // At the borrower's own address it is usually held by its own errands, which are worth a longer wait.
@@ -213,7 +225,6 @@ pub async fn lend(
             return Err(None);
         }
         session::send(shared, model.digest, Input::Event(Event::Lent(id)));
-        let (model, mut place) = known;
         let _lent = shared.link.lend(len);
         let read = shared.store.read(&path, offset, len).await;
         let is_refused = read.is_err();
@@ -228,7 +239,7 @@ pub async fn lend(
             Ok(Ok(chunk)) => chunk,
             Err(error) if is_down => return Err(failed(error)),
             bad => {
-                let found = shared.store.read_elsewhere(&model, &place, &file, (offset, len, hash)).await;
+                let found = shared.store.read_elsewhere(&model, &place, file, (offset, len, hash)).await;
                 let Some((other, bytes)) = found.map_err(failed)? else {
                     return Err(bad.map_or_else(failed, |_| Some(attempt.wrong_bytes(&path, offset))));
                 };
@@ -236,30 +247,33 @@ pub async fn lend(
                 VerifiedChunk::check(bytes, hash).map_err(|_| None)?
             }
         };
-        *folder = Some((model, place));
+        *last = Some(Known { model: model.clone(), place, manifest: manifest.clone() });
         shared.troubles.handle_good_read();
         shared.counters.add(Count::LentBytes, len.into());
         Ok((chunk, room))
     });
+    match keep_waiting(connection, read).await? {
+        Ok((chunk, _room)) => {
+            shared.link.serve(model.digest, by, len);
+            frame::write(connection, if takes_coding { &Reply::ReadCoded } else { &Reply::Read }).await?;
+            shared.sender.send_chunk(connection, Content::Read(chunk.bytes()), takes_coding).await
+        }
+        Err(failure) => {
+            names::handle_failed(&model, failure, shared);
+            frame::write(connection, &Reply::Failed).await
+        }
+    }
+}
+
+/// Tells the borrower that we are still there, until the work is done.
+async fn keep_waiting<T>(
+    connection: &mut Connection,
+    mut work: impl Future<Output = T> + Unpin,
+) -> io::Result<T> {
     loop {
-        let reply = match timeout(STILL_READING, &mut read).await {
-            Ok(Ok((chunk, _room))) => {
-                shared.link.serve(model.digest, by, len);
-                frame::write(connection, if takes_coding { &Reply::ReadCoded } else { &Reply::Read }).await?;
-                return shared
-                    .sender
-                    .send_chunk(connection, Content::Read(chunk.bytes()), takes_coding)
-                    .await;
-            }
-            Ok(Err(failure)) => {
-                names::handle_failed(&model, failure, shared);
-                Reply::Failed
-            }
-            Err(_) => Reply::StillReading,
-        };
-        frame::write(connection, &reply).await?;
-        if !matches!(reply, Reply::StillReading) {
-            return Ok(());
+        match timeout(STILL_READING, &mut work).await {
+            Ok(done) => return Ok(done),
+            Err(_) => frame::write(connection, &Reply::StillReading).await?,
         }
     }
 }

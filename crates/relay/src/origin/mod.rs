@@ -1,6 +1,7 @@
 //! Where chunks come from when no peer holds them: storage, a lender's link to it, or this node's disk.
 
 pub mod lending;
+pub mod lent_manifests;
 pub mod names;
 pub mod precheck;
 pub mod restorer;

@@ -144,7 +144,7 @@ impl Reader {
         // Reporting a failure would only bring the next attempt.
         let Some(_reading) = self.shared.departure.begin_read() else { return std::future::pending().await };
         if let Source::Lender(lender) = source {
-            if let Err(error) = self.lenders.borrow(lender, &self.model, file, job, &self.shared).await {
+            if let Err(error) = self.lenders.borrow(lender, &self.model, job, &self.shared).await {
                 tracing::debug!(%lender, "a lender failed: {error}");
             }
         } else if let Err(failure) = self.read_own(&file, job).await {

@@ -60,6 +60,8 @@ pub enum Use {
     Manifests,
     /// Those being read from storage, or sent from there.
     LentManifests,
+    /// Those being fetched, so as to lend to it.
+    BorrowersManifests,
     /// Being sent, or sent in the last second. That bounds the time for encoding them too.
     ManifestBytes,
     /// Announced, and not yet dealt with.
@@ -110,7 +112,7 @@ impl Use {
             Self::Threads => one_in(32, 256),
             Self::Questions => one_in(256, 64),
             Self::Manifests => 64,
-            Self::LentManifests => 8,
+            Self::LentManifests | Self::BorrowersManifests => 8,
             Self::ManifestBytes => MAX_MANIFEST_BYTES as usize,
             Self::MessageBytes | Self::UnsentBytes => 2 * MAX_MESSAGE_BYTES,
             // Thousands of honest followers of a version of 640 GB, at 25 to 75 kB each.

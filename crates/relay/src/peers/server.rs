@@ -79,12 +79,12 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
             shared.cache.report_mismatch(version, chunk);
         }
         Hello::Lend => {
-            let (mut folder, mut pacer) = (None, Pacer::default());
+            let (mut last, mut pacer) = (None, Pacer::default());
             let payer = Payer::of(&connection, &shared)?;
             loop {
                 payer.rest().await;
                 // Boxed, or every connection's task would have room for it, several times over.
-                let errand = Box::pin(lending::lend(&mut connection, &mut folder, &mut pacer, &shared));
+                let errand = Box::pin(lending::lend(&mut connection, &mut last, &mut pacer, &shared));
                 payer.pay_for(unless_abandoned(errand)).await?;
             }
         }

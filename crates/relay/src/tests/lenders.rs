@@ -1,6 +1,6 @@
 //! A lender whose stream stalls in the middle of a chunk, that has no room, or that is sent false errands.
 
-use std::{sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use chainload_abilities::known_bug;
 use chainload_cache::{Placement, Priority, Request};
@@ -46,7 +46,7 @@ async fn borrow(then: impl AsyncFnOnce(&mut Listener, &mut Connection)) -> Outco
         std::future::pending().await
     };
     tokio::select! {
-        ended = timeout(Duration::from_secs(60), lenders.borrow(addr, &model, "a".into(), &mut job, &relay)) => {
+        ended = timeout(Duration::from_secs(60), lenders.borrow(addr, &model, &mut job, &relay)) => {
             _ = ended.expect("it does not wait for ever");
         }
         () = lend => {}
@@ -86,9 +86,7 @@ async fn a_lender_whose_room_is_held_by_frozen_borrowers_refuses_an_errand() {
     let model = ModelRef { name: "m".into(), digest: Manifest::new(4, files, vec![hash]).unwrap().digest() };
     let mut line = relay.call(relay.me, &Hello::Lend).await.unwrap();
     let mut ask = async || {
-        frame::write(&mut line, &(&model, "a", 0u32, 0u64, 4u32, hash, false, false, relay.me))
-            .await
-            .unwrap();
+        frame::write(&mut line, &(&model, 0u32, false, false, true, relay.me)).await.unwrap();
         for _ in 0..20 {
             match frame::read(&mut line, 16).await.unwrap() {
                 Reply::StillReading => {}
@@ -108,84 +106,129 @@ async fn a_lender_whose_room_is_held_by_frozen_borrowers_refuses_an_errand() {
     timeout(Duration::from_secs(60), async { while !matches!(ask().await, Reply::Read) {} }).await.unwrap();
 }
 
-/// A lender, and a member's line to it. Of its store only "a" is published, in chunks of 4 bytes.
+/// A lender, and a member that borrows from it. Of its store only "a" is published, in chunks of 4 bytes.
 struct Lender {
     relay: Arc<Shared>,
     line: Connection,
-    model: ModelRef,
-    _dirs: [TempDir; 2],
+    published: Manifest,
+    /// Where the member takes calls.
+    door: Listener,
+    store: TempDir,
+    _dir: TempDir,
+}
+
+fn manifest(path: &str, chunks: &[&[u8]]) -> Manifest {
+    let files = vec![FileEntry { path: path.into(), size: chunks.concat().len() as u64 }];
+    Manifest::new(chunks[0].len() as u32, files, chunks.iter().map(|it| Digest::of(it)).collect()).unwrap()
+}
+
+fn name(manifest: &Manifest) -> ModelRef {
+    ModelRef { name: "m".into(), digest: manifest.digest() }
+}
+
+/// The chunk, if it is lent.
+async fn ask(line: &mut Connection, errand: (&ModelRef, u32, bool, SocketAddr)) -> Option<Vec<u8>> {
+    let (model, id, is_patient, by) = errand;
+    frame::write(line, &(model, id, false, false, is_patient, by)).await.unwrap();
+    loop {
+        match frame::read(line, 16).await.unwrap() {
+            Reply::StillReading => {}
+            Reply::Failed => return None,
+            Reply::Read | Reply::ReadCoded => {
+                let mut bytes = Vec::new();
+                return line.read_buf(&mut bytes).await.ok().map(|_| bytes);
+            }
+        }
+    }
+}
+
+async fn show(mut call: Connection, manifest: &Manifest) {
+    let bytes = manifest.encode();
+    assert!(matches!(frame::read(&mut call, 100).await, Ok(Hello::Manifest(_))));
+    call.write_all(&[&(bytes.len() as u32).to_le_bytes()[..], &bytes].concat()).await.unwrap();
 }
 
 impl Lender {
     async fn new() -> Self {
         let (dir, store) = (TempDir::new().unwrap(), TempDir::new().unwrap());
-        std::fs::write(store.path().join("a"), b"lentlent").unwrap();
+        std::fs::write(store.path().join("a"), b"lentmore").unwrap();
         std::fs::write(store.path().join("token"), b"1234").unwrap();
         let relay = super::relay_with_store(dir.path(), store.path());
         relay.store.publish("a", "m", &Default::default(), 4, |_, _| {}).await.unwrap();
-        let files = vec![FileEntry { path: "a".into(), size: 8 }];
-        let digest = Manifest::new(4, files, vec![Digest::of(b"lent"); 2]).unwrap().digest();
         let line = relay.call(relay.me, &Hello::Lend).await.unwrap();
-        Self { relay, line, model: ModelRef { name: "m".into(), digest }, _dirs: [dir, store] }
-    }
-
-    /// Whether it confirms that the file has these bytes there.
-    async fn guess(&mut self, file: &str, offset: u64, bytes: &[u8]) -> bool {
-        // On a busy machine the store may be late, until the line knows where the version lies.
-        let model = self.model.clone();
-        let true_errand = async { while !self.ask(&model, "a", 0, b"lent").await {} };
-        timeout(Duration::from_secs(60), true_errand).await.unwrap();
-        self.ask(&model, file, offset, bytes).await
-    }
-
-    async fn ask(&mut self, model: &ModelRef, file: &str, offset: u64, bytes: &[u8]) -> bool {
-        let (len, hash) = (bytes.len() as u32, Digest::of(bytes));
-        let errand = (model, file, 0u32, offset, len, hash, false, false, self.relay.me);
-        frame::write(&mut self.line, &errand).await.unwrap();
-        loop {
-            match frame::read(&mut self.line, 16).await.unwrap() {
-                Reply::StillReading => {}
-                Reply::Failed => return false,
-                Reply::Read | Reply::ReadCoded => {
-                    return self.line.read_exact(&mut bytes.to_vec()).await.is_ok();
-                }
-            }
+        Self {
+            relay,
+            line,
+            published: manifest("a", &[b"lent", b"more"]),
+            door: listener(),
+            store,
+            _dir: dir,
         }
     }
-}
 
-#[tokio::test]
-async fn a_file_that_was_not_published_cannot_be_read_by_guessing() {
-    let (mut lender, mut read) = (Lender::new().await, String::new());
-    for offset in 0..4 {
-        for digit in b'0'..=b'9' {
-            if lender.guess("token", offset, &[digit]).await {
-                read.push(digit.into());
-            }
+    /// Sends an errand, and answers any call for the version's manifest with `shown`.
+    async fn borrow(&mut self, model: &ModelRef, id: u32, shown: &Manifest) -> Option<Vec<u8>> {
+        let by = self.door.local_addr();
+        tokio::select! {
+            lent = ask(&mut self.line, (model, id, true, by)) => lent,
+            never = async { loop { show(self.door.accept().await, shown).await } } => never,
         }
     }
-    known_bug("S21", "it read 1234", || assert!(read.is_empty(), "it read {read}"));
+
+    /// On a busy machine the store may be late, until the line knows where the version lies.
+    async fn borrow_published(&mut self, id: u32, shown: &Manifest) -> Vec<u8> {
+        for _ in 0..60 {
+            if let Some(bytes) = self.borrow(&name(&self.published), id, shown).await {
+                return bytes;
+            }
+        }
+        panic!("a true errand is refused");
+    }
 }
 
 #[tokio::test]
-async fn an_errand_for_more_than_a_chunk_is_refused() {
-    let is_lent = Lender::new().await.guess("a", 0, b"lentlent").await;
-    known_bug("S21", "it is lent", || assert!(!is_lent, "it is lent"));
+async fn a_made_up_manifest_reaches_no_file_that_was_not_published() {
+    for made_up in [manifest("token", &[b"1234"]), manifest("a", &[b"lentmore"]), manifest("a", &[b"lies"])] {
+        let mut lender = Lender::new().await;
+        // Under a published version's digest it is not believed, and storage is not blamed for it.
+        assert_eq!(lender.borrow_published(0, &made_up).await, b"lent");
+        assert!(lender.relay.troubles.storage().is_none());
+        // Under its own, no record says where it lies, though this line knows where a version of that name does.
+        assert_eq!(lender.borrow(&name(&made_up), 0, &made_up).await, None);
+    }
 }
 
 #[tokio::test]
-async fn a_false_hash_is_not_blamed_on_storage() {
+async fn a_lender_needs_no_manifest_in_its_own_storage_and_refuses_a_chunk_past_the_last() {
     let mut lender = Lender::new().await;
-    assert!(!lender.guess("a", 0, b"lies").await);
-    let trouble = lender.relay.troubles.storage();
-    known_bug("S21", "WrongBytes", || assert!(trouble.is_none(), "{trouble:?}"));
+    let published = manifest("a", &[b"lent", b"more"]);
+    std::fs::remove_dir_all(lender.store.path().join(".chainload/manifests")).unwrap();
+    assert_eq!(lender.borrow_published(1, &published).await, b"more");
+    assert_eq!(lender.borrow(&name(&published), 2, &published).await, None);
+    assert!(lender.relay.troubles.storage().is_none());
+}
+
+#[tokio::test]
+async fn a_manifest_that_is_slow_to_come_holds_up_only_a_borrower_that_would_rather_wait() {
+    let mut lender = Lender::new().await;
+    let (published, mut slow) = (manifest("a", &[b"lent", b"more"]), listener());
+    let (model, by) = (name(&published), slow.local_addr());
+    tokio::spawn(async move {
+        let mut call = slow.accept().await;
+        while call.write_u32_le(1 << 20).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    });
+    let mut line = lender.relay.call(lender.relay.me, &Hello::Lend).await.unwrap();
+    assert_eq!(timeout(Duration::from_secs(20), ask(&mut line, (&model, 0, false, by))).await, Ok(None));
+    timeout(Duration::from_secs(4), ask(&mut line, (&model, 0, true, by))).await.unwrap_err();
+    assert_eq!(lender.borrow_published(0, &published).await, b"lent");
 }
 
 #[tokio::test]
 async fn a_made_up_version_is_not_blamed_on_storage() {
-    let mut lender = Lender::new().await;
-    let made_up = ModelRef { name: "x".into(), digest: Digest::of(b"made up") };
-    assert!(!lender.ask(&made_up, "a", 0, b"lent").await);
+    let (mut lender, made_up) = (Lender::new().await, manifest("made up", &[b"lent"]));
+    assert_eq!(lender.borrow(&name(&made_up), 0, &made_up).await, None);
     // The look at storage may outlast the errand.
     let blame = async {
         while lender.relay.troubles.storage().is_none() {
@@ -194,5 +237,5 @@ async fn a_made_up_version_is_not_blamed_on_storage() {
     };
     _ = timeout(Duration::from_secs(60), blame).await;
     let trouble = lender.relay.troubles.storage();
-    known_bug("S21", "Missing", || assert!(trouble.is_none(), "{trouble:?}"));
+    known_bug("S21a", "Missing", || assert!(trouble.is_none(), "{trouble:?}"));
 }

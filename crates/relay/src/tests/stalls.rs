@@ -74,7 +74,7 @@ async fn fetch(slow: Slow, goes_on: bool) -> Outcome {
         if slow == Slow::Peer {
             pipe.fetch(job, false, &relay);
         } else {
-            _ = Lenders::default().borrow(addr, &model, "a".into(), &mut job, &relay).await;
+            _ = Lenders::default().borrow(addr, &model, &mut job, &relay).await;
             drop(job);
         }
         inputs.recv().await

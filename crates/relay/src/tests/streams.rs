@@ -31,7 +31,7 @@ async fn no_call_about_chunks_is_made_once_all_have_used_up_their_allowance() {
     let (model, mut pipe) = (ModelRef { name: "m".into(), digest: version }, Pipe::new(addr, version));
 
     let mut all = relay.allowances.at(relay.me.ip(), Use::OwnStreams).try_take_up_to(|| usize::MAX).unwrap();
-    let refusal = Lenders::default().borrow(addr, &model, "a".into(), &mut job(), &relay).await.unwrap_err();
+    let refusal = Lenders::default().borrow(addr, &model, &mut job(), &relay).await.unwrap_err();
     assert_eq!(refusal.kind(), std::io::ErrorKind::QuotaExceeded);
     pipe.fetch(job(), false, &relay);
     relay.tell_of_rot(addr, version, 0);
@@ -47,7 +47,7 @@ async fn no_call_about_chunks_is_made_once_all_have_used_up_their_allowance() {
         let mut line = peer.accept().await;
         frame::write(&mut line, &Reply::Failed).await.map(|()| line)
     };
-    tokio::try_join!(lenders.borrow(addr, &model, "a".into(), &mut errand, &relay), decline).unwrap();
+    tokio::try_join!(lenders.borrow(addr, &model, &mut errand, &relay), decline).unwrap();
     drop((errand, relay.room_for_stream(1).unwrap()));
 
     drop(all);
