@@ -1,6 +1,7 @@
 """Real agent processes, from the binary that `CHAINLOAD_TEST_BINARY` names."""
 
 import contextlib
+import ctypes
 import os
 import subprocess
 import tempfile
@@ -11,6 +12,12 @@ import pytest
 from held_store import HeldStore
 
 BINARY = os.environ.get("CHAINLOAD_TEST_BINARY", "chainload")
+
+CLONE_NEWNS = 0x20000
+
+# Agents that are root mount gates, which must not be seen outside the tests.
+if ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0:
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
 
 
 def require(ability, is_there):
@@ -124,7 +131,7 @@ class Cluster:
 def cluster(monkeypatch):
     # Not pytest's own directory, whose path can be too long for a socket.
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
-        if os.geteuid():  # `run --early` writes to such a user's home.
+        if os.geteuid():  # `run --compile-cache` writes to such a user's home.
             monkeypatch.setenv("HOME", directory)
         cluster = Cluster(Path(directory))
         yield cluster
@@ -133,6 +140,9 @@ def cluster(monkeypatch):
                 process.kill()
                 process.wait()
             agent.kill()
+        for point in (line.split()[1] for line in Path("/proc/self/mounts").read_text().splitlines()):
+            if point.startswith(f"{directory}/"):
+                subprocess.run(["umount", "--lazy", "--no-canonicalize", "--quiet", point])
 
 
 @pytest.fixture

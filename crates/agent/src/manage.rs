@@ -98,6 +98,11 @@ impl Manager {
         for pause in PAUSES_FOR_ABANDONED_LOADS {
             match self.act_once(action, model, given).await {
                 Err(ManageError::Loading) if !self.loads.states().iter().any(is_wanted) => sleep(pause).await,
+                // A spread version's path leads nowhere until it has its gate.
+                Ok(outcome) if matches!(action, Action::Pin) => {
+                    self.cache.tend_gates().await;
+                    return Ok(outcome);
+                }
                 outcome => return outcome,
             }
         }

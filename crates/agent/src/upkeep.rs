@@ -18,6 +18,14 @@ pub fn start(cache: Cache, relay: Relay, loads: LoadTable, scrub_period: Duratio
     if !scrub_period.is_zero() {
         tokio::spawn(scrub(cache.clone(), scrub_period, move || bytes_moved(&relay, &loads)));
     }
+    // Apart from the rest, since a gate that has been stopped takes seconds to give up on.
+    let gated = cache.clone();
+    tokio::spawn(async move {
+        loop {
+            sleep(TICK).await;
+            gated.tend_gates().await;
+        }
+    });
     tokio::spawn(async move {
         loop {
             sleep(TICK).await;

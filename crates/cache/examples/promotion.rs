@@ -35,6 +35,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let cache = Cache::open(Config {
         can_spread: true,
         unpins_dir: None,
+        gate: Default::default(),
         accel: tier(memory.path()),
         ram: tier(memory.path()),
         disk: tier(disk.path()),

@@ -177,6 +177,11 @@ impl Cache {
         untie::settle_apart(untie_the_dead).await;
     }
 
+    /// Ends the gates that nobody needs, and replaces those that have died. Call it every second too.
+    pub async fn tend_gates(&self) {
+        crate::recovery::gates::tend(&self.ledger).await;
+    }
+
     /// Ends once the loads that failed on their tier have given its memory back, or soon.
     pub async fn given_back(&self) {
         let is_pending = |ledger: &mut Ledger| {
@@ -225,7 +230,7 @@ impl Cache {
 
     /// The versions whose readers may still be waiting for files.
     pub fn leased_early(&self) -> Vec<ModelRef> {
-        let is_early = |entry: &Entry| entry.replica.early_dir.exists() && entry.is_leased();
+        let is_early = |entry: &Entry| entry.replica.early.was_opened() && entry.is_leased();
         let ledger = self.ledger();
         ledger
             .versions

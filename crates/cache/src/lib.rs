@@ -60,6 +60,7 @@ pub use admission::outlook::Outlook;
 pub use cache::{Cache, Parts};
 pub use chainload_model::Tier;
 pub use disk::apart;
+pub use leases::untie::is_leased;
 pub use leases::{Daemons, Offer, Tie, drop_mark, is_lease, mark_descendants};
 pub use load::fill::{Fill, SealError};
 pub use load::slot::{CommitError, Slot, SlotError};
@@ -71,6 +72,7 @@ pub use status::{Counters, Holder, ManageError, PinLasts, TierUsage, VersionStat
 pub use tiers::device::{Device, Region, SharedMemory, Window};
 pub use tiers::early::Arrivals;
 pub use tiers::extent::Extent;
+pub use tiers::gate::Gated;
 pub use tiers::open::{Config, OpenError, TierConfig};
 pub use tiers::root::Readers;
 pub use tiers::stable_path::View;

@@ -22,7 +22,9 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    if commands::run::supervisor::helper::serve_if_started_as_one() {
+    if commands::run::supervisor::helper::serve_if_started_as_one()
+        || chainload_gate::serve_if_started_as_a_gate(chainload_cache::is_leased)
+    {
         return ExitCode::SUCCESS;
     }
     run().map_or_else(|error| exit::report(&error).into(), |()| ExitCode::SUCCESS)

@@ -11,6 +11,7 @@ use crate::{
     command::{Action, Outcome, Report},
     connection::Connection,
     doctor::Diagnosis,
+    early::gate::Sight,
     protocol::{Offer, Reply, Request},
     status::{FleetStatus, Rollout, Targets},
 };
@@ -57,8 +58,8 @@ pub struct LoadOptions {
     /// Keep the lease until this process ends, even if the [`Lease`] is dropped or its descriptor closed.
     /// [`Lease::is_tied`] says whether the agent could.
     pub whole_process: bool,
-    // With `run --early`, vLLM's first token came after 50 to 52 s instead of 79 to 84. Off, since a late file
-    // looks absent. Turn it on if the caller waits for each file. See journal/early-start.md.
+    // With `run --early`, vLLM's first token came after 50 to 52 s instead of 79 to 84. Off, since with no gate a
+    // late file looks absent. Turn it on if the caller waits for each file. See journal/early-start.md.
     /// Return before the weights have arrived. [`Client::load_early`] sets this, and can wait for them.
     pub early: bool,
 }
@@ -105,9 +106,44 @@ impl Client {
         options: &LoadOptions,
         on_progress: impl FnMut(&Progress),
     ) -> Result<Vec<Lease>, Error> {
-        self.persist(options.timeout, on_progress, |deadline, on_progress| {
-            self.try_load(model, with, options, deadline, on_progress)
+        self.load_unless(model, with, options, on_progress, |sight| matches!(sight, Sight::Barred(_)))
+    }
+
+    /// The same, for directories that any program may be given. Unless a gate makes it wait for late files,
+    /// `on_no_gate` hears why, and an early load waits for the whole versions after all.
+    pub fn load_for_any_program(
+        &self,
+        model: &ModelRef,
+        with: &[ModelRef],
+        options: &LoadOptions,
+        on_progress: impl FnMut(&Progress),
+        mut on_no_gate: impl FnMut(&str),
+    ) -> Result<Vec<Lease>, Error> {
+        self.load_unless(model, with, options, on_progress, |sight| {
+            sight.why_no_gate().map(&mut on_no_gate).is_some()
         })
+    }
+
+    fn load_unless(
+        &self,
+        model: &ModelRef,
+        with: &[ModelRef],
+        options: &LoadOptions,
+        mut on_progress: impl FnMut(&Progress),
+        mut is_too_early: impl FnMut(&Sight) -> bool,
+    ) -> Result<Vec<Lease>, Error> {
+        let began = Instant::now();
+        let mut load = |options: &LoadOptions| {
+            let timeout = options.timeout.map(|timeout| timeout.saturating_sub(began.elapsed()));
+            self.persist(timeout, &mut on_progress, |deadline, on_progress| {
+                self.try_load(model, with, options, deadline, on_progress)
+            })
+        };
+        let leases = load(options)?;
+        match options.early && leases.iter().any(|lease| is_too_early(&lease.sight)) {
+            true => load(&LoadOptions { early: false, no_wait: false, has_lease: true, ..options.clone() }),
+            false => Ok(leases),
+        }
     }
 
     pub(crate) fn socket(&self) -> &Path {
@@ -280,11 +316,11 @@ impl Client {
             with: with.into(),
         })?;
         let leases: Result<Vec<_>, _> = match self.outcome(&mut connection, deadline, on_progress)? {
-            Some(Reply::Ready { path, lease, with: others, unseen }) if others.len() == with.len() => {
-                let offers = [Offer { path, lease }].into_iter().chain(others);
-                offers
-                    .map(|offer| Lease::take(offer.path, offer.lease, options.whole_process && !unseen))
-                    .collect()
+            Some(Reply::Ready { path, lease, showing, with: others, unseen })
+                if others.len() == with.len() =>
+            {
+                let offers = [Offer { path, lease, showing }].into_iter().chain(others);
+                offers.map(|offer| Lease::take(offer, options.whole_process && !unseen)).collect()
             }
             Some(other) => return Err(unexpected(&other)),
             None => return Ok(None),
@@ -431,6 +467,7 @@ mod tests {
                 let mut stream = listener.accept().unwrap().0;
                 let mut requests = BufReader::new(stream.try_clone().unwrap()).lines();
                 let ready = Reply::Ready {
+                    showing: Default::default(),
                     path: path.into(),
                     lease: lock_path.clone(),
                     with: Vec::new(),

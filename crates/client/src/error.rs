@@ -25,6 +25,10 @@ pub enum Error {
     Lease { path: PathBuf, source: io::Error },
     #[error("{path} was spoilt while in use: {cause}; start again, and the agent mends it")]
     Spoilt { path: PathBuf, cause: String },
+    #[error("the version lies in both memory tiers, which needs a gate, but {0}")]
+    NoGate(String),
+    #[error("the gate that showed {path} has died, so its files may have seemed absent")]
+    GateLost { path: PathBuf },
     #[error("cannot read {path}")]
     File { path: PathBuf, source: io::Error },
     #[error("the agent's reply makes no sense ({0}); use the same release for client and agent")]

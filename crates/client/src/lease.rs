@@ -14,7 +14,7 @@ use std::{
 
 use nix::sys::signal::SigSet;
 
-use crate::Error;
+use crate::{Error, early::gate::Sight, protocol::Offer};
 
 /// How often a lease is checked, by whoever ends its reader. A check is one `fstat`.
 pub const BETWEEN_CHECKS: Duration = Duration::from_millis(100);
@@ -36,12 +36,21 @@ pub struct Lease {
     is_tied: bool,
     /// Its end is that of the thread that checks.
     _guarded: Option<mpsc::Sender<()>>,
+    pub(crate) sight: Sight,
 }
 
 impl Lease {
-    pub(crate) fn take(path: PathBuf, lock_path: PathBuf, is_tied: bool) -> Result<Self, Error> {
+    pub(crate) fn take(offer: Offer, is_tied: bool) -> Result<Self, Error> {
+        let Offer { path, lease: lock_path, showing } = offer;
         match File::open(&lock_path).and_then(|lock| Ok(lock.try_lock_shared().map(|()| lock)?)) {
-            Ok(lock) => Ok(Self { path, lock, lock_path, is_tied, _guarded: None }),
+            Ok(lock) => Ok(Self {
+                sight: Sight::of(&path, &showing)?,
+                path,
+                lock,
+                lock_path,
+                is_tied,
+                _guarded: None,
+            }),
             Err(source) => Err(Error::Lease { path: lock_path, source }),
         }
     }
@@ -74,8 +83,14 @@ impl Lease {
 
     /// Fails with [`Error::Spoilt`], and from then on, once the agent has found a file changed, rotten or gone under
     /// this lease. What was read from it may be wrong, so load it again. This never blocks, and needs no agent.
+    /// It fails with [`Error::GateLost`] once the version's gate has died while it was needed.
     pub fn check(&self) -> Result<(), Error> {
-        why_spoilt(&self.lock).map_or(Ok(()), |cause| Err(Error::Spoilt { path: self.path.clone(), cause }))
+        let path = self.path.clone();
+        match (why_spoilt(&self.lock), &self.sight) {
+            (Some(cause), _) => Err(Error::Spoilt { path, cause }),
+            (None, Sight::Gated(watch)) if watch.is_lost() => Err(Error::GateLost { path }),
+            (None, _) => Ok(()),
+        }
     }
 
     /// Whether it lasts as long as this process, even without its descriptor. That must have been asked for,

@@ -125,6 +125,8 @@ pub enum Reply {
     Ready {
         path: PathBuf,
         lease: PathBuf,
+        #[serde(flatten)]
+        showing: Showing,
         /// The same for each version in the request's `with`.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         with: Vec<Offer>,
@@ -162,4 +164,23 @@ pub enum Reply {
 pub struct Offer {
     pub path: PathBuf,
     pub lease: PathBuf,
+    #[serde(flatten)]
+    pub showing: Showing,
+}
+
+/// Says nothing of an ordinary directory that is whole.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Showing {
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub arriving: bool,
+    /// The version lies in two tiers, and can be read only through a gate.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub spread: bool,
+    /// A FIFO that has a writer for as long as the gate lives.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gate: Option<PathBuf>,
+    /// Why there is no gate.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub no_gate: Option<String>,
 }

@@ -121,7 +121,17 @@ impl Reader {
 
 impl Offered {
     pub fn offer(&self) -> protocol::Offer {
-        protocol::Offer { path: self.fill.stable_path(), lease: self.offer.path.clone() }
+        let showing = self.fill.gated().map(|it| protocol::Showing {
+            arriving: it.is_arriving,
+            spread: it.is_spread,
+            no_gate: it.gate.as_ref().err().cloned(),
+            gate: it.gate.ok(),
+        });
+        protocol::Offer {
+            path: self.fill.stable_path(),
+            lease: self.offer.path.clone(),
+            showing: showing.unwrap_or_default(),
+        }
     }
 }
 

@@ -250,9 +250,9 @@ impl Session<'_> {
             }
         };
         agent.loader.metrics.served(seconds);
-        let Offer { path, lease } = offered[0].offer();
+        let Offer { path, lease, showing } = offered[0].offer();
         let with = offered[1..].iter().map(Offered::offer).collect();
-        send(&mut self.replies, &Reply::Ready { path, lease, with, unseen: pid.is_none() }).await?;
+        send(&mut self.replies, &Reply::Ready { path, lease, showing, with, unseen: pid.is_none() }).await?;
         info!(model = %name, seconds, early, pid = self.client.pid(), "load served");
 
         let Request::Leased { whole_process } = self.listen().await?.context("it hung up")?? else {

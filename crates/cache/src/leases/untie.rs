@@ -27,6 +27,12 @@ pub(crate) fn settle(look: impl Fn()) {
     }
 }
 
+/// For a process other than the agent, and only while no agent is at work in the replica's folder. Blocks.
+pub fn is_leased(folder: &std::path::Path) -> bool {
+    settle(|| _ = super::Leases(folder).are_held());
+    super::Leases(folder).are_held()
+}
+
 pub(crate) async fn settle_apart(look: impl Fn()) {
     for _ in 0..ROUNDS {
         look();

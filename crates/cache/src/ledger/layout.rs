@@ -7,7 +7,6 @@ use chainload_model::Manifest;
 use crate::{
     Placement,
     Tier::{self, Disk, Ram},
-    ledger::links::link_pages,
     space::Space,
 };
 
@@ -20,7 +19,7 @@ const FREE_INODES: u64 = 64;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Layout {
-    /// The tier with the bookkeeping and the model's directory, which links to files in the other one.
+    /// The tier with the bookkeeping, and with the gate that shows the files of both.
     pub home: Tier,
     pub files: Vec<Tier>,
     /// An upper bound on what the version occupies once it is all there.
@@ -45,16 +44,11 @@ impl Sizes {
         };
         let mark_bytes = u64::from(manifest.chunk_count());
         let inode_bytes = count_inodes(manifest).saturating_sub(FREE_INODES) * INODE_BYTES;
-        let early_pages: u64 =
-            manifest.files().iter().enumerate().map(|(at, it)| link_pages(at, &it.path)).sum();
         for tier in Tier::ALL {
             let round = |bytes: u64| bytes.next_multiple_of(granules[tier]);
             // A disk also spends blocks on the folder, and on the list of the data file's extents.
-            let file_system = if tier == Disk {
-                round(1) + round(extent_list_bytes(manifest))
-            } else {
-                round(inode_bytes) + early_pages * round(1)
-            };
+            let file_system =
+                if tier == Disk { round(1) + round(extent_list_bytes(manifest)) } else { round(inode_bytes) };
             sizes.bookkeeping[tier] =
                 round(most_record_bytes(manifest, tier)) + round(mark_bytes) + file_system;
             let files: u64 = (0..manifest.files().len()).map(|file| sizes.size(file, tier)).sum();
@@ -82,13 +76,13 @@ impl Sizes {
         Space::only(home, self.bookkeeping[home])
     }
 
-    /// Away from home, a file has a link there too, and a long link takes a page.
+    /// Away from home, a file that 0.2.0 loaded has a link there too, and a long link takes a page.
     pub fn file(&self, file: usize, home: Tier, tier: Tier) -> Space {
         Space::only(tier, self.size(file, tier))
             + Space::only(home, self.granules[home] * u64::from(tier != home))
     }
 
-    /// For having any file in a tier other than home: a link to the leases. The links to the files at home take no page.
+    /// For having any file in a tier other than home: a link to the leases.
     pub fn away(&self, tier: Tier) -> Space {
         Space::only(tier, self.granules[tier])
     }

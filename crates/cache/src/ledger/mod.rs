@@ -5,7 +5,6 @@ pub(crate) mod backend;
 pub(crate) mod contents;
 pub(crate) mod credit;
 pub(crate) mod layout;
-pub(crate) mod links;
 pub(crate) mod packing;
 pub(crate) mod plan;
 pub(crate) mod ranking;

@@ -157,8 +157,8 @@ impl Fill {
         self.preempted.clone()
     }
 
-    /// Readies a complete version for its readers, and gives its directory: exactly the version's files,
-    /// read-only. One on disk is synced instead, and gives `None`.
+    /// Readies a complete version for its readers, and gives its directory: exactly its files in its home
+    /// tier, read-only. One on disk is synced instead, and gives `None`.
     pub async fn seal(&self) -> Result<Option<PathBuf>, SealError> {
         let (Copier { disk, verifier, .. }, replica) = (self.copier.clone(), self.replica().clone());
         let has_suspects = || !self.replica().suspects.lock().is_empty();
@@ -186,6 +186,10 @@ impl Fill {
         // Another load may have fetched what the seal found rotten, but that file does not open until it is hashed.
         if !self.is_complete() || !self.replica().folders.are_all_in_model() {
             return Err(SealError::Incomplete);
+        }
+        if self.replica().gate.is_spread() {
+            let replica = self.replica().clone();
+            apart(move || replica.gate.open()).await??;
         }
         // Drops the replica that this one was promoted from.
         self.copier.ledger.lock().refresh();
@@ -216,18 +220,27 @@ impl Fill {
         let (verifier, replica) = (self.copier.verifier.clone(), self.replica().clone());
         let turn = replica.turn.clone().lock_owned().await;
         tokio::task::spawn_blocking(move || verifier.open_early(&replica).map(|()| drop(turn))).await??;
-        Ok(self.replica().early_dir.arrivals())
+        Ok(self.replica().early.arrivals())
     }
 
     /// The same, without looking at the files again if this agent has opened it early already.
     pub async fn follow_early(&self) -> io::Result<watch::Receiver<Arrivals>> {
-        let arrivals = self.replica().early_dir.arrivals();
-        if arrivals.borrow().is_some() { Ok(arrivals) } else { self.open_early().await }
+        let arrivals = self.replica().early.arrivals();
+        if arrivals.borrow().is_some() && !self.replica().gate.is_shut() {
+            Ok(arrivals)
+        } else {
+            self.open_early().await
+        }
     }
 
     /// What readers are given. [`Self::show`] makes it lead to this fill's files.
     pub fn stable_path(&self) -> PathBuf {
         self.replica().stable_path().link().shown()
+    }
+
+    /// `None` if the stable path leads to an ordinary directory that is whole.
+    pub fn gated(&self) -> Option<crate::Gated> {
+        self.replica().stable_path().is_gated().then(|| self.replica().gate.describe())
     }
 
     /// For a reader of a whole copy in RAM, a hold on the whole one in the accelerator, if the path has moved there.

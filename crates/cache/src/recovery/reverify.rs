@@ -202,7 +202,7 @@ impl Verifier {
         observed.into_iter().for_each(|(file, found)| replica.model_dir.tracker.begin(file, found));
         for file in whole.into_iter().filter(|&file| replica.holds_file(file)) {
             is_settled &= replica.model_dir.finish(file)?;
-            replica.update_gate(file)?;
+            replica.announce(file);
         }
         Ok(is_settled)
     }
@@ -256,6 +256,7 @@ impl Verifier {
         if rotten.is_empty() {
             return;
         }
+        super::gates::shield_readers(&self.ledger, replica);
         rotten.iter().for_each(|id| _ = replica.forget(id));
         let readers = replica.leases().map(|leases| leases.holders()).unwrap_or_default();
         tracing::error!(

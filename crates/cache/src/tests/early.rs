@@ -21,8 +21,8 @@ fn model() -> Model {
 
 /// The files that open. The listing is whole, and each of them is right.
 fn arrived(model: &Model, dir: &Path) -> BTreeSet<usize> {
-    assert_eq!(files_under(dir).len(), model.files.len());
-    let opens = |&file: &usize| match fs::read(dir.join(&model.manifest.files()[file].path)) {
+    let places = model.places(dir);
+    let opens = |&file: &usize| match fs::read(&places[file]) {
         Ok(bytes) => {
             assert!(bytes == model.files[file], "file {file} has wrong bytes");
             true
@@ -69,7 +69,8 @@ async fn a_kill_at_any_step_of_an_early_start_shows_only_whole_files_and_takes_n
                 drop(fill);
                 wait_until(|| Tier::MEMORY.iter().all(|&tier| super::crashes::is_unlocked(&node.root(tier))));
             }
-            let look = || if dir.exists() || has_reader { arrived(&model, &dir) } else { BTreeSet::new() };
+            let look =
+                || if dir.is_symlink() || has_reader { arrived(&model, &dir) } else { BTreeSet::new() };
             let before = look();
             let child = Command::new(env::current_exe().unwrap())
                 .args(["--exact", "tests::early::script", "--ignored", "--nocapture"])
@@ -91,15 +92,7 @@ async fn a_kill_at_any_step_of_an_early_start_shows_only_whole_files_and_takes_n
             let cache = node.open();
             assert_eq!(cache.leased_early().len(), usize::from(has_reader));
             let fill = model.admit(&cache).await;
-            // The thread that verifies the reader's copy may take its steps after the script's last.
-            let lease = if has_reader && fs::read_link(&dir).unwrap().ends_with("model") {
-                assert_eq!(after.len(), model.files.len(), "{said}");
-                fill.open_early().await.unwrap();
-                assert!(!fill.show(View::Early).unwrap(), "{said}");
-                (fill.stable_path(), fill.offer_lease(None).unwrap())
-            } else {
-                start_early(&fill).await
-            };
+            let lease = start_early(&fill).await;
             let held = (0..4)
                 .filter(|&file| model.manifest.chunks_of_file(file).all(|id| !fill.missing().contains(id)));
             assert_eq!(look(), held.collect(), "{said}");
@@ -111,7 +104,7 @@ async fn a_kill_at_any_step_of_an_early_start_shows_only_whole_files_and_takes_n
             node.check_nothing_leaked(&cache);
         }
     }
-    for step in ["name listed", "link drafted", "chunk marked", "file made read-only", "gate opened"] {
+    for step in ["link drafted", "chunk marked", "file made read-only"] {
         assert!(steps.contains(step), "{step} is not among {steps:?}");
     }
 }
@@ -135,7 +128,7 @@ async fn a_file_that_was_altered_is_not_shown_to_the_next_early_reader() {
     model.write(&fill, [0, 1, 2]);
     let (dir, _lease) = start_early(&fill).await;
     assert_eq!(arrived(&model, &dir), [0, 1, 2].into());
-    let path = dir.join(&model.manifest.files()[0].path);
+    let path = model.places(&dir).remove(0);
     crate::tiers::files::set_mode(&path, 0o644).unwrap();
     fs::File::options().write(true).open(path).unwrap().write_all_at(b"rot", 5).unwrap();
     start_early(&fill).await;
@@ -148,7 +141,7 @@ async fn what_a_reader_put_in_the_directory_is_not_shown_to_the_next_early_reade
     let fill = model.admit(&node.open()).await;
     model.write(&fill, [0, 1]);
     let (dir, _lease) = start_early(&fill).await;
-    let path = dir.join(&model.manifest.files()[0].path);
+    let path = model.places(&dir).remove(0);
     crate::tiers::files::set_mode(path.parent().unwrap(), 0o755).unwrap();
     fs::remove_file(&path).and_then(|()| fs::write(&path, "edited")).unwrap();
     fs::write(path.with_added_extension("bak"), "stray").unwrap();

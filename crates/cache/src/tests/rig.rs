@@ -124,10 +124,28 @@ impl Model {
         self.finish(cache.admit(self.request(placement), |_| {}).await.unwrap()).await
     }
 
+    /// Where each file is listed, in `dir` or in its namesake in the other tier, which a gate would show as one.
+    pub fn places(&self, dir: &Path) -> Vec<PathBuf> {
+        let swap = |path: &Path, from, to| PathBuf::from(path.to_str().unwrap().replace(from, to));
+        let home = fs::read_link(dir).map_or(dir.into(), |it| swap(&dir.with_file_name(it), "/gates/", "/"));
+        let home = home.canonicalize().unwrap();
+        let both = [swap(&home, "-accel/", "-ram/"), swap(&home, "-ram/", "-accel/")];
+        let other = both.into_iter().find(|it| *it != home && it.exists());
+        let listed = match &other {
+            Some(other) => [files_under(&home), files_under(other)].concat(),
+            None => files_under(dir),
+        };
+        assert_eq!(listed.len(), self.files.len());
+        let place = |path: &String| match &other {
+            Some(other) if listed.contains(&other.join(path)) => other.join(path),
+            Some(_) => home.join(path),
+            None => dir.join(path),
+        };
+        self.manifest.files().iter().map(|entry| place(&entry.path)).collect()
+    }
+
     pub fn check(&self, dir: &Path) {
-        assert_eq!(files_under(dir).len(), self.files.len());
-        for (entry, bytes) in self.manifest.files().iter().zip(&self.files) {
-            let path = dir.join(&entry.path);
+        for (path, bytes) in self.places(dir).into_iter().zip(&self.files) {
             assert!(fs::read(&path).unwrap() == *bytes, "{path:?} differs");
             assert!(fs::metadata(&path).unwrap().permissions().readonly());
         }
@@ -263,6 +281,7 @@ pub fn config(memory: &Path, disk: &Path, caps: [u64; 3]) -> Config {
         ram: tier(memory, caps[1]),
         disk: tier(disk, caps[2]),
         can_spread: true,
+        gate: Default::default(),
         unpins_dir: Some(disk.join("unpins")),
     }
 }

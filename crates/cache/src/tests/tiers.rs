@@ -2,7 +2,7 @@ use std::{fs, io, path::Path, sync::Arc};
 
 use chainload_model::{Digest, FileEntry, Manifest};
 
-use super::{rig::*, rot::block_on};
+use super::rig::*;
 use crate::{Tier::*, *};
 
 #[tokio::test]
@@ -10,7 +10,7 @@ async fn empty_tiny_and_large_files_load_and_the_second_load_fetches_nothing() {
     let node = Node::new([ONE, 0, 0]);
     let cache = node.open();
     for model in [Model::sized("odd", &[0, 1, CHUNK, 3 * CHUNK + 7, 0]), Model::sized("void", &[0, 0])] {
-        assert_eq!(model.load(&cache).await.fetched_chunks, model.manifest.chunk_count().into());
+        assert_eq!(model.load(&cache).await.fetched_chunks, u64::from(model.manifest.chunk_count()));
         assert_eq!(model.load(&cache).await.fetched_chunks, 0);
     }
     node.check_ledger(&cache);
@@ -259,27 +259,6 @@ async fn a_new_version_displaces_its_base_from_the_disk_only_after_copying_from_
 }
 
 #[tokio::test]
-async fn each_file_of_a_spread_version_resolves_to_a_place_beside_all_the_others() {
-    let (node, model) = (Node::new([ONE, ONE, 0]), Model::sized("wide", &[4 * CHUNK; 7]));
-    let cache = node.open();
-    let check = |dir: &Path| {
-        let top = |file: &std::path::PathBuf| file.canonicalize().unwrap().ancestors().nth(3).unwrap().into();
-        let tops: std::collections::BTreeSet<std::path::PathBuf> = files_under(dir).iter().map(top).collect();
-        assert_eq!(tops.len(), 2);
-        tops.iter().for_each(|top| model.check(top));
-        node.check_ledger(&cache);
-        tops
-    };
-    let dir = model.load(&cache).await.dir.clone();
-    for link in ["home", "rest"] {
-        let away = check(&dir).into_iter().find(|top| top.starts_with(node.root(Accel))).unwrap();
-        fs::remove_file(away.with_file_name(link)).unwrap();
-        assert_eq!(model.load(&cache).await.fetched_chunks, 0);
-    }
-    check(&dir);
-}
-
-#[tokio::test]
 async fn a_companions_backup_leaves_the_base_until_it_has_been_copied_from() {
     let [unrelated, base] = ["a", "b"].map(Model::new);
     check_copy_beside_companion([&unrelated, &base], &base, "b").await;
@@ -318,7 +297,7 @@ fn with_long_paths() -> Model {
 
 /// Or a copy that an earlier build made would no longer fit after an upgrade.
 #[tokio::test]
-async fn the_links_to_home_take_no_room() {
+async fn the_part_away_from_home_takes_one_page_besides_its_files() {
     for model in [with_long_paths(), Model::sized("many", &[CHUNK; 70])] {
         let node = Node::new([ONE, model.manifest.total_bytes(), 0]);
         let cache = node.open();
@@ -328,18 +307,6 @@ async fn the_links_to_home_take_no_room() {
         assert_eq!(layout.space[Accel], files * model.manifest.files()[0].size + 4096);
         node.check_ledger(&cache);
     }
-}
-
-#[test]
-fn a_resolved_file_has_its_neighbours_whatever_their_paths() {
-    let test = async {
-        let node = Node::new([ONE, ONE, 0]);
-        let reader = with_long_paths().load(&node.open()).await;
-        let file = files_under(&reader.dir).into_iter().find(|it| it.is_symlink()).unwrap();
-        let beside = files_under(file.canonicalize().unwrap().parent().unwrap());
-        assert_eq!(beside.len(), 7, "some are missing");
-    };
-    chainload_abilities::known_bug("W3c", "some are missing", || block_on(test));
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! No path of a reader's leads to a file that is not whole and verified, even if the reader is root.
 
-use std::{fs, io::ErrorKind, path::Path};
+use std::{fs, path::Path};
 
 use super::{
     rig::*,
@@ -9,12 +9,12 @@ use super::{
 use crate::*;
 
 /// Which of the version's files open in `dir`. Each that does is right, and each that does not is still listed.
-fn opening(model: &Model, dir: &Path) -> Vec<usize> {
+fn opening(model: &Model, dir: &Path, failure: i32) -> Vec<usize> {
     let opens = |&file: &usize| {
-        let path = dir.join(&model.manifest.files()[file].path);
+        let path = model.places(dir).remove(file);
         let read = fs::read(&path).map(|bytes| assert!(bytes == model.files[file], "{path:?} is wrong"));
         assert!(path.symlink_metadata().is_ok(), "{path:?} seems to be no part of the version");
-        read.inspect_err(|error| assert_eq!(error.kind(), ErrorKind::NotFound)).is_ok()
+        read.inspect_err(|error| assert_eq!(error.raw_os_error(), Some(failure))).is_ok()
     };
     (0..model.files.len()).filter(opens).collect()
 }
@@ -27,12 +27,12 @@ async fn a_half_filled_file_does_not_open_beside_one_that_has_arrived() {
         let fill = model.admit(&cache).await;
         fill.open_early().await.and_then(|_| fill.show(View::Early)).unwrap();
         model.write(&fill, (0..6).chain([9, 15]));
-        let dir = fill.stable_path().canonicalize().unwrap().with_file_name("model");
-        assert_eq!(opening(&model, &dir), [0]);
+        let dir = fill.stable_path();
+        assert_eq!(opening(&model, &dir, libc::ENOENT), [0]);
 
         drop((fill, cache));
         let cache = node.open();
-        assert_eq!(opening(&model, &dir), [0]);
+        assert_eq!(opening(&model, &dir, libc::ENOENT), [0]);
         assert_eq!(model.load(&cache).await.fetched_chunks, 8);
     }
 }
@@ -52,9 +52,9 @@ async fn a_file_that_is_fetched_again_under_a_lease_does_not_open_until_it_is_ri
         let fill = model.admit(&cache).await;
         assert!(matches!(fill.seal().await, Err(SealError::Incomplete)));
         model.write(&fill, [0]);
-        assert_eq!(opening(&model, &reader.dir), [1, 2, 3]);
+        assert_eq!(opening(&model, &reader.dir, libc::ELOOP), [1, 2, 3]);
         complete(&model, fill).await;
-        assert_eq!(opening(&model, &reader.dir), [0, 1, 2, 3]);
+        assert_eq!(opening(&model, &reader.dir, libc::ELOOP), [0, 1, 2, 3]);
     }
 }
 
@@ -70,7 +70,7 @@ async fn a_half_filled_file_that_an_older_agent_left_in_sight_is_taken_out_of_it
     marks[3] = 0;
     fs::write(reader.dir.with_file_name("marks"), marks).unwrap();
     let cache = node.open();
-    assert_eq!(opening(&model, &reader.dir), [1, 2, 3]);
+    assert_eq!(opening(&model, &reader.dir, libc::ELOOP), [1, 2, 3]);
     assert_eq!(model.load(&cache).await.fetched_chunks, 1);
 }
 

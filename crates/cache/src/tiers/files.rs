@@ -106,12 +106,6 @@ pub(crate) fn make_link(target: &Path, place: &TierPath) -> io::Result<()> {
     Linker::default().make(target, place)
 }
 
-pub(crate) fn leads_to(link: &TierPath, target: &Path) -> bool {
-    let (root, path) = link.at();
-    rustix::fs::readlinkat(root, path, Vec::new())
-        .is_ok_and(|it| it.as_bytes() == target.as_os_str().as_encoded_bytes())
-}
-
 /// For many links in a row. It makes the way to a folder once, and again only after a failure.
 #[derive(Default)]
 pub(crate) struct Linker(Cell<Option<(RawFd, PathBuf)>>);

@@ -2,11 +2,12 @@
 
 use std::{io, sync::Arc};
 
+use chainload_gate::MODEL;
 use parking_lot::RwLock;
 
 use crate::{
     Tier,
-    ledger::{contents::Contents, layout::DISK_ALIGN_BYTES, links::MODEL},
+    ledger::{contents::Contents, layout::DISK_ALIGN_BYTES},
     tiers::{
         files::{make_dirs, make_way, set_mode, stat},
         open::Tiers,

@@ -9,6 +9,7 @@ pub(crate) mod early;
 pub(crate) mod extent;
 pub(crate) mod files;
 pub(crate) mod folders;
+pub(crate) mod gate;
 mod mapping;
 pub(crate) mod model_dir;
 mod model_tree;

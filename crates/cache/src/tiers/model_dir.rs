@@ -4,8 +4,9 @@
 //! chunks are verified, and moved out again as soon as one is found rotten. In `model/` it is read-only. That
 //! stops every accident but root's, and [`super::tracking`] notices those.
 
-use std::{fs, io, sync::Arc};
+use std::{io, sync::Arc};
 
+use chainload_gate::MODEL;
 use parking_lot::Mutex;
 use rustix::fs::{CWD, RenameFlags, Stat};
 
@@ -23,13 +24,11 @@ use super::{
     stable_path::View,
     tracking::{Doubt, Observed, Tracker},
 };
-use crate::ledger::{contents::Contents, links::MODEL};
+use crate::ledger::contents::Contents;
 
 /// Such files stay watched by inode, so that [`Orphans`] hears when they go. A watch takes a kilobyte.
 const LARGE_BYTES: u64 = 1 << 20;
 const FEW_FILES: usize = 256;
-/// Where earlier builds gave a file its second name.
-const OLD_SCRATCH: &str = "scratch";
 
 pub(crate) struct ModelDir {
     contents: Arc<Contents>,
@@ -59,7 +58,6 @@ impl ModelDir {
 
     /// Finds an earlier agent's files, and trusts none. Returns those that have been deleted or cut short.
     pub fn adopt(&self) -> Vec<usize> {
-        self.folders.all().for_each(|dir| _ = fs::remove_file(dir.join(OLD_SCRATCH)));
         self.folders.all().for_each(|dir| _ = remove_tree(&dir.join(OPENING)));
         self.tree.adopt();
         self.orphans.adopt();
@@ -182,9 +180,11 @@ impl ModelDir {
             return Ok(());
         }
         let (from, to) = (self.folders.in_model(file), self.folders.in_filling(file));
+        // A link to itself gives ELOOP, where ENOENT would tell a reader with no gate that the model has no such file.
+        let knot = std::path::Path::new(from.file_name().expect("a file has a name"));
         if own_file(&from).is_none() {
             if stat(&from).is_err() && is_beneath_own_folders(&from) {
-                _ = make_link(placeholder(), &from);
+                _ = make_link(knot, &from);
             }
             return self.folders.relocate(file, false, || Ok(()));
         }
@@ -192,10 +192,10 @@ impl ModelDir {
         self.tree.in_own_folders(self.contents.layout.files[file], || {
             make_way(&from)?;
             if own_file(&from).is_none_or(|found| found.st_nlink > 1) {
-                return self.folders.relocate(file, false, || make_link(placeholder(), &from));
+                return self.folders.relocate(file, false, || make_link(knot, &from));
             }
             // Readers may have it open, whatever root has made of its mode.
-            set_mode(&from, FILE_MODE).and_then(|()| make_link(placeholder(), &to))?;
+            set_mode(&from, FILE_MODE).and_then(|()| make_link(knot, &to))?;
             let exchange = || Ok(rustix::fs::renameat_with(CWD, &*from, CWD, &*to, RenameFlags::EXCHANGE)?);
             self.folders.relocate(file, false, exchange)
         })
@@ -211,12 +211,10 @@ impl ModelDir {
         rename(&from, &self.place(file))
     }
 
-    /// Lists the files that are not there yet, for an early reader that has followed a link into `model/`.
+    /// Lists the files that are not there yet, for an early reader that has no gate.
     pub fn list_missing(&self) -> io::Result<()> {
         let linker = Linker::default();
-        (0..self.contents.layout.files.len()).try_for_each(|file| {
-            self.stand_in_for(file, &linker).and_then(|()| self.tree.link_from_other_tier(file))
-        })
+        (0..self.contents.layout.files.len()).try_for_each(|file| self.stand_in_for(file, &linker))
     }
 
     /// Whether the file can be checked and finished without replacing anything that readers may be using.

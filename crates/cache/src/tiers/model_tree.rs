@@ -11,29 +11,22 @@ use std::{
     sync::Arc,
 };
 
+use chainload_gate::MODEL;
 use parking_lot::Mutex;
 use rustix::fs::{CWD, RenameFlags, Stat};
 
 use super::{
     early::EARLY,
-    files::{
-        is_own, kind, make_dirs, make_link, make_way, measure_whole, remove_tree, set_mode, stamp, stat,
-    },
+    files::{is_own, kind, make_dirs, make_way, measure_whole, remove_tree, set_mode, stamp, stat},
     folders::{FILLING, Folders},
     root::TierPath,
     tracking::fingerprint,
 };
-use crate::{
-    Tier,
-    leases::HOME_LINK,
-    ledger::{
-        contents::Contents,
-        links::{ARRIVED, MODEL, REST, has_link_to_home, to_home},
-    },
-    space::Space,
-};
+use crate::{Tier, ledger::contents::Contents, space::Space};
 
 const FOLDER_MODE: u32 = 0o555;
+/// The links that 0.2.0 made for an early reader, who may still be running.
+const ARRIVED: &str = "arrived";
 
 pub(crate) struct ModelTree {
     contents: Arc<Contents>,
@@ -82,7 +75,6 @@ impl ModelTree {
         if self.is_closed() {
             return Ok(true);
         }
-        (0..self.contents.layout.files.len()).try_for_each(|file| self.link_from_other_tier(file))?;
         self.all_folders().try_for_each(|folder| stamp(&folder, FOLDER_MODE))?;
         // In this order, so that a change shows either in the listing or in the next fingerprint.
         let closed = self.fingerprint();
@@ -106,43 +98,6 @@ impl ModelTree {
     pub fn is_closed(&self) -> bool {
         let closed = *self.closed.lock();
         closed.is_some() && closed == self.fingerprint()
-    }
-
-    /// Each tier lists the other's files, so that one who resolves a file finds its neighbours. A link from home may
-    /// take a page, so the layout must be reserved.
-    pub fn link_from_other_tier(&self, file: usize) -> io::Result<()> {
-        let Contents { manifest, layout, .. } = &*self.contents;
-        let other = layout.tiers().find(|&tier| tier != layout.files[file] && self.lists(tier, file));
-        let Some(tier) = other else { return Ok(()) };
-        if tier != layout.home {
-            self.ways_home().try_for_each(|(target, link)| make_link(&target, &link))?;
-        }
-        let link = self.in_model(tier, manifest.files()[file].path.as_ref());
-        self.in_own_folders(tier, || make_link(&self.link_to(file), &link))
-    }
-
-    fn lists(&self, tier: Tier, file: usize) -> bool {
-        let Contents { manifest, layout, .. } = &*self.contents;
-        tier == layout.home || tier == layout.files[file] || has_link_to_home(&manifest.files()[file].path)
-    }
-
-    fn link_to(&self, file: usize) -> PathBuf {
-        match self.contents.layout.files[file] == self.contents.layout.home {
-            true => to_home(&self.contents.manifest.files()[file].path),
-            false => self.folders.in_model(file).shown(),
-        }
-    }
-
-    /// The links that those pass through, each after its target.
-    fn ways_home(&self) -> impl Iterator<Item = (PathBuf, TierPath)> {
-        let (layout, home) = (&self.contents.layout, self.folders.home());
-        let mut files = self.contents.manifest.files().iter().zip(&layout.files);
-        let is_needed = files.any(|(it, &tier)| tier == layout.home && has_link_to_home(&it.path));
-        layout.tiers().filter(move |&tier| is_needed && tier != layout.home).flat_map(|tier| {
-            let rest = Path::new(HOME_LINK).join(home.file_name().expect("a folder has a name")).join(MODEL);
-            let away = self.folders.of(tier);
-            [(home.shown_root().into(), away.join(HOME_LINK)), (rest, away.join(REST))]
-        })
     }
 
     /// A folder that root has made and filled cannot be removed, or even moved. If one is in the way of `work`,
@@ -179,8 +134,7 @@ impl ModelTree {
     }
 
     fn fingerprint(&self) -> Option<u64> {
-        let places = self.all_folders().chain(self.ways_home().map(|(_, link)| link));
-        places.map(|place| stat(&place)).collect::<io::Result<Vec<_>>>().ok().map(fingerprint)
+        self.all_folders().map(|place| stat(&place)).collect::<io::Result<Vec<_>>>().ok().map(fingerprint)
     }
 
     fn remove_strays_in(&self, tier: Tier) -> io::Result<()> {
@@ -209,6 +163,10 @@ impl ModelTree {
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
                 found => found?,
             };
+            // 0.2.0 linked to the other tier's files. Only its readers look here, and they may still be running.
+            if kind(&found).is_symlink() && self.tier_of(&name).is_some_and(|it| it != tier) {
+                continue;
+            }
             let belongs =
                 kind(&found).is_dir() && all.contains(&*name) || self.is_in_its_place(tier, &name, &found);
             if belongs && is_own(&found) { own += 1 } else { strays.push(self.in_model(tier, &name)) }
@@ -263,27 +221,32 @@ impl ModelTree {
             .map(|(tier, folder)| self.in_model(tier, folder))
     }
 
-    /// Of the files that are in one tier, or have a link there.
+    /// Of the files that are in one tier.
     fn paths_in(&self, tier: Tier) -> impl Iterator<Item = &str> {
         let files = self.contents.manifest.files().iter().enumerate();
-        files.filter(move |&(at, _)| self.lists(tier, at)).map(|(_, file)| &*file.path)
+        files.filter(move |&(at, _)| self.contents.layout.files[at] == tier).map(|(_, file)| &*file.path)
     }
 
     /// The model's folders, each before those inside it.
     fn model_folders(&self) -> BTreeSet<&Path> {
-        self.paths_in(self.contents.layout.home)
-            .flat_map(|path| Path::new(path).ancestors().skip(1))
+        self.contents
+            .manifest
+            .files()
+            .iter()
+            .flat_map(|file| Path::new(&file.path).ancestors().skip(1))
             .collect()
     }
 
+    fn tier_of(&self, name: &Path) -> Option<Tier> {
+        Some(self.contents.layout.files[self.contents.manifest.find(name.to_str()?)?])
+    }
+
+    /// A link there stands for a file that is late or withdrawn, which may take its place at any moment.
     fn is_in_its_place(&self, tier: Tier, name: &Path, found: &Stat) -> bool {
-        let Some(file) = name.to_str().and_then(|name| self.contents.manifest.find(name)) else {
-            return false;
-        };
-        let leads_to = |target: &Path| fs::read_link(self.in_model(tier, name)).is_ok_and(|to| to == target);
-        match self.contents.layout.files[file] == tier {
-            true => kind(found).is_file() || leads_to(placeholder()),
-            false => self.lists(tier, file) && leads_to(&self.link_to(file)),
-        }
+        let is_foreign = |to: PathBuf| to != placeholder() && Some(to.as_os_str()) != name.file_name();
+        self.tier_of(name) == Some(tier)
+            && (kind(found).is_file()
+                || kind(found).is_symlink()
+                    && !fs::read_link(self.in_model(tier, name)).is_ok_and(is_foreign))
     }
 }

@@ -8,6 +8,7 @@ use std::{
     sync::Arc,
 };
 
+use chainload_gate::Gate;
 use chainload_model::Tier;
 use chainload_watchdog::Watchdog;
 
@@ -34,6 +35,8 @@ pub struct Config {
     pub disk: Option<TierConfig>,
     /// Whether a gate can show a version that lies in both memory tiers as one folder. If not, none is put there.
     pub can_spread: bool,
+    /// Shows versions that are arriving, being mended or spread.
+    pub gate: Gate,
     /// Made if need be, for notes of unpins. It should outlast a reboot, and be the same whichever tiers are on.
     pub unpins_dir: Option<PathBuf>,
 }
@@ -66,6 +69,7 @@ pub struct Tiers {
     pub(crate) watchdog: Arc<Watchdog>,
     /// Why the disk tier is off, though it was asked for. It may hold versions and pins that we cannot see.
     pub(crate) disk_trouble: Option<String>,
+    pub(crate) gate: Gate,
     pub(crate) watcher: Arc<FileWatcher>,
     pub(crate) unpins: LastingUnpins,
 }
@@ -85,6 +89,7 @@ impl Tiers {
             accel,
             watchdog,
             disk_trouble: None,
+            gate: config.gate,
             watcher: Arc::default(),
             unpins: LastingUnpins(config.unpins_dir),
         };

@@ -179,7 +179,9 @@ fn unlink(dirs: &[(Tier, TierPath)], linked: &Mutex<Space>) -> Result<(), (io::E
             let mut linked = linked.lock();
             *linked = *linked - Space::only(*tier, bytes);
         };
-        remove_counting(dir, &on_freed).err()
+        let failure = remove_counting(dir, &on_freed).err();
+        super::gate::remove_mount_point(dir);
+        failure
     };
     let Some(error) =
         dirs.iter().filter(|(_, dir)| !dir.is_stale()).filter_map(remove).reduce(|first, _| first)

@@ -5,9 +5,9 @@
 //! - `record`: the manifest and the layout;
 //! - `marks`: a byte for each chunk, set only after the chunk is verified and written;
 //! - the version's other [names](super::names);
-//! - in memory, the leases and `model/`, where files in the other tier appear as links;
+//! - in memory, the leases and `model/`, with the files that lie in that tier;
 //! - in each memory tier, `filling/`: the files that are not whole and verified yet, and `opening/`;
-//! - if a reader has started early, the links of [`super::early`];
+//! - if a reader has started early, a note of that, and the files of its [`super::gate`];
 //! - on disk, `data`: all the files end to end.
 //!
 //! A killed agent loses only the chunks it had not marked. On disk, power loss and rot can falsify a mark, so every
@@ -37,10 +37,11 @@ use crate::{
     space::Space,
     tiers::{
         disk_copy::DiskCopy,
-        early::EarlyDir,
+        early::Early,
         extent::OpenFiles,
         files::{make_dirs, measure_whole, open_existing, open_for_writing},
         folders::Folders,
+        gate::ReplicaGate,
         model_dir::ModelDir,
         open::Tiers,
         pins,
@@ -63,7 +64,8 @@ pub struct Replica {
     contents: Arc<Contents>,
     pub(crate) folders: Arc<Folders>,
     pub(crate) model_dir: ModelDir,
-    pub(crate) early_dir: EarlyDir,
+    pub(crate) early: Early,
+    pub(crate) gate: ReplicaGate,
     /// Set if that is where it lies.
     pub(crate) on_disk: Option<Arc<DiskCopy>>,
     /// Held while copying from other replicas, so that whoever comes second finds the work done.
@@ -107,7 +109,8 @@ impl Replica {
         let open_files = Arc::<OpenFiles>::default();
         Self {
             model_dir: ModelDir::new(contents.clone(), folders.clone(), tiers),
-            early_dir: EarlyDir::new(contents.manifest.clone(), folders.home().clone()),
+            early: Early::new(folders.home()),
+            gate: ReplicaGate::new(tiers.gate.clone(), contents.clone(), folders.clone()),
             on_disk: contents
                 .is_on_disk()
                 .then(|| Arc::new(DiskCopy::new(contents.clone(), folders.clone(), open_files.clone()))),
@@ -195,6 +198,7 @@ impl Replica {
         if self.home().join(REVERIFYING).exists() {
             *self.suspects.lock() = self.held();
         }
+        self.gate.adopt();
         *self.is_created.lock() = true;
     }
 
@@ -279,29 +283,29 @@ impl Replica {
         let is_finished =
             self.model_dir.tracker.is_watched(file) && self.model_dir.finish(file).unwrap_or(false);
         self.set_held(id, true);
-        let is_ready = is_finished && self.update_gate(file).is_ok();
-        Ok((!is_ready).then_some(file))
+        self.announce(file);
+        Ok((!is_finished).then_some(file))
     }
 
     /// Due whenever a file may have been finished, or ceased to be.
-    pub(crate) fn update_gate(&self, file: usize) -> io::Result<()> {
-        if self.early_dir.is_open() && self.is_ready(file) {
-            self.model_dir.tree.link_from_other_tier(file)?;
-        }
-        self.early_dir.update_gate(file, |file| self.is_ready(file))
+    pub(crate) fn announce(&self, file: usize) {
+        self.gate.announce(file);
+        self.early.update(file, || self.is_ready(file));
     }
 
     pub(crate) fn open_early(&self) -> io::Result<()> {
-        self.model_dir.list_missing()?;
-        self.early_dir.open(|file| self.is_ready(file))
+        self.model_dir.tree.open().and_then(|()| self.model_dir.list_missing())?;
+        self.gate.open()?;
+        self.early.open(self.layout.files.len(), |file| self.is_ready(file))
     }
 
     /// Points the stable path here. Returns false instead if that would take files away from a reader.
     pub(crate) fn show(&self, view: View) -> io::Result<bool> {
-        // For a reader that has a descriptor or its working directory there.
-        let complete_early_dir =
-            || if view == View::Whole && self.early_dir.lacks_files() { self.open_early() } else { Ok(()) };
-        self.stable_path().show(view, complete_early_dir)
+        let is_shown = self.stable_path().show(view, view == View::Early || self.gate.is_spread())?;
+        if view == View::Whole {
+            self.gate.allow_bypass();
+        }
+        Ok(is_shown)
     }
 
     fn is_ready(&self, file: usize) -> bool {
@@ -341,7 +345,7 @@ impl Replica {
         // It may be of a file that is no longer in its place.
         self.regions.lock().remove(&file);
         let was_held = self.set_held(id, false);
-        let _ = self.update_gate(file);
+        self.announce(file);
         was_held
     }
 

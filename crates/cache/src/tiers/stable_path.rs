@@ -10,14 +10,15 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use chainload_gate::MODEL;
 use chainload_model::Digest;
+use chainload_paths::gate::GATES;
 
 use super::{
-    early::EARLY,
     files::{remove_tree, unless_shortage},
     root::TierPath,
 };
-use crate::{crash, leases::Leases, ledger::links::MODEL};
+use crate::{crash, leases::Leases};
 
 /// A new link has this name until it replaces the old one.
 const DRAFT: &str = "new-link";
@@ -51,11 +52,19 @@ impl StablePath<'_> {
             .is_ok_and(|it| it.parent().and_then(Path::file_name) == self.home.file_name())
     }
 
+    /// Whether it leads through a [gate](super::gate)'s mount point.
+    pub fn is_gated(&self) -> bool {
+        fs::read_link(self.link()).is_ok_and(|target| target.iter().any(|name| name == GATES))
+    }
+
     /// Points it to this replica. Returns false instead if that would take files away from a reader.
-    pub fn show(&self, view: View, before_moving: impl FnOnce() -> io::Result<()>) -> io::Result<bool> {
-        let (link, folder) = (self.link(), if view == View::Whole { MODEL } else { EARLY });
-        let current = unless_shortage(fs::canonicalize(&link))?;
-        if current == Some(self.home.join(folder).shown()) {
+    pub fn show(&self, view: View, is_gated: bool) -> io::Result<bool> {
+        // Resolved around any gate, which may not answer.
+        let around = |target: PathBuf| PathBuf::from_iter(target.iter().filter(|&name| name != GATES));
+        let link = self.link();
+        let current = fs::read_link(&link).and_then(|it| fs::canonicalize(self.links.join(around(it))));
+        let current = unless_shortage(current)?;
+        if current == Some(self.home.join(MODEL).shown()) && self.is_gated() == is_gated {
             return Ok(true);
         }
         // Looking for leases clears away dead ones, so not wherever root may have pointed the link.
@@ -67,9 +76,15 @@ impl StablePath<'_> {
             (View::Whole, Some(home)) => Leases(self.home).inherit(Leases(home))?,
             (_, None) => {}
         }
-        before_moving()?;
+        self.lead_here(is_gated).map(|()| true)
+    }
+
+    /// The same with no regard for readers, who must be this replica's.
+    pub fn lead_here(&self, is_gated: bool) -> io::Result<()> {
         self.links.renew_root()?;
-        self.point(&link, &self.way_from_links()?.join(folder)).map(|()| true)
+        let mut way = self.way_to_root()?;
+        way.extend(is_gated.then_some(GATES));
+        self.point(&self.link(), &way.join(self.home.file_name().expect("a folder has a name")).join(MODEL))
     }
 
     /// In one step, and whatever root has put in the link's place.
@@ -87,14 +102,14 @@ impl StablePath<'_> {
     }
 
     /// A short path, because a tmpfs charges a page for a long link.
-    fn way_from_links(&self) -> io::Result<PathBuf> {
-        let (root, folder) = (self.home.shown_root(), self.home.file_name().expect("a folder has a name"));
+    fn way_to_root(&self) -> io::Result<PathBuf> {
+        let root = self.home.shown_root();
         if root == self.links.shown_root() {
-            return Ok(folder.into());
+            return Ok(PathBuf::new());
         }
         let alias = format!("{ALIAS_PREFIX}{}", Digest::of(root.as_os_str().as_encoded_bytes()).short());
         self.point(&self.links.join(&alias), root)?;
-        Ok(Path::new(&alias).join(folder))
+        Ok(alias.into())
     }
 }
 
@@ -106,7 +121,7 @@ pub(crate) fn remove_link_to(folder: &Path, links: &Path) {
 /// The same for replicas that were removed while this root's tier was off.
 pub(crate) fn remove_dead_links(root: &Path) {
     remove_links(root, |home| {
-        let home = root.join(home);
+        let home = root.join(PathBuf::from_iter(home.iter().filter(|&name| name != GATES)));
         // Readers may see a root that we do not.
         home.parent().is_some_and(Path::is_dir) && home.try_exists().is_ok_and(|exists| !exists)
     });

@@ -103,6 +103,8 @@ struct Tiers {
     /// How often an idle agent verifies all that it holds again, at up to 100 MB/s; 0 is never
     #[arg(long, env = "CHAINLOAD_SCRUB_EVERY", value_name = "TIME", value_parser = parse_duration, default_value = "6h")]
     scrub_every: Duration,
+    #[command(flatten)]
+    gate: super::gate::AgentFlags,
 }
 
 #[derive(clap::Args)]
@@ -296,12 +298,14 @@ impl Tiers {
             };
             Ok(Some(TierConfig { dir, cap_bytes }))
         };
+        let gate = self.gate.choose();
         Ok(chainload_cache::Config {
             accel: tier(self.accel_dir.as_ref(), "accel", self.accel_size)?.map(nameable).transpose()?,
             ram: tier(self.ram_dir.as_ref(), "ram", ram_size)?.map(nameable).transpose()?,
             disk: tier(Some(&self.disk_dir), "disk", self.disk_size)?,
-            can_spread: true,
+            can_spread: gate.is_available(),
             unpins_dir: None,
+            gate,
         })
     }
 }

@@ -3,6 +3,7 @@
 mod agent;
 mod completions;
 mod doctor;
+mod gate;
 mod ls;
 mod manage;
 mod prefetch;
@@ -33,6 +34,8 @@ pub enum Command {
     Run(run::Args),
     /// Serve this node: cache models, and relay them to its peers
     Agent(Box<agent::Args>),
+    /// Mount versions that are still arriving, for an agent that has no privileges
+    Gate(gate::Args),
     /// Index a checkpoint where it lies in the store, and print its exact version
     Publish(publish::Args),
     /// List the versions published in a store
@@ -72,6 +75,7 @@ impl Command {
         match self {
             Self::Run(args) => run::run(args),
             Self::Agent(args) => agent::run(*args),
+            Self::Gate(args) => gate::run(args),
             Self::Publish(args) => publish::run(args),
             Self::Versions(args) => versions::run(args),
             Self::Tag(args) => tag::run(args),

@@ -38,11 +38,10 @@ pub struct Args {
     #[command(flatten)]
     version: VersionOnNode,
     // Hides the transfer behind the engine's start: vLLM's first token came after 50 to 52 s instead of 79 to 84.
-    // Off, since an engine outside Python may take a late file for an absent one, and serve a wrong model. Turn it
-    // on for the engines that docs/first-token.md calls safe. See journal/early-start.md and
-    // journal/reaching-native-engines.md.
-    /// Start the command before the weights have arrived. Python engines wait for each file. Unsafe for
-    /// others, such as llama.cpp, which may take a late file for one that the model lacks
+    // Off, since a command is then started, and must be ended, if the load fails. Turn it on for any engine that takes
+    // seconds to boot. See journal/early-start.md and journal/gate.md.
+    /// Start the command before the weights have arrived; opening a late file waits. With no gate, it
+    /// waits for the whole model instead
     #[arg(long, env = "CHAINLOAD_EARLY", value_parser = BoolishValueParser::new())]
     early: bool,
     /// Load another version too, such as a draft model; its directory replaces {LABEL}
@@ -101,10 +100,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         early: args.early,
     };
     let mut cache = CompileCache::new(args.compile_cache, client.clone());
-    let leases = client.load_with(&models[0], &models[1..], &options, |progress| {
+    let on_progress = |progress: &Progress| {
         meter.show(progress.held_bytes, progress.total_bytes, &detail(progress));
         cache.follow_model(progress.stage);
-    });
+    };
+    let leases =
+        client.load_for_any_program(&models[0], &models[1..], &options, on_progress, early::say_why_not);
     let mut leases = leases.map_err(|error| explain(error, &label))?;
     meter.finish(if args.early { "ready to start" } else { "ready" });
     let (is_delayed, cache_variable) = (cache.is_wanted(), cache.install(time_left()));
@@ -113,7 +114,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let left = |timeout: Duration| timeout.saturating_add(OVERTIME).saturating_sub(began.elapsed());
         let timeout = args.timeout.map(|timeout| left(timeout).max(LEAST_FOR_A_LOOK));
         let options = LoadOptions { no_wait: false, has_lease: true, timeout, ..options };
-        let again = client.load_with(&models[0], &models[1..], &options, |_| {});
+        let again =
+            client.load_for_any_program(&models[0], &models[1..], &options, |_| {}, early::say_why_not);
         leases = again.map_err(|error| explain(error, &label))?;
     }
 

@@ -41,6 +41,22 @@ use chainload_lab::{Cluster, Load, Model, NodeId, Rates, Spec, wait_until};
 const BINARY: &str = env!("CARGO_BIN_EXE_chainload");
 const MODEL_BYTES: u64 = 8_000_000;
 
+/// Agents that are root mount gates, which must not be seen outside a test. This runs before there is a second thread.
+#[used]
+#[expect(unsafe_code, reason = "the test harness has no hook that runs before its threads")]
+#[unsafe(link_section = ".init_array")]
+static ISOLATE_MOUNTS: extern "C" fn() = {
+    extern "C" fn isolate() {
+        use rustix::{mount::MountPropagationFlags as Flags, thread::UnshareFlags};
+        // SAFETY: this unshares no descriptors.
+        if unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNS) }.is_ok() {
+            rustix::mount::mount_change("/", Flags::PRIVATE | Flags::REC)
+                .expect("mounts can be made private");
+        }
+    }
+    isolate
+};
+
 /// Links on which [`MODEL_BYTES`] take two seconds: time enough to strike mid-load. No one node can
 /// read storage fast enough for the rest.
 fn spec(racks: &[usize]) -> Spec {

@@ -1,6 +1,6 @@
 use std::{collections::VecDeque, fs, io, path::Path, time::Duration};
 
-use super::Arriving;
+use super::{Arriving, gate::has_arrived};
 use crate::{Error, protocol::Until};
 
 /// A version's files as they land, and otherwise in order of name. It ends after an error.
@@ -20,16 +20,8 @@ impl<'a> Files<'a> {
         Ok(Self { version, timeout, count: names.len(), awaited: names.into() })
     }
 
-    pub(super) fn have_all_arrived(&self) -> bool {
-        self.awaited.iter().all(|name| self.has_arrived(name))
-    }
-
-    fn has_arrived(&self, name: &str) -> bool {
-        self.version.path.join(name).is_file()
-    }
-
     fn take_arrived(&mut self) -> Option<String> {
-        let at = self.awaited.iter().position(|name| self.has_arrived(name))?;
+        let at = self.awaited.iter().position(|name| has_arrived(&self.version.path.join(name)))?;
         self.awaited.remove(at)
     }
 }
@@ -43,6 +35,11 @@ impl Iterator for Files<'_> {
         let next = version.wait_until(until, self.timeout, |_| {}, || self.take_arrived());
         Some(next.inspect_err(|_| self.awaited.clear()))
     }
+}
+
+pub(super) fn have_all_arrived(folder: &Path) -> bool {
+    let mut names = Vec::new();
+    list(folder, "", &mut names).is_ok() && names.iter().all(|name| has_arrived(&folder.join(name)))
 }
 
 fn list(folder: &Path, prefix: &str, names: &mut Vec<String>) -> io::Result<()> {

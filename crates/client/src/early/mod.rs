@@ -4,6 +4,7 @@
 //! only to wake us, or to say why the load has failed, so any wait simply carries on with the next agent.
 
 mod files;
+pub(crate) mod gate;
 mod tensors;
 
 use std::{
@@ -68,7 +69,7 @@ impl Arriving {
         &self.model
     }
 
-    /// A directory that lists every file. Opening one that has not arrived fails with `NotFound`.
+    /// A directory that lists every file. Opening one that has not arrived waits, or with no gate fails.
     pub fn path(&self) -> &Path {
         &self.path
     }
@@ -76,7 +77,12 @@ impl Arriving {
     /// Waits for one file, named by its path in the version, and returns where it is.
     pub fn wait_for(&self, file: &str, timeout: Option<Duration>) -> Result<PathBuf, Error> {
         let path = self.path.join(file);
-        self.wait_until(Until::File(file.into()), timeout, |_| {}, || path.is_file().then(|| path.clone()))
+        self.wait_until(
+            Until::File(file.into()),
+            timeout,
+            |_| {},
+            || gate::has_arrived(&path).then(|| path.clone()),
+        )
     }
 
     /// Waits for the whole version.
@@ -90,7 +96,7 @@ impl Arriving {
     }
 
     pub fn is_whole(&self) -> bool {
-        Files::new(self, None).is_ok_and(|files| files.have_all_arrived())
+        gate::look_at(&self.path, files::have_all_arrived)
     }
 
     /// Each file's path in the version, as it lands. `timeout` bounds the wait for each.
@@ -115,7 +121,7 @@ impl Arriving {
 
     /// The JSON header of a safetensors file. It waits for the file only if the manifest lacks the header.
     pub fn header(&self, file: &str, timeout: Option<Duration>) -> Result<String, Error> {
-        if !self.path.join(file).is_file() {
+        if !gate::has_arrived(&self.path.join(file)) {
             let request = Request::Describe { model: self.model.clone(), file: file.into() };
             match Client::new(&self.socket).ask_retrying(&request, timeout, |_| {})? {
                 Reply::File { header: Some(header), .. } => return Ok(header),

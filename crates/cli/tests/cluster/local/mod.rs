@@ -6,6 +6,7 @@ mod daemons;
 mod disguises;
 mod disks;
 mod exhaustion;
+mod gates;
 mod hand_over;
 mod leases;
 mod manifests;
@@ -182,6 +183,9 @@ impl Host {
 
 impl Drop for Host {
     fn drop(&mut self) {
+        gates::mounts(self)
+            .iter()
+            .for_each(|it| _ = rustix::mount::unmount(it, rustix::mount::UnmountFlags::DETACH));
         let _ = Command::new("chmod").args(["-Rf", "u+w"]).arg(self.dir.path()).status();
     }
 }

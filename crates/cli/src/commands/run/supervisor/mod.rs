@@ -75,6 +75,10 @@ pub fn supervise(
             Err(_) => held.check().context("stopping the command, because its model has changed"),
         };
         if let Err(error) = failure {
+            // With no grace, since it would spend that taking every file for absent.
+            if let Some(chainload_client::Error::GateLost { .. }) = error.downcast_ref() {
+                descendants.signal(Signal::KILL).unwrap_or_else(|_| child.signal(Signal::KILL.as_raw()));
+            }
             let report = || output::can_note_within(FOR_THE_LOG).then(|| exit::report(&error));
             let reported = report();
             stop(&mut child, &descendants);

@@ -1,0 +1,253 @@
+//! A replica's gate: the mount in which it looks whole while its own `model/` is not the version.
+//!
+//! ```text
+//! gates/DIGEST.ID/model                          in the mount, every file, and a late one waits
+//! gates/DIGEST.ID/model -> ../../DIGEST.ID/model   beneath the mount, unless the replica is spread
+//! ```
+//!
+//! So one path serves a reader with a gate and one without, and goes on working once the gate has been unmounted.
+//! The mount lies outside the replica's folder, so nothing that measures or removes that can wait on a gate.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use chainload_gate::{Gate, Hold, MODEL, Place, Plan, PlannedFile};
+use chainload_paths::gate::GATES;
+use parking_lot::Mutex;
+
+use super::{
+    files::{make_dirs, make_link, remove_in_tier, set_mode},
+    folders::Folders,
+    root::TierPath,
+};
+use crate::{leases::FOLDER_MODE, ledger::contents::Contents};
+
+/// A gate that is ending does so in a millisecond, unless it has been stopped.
+const FOR_AN_ENDING: Duration = Duration::from_secs(5);
+const BETWEEN_TRIES: Duration = Duration::from_millis(2);
+
+/// What a reader must know of a path that leads to a gate's mount point.
+pub struct Gated {
+    /// Otherwise the version is whole, and spread.
+    pub is_arriving: bool,
+    pub is_spread: bool,
+    /// The FIFO that shows whether the gate lives, or why there is none.
+    pub gate: Result<PathBuf, String>,
+}
+
+pub(crate) struct ReplicaGate {
+    gate: Gate,
+    contents: Arc<Contents>,
+    folders: Arc<Folders>,
+    /// Held while a gate is started or cleared away.
+    changing: Mutex<()>,
+    state: Mutex<State>,
+}
+
+enum State {
+    Shut,
+    Held(Hold),
+    Failed(String),
+    /// An earlier agent's gate has died, and is still mounted.
+    Abandoned,
+}
+
+impl ReplicaGate {
+    /// Touches no file.
+    pub fn new(gate: Gate, contents: Arc<Contents>, folders: Arc<Folders>) -> Self {
+        Self { gate, contents, folders, changing: Mutex::default(), state: Mutex::new(State::Shut) }
+    }
+
+    pub fn is_spread(&self) -> bool {
+        self.contents.layout.tiers().count() > 1
+    }
+
+    /// Whether none has been asked for since the last ended.
+    pub fn is_shut(&self) -> bool {
+        matches!(*self.state.lock(), State::Shut | State::Abandoned)
+    }
+
+    /// Takes hold of an earlier agent's gate.
+    pub fn adopt(&self) {
+        *self.state.lock() = match self.take_hold() {
+            Ok(Some(hold)) => State::Held(hold),
+            _ if Hold::has_a_trace(&self.place()) => State::Abandoned,
+            _ => State::Shut,
+        };
+        if self.contents.is_complete() {
+            self.allow_bypass();
+        }
+    }
+
+    /// Blocks. Makes the mount point, and has a gate on it if one can be had. Only the first is an error.
+    pub fn open(&self) -> io::Result<()> {
+        let _changing = self.changing.lock();
+        let hold = match self.take_hold().transpose() {
+            Some(hold) => hold,
+            None => {
+                if Hold::has_a_trace(&self.place()) {
+                    self.clear();
+                }
+                // The last mount point to go takes `gates/` with it, perhaps just now.
+                self.make_mount_point().or_else(|_| self.make_mount_point())?;
+                let ended = || io::Error::other("the gate ended at once");
+                self.gate.show(self.plan()).and_then(|()| self.take_hold()?.ok_or_else(ended))
+            }
+        };
+        let mut state = self.state.lock();
+        if let (Err(cause), false) = (&hold, matches!(*state, State::Failed(_))) {
+            tracing::warn!(model = %self.contents.model().short(), %cause, "a version has no gate");
+        }
+        *state = hold.map_or_else(|cause| State::Failed(cause.to_string()), State::Held);
+        Ok(())
+    }
+
+    pub fn describe(&self) -> Gated {
+        let gate = match &*self.state.lock() {
+            State::Held(_) => Ok(self.place().sign_of_life()),
+            State::Failed(cause) => Err(cause.clone()),
+            State::Shut | State::Abandoned => Err("the gate has ended".into()),
+        };
+        let is_spread = self.is_spread();
+        Gated { is_arriving: !is_spread || !self.contents.is_complete(), is_spread, gate }
+    }
+
+    /// A file has come into `model/`, or has left it.
+    pub fn announce(&self, file: usize) {
+        if let State::Held(hold) = &*self.state.lock() {
+            hold.announce(file);
+        }
+    }
+
+    /// The replica is whole.
+    pub fn allow_bypass(&self) {
+        if let State::Held(hold) = &*self.state.lock() {
+            hold.allow_bypass();
+        }
+    }
+
+    /// Under the ledger's lock, so that no claim is made meanwhile. Ends a gate that nobody needs, and returns whether
+    /// [`Self::repair`] is due.
+    pub fn review(&self, is_in_use: impl FnOnce() -> bool, is_pinned: bool) -> Option<Repair> {
+        // A server with no lease may use a pinned version by its path.
+        let is_pinned = is_pinned && self.is_spread() && self.gate.is_available();
+        let mut state = self.state.lock();
+        match std::mem::replace(&mut *state, State::Shut) {
+            State::Held(hold) if hold.is_mounted() => {
+                hold.set_pinned(is_pinned);
+                if is_pinned || is_in_use() {
+                    *state = State::Held(hold)
+                } else {
+                    hold.dismiss()
+                }
+                None
+            }
+            State::Held(_) | State::Abandoned if Hold::has_a_trace(&self.place()) => {
+                let is_needed =
+                    (self.is_spread() || !self.contents.is_complete()) && (is_pinned || is_in_use());
+                Some(if is_needed { Repair::Open } else { Repair::Clear })
+            }
+            State::Held(_) | State::Abandoned => None,
+            other => {
+                *state = other;
+                is_pinned.then_some(Repair::Open)
+            }
+        }
+    }
+
+    /// Blocks.
+    pub fn repair(&self, repair: Repair) {
+        match repair {
+            Repair::Open => _ = self.open(),
+            Repair::Clear => {
+                let _changing = self.changing.lock();
+                if matches!(self.take_hold(), Ok(None)) {
+                    self.clear();
+                }
+            }
+        }
+    }
+
+    fn clear(&self) {
+        let failure = self.gate.clear(self.place()).err().map(tracing::field::display);
+        tracing::warn!(model = %self.contents.model().short(), failure, "clearing away a gate that has died");
+    }
+
+    fn take_hold(&self) -> io::Result<Option<Hold>> {
+        let (place, began) = (self.place(), Instant::now());
+        loop {
+            match Hold::take(&place) {
+                Err(error)
+                    if error.kind() == io::ErrorKind::WouldBlock && began.elapsed() < FOR_AN_ENDING =>
+                {
+                    thread::sleep(BETWEEN_TRIES);
+                }
+                taken => return taken,
+            }
+        }
+    }
+
+    fn make_mount_point(&self) -> io::Result<()> {
+        let (gates, name) = (self.folders.home().root().join(GATES), self.place().name);
+        make_dirs(&gates).and_then(|()| set_mode(&gates, FOLDER_MODE))?;
+        make_dirs(&gates.join(&name))?;
+        match self.is_spread() {
+            true => Ok(()),
+            false => make_link(&Path::new("../..").join(&name).join(MODEL), &gates.join(&name).join(MODEL)),
+        }
+    }
+
+    fn place(&self) -> Place {
+        place_of(self.folders.home())
+    }
+
+    fn plan(&self) -> Plan {
+        let Contents { manifest, layout, .. } = &*self.contents;
+        let files = manifest.files().iter().zip(&layout.files).map(|(file, &tier)| PlannedFile {
+            path: file.path.clone(),
+            size: file.size,
+            is_in_other_root: tier != layout.home,
+        });
+        let other = layout.tiers().find(|&tier| tier != layout.home);
+        let other_root = other.map(|tier| self.folders.of(tier).shown_root().into());
+        Plan { place: self.place(), other_root, files: files.collect() }
+    }
+}
+
+pub(crate) enum Repair {
+    Open,
+    Clear,
+}
+
+/// Fails while a gate is mounted there. A living one then does this itself, as soon as the replica has gone.
+pub(crate) fn remove_mount_point(replica: &TierPath) {
+    let gates = replica.root().join(GATES);
+    let point = gates.join(place_of(replica).name);
+    // This tells of a mount without asking its gate.
+    if fs::remove_dir(&point).is_err_and(|error| error.kind() == io::ErrorKind::DirectoryNotEmpty) {
+        _ = remove_in_tier(&point);
+    }
+    _ = fs::remove_dir(gates);
+}
+
+/// The replicas in this root that have gone, and have left their mount points.
+pub(crate) fn left_behind(root: &TierPath) -> Vec<TierPath> {
+    let replicas = root.join(GATES).names().unwrap_or_default().into_iter().map(|name| root.join(name));
+    replicas.filter(|replica| replica.try_exists().is_ok_and(|exists| !exists)).collect()
+}
+
+/// Blocks.
+pub(crate) fn clear_away(gate: &Gate, replica: &TierPath) {
+    _ = gate.clear(place_of(replica));
+    remove_mount_point(replica);
+}
+
+fn place_of(replica: &TierPath) -> Place {
+    let name = replica.file_name().expect("a folder has a name").to_string_lossy().into_owned();
+    Place { root: replica.shown_root().into(), name }
+}

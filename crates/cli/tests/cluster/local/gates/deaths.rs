@@ -1,0 +1,114 @@
+//! Whoever dies, a reader gets its files or fails aloud, and nothing stays behind.
+
+use super::*;
+
+#[test]
+fn a_reader_notices_nothing_when_the_gates_server_or_its_keeper_is_killed() -> Result<()> {
+    let Some(rig) = Rig::new(&[])? else { return Ok(()) };
+    let mut shell = rig.early()?;
+    shell.begin("exec 7<$M/config.json; cmp $M/late.bin $TRUTH/late.bin")?;
+    for victim in [1, 1, 1, 0] {
+        kill(&[rig.gate()?[victim]])?;
+        assert_eq!(shell.ask("cmp $M/config.json $TRUTH/config.json && find $M/ -type f | wc -l")?, "4");
+    }
+    rig.let_the_weights_go()?;
+    assert_eq!(shell.ask(&format!("wait $! && {SAME}"))?, "same");
+    assert_eq!(shell.end()?, 0);
+    rig.leaves_no_mount()
+}
+
+#[test]
+fn run_fails_if_the_whole_gate_is_killed_and_the_next_reader_gets_a_new_one() -> Result<()> {
+    for kind in KINDS {
+        let Some(rig) = Rig::new(&[kind])? else { return Ok(()) };
+        let mut shell = rig.early()?;
+        shell.begin("trap '' TERM; cat $M/late.bin >/dev/null 2>&1")?;
+        shell.say("wait; exit 0")?;
+        kill(&rig.gate()?)?;
+        assert_eq!(shell.run.exit_code()?, 1);
+        assert!(rig.notes().contains("has died"), "{}", rig.notes());
+        let mut shell = rig.early()?;
+        assert_eq!(shell.ask("stat -c %s $M/late.bin")?, (4 * CHUNK).to_string());
+        kill(&rig.gate()?)?;
+        assert_eq!(shell.run.exit_code()?, 1);
+        rig.leaves_no_mount()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn where_a_server_can_have_no_successor_the_command_is_ended_before_a_call_fails() -> Result<()> {
+    let Some(rig) = Rig::new(&["--gate=binds"])? else { return Ok(()) };
+    let mut shell = rig.early()?;
+    shell.begin("{ trap '' TERM; true <$M/late.bin || touch absent; }")?;
+    kill(&rig.gate()?[1..])?;
+    assert_eq!(shell.run.exit_code()?, 1);
+    assert!(!rig.host.path("absent").exists());
+    Ok(())
+}
+
+#[test]
+fn once_the_version_is_whole_a_gates_death_ends_only_a_reader_that_has_stayed_inside() -> Result<()> {
+    for (kind, stays) in KINDS.into_iter().flat_map(|kind| [(kind, false), (kind, true)]) {
+        let Some(rig) = Rig::new(&[kind])? else { return Ok(()) };
+        let (mut shell, gate) = (rig.early()?, rig.gate()?);
+        shell.ask(&format!("M=$(realpath $M); exec 7<$M/config.json; {stays} && cd $M; echo"))?;
+        rig.let_the_weights_go()?;
+        let is_bypassed = "stat -c %a $(echo $M | sed 's|/gates/|/|; s|model$|gate-alive|')";
+        wait_until("paths lead past the gate", || shell.ask(is_bypassed).unwrap() != "444")?;
+        kill(&gate)?;
+        if stays {
+            assert_eq!(shell.run.exit_code()?, 1);
+        } else {
+            assert_eq!(shell.ask(&format!("cmp - $TRUTH/config.json <&7 && {SAME}"))?, "same", "{kind}");
+            assert_eq!(shell.end()?, 0);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_waiting_reader_outlives_its_agent() -> Result<()> {
+    for kind in KINDS {
+        let Some(mut rig) = Rig::new(&[kind])? else { return Ok(()) };
+        let (mut shell, gate) = (rig.early()?, rig.gate()?);
+        shell.begin("cmp $M/late.bin $TRUTH/late.bin")?;
+        rig.agent = None;
+        assert_eq!(shell.ask("sleep 1.2; find $M/ -type f | wc -l")?, "4");
+        rig.start_agent().and_then(|()| rig.let_the_weights_go())?;
+        assert_eq!(shell.ask(&format!("wait $! && {SAME}"))?, "same");
+        assert_eq!(shell.end()?, 0);
+        rig.leaves_no_mount().and_then(|()| end(&gate))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_gate_with_no_agent_goes_with_its_last_reader_or_with_its_tier() -> Result<()> {
+    for (kind, is_deleted) in KINDS.into_iter().flat_map(|kind| [(kind, false), (kind, true)]) {
+        let Some(mut rig) = Rig::new(&[kind])? else { return Ok(()) };
+        let (mut shell, gate) = (rig.early()?, rig.gate()?);
+        rig.agent = None;
+        if is_deleted {
+            shell.begin("cd $M; cat late.bin")?;
+            Command::new("rm").arg("-rf").arg(rig.host.path("home/ram")).output()?;
+        } else {
+            shell.end()?;
+        }
+        rig.leaves_no_mount().and_then(|()| end(&gate))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_spread_version_that_is_pinned_keeps_its_path_with_no_lease_and_no_agent() -> Result<()> {
+    let Some(mut rig) = Rig::new(&SPREAD)? else { return Ok(()) };
+    rig.let_the_weights_go()?;
+    let path = rig.host.load(&rig.model)?;
+    rig.leaves_no_mount()?;
+    super::super::succeeds(rig.host.command(&["pin", &rig.model]))?;
+    rig.agent = None;
+    thread::sleep(Duration::from_millis(2500));
+    assert!(fs::read(path.join("late.bin"))? == fs::read(rig.host.path("store/m/late.bin"))?);
+    Ok(())
+}

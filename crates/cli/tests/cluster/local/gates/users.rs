@@ -1,0 +1,149 @@
+//! Agents and readers that are not root, readers in containers, and no gate at all.
+
+use std::os::{fd::AsFd, unix::fs::chown};
+
+use chainload_client::{Client, LoadOptions};
+use chainload_gate::{Gate, Place, Plan};
+use rustix::mount::{MountPropagationFlags, mount_change};
+
+use super::{
+    super::{AGENT_USER, STRANGER},
+    *,
+};
+
+const AS_A_STRANGER: [&str; 5] =
+    ["setpriv", "--reuid=61004", "--regid=61004", "--clear-groups", "--no-new-privs"];
+
+/// `chainload gate`, with only the capabilities that the unit and the chart give it.
+fn service(host: &Host, user: u32) -> Result<Background> {
+    let mut gate = host.program(None, "setpriv");
+    gate.arg("--bounding-set=-all,+sys_admin,+setuid,+setgid,+linux_immutable,+fowner");
+    gate.args([crate::BINARY, "gate", "--gate-socket=gate.sock", "--user", &user.to_string()]);
+    host.start(gate, "gate.sock")
+}
+
+fn waits_for_the_whole_version(rig: &Rig, around: &[&str], cause: &str) -> Result<()> {
+    let mut shell = rig.shell(around, &["--early"])?;
+    shell.say(&format!("test -e let && {SAME} || echo too soon"))?;
+    wait_until("it says why", || rig.notes().contains(cause)).with_context(|| rig.notes())?;
+    rig.let_the_weights_go()?;
+    assert_eq!((&*shell.hear()?, shell.end()?), ("same", 0));
+    Ok(())
+}
+
+#[test]
+fn an_agent_with_no_privileges_gives_a_third_user_an_early_start() -> Result<()> {
+    for kind in KINDS.into_iter().filter(|_| chainload_abilities::has_fuse()) {
+        let rig =
+            Rig::on(Host::new()?.unprivileged()?, &[kind, "--gate-socket=gate.sock", "--socket-mode=666"])?;
+        let service = service(&rig.host, AGENT_USER)?;
+        let mut shell = rig.shell(&AS_A_STRANGER, &["--early"])?;
+        shell.begin("cmp $M/late.bin $TRUTH/late.bin").with_context(|| rig.notes())?;
+        drop(service);
+        rig.let_the_weights_go()?;
+        assert_eq!(shell.ask(&format!("wait $! && {SAME}"))?, "same");
+        assert_eq!(shell.end()?, 0);
+        rig.leaves_no_mount()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn with_no_gate_run_says_why_and_waits_for_the_whole_version() -> Result<()> {
+    let cases = [
+        ("--gate=auto", "the agent may not mount"),
+        ("--gate=off", "--gate off"),
+        ("--gate-socket=absent", "no `chainload gate` answers"),
+        ("--gate-socket=gate.sock", "has --user 61004"),
+    ];
+    for (flag, cause) in cases.into_iter().filter(|_| chainload_abilities::has_fuse()) {
+        let rig = Rig::on(Host::new()?.unprivileged()?, &[flag])?;
+        let _service = service(&rig.host, STRANGER)?;
+        waits_for_the_whole_version(&rig, &[], cause)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_reader_that_asks_for_each_file_needs_no_gate() -> Result<()> {
+    let rig = Rig::on(Host::new()?, &["--gate=off"])?;
+    let client = Client::new(rig.host.path("home/socket"));
+    let version = client.load_early(&rig.model.parse()?, &LoadOptions::default(), |_| {})?;
+    let mut files = version.files(None)?;
+    assert_eq!(files.by_ref().take(2).collect::<Result<Vec<_>, _>>()?, ["config.json", "sub/empty"]);
+    assert!(!version.is_whole());
+    rig.let_the_weights_go()?;
+    for file in [files.next(), files.next()] {
+        let file = file.context("too few files")??;
+        assert!(fs::read(version.path().join(&file))? == fs::read(rig.host.path("store/m").join(file))?);
+    }
+    assert_eq!(version.path(), rig.host.load(&rig.model)?);
+    Ok(())
+}
+
+#[test]
+fn a_container_starts_early_only_if_the_gates_mounts_reach_it() -> Result<()> {
+    let container =
+        |propagation| ["unshare", "--mount", "--pid", "--kill-child", "--mount-proc", propagation];
+    for kind in KINDS {
+        let Some(rig) = Rig::new(&[kind])? else { return Ok(()) };
+        mount_change("/dev/shm", MountPropagationFlags::SHARED)?;
+        let mut shell = rig.shell(&container("--propagation=slave"), &["--early"])?;
+        assert_eq!(shell.ask("cmp $M/late.bin $TRUTH/late.bin & find $M/ -type f | wc -l")?, "4");
+        // This one is born with a copy of the mount, which is enough for passthrough.
+        match kind {
+            "--gate=binds" => {
+                waits_for_the_whole_version(&rig, &container("--propagation=private"), "do not reach")?
+            }
+            _ => {
+                let mut other = rig.shell(&container("--propagation=private"), &["--early"])?;
+                other.ask("echo").and_then(|_| rig.let_the_weights_go())?;
+                assert_eq!(other.ask(SAME)?, "same");
+            }
+        }
+        assert_eq!(shell.ask(&format!("wait $! && {SAME}"))?, "same");
+
+        let rig = Rig::on(Host::new()?, &[kind])?;
+        waits_for_the_whole_version(&rig, &container("--propagation=private"), "is not visible here")?;
+    }
+    let rig = Rig::on(Host::new()?, &SPREAD)?;
+    rig.let_the_weights_go()?;
+    assert_eq!(rig.shell(&container("--propagation=private"), &[])?.end()?, 1);
+    assert!(rig.notes().contains("HostToContainer"), "{}", rig.notes());
+    Ok(())
+}
+
+#[test]
+fn the_service_touches_only_what_is_its_callers_own() -> Result<()> {
+    if !chainload_abilities::has_fuse() {
+        return Ok(());
+    }
+    let host = Host::new()?;
+    let (_service, gate) = (service(&host, AGENT_USER)?, Gate::at(host.path("gate.sock")));
+    let show = |root: &str, name: &str| {
+        gate.show(Plan {
+            place: Place { root: host.path(root), name: name.into() },
+            other_root: None,
+            files: vec![],
+        })
+    };
+    for folder in ["own", "link", "theirs", "gates/own", "gates/theirs"] {
+        host.folder(&format!("chainload-ram/{folder}"), 0o755)?;
+    }
+    std::os::unix::fs::symlink(host.path("store"), host.path("chainload-ram/gates/link"))?;
+    chown(host.path("chainload-ram/gates/theirs"), Some(STRANGER), None)?;
+    assert!(show("store", "own").is_err());
+    assert!(["link", "theirs", "../store"].iter().all(|name| show("chainload-ram", name).is_err()));
+    assert_eq!(mounts(&host), [""; 0]);
+    show("chainload-ram", "own")?;
+    assert_eq!(mounts(&host).len(), 1);
+
+    let theirs = fs::File::open(host.path("chainload-ram/gates/theirs"))?;
+    assert!(gate.set_immutable(theirs.as_fd(), true).is_err());
+    let own = fs::File::create(host.path("own"))?;
+    gate.set_immutable(own.as_fd(), true)?;
+    let is_guarded = fs::remove_file(host.path("own")).is_err();
+    gate.set_immutable(own.as_fd(), false)?;
+    assert!(is_guarded && fs::remove_file(host.path("own")).is_ok());
+    Ok(())
+}

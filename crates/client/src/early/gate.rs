@@ -1,0 +1,138 @@
+//! A reader's side of the gate: whether it has one, whether a file is still late, and whether the gate has died.
+
+use std::{
+    fs::{self, File},
+    io::Read,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::OnceLock,
+    time::Duration,
+};
+
+use chainload_paths::gate::{BYPASSED, GATED, GATES, LATE_ATTRIBUTE, UNUSED, VERDICT_ATTRIBUTE};
+use rustix::{
+    fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, getxattr, statx},
+    io::Errno,
+};
+
+use crate::{Error, protocol::Showing};
+
+/// A gate answers in microseconds, unless it has been stopped.
+const PATIENCE: Duration = Duration::from_secs(5);
+const UNSEEN: &str =
+    "the gate's mount is not visible here; mount the tier with HostToContainer (rslave) propagation";
+
+/// How this process sees a version's directory.
+#[derive(Debug)]
+pub(crate) enum Sight {
+    /// It is an ordinary directory, and whole.
+    Plain,
+    Gated(Watch),
+    /// Late files fail to open, for this reason.
+    Ungated(String),
+    /// A gate is in the way that cannot serve us.
+    Barred(String),
+}
+
+#[derive(Debug)]
+pub(crate) struct Watch {
+    sign_of_life: File,
+    /// The mount's.
+    device: (u32, u32),
+    is_lost: OnceLock<bool>,
+}
+
+impl Sight {
+    pub fn of(path: &Path, showing: &Showing) -> Result<Self, Error> {
+        let sight = Self::look(path, showing);
+        match sight.why_no_gate() {
+            Some(cause) if showing.spread => Err(Error::NoGate(cause.into())),
+            _ => Ok(sight),
+        }
+    }
+
+    fn look(path: &Path, showing: &Showing) -> Self {
+        let fifo = match (&showing.gate, &showing.no_gate) {
+            (Some(fifo), _) => fifo,
+            (None, Some(cause)) => return Self::Ungated(cause.clone()),
+            (None, None) if fs::read_link(path).is_ok_and(|it| it.ends_with("early")) => {
+                return Self::Ungated("the agent is older than 0.3.0, and has no gate".into());
+            }
+            (None, None) => return Self::Plain,
+        };
+        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        let sign_of_life = match rustix::fs::open(fifo, flags, Mode::empty()) {
+            Ok(opened) => File::from(opened),
+            Err(cause) => return Self::Barred(format!("cannot watch the gate: {cause}")),
+        };
+        let path = path.to_owned();
+        let found = chainload_watchdog::within(PATIENCE, move || {
+            let mut text = [0; 512];
+            let verdict = getxattr(&path, VERDICT_ATTRIBUTE, &mut text);
+            (verdict.map(|len| String::from_utf8_lossy(&text[..len]).into_owned()), device_of_folder(&path))
+        });
+        let is_bypassed = sign_of_life.metadata().is_ok_and(|it| it.mode() & BYPASSED != 0);
+        match found {
+            _ if is_bypassed && !showing.spread => Self::Plain,
+            Some((Ok(verdict), Some(device))) if verdict == GATED => {
+                Self::Gated(Watch { sign_of_life, device, is_lost: OnceLock::new() })
+            }
+            Some((Ok(cause), _)) if cause != GATED => Self::Barred(cause),
+            Some((Err(Errno::NODATA | Errno::NOTSUP | Errno::NOENT), _)) => Self::Ungated(UNSEEN.into()),
+            Some((Err(cause), _)) => Self::Barred(format!("the gate has failed: {cause}")),
+            _ => Self::Barred("the gate does not answer".into()),
+        }
+    }
+
+    pub fn why_no_gate(&self) -> Option<&str> {
+        match self {
+            Self::Plain | Self::Gated(_) => None,
+            Self::Ungated(cause) | Self::Barred(cause) => Some(cause),
+        }
+    }
+}
+
+impl Watch {
+    /// Once paths lead past the gate, its death matters only to one who has stayed inside it.
+    pub fn is_lost(&self) -> bool {
+        let judge = || {
+            let mode = self.sign_of_life.metadata().map_or(0, |it| it.mode());
+            mode & BYPASSED == 0 || mode & UNUSED == 0 && is_inside(self.device, Path::new("/proc/self"))
+        };
+        matches!((&self.sign_of_life).read(&mut [0]), Ok(0)) && *self.is_lost.get_or_init(judge)
+    }
+}
+
+/// Whether a file of a leased version opens at once, with a gate or without.
+pub(crate) fn has_arrived(path: &Path) -> bool {
+    // In this order, since a gate may go in between, and then only if the file is there or no longer seems to be.
+    matches!(getxattr(path, LATE_ATTRIBUTE, &mut [0u8; 8]), Err(Errno::NODATA | Errno::NOTSUP))
+        && path.is_file()
+}
+
+/// Looks at a version's directory. If that is a gate's, which may have been stopped, it gives up after a while.
+pub(crate) fn look_at(path: &Path, look: impl FnOnce(&Path) -> bool + Send + 'static) -> bool {
+    if !fs::read_link(path).is_ok_and(|target| target.iter().any(|name| name == GATES)) {
+        return look(path);
+    }
+    let path = path.to_owned();
+    chainload_watchdog::within(PATIENCE, move || look(&path)).unwrap_or(false)
+}
+
+/// Whether a process, or one that it has started, works in a folder of this device or has one open.
+fn is_inside(device: (u32, u32), process: &Path) -> bool {
+    let entries = |name| fs::read_dir(process.join(name)).into_iter().flatten().flatten().map(|it| it.path());
+    let children = |thread: PathBuf| fs::read_to_string(thread.join("children")).unwrap_or_default();
+    entries("fd").chain([process.join("cwd")]).any(|it| device_of_folder(&it) == Some(device))
+        || String::from_iter(entries("task").map(children))
+            .split_whitespace()
+            .any(|child| is_inside(device, &Path::new("/proc").join(child)))
+}
+
+/// From what the kernel remembers, so no file system is asked.
+fn device_of_folder(path: &Path) -> Option<(u32, u32)> {
+    let found = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok()?;
+    FileType::from_raw_mode(found.stx_mode.into())
+        .is_dir()
+        .then_some((found.stx_dev_major, found.stx_dev_minor))
+}

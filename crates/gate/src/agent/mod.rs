@@ -1,0 +1,120 @@
+//! The agent's way to gates: its own children if it may mount, or else those of `chainload gate`.
+
+mod hold;
+
+use std::{
+    fs::File,
+    io::{self, IoSlice},
+    mem::MaybeUninit,
+    os::{fd::BorrowedFd, unix::net::UnixStream},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+pub use hold::Hold;
+use rustix::{
+    cmsg_space,
+    net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg},
+    thread::{CapabilitySet, capabilities},
+};
+
+use crate::{
+    Place, Plan,
+    mount::Keepers,
+    order::{self, MAKE_IMMUTABLE, MAKE_MUTABLE, ORDER_FOLLOWS, Order},
+    service,
+};
+
+#[derive(Clone, Debug, Default)]
+pub struct Gate {
+    starter: Starter,
+    only_binds: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+enum Starter {
+    #[default]
+    Off,
+    Unable(&'static str),
+    Own(Arc<Keepers>),
+    Service(PathBuf),
+}
+
+impl Gate {
+    /// Starts gates as children of this program, whose `main` must call [`crate::serve_if_started_as_a_gate`].
+    pub fn own() -> Self {
+        let starter = if !capabilities(None).is_ok_and(|it| it.effective.contains(CapabilitySet::SYS_ADMIN)) {
+            Starter::Unable("the agent may not mount; run `chainload gate`, and give the agent --gate-socket")
+        } else if File::options().read(true).write(true).open("/dev/fuse").is_err() {
+            Starter::Unable("the agent cannot open /dev/fuse")
+        } else {
+            Starter::Own(Arc::default())
+        };
+        Self { starter, only_binds: false }
+    }
+
+    /// Asks the `chainload gate` at `socket`, which need not be up yet.
+    pub fn at(socket: PathBuf) -> Self {
+        Self { starter: Starter::Service(socket), only_binds: false }
+    }
+
+    /// Does without all that came with Linux 6.9.
+    pub fn with_only_binds(self) -> Self {
+        Self { only_binds: true, ..self }
+    }
+
+    pub fn is_available(&self) -> bool {
+        matches!(self.starter, Starter::Own(_) | Starter::Service(_))
+    }
+
+    /// Blocks until the plan's mount point, which must exist, shows it. Take a [`Hold`] at once, or the gate will end.
+    pub fn show(&self, plan: Plan) -> io::Result<()> {
+        self.order(&Order::Show { plan, only_binds: self.only_binds })
+    }
+
+    /// Blocks. Unmounts whatever is on the place's mount point.
+    pub fn clear(&self, place: Place) -> io::Result<()> {
+        self.order(&Order::Clear(place))
+    }
+
+    /// Blocks. Sets or clears the immutable flag of one of the agent's files or folders, with the privileges of
+    /// `chainload gate` if there is one.
+    pub fn set_immutable(&self, file: BorrowedFd, is_on: bool) -> io::Result<()> {
+        let Starter::Service(socket) = &self.starter else { return service::set_immutable(file, is_on) };
+        order::await_answer(&call(socket, if is_on { MAKE_IMMUTABLE } else { MAKE_MUTABLE }, &[file])?)
+    }
+
+    /// Forgets the children that have ended. Call it now and then.
+    pub fn reap(&self) {
+        if let Starter::Own(keepers) = &self.starter {
+            keepers.reap();
+        }
+    }
+
+    fn order(&self, order: &Order) -> io::Result<()> {
+        let line = match &self.starter {
+            Starter::Off => return Err(io::Error::other("the agent has --gate off")),
+            Starter::Unable(cause) => return Err(io::Error::other(*cause)),
+            Starter::Service(socket) => call(socket, ORDER_FOLLOWS, &[])?,
+            Starter::Own(keepers) => {
+                let (ours, theirs) = UnixStream::pair()?;
+                keepers.start(theirs).map(|()| ours)?
+            }
+        };
+        // A gate that has refused us has hung up, and its answer says more than our failure to write.
+        _ = order::send(&line, order);
+        order::await_answer(&line)
+    }
+}
+
+fn call(socket: &Path, kind: u8, files: &[BorrowedFd]) -> io::Result<UnixStream> {
+    let explain = |cause| io::Error::other(format!("no `chainload gate` answers at {socket:?}: {cause}"));
+    let line = UnixStream::connect(socket).map_err(explain)?;
+    let mut space = [MaybeUninit::uninit(); cmsg_space!(ScmRights(1))];
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    if !files.is_empty() {
+        control.push(SendAncillaryMessage::ScmRights(files));
+    }
+    sendmsg(&line, &[IoSlice::new(&[kind])], &mut control, SendFlags::NOSIGNAL)?;
+    Ok(line)
+}

@@ -1,0 +1,19 @@
+//! The gate: a read-only FUSE mount in which a version looks whole to any program, while its files are still
+//! arriving or lie in two tiers.
+//!
+//! `stat` and `readdir` answer from a [`Plan`]. `open` waits until the tier has the verified file, and the kernel
+//! then reads and maps that file itself, so no byte passes through the gate. The tier alone says what has arrived,
+//! which is why a gate needs no agent to go on.
+//!
+//! `agent/` is what the agent calls. `mount/` runs in the two processes that each mount has. `service` starts those
+//! for an agent that has no privileges.
+
+mod agent;
+mod mount;
+mod order;
+mod service;
+
+pub use agent::{Gate, Hold};
+pub use mount::serve_if_started_as_a_gate;
+pub use order::{MODEL, Place, Plan, PlannedFile};
+pub use service::serve;

@@ -1,0 +1,181 @@
+//! All that a gate touches in the tiers. It follows no link beneath a root, and takes only what the agent's user owns,
+//! so an agent cannot have it mount anywhere else.
+
+use std::{
+    fs::{File, Metadata, Permissions},
+    io::{self, ErrorKind},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{MetadataExt, PermissionsExt},
+    },
+    path::{Path, PathBuf},
+};
+
+use chainload_paths::gate::GATES;
+use rustix::{
+    fs::{AtFlags, FileType, Mode, OFlags, mknodat, openat, unlinkat},
+    io::Errno,
+    mount::{MountFlags, UnmountFlags, mount, unmount},
+};
+
+use crate::{
+    MODEL, Place, Plan,
+    order::{ALIVE, BELL, KEPT},
+};
+
+pub(super) const FILE_SYSTEM: &str = "fuse.chainload";
+
+/// The copy of a version that a gate shows.
+pub(super) struct TierCopy {
+    pub plan: Plan,
+    pub point: MountPoint,
+    pub group: u32,
+    pub home: File,
+    other: Option<File>,
+    alive: File,
+    pub bell: File,
+    pub kept: File,
+}
+
+/// It holds nothing inside the mount open, which would keep the mount from ever ending.
+pub(super) struct MountPoint {
+    gates: File,
+    name: String,
+    pub user: u32,
+}
+
+impl TierCopy {
+    pub fn open(plan: Plan, user: u32, group: u32) -> io::Result<Self> {
+        if !plan.files.iter().all(|file| file.path.split('/').all(is_a_name)) {
+            return Err(ErrorKind::InvalidFilename.into());
+        }
+        let point = MountPoint::open(&plan.place, user)?;
+        let folder = |root: &Path| owned(beneath(&open_root(root, user)?, &plan.place.name)?, user);
+        let (home, other) = (folder(&plan.place.root)?, plan.other_root.as_deref().map(folder).transpose()?);
+        // Made anew, so that whoever watches an earlier gate does not take this one for it.
+        let make = |name, kind, mode| -> io::Result<File> {
+            _ = unlinkat(&home, name, AtFlags::empty());
+            mknodat(&home, name, kind, Mode::RUSR | Mode::WUSR, 0)?;
+            let flags = OFlags::RDWR | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            let file = File::from(openat(&home, name, flags, Mode::empty())?);
+            file.set_permissions(Permissions::from_mode(mode)).map(|()| file)
+        };
+        let alive = make(ALIVE, FileType::Fifo, 0o444)?;
+        let (kept, bell) = (make(KEPT, FileType::RegularFile, 0o600)?, make(BELL, FileType::Fifo, 0o600)?);
+        Ok(Self { plan, point, group, home, other, alive, bell, kept })
+    }
+
+    /// A handle that only names the file, if it has arrived. The agent puts nothing but whole, verified files there.
+    pub fn find(&self, file: usize) -> Option<(File, Metadata)> {
+        let planned = self.plan.files.get(file)?;
+        let folder = if planned.is_in_other_root { self.other.as_ref()? } else { &self.home };
+        let handle = beneath(folder, &format!("{MODEL}/{}", planned.path)).ok()?;
+        let found = handle.metadata().ok()?;
+        (found.is_file() && found.len() == planned.size).then_some((handle, found))
+    }
+
+    /// Whether the copy's own directory is the whole version.
+    pub fn needs_no_gate(&self) -> bool {
+        self.other.is_none() && (0..self.plan.files.len()).rev().all(|file| self.find(file).is_some())
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.home.metadata().is_ok_and(|it| it.nlink() == 0)
+    }
+
+    /// Tells readers, through bits in the mode of their FIFO.
+    pub fn declare(&self, bits: u32) {
+        _ = self.alive.set_permissions(Permissions::from_mode(0o444 | bits));
+    }
+
+    pub fn has_declared(&self, bits: u32) -> bool {
+        self.alive.metadata().is_ok_and(|it| it.mode() & bits != 0)
+    }
+
+    /// Without it the mount point is no longer ours, and may have another gate on it.
+    pub fn has_bell(&self) -> bool {
+        self.bell.metadata().is_ok_and(|it| it.nlink() > 0)
+    }
+
+    pub fn remove_bell(&self) {
+        [KEPT, BELL].into_iter().for_each(|name| _ = unlinkat(&self.home, name, AtFlags::empty()));
+    }
+}
+
+impl MountPoint {
+    pub fn open(place: &Place, user: u32) -> io::Result<Self> {
+        if !is_a_name(&place.name) {
+            return Err(ErrorKind::InvalidFilename.into());
+        }
+        let gates = owned(beneath(&open_root(&place.root, user)?, GATES)?, user)?;
+        Ok(Self { gates, name: place.name.clone(), user })
+    }
+
+    pub fn mount(&self, device: &File, group: u32) -> io::Result<()> {
+        let (point, user) = (owned(beneath(&self.gates, &self.name)?, self.user)?, self.user);
+        let options =
+            format!("fd={},rootmode=40000,user_id={user},group_id={group},allow_other", device.as_raw_fd());
+        let flags = MountFlags::RDONLY | MountFlags::NOSUID | MountFlags::NODEV;
+        mount(&self.name, path_of(&point), FILE_SYSTEM, flags, &*std::ffi::CString::new(options)?)
+            .map_err(|cause| io::Error::other(format!("cannot mount the gate: {cause}")))
+    }
+
+    /// Paths lead past the gate from now on. Whoever is inside it stays there.
+    pub fn unmount(&self) -> io::Result<()> {
+        detach(&self.gates, &self.name)
+    }
+
+    /// What a reader finds at this path in the mount.
+    pub fn enter(&self, path: &str) -> io::Result<File> {
+        beneath(&self.gates, &format!("{}/{path}", self.name))
+    }
+
+    /// For when the copy has gone. So perhaps has the agent, which would do this.
+    pub fn remove(&self) {
+        _ = self.unmount();
+        _ = beneath(&self.gates, &self.name).map(|point| unlinkat(point, MODEL, AtFlags::empty()));
+        _ = unlinkat(&self.gates, &self.name, AtFlags::REMOVEDIR);
+        _ = unlinkat(&self.gates, format!("../{GATES}"), AtFlags::REMOVEDIR);
+    }
+}
+
+/// Unmounts all that is mounted on a name.
+pub(super) fn detach(folder: &File, name: &str) -> io::Result<()> {
+    loop {
+        match unmount(path_of(folder).join(name), UnmountFlags::DETACH | UnmountFlags::NOFOLLOW) {
+            Ok(()) => {}
+            Err(Errno::INVAL | Errno::NOENT) => return Ok(()),
+            Err(cause) => return Err(io::Error::other(format!("the gate cannot change mounts: {cause}"))),
+        }
+    }
+}
+
+pub(super) fn path_of(handle: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", handle.as_raw_fd()).into()
+}
+
+fn open_root(root: &Path, user: u32) -> io::Result<File> {
+    if !root.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"chainload-")) {
+        return Err(io::Error::other(format!("{root:?} is not a tier")));
+    }
+    let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    owned(rustix::fs::open(root, flags, Mode::empty())?.into(), user)
+}
+
+pub(super) fn beneath(folder: &File, path: &str) -> io::Result<File> {
+    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    path.split('/')
+        .try_fold(folder.try_clone()?, |at, name| Ok(openat(at, name, flags, Mode::empty())?.into()))
+}
+
+pub(super) fn owned(handle: File, user: u32) -> io::Result<File> {
+    let found = handle.metadata()?;
+    match found.uid() == user && !found.is_symlink() {
+        true => Ok(handle),
+        false => Err(io::Error::other("a folder on the way to the gate is not the agent's own")),
+    }
+}
+
+fn is_a_name(name: &str) -> bool {
+    !["", ".", ".."].contains(&name) && !name.contains('/')
+}

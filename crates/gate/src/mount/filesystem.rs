@@ -1,0 +1,153 @@
+//! The answers to the kernel. None of them waits: a late `open` is put aside, and answered by another thread.
+
+use std::{
+    ffi::OsStr,
+    io,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use chainload_paths::gate::{LATE_ATTRIBUTE, VERDICT_ATTRIBUTE};
+use fuser::{
+    Errno, FileAttr, FileHandle, FileType, Generation, INodeNo, InitFlags, KernelConfig, LockOwner,
+    OpenFlags, ReplyAttr, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyXattr, Request, RequestId,
+};
+
+use super::{
+    backings::life_of,
+    server::Server,
+    tree::{Node, Tree},
+    waiting::Open,
+};
+
+/// A version never changes, so the kernel may keep what it is told.
+const FOR_EVER: Duration = Duration::from_secs(1 << 30);
+/// The start of 2000, which is the time of the tier's finished files too.
+const STAMP: Duration = Duration::from_secs(946_684_800);
+
+/// An inode's number is its node's in the tree, with the file's life above that.
+pub(super) struct Filesystem {
+    server: Arc<Server>,
+    tree: Tree,
+}
+
+impl Filesystem {
+    pub fn new(server: Arc<Server>) -> Self {
+        Self { tree: Tree::new(server.gate.copy.plan.files.iter().map(|file| &*file.path)), server }
+    }
+
+    /// The file's place in the plan, and its life.
+    fn file(&self, inode: INodeNo) -> Option<(usize, u32)> {
+        let Node::File(file) = self.tree.get(inode.0 as u32)? else { return None };
+        Some((*file, (inode.0 >> 32) as u32))
+    }
+
+    fn describe(&self, number: u32) -> Option<FileAttr> {
+        let (gate, time) = (&self.server.gate, SystemTime::UNIX_EPOCH + STAMP);
+        let (kind, perm, size, life) = match *self.tree.get(number)? {
+            Node::Folder { .. } => (FileType::Directory, 0o555, 0, 0),
+            Node::File(at) => {
+                (FileType::RegularFile, 0o444, gate.copy.plan.files[at].size, life_of(gate, at))
+            }
+        };
+        Some(FileAttr {
+            ino: INodeNo(u64::from(life) << 32 | u64::from(number)),
+            size,
+            // With none, `tar --sparse` would take the file for one hole.
+            blocks: size.div_ceil(512),
+            atime: time,
+            mtime: time,
+            ctime: time,
+            crtime: time,
+            kind,
+            perm,
+            // For a folder, this tells `find` not to guess how many are inside.
+            nlink: 1,
+            uid: gate.copy.point.user,
+            gid: gate.copy.group,
+            rdev: 0,
+            blksize: 4096,
+            flags: 0,
+        })
+    }
+}
+
+impl fuser::Filesystem for Filesystem {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        let wanted = InitFlags::FUSE_PASSTHROUGH | InitFlags::FUSE_HAS_RESEND;
+        if !self.server.gate.only_binds && config.capabilities().contains(InitFlags::FUSE_HAS_RESEND) {
+            self.server.kernel_resends.call_once(|| {});
+            _ = config.add_capabilities(wanted & config.capabilities());
+            _ = config.set_max_stack_depth(1);
+        }
+        Ok(())
+    }
+
+    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        match name.to_str().and_then(|name| self.describe(self.tree.look_up(parent.0 as u32, name)?)) {
+            Some(found) => reply.entry(&FOR_EVER, &found, Generation(0)),
+            None => reply.error(Errno::ENOENT),
+        }
+    }
+
+    fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        match self.describe(ino.0 as u32) {
+            Some(found) => reply.attr(&FOR_EVER, &FileAttr { ino, ..found }),
+            None => reply.error(Errno::ENOENT),
+        }
+    }
+
+    fn readdir(&self, _: &Request, inode: INodeNo, _: FileHandle, offset: u64, mut reply: ReplyDirectory) {
+        let Some(Node::Folder { parent, entries }) = self.tree.get(inode.0 as u32) else {
+            return reply.error(Errno::ENOTDIR);
+        };
+        let dots = [(".".to_owned(), inode.0 as u32), ("..".to_owned(), *parent)];
+        for (at, (name, number)) in dots.iter().chain(entries).enumerate().skip(offset as usize) {
+            let found = self.describe(*number).expect("an entry is in the tree");
+            if reply.add(found.ino, at as u64 + 1, found.kind, name) {
+                break;
+            }
+        }
+        reply.ok();
+    }
+
+    fn open(&self, request: &Request, inode: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        let Some((file, life)) = self.file(inode) else { return reply.error(Errno::EISDIR) };
+        self.server.handle_open(Open { file, life, reply, id: request.request_id(), thread: request.pid() });
+    }
+
+    fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), Errno> {
+        self.server.handle_signal(id);
+        Ok(())
+    }
+
+    fn release(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        _: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        // First, or a successor might be told again, and count it against another backing.
+        reply.ok();
+        if let Some((file, life)) = self.file(inode) {
+            self.server.backings.release(&self.server.gate, file, life);
+        }
+    }
+
+    fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        let value = match self.file(inode) {
+            None if name == VERDICT_ATTRIBUTE => self.server.verdict(request.pid()),
+            Some((file, _)) if name == LATE_ATTRIBUTE && self.server.gate.copy.find(file).is_none() => "1",
+            _ => return reply.error(Errno::ENODATA),
+        };
+        match room as usize {
+            0 => reply.size(value.len() as u32),
+            room if room < value.len() => reply.error(Errno::ERANGE),
+            _ => reply.data(value.as_bytes()),
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The process that mounts a gate, and then only waits to replace its server.
+
+#![expect(unsafe_code, reason = "the standard library can neither fork nor close what it does not own")]
+
+use std::{
+    fs::{self, File},
+    io,
+    os::{fd::AsFd, unix::net::UnixStream},
+    process, thread,
+    time::{Duration, Instant},
+};
+
+use nix::{
+    sys::{
+        signal::SigSet,
+        wait::{WaitStatus, waitpid},
+    },
+    unistd::{ForkResult, fork, setfsgid, setfsuid},
+};
+
+use super::{
+    IsLeased, NAME,
+    copy::{MountPoint, TierCopy},
+    notes::{Note, Notes},
+    peer_of,
+    server::{self, Inheritance},
+};
+use crate::order::{self, Order};
+
+/// A server that keeps dying sooner than this is given up, after [`MOST_SHORT_LIVES`] in a row.
+const SHORT_LIFE: Duration = Duration::from_millis(100);
+const MOST_SHORT_LIVES: u32 = 50;
+/// Once no server is to come, calls go on waiting for this long, so that `run` can end its command before any fails.
+const WARNING: Duration = Duration::from_secs(2);
+
+pub(super) fn run(is_leased: IsLeased) {
+    leave_the_parent();
+    let Ok(line) = io::stdin().as_fd().try_clone_to_owned().map(UnixStream::from) else { return };
+    match obey(&line, is_leased) {
+        Ok(Some(gate)) => keep(gate, &line),
+        outcome => order::answer(&line, &outcome),
+    }
+}
+
+fn leave_the_parent() {
+    _ = rustix::process::setsid();
+    _ = rustix::thread::set_name(NAME);
+    _ = SigSet::all().thread_unblock();
+    let open = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    let open = Vec::from_iter(open.filter_map(|it| it.file_name().to_str()?.parse::<i32>().ok()));
+    // SAFETY: nothing here owns one. They are the agent's caller's, such as a lock that the next agent needs.
+    open.into_iter().filter(|&it| it > 2).for_each(|it| _ = unsafe { libc::close(it) });
+}
+
+fn obey(line: &UnixStream, is_leased: IsLeased) -> io::Result<Option<Inheritance>> {
+    let (order, (user, group)) = (order::receive(line)?, peer_of(line)?);
+    let device = File::options().read(true).write(true).open("/dev/fuse");
+    let device = device.map_err(|cause| io::Error::other(format!("cannot open /dev/fuse: {cause}")))?;
+    // From here on, no path that the agent names leads to more than the agent could reach by itself.
+    setfsgid(group.into());
+    setfsuid(user.into());
+    if setfsuid(user.into()).as_raw() != user || setfsgid(group.into()).as_raw() != group {
+        return Err(io::Error::other("the gate lacks CAP_SETUID or CAP_SETGID"));
+    }
+    match order {
+        Order::Clear(place) => MountPoint::open(&place, user)?.unmount().map(|()| None),
+        Order::Show { plan, only_binds } => {
+            let (copy, notes) = (TierCopy::open(plan, user, group)?, Notes::new()?);
+            let mounted = copy.point.unmount().and_then(|()| copy.point.mount(&device, group));
+            mounted.inspect_err(|_| copy.remove_bell())?;
+            Ok(Some(Inheritance { device, copy, notes, only_binds, is_leased }))
+        }
+    }
+}
+
+fn keep(gate: Inheritance, line: &UnixStream) {
+    let mut short_lives = 0;
+    while short_lives < MOST_SHORT_LIVES {
+        let born = Instant::now();
+        // SAFETY: this process has one thread.
+        match unsafe { fork() } {
+            Ok(ForkResult::Child) => process::exit(server::run(gate, line).is_err().into()),
+            Ok(ForkResult::Parent { child }) => {
+                if matches!(waitpid(child, None), Ok(WaitStatus::Exited(_, 0))) {
+                    return;
+                }
+            }
+            Err(_) => thread::sleep(SHORT_LIFE / 2),
+        }
+        if !gate.notes.has(Note::KernelResends) {
+            break;
+        }
+        short_lives = if born.elapsed() < SHORT_LIFE { short_lives + 1 } else { 0 };
+    }
+    drop(gate.copy);
+    _ = line.shutdown(std::net::Shutdown::Both);
+    thread::sleep(WARNING);
+}

@@ -1,0 +1,67 @@
+//! One gate. Its *keeper* mounts it and holds `/dev/fuse`, and its *server* answers the kernel.
+//!
+//! To `test -f`, every error means that a file is absent, so a reader must never get one. While either process
+//! lives, calls wait instead of failing. The keeper replaces a server that dies, and the kernel repeats to the new
+//! one what the old had not answered. If both die, readers see it on a FIFO.
+
+mod backings;
+mod binds;
+mod copy;
+mod filesystem;
+mod keeper;
+mod notes;
+mod reader;
+mod server;
+mod tree;
+mod waiting;
+
+use std::{
+    env, io,
+    os::{
+        fd::OwnedFd,
+        unix::{net::UnixStream, process::CommandExt},
+    },
+    path::Path,
+    process::{Child, Command, Stdio},
+};
+
+use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
+use parking_lot::Mutex;
+
+/// What `ps` shows. It is not the agent's name, since whoever kills agents means to spare their readers.
+const NAME: &std::ffi::CStr = c"model-gate";
+const ROLE_VARIABLE: &str = "_CHAINLOAD_GATE";
+
+/// Whether a reader leases the copy in a folder.
+type IsLeased = fn(&Path) -> bool;
+
+/// If this process was started as a gate, does that work and returns true. It must have no other thread yet.
+/// With no agent to ask, a gate stays for as long as `is_leased` says so of its copy's folder.
+pub fn serve_if_started_as_a_gate(is_leased: IsLeased) -> bool {
+    env::var_os(ROLE_VARIABLE).inspect(|_| keeper::run(is_leased)).is_some()
+}
+
+/// The keepers that this process has started.
+#[derive(Debug, Default)]
+pub(crate) struct Keepers(Mutex<Vec<Child>>);
+
+impl Keepers {
+    /// The new one reads its order from `line`.
+    pub fn start(&self, line: UnixStream) -> io::Result<()> {
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0(&*NAME.to_string_lossy()).env(ROLE_VARIABLE, "1").current_dir("/");
+        let keeper =
+            command.stdin(OwnedFd::from(line)).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+        self.0.lock().push(keeper);
+        Ok(())
+    }
+
+    pub fn reap(&self) {
+        self.0.lock().retain_mut(|keeper| matches!(keeper.try_wait(), Ok(None)));
+    }
+}
+
+/// The user and the group at the other end.
+pub(crate) fn peer_of(line: &UnixStream) -> io::Result<(u32, u32)> {
+    Ok(getsockopt(line, PeerCredentials).map(|peer| (peer.uid(), peer.gid()))?)
+}

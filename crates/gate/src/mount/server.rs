@@ -1,0 +1,231 @@
+//! The process that serves a gate. One thread answers the kernel. Another follows the tier: it ends waits, and takes
+//! the gate away once that is not needed.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    io::{self, Read, Write},
+    os::{
+        fd::{AsFd, AsRawFd},
+        unix::{
+            fs::MetadataExt,
+            net::{UnixDatagram, UnixStream},
+        },
+    },
+    process,
+    sync::{Arc, Once},
+    thread,
+    time::{Duration, Instant},
+};
+
+use chainload_paths::gate::{BYPASSED, GATED, UNUSED};
+use fuser::{Config, InitFlags, RequestId, Session, SessionACL};
+use rustix::event::{PollFd, PollFlags, poll};
+
+use super::{
+    IsLeased,
+    backings::{self, Backings},
+    binds,
+    copy::{TierCopy, path_of},
+    filesystem::Filesystem,
+    notes::{Note, Notes},
+    reader::sees_new_mounts,
+    waiting::{Open, Waiting},
+};
+use crate::order::{self, ANY_FILE};
+
+/// The bell tells of most things. This is for the end of a lease or of the agent, and for a deleted tier.
+const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
+/// While a reader waits for something that no bell will tell of.
+const BETWEEN_QUICK_LOOKS: Duration = Duration::from_millis(20);
+/// A new gate gives its agent this long to take hold of it.
+const FOR_THE_AGENT: Duration = Duration::from_secs(2);
+
+/// What each of a gate's servers gets from the keeper.
+pub(super) struct Inheritance {
+    pub device: File,
+    pub copy: TierCopy,
+    pub notes: Notes,
+    pub only_binds: bool,
+    pub is_leased: IsLeased,
+}
+
+pub(super) struct Server {
+    pub gate: Inheritance,
+    pub backings: Backings,
+    pub kernel_resends: Once,
+    waiting: Waiting,
+}
+
+/// Returns once nothing is left of the mount. The first server tells `line` whether the gate is up.
+pub(super) fn run(gate: Inheritance, line: &UnixStream) -> io::Result<()> {
+    let (backings, waiting) = Default::default();
+    let server = Arc::new(Server { gate, backings, waiting, kernel_resends: Once::new() });
+    let is_first = !server.gate.notes.has(Note::KernelResends);
+    let session = if is_first { begin(&server) } else { resume(&server) }.and_then(|session| {
+        let server = server.clone();
+        thread::Builder::new().spawn(move || server.follow_the_tier()).map(|_| session)
+    });
+    if is_first {
+        if session.is_err() {
+            server.step_aside();
+        }
+        order::answer(line, &session);
+    }
+    session?.run()?;
+    let copy = &server.gate.copy;
+    // Otherwise somebody else has unmounted it, and its readers have lost it.
+    if copy.has_declared(BYPASSED) {
+        copy.declare(BYPASSED | UNUSED);
+        if copy.has_bell() {
+            copy.remove_bell();
+        }
+    }
+    if copy.is_deleted() {
+        copy.point.remove();
+    }
+    Ok(())
+}
+
+fn begin(server: &Arc<Server>) -> io::Result<Session<Filesystem>> {
+    let (gate, filesystem) = (&server.gate, Filesystem::new(server.clone()));
+    let session =
+        Session::from_fd(filesystem, gate.device.try_clone()?.into(), SessionACL::All, Config::default())?;
+    gate.notes.set(Note::Passthrough, backings::are_allowed(gate).into())?;
+    if server.binds() && gate.copy.plan.files.len() > binds::MOST_FILES {
+        let most = binds::MOST_FILES;
+        return Err(io::Error::other(format!("a gate for over {most} files needs Linux 6.9's passthrough")));
+    }
+    gate.notes.set(Note::KernelResends, server.kernel_resends.is_completed().into()).map(|()| session)
+}
+
+/// The kernel greets a mount only once, and `fuser` serves none that has not greeted it. So a successor greets itself
+/// over a socket, and then puts the device in the socket's place.
+#[expect(unsafe_code, reason = "the session owns the descriptor that is replaced")]
+fn resume(server: &Arc<Server>) -> io::Result<Session<Filesystem>> {
+    const INIT: u32 = 26;
+    let flags = (InitFlags::FUSE_INIT_EXT | InitFlags::FUSE_PASSTHROUGH | InitFlags::FUSE_HAS_RESEND).bits();
+    // A `fuse_in_header` of ten words, and a `fuse_init_in` of protocol 7.40.
+    let mut words = [0; 26];
+    words[..3].copy_from_slice(&[4 * 26, INIT, 1]);
+    words[10..15].copy_from_slice(&[7, 40, 4096, flags as u32, (flags >> 32) as u32]);
+    let (kernel, ours) = UnixDatagram::pair()?;
+    kernel.send(words.map(u32::to_ne_bytes).as_flattened())?;
+    let session =
+        Session::from_fd(Filesystem::new(server.clone()), ours.into(), SessionACL::All, Config::default())?;
+    // SAFETY: both are open, and the session's number stays open and its own.
+    if unsafe { libc::dup2(server.gate.device.as_raw_fd(), session.as_fd().as_raw_fd()) } < 0 {
+        return Err(io::Error::last_os_error());
+    }
+    session.notifier().resend().map(|()| session)
+}
+
+impl Server {
+    pub fn handle_open(&self, open: Open) {
+        let file = open.file as u32;
+        if let Some(open) = if self.binds() { Some(open) } else { self.backings.answer(&self.gate, open) } {
+            self.waiting.add(open);
+            self.ring(file);
+        }
+    }
+
+    pub fn handle_signal(&self, id: RequestId) {
+        self.waiting.handle_signal(id);
+        self.ring(0);
+    }
+
+    /// Whether a thread may rely on the gate, or why not.
+    pub fn verdict(&self, thread: u32) -> &'static str {
+        let copy = &self.gate.copy;
+        let mounts = |of: &str| {
+            String::from_utf8_lossy(&fs::read(format!("/proc/{of}/mountinfo")).unwrap_or_default())
+                .into_owned()
+        };
+        let may_wait = || (0..copy.plan.files.len()).any(|file| copy.find(file).is_none());
+        if File::open(format!("/proc/{thread}/status")).is_err() && (self.binds() || may_wait()) {
+            "the gate cannot see this process; run the gate in the host's pid namespace"
+        } else if self.binds()
+            && !sees_new_mounts(&mounts(&thread.to_string()), &mounts("self"), &copy.plan.place.name)
+        {
+            "the gate's new mounts do not reach this process; mount the tier with HostToContainer (rslave) propagation"
+        } else {
+            GATED
+        }
+    }
+
+    fn binds(&self) -> bool {
+        !self.gate.notes.has(Note::Passthrough)
+    }
+
+    fn ring(&self, file: u32) {
+        _ = (&self.gate.copy.bell).write(&file.to_ne_bytes());
+    }
+
+    fn follow_the_tier(&self) {
+        let (copy, born) = (&self.gate.copy, Instant::now());
+        let (mut named, mut has_rung) = (BTreeSet::from([ANY_FILE]), false);
+        while !copy.is_deleted() {
+            if self.binds() && copy.has_bell() {
+                let is_named = |&file: &usize| named.contains(&ANY_FILE) || named.contains(&(file as u32));
+                (0..copy.plan.files.len()).filter(is_named).for_each(|file| _ = binds::update(copy, file));
+            }
+            self.waiting.review(|open| match self.binds() {
+                true if copy.has_bell() => binds::answer(copy, open),
+                true => {
+                    open.reply.error(fuser::Errno::ESTALE);
+                    None
+                }
+                false => self.backings.answer(&self.gate, open),
+            });
+            if copy.has_bell() && (has_rung || born.elapsed() > FOR_THE_AGENT) {
+                self.review_need();
+            }
+            named = self.listen();
+            has_rung |= named.contains(&ANY_FILE);
+        }
+        copy.point.remove();
+        process::exit(0);
+    }
+
+    /// Waits for the bell or for the next look, and returns the files that were named.
+    fn listen(&self) -> BTreeSet<u32> {
+        let (mut bell, mut bytes) = (&self.gate.copy.bell, [0; 4096]);
+        let is_awaited = self.waiting.has_signals() || !self.waiting.is_empty() && !self.gate.copy.has_bell();
+        let pause = if is_awaited { BETWEEN_QUICK_LOOKS } else { BETWEEN_LOOKS };
+        _ = poll(&mut [PollFd::new(bell, PollFlags::IN)], pause.try_into().ok().as_ref());
+        let count = bell.read(&mut bytes).unwrap_or(0);
+        bytes[..count].as_chunks().0.iter().copied().map(u32::from_ne_bytes).collect()
+    }
+
+    /// It decides under the lock that an agent's hold begins with, so no agent takes hold of a gate that is ending.
+    fn review_need(&self) {
+        let copy = &self.gate.copy;
+        let is_free = copy.bell.try_lock().is_ok();
+        let is_spare = is_free && copy.needs_no_gate();
+        if is_spare && !self.binds() || is_free && !self.is_in_use() {
+            self.step_aside();
+        } else if self.binds() && is_spare != copy.has_declared(BYPASSED) {
+            let bind_all = || (0..copy.plan.files.len()).try_for_each(|it| binds::update(copy, it).map(drop));
+            let changed = binds::set_covered(copy, false).and_then(|()| bind_all());
+            if changed.and_then(|()| binds::set_covered(copy, is_spare)).is_ok() {
+                copy.declare(if is_spare { BYPASSED } else { 0 });
+            }
+        }
+        _ = copy.bell.unlock();
+    }
+
+    fn is_in_use(&self) -> bool {
+        let TierCopy { kept, home, .. } = &self.gate.copy;
+        let has_agent = kept.try_lock().is_err() || kept.unlock().is_err();
+        let Ok(found) = kept.metadata() else { return true };
+        found.nlink() > 0 && (has_agent || found.len() > 0 || (self.gate.is_leased)(&path_of(home).join(".")))
+    }
+
+    fn step_aside(&self) {
+        let copy = &self.gate.copy;
+        copy.declare(BYPASSED);
+        if copy.point.unmount().is_ok() {
+            copy.remove_bell();
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! What an agent asks of a gate, and the files through which the two stay in touch afterwards.
+//!
+//! An order is one line of JSON on a Unix stream, and so is its answer. To `chainload gate`, a byte goes first that
+//! says what follows.
+
+use std::{
+    io::{self, BufRead, BufReader, Read, Write},
+    os::unix::net::UnixStream,
+    path::PathBuf,
+    time::Duration,
+};
+
+use chainload_paths::gate::GATES;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// In a copy's folder, and in its mount, the directory with the version's files.
+pub const MODEL: &str = "model";
+/// A FIFO in the copy's folder, which the gate's processes keep open, so that readers see when the last has died.
+pub(crate) const ALIVE: &str = "gate-alive";
+/// A FIFO on which the agent names each file that has come or gone. It keeps it locked while any may be late.
+pub(crate) const BELL: &str = "gate-bell";
+/// The agent locks this while the copy is in use, and deletes it once that is over. A length says that it is pinned.
+pub(crate) const KEPT: &str = "gate-kept";
+/// On the bell, in place of a file's number.
+pub(crate) const ANY_FILE: u32 = u32::MAX;
+
+pub(crate) const ORDER_FOLLOWS: u8 = b'o';
+/// These two come with a descriptor.
+pub(crate) const MAKE_IMMUTABLE: u8 = b'i';
+pub(crate) const MAKE_MUTABLE: u8 = b'm';
+
+/// A gate answers in milliseconds, unless the machine is starved.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
+/// More than the paths of the largest manifest take.
+const MOST_LINE_BYTES: u64 = 1 << 30;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Order {
+    Show {
+        plan: Plan,
+        only_binds: bool,
+    },
+    /// Unmount what a dead gate has left.
+    Clear(Place),
+}
+
+/// A copy of a version, whose folder is `root/name`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Place {
+    pub root: PathBuf,
+    pub name: String,
+}
+
+/// What a gate shows. That need not be all the files of a version.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Plan {
+    pub place: Place,
+    /// The root of the other tier, if the copy has a folder of the same name there.
+    pub other_root: Option<PathBuf>,
+    pub files: Vec<PlannedFile>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PlannedFile {
+    /// Beneath [`MODEL`]. It has arrived once a plain file of its size is there.
+    pub path: String,
+    pub size: u64,
+    pub is_in_other_root: bool,
+}
+
+impl Place {
+    pub fn mount_point(&self) -> PathBuf {
+        self.root.join(GATES).join(&self.name)
+    }
+
+    /// The FIFO that readers watch.
+    pub fn sign_of_life(&self) -> PathBuf {
+        self.file(ALIVE)
+    }
+
+    pub(crate) fn file(&self, name: &str) -> PathBuf {
+        self.root.join(&self.name).join(name)
+    }
+}
+
+pub(crate) fn send(mut line: &UnixStream, message: &impl Serialize) -> io::Result<()> {
+    line.set_write_timeout(Some(PATIENCE))?;
+    line.write_all((serde_json::to_string(message)? + "\n").as_bytes())
+}
+
+pub(crate) fn receive<T: DeserializeOwned>(line: &UnixStream) -> io::Result<T> {
+    let mut text = String::new();
+    line.set_read_timeout(Some(PATIENCE))?;
+    match BufReader::new(line.take(MOST_LINE_BYTES)).read_line(&mut text) {
+        Ok(1..) => Ok(serde_json::from_str(&text)?),
+        Ok(0) | Err(_) => Err(io::Error::other("the gate gave no answer")),
+    }
+}
+
+pub(crate) fn answer<T>(line: &UnixStream, outcome: &io::Result<T>) {
+    // An agent that has gone needs none.
+    _ = send(line, &outcome.as_ref().map(drop).map_err(ToString::to_string));
+}
+
+pub(crate) fn await_answer(line: &UnixStream) -> io::Result<()> {
+    receive::<Result<(), String>>(line)?.map_err(io::Error::other)
+}
