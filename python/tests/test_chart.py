@@ -46,7 +46,8 @@ MOST = {
 def render(values):
     with helm.Chart.load(str(CHART)) as chart:
         texts = chart.render(values, name="chainload", namespace="chainload").values()
-    return {it["kind"]: it for text in texts for it in yaml.safe_load_all(text) if it}
+    resources = [it for text in texts for it in yaml.safe_load_all(text) if it]
+    return {"gate" if it["metadata"]["name"].endswith("-gate") else it["kind"]: it for it in resources}
 
 
 def pod(workload):
@@ -169,6 +170,24 @@ def test_peers_are_remembered_on_the_hosts_disk_with_the_disk_tier_off():
     [disk] = (it["mountPath"] for it in agent["volumeMounts"] if it["name"] == "disk")
     assert f"--state-dir={disk}/state" in agent["args"]
     assert any(it["name"] == "disk" and "hostPath" in it for it in agents["volumes"])
+
+
+def test_the_gate_starts_as_rendered_where_the_agent_looks_and_its_mounts_reach_the_example(cluster):
+    rendered = render(MOST)
+    pods = [pod(rendered[kind]) for kind in ["gate", "DaemonSet", "Deployment"]]
+    [gate], [agent], [server] = (it["containers"] for it in pods)
+    ours, agents, servers = ({it["name"]: it for it in each["volumes"]} for each in pods)
+    assert gate["args"][-1] in agent["args"] and ours["gate"] == agents["gate"] and "gate" not in servers
+    mounts = {it["name"]: it for it in gate["volumeMounts"] + server["volumeMounts"]}
+    assert mounts["ram"]["mountPath"].startswith(mounts["above-ram"]["mountPath"]) and pods[0]["hostPID"]
+    assert mounts["above-ram"]["mountPropagation"] == "Bidirectional"
+    assert mounts["ram"]["mountPropagation"] == "HostToContainer"
+    args = [it.replace("=/", f"={cluster.dir}/") for it in gate["args"]]
+    with subprocess.Popen([BINARY, *args]) as process:
+        wait_until(lambda: Path(args[-1].split("=")[1]).is_socket() or process.poll())
+        assert process.poll() is None
+        process.kill()
+    assert "gate" not in json.dumps(render(LEAST | {"gate": {"enabled": False}}))
 
 
 def test_the_example_does_not_run_as_an_admin_of_the_fleet():

@@ -42,3 +42,13 @@ def test_the_unit_lets_the_agent_write_to_a_disk_tier_that_is_mounted_elsewhere(
     unit = configparser.ConfigParser(interpolation=None, strict=False)
     unit.read(ROOT / "deploy/systemd/chainload.service")
     assert unit["Service"]["ProtectSystem"] == "full"
+
+
+def test_the_agent_brings_up_the_gate_whose_mounts_are_the_hosts():
+    agent, gate = (configparser.ConfigParser(interpolation=None, strict=False) for _ in range(2))
+    agent.read(ROOT / "deploy/systemd/chainload.service")
+    gate.read(ROOT / "deploy/systemd/chainload-gate.service")
+    socket = agent["Service"]["Environment"].removeprefix("CHAINLOAD_GATE_SOCKET=")
+    assert "chainload-gate.service" in agent["Unit"]["Wants"]
+    assert gate["Service"]["ExecStart"].endswith(f"--user {agent['Service']['User']} --gate-socket {socket}")
+    assert not [key for key in gate["Service"] if key.startswith(("private", "protect", "read", "bind"))]

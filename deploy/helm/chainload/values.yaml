@@ -53,6 +53,12 @@ socket:
   # A reader's pod needs this among its supplementalGroups.
   group: 7400
 
+gate:
+  # A small privileged pod on each node. Without it, `run --early` waits for all the weights.
+  enabled: true
+  # Only the agent may be given this. A pod that is root could otherwise make the models' files writable.
+  hostPath: /run/chainload-gate
+
 ports:
   peers: 7400
   metrics: 7401

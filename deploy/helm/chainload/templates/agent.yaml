@@ -89,6 +89,9 @@ spec:
             {{- end }}
             - --reload-every=30s
             - --socket=/run/chainload/agent.sock
+            {{- if .Values.gate.enabled }}
+            - --gate-socket=/run/chainload-gate/gate.sock
+            {{- end }}
             - --ram-dir={{ include "chainload.ramDir" . }}
             - --ram-size={{ int $ram.gibibytes }}GiB
             - --disk-dir=/var/cache/chainload
@@ -129,6 +132,9 @@ spec:
           volumeMounts:
             - { name: socket, mountPath: /run/chainload }
             - { name: above-ram, mountPath: {{ dir $ram.hostPath }}, mountPropagation: HostToContainer }
+            {{- if .Values.gate.enabled }}
+            - { name: gate, mountPath: /run/chainload-gate, readOnly: true }
+            {{- end }}
             - { name: disk, mountPath: /var/cache/chainload }
             - { name: config, mountPath: /config, readOnly: true }
             {{- range $use, $name := $secrets }}{{ if $name }}
@@ -140,6 +146,9 @@ spec:
       volumes:
         - { name: socket, hostPath: { path: {{ .Values.socket.hostPath }}, type: DirectoryOrCreate } }
         - { name: above-ram, hostPath: { path: {{ dir $ram.hostPath }}, type: DirectoryOrCreate } }
+        {{- if .Values.gate.enabled }}
+        - { name: gate, hostPath: { path: {{ .Values.gate.hostPath }}, type: DirectoryOrCreate } }
+        {{- end }}
         - { name: disk, hostPath: { path: {{ $disk.hostPath }}, type: DirectoryOrCreate } }
         - { name: config, emptyDir: {} }
         {{- range $use, $name := $secrets }}{{ if $name }}

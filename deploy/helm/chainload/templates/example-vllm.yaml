@@ -61,8 +61,8 @@ spec:
           volumeMounts:
             # The directory and not the socket itself, which a restarted agent replaces.
             - { name: socket, mountPath: /run/chainload, readOnly: true }
-            # At the same path as in the agent's container.
-            - { name: ram, mountPath: {{ $ramDir }}, readOnly: true }
+            # At the same path as in the agent's container. Without propagation, --early would wait for all the weights.
+            - { name: ram, mountPath: {{ $ramDir }}, readOnly: true, mountPropagation: HostToContainer }
             - { name: shm, mountPath: /dev/shm }
       volumes:
         - { name: socket, hostPath: { path: {{ .Values.socket.hostPath }}, type: DirectoryOrCreate } }
