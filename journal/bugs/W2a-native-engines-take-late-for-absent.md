@@ -1,5 +1,5 @@
 # W2a. Under `--early`, an engine that is not Python can still take a late file for an absent one
-Status: open
+Status: fixed
 
 **How it showed.** A shell script that tests for an optional weights file goes on without it, and exits with 0.
 
@@ -18,3 +18,6 @@ which are expected to fail.
 **Cost.** None.
 
 **Review.** Three people made the attempts, and none wrote W2's fix.
+
+**Fixed** by [the gate](../gate.md): `stat` answers from the manifest and `open` waits, for any program. With no gate, `run --early` waits for the whole version. The tests above went with the code that they tested, and
+`crates/cli/tests/cluster/local/gates/programs.rs::a_late_file_is_listed_at_its_size_and_opens_once_it_is_there_by_every_path` replaces them.

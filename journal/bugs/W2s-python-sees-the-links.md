@@ -1,5 +1,5 @@
 # W2s. Under `--early`, Python saw links where the files should be
-Status: partly fixed
+Status: fixed
 
 **How it showed.** `Path.resolve()` of a late file gave `arrived/2`, so a toy engine skipped the shard, missed `config.json`, and exited with 0. A tar archive, or `copytree(symlinks=True)`, held only dangling links.
 `pkgutil.get_data` and `io.open_code` did not wait.
@@ -12,5 +12,8 @@ Status: partly fixed
 The first two are mended, and in the test. `cp -a` is native, and stays so.
 **Review,** by a tester. After the second fix, `O_NOFOLLOW` and `os.link` work on a resolved path, and `cp -a` still gives a link, as noted. Nothing new was tried.
 
-**Still open.** A native copy that keeps links, such as `cp -a`, holds links in place of files, even if Python has resolved the path.
+**What that left.** A native copy that keeps links, such as `cp -a`, holds links in place of files, even if Python has resolved the path.
 `python/tests/test_patience.py::test_a_native_copy_of_a_resolved_file_is_no_link` is expected to fail.
+
+**Fixed** by [the gate](../gate.md): an early directory has no links any more. The tests above went with the code that they tested, and
+`crates/cli/tests/cluster/local/gates/programs.rs::a_copy_or_an_archive_that_is_begun_early_is_whole` replaces them.

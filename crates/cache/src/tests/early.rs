@@ -146,6 +146,9 @@ async fn what_a_reader_put_in_the_directory_is_not_shown_to_the_next_early_reade
     fs::remove_file(&path).and_then(|()| fs::write(&path, "edited")).unwrap();
     fs::write(path.with_added_extension("bak"), "stray").unwrap();
     start_early(&fill).await;
+    assert_eq!(arrived(&model, &dir), [1].into());
+    model.write(&fill, [0, 1]);
+    start_early(&fill).await;
     assert_eq!(arrived(&model, &dir), [0, 1].into());
 }
 

@@ -36,7 +36,7 @@ async fn a_spread_version_rises_without_fetching() {
 #[tokio::test]
 async fn a_file_that_root_has_written_is_not_trusted_in_its_new_place() {
     let (node, cache, model, dir) = spread().await;
-    let file = files_under(&dir).into_iter().find(|it| it.is_symlink()).unwrap();
+    let file = model.places(&dir).into_iter().find(|it| !it.starts_with(&dir)).unwrap();
     tiers::files::set_mode(&file, 0o644).unwrap();
     std::os::unix::fs::FileExt::write_at(&fs::File::options().write(true).open(file).unwrap(), b"wrong", 0)
         .unwrap();

@@ -11,7 +11,10 @@
 use std::{
     fs, io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -47,6 +50,8 @@ pub(crate) struct ReplicaGate {
     /// Held while a gate is started or cleared away.
     changing: Mutex<()>,
     state: Mutex<State>,
+    /// As of the last review.
+    is_pinned: AtomicBool,
 }
 
 enum State {
@@ -60,7 +65,14 @@ enum State {
 impl ReplicaGate {
     /// Touches no file.
     pub fn new(gate: Gate, contents: Arc<Contents>, folders: Arc<Folders>) -> Self {
-        Self { gate, contents, folders, changing: Mutex::default(), state: Mutex::new(State::Shut) }
+        Self {
+            gate,
+            contents,
+            folders,
+            changing: Mutex::default(),
+            state: Mutex::new(State::Shut),
+            is_pinned: false.into(),
+        }
     }
 
     pub fn is_spread(&self) -> bool {
@@ -103,6 +115,7 @@ impl ReplicaGate {
         if let (Err(cause), false) = (&hold, matches!(*state, State::Failed(_))) {
             tracing::warn!(model = %self.contents.model().short(), %cause, "a version has no gate");
         }
+        let hold = hold.inspect(|hold| hold.set_pinned(self.is_pinned.load(Relaxed)));
         *state = hold.map_or_else(|cause| State::Failed(cause.to_string()), State::Held);
         Ok(())
     }
@@ -131,12 +144,13 @@ impl ReplicaGate {
         }
     }
 
-    /// Under the ledger's lock, so that no claim is made meanwhile. Ends a gate that nobody needs, and returns whether
-    /// [`Self::repair`] is due.
+    /// Under the ledger's lock, so that no claim is made meanwhile. Ends a gate that nobody needs, and returns what
+    /// [`Self::repair`] is to do.
     pub fn review(&self, is_in_use: impl FnOnce() -> bool, is_pinned: bool) -> Option<Repair> {
         // A server with no lease may use a pinned version by its path.
         let is_pinned = is_pinned && self.is_spread() && self.gate.is_available();
         let mut state = self.state.lock();
+        self.is_pinned.store(is_pinned, Relaxed);
         match std::mem::replace(&mut *state, State::Shut) {
             State::Held(hold) if hold.is_mounted() => {
                 hold.set_pinned(is_pinned);

@@ -243,6 +243,6 @@ fn tiers(node: &Node) -> [(&Path, u64); 3] {
 
 /// Everything in the cache's folder under a tier's directory.
 fn occupied(dir: &Path) -> HashMap<PathBuf, fs::Metadata> {
-    let entries = walkdir::WalkDir::new(dir).min_depth(2).into_iter().flatten();
+    let entries = walkdir::WalkDir::new(dir).same_file_system(true).min_depth(2).into_iter().flatten();
     entries.filter_map(|entry| Some((entry.path().to_owned(), entry.metadata().ok()?))).collect()
 }

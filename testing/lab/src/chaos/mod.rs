@@ -85,7 +85,10 @@ fn weigh_tiers(cluster: &Cluster) -> anyhow::Result<Vec<TierUse>> {
 }
 
 fn allocated_bytes(dir: &Path) -> u64 {
-    let entries = walkdir::WalkDir::new(dir).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());
+    let entries = walkdir::WalkDir::new(dir)
+        .same_file_system(true)
+        .into_iter()
+        .filter_map(|entry| entry.ok()?.metadata().ok());
     let by_inode: std::collections::HashMap<_, _> =
         entries.map(|file| (file.ino(), file.blocks() * 512)).collect();
     by_inode.values().sum()

@@ -223,6 +223,6 @@ fn succeeds(mut command: Command) -> Result<String> {
 }
 
 fn files_under(dir: &Path) -> Vec<PathBuf> {
-    let entries = walkdir::WalkDir::new(dir).into_iter().flatten();
+    let entries = walkdir::WalkDir::new(dir).same_file_system(true).into_iter().flatten();
     entries.filter(|entry| entry.file_type().is_file()).map(walkdir::DirEntry::into_path).collect()
 }
