@@ -115,6 +115,9 @@ fn call(socket: &Path, kind: u8, files: &[BorrowedFd]) -> io::Result<UnixStream>
     if !files.is_empty() {
         control.push(SendAncillaryMessage::ScmRights(files));
     }
-    sendmsg(&line, &[IoSlice::new(&[kind])], &mut control, SendFlags::NOSIGNAL)?;
-    Ok(line)
+    match sendmsg(&line, &[IoSlice::new(&[kind])], &mut control, SendFlags::NOSIGNAL) {
+        // It may have refused us already, and said why.
+        Ok(_) | Err(rustix::io::Errno::PIPE) => Ok(line),
+        Err(error) => Err(error.into()),
+    }
 }
