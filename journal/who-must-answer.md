@@ -17,6 +17,9 @@ One excuse is left, since an agent may come back at another address, and must no
 Its property test plays random histories of three nodes that start, move, pause, crash, stop and lose etcd. After each step it checks that success
 means that every recent node was told, and that a command succeeds again once all are back.
 
+An emptied etcd was one more way to be passed over: the list was doubted for 30 s, and an agent that stayed away for longer was forgotten. Now the first agent of each domain
+to be back puts the mates and seats that it knew on the roster. One that had left before the loss is in nobody's view, and is still forgotten.
+
 ## Which fleet
 
 [T6f](bugs/T6f-node-moved-to-another-etcd.md) was left open because a command was refused only if both ends had etcd's cluster id, and these differed.

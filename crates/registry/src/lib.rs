@@ -121,7 +121,7 @@ impl Registry {
                     tokio::spawn(reporter.allegiance.clone().remember_in(dir, config.endpoints.clone()));
                 }
                 let etcd = Arc::new(Etcd::new(config)?);
-                let task = tokio::spawn(etcd.clone().stay_registered(me.clone(), reporter.clone()));
+                let task = tokio::spawn(etcd.clone().take_part(me.clone(), reporter.clone(), view.clone()));
                 (Service::Etcd(etcd), Some(task))
             }
             Backend::Directory(path) => {

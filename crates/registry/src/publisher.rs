@@ -132,6 +132,11 @@ impl Reporter {
         self.forgotten.send_replace(Some(Instant::now()));
     }
 
+    /// Changes each time that we are [forgotten](Self::forgotten).
+    pub fn losses(&self) -> watch::Receiver<Option<Instant>> {
+        self.forgotten.subscribe()
+    }
+
     pub fn was_lately_forgotten(&self) -> bool {
         self.forgotten.borrow().is_some_and(|at| at.elapsed() < LINGER)
     }

@@ -24,6 +24,7 @@ use std::{
 
 use chainload_watchdog::Errand;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tonic::{
     Code, Status,
     transport::{Certificate, ClientTlsConfig, Endpoint, Identity},
@@ -35,7 +36,7 @@ use self::{
     login::Login,
     session::Session,
 };
-use crate::{Peer, RegistryError, publisher::Reporter};
+use crate::{Peer, RegistryError, View, publisher::Reporter};
 
 /// With a renewal every 3 s, this leaves 3 s of a 10 s lease in which to find another member.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -131,10 +132,19 @@ impl Etcd {
         }
     }
 
-    pub async fn stay_registered(self: Arc<Self>, me: Peer, reporter: Reporter) {
+    pub async fn take_part(
+        self: Arc<Self>,
+        me: Peer,
+        reporter: Reporter,
+        view: watch::Receiver<Option<View>>,
+    ) {
+        tokio::join!(self.restore_after_losses(&me, &reporter, view), self.stay_registered(&me, &reporter));
+    }
+
+    async fn stay_registered(&self, me: &Peer, reporter: &Reporter) {
         let (mut backoff, mut patience, mut last_cause) = (FIRST_BACKOFF, PATIENCE, None);
         loop {
-            let Err(status) = self.run_session(&me, &reporter, patience).await;
+            let Err(status) = self.run_session(me, reporter, patience).await;
             if reporter.is_current() {
                 (backoff, patience, last_cause) = (FIRST_BACKOFF, PATIENCE, None);
             } else if status.code() == Code::DeadlineExceeded {

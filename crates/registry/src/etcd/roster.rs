@@ -1,21 +1,29 @@
 //! Reading and changing the roster. As in `requests`, a write may be applied twice, and late.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
-use tokio::time::timeout;
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 use super::{
     Etcd,
-    client::{Client, REVOKE, STATUS, TXN, is_silence},
+    client::{Client, GRANT, REVOKE, STATUS, TXN, is_silence},
     keys,
     messages::*,
     mirror::too_long,
     requests::{list, live},
 };
-use crate::{LEAVE_TIMEOUT, Peer, RegistryError, Roster, Trace, publisher::Reporter};
+use crate::{LEAVE_TIMEOUT, Peer, RegistryError, Roster, Trace, View, publisher::Reporter, roster::LATELY};
 
 /// Well under etcd's limit on the steps of a transaction.
-const MAX_STRUCK_AT_ONCE: usize = 100;
+const MAX_STEPS: usize = 100;
+/// Well inside the 30 s for which the roster is in doubt after a loss.
+const RESTORE_EVERY: Duration = Duration::from_secs(5);
 
 impl Etcd {
     pub async fn roster(&self, reporter: &Reporter) -> Result<Roster, RegistryError> {
@@ -60,6 +68,45 @@ impl Etcd {
         self.send(TXN, Txn::only_if(Compare::modified(&entry.key, 0), vec![entry.into()])).await
     }
 
+    /// An etcd that has lost its data has no trace of an agent that is away just then. So whenever it has lost ours,
+    /// the first of each domain to be back vouches for the mates and seats that it knew.
+    pub async fn restore_after_losses(
+        &self,
+        me: &Peer,
+        reporter: &Reporter,
+        view: watch::Receiver<Option<View>>,
+    ) {
+        let (mut losses, view) = (reporter.losses(), || view.borrow().clone().unwrap_or_default());
+        while losses.changed().await.is_ok() {
+            let View { members, seats } = view();
+            let known = Vec::from_iter(HashSet::<_>::from_iter(members.into_iter().chain(seats)));
+            loop {
+                sleep(RESTORE_EVERY).await;
+                let is_first = || view().members.first() == Some(me);
+                if reporter.is_current() && (!is_first() || self.vouch_for(&known).await.is_ok()) {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Puts those that the roster lacks on it, as if they had just lapsed.
+    async fn vouch_for(&self, peers: &[Peer]) -> Result<(), RegistryError> {
+        let lease: Lease = self.send(GRANT, Grant { ttl_seconds: LATELY.as_secs() as i64 }).await?;
+        let vouch = |peer| {
+            let (entry, mark) = (keys::put_on_roster(peer), keys::put_mark(peer, keys::RUNNING, lease.id));
+            Step::from(Txn::only_if(Compare::modified(&entry.key, 0), vec![entry.into(), mark.into()]))
+        };
+        self.send_steps(peers.iter().map(vouch).collect()).await
+    }
+
+    async fn send_steps(&self, steps: Vec<Step>) -> Result<(), RegistryError> {
+        for batch in steps.chunks(MAX_STEPS) {
+            self.send::<_, ()>(TXN, Txn::always(batch.to_vec())).await?;
+        }
+        Ok(())
+    }
+
     /// Takes these off the roster, unless they have been registered lately.
     pub async fn strike(&self, gone: &[Peer]) -> Result<(), RegistryError> {
         let strike = |peer| {
@@ -67,10 +114,7 @@ impl Etcd {
             let delete = Delete { key: keys::on(keys::ROSTER, peer) };
             Step::from(Txn::only_if(is_not_recent, vec![delete.into()]))
         };
-        for batch in gone.chunks(MAX_STRUCK_AT_ONCE) {
-            self.send::<_, ()>(TXN, Txn::always(batch.iter().map(strike).collect())).await?;
-        }
-        Ok(())
+        self.send_steps(gone.iter().map(strike).collect()).await
     }
 
     /// Our mark stays, and tells our successor at another address from a namesake. If this fails, we look as if we had crashed.

@@ -256,6 +256,20 @@ fn an_agent_that_has_never_reached_etcd_fails_a_command_that_names_it() -> Resul
 }
 
 #[test]
+fn an_agent_that_is_away_while_etcd_is_emptied_is_still_missed_once_the_others_are_back() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[2, 1]))?;
+    let (model, state) = (held_by(&cluster, &[0, 1, 2])?, flag(&cluster, 0, "--state-dir"));
+    let memory = || std::fs::read_to_string(format!("{state}/peers")).unwrap_or_default();
+    wait_until("it knows both", || memory().contains("node-0-1") && memory().contains("node-1-0"))?;
+    let emptied = cluster.strike(Fault::EtcdEmptied, &[])?;
+    let _away = cluster.strike(Fault::Crash, &[1, 2])?;
+    emptied.heal()?;
+    let (code, said) = evict_everywhere(&cluster, &model)?;
+    assert!(code == 1 && said.contains("node-0-1,node-1-0"), "{said}");
+    Ok(())
+}
+
+#[test]
 fn listings_warn_while_agents_return_to_an_emptied_etcd() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1, 1]))?;
     let _late = cluster.strike(Fault::Freeze, &[1])?;
