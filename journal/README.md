@@ -64,6 +64,7 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 - [storage-views](storage-views.md): A load fails only on its own node's evidence.
 - [whole-checkpoints](whole-checkpoints.md): `publish` and `tag` refuse only what the files prove to be unfinished.
 - [numbered-tags](numbered-tags.md): Each move of a tag has a number of its own.
+- [logins](logins.md): A store chooses one login, and never falls back.
 - [sources](sources.md): Models may stay on a hub or in an OCI registry.
 - [installing](installing.md): The wheel, the Helm chart and `doctor`.
 

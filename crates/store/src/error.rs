@@ -2,7 +2,7 @@ use std::{error::Error, fmt::Display, io, time::Duration};
 
 use chainload_model::{ModelRef, ShortRef};
 
-use crate::backend::inside::Unfit;
+use crate::backend::{bucket::LoginError, inside::Unfit};
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -34,7 +34,7 @@ pub enum StoreError {
     /// The request or the configuration is wrong.
     #[error("{0}")]
     Invalid(String),
-    #[error("storage failed on {path}: {cause}")]
+    #[error("storage failed on {path}: {cause}{}", advice(.cause))]
     Unavailable { path: String, cause: String },
 }
 
@@ -77,6 +77,11 @@ impl StoreError {
         use object_store::Error::*;
         let path = path.to_string();
         let causes = || causes(&error);
+        match causes().find_map(|cause| cause.downcast_ref()).cloned() {
+            Some(LoginError::Refused(cause)) => return Self::Denied { path, cause },
+            Some(LoginError::Unavailable(cause)) => return Self::Unavailable { path, cause },
+            None => {}
+        }
         // The outer layers repeat the path and the URL; the innermost says what happened.
         let said = causes().last().unwrap_or(&error).to_string();
         let cause: String = said.chars().take(300).collect();
@@ -98,10 +103,14 @@ impl StoreError {
             _ if cause.starts_with("Received redirect without LOCATION") => {
                 Self::Invalid(format!("the store refuses the request for {path}: {cause}"))
             }
-            (NotSupported { .. }, _) => Self::Invalid(format!(
-                "the server did not answer for {path} with the range that was asked for: the file is now empty, \
+            _ if matches!(error, NotSupported { .. })
+                || cause.starts_with("Received non-partial response") =>
+            {
+                Self::Invalid(format!(
+                    "the server did not answer for {path} with the range that was asked for: the file is now empty, \
                  or the server does not support `Range`"
-            )),
+                ))
+            }
             (Generic { store: "LocalFileSystem", .. }, _)
                 if read_only || io_kind == Some(io::ErrorKind::PermissionDenied) =>
             {
@@ -128,6 +137,17 @@ pub fn is_final(status: u16, body: &str) -> bool {
         408 | 409 | 412 | 421 | 423 | 425 | 429 | 499 => false,
         400..500 => !PASSING.iter().any(|word| body.contains(word)),
         _ => false,
+    }
+}
+
+/// For what the TLS library says in one word.
+fn advice(cause: &str) -> &'static str {
+    if cause.ends_with("UnknownIssuer") {
+        "; name the file of its CA in SSL_CERT_FILE"
+    } else if cause.trim_end_matches(')').ends_with("CaUsedAsEndEntity") {
+        "; the server's certificate is marked as a CA, so make one with `-addext basicConstraints=CA:FALSE`"
+    } else {
+        ""
     }
 }
 

@@ -99,6 +99,14 @@ impl Store {
         Self { backend: Backend::Directory(directory.with_open_patience(patience)).into(), ..self }
     }
 
+    /// Whom it logs in as, in words that hold no secret.
+    pub fn identity(&self) -> Option<&str> {
+        match &*self.backend {
+            Backend::Directory(_) => None,
+            Backend::Remote(remote) => remote.identity(),
+        }
+    }
+
     /// Exactly `len` bytes of a file, in one attempt: the caller decides when to try again.
     pub async fn read(&self, path: &str, offset: u64, len: u32) -> Result<Vec<u8>, StoreError> {
         if is_source(path) {

@@ -6,6 +6,7 @@ from urllib.parse import unquote
 
 import pytest
 from checks import BAD_REQUEST, DENIED, assert_fails, checkpoint, load, load_on_a_fleet, size
+from conftest import Cluster
 from server import Server, ranged
 
 
@@ -80,3 +81,10 @@ def test_a_credential_is_never_ignored_or_shown(cluster, site):
     assert_fails(resolve(site.url, CHAINLOAD_STORE_TOKEN_FILE="/absent"), BAD_REQUEST, "/absent")
     assert_fails(resolve("s3://me:hunter2@bucket"), BAD_REQUEST, "would be ignored")
     assert_fails(resolve(cluster.store, CHAINLOAD_STORE_TOKEN="hunter2"), BAD_REQUEST, "would be ignored")
+
+
+def test_a_buckets_ca_may_be_named_as_for_aws(cluster: Cluster, site: Server, tmp_path: Path) -> None:
+    words = ["resolve", "m:prod", "--store", f"s3://bucket?endpoint={site.url}&skip_signature=true"]
+    env = {"PATH": os.environ["PATH"]}
+    assert_fails(cluster.command(*words, env=env), 1, "UnknownIssuer", "SSL_CERT_FILE")
+    assert_fails(cluster.command(*words, env=env | {"AWS_CA_BUNDLE": tmp_path / "ca.pem"}), DENIED, "401")

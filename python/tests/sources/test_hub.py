@@ -294,3 +294,18 @@ def test_a_repository_that_lacks_a_shard_is_refused(hub: Hub, cluster: Cluster) 
     for phrase, files in HARMED.items():
         hub.push("org/llama", files)
         assert_fails(cluster.try_index("hf://org/llama"), BAD_DATA, phrase)
+
+
+def test_an_absent_token_is_no_error_but_one_that_we_cannot_use_is(
+    hub: Hub, cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    hub.push("org/llama", checkpoint(1000))
+    monkeypatch.delenv("HF_TOKEN")
+    monkeypatch.setenv("HF_TOKEN_PATH", str(token := cluster.dir / "token"))
+    cluster.index("hf://org/llama")
+    token.write_text("hf_wrong")
+    assert_fails(cluster.try_index("hf://org/llama"), DENIED, str(token))
+    token.write_text("hf_two\nlines")
+    assert_fails(cluster.try_index("hf://org/llama"), BAD_REQUEST, str(token), "one line")
+    monkeypatch.setenv("HF_PROFILE", "work")
+    assert_fails(cluster.try_index("hf://org/llama"), BAD_REQUEST, "HF_PROFILE")

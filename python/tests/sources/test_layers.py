@@ -4,12 +4,14 @@ import base64
 import bz2
 import gzip
 import io
+import json
 import lzma
 import os
 import tarfile
+from subprocess import CompletedProcess
 
 import pytest
-from checks import BAD_DATA, BAD_REQUEST, assert_fails, load
+from checks import BAD_DATA, BAD_REQUEST, DENIED, assert_fails, load
 from conftest import Cluster
 from server import Server, ranged
 from test_oci import ORAS_FILE, archive, digest, log_in
@@ -167,3 +169,22 @@ def test_an_archive_that_lacks_a_shard_is_refused(registry: Registry, cluster: C
     for phrase, files in HARMED.items():
         registry.layers = [(None, archive(files))]
         assert_fails(cluster.try_index(registry.artifact), BAD_DATA, phrase)
+
+
+@pytest.mark.parametrize("place", ["DOCKER_AUTH_CONFIG", "containers/auth.json"])
+def test_a_login_is_found_where_podman_or_ci_leaves_it(
+    registry: Registry, cluster: Cluster, monkeypatch: pytest.MonkeyPatch, place: str
+) -> None:
+    def publish_with(entry: dict[str, str]) -> CompletedProcess[str]:
+        other = {"auth": base64.b64encode(b"other:word").decode()}
+        text = json.dumps({"auths": {registry.host: other, f"{registry.host}/m": entry}})
+        monkeypatch.setenv(place, text) if place.isupper() else (cluster.dir / place).write_text(text)
+        return cluster.try_index(registry.artifact)
+
+    registry.layers, registry.login = [("w", b"weights")], "me:right"
+    (cluster.dir / "containers").mkdir()
+    for name, value in {"DOCKER_CONFIG": "", "HOME": cluster.dir, "XDG_RUNTIME_DIR": cluster.dir}.items():
+        monkeypatch.setenv(name, str(value))
+    assert publish_with({"username": "me", "password": "right"}).returncode == 0
+    assert_fails(publish_with({"username": "me", "password": "wrong"}), DENIED, place)
+    assert_fails(publish_with({"registrytoken": "token"}), DENIED, place, "registrytoken")

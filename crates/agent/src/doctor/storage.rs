@@ -35,7 +35,8 @@ pub async fn examine(doctor: &Doctor, model: Option<&ModelRef>) -> Report {
         let manifest = manifest.insert(doctor.store.manifest(model).await?.into());
         sample(doctor, model, manifest).await
     };
-    let store = &doctor.store;
+    let identity = doctor.store.identity().map(|it| format!(" (with {it})"));
+    let store = format!("{}{}", doctor.store, identity.unwrap_or_default());
     let fail = |cause: String| {
         Finding::fail(
             "storage",

@@ -23,7 +23,8 @@ static TOKEN_MOUNT: LazyLock<Mount> = LazyLock::new(Mount::new);
 /// Sent with every request. The HTTP client takes it off one that is redirected to another host.
 #[derive(Clone)]
 pub enum Credential {
-    Header(String),
+    /// With where it was given.
+    Header(String, &'static str),
     /// Read for each request, so that a new token needs no restart.
     TokenFile(PathBuf),
 }
@@ -39,11 +40,11 @@ impl Credential {
         let login =
             login.map(|url| basic(&decode(url.username()), &decode(url.password().unwrap_or_default())));
         let given = [
-            login.map(|header| ("the URL's password", Self::Header(header))),
-            variable(TOKEN).map(|token| (TOKEN, Self::Header(format!("Bearer {}", token.trim())))),
-            variable(TOKEN_FILE).map(|path| (TOKEN_FILE, Self::TokenFile(path.into()))),
+            login.map(|header| Self::Header(header, "the URL's password")),
+            variable(TOKEN).map(|token| Self::Header(format!("Bearer {}", token.trim()), TOKEN)),
+            variable(TOKEN_FILE).map(|path| Self::TokenFile(path.into())),
         ];
-        let mut given = given.into_iter().flatten();
+        let mut given = given.into_iter().flatten().map(|it| (it.origin(), it));
         let Some((what, credential)) = given.next() else { return Ok(None) };
         if let Some((other, _)) = given.next() {
             return Err(format!("give {what} or {other}, but not both"));
@@ -54,10 +55,17 @@ impl Credential {
         Ok(Some(credential))
     }
 
+    pub fn origin(&self) -> &'static str {
+        match self {
+            Self::Header(_, origin) => origin,
+            Self::TokenFile(_) => TOKEN_FILE,
+        }
+    }
+
     /// Finds a mistake when the store is opened. It blocks, but not for ever.
     pub fn check(&self) -> Result<(), StoreError> {
         let header = match self {
-            Self::Header(header) => header.clone(),
+            Self::Header(header, _) => header.clone(),
             Self::TokenFile(path) => {
                 let (mut helper, file) = (Helper::with_patience(STALL_TIMEOUT), path.clone());
                 let read = Watchdog::default().attempt(&mut helper, || fs::read(file));
@@ -69,7 +77,7 @@ impl Credential {
 
     pub async fn header(&self) -> Result<HeaderValue, StoreError> {
         match self {
-            Self::Header(header) => sensitive(header),
+            Self::Header(header, _) => sensitive(header),
             Self::TokenFile(path) => {
                 sensitive(&format!("Bearer {}", token_in(path, TOKEN_MOUNT.read(path.clone()).await)?))
             }
@@ -99,7 +107,7 @@ pub fn token_in(path: &Path, read: io::Result<Vec<u8>>) -> Result<String, StoreE
     }
 }
 
-fn sensitive(header: &str) -> Result<HeaderValue, StoreError> {
+pub fn sensitive(header: &str) -> Result<HeaderValue, StoreError> {
     let header = HeaderValue::try_from(header);
     let mut header = header.map_err(|_| StoreError::Invalid("a token must be one line of text".into()))?;
     header.set_sensitive(true);

@@ -1,5 +1,6 @@
 //! The two kinds of store: a directory, and one behind a URL.
 
+pub mod bucket;
 pub mod credentials;
 pub mod directory;
 pub mod folder;
@@ -9,7 +10,6 @@ pub mod remote;
 mod replace;
 mod requests;
 pub mod stall;
-mod workload;
 
 use object_store::path::Path;
 

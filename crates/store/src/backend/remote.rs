@@ -8,35 +8,27 @@ use futures::{
     stream,
 };
 use object_store::{
-    ClientConfigKey, ClientOptions, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt,
-    RetryConfig,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey},
-    azure::{AzureConfigKey, MicrosoftAzureBuilder},
-    gcp::{GoogleCloudStorageBuilder, GoogleConfigKey},
-    http::HttpBuilder,
-    path::Path,
-    prefix::PrefixStore,
+    GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, http::HttpBuilder, path::Path,
 };
 use url::Url;
 
 use super::{
     ListedFile, OWN_FOLDER,
+    bucket::{self, Connect, Outcome},
     credentials::Credential,
     parse_path,
-    requests::{Server, TimedByCaller, UNKNOWN_LENGTH},
+    requests::{Server, TimedByCaller, UNKNOWN_LENGTH, one_attempt, web_options},
     stall::StallTimeout,
-    workload::WorkloadLogin,
 };
 use crate::{ManifestBuffer, StoreError};
 
-/// Room for a lost packet and a deep queue, a second each. Until then, no other node takes over our reads.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-/// With TLS, connecting takes a lookup and several round trips.
-const TLS_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const HEADS_IN_FLIGHT: usize = 16;
 
+#[derive(Clone)]
 pub struct Remote {
-    url: Url,
+    connect: Connect,
+    /// Whom it logs in as. A web server may need no login.
+    identity: Option<String>,
     /// Without credentials.
     name: String,
     objects: Arc<dyn ObjectStore>,
@@ -48,25 +40,28 @@ impl Remote {
     pub fn open(url: Url) -> Result<Self, String> {
         let credential = Credential::find(Some(&url))?;
         credential.iter().try_for_each(Credential::check).map_err(|error| error.to_string())?;
-        Self::connect(url, credential, StallTimeout::new().into())
-    }
-
-    /// Shares what is known of the store's pace, but no connection.
-    pub fn reopen(&self) -> Result<Self, String> {
-        Self::connect(self.url.clone(), Credential::find(Some(&self.url))?, self.stall_timeout.clone())
-    }
-
-    fn connect(
-        url: Url,
-        credential: Option<Credential>,
-        stall_timeout: Arc<StallTimeout>,
-    ) -> Result<Self, String> {
-        let read_only = matches!(url.scheme(), "http" | "https");
-        let objects = if read_only { open_http(&url, credential) } else { open_bucket(&url) };
         let name =
             format!("{}://{}", url.scheme(), &url[url::Position::BeforeHost..url::Position::AfterPath]);
-        let objects = objects.map_err(|cause| format!("{name}: {cause}"))?;
-        Ok(Self { url, name, objects, read_only, stall_timeout })
+        let (read_only, failed) =
+            (matches!(url.scheme(), "http" | "https"), |cause| format!("{name}: {cause}"));
+        let (connect, identity): (Connect, _) = if read_only {
+            let identity = credential.as_ref().map(|it| it.origin().to_owned());
+            (Arc::new(move || open_http(&url, credential.clone())), identity)
+        } else {
+            bucket::open(&url).map(|(connect, identity)| (connect, Some(identity))).map_err(failed)?
+        };
+        let objects = connect().map_err(failed)?;
+        Ok(Self { connect, identity, name, objects, read_only, stall_timeout: StallTimeout::new().into() })
+    }
+
+    /// Shares the login and what is known of the store's pace, but no connection.
+    pub fn reopen(&self) -> Result<Self, String> {
+        let objects = (self.connect)().map_err(|cause| format!("{}: {cause}", self.name))?;
+        Ok(Self { objects, ..self.clone() })
+    }
+
+    pub fn identity(&self) -> Option<&str> {
+        self.identity.as_deref()
     }
 
     pub fn name(&self) -> &str {
@@ -266,19 +261,8 @@ fn is_answer(outcome: Result<GetResult, StoreError>) -> bool {
     outcome.err().is_none_or(|error| error.is_permanent())
 }
 
-type Opened = Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>>;
-
-fn one_attempt() -> RetryConfig {
-    RetryConfig { max_retries: 0, ..RetryConfig::default() }
-}
-
-fn open_http(url: &Url, credential: Option<Credential>) -> Opened {
-    let plain = url.scheme() == "http";
-    let options = ClientOptions::new()
-        .with_allow_http(plain)
-        .with_no_system_certificates(plain)
-        .with_timeout_disabled()
-        .with_connect_timeout(if plain { CONNECT_TIMEOUT } else { TLS_CONNECT_TIMEOUT });
+fn open_http(url: &Url, credential: Option<Credential>) -> Outcome<Arc<dyn ObjectStore>> {
+    let options = web_options(url.scheme() == "http");
     let mut url = url.clone();
     url.path_segments_mut().map_err(|()| "it has no host")?.pop_if_empty();
     _ = (url.set_username(""), url.set_password(None));
@@ -287,43 +271,6 @@ fn open_http(url: &Url, credential: Option<Credential>) -> Opened {
         .with_client_options(options)
         .with_http_connector(Server::Web(credential));
     Ok(Arc::new(builder.with_retry(one_attempt()).build()?))
-}
-
-/// Settings come from the provider's usual environment variables, then from the URL's query.
-fn open_bucket(url: &Url) -> Opened {
-    let connect_timeout = format!("{}s", TLS_CONNECT_TIMEOUT.as_secs());
-    // Whoever names an `http://` endpoint means it. Silence ends a request, never its length.
-    let client = [
-        (ClientConfigKey::AllowHttp, "true"),
-        (ClientConfigKey::Timeout, "1day"),
-        (ClientConfigKey::ConnectTimeout, &connect_timeout),
-    ];
-    let bucket = &url[..url::Position::BeforePath];
-    let prefix = Path::from_url_path(url.path())?;
-    // The three builders have the same methods, but no trait in common.
-    macro_rules! build {
-        ($builder:ty, $key:ty) => {{
-            let mut builder = <$builder>::from_env().with_url(bucket).with_retry(one_attempt());
-            builder = builder.with_http_connector(Server::Bucket);
-            for (key, value) in client {
-                builder = builder.with_config(<$key>::Client(key), value);
-            }
-            for (key, value) in url.query_pairs() {
-                builder = builder.with_config(key.parse()?, value);
-            }
-            let mut store = builder.clone().build()?;
-            if let Some(login) = WorkloadLogin::around(store.credentials()) {
-                store = builder.with_credentials(login).build()?;
-            }
-            Ok(Arc::new(PrefixStore::new(store, prefix)))
-        }};
-    }
-    match url.scheme() {
-        "s3" | "s3a" => build!(AmazonS3Builder, AmazonS3ConfigKey),
-        "gs" => build!(GoogleCloudStorageBuilder, GoogleConfigKey),
-        "az" | "azure" | "abfs" | "abfss" => build!(MicrosoftAzureBuilder, AzureConfigKey),
-        _ => Err("unknown scheme; use a directory, or file, http, https, s3, gs or az".into()),
-    }
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use object_store::{
-    ClientOptions, HeaderMap, HeaderValue,
+    ClientOptions, HeaderMap, HeaderValue, RetryConfig,
     client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
 };
 use reqwest::{
@@ -19,6 +19,10 @@ use crate::lookup::Lookups;
 /// Stands in for the length of an answer that is streamed.
 pub const UNKNOWN_LENGTH: u64 = u64::MAX;
 
+/// Room for a lost packet and a deep queue, a second each. Until then, no other node takes over our reads.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// With TLS, connecting takes a lookup and several round trips.
+const TLS_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Far more than a bucket needs for a page of a listing.
 const SILENCE: Duration = Duration::from_secs(30);
 /// We cannot see a request's body leave, and an upload may have a hundred under way on one link.
@@ -30,7 +34,8 @@ pub struct TimedByCaller;
 
 #[derive(Clone, Debug)]
 pub enum Server {
-    Bucket,
+    /// With whom we log in as.
+    Bucket(String),
     Web(Option<Credential>),
 }
 
@@ -50,13 +55,26 @@ impl HttpConnector for Server {
 #[async_trait::async_trait]
 impl HttpService for Requests {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        match &self.server {
+        let answer = match &self.server {
             Server::Web(credential) => self.ask_web_server(request, credential.as_ref()).await,
-            Server::Bucket if request.extensions().get::<TimedByCaller>().is_some() => {
+            Server::Bucket(_) if request.extensions().get::<TimedByCaller>().is_some() => {
                 self.client.execute(request).await
             }
-            Server::Bucket => self.ask_within_limits(request).await,
+            Server::Bucket(_) => self.ask_within_limits(request).await,
+        }?;
+        if !matches!(answer.status(), StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) {
+            return Ok(answer);
         }
+        // An error quotes the body, so this is how every denial comes to say who was denied.
+        let identity = match &self.server {
+            Server::Bucket(identity) => identity,
+            Server::Web(credential) => credential.as_ref().map_or("no login", Credential::origin),
+        };
+        let (head, body) = answer.into_parts();
+        let said =
+            timeout(SILENCE, body.bytes_stream().try_next()).await.ok().and_then(|piece| piece.ok()?);
+        let body = format!("(we used {identity}) {}", String::from_utf8_lossy(&said.unwrap_or_default()));
+        Ok(HttpResponse::from_parts(head, body.into()))
     }
 }
 
@@ -104,6 +122,24 @@ impl Requests {
         }
         Ok(answer)
     }
+}
+
+pub fn one_attempt() -> RetryConfig {
+    RetryConfig { max_retries: 0, ..RetryConfig::default() }
+}
+
+/// Silence ends a request, never its length.
+pub fn web_options(is_plain: bool) -> ClientOptions {
+    ClientOptions::new()
+        .with_allow_http(is_plain)
+        .with_no_system_certificates(is_plain)
+        .with_timeout_disabled()
+        .with_connect_timeout(if is_plain { CONNECT_TIMEOUT } else { TLS_CONNECT_TIMEOUT })
+}
+
+/// Whoever names an `http://` endpoint means it.
+pub fn bucket_options() -> ClientOptions {
+    web_options(false).with_allow_http(true)
 }
 
 /// `object_store` takes a page with no token for the last. A server that knows only S3's first kind of listing sends none.

@@ -1,6 +1,6 @@
 //! `hf://ORG/REPO@REVISION`, with the variables and the token file that `huggingface_hub` uses.
 
-use std::{collections::HashSet, env, fmt, path::PathBuf, str::FromStr};
+use std::{collections::HashSet, fmt, str::FromStr};
 
 use reqwest::{Method, Response};
 use serde::Deserialize;
@@ -10,13 +10,10 @@ use super::{
     is_hex, is_plain,
     listing::{Blob, Checksum, Listing},
     pages,
+    token::{Token, variable},
     web::{self, Login, Request, Web},
 };
-use crate::{
-    StoreError,
-    backend::{credentials::token_in, mount::HOME},
-    retry::retrying,
-};
+use crate::{StoreError, retry::retrying};
 
 const DEFAULT_ENDPOINT: &str = "https://huggingface.co";
 const COMMIT_DIGITS: usize = 40;
@@ -119,23 +116,22 @@ impl Revision {
         request: Request,
         what: impl fmt::Display,
     ) -> Result<Response, StoreError> {
-        let login = Login {
-            home: self.endpoint.origin(),
-            value: token().await?.map(|token| format!("Bearer {token}")),
-        };
+        let Token { secret, origin } = Token::find().await?;
+        let login =
+            Login { home: self.endpoint.origin(), value: secret.map(|token| format!("Bearer {token}")) };
         let answer = web.send(request, &login).await?;
         let Self { repo, name, .. } = self;
         let denied = |cause: String| Err(StoreError::Denied { path: format!("hf://{repo}"), cause });
         let absent = |message: String| Err(StoreError::NotAtSource(message));
         let access = match login.value {
-            Some(_) => "the token's account has no access",
-            None => "there is no token; set HF_TOKEN, or run `hf auth login`",
+            Some(_) => format!("the token's account has no access (we used {origin})"),
+            None => format!("there is no token; set HF_TOKEN, or run `hf auth login` ({origin})"),
         };
         let is_unauthorized = answer.status() == 401 && answer.url().origin() == login.home;
         match web::text(&answer, "x-error-code") {
-            _ if is_unauthorized && login.value.is_some() => {
-                denied("the hub does not accept the token; check HF_TOKEN, or run `hf auth login`".to_owned())
-            }
+            _ if is_unauthorized && login.value.is_some() => denied(format!(
+                "the hub does not accept the token in {origin}; mend that, or run `hf auth login`"
+            )),
             Some("GatedRepo") => denied(format!(
                 "the repository is gated, and {access}; its terms are accepted at {}",
                 self.url([repo.as_str()])
@@ -149,6 +145,7 @@ impl Revision {
             code if code == Some("RepoNotFound") || is_unauthorized => {
                 absent(format!("hf://{repo} does not exist, or it is private and {access}"))
             }
+            _ if answer.status() == 403 && answer.url().origin() == login.home => denied(access),
             _ => web::unless_refused(what, answer).await,
         }
     }
@@ -242,27 +239,4 @@ impl fmt::Display for HubFile {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}/{}", self.commit, self.path)
     }
-}
-
-/// Read for each request, so that a new token needs no restart.
-async fn token() -> Result<Option<String>, StoreError> {
-    if let Some(token) = variable("HF_TOKEN").or_else(|| variable("HUGGING_FACE_HUB_TOKEN")) {
-        return Ok(Some(token));
-    }
-    if let Some(path) = variable("HF_TOKEN_PATH") {
-        return token_in(path.as_ref(), HOME.read(path.clone().into()).await).map(Some);
-    }
-    let place = |name, below| variable(name).map(|dir| PathBuf::from(dir).join(below));
-    let path = place("HF_HOME", "token")
-        .or_else(|| place("XDG_CACHE_HOME", "huggingface/token"))
-        .or_else(|| place("HOME", ".cache/huggingface/token"));
-    let Some(path) = path else { return Ok(None) };
-    match token_in(&path, HOME.read(path.clone()).await) {
-        Err(error) if error.is_permanent() => Ok(None),
-        token => token.map(Some),
-    }
-}
-
-fn variable(name: &str) -> Option<String> {
-    Some(env::var(name).ok()?.trim().to_owned()).filter(|value| !value.is_empty())
 }

@@ -9,6 +9,7 @@ mod listing;
 mod oci;
 mod pages;
 mod renewable;
+mod token;
 mod web;
 
 use std::{sync::Arc, time::Duration};

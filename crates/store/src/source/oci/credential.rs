@@ -1,11 +1,12 @@
-//! What `docker login` or `oras login` left behind. It is looked up for each login, so a new one needs no restart.
+//! What `docker login`, `podman login` or `oras login` left behind.
+//! It is looked up for each login, so a new one needs no restart.
 
-use std::{env, io, path::PathBuf, process::Stdio, time::Duration};
+use std::{io, path::PathBuf, process::Stdio, time::Duration};
 
 use docker_credential::{CredentialRetrievalError, DockerCredential};
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde::Deserialize;
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, json};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     process::{Child, Command},
@@ -13,11 +14,17 @@ use tokio::{
     time::timeout,
 };
 
-use crate::backend::mount::HOME;
+use crate::{
+    backend::mount::HOME,
+    source::token::{place, variable},
+};
 
 /// A locked keyring or a dead metadata server never answers. A whole request gets 30 s.
 const HELPER_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_ANSWER_BYTES: u64 = 64 << 10;
+
+const INLINE: &str = "DOCKER_AUTH_CONFIG";
+const DOCKER_HUB: &str = "https://index.docker.io/v1/";
 
 static HELPERS: Semaphore = Semaphore::const_new(16);
 
@@ -37,27 +44,67 @@ struct HelperAnswer {
 /// Killed when dropped, with all that it has started.
 struct HelperProcess(Child);
 
-pub async fn look_up(registry: &str) -> Result<Option<DockerCredential>, LookupError> {
-    let unusable = |cause| LookupError::Unusable(format!("Docker's config.json is unusable: {cause}"));
-    let Some(path) = config_path() else { return Ok(None) };
-    let config = match HOME.read(path).await {
-        Ok(config) => config,
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        Err(error) if error.kind() == io::ErrorKind::TimedOut => {
-            return Err(LookupError::Silent("reading Docker's config.json hangs".into()));
+/// The first login for that repository, and where it was found.
+pub async fn look_up(
+    registry: &str,
+    repository: &str,
+) -> Result<Option<(DockerCredential, String)>, LookupError> {
+    if let Some(config) = variable(INLINE)
+        && let Some(credential) = look_in(config.as_bytes(), INLINE, registry, repository).await?
+    {
+        return Ok(Some((credential, INLINE.into())));
+    }
+    for path in config_paths() {
+        let origin = path.display().to_string();
+        let config = match HOME.read(path).await {
+            Ok(config) => config,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                return Err(LookupError::Silent(format!("reading {origin} hangs")));
+            }
+            Err(error) => return Err(LookupError::Unusable(format!("{origin} is unusable: {error}"))),
+        };
+        if let Some(credential) = look_in(&config, &origin, registry, repository).await? {
+            return Ok(Some((credential, origin)));
         }
-        Err(error) => return Err(unusable(error.to_string())),
-    };
+    }
+    Ok(None)
+}
+
+async fn look_in(
+    config: &[u8],
+    origin: &str,
+    registry: &str,
+    repository: &str,
+) -> Result<Option<DockerCredential>, LookupError> {
+    let unusable = |cause| LookupError::Unusable(format!("{origin} is unusable: {cause}"));
     let mut config: Map<String, Value> =
-        serde_json::from_slice(&config).map_err(|it| unusable(it.to_string()))?;
+        serde_json::from_slice(config).map_err(|it| unusable(it.to_string()))?;
     // The library would run a helper on our thread, and wait for it for ever.
     let [own, common] = ["credHelpers", "credsStore"].map(|key| config.remove(key).unwrap_or_default());
     let [own, common] = [&own[registry], &common].map(|name| name.as_str().filter(|it| !it.is_empty()));
-    let written = Value::from(config).to_string();
+    let auths = config.remove("auths").unwrap_or_default();
+    // Podman may keep a login for a part of a registry, and the narrowest wins.
+    let path = format!("{}/{repository}", if registry == DOCKER_HUB { "docker.io" } else { registry });
+    let scopes = std::iter::successors(Some(path.as_str()), |path| Some(path.rsplit_once('/')?.0));
+    let entry = scopes.chain([registry]).find_map(|scope| auths.get(scope));
+    let field = |name| entry?[name].as_str().filter(|it| !it.is_empty());
+    let written =
+        json!({"auths": entry.map_or_else(|| auths.clone(), |entry| json!({registry: entry}))}).to_string();
     let helper = match docker_credential::get_credential_from_reader(written.as_bytes(), registry) {
         _ if own.is_some() => own,
         Ok(credential) => return Ok(Some(credential)),
-        Err(CredentialRetrievalError::NoCredentialConfigured) => common,
+        Err(CredentialRetrievalError::NoCredentialConfigured) => match field("username")
+            .zip(field("password"))
+        {
+            Some((user, password)) => {
+                return Ok(Some(DockerCredential::UsernamePassword(user.into(), password.into())));
+            }
+            None if field("registrytoken").is_some() => {
+                return Err(unusable("a `registrytoken` cannot be used; give a user and a password".into()));
+            }
+            None => common,
+        },
         Err(error) => return Err(unusable(error.to_string())),
     };
     let Some(program) = helper.map(|name| format!("docker-credential-{name}")) else { return Ok(None) };
@@ -67,12 +114,17 @@ pub async fn look_up(registry: &str) -> Result<Option<DockerCredential>, LookupE
     answer.map_err(|cause| LookupError::Unusable(format!("{program} failed: {cause}")))
 }
 
-fn config_path() -> Option<PathBuf> {
-    let place = |name, below| env::var_os(name).map(|dir| PathBuf::from(dir).join(below));
-    env::var_os("REGISTRY_AUTH_FILE")
-        .map(PathBuf::from)
-        .or_else(|| place("DOCKER_CONFIG", "config.json"))
-        .or_else(|| place("HOME", ".docker/config.json"))
+/// The file that a variable names, or else Docker's and then Podman's.
+fn config_paths() -> Vec<PathBuf> {
+    let below = |name, below| Some(place(name)?.join(below));
+    if let Some(named) = place("REGISTRY_AUTH_FILE").or(below("DOCKER_CONFIG", "config.json")) {
+        return vec![named];
+    }
+    let lasting =
+        below("XDG_CONFIG_HOME", "containers/auth.json").or(below("HOME", ".config/containers/auth.json"));
+    let usual =
+        [below("HOME", ".docker/config.json"), below("XDG_RUNTIME_DIR", "containers/auth.json"), lasting];
+    usual.into_iter().flatten().collect()
 }
 
 async fn ask(program: &str, registry: &str) -> io::Result<Option<DockerCredential>> {

@@ -90,14 +90,14 @@ impl Repository {
 
     /// Returns the `Authorization` to try next.
     async fn log_in(&self, web: &Web, challenges: &str) -> Result<String, StoreError> {
-        let credential = self.credential().await?;
+        let (credential, origin) = self.credential().await?.unzip();
         let password = match &credential {
             Some(DockerCredential::UsernamePassword(user, password)) => Some(basic(user, password)),
             _ => None,
         };
         let challenges = http_auth::parse_challenges(challenges).unwrap_or_default();
         let Some(bearer) = challenges.iter().find(|it| it.scheme.eq_ignore_ascii_case("bearer")) else {
-            return password.ok_or_else(|| self.refusal(false));
+            return password.ok_or_else(|| self.refusal(origin));
         };
         let parameter = |name: &str| {
             bearer
@@ -127,35 +127,36 @@ impl Repository {
         }
         let answer = web.send(request, &login).await?;
         if matches!(answer.status().as_u16(), 400 | 401 | 403) {
-            return Err(self.refusal(credential.is_some()));
+            return Err(self.refusal(origin));
         }
         let what = format!("the token for {}", self.shown);
         let granted: Granted =
             web::parse(&what, &web::document(&what, web::unless_refused(&what, answer).await?).await?)?;
-        let token =
-            granted.token.or(granted.access_token).ok_or_else(|| self.refusal(credential.is_some()))?;
+        let token = granted.token.or(granted.access_token).ok_or_else(|| self.refusal(origin))?;
         Ok(format!("Bearer {token}"))
     }
 
     async fn denied(&self) -> StoreError {
-        self.credential().await.map_or_else(|error| error, |credential| self.refusal(credential.is_some()))
+        self.credential().await.map_or_else(|error| error, |found| self.refusal(found.unzip().1))
     }
 
-    fn refusal(&self, has_credential: bool) -> StoreError {
+    fn refusal(&self, origin: Option<String>) -> StoreError {
         let registry = &self.registry;
-        let cause = match has_credential {
-            true => {
-                format!("{registry} does not accept the login, or has no such repository for that account")
+        let cause = match origin {
+            Some(origin) => {
+                format!(
+                    "{registry} does not accept the login, or has no such repository for that account (we used {origin})"
+                )
             }
-            false => format!("there is no such public repository, and no login for {registry}"),
+            None => format!("there is no such public repository, and no login for {registry}"),
         };
         let cause = format!("{cause}; run `docker login`, or set DOCKER_CONFIG");
         StoreError::Denied { path: self.shown.clone(), cause }
     }
 
-    async fn credential(&self) -> Result<Option<DockerCredential>, StoreError> {
+    async fn credential(&self) -> Result<Option<(DockerCredential, String)>, StoreError> {
         let path = self.shown.clone();
-        look_up(&self.registry).await.map_err(|error| match error {
+        look_up(&self.registry, &self.name).await.map_err(|error| match error {
             LookupError::Silent(cause) => StoreError::Unavailable { path, cause },
             LookupError::Unusable(cause) => StoreError::Denied { path, cause },
         })

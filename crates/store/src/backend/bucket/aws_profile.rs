@@ -1,0 +1,123 @@
+//! A profile in `~/.aws`, which AWS's SDK parses and logs in with.
+
+use std::path::PathBuf;
+
+use aws_config::{
+    Region,
+    profile::{ProfileFileCredentialsProvider, ProfileSet},
+    provider_config::ProviderConfig,
+};
+use aws_runtime::env_config::{
+    EnvConfigValue,
+    file::{EnvConfigFileKind as Kind, EnvConfigFiles},
+};
+use aws_types::os_shim_internal::{Env, Fs};
+use futures::FutureExt;
+
+use super::{
+    aws_sdk::{SdkSession, session},
+    settings::{Outcome, Settings, check, read_logins},
+};
+
+pub const DEFAULT: &str = "default";
+const FILES: [(Kind, &str, &str); 2] = [
+    (Kind::Config, "AWS_CONFIG_FILE", ".aws/config"),
+    (Kind::Credentials, "AWS_SHARED_CREDENTIALS_FILE", ".aws/credentials"),
+];
+const LOGIN_KEYS: [&str; 12] = [
+    "aws_access_key_id",
+    "aws_secret_access_key",
+    "aws_session_token",
+    "credential_process",
+    "credential_source",
+    "login_session",
+    "role_arn",
+    "source_profile",
+    "sso_account_id",
+    "sso_session",
+    "sso_start_url",
+    "web_identity_token_file",
+];
+
+pub struct Profile {
+    all: ProfileSet,
+    files: Vec<(Kind, PathBuf)>,
+    /// A variable that names a file which is not there.
+    dangling: Option<&'static str>,
+}
+
+impl Profile {
+    pub fn load(settings: &Settings, name: &str) -> Outcome<Self> {
+        let (mut files, mut texts, mut dangling) = (Vec::new(), EnvConfigFiles::builder(), None);
+        for (kind, variable, usual) in FILES {
+            let given = settings.variable(variable);
+            let path = match given.map_or(Some(usual), |given| given.strip_prefix("~/")) {
+                Some(path) => settings.in_home(path),
+                None => given.map(PathBuf::from),
+            };
+            let text = path.as_deref().map(read_logins).transpose()?.flatten();
+            dangling = dangling.or((given.is_some() && text.is_none()).then_some(variable));
+            files.extend(path.filter(|_| text.is_some()).map(|path| (kind, path)));
+            texts = texts.with_contents(kind, text.unwrap_or_default());
+        }
+        let all = aws_config::profile::load(
+            &Fs::real(),
+            &Env::real(),
+            &texts.build(),
+            Some(name.to_owned().into()),
+        )
+        .now_or_never();
+        // The parser's own error might quote a secret.
+        let malformed =
+            |_| format!("cannot parse AWS's profiles in {:?}", Vec::from_iter(files.iter().map(|it| &it.1)));
+        Ok(Self { all: all.expect("it was given the texts").map_err(malformed)?, files, dangling })
+    }
+
+    /// Due before going on to another login, since what is absent may have held the one that was meant.
+    pub fn if_found(self) -> Outcome<Self> {
+        match (self.dangling, self.all.selected_profile()) {
+            (Some(variable), _) => Err(format!("{variable} names no file; for none, name /dev/null").into()),
+            (_, name) if name != DEFAULT && self.all.get_profile(name).is_none() => Err(format!(
+                "AWS_PROFILE or AWS_DEFAULT_PROFILE names `{name}`, and there is no such profile"
+            )
+            .into()),
+            _ => Ok(self),
+        }
+    }
+
+    pub fn get(&self, key: &str) -> Option<&str> {
+        self.all.get(key).filter(|value| !value.is_empty())
+    }
+
+    pub fn has_login(&self) -> bool {
+        LOGIN_KEYS.iter().any(|key| self.get(key).is_some())
+    }
+
+    /// Its own, or that of its `services` section.
+    pub fn endpoint(&self) -> Outcome<Option<String>> {
+        let (no_variables, setting) =
+            (Env::from_slice(&[]), EnvConfigValue::new().profile("endpoint_url").service_id("s3"));
+        let Some((endpoint, _)) = setting.load(&no_variables, Some(&self.all)) else { return Ok(None) };
+        check("endpoint", &endpoint)
+            .map_err(|fault| format!("the endpoint_url of {} {fault}", self.identity()))?;
+        Ok(Some(endpoint.into_owned()))
+    }
+
+    pub fn identity(&self) -> String {
+        format!("the AWS profile `{}`", self.all.selected_profile())
+    }
+
+    pub fn session(&self, region: Option<&str>) -> SdkSession {
+        let region = Region::new(region.or(self.get("region")).unwrap_or("us-east-1").to_owned());
+        let files =
+            self.files.iter().fold(EnvConfigFiles::builder(), |all, (kind, path)| all.with_file(*kind, path));
+        let (files, name) = (files.build(), self.all.selected_profile().to_owned());
+        session(self.identity(), move || {
+            ProfileFileCredentialsProvider::builder()
+                .configure(&ProviderConfig::without_region().with_region(Some(region.clone())))
+                .profile_files(files.clone())
+                .profile_name(&name)
+                .build()
+        })
+    }
+}

@@ -1,0 +1,24 @@
+# Which login a store uses
+
+**The problem.** `object_store`'s `from_env` takes the variables that it knows, and passes over the rest. With `AWS_PROFILE`, a container's token in a variable, or an Azure connection
+string, we went on as the machine, which may be allowed more than the login that was given. A comparison with boto3 found it.
+
+| option | outcome |
+| --- | --- |
+| Only refuse what we lack | It closes the leak with no new dependency, but profiles and Google's federation are how many people log in. |
+| Write those logins ourselves | Role chains, SSO and token exchange are not ours to imitate. |
+| Each vendor's default chain | Rejected by reading `aws-config` 1.15: half a key, a mistyped profile and a token file with no role each count as "not loaded", and the chain ends at the instance's role. That is the same fault. |
+| **We choose one login, and a library makes it** | Chosen. `crates/store/src/backend/bucket/` has one function for each cloud, and no fallback. |
+
+AWS's SDK makes the logins of profiles and containers, and Apache's `reqsign` makes Google's federated and impersonated ones. `object_store` keeps those that it already made, since 0.2.0 documents its
+settings in the URL's query, and no real cloud could be reached to show that a swap is harmless. Azure's newest library is a beta, and wants OpenSSL for certificates, so those logins are refused by name.
+
+Google's own `google-cloud-auth` 1.20 was built in first, and lost. It refuses an exchange whose answer has no `issued_token_type`, as that of an outside check's stand-in has none.
+The standard requires that field, so the real service would probably have worked. It also stops renewing for good after one refusal, and brought 30 crates. It does know workforce logins, which we now refuse by name.
+
+**One login for each store.** The choice reads files, so it is made once, and every thread's client shares the result. Before, a load of 30 MB logged in four times. Two loads now log in once.
+
+**Cost.** 40 more crates.
+
+**What is left.** A setting that no list here names is still unseen, as is the account of `gcloud auth login` or `az login`. `NO_PROXY` is read by reqwest, which knows no ports or `*.`.
+`object_store` gives up an instance's or web identity's key five minutes early if renewing fails. Everything ran against mocks; SSO and Google's impersonation were not run at all.
