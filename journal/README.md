@@ -40,6 +40,7 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 - [early-start](early-start.md): An engine starts on a directory of links, before its weights.
 - [reaching-native-engines](reaching-native-engines.md): Why `--early` stays unsafe outside Python: each attempt, measured.
 - [real-engines-after-the-fixes](real-engines-after-the-fixes.md): vLLM and transformers under `--early`, in a live swap, and when a load fails.
+- [python-without-patches](python-without-patches.md): How `chainload.open(early=True)` stays safe, with a gate and without, now that no Python is patched.
 - [live-swap](live-swap.md): A live swap accepts only what a test has compared with a fresh start.
 - [ending-a-failed-start](ending-a-failed-start.md): `run --early` stays as its command's parent, to end all of it if the load fails.
 - [where-features-meet](where-features-meet.md): Ten hangs and needless failures in the agent, and the principle behind each.

@@ -22,6 +22,8 @@ version's values. A later version cannot undo that choice.
 | Build a second model, and compare its tensors | Twice the memory, and it would miss this very bug: the packed copy lives in a closure. |
 | **Pack again, and accept only tested traits** | Chosen. Each worker lists its traits, and a test ties the accepted list to the cases that are run. |
 
+With the packing taken out again, SmolLM2 and the mixture of experts failed the new test at their first token, and an untied Llama passed.
+
 The cases cover each trait, and each architecture both eager and compiled, tied and not, on one rank and two. They do not cover every
 combination: that would be 96 pairs of engines, at one to three minutes each. The price of the rule is that no GPU may swap until the cases have run on one.
 
@@ -39,7 +41,7 @@ worker refuses to compute from the start of its load, until the caller has heard
 | Wrap `hash_checkpoint` | Our first plan. The daemons of `vllm preload` are spawned, and load no plug-ins, so they would never have matched their engines. The function also moved between 0.32 and 0.36. |
 | **Set `ModelConfig.revision`** | Chosen. It is part of the key in both releases, and travels to the daemons with the config. It is in the compile cache's key too, so the plug-in takes it out there. |
 
-The daemon needs a GPU. The test makes the key in a spawned process with no plug-in, as the daemon does.
+The daemon needs a GPU. The test makes the key in a spawned process with no plug-in, as the daemon does. Without the hook, the two versions' keys were equal.
 
 ## Hooks that fail alone
 

@@ -1,4 +1,4 @@
-# Sourced after prepare.sh. The first time, it installs 6 GB of engines under target/.
+# Sourced after prepare.sh. The first time, it installs 8 GB of engines under target/.
 
 step "installing the engines"
 enter_venv engines
@@ -14,6 +14,12 @@ uv pip install --quiet --no-deps --target "$CHAINLOAD_TEST_NEWEST_VLLM" vllm==0.
 alias=$(python -c 'import site; print(site.getsitepackages()[0])')/vllm-0.32.0.dist-info
 mkdir -p "$alias"
 printf 'Metadata-Version: 2.1\nName: vllm\nVersion: 0.32.0+cpu\n' > "$alias/METADATA"
+
+PATH=$PATH:$target/llama/bin
+if ! command -v llama-completion >/dev/null; then
+    step "installing llama.cpp with micromamba; without that, put llama.cpp's programs on PATH yourself"
+    micromamba create --yes --quiet --prefix "$target/llama" --channel conda-forge 'llama.cpp=*=cpu*'
+fi
 
 cargo build --locked --package chainload
 uv pip install --quiet --reinstall ./python

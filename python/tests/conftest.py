@@ -18,6 +18,7 @@ CLONE_NEWNS = 0x20000
 # Agents that are root mount gates, which must not be seen outside the tests.
 if ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0:
     subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+    subprocess.run(["mount", "--make-rshared", "/dev/shm"], check=True)  # With the tests' own containers.
 
 
 def require(ability, is_there):
@@ -143,6 +144,14 @@ def cluster(monkeypatch):
         for point in (line.split()[1] for line in Path("/proc/self/mounts").read_text().splitlines()):
             if point.startswith(f"{directory}/"):
                 subprocess.run(["umount", "--lazy", "--no-canonicalize", "--quiet", point])
+
+
+@pytest.fixture
+def gates():
+    """For a test whose agents must be able to mount a gate."""
+    require("root", os.geteuid() == 0)
+    require("fuse", os.access("/dev/fuse", os.W_OK))
+    require("mount", subprocess.run(["unshare", "--mount", "true"]).returncode == 0)
 
 
 @pytest.fixture

@@ -2,7 +2,6 @@
 
 import json
 import os
-import posix
 import signal
 import subprocess
 import sys
@@ -28,25 +27,27 @@ def ref(cluster):
 
 
 @pytest.fixture
-def agent(cluster, held):
+def agent(cluster, held, gates):
     return cluster.add_agent(store=held.url)
 
 
-@pytest.fixture
-def model(ref, agent):
+@pytest.fixture(params=["auto", "off"], ids=["gated", "ungated"])
+def model(request, ref, agent):
+    agent.kill()
+    agent.argv.append(f"--gate={request.param}")
+    agent.start()
     with chainload.open(ref, socket=agent.socket, early=True) as model:
         yield model
 
 
 def test_every_name_size_and_header_is_known_before_any_weights_are_read(model):
-    assert model.names() == sorted(os.listdir(model.path)) == sorted(FILES)
+    assert model.names() == sorted(FILES)
     assert (model.path / "config.json").read_bytes() == b"{}"
     assert model.size(THIRD) == len(FILES[THIRD])
     assert model.header(THIRD) == {
         "layer2": {"dtype": "F32", "shape": [100, 1000], "data_offsets": [0, 400000]}
     }
-    with pytest.raises(FileNotFoundError):
-        posix.open(model.path / THIRD, os.O_RDONLY)
+    assert not model.has_arrived(THIRD)
 
 
 def test_files_and_tensors_come_as_they_land_across_an_agents_restart(model, agent, held):
@@ -85,6 +86,7 @@ def test_a_wait_says_why_it_failed(cluster, model, held):
     assert not model.has_arrived(SECOND)
 
 
+@pytest.mark.parametrize("model", ["auto"], indirect=True)
 def test_an_agent_that_returns_with_other_tiers_gives_an_error_and_not_an_endless_wait(
     ref, model, agent, held
 ):
@@ -104,10 +106,7 @@ def test_an_agent_that_returns_with_other_tiers_gives_an_error_and_not_an_endles
 PATIENT = f"""
 import os, pathlib, sys
 from safetensors import safe_open
-import chainload
-from chainload._patience import Awaited, make_files_wait
 
-make_files_wait(Awaited(chainload.inherited()))
 folder = pathlib.Path(sys.argv[1])
 print([(it.is_file(), os.path.getsize(it)) for it in sorted(folder.glob("*.safetensors"))], flush=True)
 assert not (folder / "other.safetensors").exists()
@@ -116,7 +115,7 @@ print(safe_open(folder / "{SECOND}", "numpy").keys(), flush=True)
 """
 
 
-def test_under_the_plug_in_files_look_whole_and_opening_one_waits(ref, agent, held):
+def test_under_run_files_look_whole_and_opening_one_waits(ref, agent, held):
     engine = agent.spawn("run", ref, "--early", "--", sys.executable, "-c", PATIENT, "{}")
     assert engine.stdout.readline() == f"{[(True, len(shard)) for shard in SHARDS.values()]}\n"
     held.release(FIRST)

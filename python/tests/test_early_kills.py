@@ -18,15 +18,15 @@ from pathlib import Path
 import pytest
 from conftest import wait_until
 
+from chainload._gate import opens_at_once
+
 SHARDS = [f"deep/model-{n}.safetensors" for n in range(3)]
 FILES = {"config.json": b"{}"} | {name: os.urandom(300_000) for name in SHARDS}
 MESSAGES = ["load", "ready", "leased", "done", "wait"]
-# The reader must see the directory as it is, and not wait for each file.
-UNAIDED = ["env", "-u", "CHAINLOAD_ARRIVING"]
 CASES = [(victim, step) for victim in ["agent", "run"] for step in MESSAGES + SHARDS]
 
 
-def check(folder, truth, seen):
+def check(folder, truth, seen, may_wait=False):
     """Adds the files that open to `seen`, and fails on a wrong byte, a wrong listing or a file that went."""
 
     def listing(root):
@@ -36,10 +36,11 @@ def check(folder, truth, seen):
 
     assert listing(folder) == listing(truth)
     for name in listing(truth):
-        try:
+        assert Path(folder, name).stat().st_size == Path(truth, name).stat().st_size
+        if may_wait or opens_at_once(Path(folder, name)):
             assert Path(folder, name).read_bytes() == Path(truth, name).read_bytes()
             seen.add(name)
-        except FileNotFoundError:
+        else:
             assert name not in seen and name in SHARDS
 
 
@@ -76,7 +77,7 @@ class Proxy:
 
 
 @pytest.mark.parametrize(("victim", "fatal_step"), CASES)
-def test_a_kill_costs_only_time(cluster, held, victim, fatal_step):
+def test_a_kill_costs_only_time(cluster, held, gates, victim, fatal_step):
     ref, truth = cluster.publish("llama", FILES), cluster.store / "llama"
     agent, killed = cluster.add_agent(store=held.url), threading.Event()
     folder = agent.dir / "ram/chainload-ram" / ref.split("@")[1]
@@ -95,7 +96,7 @@ def test_a_kill_costs_only_time(cluster, held, victim, fatal_step):
         killed.set()
 
     def start():
-        argv = ["run", ref, "--early", "--", *UNAIDED, sys.executable, __file__, "{}", truth]
+        argv = ["run", ref, "--early", "--", sys.executable, __file__, "{}", truth]
         return agent.spawn(*argv, socket=cluster.dir / "proxy")
 
     def has_landed(name):
@@ -126,8 +127,7 @@ def test_a_kill_costs_only_time(cluster, held, victim, fatal_step):
 
 if __name__ == "__main__":
     seen = set()
-    while len(seen) < len(FILES):
-        check(*sys.argv[1:], seen)
+    check(*sys.argv[1:], seen, may_wait=True)
     print("whole", sys.argv[1], flush=True)
     sys.stdin.read()
     check(*sys.argv[1:], seen)

@@ -1,6 +1,5 @@
 """Leases and late files, in a program that forks, has workers, threads or signal handlers, or is a daemon."""
 
-import multiprocessing
 import subprocess
 import sys
 
@@ -94,156 +93,9 @@ ctypes.CDLL(None).execl(*map(os.fsencode, [*[sys.executable] * 2, "-c", script, 
         assert after == "True", "the lease ended"
 
 
-@pytest.mark.parametrize(
-    "workers",
-    [
-        "pool = multiprocessing.get_context('fork').Pool(1)",
-        "pool = multiprocessing.get_context('spawn').Pool(1)",
-        "server = multiprocessing.get_context('forkserver'); it = server.Process(); it.start(); it.join()",
-    ],
-    ids=["fork", "spawn", "a fork server alone"],
-)
-def test_workers_from_before_an_early_opening_never_miss_a_file(start, held, workers):
-    script = f"""
-pool = None
-{workers}
-model = chainload.open(late, early=True)
-with pool or server.Pool(1) as pool:
-    print(pool.apply(os.path.isfile, [model.path / "{SHARD}"]))
-"""
-    engine = start(script, stderr=subprocess.STDOUT)
-    assert "waiting for all the weights" in engine.stdout.readline()
-    held.release_all()
-    assert engine.stdout.read() == "True\n"
-
-
-@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
-def test_later_workers_see_a_late_file_and_pass_on_the_failure_of_its_load(cluster, start, held, method):
-    engine = start(f"""
-shard = chainload.open(late, early=True).path / "{SHARD}"
-with multiprocessing.get_context("{method}").Pool(1) as pool:
-    print(pool.apply(shard.is_file))
-    try:
-        pool.apply_async(shard.read_bytes).get(60)
-    except chainload.WeightsLost:
-        print("lost")
-""")
-    assert engine.stdout.readline() == "True\n"
-    (cluster.store / "late" / SHARD).write_bytes(b"LATE")
-    held.release_all()
-    assert engine.stdout.read() == "lost\n"
-
-
-def test_a_worker_that_imports_the_package_without_installing_it_sees_a_late_file(start):
-    engine = start(f"""
-shard = chainload.open(late, early=True).path / "{SHARD}"
-script = "import os, sys; sys.path.append(sys.argv[1]); import chainload; print(os.path.isfile(sys.argv[2]))"
-subprocess.run([sys.executable, "-Sc", script, os.path.dirname(chainload.__path__[0]), shard])
-""")
-    assert engine.stdout.read() == "True\n"
-
-
-def test_the_pool_of_the_multiprocess_package_passes_on_a_failed_load_too(cluster, start, held, tmp_path):
-    """That package is a copy of `multiprocessing`."""
-    (tmp_path / "multiprocess").symlink_to(multiprocessing.__path__[0])
-    script = f"""
-from multiprocess.pool import ThreadPool
-shard = chainload.open(late, early=True).path / "{SHARD}"
-print()
-with contextlib.suppress(chainload.WeightsLost):
-    ThreadPool(1).apply_async(shard.read_bytes).get(60)
-"""
-    engine = start(script, cwd=tmp_path)
-    assert engine.stdout.readline() == "\n"
-    (cluster.store / "late" / SHARD).write_bytes(b"LATE")
-    held.release_all()
-    assert engine.wait() == 0
-
-
-def test_earlier_workers_of_the_multiprocess_package_never_miss_a_file_either(start, held, tmp_path):
-    (tmp_path / "multiprocess").symlink_to(multiprocessing.__path__[0])
-    script = f"""
-import multiprocess
-with multiprocess.get_context("fork").Pool(1) as pool:
-    print(pool.apply(os.path.isfile, [chainload.open(late, early=True).path / "{SHARD}"]))
-"""
-    engine = start(script, stderr=subprocess.STDOUT, cwd=tmp_path)
-    assert "waiting for all the weights" in engine.stdout.readline()
-    held.release_all()
-    assert engine.stdout.read() == "True\n"
-
-
-def test_a_variable_that_was_emptied_does_not_put_off_a_failure(cluster, start, held, monkeypatch):
-    monkeypatch.setenv("CHAINLOAD_ARRIVING", "")
-    engine = start(f"""
-shard = chainload.open(late, early=True).path / "{SHARD}"
-sleep, time.sleep = time.sleep, lambda seconds: sleep(seconds) if seconds < 1 else print("put off")
-print()
-with contextlib.suppress(chainload.WeightsLost):
-    shard.read_bytes()
-""")
-    assert engine.stdout.readline() == "\n"
-    (cluster.store / "late" / SHARD).write_bytes(b"LATE")
-    held.release_all()
-    assert (engine.stdout.read(), engine.wait()) == ("", 0)
-
-
 def test_a_variable_that_was_emptied_lists_nothing(start, monkeypatch):
     monkeypatch.setenv("CHAINLOAD_ARRIVING", "")
     assert start("print(chainload.inherited())").stdout.read() == "[]\n"
-
-
-def test_a_late_file_is_seen_from_a_working_directory_that_was_deleted(start, tmp_path):
-    script = f"""
-shard = os.path.relpath(chainload.open(late, early=True).path / "{SHARD}")
-os.rmdir(os.getcwd())
-print(os.path.isfile(shard))
-"""
-    assert start(script, cwd=tmp_path).stdout.read() == "True\n"
-
-
-def test_a_thread_that_opens_early_while_another_does_gets_every_stand_in(start):
-    # The first thread pauses when it has put in only the first of them, to let the second overtake it.
-    engine = start(f"""
-def second():
-    model = chainload.open(other, early=True)
-    print(os.access(model.path / "{SHARD}", os.R_OK))
-thread = threading.Thread(target=second)
-def pause(*_):
-    if hasattr(os.stat, "chainload_awaited"):
-        sys.setprofile(None)
-        thread.start()
-        thread.join(3)
-sys.setprofile(pause)
-chainload.open(late, early=True)
-thread.join()
-""")
-    assert engine.stdout.read() == "True\n"
-
-
-def test_a_signal_handler_sees_a_late_file_whatever_it_interrupts(start):
-    engine = start(f"""
-shard, seen = chainload.open(late, early=True).path / "{SHARD}", set()
-signal.signal(signal.SIGUSR1, lambda *_: seen.add(os.access(shard, os.R_OK)))
-sys.setprofile(lambda *_: signal.raise_signal(signal.SIGUSR1))
-os.path.exists("/nothing")
-sys.setprofile(None)
-print(seen)
-""")
-    assert engine.stdout.read() == "{True}\n"
-
-
-def test_a_process_that_is_out_of_descriptors_sees_a_late_file(start, held):
-    engine = start(f"""
-import resource
-shard = chainload.open(late, early=True).path / "{SHARD}"
-resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
-sys.addaudithook(lambda event, _: event == "socket.__new__" and print())
-sys.exit(not os.path.isfile(shard))
-""")
-    assert engine.stdout.readline() == engine.stdout.readline() == "\n"
-    held.release_all()
-    assert engine.wait() == 0
 
 
 @pytest.mark.parametrize("wait", ["chainload.open(late)", "shard.read_bytes()"], ids=["opening", "reading"])
@@ -286,11 +138,11 @@ except OSError as error:
 def test_an_alarm_whose_error_has_a_number_ends_a_read(start):
     engine = start(f"""
 shard = chainload.open(late, early=True).path / "{SHARD}"
-def ring(frame, event, called):
-    if event == "c_call" and called.__name__ == "recv":
-        raise TimeoutError(62, "mine")
+def ring(*_):
+    raise TimeoutError(62, "mine")
+signal.signal(signal.SIGALRM, ring)
 try:
-    sys.setprofile(ring)
+    signal.alarm(1)
     shard.read_bytes()
 except TimeoutError as error:
     print(error.strerror)

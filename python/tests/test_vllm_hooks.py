@@ -12,12 +12,12 @@ import chainload
 import chainload.vllm
 from chainload.vllm.revision import revision_of
 
-HOOKS = ["name_versions_in_configs", "share_between_versions", "teach_workers"]
+HOOKS = ["name_versions_in_configs", "share_between_versions", "teach_workers", "read_headers_early"]
 SHARD = save({"w": numpy.zeros(8)})
 
 
 @pytest.mark.parametrize("broken", HOOKS)
-def test_a_hook_that_no_longer_fits_fails_alone(monkeypatch, caplog, broken):
+def test_a_hook_that_no_longer_fits_fails_alone(monkeypatch, caplog, tmp_path, broken):
     def hook(name):
         def install(*_):
             if name == broken:
@@ -26,7 +26,8 @@ def test_a_hook_that_no_longer_fits_fails_alone(monkeypatch, caplog, broken):
 
         return install
 
-    installed, arriving = [], [{"model": "m@0", "path": "/nowhere", "socket": "/nowhere"}]
+    (tmp_path / "late.safetensors").symlink_to("nothing")
+    installed, arriving = [], [{"model": "m@0", "path": str(tmp_path), "socket": "/nowhere"}]
     monkeypatch.setenv("CHAINLOAD_ARRIVING", json.dumps(arriving))
     for name in HOOKS:
         monkeypatch.setattr(chainload.vllm, name, hook(name))

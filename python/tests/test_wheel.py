@@ -18,7 +18,7 @@ print(*(it.load().__name__ for it in importlib.metadata.entry_points(group="vllm
 """
 
 
-def test_one_install_brings_the_binary_the_package_and_the_plug_in(cluster, held, tmp_path):
+def test_one_install_brings_the_binary_the_package_and_the_plug_in(cluster, tmp_path):
     pip = [sys.executable, "-m", "pip", "--quiet"]
     # Debugging information would take most of the time.
     subprocess.run(["strip", "-o", tmp_path / "binary", shutil.which(BINARY)], check=True)
@@ -36,8 +36,4 @@ def test_one_install_brings_the_binary_the_package_and_the_plug_in(cluster, held
         "chainload", "run", ref, "--socket", agent.socket, "--", "python", "-c", READ, ref, agent.socket
     )
     assert printed.splitlines() == ["heavy", run("chainload", "--version").strip(), "register"]
-
-    # With -I, Python ignores PYTHONPATH, so only the wheel can make it see a file that is late.
-    ref, agent = cluster.publish("late", {"w.safetensors": b"heavy"}), cluster.add_agent(store=held.url)
-    size = ["python", "-Ic", "import os; print(os.path.getsize('{}/w.safetensors'))"]
-    assert run("chainload", "run", ref, "--socket", agent.socket, "--early", "--", *size) == "5\n"
+    assert not list((tmp_path / "clean").rglob("*.pth")), "nothing of ours may run in every Python"

@@ -1,6 +1,5 @@
 """Lease a verified, in-memory model from the local Chainload agent."""
 
-from . import _patience
 from ._client import DEFAULT_SOCKET, open, resolve
 from ._errors import (
     BadManifest,
@@ -44,6 +43,3 @@ __all__ = [
     "open",
     "resolve",
 ]
-
-# In case Python did not run our `.pth` file, as when the package is only on its path.
-_patience.start()

@@ -1,17 +1,16 @@
 import os
 import re
-import sys
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 from ._agent import ask
 from ._connection import Connection
+from ._early.guard import Guard
 from ._errors import BadRequest, Error
 from ._model import Model
-from ._patience import start_for
 from ._progress import Progress
 
 DEFAULT_SOCKET = "/run/chainload/agent.sock"
@@ -20,9 +19,9 @@ DEFAULT_SOCKET = "/run/chainload/agent.sock"
 def open(
     ref: str,
     *,
-    # With `run --early`, vLLM's first token came after 50 to 52 s instead of 79 to 84. Off, since native code
-    # may take a late file for an absent one. Turn it on if Python opens the weights, or waits for them first.
-    # See journal/early-start.md.
+    # With `run --early`, vLLM's first token came after 50 to 52 s instead of 79 to 84. Off, since the load
+    # can then fail after `open` has returned. Turn it on if there is work to do before the weights are read.
+    # See journal/early-start.md and journal/python-without-patches.md.
     early: bool = False,
     socket: str | os.PathLike[str] | None = None,
     tier: Literal["accel", "ram"] = "ram",
@@ -36,8 +35,7 @@ def open(
         ref: `NAME@DIGEST`, as `chainload publish` or `chainload resolve` prints it. 12 digits will do, if
             they leave no doubt.
         early: Return once every file but the weights is there. The `Model` can wait for those, and
-            so does any Python code that opens one. If this process has `multiprocessing` workers
-            already, which cannot be made to, it warns and waits for everything.
+            so does any code that is given its `path`.
         socket: The agent's socket; by default `$CHAINLOAD_SOCKET`, or `DEFAULT_SOCKET`.
         tier: The slowest memory tier that will do.
         wait_for_room: Queue if the version does not fit now, instead of raising `NoRoom`.
@@ -57,25 +55,23 @@ def open(
 
     if re.fullmatch(r".+@[0-9a-fA-F]{12,63}", ref):
         ref = _resolve(ref, path, timeout, on_progress)
-    model = ask(
-        path,
-        {"op": "load", "model": ref, "tier": tier, "no_wait": not wait_for_room, "early": early},
-        "ready",
-        lambda agent, reply: _take_lease(agent, ref, path, Path(reply["path"]), Path(reply["lease"])),
-        subject=ref,
-        timeout=time_left(),
-        on_progress=on_progress,
-    )
-    with ExitStack() as on_failure:
-        on_failure.callback(model.close)
-        if early and start_for(model) and any(map(_has_workers, ["multiprocessing", "multiprocess"])):
-            import logging
 
-            cause = "this process has workers already, which would take a late file for an absent one"
-            logging.getLogger("chainload").warning("waiting for all the weights of %s: %s", ref, cause)
-            model.wait(time_left(), on_progress)
-        on_failure.pop_all()
-    return model
+    def load(early: bool, may_queue: bool) -> Model:
+        return ask(
+            path,
+            {"op": "load", "model": ref, "tier": tier, "no_wait": not may_queue, "early": early},
+            "ready",
+            lambda agent, ready: _take_lease(agent, ref, path, ready, early),
+            subject=ref,
+            timeout=time_left(),
+            on_progress=on_progress,
+        )
+
+    model = load(early, wait_for_room)
+    if not (early and model._guard and model._guard.is_barred):
+        return model
+    with model:
+        return load(early=False, may_queue=True)
 
 
 def resolve(ref: str, *, socket: str | os.PathLike[str] | None = None, timeout: float | None = None) -> str:
@@ -100,25 +96,19 @@ def _resolve(
     )
 
 
-def _has_workers(package: str) -> bool:
-    """A fork server counts, since its workers get the environment that it was started with."""
-    processes = sys.modules.get(f"{package}.process")
-    server = getattr(sys.modules.get(f"{package}.forkserver"), "_forkserver", None)
-    return bool(getattr(processes, "active_children", list)() or getattr(server, "_forkserver_pid", None))
-
-
 def _socket_path(given: str | os.PathLike[str] | None) -> str:
     return os.fspath(given or os.environ.get("CHAINLOAD_SOCKET") or DEFAULT_SOCKET)
 
 
-def _take_lease(agent: Connection, ref: str, socket: str, path: Path, lock_path: Path) -> Model:
+def _take_lease(agent: Connection, ref: str, socket: str, ready: dict[str, Any], early: bool) -> Model:
     def confirm() -> None:
         """An answer proves that the same agent has kept the version in place until now."""
         agent.send(op="leased")
         agent.receive("done")
 
+    lock_path = Path(ready["lease"])
     try:
-        model = Model(ref, path, socket, lock_path)
+        model = Model(ref, Path(ready["path"]), socket, lock_path)
     except OSError as cause:
         # The lock may rightly be gone if the agent is.
         confirm()
@@ -127,5 +117,6 @@ def _take_lease(agent: Connection, ref: str, socket: str, path: Path, lock_path:
     with ExitStack() as on_failure:
         on_failure.callback(model.close)
         confirm()
+        model._guard = Guard(model, ready, early)
         on_failure.pop_all()
     return model

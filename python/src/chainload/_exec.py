@@ -16,7 +16,6 @@ from ._agent import ask
 from ._connection import Connection
 from ._errors import Error
 from ._lock import Lock
-from ._patience import rebind
 
 # If the agent is away for longer, is still checking its files, or cannot see us, a keeper holds the lease.
 TIE_SECONDS = 5
@@ -64,7 +63,12 @@ def _wrap_exec() -> None:
             os.supports_fd.add(execute)
         return execute
 
-    rebind({id(it): tying_first(it) for it in (os.execv, os.execve)})
+    wrappers = {id(it): tying_first(it) for it in (os.execv, os.execve)}
+    for module in list(sys.modules.values()):
+        if issubclass(type(module), type(os)) and module is not sys.modules["posix"]:
+            # Asking a lazy module itself would load it.
+            names = object.__getattribute__(module, "__dict__")
+            names.update({name: wrappers[id(it)] for name, it in names.copy().items() if id(it) in wrappers})
 
 
 def _tie(ref: str, socket: str, lock: Lock) -> None:

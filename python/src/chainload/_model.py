@@ -2,9 +2,9 @@ from __future__ import annotations
 
 from pathlib import Path
 
+from ._early.guard import Guard
 from ._exec import forget, keep_through_exec
 from ._lock import Lock
-from ._patience import stop_for
 from ._version import Version
 
 
@@ -16,11 +16,17 @@ class Model(Version):
     """
 
     _lock: Lock | None = None
+    _guard: Guard | None = None
 
     def __init__(self, ref: str, path: Path, socket: str, lock_path: Path) -> None:
         super().__init__(ref, path, socket)
         self._lock = Lock(lock_path)
         keep_through_exec(self, ref, self._socket, self._lock)
+
+    @property
+    def path(self) -> Path:
+        """A read-only directory of exactly the version's files. Opening one that has not arrived waits."""
+        return self._guard.path() if self._guard else self._folder
 
     def fileno(self) -> int:
         """The lease's descriptor. A process that inherits it shares the lease."""
@@ -33,7 +39,8 @@ class Model(Version):
         # In one step, so that only one of several threads gets it.
         lock = vars(self).pop("_lock", None)
         forget(self)
-        stop_for(self)
+        if self._guard:
+            self._guard.close()
         if lock is not None:
             lock.close()
 

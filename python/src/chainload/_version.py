@@ -2,13 +2,13 @@ from __future__ import annotations
 
 import json
 import os
-import posix
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 from ._agent import ask
 from ._errors import Error
+from ._gate import opens_at_once
 from ._progress import Progress
 
 ARRIVING_VARIABLE = "CHAINLOAD_ARRIVING"
@@ -23,32 +23,34 @@ class Version:
 
     ref: str
     """`NAME@DIGEST`."""
-    path: Path
-    """A read-only directory that lists exactly the version's files. One that opens is whole and verified."""
 
     def __init__(self, ref: str, path: Path, socket: str) -> None:
         self.ref = ref
-        self.path = path
+        self._folder = path
         self._socket = os.path.abspath(socket)
+
+    @property
+    def path(self) -> Path:
+        """A read-only directory of exactly the version's files. Opening one that has not arrived waits."""
+        return self._folder
 
     def names(self) -> list[str]:
         """Every file's path in the version, in order, whether or not it has arrived."""
 
         def fail(cause: OSError) -> None:
-            raise Error(f"cannot list {self.path}: {cause.strerror}; has its lease ended?") from cause
+            raise Error(f"cannot list {self._folder}: {cause.strerror}; has its lease ended?") from cause
 
-        walk = os.walk(self.path, onerror=fail)
+        walk = os.walk(self._folder, onerror=fail)
         return sorted(
-            str(Path(folder, name).relative_to(self.path)) for folder, _, names in walk for name in names
+            str(Path(folder, name).relative_to(self._folder)) for folder, _, names in walk for name in names
         )
 
     def has_arrived(self, name: str) -> bool:
         """False too for what is no file of the version, such as a folder."""
-        path = self.path / name
-        if self.path not in path.parents or ".." in path.parts[len(self.path.parts) :]:
+        path = self._folder / name
+        if self._folder not in path.parents or ".." in path.parts[len(self._folder.parts) :]:
             return False
-        # `os.access` may have been taught to see the files that have not.
-        return posix.access(path, os.F_OK) and not posix.access(f"{path}/", os.F_OK)
+        return opens_at_once(path)
 
     def wait_for(self, name: str, timeout: float | None = None) -> Path:
         """Waits for one file, and returns where it is. Raises `NoSuchFile` if the version has none."""
@@ -59,7 +61,7 @@ class Version:
                 raise Error(f"{name} has arrived without a word from the agent")
 
         self._wait_until({"file": name}, name, timeout, lambda: self.has_arrived(name), look=look)
-        return self.path / name
+        return self._folder / name
 
     def wait(
         self, timeout: float | None = None, on_progress: Callable[[Progress], object] | None = None
@@ -86,13 +88,13 @@ class Version:
 
         for name in self.files(timeout):
             if name.endswith(".safetensors"):
-                with safe_open(self.path / name, framework) as file:
+                with safe_open(self._folder / name, framework) as file:
                     yield from ((key, file.get_tensor(key)) for key in file.offset_keys())
 
     def size(self, name: str, timeout: float | None = None) -> int:
         """A file's size in bytes, without waiting for it."""
         if self.has_arrived(name):
-            return (self.path / name).stat().st_size
+            return (self._folder / name).stat().st_size
         return int(self._ask("file", name, timeout, op="describe", file=name)["size"])
 
     def header(self, name: str, timeout: float | None = None) -> dict[str, Any]:
@@ -124,7 +126,7 @@ class Version:
                 raise
         if not is_there():
             cause = "the agent has restarted with other tiers, or the lease has ended"
-            raise Error(f"files are missing from {self.path}: {cause}; open it again")
+            raise Error(f"files are missing from {self._folder}: {cause}; open it again")
 
     def _ask(
         self,
@@ -147,14 +149,10 @@ class Version:
         )
 
     def __repr__(self) -> str:
-        return f"<chainload.{type(self).__name__} {self.ref} at {self.path}>"
+        return f"<chainload.{type(self).__name__} {self.ref} at {self._folder}>"
 
 
 def inherited() -> list[Version]:
     """What `chainload run --early` started this process with, the main version first. Otherwise, nothing."""
-    return listed_in(ARRIVING_VARIABLE)
-
-
-def listed_in(variable: str) -> list[Version]:
-    versions = json.loads(os.environ.get(variable) or "[]")
+    versions = json.loads(os.environ.get(ARRIVING_VARIABLE) or "[]")
     return [Version(it["model"], Path(it["path"]), it["socket"]) for it in versions]

@@ -10,6 +10,8 @@ from contextlib import suppress
 from pathlib import Path
 from urllib.request import Request, urlopen
 
+from chainload._early.watcher import _family, _waits_in_fuse
+
 ENVIRONMENT = os.environ | {
     "HF_HUB_OFFLINE": "1",
     "GLOO_SOCKET_IFNAME": "lo",
@@ -20,6 +22,15 @@ ENVIRONMENT = os.environ | {
     "VLLM_NO_USAGE_STATS": "1",
 }
 QUESTION = {"prompt": "The capital of France is", "temperature": 0, "max_tokens": 24, "stream": True}
+
+
+def await_the_gate(process):
+    """Returns once a thread of this process, or of a descendant, has been held in the gate for a second."""
+    looks = 0
+    while looks < 10:
+        assert process.poll() is None
+        looks = looks + 1 if any(map(_waits_in_fuse, _family(process.pid))) else 0
+        time.sleep(0.1)
 
 
 class Server:

@@ -6,19 +6,14 @@ import time
 
 import pytest
 from safetensors.torch import load, save
-from server import ENVIRONMENT, Server
+from server import ENVIRONMENT, Server, await_the_gate
 from smollm import checkpoint
 
 pytestmark = pytest.mark.timeout(1800)
 
 ROOM = {"ram_size": "700MB"}
 EARLY = ["--early"]
-WAITS = """
-import chainload
-wait_for = chainload.Version.wait_for
-chainload.Version.wait_for = lambda *args: print("\\nWAITS", flush=True) or wait_for(*args)
-"""
-CONTAINER = ["unshare", "--map-current-user", "--pid", "--kill-child", "--mount-proc"]
+CONTAINER = ["unshare", "--map-current-user", "--pid", "--kill-child", "--mount-proc", "--propagation=slave"]
 
 
 @pytest.fixture(scope="module")
@@ -80,10 +75,9 @@ def test_an_engine_that_knows_nothing_of_us_waits_for_its_files(cluster, held, t
         "vllm": "from vllm import LLM; LLM('{}', enforce_eager=True, max_model_len=256)",
         "transformers": "from transformers import AutoModel; AutoModel.from_pretrained('{}')",
     }[engine]
-    script = f"{WAITS}\n{script}"
     command = ["run", ref, *EARLY, "--", sys.executable, "-c", script]
     process = agent.spawn(*command, env=ENVIRONMENT | {"VLLM_PLUGINS": ""})
-    assert "WAITS\n" in process.stdout
+    await_the_gate(process)
     held.release_all()
     process.communicate()
     assert process.returncode == 0

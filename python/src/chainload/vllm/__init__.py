@@ -8,11 +8,11 @@ import logging
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from .._patience import Awaited
-from .._version import inherited
+from .._errors import Error
+from .._version import Version, inherited
 from .cache_key import share_between_versions
+from .headers import read_headers_early
 from .live_swap import Engine, SwapFailed, SwapRefused, swap
-from .patience import load_as_files_land
 from .revision import name_versions_in_configs
 from .swap_worker import teach_workers
 
@@ -31,15 +31,19 @@ def register() -> None:
         share_between_versions(versions[0] if versions else None)
     with _or_else("live swaps are refused"):
         teach_workers()
-    if awaited := Awaited(versions):
-        with _or_else("it waits for all the weights"):
-            load_as_files_land(awaited)
+    if arriving := list(filter(_is_arriving, versions)):
+        with _or_else("it may wait for the weights early in its boot"):
+            read_headers_early(arriving)
             log.info("Chainload: starting before the weights have arrived")
-            return
-        for version in versions:
-            version.wait()
     elif versions:
         log.info("Chainload: the weights have arrived already")
+
+
+def _is_arriving(version: Version) -> bool:
+    try:
+        return not all(map(version.has_arrived, version.names()))
+    except Error:  # A process may inherit the variable without the directory.
+        return False
 
 
 @contextmanager

@@ -1,0 +1,33 @@
+# Opening early, without patching Python
+
+## The problem
+
+0.2.0 replaced `open`, `stat`, `scandir` and more in every Python under an early start. That took 550 lines and a `.pth` file, missed all native code, and
+bred some twenty bugs of its own. The gate makes it needless under `chainload run`. But the manual also promised three things after `chainload.open(early=True)`:
+
+1. Code that is given `model.path` waits for a late file. Not every node has a gate.
+2. `files()` and `tensors()` yield each file as it lands. They need no gate.
+3. If the load fails, opening a file raises `WeightsLost`. The gate never gives an error, and here there is no `run` to end the reader.
+
+## With no gate
+
+| option | result |
+| --- | --- |
+| `open` waits for the whole version | Right, but a loader that uses `tensors()` loses its overlap for no reason. |
+| A new argument for those loaders | Programs written for 0.2.0 lose their overlap in silence. |
+| Reading the attribute `model.path` waits for everything | The manual's own example reads `model.path / "config.json"` first, and would lose it too. |
+| **`model.path` is a `Path` that waits when it is used** | Chosen. It waits for what lies under it. Nobody learns the folder's name before the folder is whole, so native code and earlier workers are safe too. |
+
+What is left: a program can take the text of an arrived file's path, cut off its last part, and look beside it. With no gate, it then finds late files absent.
+
+## With a gate
+
+| option | result |
+| --- | --- |
+| Use the waiting path here too | The least code, but `from_pretrained(model.path)` would never overlap the transfer. |
+| Have the gate answer EIO once the load has failed | vLLM swallows errors, and serves without the file. |
+| A thread that ends the process | It cannot run if native code holds the interpreter's lock while it waits. |
+| Kill the process whenever the load fails | A program may catch `BadSource` from `tensors()`, and load another version. |
+| **An audit hook for `open`, and a watching process for the rest** | Chosen. The hook keeps `WeightsLost` and signal handlers for the main thread. The watcher kills only if the gate has died, or if `wchan` shows a thread held in FUSE for 2 s after the load has failed. |
+
+What is left: a worker, or `safetensors.safe_open`, used to get `WeightsLost`, and is now killed. A reader that forks and lets its parent exit is no longer watched.

@@ -1,0 +1,64 @@
+"""Chooses how a newly leased version is kept safe to read, by how this process sees its directory."""
+
+import os
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+from .._errors import Error
+from .._gate import GATED, verdict
+from .._version import Version
+from .opening import forget, wait_before_opening
+from .waiting_path import WaitingPath
+from .watcher import Watcher
+
+UNSEEN = "the gate's mount is not visible here; mount the tier with HostToContainer (rslave) propagation"
+
+
+class Guard:
+    is_barred = False
+    """A gate that cannot serve this process is in the way, until the version is whole."""
+    _watcher: Watcher | None = None
+
+    def __init__(self, version: Version, ready: dict[str, Any], early: bool) -> None:
+        """`ready` is the agent's reply."""
+        self._version = version
+        found = self._watch(ready["gate"]) if ready.get("gate") else None
+        if ready.get("spread") and found != GATED:
+            cause = found or ready.get("no_gate") or UNSEEN
+            raise Error(f"{version.ref} lies in two tiers, and can be read only through a gate, but {cause}")
+        self.is_barred = found not in (None, GATED)
+        self._must_paths_wait = (
+            early
+            and not (self._watcher or self.is_barred)
+            and not all(map(version.has_arrived, version.names()))
+        )
+        if self._watcher and ready.get("arriving"):
+            wait_before_opening(version)
+
+    def path(self) -> Path:
+        folder = self._version._folder
+        return WaitingPath(self._version, folder) if self._must_paths_wait else folder
+
+    def close(self) -> None:
+        forget(self._version)
+        if self._watcher:
+            self._watcher.stop()
+
+    def __getstate__(self) -> dict[str, object]:
+        return vars(self) | {"_watcher": None}
+
+    def _watch(self, fifo_path: str) -> str | None:
+        """Returns the gate's verdict. The FIFO is opened first, so that no death of the gate goes unseen."""
+        with ExitStack() as stack:
+            try:
+                fifo = os.open(fifo_path, os.O_RDONLY | os.O_NONBLOCK)
+            except OSError as cause:
+                return f"the gate cannot be watched: {cause}"
+            stack.callback(os.close, fifo)
+            found = verdict(self._version._folder)
+            # A frozen program's `executable` is no Python.
+            if found == GATED and sys.executable and not hasattr(sys, "frozen"):
+                self._watcher = Watcher(self._version, fifo)
+            return found

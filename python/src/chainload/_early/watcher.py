@@ -1,0 +1,90 @@
+"""A process that kills a gated reader if the gate dies, or if it waits there for a load that has failed.
+
+The gate never gives an error, since engines take any error for an absent file. A thread would not do: native
+code may hold the interpreter's lock while it waits.
+"""
+
+import os
+import select
+import signal
+import subprocess
+import sys
+import threading
+from contextlib import suppress
+from pathlib import Path
+
+from .._errors import Error
+from .._gate import is_bypassed
+from .._version import Version
+
+LOOK_SECONDS = 0.1
+# The gate answers all but a late file's `open` in microseconds.
+STUCK_LOOKS = 20
+PROGRAM = f"import sys; sys.path.append(sys.argv[1]); from {__name__} import watch; watch(*sys.argv[2:])"
+
+
+class Watcher:
+    """It ends by itself with the reader, or once the reader's path leads past the gate."""
+
+    def __init__(self, version: Version, fifo: int) -> None:
+        self._reader = os.getpid()
+        words = [Path(__file__).parents[2], self._reader, version.ref, version._folder, version._socket]
+        self._process = subprocess.Popen(
+            [sys.executable, "-ISBc", PROGRAM, *map(str, words)],
+            stdin=fifo,
+            stdout=subprocess.DEVNULL,
+            cwd="/",
+            start_new_session=True,
+        )
+
+    def stop(self) -> None:
+        if os.getpid() == self._reader:
+            self._process.kill()
+            self._process.wait()
+
+
+def watch(pid: str, ref: str, folder: str, socket: str) -> None:
+    """Standard input is the gate's FIFO, which has a writer for as long as the gate lives."""
+
+    def await_failure() -> None:
+        try:
+            Version(ref, Path(folder), socket).wait()
+        except Error as cause:
+            failures.append(cause)
+
+    reader, stuck_looks, failures = int(pid), 0, list[Error]()
+    threading.Thread(target=await_failure, daemon=True).start()
+    while True:
+        has_gate_ended = bool(select.select([0], [], [], LOOK_SECONDS)[0])
+        if os.getppid() != reader or is_bypassed(0):
+            return
+        if has_gate_ended:
+            return _kill(reader, f"the gate of {ref} has died, so its files would look absent")
+        stuck_looks = stuck_looks + 1 if failures and any(map(_waits_in_fuse, _family(reader))) else 0
+        if stuck_looks == STUCK_LOOKS:
+            return _kill(reader, f"it waits for a file of {ref} that will not come: {failures[0]}")
+
+
+def _kill(reader: int, cause: str) -> None:
+    for pid in _family(reader):
+        with suppress(OSError):
+            os.kill(pid, signal.SIGKILL)
+    print(f"chainload: killed process {reader} and its workers: {cause}", file=sys.stderr)
+
+
+def _family(pid: int) -> list[int]:
+    children = (int(child) for text in _of_threads(pid, "children") for child in text.split())
+    return [pid, *(it for child in children if child != os.getpid() for it in _family(child))]
+
+
+def _waits_in_fuse(pid: int) -> bool:
+    return any(place == "request_wait_answer" or "fuse" in place for place in _of_threads(pid, "wchan"))
+
+
+def _of_threads(pid: int, name: str) -> list[str]:
+    texts = []
+    with suppress(OSError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with suppress(OSError):
+                texts.append(Path(f"/proc/{pid}/task/{thread}/{name}").read_text())
+    return texts

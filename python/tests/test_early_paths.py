@@ -1,0 +1,182 @@
+"""Code that is given `model.path` after `open(early=True)` never goes on without a late file, or hangs."""
+
+import os
+import pickle
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
+from pathlib import Path
+
+import numpy
+import pytest
+from conftest import wait_until
+from safetensors.numpy import save
+
+import chainload
+
+SHARD = "unet/w.safetensors"
+WEIGHTS = save({"w": numpy.arange(8)})
+FILES = {"config.json": b"{}", "tokenizer/words": b"words", SHARD: WEIGHTS}
+
+
+@pytest.fixture
+def ref(cluster):
+    return cluster.publish("m", FILES)
+
+
+@pytest.fixture
+def ungated(cluster, held, ref):
+    agent = cluster.add_agent(store=held.url, gate="off")
+    with chainload.open(ref, socket=agent.socket, early=True) as model:
+        yield model
+
+
+@pytest.fixture(params=["auto", "binds"])
+def start(request, cluster, held, ref, gates):
+    """Starts a Python that has opened the model early, through a gate, as `model`."""
+    agent = cluster.add_agent(store=held.url, gate=request.param)
+
+    def start(script, launcher=()):
+        prelude = f"""
+import chainload, multiprocessing, os, subprocess, sys, safetensors
+earlier = multiprocessing.get_context("fork").Pool(1)
+model = chainload.open("{ref}", socket="{agent.socket}", early=True)
+shard = model.path / "{SHARD}"
+print("opened")
+"""
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+        reader = subprocess.Popen([*launcher, sys.executable, "-uc", prelude + script], text=True, **pipes)
+        agent.children.append(reader)
+        assert reader.stdout.readline() == "opened\n"
+        return reader
+
+    return start
+
+
+def fail_the_load(cluster, held):
+    (cluster.store / "m" / SHARD).write_bytes(bytes(len(WEIGHTS)))
+    held.release_all()
+
+
+READS = {
+    "joined": lambda path: (path / SHARD).read_bytes(),
+    "opened": lambda path: open(path.joinpath("unet", "..", SHARD), "rb").read(),
+    "as text": lambda path: Path(f"{path}/{SHARD}").read_bytes(),
+    "copied": lambda path: Path(path, SHARD).read_bytes(),
+    "pickled": lambda path: (pickle.loads(pickle.dumps(path)) / SHARD).read_bytes(),
+    "resolved": lambda path: (path.resolve() / SHARD).read_bytes(),
+    "globbed": lambda path: next(path.rglob("*.safetensors")).read_bytes(),
+    "beside another": lambda path: ((path / "config.json").parent / SHARD).read_bytes(),
+    "natively": lambda path: subprocess.check_output(["cat", "w.safetensors"], cwd=path / "unet"),
+}
+
+
+@pytest.mark.parametrize("read", READS.values(), ids=READS)
+def test_with_no_gate_every_use_of_the_path_waits(ungated, held, read):
+    with ThreadPoolExecutor() as pool:
+        reading = pool.submit(read, ungated.path)
+        had_ended = wait([reading], timeout=0.2).done
+        held.release_all()
+        assert reading.result() == WEIGHTS and not had_ended
+
+
+def test_with_no_gate_a_path_waits_only_for_what_lies_under_it(ungated):
+    for model in ungated, pickle.loads(pickle.dumps(ungated)):
+        assert isinstance(model.path, Path) and model.path / SHARD in {ungated.path / SHARD}
+        assert Path(f"{model.path / 'config.json'}").read_bytes() == b"{}"
+        assert os.listdir(model.path / "tokenizer") == ["words"]
+        assert not (model.path / "other.json").exists()
+        assert model.ref in repr(model) and not model.has_arrived(SHARD)
+
+
+def test_with_no_gate_a_failed_load_cannot_be_swallowed(cluster, ungated, held):
+    fail_the_load(cluster, held)
+    with pytest.raises(chainload.WeightsLost, match=SHARD), suppress(Exception):
+        os.path.isfile(ungated.path / SHARD)
+
+
+def test_a_reader_that_cannot_see_the_gate_waits_too(start, held):
+    reader = start("print(os.path.isfile(shard))", launcher=["unshare", "--mount"])
+    with pytest.raises(subprocess.TimeoutExpired):
+        reader.wait(0.5)
+    held.release_all()
+    assert reader.stdout.read() == "True\n"
+
+
+def test_through_a_gate_any_worker_sees_a_late_file_and_waits_for_it(start, held):
+    reader = start("""
+print(earlier.apply(os.path.getsize, [shard]), subprocess.call(["test", "-f", shard]))
+print(safetensors.safe_open(shard, "numpy").keys())
+""")
+    assert reader.stdout.readline() == f"{len(WEIGHTS)} 0\n"
+    held.release_all()
+    assert (reader.stdout.read(), reader.wait()) == ("['w']\n", 0)
+
+
+def test_a_reader_that_has_heard_of_a_failed_load_is_left_alone(cluster, start, held):
+    reader = start("""
+try:
+    shard.read_bytes()
+except chainload.WeightsLost as error:
+    print(error)
+subprocess.run(["sleep", "4"])
+""")
+    fail_the_load(cluster, held)
+    assert SHARD in reader.stdout.read() and reader.wait() == 0
+
+
+@pytest.mark.parametrize("read", ["safetensors.safe_open(shard, 'numpy')", "earlier.apply(shard.read_bytes)"])
+def test_one_that_waits_in_the_gate_for_a_failed_load_is_ended(cluster, start, held, read):
+    reader = start(read)
+    fail_the_load(cluster, held)
+    said = reader.stdout.read()
+    assert "will not come" in said and SHARD in said and reader.wait() == -signal.SIGKILL
+
+
+def gate_processes(cluster):
+    """Those that have both FUSE and something of this cluster's open."""
+    found = []
+    for process in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            files = [os.readlink(it) for it in (process / "fd").iterdir()]
+            if "/dev/fuse" in files and any(it.startswith(f"{cluster.dir}/") for it in files):
+                found.append(int(process.name))
+    return found
+
+
+def test_so_is_one_whose_gate_dies(cluster, start):
+    reader = start("sys.stdin.read()")
+    processes = gate_processes(cluster)
+    assert len(processes) == 2
+    for blow in signal.SIGSTOP, signal.SIGKILL:
+        for pid in processes:
+            with suppress(ProcessLookupError):
+                os.kill(pid, blow)
+    assert "has died" in reader.stdout.read() and reader.wait() == -signal.SIGKILL
+
+
+def test_nothing_watches_a_reader_whose_version_is_whole(start, held):
+    def watchers():
+        children = Path(f"/proc/{reader.pid}/task/{reader.pid}/children").read_text().split()
+        return [it for it in children if b"watcher" in Path(f"/proc/{it}/cmdline").read_bytes()]
+
+    reader = start("sys.stdin.read()")
+    wait_until(watchers)
+    held.release_all()
+    wait_until(lambda: not watchers())
+    assert (reader.communicate()[0], reader.returncode) == ("", 0)
+
+
+def test_a_version_in_two_tiers_opens_only_for_a_reader_that_sees_the_gate(cluster, gates):
+    files = {name: os.urandom(6_000_000) for name in "ab"}
+    ref, tiers = cluster.publish("m", files), {"accel_size": "10MB", "ram_size": "10MB"}
+    agent = cluster.add_agent(accel_dir=cluster.dir / "accel", **tiers)
+    script = f"import chainload; chainload.open('{ref}', socket='{agent.socket}')"
+    blind = subprocess.run(
+        ["unshare", "--mount", sys.executable, "-c", script], capture_output=True, text=True
+    )
+    assert blind.returncode == 1 and "HostToContainer" in blind.stderr
+    with chainload.open(ref, socket=agent.socket) as model:
+        assert {it.name: it.read_bytes() for it in model.path.iterdir() if not it.is_symlink()} == files
