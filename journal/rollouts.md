@@ -14,7 +14,7 @@ On a node, the cache evicted as it liked, and the agent then guessed who was to 
 3. The cache is told the plan's order (`cache/src/ledger/ranking.rs`), and never evicts against it.
 4. `--lifetime` is the lease, and means "at least".
 
-The files that are only about rollouts went from 1,297 lines to 818, without tests. All the source that the change touched is 627 lines shorter.
+The files that are only about rollouts went from 1,297 lines to about 820, without tests. All the source that the change touched is about 620 lines shorter.
 Nothing was timed. A node that has rollouts now lists its cache once a second, to make its plan.
 
 **Given up:** a replaced rollout does not return by itself. And an etcd that elects a leader more often than a lifetime keeps that rollout until it is cancelled or replaced.
@@ -33,6 +33,11 @@ These were rejected by reasoning, and not built.
 | A new prefix for the keys | It needs a migration, and someone to run it. Under the old prefix, 0.2.0's entries are read as they lie, with two lines to heed their endings. |
 | Cancelling by deleting the key | Keys are now used again, so a late copy of the request would end a later rollout. A conditional delete is a transaction, which a full etcd may refuse. So a cancel revokes the lease. |
 | In a directory, the date alone | A wrong clock would end a rollout early, which "at least" forbids. The cost is that one which expired while no agent ran may live again after a reboot. |
+
+## A wrong guess
+
+Copies on disk are coded, so the sums add what coding has saved to the disk's cap. We first took that to be the bytes held less the bytes used.
+But a load reserves its whole size before it holds any, so a rollout that began took its own room away, and was said not to fit. The cache now counts whole copies only.
 
 ## Limits
 

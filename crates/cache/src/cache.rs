@@ -142,6 +142,13 @@ impl Cache {
         self.ledger().ranking = Ranking::new(highest_first);
     }
 
+    /// By how much the whole copies on disk are smaller for being coded.
+    pub fn bytes_saved_on_disk(&self) -> u64 {
+        let ledger = self.ledger();
+        let whole = ledger.entries().filter(|(_, entry)| entry.replica.is_complete());
+        whole.map(|(_, entry)| (entry.replica.layout.space - entry.charge)[Tier::Disk]).sum()
+    }
+
     /// A rollout still counts on the version's copy on disk. Say so at least every few minutes.
     pub fn keep_staged(&self, digest: Digest) {
         for entry in self.ledger().versions.get_mut(&digest).into_iter().flat_map(|it| &mut it.entries) {

@@ -163,7 +163,7 @@ impl Rollouts {
     fn replan(&self) -> Vec<Arc<Ours>> {
         let ours = self.ours.lock().clone();
         let copies = self.copies_for(&ours);
-        let steps = plan(&Vec::from_iter(ours.iter().map(|it| it.want(&copies))), self.caps(&copies));
+        let steps = plan(&Vec::from_iter(ours.iter().map(|it| it.want(&copies))), self.caps());
         let steps = Vec::from_iter(ours.iter().zip(steps));
         for &(it, step) in &steps {
             let newer = if let Step::Yield(place) = step { Some(&ours[place].rollout.model) } else { None };
@@ -184,17 +184,15 @@ impl Rollouts {
         Copies(versions.into_iter().map(|it| (it.model.digest, describe(it))).collect())
     }
 
-    fn caps(&self, copies: &Copies) -> Caps {
+    fn caps(&self) -> Caps {
         let mut caps = Caps::default();
         for usage in self.cache.manage().usage() {
             match usage.tier {
                 Tier::Accel => caps.accel_bytes = usage.cap_bytes,
                 Tier::Ram => caps.ram_bytes = usage.cap_bytes,
+                // Coded copies take less than their size, which is as good as a larger cap.
                 Tier::Disk => {
-                    // Coded copies take less than their size, which is as good as a larger cap.
-                    let raw_bytes: u64 = copies.0.values().filter_map(|it| it.tiers.get(&Tier::Disk)).sum();
-                    caps.disk_bytes =
-                        usage.cap_bytes.saturating_add(raw_bytes.saturating_sub(usage.used_bytes));
+                    caps.disk_bytes = usage.cap_bytes.saturating_add(self.cache.bytes_saved_on_disk())
                 }
             }
         }

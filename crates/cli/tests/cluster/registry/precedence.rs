@@ -2,7 +2,7 @@
 
 use std::{fs, path::PathBuf, time::Duration};
 
-use chainload_lab::{Fault, Model, Shape, Tiers};
+use chainload_lab::{Data, Fault, Model, Rates, Shape, Tiers};
 
 use super::*;
 use crate::cli::{cached, json, printed};
@@ -193,6 +193,46 @@ fn a_later_rollout_to_any_memory_moves_down_for_an_earlier_one_to_the_accelerato
         json!({"id": "by-hand", "model": old.reference, "tier": "accel", "targets": {}, "expires_unix_seconds": u32::MAX}),
     )?;
     wait_until("both are staged", || [&old, &new].iter().all(|it| cached(&cluster, 0, it)["ready"] == true))
+}
+
+#[test]
+fn an_earlier_rollout_is_staged_in_the_room_that_coding_has_saved_on_disk() -> Result<()> {
+    let tiers = Tiers { accel: 0, ram: 1_000_000, disk: 7_600_000 };
+    // So that it is planned for several times while it loads.
+    let rates = Rates { storage_per_node: Some(1_000_000), ..Rates::default() };
+    let cluster = Cluster::start(Spec { tiers, rates, ..Spec::new(BINARY, &[1]) })?;
+    let shape = Shape { data: Data::Bf16, ..Shape::of(2 * BYTES) };
+    let [old, new] = ["old", "new"].map(|name| cluster.publish(name, shape).unwrap());
+    printed(&cluster, 0, &["prefetch", &new.reference, "--tier=disk"])?;
+    record(
+        &cluster,
+        json!({"id": "by-hand", "model": old.reference, "tier": "disk", "targets": {}, "expires_unix_seconds": u32::MAX}),
+    )?;
+    wait_until("it is staged", || cached(&cluster, 0, &old)["tiers"]["disk"] == old.bytes)?;
+    assert!(!cluster.nodes[0].log().contains("cannot stage"), "it was said not to fit");
+    assert_eq!(cached(&cluster, 0, &new)["tiers"]["disk"], new.bytes);
+    Ok(())
+}
+
+#[test]
+fn a_later_rollout_does_not_wait_for_an_earlier_ones_slow_read() -> Result<()> {
+    for (ram, served_bytes) in [(5_000_000, 1000), (8_000_000, 3_000_000)] {
+        let tiers = Tiers { accel: 0, ram, disk: 20_000_000 };
+        let rates = Rates { storage_per_node: Some(4_000_000), ..Rates::default() };
+        let cluster = Cluster::start(Spec { tiers, rates, ..Spec::new(BINARY, &[1]) })?;
+        let shape = |bytes| Shape { files: 1, chunk_bytes: 4 << 20, ..Shape::of(bytes) };
+        let (old, new) =
+            (cluster.publish("old", shape(4_000_000))?, cluster.publish("new", shape(3_000_000))?);
+        let server = cluster.load(0, &cluster.publish("other", shape(served_bytes))?)?;
+        server.served()?;
+        printed(&cluster, 0, &["prefetch", &new.reference, "--tier=disk"])?;
+        // Its one read now takes 200 s.
+        let (_slow, before) = (cluster.strike(Fault::SlowStorage(0.005), &[0])?, cluster.received_bytes(0));
+        printed(&cluster, 0, &["prefetch", &old.reference, "--detach"])?;
+        wait_until("it is fetching", || cluster.received_bytes(0) > before + 50_000)?;
+        printed(&cluster, 0, &["prefetch", &new.reference, "--timeout=25"])?;
+    }
+    Ok(())
 }
 
 fn record(cluster: &Cluster, entry: Value) -> Result<()> {

@@ -47,6 +47,22 @@ fn a_copy_that_has_been_evicted_is_not_counted_as_staged() -> Result<()> {
 }
 
 #[test]
+fn prefetch_does_not_say_staged_while_a_target_is_between_two_agents() -> Result<()> {
+    for registry in [Registry::Etcd, Registry::Embedded] {
+        let cluster = start_joined(Spec { registry, ..Spec::new(BINARY, &[2]) })?;
+        let model = cluster.publish("llama", Shape::of(1000))?;
+        rustix::process::kill_process(cluster.nodes[1].pid().unwrap(), rustix::process::Signal::TERM)?;
+        wait_until("it has left", || json(&cluster, 0, "status").is_ok_and(|it| it["nodes"][1].is_null()))?;
+        cluster.nodes[1].kill_agent();
+        let (code, said) = outcome(&cluster, 0, &["prefetch", &model.reference, "--timeout=5"])?;
+        assert!(code == 124 && said.contains("no answer from node-0-1"), "{said}");
+        cluster.start_agents([1])?;
+        assert!(printed(&cluster, 0, &["prefetch", &model.reference])?.contains("staged on 2 of 2"));
+    }
+    Ok(())
+}
+
+#[test]
 fn a_copy_whose_files_have_been_deleted_is_not_counted_as_staged() -> Result<()> {
     let tiers = chainload_lab::Tiers { accel: 0, ram: 4_000_000, disk: 4_000_000 };
     let cluster = Cluster::without_agents(Spec { tiers, ..Spec::new(BINARY, &[2]) })?;
