@@ -49,6 +49,8 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 ## The cache
 
 - [tiers-and-leases](tiers-and-leases.md): One mechanism makes every move between tiers, and the kernel holds leases.
+- [pins-in-one-file](pins-in-one-file.md): One synced list holds the pins, and knows which tier folders are away.
+- [spreading](spreading.md): A version lies in both memory tiers only as a last resort, and only with a gate.
 - [fitting-a-set](fitting-a-set.md): One calculation places one version or several, and all are reserved at once.
 - [eviction-policy](eviction-policy.md): Which version to evict, and why not the least recently used.
 - [evicting-while-fetching](evicting-while-fetching.md): A load starts on credit, while its victims are still going.

@@ -1,5 +1,5 @@
 # L5b. A pin comes back if its `unpin` did not reach every tier
-Status: partly fixed
+Status: fixed
 
 **How it showed.** Pin a version, restart with `--disk-size 0`, unpin it, and restart with the disk. It is pinned again, as `ls` shows. So it is after an `unpin`
 by an earlier build, and an upgrade. Nothing is lost, and a second `unpin` holds.
@@ -15,7 +15,7 @@ If the disk tier is off, or both memory tiers are, it also leaves a durable note
 An earlier build's `unpin` deletes `pinned` in each copy. An empty `pinned.witness` is made beside that, once it is durable. If some copy has only the witness, none has `pinned`,
 and no pin is newer, a start takes that for an `unpin`, and logs it.
 
-**Still open.** An earlier build's `unpin` with an `evict` after it, or with the loss of every copy that this build had seen. That leaves exactly the files that a lost copy does, which a pin
+**Left open in 0.2.0.** An earlier build's `unpin` with an `evict` after it, or with the loss of every copy that this build had seen. That leaves exactly the files that a lost copy does, which a pin
 must outlast (L5), so no later build can tell the two apart. One that did not reach the disk leaves what a half-done `unpin` does. And a node with nowhere that lasts loses the note in a reboot: it has no place left to write.
 
 A tester also showed the reverse. After an `unpin` with the disk off and a rollback, fe1f93d still sees the pin on disk, and its `pin` only opens that file. With no copy in memory it changes nothing, so no later build can tell that it ran,
@@ -32,3 +32,5 @@ The witness takes one or two more syncs for each pinned copy. Someone who delete
 **Review.** Found two more ways back, by tests of the cache. A later agent's `pin` removed the file, and its `unpin` wrote none: fixed. An `unpin` with both memory tiers off: listed. The check for leaks had come to allow any empty `unpin.*` in any test, and now demands exactly those that are due. The durable note came later. Reading it showed that a failure to write or remove it failed no command: [L5c](L5c-unpin-confirmed-without-its-note.md). The two unwrapped tests assert what they did.
 The witness came later still. Another person ran 20 histories with the real fe1f93d, reboots, pins made again and the disk turned off. The witness dropped no pin that should have stood.
 A pin came back after an `evict`, and where that build had its disk off for the `unpin`, as it does under that build alone. The tests fail with the fix undone, and if a copy's `pinned` is ignored.
+
+**Closed** with [pins in one file](../pins-in-one-file.md). No tier holds a pin any more, and rollbacks to builds before 0.2.0 are given up, with their two expected failures. `pin_histories.rs` and the tests in `flags.rs` cover tiers that were off.

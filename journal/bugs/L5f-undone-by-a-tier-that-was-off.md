@@ -1,5 +1,5 @@
 # L5f. `evict` and `unpin` were undone by a tier that a flag had turned off
-Status: partly fixed
+Status: fixed
 
 **How it showed.** A version was evicted under `--disk-size 0`, and was back once the disk was on. One that was unpinned with the accelerator off was pinned again after a start with RAM off.
 
@@ -19,5 +19,7 @@ If one of these new notes cannot be written, the agent only warns, since most no
 
 The deletion is fixed as [L5h](L5h-old-note-deletes-a-staged-copy.md).
 
-**Still open.** If `--state-dir` cannot be written, such an `evict` succeeds with only a warning in the log, and the copy is back with its tier.
+**Left open in 0.2.0.** If `--state-dir` cannot be written, such an `evict` succeeds with only a warning in the log, and the copy is back with its tier.
 `crates/cache/src/tests/flags.rs::an_eviction_that_cannot_be_noted_fails_or_holds` is expected to fail.
+
+**Closed** with [pins in one file](../pins-in-one-file.md). `evict` fails while the disk tier is off, and if it cannot write the list for a memory tier that is. `pin_list.rs` tests both.

@@ -1,5 +1,5 @@
 # L5k. An `evict` is undone by mounting the disk
-Status: open
+Status: fixed
 
 **How it showed.** A version is evicted while the disk is not mounted. Once it is, its copy there is listed again. No data is lost, and the copy can be evicted like any other.
 
@@ -24,3 +24,5 @@ A lost copy is worse than one too many.
 **Review,** by a tester. An `evict` before a late mount removed the copy on that disk, and spared one that was pinned there or loaded again. But a backup of the tier's folder that was made before an `evict`, and renamed into place after it, lost that version, 4 times of 4, where the earlier build kept it.
 
 **Review,** by a tester. By reading, the two tests that were removed tested only the fix that was undone. The bug keeps its expected failure, and the new test guards the backup that the fix lost.
+
+**Closed** with [pins in one file](../pins-in-one-file.md). Each folder has an id, so the agent knows that its disk is away, and `evict` fails. A folder that was replaced is told when it returns. The expected failure passes unchanged, and so does the test of a backup.

@@ -1,5 +1,5 @@
 # L5l. An `unpin` is undone by a mount that also hides `--state-dir`
-Status: partly fixed
+Status: fixed
 
 **How it showed.** `--state-dir` had been put on the disk tier's disk, which was unmounted for seconds. An `unpin` while it was away was undone by mounting it. One after its return was undone by a later boot with a late mount.
 This came with [L5d](L5d-disk-folder-replaced.md) and [L5e](L5e-late-disk-is-not-taken-up.md).
@@ -19,9 +19,11 @@ This came with [L5d](L5d-disk-folder-replaced.md) and [L5e](L5e-late-disk-is-not
 **After the review.** The agent also remembers each `unpin` itself. So one holds that comes at once after the unmount, or before a late mount, if the same agent sees the disk mounted.
 `and_when_the_agent_has_yet_to_see_that_the_disk_is_away` fails without that.
 
-**Still open,** if the agent restarts before the mount, or the node reboots. An `unpin` with the disk mounted left the names, sizes and times beneath it as they were. So an agent that boots without the disk sees just what it would see of a pin in force, and no rule can tell the two apart.
+**Left open in 0.2.0,** if the agent restarts before the mount, or the node reboots. An `unpin` with the disk mounted left the names, sizes and times beneath it as they were. So an agent that boots without the disk sees just what it would see of a pin in force, and no rule can tell the two apart.
 
 **Tried, and not kept.** At a mount, the agent dropped each pin that was older than a note that had just come into sight. That did not end the undone pin, which the boot had written anew.
 And with the clock set back an hour it dropped a pin that had been confirmed since the boot, because that `pin` could not reach the hidden note. A lost pin is worse.
 
 **Review,** by a tester. With `--state-dir` on the tier's disk, an `unpin` at once after the unmount, or before a late mount, held through the mount and a reboot, where the earlier build undid it. A pin made after it held too. Loads, pins and evictions ran through 64 unmounts and 74 power cuts of ext4 with no confirmed pin or copy lost.
+
+**Closed** with [pins in one file](../pins-in-one-file.md). The agent remembers which mount the list was on, and refuses all three commands while that is away. The expected failure passes, and `while_the_disk_with_the_list_is_not_mounted_loads_go_on_and_commands_fail` uses a real mount.

@@ -1,5 +1,5 @@
 # L5m. `pin` fails on a read-only `--state-dir` if the version was ever unpinned
-Status: open
+Status: fixed
 
 **How it showed.** After a `pin` and an `unpin`, the state folder turned read-only. `pin` then exited 1 each time, though every tier was sound and the pin held through a reboot.
 
@@ -21,3 +21,5 @@ One part stays, since it only keeps pins: a pin that is written anew keeps the l
 **Review,** by a tester. With `--state-dir` read-only, a pin held through reboots, two rollbacks, a clock set back an hour and the deletion of its file on disk. But if the disk had been away for the `unpin` and the `pin`, and came back with a restart, the next reboot lost the confirmed pin, 3 times of 3. By reading, the changed test is narrower, as intended: it demands the failure only for a later note, and no longer covers a note that is older than the pin.
 
 **Review,** by a tester. By reading, the test of a note that cannot be removed is stricter again, since it covers an older note too, and the expected failure matches the very error. The test of a clock that is set back now ignores the result of `pin`, as it must, and still demands that the pin holds.
+
+**Closed** with [pins in one file](../pins-in-one-file.md). By a change of rule: a `pin` that cannot write the list still fails, but is now not made. `a_pin_or_unpin_that_cannot_be_written_fails_and_changes_nothing` replaces the expected failure.

@@ -1,5 +1,5 @@
 # S20. A peer filled the state folder by unpinning made-up digests
-Status: partly fixed
+Status: fixed
 
 **How it showed.** With no disk tier, each left a file for good, at about 600 a second.
 
@@ -15,5 +15,7 @@ Status: partly fixed
 
 **Review,** by a tester. 10,400 unpins of made-up digests on eight connections left 10,007 notes. A cached version could then still be pinned and unpinned, and the unpin of one that only a switched-off disk held exited with 1 and said why.
 
-**Still open.** Nothing thins the notes out, so that `unpin` fails from then on.
+**Left open in 0.2.0.** Nothing thins the notes out, so that `unpin` fails from then on.
 `crates/cache/src/tests/flags.rs::old_notes_do_not_fail_the_unpin_of_a_version_that_the_node_lacks` is expected to fail.
+
+**Closed** with [pins in one file](../pins-in-one-file.md). An `unpin` leaves nothing behind: `commands_for_made_up_digests_leave_nothing`.

@@ -29,7 +29,7 @@ use chainload_client::{ModelRef, Refusal, RefusalKind, status::Member};
 pub use chainload_relay::RelayConfig;
 pub use config::{Config, TieKeeper};
 pub use start::{run, serve_peers};
-pub use state_dir::{lasting_state_dir, unpins_dir};
+pub use state_dir::state_places;
 
 /// Out of descriptors, accepting again at once would spin.
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);

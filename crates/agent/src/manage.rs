@@ -1,11 +1,11 @@
-//! `ls`, `pin`, `unpin` and `evict` on this node.
+//! `ls`, `pin`, `unpin`, `evict` and `forget` on this node.
 
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use chainload_cache::{Cache, ManageError, PinLasts, VersionStatus};
+use chainload_cache::{Cache, ManageError, VersionStatus};
 use chainload_client::{
     CachedVersion, Holder, ModelRef, Refusal, RefusalKind,
     command::{Action, Outcome},
@@ -22,6 +22,7 @@ use crate::{
     loads::{LoadState, LoadTable},
     order::{Order, Subject, Wish},
     refusal,
+    state_dir::is_lost_in_a_reboot,
 };
 
 /// Each takes a thread, and may wait for the disk.
@@ -75,6 +76,8 @@ impl Manager {
                 ManageError::Leased(_) | ManageError::Loading | ManageError::Pinned => RefusalKind::InUse,
                 ManageError::DiskHangs
                 | ManageError::DiskFails(_)
+                | ManageError::DiskAway(_)
+                | ManageError::PinsUnknown(..)
                 | ManageError::StateFails(..)
                 | ManageError::StillOnDisk
                 | ManageError::Io(_) => RefusalKind::Failed,
@@ -85,6 +88,15 @@ impl Manager {
             Outcome::Failed(cause) => Err(refusal(&self.me, RefusalKind::Failed, model, cause)),
             outcome => Ok(outcome),
         }
+    }
+
+    pub async fn forget(&self) -> Result<(), Refusal> {
+        let (cache, turn) = (self.cache.clone(), self.turns.clone().acquire_owned().await);
+        let forget = chainload_cache::apart(move || (cache.manage().forget(), turn).0);
+        let failed = |error| Refusal::new(RefusalKind::Failed, format!("on {}: {error}", self.me.node));
+        forget.await.unwrap_or_else(|error| Err(error.into())).map_err(failed)?;
+        tracing::info!("forgot the tier folders that are away, and any pins that were lost, on request");
+        Ok(())
     }
 
     /// `given` is the command's time, as [`Order`] means it.
@@ -132,12 +144,19 @@ impl Manager {
         let is_wanted = move || loads.states().iter().any(|load| load.model.digest == digest);
         let done = |what| move |()| (what, Outcome::Done);
         let act = move || match action {
-            Action::Pin => cache.manage().pin(digest).map(|lasts| match lasts {
-                PinLasts::ForEver => ("pinned", Outcome::Done),
-                PinLasts::UntilReboot => ("pinned until a reboot", Outcome::DoneUntilReboot),
-            }),
+            Action::Pin => {
+                cache.manage().pin(digest).map(|()| match is_lost_in_a_reboot(&cache.manage().pins_file()) {
+                    false => ("pinned", Outcome::Done),
+                    true => ("pinned until a reboot", Outcome::DoneUntilReboot),
+                })
+            }
             Action::Unpin => cache.manage().unpin(digest).map(done("unpinned")),
-            Action::EvictDryRun => check_evictable(&cache, digest, is_wanted).map(done("found evictable")),
+            Action::EvictDryRun => match check_evictable(&cache, digest, is_wanted) {
+                found @ (Ok(()) | Err(ManageError::NotCached)) => {
+                    cache.manage().check_reach().and(found).map(done("found evictable"))
+                }
+                Err(refusal) => Err(refusal),
+            },
             Action::Evict => match check_evictable(&cache, digest, is_wanted) {
                 // The disk may have kept it at an earlier try.
                 Ok(()) | Err(ManageError::NotCached) => cache.manage().evict(digest).map(done("evicted")),

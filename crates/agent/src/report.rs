@@ -63,6 +63,9 @@ impl Reporter {
         if let Some(cause) = self.cache.manage().disk_trouble() {
             return Some(format!("its disk tier is off ({cause}); mend the disk, and restart the agent"));
         }
+        if let Some(trouble) = self.cache.manage().pins_trouble() {
+            return Some(trouble.to_string());
+        }
         let missing = self.cache.manage().not_on_disk();
         let (first, more) = (missing.first()?.short(), missing.len() - 1);
         let more = if more > 0 { format!(" and {more} more") } else { String::new() };

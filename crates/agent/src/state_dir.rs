@@ -1,20 +1,37 @@
-//! Where an agent remembers its peers. If that is lost in a reboot and etcd is down, every node reads storage alone.
+//! Where an agent remembers its pins and its peers through a reboot.
 
 use std::{
-    env,
+    env, io,
     path::{Path, PathBuf},
 };
 
+use chainload_cache::PinFiles;
 use chainload_model::Digest;
 use rustix::fs::{Access, access, statfs};
 
 const TMPFS: u32 = 0x0102_1994;
 const RAMFS: u32 = 0x8584_58f6;
 
-/// For an agent of a fleet that has no disk tier. If its socket is under `/run`, as by default, this is in the
+/// The state folder, and the files for pins. `disk_dir` is set if that tier is on.
+pub fn state_places(
+    given: Option<&Path>,
+    disk_dir: Option<&Path>,
+    socket: &Path,
+) -> io::Result<(PathBuf, PinFiles)> {
+    let (fixed, name) = (lasting_state_dir(socket), name_for(&std::path::absolute(socket)?));
+    let dir = given.map(PathBuf::from).or(disk_dir.map(|it| it.join("state"))).unwrap_or(fixed.clone());
+    let pins = PinFiles {
+        list: std::path::absolute(dir.join(format!("pins-{name}.json")))?,
+        last_place: std::path::absolute(fixed.join("where-pins-are.json"))?,
+        old_notes: std::path::absolute(given.unwrap_or(&fixed).join(format!("unpins-{name}")))?,
+    };
+    Ok((dir, pins))
+}
+
+/// A folder that no flag but `--socket` moves. If the socket is under `/run`, as by default, this is in the
 /// machine's or the user's place for state, in a folder that is named for the socket, since several agents may share
 /// a machine. Otherwise it is beside the socket, so that a trial in a scratch folder leaves nothing elsewhere.
-pub fn lasting_state_dir(socket: &Path) -> PathBuf {
+fn lasting_state_dir(socket: &Path) -> PathBuf {
     let beside = socket.with_added_extension("state");
     let socket = std::path::absolute(socket).unwrap_or_else(|_| socket.into());
     if !is_under_run(&socket) {
@@ -31,12 +48,6 @@ pub fn lasting_state_dir(socket: &Path) -> PathBuf {
             && access(dir, Access::WRITE_OK).is_ok()
     };
     places.map(|place| place.join("chainload/state").join(name)).find(is_usable).unwrap_or(beside)
-}
-
-/// Not under `--disk-dir` unless `--state-dir` is, since it is for when that tier is off.
-pub fn unpins_dir(state_dir: Option<&Path>, socket: &Path) -> PathBuf {
-    let name = name_for(&std::path::absolute(socket).unwrap_or_else(|_| socket.into()));
-    state_dir.map_or_else(|| lasting_state_dir(socket), Into::into).join(format!("unpins-{name}"))
 }
 
 fn name_for(socket: &Path) -> String {

@@ -34,8 +34,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let tier = |dir: &Path| Some(TierConfig { dir: dir.into(), cap_bytes: 2 * manifest.total_bytes() });
     let cache = Cache::open(Config {
         can_spread: true,
-        unpins_dir: None,
         gate: Default::default(),
+        pins: chainload_cache::PinFiles::all_in(memory.path()),
         accel: tier(memory.path()),
         ram: tier(memory.path()),
         disk: tier(disk.path()),

@@ -21,7 +21,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let manifest = Arc::new(Manifest::new(CHUNK_BYTES as u32, files.collect(), hashes.repeat(FILES))?);
 
     let ram = Some(TierConfig { dir: (&dir).into(), cap_bytes: 700_000_000_000 });
-    let cache = Cache::open(Config { ram, ..Config::default() })?;
+    let cache = Cache::open(Config { ram, ..Config::with_state_in(dir.as_ref()) })?;
     let (name, placement, priority) = ("zeros".into(), Placement::Memory, Priority::Reader);
     let started = Instant::now();
     let _fill = cache

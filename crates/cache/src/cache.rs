@@ -23,11 +23,13 @@ use crate::{
         version::{STAGED_SECONDS, held_by},
     },
     load::{admit::Admitter, backup::Backups, restore::Copier},
+    pins::Pins,
     policy::{Policy, ReuseGap},
     recovery::{
         remount::{Commands, follow_disk},
         restart::recover,
         reverify::Verifier,
+        strays::{is_unread, revive},
     },
     shared::{Entry, Ledger, SharedLedger, Version},
     tiers::{names, open::Tiers, replica::Replica},
@@ -55,8 +57,7 @@ pub struct Cache {
     admitter: Admitter,
     review: Review,
     commands: Arc<Commands>,
-    pinning: Arc<[Mutex<()>; 3]>,
-    found_pins: Arc<[Digest]>,
+    pins: Arc<Pins>,
 }
 
 impl Cache {
@@ -69,15 +70,21 @@ impl Cache {
         let watchdog = Arc::<Watchdog>::default();
         // From the clock, so that a path given out by an earlier agent never names a new replica.
         let first_id = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let pin_files = config.pins.clone();
         let tiers = Tiers::open(config, parts.accel, watchdog.clone())?;
+        let pins = Pins::new(pin_files, &tiers);
         let mut ledger = Ledger::new(tiers, parts.policy, first_id);
-        let found_pins = recover(&mut ledger).map_err(OpenError::Unreadable)?.into();
-        let digests: Vec<_> = ledger.versions.keys().copied().collect();
+        recover(&mut ledger, &pins).map_err(OpenError::Unreadable)?;
+        let found =
+            Vec::from_iter(ledger.versions.values().map(|it| (it.model.clone(), it.manifest.clone())));
         let ledger = Arc::new(Mutex::new(ledger));
         let (disk, verifier) = (Disk::new(ledger.clone(), watchdog), Verifier { ledger: ledger.clone() });
         let copier = Copier { ledger: ledger.clone(), disk: disk.clone(), verifier: verifier.clone() };
         let backups = Backups { ledger: ledger.clone(), copier: copier.clone() };
-        digests.into_iter().for_each(|digest| backups.back_up(&mut ledger.lock(), digest));
+        for (model, manifest) in found {
+            revive(&disk, &model.name, &manifest);
+            backups.back_up(&mut ledger.lock(), model.digest);
+        }
         verifier.verify_adopted();
         backups.catch_up();
         let admitter = Admitter { ledger: ledger.clone(), copier, backups };
@@ -88,8 +95,7 @@ impl Cache {
             verifier,
             review: Review::default(),
             commands: Arc::default(),
-            pinning: Arc::default(),
-            found_pins,
+            pins,
         })
     }
 
@@ -113,6 +119,10 @@ impl Cache {
             let manager = self.manage();
             crate::disk::apart(move || follow_disk(&manager)).await??;
         }
+        for request in requests.iter().filter(|it| is_unread(&self.ledger(), it.manifest.digest())) {
+            let (disk, Request { name, manifest, .. }) = (self.disk.clone(), request.clone());
+            crate::disk::apart(move || revive(&disk, &name, &manifest)).await?;
+        }
         self.admitter.admit(requests, on_wait).await
     }
 
@@ -122,8 +132,8 @@ impl Cache {
 
     /// What an operator can see and do.
     pub fn manage(&self) -> Manager {
-        let Self { ledger, disk, pinning, commands, found_pins, .. } = self.clone();
-        Manager { ledger, disk, pinning, commands, found_pins }
+        let Self { ledger, disk, pins, commands, .. } = self.clone();
+        Manager { ledger, disk, pins, commands }
     }
 
     /// One round takes `period`, or longer if there is too much to check at a gentle rate.
@@ -170,7 +180,7 @@ impl Cache {
         self.ledger().refresh();
         names::keep(&self.ledger(), &self.disk);
         self.admitter.backups.catch_up();
-        Tier::MEMORY.into_iter().for_each(|tier| self.manage().restore_pins(tier));
+        self.pins.tick(&self.ledger);
         self.review.tick(self.manage());
     }
 

@@ -6,7 +6,7 @@
 //!
 //! Each module imports only from those listed before it. These do no I/O: `space`, `request`, `status`,
 //! `policy`, `queue`, `ledger` and `admission`. These work on files: `leases`, `tiers`, `shared`, `disk`,
-//! `recovery`, `load`, `manage` and `cache`.
+//! `pins`, `recovery`, `load`, `manage` and `cache`.
 //!
 //! | word | meaning |
 //! | --- | --- |
@@ -29,6 +29,7 @@ mod leases;
 mod ledger;
 mod load;
 mod manage;
+mod pins;
 pub mod policy;
 mod queue;
 mod recovery;
@@ -68,11 +69,11 @@ pub use manage::Manager;
 pub use recovery::scrub::Scrubber;
 pub use request::{AdmitError, Obstacle, Placement, Priority, Request, WaitingFor};
 pub use shared::TierLocks;
-pub use status::{Counters, Holder, ManageError, PinLasts, TierUsage, VersionStatus};
+pub use status::{Counters, Holder, ManageError, TierUsage, VersionStatus};
 pub use tiers::device::{Device, Region, SharedMemory, Window};
 pub use tiers::early::Arrivals;
 pub use tiers::extent::Extent;
 pub use tiers::gate::Gated;
-pub use tiers::open::{Config, OpenError, TierConfig};
+pub use tiers::open::{Config, OpenError, PinFiles, TierConfig};
 pub use tiers::root::Readers;
 pub use tiers::stable_path::View;

@@ -1,32 +1,27 @@
 //! What an operator can see and do.
 
-use std::{
-    io,
-    sync::Arc,
-    thread,
-    time::{Duration, SystemTime},
-};
+use std::{io, path::PathBuf, sync::Arc, thread, time::Duration};
 
 use chainload_model::{Digest, ModelRef};
 use chainload_watchdog::Patience;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::MutexGuard;
 
 use crate::{
-    Counters, Holder, ManageError, Obstacle, Outlook, PinLasts, Request, Tier, TierUsage, VersionStatus,
+    Counters, Holder, ManageError, Obstacle, Outlook, Request, Tier, TierUsage, VersionStatus,
     admission::ticket::POLL_INTERVAL,
     disk::{Disk, DiskThread, SYNC_TIMEOUT},
     leases::{Leases, untie},
     ledger::{backend::PendingRemoval, version::Backup},
     load::backup::lacks_disk_copy,
+    pins::{Pins, list::List},
     recovery::remount::Commands,
     shared::{Entry, Ledger, SharedLedger, Version},
     space::Space,
     tiers::{
-        pins::{self, remove_for_good},
-        record::RECORD,
         removal::Removal,
         replica::Replica,
-        root::{TierPath, parse_replica_name},
+        root::{TierPath, replica_folders},
+        withdrawal::withdraw,
     },
 };
 
@@ -37,11 +32,8 @@ const EVICT_TIMEOUT: Duration = Duration::from_secs(15);
 pub struct Manager {
     pub(crate) ledger: SharedLedger,
     pub(crate) disk: Disk,
-    /// Held while a tier's pins are written.
-    pub(crate) pinning: Arc<[Mutex<()>; 3]>,
+    pub(crate) pins: Arc<Pins>,
     pub(crate) commands: Arc<Commands>,
-    /// Those of earlier agents, undone or not. They may have had tiers that this one has not.
-    pub(crate) found_pins: Arc<[Digest]>,
 }
 
 impl Manager {
@@ -108,48 +100,54 @@ impl Manager {
         self.ledger.lock().tiers.disk_trouble.clone()
     }
 
-    /// Keeps a version in the tiers where it is, or is later loaded, until it is unpinned. Blocks, but not for long.
-    pub fn pin(&self, digest: Digest) -> Result<PinLasts, ManageError> {
-        let mut ledger = self.ledger.lock();
-        ledger.set_pinned(digest, true).ok_or(ManageError::NotCached)?;
-        ledger.note_pin_time(digest, SystemTime::now());
-        drop(ledger);
-        self.record_pin(digest)?;
-        self.note_for_other_tiers(digest, None)?;
-        let has_disk = self.ledger.lock().tiers.root(Tier::Disk).is_some();
-        Ok(if has_disk { PinLasts::ForEver } else { PinLasts::UntilReboot })
+    pub fn pins_file(&self) -> PathBuf {
+        self.pins.files.list.clone()
     }
 
-    /// Blocks, but not for long. The tiers are told even if the ledger knows of no pin: an earlier try may have failed.
-    pub fn unpin(&self, digest: Digest) -> Result<(), ManageError> {
-        let (began, _running) = (SystemTime::now(), self.commands.begin());
+    /// Why `pin` and `unpin` would fail.
+    pub fn pins_trouble(&self) -> Option<ManageError> {
+        self.pins.trouble()
+    }
+
+    /// Keeps a version in the tiers where it is, or is later loaded, until it is unpinned. Blocks, but not for long.
+    pub fn pin(&self, digest: Digest) -> Result<(), ManageError> {
+        self.require_pins()?;
         let mut ledger = self.ledger.lock();
-        let is_known = ledger.set_pinned(digest, false).is_some();
-        ledger.unpinned_at.extend(is_known.then_some((digest, began)));
+        let was_pinned = ledger.pins.contains_key(&digest);
+        // First, or it might be evicted while the list is written.
+        let model = ledger.set_pinned(digest, true).ok_or(ManageError::NotCached)?;
         drop(ledger);
-        let was_recorded = self.record_pin(digest)?;
-        let ledger = self.ledger.lock();
-        let reached_enough = ledger.tiers.root(Tier::Disk).is_some() && ledger.tiers.links().is_some();
-        let may_have_missed = self.found_pins.contains(&digest) && !tiers_off(&ledger).is_empty();
-        drop(ledger);
-        if !reached_enough {
-            if !is_known && !was_recorded {
-                let unpins = self.ledger.lock().tiers.unpins.clone();
-                let room = unpins.check_room(digest);
-                room.map_err(|error| ManageError::StateFails(unpins.0.unwrap_or_default(), error))?;
-            }
-            self.note_for_other_tiers(digest, Some(began))?;
-        } else if (is_known || was_recorded || may_have_missed)
-            && let Err(error) = self.note_for_other_tiers(digest, Some(began))
-        {
-            // It matters only to a start with just the other memory tier, or to a pin on the other side of a mount.
-            tracing::warn!(version = digest.short(), %error, "cannot note an unpin for the folders that it did not reach");
-        }
-        if is_known || was_recorded { Ok(()) } else { Err(ManageError::NotCached) }
+        let written = self.change_pins(move |list| _ = list.pins.insert(digest, model.name));
+        written.inspect_err(|_| _ = self.ledger.lock().set_pinned(digest, was_pinned))
+    }
+
+    /// Blocks, but not for long.
+    pub fn unpin(&self, digest: Digest) -> Result<(), ManageError> {
+        self.require_pins()?;
+        self.change_pins(move |list| _ = list.pins.remove(&digest))?;
+        self.ledger.lock().set_pinned(digest, false).map(drop).ok_or(ManageError::NotCached)
+    }
+
+    /// Gives up the tier folders that are away, and the list of pins if that is lost. Blocks, but not for long.
+    pub fn forget(&self) -> Result<(), ManageError> {
+        let has_disk = self.ledger.lock().tiers.root(Tier::Disk).is_some();
+        self.pins.forget(has_disk)?;
+        self.pins.hold_in(&mut self.ledger.lock());
+        self.stamp_disk();
+        Ok(())
+    }
+
+    /// Whether [`Self::evict`] could reach every folder. Blocks, but not for long.
+    pub fn check_reach(&self) -> Result<(), ManageError> {
+        self.require_pins()?;
+        let pins = self.pins.clone();
+        let here = self.with_disk(move |root| pins.folders(root))?;
+        self.pins.disk_away(&here).map_or(Ok(()), |folder| Err(ManageError::DiskAway(folder.path)))
     }
 
     /// Removes a version from every tier, for good. Blocks until its files are gone, or for a while if the disk is slow.
     pub fn evict(&self, digest: Digest) -> Result<(), ManageError> {
+        self.require_pins()?;
         let _running = self.commands.begin();
         untie::settle(|| untie::look(&self.ledger));
         let (mut ledger, mut patience) =
@@ -164,7 +162,7 @@ impl Manager {
                 Ok(true) => break,
                 Ok(false) if pause(&mut ledger) => {}
                 Ok(false) => return Err(ManageError::StillOnDisk),
-                Err(Obstacle::Pinned) => return Err(ManageError::Pinned),
+                Err(Obstacle::Pinned | Obstacle::PinsUnknown) => return Err(ManageError::Pinned),
                 Err(Obstacle::Loading | Obstacle::Staged) => return Err(ManageError::Loading),
                 Err(Obstacle::Leased) => {
                     let replicas = ledger.versions[&digest].replicas();
@@ -174,10 +172,13 @@ impl Manager {
             }
         }
         ledger.give_up_unread(|it, _| it == digest);
-        let later_ids = ledger.next_id;
+        let (later_ids, pins) = (ledger.next_id, self.pins.clone());
         // Whatever the ledger knew: an earlier eviction may have failed, or not be durable yet.
-        let withdrawn =
-            MutexGuard::unlocked(&mut ledger, || self.on_disk(move |root| withdraw(root, digest, later_ids)));
+        let withdraw = move |root: Option<&TierPath>| {
+            let (now, here) = (root.map(TierPath::afresh), pins.folders(root)?);
+            Ok((now.map_or(Ok(false), |root| withdraw_all(&root, digest, later_ids))?, here))
+        };
+        let withdrawn = MutexGuard::unlocked(&mut ledger, || self.with_disk(withdraw));
         let is_worth_waiting_for = |removal: &Removal| {
             removal.is_under_way() && !(removal.space()[Tier::Disk] > 0 && self.disk.watchdog.is_hanging())
         };
@@ -185,102 +186,55 @@ impl Manager {
         while was_cached && ledger.removals.iter().any(is_worth_waiting_for) && pause(&mut ledger) {
             ledger.refresh();
         }
-        let (unpins, off) = (ledger.tiers.unpins.clone(), tiers_off(&ledger));
         drop(ledger);
-        (withdrawn? || was_cached).then_some(()).ok_or(ManageError::NotCached)?;
-        let note = |tier| unpins.of_evictions_from(tier).record(digest, Some(SystemTime::now()));
-        // Most nodes never had those tiers, and may have no use for a state folder.
-        if let Err(error) = off.into_iter().try_for_each(note) {
-            tracing::warn!(version = digest.short(), %error, "cannot note an eviction for the tiers that are off");
-        }
-        Ok(())
+        let (was_on_disk, here) = withdrawn?;
+        self.pins
+            .change(move |list| list.evict(digest, &here))?
+            .map_err(|it| ManageError::DiskAway(it.path))?;
+        (was_on_disk || was_cached).then_some(()).ok_or(ManageError::NotCached)
     }
 
-    /// Whoever cleans out a tier takes its pins too, and the next agent may have no others. A disk that was away may
-    /// have one from before an `unpin`, whose note would undo it after a reboot. Blocks, on disk for ever.
-    pub(crate) fn restore_pins(&self, tier: Tier) {
-        let Some(_turn) = self.pinning[tier as usize].try_lock() else { return };
-        let ledger = self.ledger.lock();
-        let root = ledger.tiers.root(tier).cloned();
-        let wanted = Vec::from_iter(ledger.pins.keys().filter_map(|&digest| ledger.pin(digest)));
-        drop(ledger);
-        let Some(root) = root else { return };
-        for (pin, at) in
-            wanted.iter().filter(|(pin, at)| pins::is_wanting(&root, pin, at.filter(|_| tier == Tier::Disk)))
-        {
-            _ = pins::write(&root, pin, *at);
-        }
+    /// The list may just have come back.
+    fn require_pins(&self) -> Result<(), ManageError> {
+        _ = self.pins.settle();
+        self.pins.hold_in(&mut self.ledger.lock());
+        self.pins.check()
     }
 
-    /// Makes every tier say what the ledger says by then, so that a late write cannot undo a later one.
-    /// Returns whether a pin was removed.
-    fn record_pin(&self, digest: Digest) -> Result<bool, ManageError> {
-        let Self { ledger, pinning, found_pins, .. } = self.clone();
-        // The other side of a mount may have the pin, and may hide the state folder's note too.
-        let disk_has_changed = ledger.lock().tiers.root(Tier::Disk).is_some_and(TierPath::was_ever_renewed);
-        let record = move |tier: Tier, root: &TierPath| {
-            let _turn = pinning[tier as usize].lock();
-            let pin = ledger.lock().pin(digest);
-            if let Some((model, at)) = pin {
-                return pins::write(root, &model, at).map(|()| false);
-            }
-            let was_there = pins::remove(root, digest)?;
-            if tier != Tier::Disk && (found_pins.contains(&digest) || (was_there && disk_has_changed)) {
-                pins::note_unpin(root, digest)?;
-            }
-            Ok(was_there)
-        };
-        let in_memory = Tier::MEMORY.map(|tier| {
-            let root = self.ledger.lock().tiers.root(tier).cloned();
-            root.map_or(Ok(false), |root| record(tier, &root))
-        });
-        let on_disk = self.on_disk(move |root| record(Tier::Disk, root));
-        in_memory.into_iter().try_fold(on_disk?, |any, was_removed| Ok(any | was_removed?))
+    fn change_pins(&self, edit: impl FnOnce(&mut List) + Send + 'static) -> Result<(), ManageError> {
+        self.pins.change(edit).map(|()| self.stamp_disk())
     }
 
-    /// Nothing says whether a tier that is off has a pin. A pin removes the note, since the clock may have been set back.
-    fn note_for_other_tiers(
+    fn stamp_disk(&self) {
+        let pins = self.pins.clone();
+        _ = self.with_disk(move |root| Ok(root.map(|root| pins.stamp(Tier::Disk, root))));
+    }
+
+    /// `work` is given the disk's root, unless a flag has turned that tier off.
+    fn with_disk<T: Send + 'static>(
         &self,
-        digest: Digest,
-        unpinned_at: Option<SystemTime>,
-    ) -> Result<(), ManageError> {
-        let unpins = self.ledger.lock().tiers.unpins.clone();
-        let noted = unpins.record(digest, unpinned_at);
-        noted.map_err(|error| ManageError::StateFails(unpins.0.unwrap_or_default(), error))
-    }
-
-    /// With no disk tier, the answer is false.
-    fn on_disk(
-        &self,
-        change: impl FnOnce(&TierPath) -> io::Result<bool> + Send + 'static,
-    ) -> Result<bool, ManageError> {
+        work: impl FnOnce(Option<&TierPath>) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, ManageError> {
         let ledger = self.ledger.lock();
         let (root, trouble) = (ledger.tiers.root(Tier::Disk).cloned(), ledger.tiers.disk_trouble.clone());
         drop(ledger);
-        let Some(root) = root else {
-            return trouble.map_or(Ok(false), |cause| {
-                Err(ManageError::DiskFails(format!("off since the start: {cause}")))
-            });
-        };
-        let change = move || root.renew_root().and_then(|()| change(&root));
-        let changed = self.disk.ask_through(&mut DiskThread::with_timeout(SYNC_TIMEOUT), change);
-        changed.ok_or(ManageError::DiskHangs)?.map_err(|error| ManageError::DiskFails(error.to_string()))
-    }
-}
-
-/// Makes sure that no later agent takes up the version's copies from before `later_ids`. Returns whether one would have.
-pub(crate) fn withdraw(root: &TierPath, digest: Digest, later_ids: u64) -> io::Result<bool> {
-    let mut had_record = false;
-    for name in root.names()? {
-        if parse_replica_name(&name).is_some_and(|(id, of)| of == digest && id < later_ids) {
-            had_record |= remove_for_good(&root.join(name), RECORD)?;
+        if let Some(cause) = trouble {
+            return Err(ManageError::DiskFails(format!("off since the start: {cause}")));
         }
+        let Some(root) = root else { return Ok(work(None)?) };
+        let work = move || root.renew_root().and_then(|()| work(Some(&root)));
+        let done = self.disk.ask_through(&mut DiskThread::with_timeout(SYNC_TIMEOUT), work);
+        done.ok_or(ManageError::DiskHangs)?.map_err(|error| ManageError::DiskFails(error.to_string()))
     }
-    root.sync_root().map(|()| had_record)
 }
 
-fn tiers_off(ledger: &Ledger) -> Vec<Tier> {
-    Tier::ALL.into_iter().filter(|&tier| ledger.tiers.root(tier).is_none()).collect()
+/// The version's copies from before `later_ids`. Returns whether there was one.
+fn withdraw_all(root: &TierPath, digest: Digest, later_ids: u64) -> io::Result<bool> {
+    let (names, mut was_there) = (root.names()?, false);
+    for (_, dir) in replica_folders(root, &names).filter(|&((id, of), _)| of == digest && id < later_ids) {
+        was_there |= withdraw(&dir)?;
+    }
+    root.sync_root().and_then(|()| root.require_fresh()).map(|()| was_there)
 }
 
 fn absent(model: &ModelRef) -> VersionStatus {

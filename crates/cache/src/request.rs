@@ -56,6 +56,8 @@ pub enum Obstacle {
     Pinned,
     /// Only to the prefetch of an earlier rollout.
     Staged,
+    /// The list of pins is lost, and may name it.
+    PinsUnknown,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -121,8 +123,13 @@ impl fmt::Display for WaitingFor {
             }
             Self::Space { needed_bytes, held_by } => {
                 let describe = |(model, obstacle): &(ModelRef, Obstacle)| {
-                    let why =
-                        ["leased", "loading", "pinned", "staged by a later rollout"][*obstacle as usize];
+                    let why = match obstacle {
+                        Obstacle::Leased => "leased",
+                        Obstacle::Loading => "loading",
+                        Obstacle::Pinned => "pinned",
+                        Obstacle::Staged => "staged by a later rollout",
+                        Obstacle::PinsUnknown => "perhaps in a lost list of pins; see `chainload forget`",
+                    };
                     format!("{}@{} ({why})", model.name, model.digest.short())
                 };
                 write!(f, "{} of space, held by {}", size(*needed_bytes), join(held_by, ", ", describe))

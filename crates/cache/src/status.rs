@@ -1,6 +1,6 @@
 //! What the cache tells an operator.
 
-use std::{fmt, io};
+use std::{fmt, io, path::PathBuf};
 
 use chainload_model::ModelRef;
 use serde::{Deserialize, Serialize};
@@ -38,14 +38,6 @@ pub struct TierUsage {
     pub used_bytes: u64,
 }
 
-/// How long a pin lasts, if nobody unpins it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PinLasts {
-    ForEver,
-    /// The node has no disk tier.
-    UntilReboot,
-}
-
 /// Totals since the agent started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
@@ -76,10 +68,18 @@ pub enum ManageError {
     )]
     DiskFails(String),
     #[error(
-        "done for now, but {} cannot be written ({}), so a restart may undo it; mend that or change --state-dir, and repeat it",
+        "the disk tier in {0} is off or not mounted, and may still hold it; bring that back and repeat this, or run \
+         `chainload forget` on that node if it has gone for good"
+    )]
+    DiskAway(String),
+    #[error("cannot write the list of pins, {}: {}; mend that, or change --state-dir", .0.display(), .1)]
+    StateFails(PathBuf, String),
+    #[error(
+        "cannot use the list of pins, {}: {}; nothing that it may pin is evicted until it is back, or until \
+         `chainload forget` on that node gives it up",
         .0.display(), .1
     )]
-    StateFails(std::path::PathBuf, io::Error),
+    PinsUnknown(PathBuf, String),
     #[error(
         "it has left memory, but the disk tier is slow or hangs, and is still writing it; evict it again later"
     )]

@@ -234,6 +234,11 @@ impl Client {
         }
     }
 
+    /// Makes this node give up the tier folders that are away, and its list of pins if that is lost.
+    pub fn forget(&self) -> Result<(), Error> {
+        self.command(Request::Forget).map(drop)
+    }
+
     /// Pins, unpins or evicts a version on this node. One that is in use is not evicted.
     pub fn manage(&self, action: Action, model: &ModelRef) -> Result<Outcome, Error> {
         let model = model.clone();

@@ -19,7 +19,7 @@ pub enum Action {
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     Done,
-    /// Pinned on a node that has no disk tier to keep the pin in.
+    /// Pinned on a node whose state folder does not outlast a reboot.
     DoneUntilReboot,
     NotCached,
     Leased,

@@ -78,6 +78,8 @@ pub enum Request {
     Unpin {
         model: ModelRef,
     },
+    /// Gives up the tier folders that are away, and the list of pins if that is lost.
+    Forget,
     Evict {
         model: ModelRef,
         #[serde(default)]

@@ -42,7 +42,14 @@ pub fn relay_config() -> RelayConfig {
 pub fn tiers(root: &Path) -> Config {
     let [accel, ram, disk] =
         Tier::ALL.map(|tier| Some(TierConfig { dir: root.join(tier.name()), cap_bytes: 1 << 30 }));
-    Config { accel, ram, disk, gate: Default::default(), can_spread: true, unpins_dir: None }
+    Config {
+        accel,
+        ram,
+        disk,
+        gate: Default::default(),
+        can_spread: true,
+        pins: chainload_cache::PinFiles::all_in(&root.join("state")),
+    }
 }
 
 pub fn open_cache(root: &Path) -> Cache {

@@ -91,7 +91,7 @@ fn forgetfulness(config: &Config) -> Option<Finding> {
     };
     Some(Finding::warn(
         "state",
-        format!("{} {why}, so peers will not be remembered through a reboot", dir.display()),
+        format!("{} {why}, so pins and peers will not be remembered through a reboot", dir.display()),
         "give a --state-dir on a disk, or each node that starts while etcd is down reads storage alone",
     ))
 }

@@ -99,6 +99,9 @@ impl Load {
                 () = rival_appears => {}
                 () = fill.preempted() => {}
                 outcome = self.complete(&fill) => {
+                    if fill.has_lost_its_disk().await {
+                        continue;
+                    }
                     // Or its path would go with the copy that this one replaces.
                     return outcome.and_then(|()| if fill.is_for_disk() { Ok(()) } else { self.show(&fill) });
                 }

@@ -87,14 +87,19 @@ impl Reader {
         let early = |fill: &Fill| early.filter(|_| placement != Placement::Memory || !fill.is_quick_copy());
         let offer_each = || {
             try_join_all(self.loads.iter().zip(&fills).map(|(load, fill)| async move {
-                // Or it would take the path back from a copy that was moved up while it waited.
-                if placement == Placement::Memory
-                    && let Some(moved) = fill.follow_up()
-                    && let Ok(offered) = make_offer(load, moved, None, self.pid).await
-                {
-                    return Ok(offered);
+                // The path may move up to another copy while this one waits, or is checked.
+                let follow = async || make_offer(load, fill.follow_up()?, None, self.pid).await.ok();
+                let mut follows = placement == Placement::Memory;
+                loop {
+                    if follows && let Some(offered) = follow().await {
+                        return Ok::<_, Refusal>(offered);
+                    }
+                    let offered = make_offer(load, fill.clone(), early(fill), self.pid).await?;
+                    follows = fill.is_overtaken();
+                    if !follows {
+                        return Ok(offered);
+                    }
                 }
-                make_offer(load, fill.clone(), early(fill), self.pid).await
             }))
         };
         let mut offered = offer_each().await?;

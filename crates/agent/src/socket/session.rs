@@ -134,6 +134,7 @@ impl Session<'_> {
                 }));
             }
             Request::Unpin { model } => _ = self.obey(agent.manager.manage(Action::Unpin, &model)).await??,
+            Request::Forget => self.obey(agent.manager.forget()).await??,
             Request::Evict { model, dry_run } => {
                 let action = if dry_run { Action::EvictDryRun } else { Action::Evict };
                 self.obey(agent.manager.manage(action, &model)).await??;

@@ -133,8 +133,11 @@ fn zipf(count: usize, random: &mut Rng) -> usize {
 async fn replay(loads: &[Load], policy: Box<dyn Policy>) -> (f64, f64) {
     let dir = tempfile::TempDir::new_in("/dev/shm").unwrap();
     let ram = Some(TierConfig { dir: dir.path().into(), cap_bytes: MEMORY_GB * GB });
-    let cache =
-        Cache::open_with(Config { ram, ..Config::default() }, Parts { policy, ..Parts::default() }).unwrap();
+    let cache = Cache::open_with(
+        Config { ram, ..Config::with_state_in(dir.path()) },
+        Parts { policy, ..Parts::default() },
+    )
+    .unwrap();
     let (mut moved_gb, mut link_free_at, mut slowest) = (0, 0f64, 0f64);
     for (at, load) in loads.iter().enumerate() {
         let bytes = vec![0; (load.gb * GB) as usize];

@@ -76,7 +76,7 @@ pub struct Admitted<R: StoredReplica> {
 #[derive(PartialEq)]
 pub(crate) struct Cue {
     ahead: Ahead,
-    pins: usize,
+    pins: (usize, [bool; 3]),
     /// For each item, the replica that it could join, and whether any is loading.
     own: Vec<(Option<ReplicaId>, bool)>,
 }
@@ -179,7 +179,7 @@ impl Ticket {
         let own = |it: &Item| (it.reserved(ledger).map(|entry| entry.replica.id), it.is_loading(ledger));
         Cue {
             ahead: ledger.queue.look_ahead(self.place),
-            pins: ledger.pins.len(),
+            pins: (ledger.pins.len(), ledger.pins_unknown),
             own: self.items.iter().map(own).collect(),
         }
     }
@@ -474,7 +474,10 @@ impl Ticket {
                 Hold::Prefetch => Obstacle::Loading,
                 Hold::Kept(obstacle) => obstacle,
             };
-            Some((ledger.find(candidate.id)?.0.model.clone(), obstacle))
+            let (version, _) = ledger.find(candidate.id)?;
+            let is_guessed =
+                obstacle == Obstacle::Pinned && !version.pinned && ledger.pins_unknown.contains(&true);
+            Some((version.model.clone(), if is_guessed { Obstacle::PinsUnknown } else { obstacle }))
         });
         let needed_bytes = self.whole_bytes(self.items.iter().filter(|it| it.reserved(ledger).is_none()));
         WaitingFor::Space { needed_bytes, held_by: held_by.collect() }

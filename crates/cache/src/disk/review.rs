@@ -11,12 +11,17 @@ use super::{Disk, DiskThread};
 use crate::{
     Manager, Tier,
     ledger::{backend::PendingRemoval, contents::ReplicaId, version::Backup},
-    recovery::remount::take_up_disk,
+    recovery::{
+        remount::take_up_disk,
+        strays::{Sightings, take_up_restored},
+    },
     tiers::{replica::Replica, root::TierPath},
 };
 
 /// Between checks of the copies. Each reads their records: 10 MB for a version of 640 GB.
 const CHECK_TICKS: u64 = 60;
+/// Between looks for restored copies. One that has not grown for so long is taken to be all there.
+const RESTORE_TICKS: u64 = 10;
 /// Without headway for this long, work that has no time limit has the disk probed.
 const STALL_TICKS: u64 = 5;
 /// The longest pause before chunks that stay unreadable are tried again.
@@ -30,10 +35,17 @@ struct State {
     ticks: u64,
     /// Since the tier's folder changed, while the new one has not been taken up.
     stale_ticks: u64,
-    /// It returns the tick at which the copies were last checked.
-    look: Option<thread::JoinHandle<u64>>,
+    look: Option<thread::JoinHandle<Looked>>,
     retries: HashMap<ReplicaId, Retry>,
     stall: Stall,
+}
+
+/// What one look leaves for the next.
+#[derive(Default)]
+struct Looked {
+    checked_tick: u64,
+    sighted_tick: u64,
+    sightings: Sightings,
 }
 
 /// Of one copy's unreadable chunks.
@@ -77,8 +89,8 @@ impl Review {
         let is_looking = state.look.as_ref().is_some_and(|it| !it.is_finished());
         state.stall.tick(&manager.disk, is_looking);
         if !is_looking {
-            let (tick, checked) = (state.ticks, state.look.take().and_then(|it| it.join().ok()));
-            state.look = spawn(move || look(&manager, &root, checked.unwrap_or_default(), tick));
+            let (tick, last) = (state.ticks, state.look.take().and_then(|it| it.join().ok()));
+            state.look = spawn(move || look(&manager, &root, last.unwrap_or_default(), tick));
         }
     }
 }
@@ -118,19 +130,23 @@ impl Retry {
 }
 
 /// Blocks, perhaps for ever. The watchdog would take a busy disk for one that hangs, and nobody waits for this.
-fn look(manager: &Manager, root: &TierPath, checked: u64, tick: u64) -> u64 {
+fn look(manager: &Manager, root: &TierPath, mut last: Looked, tick: u64) -> Looked {
     _ = root.renew_root();
-    manager.restore_pins(Tier::Disk);
+    manager.pins.stamp(Tier::Disk, root);
     if root.is_stale() {
         // Or loads would count on them, for as long as the new root cannot be taken up.
         check_copies(&manager.disk);
         _ = take_up_disk(manager);
     }
-    if tick < checked + CHECK_TICKS {
-        return checked;
+    if tick >= last.sighted_tick + RESTORE_TICKS {
+        last.sightings = take_up_restored(&manager.disk, root, &last.sightings).unwrap_or_default();
+        last.sighted_tick = tick;
     }
-    check_copies(&manager.disk);
-    tick
+    if tick >= last.checked_tick + CHECK_TICKS {
+        check_copies(&manager.disk);
+        last.checked_tick = tick;
+    }
+    last
 }
 
 fn check_copies(disk: &Disk) {

@@ -11,7 +11,7 @@ pub(crate) mod ranking;
 pub(crate) mod rise;
 pub(crate) mod version;
 
-use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
+use std::{collections::BTreeMap, sync::Arc};
 
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use tokio::sync::{broadcast, watch};
@@ -43,10 +43,8 @@ pub struct Ledger<M: TierBackend> {
     pub(crate) unread: Vec<(Digest, <M::Replica as StoredReplica>::Removal)>,
     /// Whether or not their versions have a replica.
     pub(crate) pins: BTreeMap<Digest, ModelRef>,
-    /// The latest time that each pin has had. Written anew with an earlier one, it might lose to the note of an old `unpin`.
-    pub(crate) pinned_at: BTreeMap<Digest, SystemTime>,
-    /// What an operator has unpinned under this agent, and not pinned again. A disk may be mounted that lacks the news.
-    pub(crate) unpinned_at: BTreeMap<Digest, SystemTime>,
+    /// For each tier, whether a list that is lost may pin its copies.
+    pub(crate) pins_unknown: [bool; 3],
     pub(crate) queue: Queue,
     pub(crate) policy: Box<dyn Policy>,
     pub(crate) ranking: ranking::Ranking,
@@ -72,8 +70,7 @@ impl<M: TierBackend> Ledger<M> {
             removals: Vec::new(),
             unread: Vec::new(),
             pins: BTreeMap::new(),
-            pinned_at: BTreeMap::new(),
-            unpinned_at: BTreeMap::new(),
+            pins_unknown: [false; 3],
             queue: Queue::default(),
             policy,
             ranking: Default::default(),
@@ -90,10 +87,7 @@ impl<M: TierBackend> Ledger<M> {
         removals: Vec<<M::Replica as StoredReplica>::Removal>,
         pins: Vec<ModelRef>,
     ) {
-        for model in pins {
-            self.versions.entry(model.digest).and_modify(|version| version.pinned = true);
-            self.pins.entry(model.digest).or_insert(model);
-        }
+        pins.into_iter().for_each(|model| self.add_pin(model));
         for replica in replicas {
             let digest = replica.manifest.digest();
             self.insert(replica);
@@ -114,7 +108,7 @@ impl<M: TierBackend> Ledger<M> {
         self.versions.get_mut(&model.digest).into_iter().for_each(|version| version.note_name(&model.name));
     }
 
-    /// Returns the version, for the tiers to record it. `None` if it has neither a replica nor a pin.
+    /// Returns the version, for the list of pins. `None` if it has neither a replica nor a pin.
     pub fn set_pinned(&mut self, digest: Digest, pinned: bool) -> Option<ModelRef> {
         let cached = self.versions.get_mut(&digest).map(|version| {
             version.pinned = pinned;
@@ -123,20 +117,19 @@ impl<M: TierBackend> Ledger<M> {
         let model = self.pins.remove(&digest).or(cached)?;
         if pinned {
             self.pins.insert(digest, model.clone());
-            self.unpinned_at.remove(&digest);
-        } else {
-            self.pinned_at.remove(&digest);
         }
         Some(model)
     }
 
-    pub(crate) fn note_pin_time(&mut self, digest: Digest, time: SystemTime) {
-        let latest = self.pinned_at.entry(digest).or_insert(time);
-        *latest = time.max(*latest);
+    pub(crate) fn add_pin(&mut self, model: ModelRef) {
+        self.versions.entry(model.digest).and_modify(|version| version.pinned = true);
+        self.pins.entry(model.digest).or_insert(model);
     }
 
-    pub(crate) fn pin(&self, digest: Digest) -> Option<(ModelRef, Option<SystemTime>)> {
-        Some((self.pins.get(&digest)?.clone(), self.pinned_at.get(&digest).copied()))
+    /// Of a copy that takes this space.
+    pub(crate) fn may_be_pinned(&self, digest: Digest, space: Space) -> bool {
+        self.pins.contains_key(&digest)
+            || Tier::ALL.iter().any(|&it| space[it] > 0 && self.pins_unknown[it as usize])
     }
 
     /// The pinned versions that have no replica.
@@ -155,10 +148,13 @@ impl<M: TierBackend> Ledger<M> {
 
     /// What [`Self::make_way`] could free for the versions that are `wanted`. A plan for them counts on it.
     pub(crate) fn spare_unread(&self, wanted: &[Digest]) -> Space {
-        let unread = self.unread.iter().map(|(digest, removal)| (digest, removal.space()));
-        let is_kept =
-            |it, space: Space| space[Tier::Disk] > 0 && self.pins.contains_key(it) && !wanted.contains(it);
-        unread.filter(|&(it, space)| !is_kept(it, space)).map(|(_, space)| space).sum()
+        let unread = self.unread.iter().map(|(digest, removal)| (*digest, removal.space()));
+        unread.filter(|&(it, space)| !self.keeps_unread(it, space, wanted)).map(|(_, space)| space).sum()
+    }
+
+    /// On disk, a pinned one goes only if it is `wanted` there anew.
+    fn keeps_unread(&self, digest: Digest, space: Space, wanted: &[Digest]) -> bool {
+        space[Tier::Disk] > 0 && self.may_be_pinned(digest, space) && !wanted.contains(&digest)
     }
 
     /// Such a plan has room for these versions. What cannot be used there goes before anything that can.
@@ -186,9 +182,10 @@ impl<M: TierBackend> Ledger<M> {
         self.unread.len() < before
     }
 
-    /// In the tiers that are `short` of room. On disk, a pinned one goes only if it is `wanted` there anew.
+    /// In the tiers that are `short` of room.
     fn give_up_unread_in(&mut self, short: Space, wanted: &[Digest]) {
-        let kept = Vec::from_iter(self.pins.keys().copied().filter(|it| !wanted.contains(it)));
+        let kept = self.unread.iter().filter(|(it, removal)| self.keeps_unread(*it, removal.space(), wanted));
+        let kept = Vec::from_iter(kept.map(|&(digest, _)| digest));
         let is_short = |space: Space| Tier::ALL.iter().any(|&tier| short[tier] > 0 && space[tier] > 0);
         self.give_up_unread(|it, space| is_short(space) && !(space[Tier::Disk] > 0 && kept.contains(&it)));
         self.collect_freed();
@@ -439,7 +436,10 @@ impl<M: TierBackend> Ledger<M> {
         let candidate = |(version, entry): Found<M::Replica>| Candidate {
             id: entry.replica.id,
             space: entry.charge,
-            hold: version.hold(entry),
+            hold: match self.may_be_pinned(version.model.digest, entry.charge) {
+                true => Hold::Kept(Obstacle::Pinned),
+                false => version.hold(entry),
+            },
             demoted_bytes: entry
                 .demoted_bytes
                 .filter(|_| entry.replica.is_complete() && version.in_memory().count() == 1),

@@ -185,6 +185,7 @@ impl<R: StoredReplica> Version<R> {
         self.in_memory().chain(self.on_disk()).map(|entry| entry.replica.clone()).collect()
     }
 
+    /// Apart from pins.
     pub fn hold(&self, entry: &Entry<R>) -> Hold {
         // A replica that is being filled copies from the others.
         let draws_on_it = |other: &&Entry<R>| {
@@ -193,9 +194,7 @@ impl<R: StoredReplica> Version<R> {
         };
         let used_for =
             |purpose| self.entries.iter().filter(draws_on_it).any(|other| other.is_claimed_for(purpose));
-        if self.pinned {
-            Hold::Kept(Obstacle::Pinned)
-        } else if entry.is_leased() {
+        if entry.is_leased() {
             Hold::Kept(Obstacle::Leased)
         } else if [Purpose::Reader, Purpose::Move, Purpose::Backup].into_iter().any(used_for) {
             Hold::Kept(Obstacle::Loading)

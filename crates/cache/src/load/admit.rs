@@ -102,7 +102,7 @@ impl Admitter {
         drop(queued);
         let mut fills = Vec::new();
         for Admitted { claim, preempted } in admitted {
-            fills.push(self.create(Fill { copier: self.copier.clone(), claim, preempted }).await?);
+            fills.push(self.create(Fill::new(self.copier.clone(), claim, preempted)).await?);
         }
         Ok(fills)
     }

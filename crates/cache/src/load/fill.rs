@@ -19,12 +19,12 @@ use crate::{
     admission::ticket::POLL_INTERVAL,
     admission::ticket::READER_COPY_BUDGET_BYTES,
     disk::apart,
-    ledger::{backend::StoredReplica, version::Purpose},
+    ledger::{backend::StoredReplica, contents::ReplicaId, version::Purpose},
     load::{
         race::Race,
         restore::{Copier, Pace},
     },
-    shared::{Claim, Version},
+    shared::{Claim, Ledger, Version},
     tiers::replica::Replica,
 };
 
@@ -38,7 +38,9 @@ const QUICK_DEPTH: usize = 6;
 pub struct Fill {
     pub(super) copier: Copier,
     pub(super) claim: Arc<Claim>,
-    pub(super) preempted: Option<watch::Receiver<()>>,
+    preempted: Option<watch::Receiver<()>>,
+    /// [`Self::follow_up`] has found a copy. If this one is shown all the same, that one has failed its reader.
+    has_followed: AtomicBool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -54,6 +56,10 @@ pub enum SealError {
 struct CancelOnDrop(Arc<AtomicBool>);
 
 impl Fill {
+    pub(super) fn new(copier: Copier, claim: Arc<Claim>, preempted: Option<watch::Receiver<()>>) -> Self {
+        Self { copier, claim, preempted, has_followed: AtomicBool::new(false) }
+    }
+
     pub(super) fn replica(&self) -> &Arc<Replica> {
         &self.claim.0
     }
@@ -68,6 +74,15 @@ impl Fill {
 
     pub fn is_for_disk(&self) -> bool {
         self.replica().is_on_disk()
+    }
+
+    /// Its disk has been unmounted or replaced. Drop it, and ask to be admitted again.
+    pub async fn has_lost_its_disk(&self) -> bool {
+        let (disk, home) = (self.copier.disk.clone(), self.replica().home().clone());
+        if self.is_for_disk() {
+            _ = apart(move || disk.ask(move || home.renew_root())).await;
+        }
+        self.replica().home().is_stale()
     }
 
     pub fn is_for_a_reader(&self) -> bool {
@@ -245,18 +260,33 @@ impl Fill {
 
     /// For a reader of a whole copy in RAM, a hold on the whole one in the accelerator, if the path has moved there.
     pub fn follow_up(&self) -> Option<Arc<Self>> {
-        (self.replica().layout.home == Tier::Ram && self.is_complete()).then_some(())?;
         let mut ledger = self.copier.ledger.lock();
-        let mut entries = ledger.versions.get_mut(&self.manifest().digest())?.entries.iter_mut();
-        let is_up = |it: &Replica| it.layout.home == Tier::Accel && it.is_complete() && it.has_the_path();
-        let claim = entries.find(|it| is_up(&it.replica) && !it.replica.is_deleted())?.claim(Purpose::Reader);
+        let id = self.copy_above(&ledger)?;
+        let claim = ledger.entry_mut(id)?.claim(Purpose::Reader);
         drop(ledger);
+        self.has_followed.store(true, Ordering::Relaxed);
         // As on admission.
         claim.0.create().ok()?;
-        Some(Arc::new(Self { copier: self.copier.clone(), claim, preempted: None }))
+        Some(Arc::new(Self::new(self.copier.clone(), claim, None)))
     }
 
-    /// Returns false if a lease or a pin holds the stable path, which would lose files by it.
+    /// The path has moved up to a copy that has not been tried, so [`Self::show`] leaves it there. A reader must follow.
+    pub fn is_overtaken(&self) -> bool {
+        self.is_overtaken_in(&self.copier.ledger.lock())
+    }
+
+    fn is_overtaken_in(&self, ledger: &Ledger) -> bool {
+        !self.has_followed.load(Ordering::Relaxed) && self.copy_above(ledger).is_some()
+    }
+
+    fn copy_above(&self, ledger: &Ledger) -> Option<ReplicaId> {
+        (self.replica().layout.home == Tier::Ram && self.is_complete()).then_some(())?;
+        let mut replicas = ledger.versions.get(&self.manifest().digest())?.in_memory().map(|it| &it.replica);
+        let is_up = |it: &Replica| it.layout.home == Tier::Accel && it.is_complete() && it.has_the_path();
+        replicas.find(|it| is_up(it) && !it.is_deleted()).map(|it| it.id)
+    }
+
+    /// Returns false if a lease or a pin holds the stable path, which would lose files by it, or if this is overtaken.
     pub fn show(&self, view: View) -> io::Result<bool> {
         let ledger = self.copier.ledger.lock();
         let is_pinned_elsewhere = |version: &Version| {
@@ -264,8 +294,9 @@ impl Fill {
                 .in_memory()
                 .any(|it| it.replica.id != self.replica().id && version.is_pinned_to(&it.replica))
         };
-        if view == View::Early
-            && ledger.versions.get(&self.manifest().digest()).is_some_and(is_pinned_elsewhere)
+        if self.is_overtaken_in(&ledger)
+            || view == View::Early
+                && ledger.versions.get(&self.manifest().digest()).is_some_and(is_pinned_elsewhere)
         {
             return Ok(false);
         }

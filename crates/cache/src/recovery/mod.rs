@@ -5,3 +5,4 @@ pub(crate) mod remount;
 pub(crate) mod restart;
 pub(crate) mod reverify;
 pub(crate) mod scrub;
+pub(crate) mod strays;

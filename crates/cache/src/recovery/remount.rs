@@ -1,28 +1,22 @@
-//! Takes up the copies and pins of a disk that has been mounted under a running agent, as a restart would.
+//! Takes up the copies of a disk that has been mounted under a running agent, as a restart would.
 //!
 //! Nothing that the ledger knew of the old folder holds for the new one. Its copies are [stale](TierPath::is_stale):
 //! they are dropped, and no file goes with them. Nothing is written or removed until the new folder has been read.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io,
-    sync::Arc,
-    thread,
-};
+use std::{io, sync::Arc, thread};
 
-use chainload_model::Digest;
 use chainload_watchdog::Patience;
 use parking_lot::Mutex;
 
-use super::restart::{DiskFolder, Found, replica_folders};
+use super::restart::{DiskFolder, Found};
 use crate::{
     Manager, Tier,
     admission::ticket::POLL_INTERVAL,
     disk::{DiskThread, SYNC_TIMEOUT, hangs},
-    tiers::{pins, root::TierPath},
+    tiers::root::{TierPath, replica_folders},
 };
 
-/// Counts the commands that remove pins or copies. They cannot wait for a lock whose holder may hang on the disk.
+/// Counts the commands that remove copies. They cannot wait for a lock whose holder may hang on the disk.
 #[derive(Default)]
 pub(crate) struct Commands {
     begun: Mutex<u64>,
@@ -65,25 +59,20 @@ pub(crate) fn follow_disk(manager: &Manager) -> io::Result<()> {
 pub(crate) fn take_up_disk(manager: &Manager) -> io::Result<()> {
     let Some(root) = let_go_of_old_root(manager)? else { return Ok(()) };
     let commands = manager.commands.at_rest();
+    manager.pins.look(Tier::Disk, &root)?;
+    _ = manager.pins.settle();
+    manager.pins.catch_up(Tier::Disk, &root)?;
     let names = root.names()?;
     let folders = replica_folders(&root, &names)
         .filter_map(|((id, digest), dir)| DiskFolder::look_at(id, digest, dir).transpose());
-    let mut folders = folders.collect::<io::Result<Vec<_>>>()?;
-    let mut pins = Vec::from_iter(names.iter().filter_map(|name| pins::parse(name)));
-    let in_copies = folders.iter().filter(|it| it.has_old_pin).map(|it| it.digest);
-    let undone =
-        remove_undone_pins(manager, &root, pins.iter().map(|it| it.digest).chain(in_copies).collect())?;
-    pins.retain(|it| !undone.contains(&it.digest));
-    folders.iter_mut().for_each(|it| it.has_old_pin &= !undone.contains(&it.digest));
-    let pin_times =
-        Vec::from_iter(pins.iter().filter_map(|it| Some((it.digest, pins::time(&root, it.digest).ok()??))));
+    let folders = folders.collect::<io::Result<Vec<_>>>()?;
 
     let (mut ledger, mut found) = (manager.ledger.lock(), Found::default());
     if !ledger.tiers.root(Tier::Disk).is_some_and(TierPath::is_stale) {
         // Another thread was quicker.
         return Ok(());
     }
-    // A pin or a copy may have been found just before a command removed it.
+    // A copy may have been found just before a command removed it.
     let has_changed = commands.is_none() || commands != manager.commands.at_rest() || root.is_stale();
     if has_changed || ledger.versions.values().any(|it| it.on_disk().is_some()) {
         return Err(io::ErrorKind::Interrupted.into());
@@ -92,10 +81,9 @@ pub(crate) fn take_up_disk(manager: &Manager) -> io::Result<()> {
     ledger.tiers.move_disk_to(root);
     ledger.unread.retain(|(_, removal)| !removal.is_stale());
     ledger.removals.retain(|removal| !removal.is_stale());
+    manager.pins.hold_in(&mut ledger);
     folders.into_iter().for_each(|folder| found.take_from_disk(&mut ledger, folder));
-    pin_times.into_iter().for_each(|(digest, at)| ledger.note_pin_time(digest, at));
-    pins.extend(found.pinned_copies());
-    found.hand_over(&mut ledger, pins);
+    found.hand_over(&mut ledger);
     for version in ledger.versions.values().filter(|it| it.on_disk().is_some()) {
         _ = ledger.losses.send(version.model.digest);
     }
@@ -114,30 +102,4 @@ fn let_go_of_old_root(manager: &Manager) -> io::Result<Option<TierPath>> {
         0 => Ok(Some(root)),
         _ => Err(io::ErrorKind::Interrupted.into()),
     }
-}
-
-/// Returns those of the `pinned` versions that an `unpin` has overruled since, whether or not the disk lets their pins go.
-fn remove_undone_pins(
-    manager: &Manager,
-    root: &TierPath,
-    pinned: BTreeSet<Digest>,
-) -> io::Result<Vec<Digest>> {
-    let ledger = manager.ledger.lock();
-    let (unpins, memory) =
-        (ledger.tiers.unpins.clone(), Tier::MEMORY.map(|it| ledger.tiers.root(it).cloned()));
-    let known = ledger.unpinned_at.clone();
-    drop(ledger);
-    let noted = BTreeMap::from_iter(unpins.times(pinned.iter().copied().collect()));
-    let mut undone = Vec::new();
-    for digest in pinned {
-        let in_memory = memory.iter().flatten().filter_map(|root| pins::unpinned_at(root, digest));
-        let times = in_memory.chain([&noted, &known].into_iter().filter_map(|it| it.get(&digest).copied()));
-        if let Some(at) = times.max()
-            && !pins::was_pinned_since(root, digest, at)?
-        {
-            _ = pins::remove(root, digest);
-            undone.push(digest);
-        }
-    }
-    Ok(undone)
 }

@@ -9,7 +9,7 @@ use std::{
     time::SystemTime,
 };
 
-use chainload_model::{Digest, Manifest, ModelRef};
+use chainload_model::{Digest, Manifest};
 
 use crate::{
     Tier,
@@ -22,7 +22,7 @@ use crate::{
         version::STAGED_SECONDS,
     },
     load::rise::resume_rises,
-    manage::withdraw,
+    pins::Pins,
     shared::Ledger,
     space::Space,
     tiers::{
@@ -30,17 +30,14 @@ use crate::{
         files::{self, is_shortage, measure, unless_shortage},
         names,
         open::Tiers,
-        pins::{self, OLD_PIN, OldUnpin},
         record::{BOOT, RECORD, Record},
         removal::Removal,
         replica::{MARKS, PREFETCHED, Replica},
-        root::{TierPath, parse_replica_name},
+        root::{TierPath, replica_folders},
         stable_path::remove_dead_links,
     },
 };
 
-/// For an earlier build's pin whose record cannot be read.
-const NO_NAME: &str = "unknown";
 const PART_IS_OFF: &str = "a part is in a tier that is off";
 
 /// What has been taken up so far.
@@ -49,34 +46,26 @@ pub(super) struct Found {
     replicas: Vec<Replica>,
     removals: Vec<Removal>,
     staged: Vec<(ReplicaId, u64)>,
-    /// With the tiers that have each.
-    pins: BTreeMap<Digest, (Option<String>, Vec<Tier>)>,
 }
 
 /// All that is needed of a replica's folder on disk.
 pub(super) struct DiskFolder {
     pub id: ReplicaId,
     pub digest: Digest,
-    dir: TierPath,
-    record: io::Result<Record>,
-    marks: Option<Vec<u8>>,
-    data_bytes: u64,
-    occupied: u64,
+    pub dir: TierPath,
+    pub record: io::Result<Record>,
+    pub marks: Option<Vec<u8>>,
+    pub data_bytes: u64,
+    pub occupied: u64,
     other_names: Vec<String>,
-    pub has_old_pin: bool,
     staged_seconds_left: u64,
 }
 
-/// Returns the versions that earlier agents pinned, also those unpinned since: a tier that is off may have their pins.
 /// Fails if it is short of descriptors or memory, since what it cannot see it cannot charge.
-pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<Vec<Digest>> {
-    let (mut found, mut once_pinned) = (Found::default(), Vec::new());
-    finish_evictions(&ledger.tiers);
-    match look_at_disk(&ledger.tiers) {
-        Ok((names, folders)) => {
-            found.note_pins(Tier::Disk, &names);
-            folders.into_iter().for_each(|folder| found.take_from_disk(ledger, folder));
-        }
+pub(crate) fn recover(ledger: &mut Ledger, pins: &Arc<Pins>) -> io::Result<()> {
+    let mut found = Found::default();
+    match consult_list(&ledger.tiers, pins)?.and_then(|()| look_at_disk(&ledger.tiers)) {
+        Ok(folders) => folders.into_iter().for_each(|folder| found.take_from_disk(ledger, folder)),
         Err(error) if is_shortage(&error) => return Err(error),
         Err(cause) => ledger.tiers.turn_disk_off(&cause),
     }
@@ -85,8 +74,6 @@ pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<Vec<Digest>> {
         let Some(root) = ledger.tiers.root(tier) else { continue };
         remove_dead_links(root);
         let names = unless_shortage(root.names())?.unwrap_or_default();
-        found.note_pins(tier, &names);
-        once_pinned.extend(names.iter().filter_map(|name| pins::parse_unpin(name)));
         for (key, dir) in replica_folders(root, &names).filter(|(_, dir)| is_folder(dir)) {
             ledger.next_id = ledger.next_id.max(key.0.saturating_add(1));
             in_memory.entry(key).or_default().push((tier, dir));
@@ -103,53 +90,42 @@ pub(crate) fn recover(ledger: &mut Ledger) -> io::Result<Vec<Digest>> {
     {
         tracing::info!(dir = ?replica.home(), "removing a copy that has no chunks, unless it is leased");
     }
-    if !found.pins.is_empty() {
-        let noted = BTreeMap::from_iter(ledger.tiers.unpins.times(found.pins.keys().copied().collect()));
-        found.pins.retain(|&digest, (_, has_it)| {
-            let (by_old_build, is_sure) = old_unpin(&ledger.tiers, digest);
-            if by_old_build.is_some() {
-                // If the pin stays, it is written anew, which wipes that sign.
-                has_it.clear();
-            }
-            !finish_unpin(
-                &ledger.tiers,
-                digest,
-                noted.get(&digest).copied().max(by_old_build.filter(|_| is_sure)),
-            )
-        });
-    }
-    let pins = found.spread_pins(ledger);
     untie::settle(|| found.replicas.iter().filter_map(Replica::leases).for_each(Leases::untie_the_dead));
     resume_rises(&found.replicas);
-    found.hand_over(ledger, pins);
-    once_pinned.extend(ledger.pins.keys());
-    Ok(once_pinned)
+    pins.hold_in(ledger);
+    found.hand_over(ledger);
+    Ok(())
+}
+
+/// Brings each tier's folder up to date with the list of pins. The inner result is the disk's.
+fn consult_list(tiers: &Tiers, pins: &Arc<Pins>) -> io::Result<io::Result<()>> {
+    let memory = || Tier::MEMORY.into_iter().filter_map(|tier| Some((tier, tiers.root(tier)?)));
+    let on_disk = |step: fn(&Arc<Pins>, Tier, &TierPath) -> io::Result<()>| {
+        let (Some(root), pins) = (tiers.root(Tier::Disk).cloned(), pins.clone()) else { return Ok(()) };
+        let helper = &mut DiskThread::with_timeout(SYNC_TIMEOUT).thread;
+        tiers
+            .watchdog
+            .attempt(helper, move || twice(|| step(&pins, Tier::Disk, &root)))
+            .map_err(|_| hangs())?
+    };
+    memory().try_for_each(|(tier, root)| unless_shortage(pins.look(tier, root)).map(drop))?;
+    let looked = on_disk(|pins, tier, root| pins.look(tier, root));
+    unless_shortage(pins.settle())?;
+    memory().try_for_each(|(tier, root)| unless_shortage(pins.catch_up(tier, root)).map(drop))?;
+    Ok(looked.and_then(|()| on_disk(Pins::catch_up)))
 }
 
 impl Found {
-    /// On disk, those that have an earlier build's pin.
-    pub fn pinned_copies(&self) -> impl Iterator<Item = ModelRef> {
-        self.replicas.iter().map(|it| it.model()).filter(|model| self.pins.contains_key(&model.digest))
-    }
-
-    pub fn hand_over(mut self, ledger: &mut Ledger, pins: Vec<ModelRef>) {
+    pub fn hand_over(mut self, ledger: &mut Ledger) {
         self.replicas.sort_by_key(|replica| replica.id);
-        ledger.take_up(self.replicas, self.removals, pins);
+        ledger.take_up(self.replicas, self.removals, Vec::new());
         for (id, seconds_left) in self.staged {
             ledger.entry_mut(id).into_iter().for_each(|entry| entry.staged_seconds_left = seconds_left);
         }
     }
 
-    fn note_pins(&mut self, tier: Tier, names: &[String]) {
-        for ModelRef { name, digest } in names.iter().filter_map(|name| pins::parse(name)) {
-            let (known_as, tiers) = self.pins.entry(digest).or_default();
-            *known_as = Some(name);
-            tiers.push(tier);
-        }
-    }
-
     pub fn take_from_disk(&mut self, ledger: &mut Ledger, folder: DiskFolder) {
-        let removal = folder.removal();
+        let (removal, is_kept) = (folder.removal(), folder.lacks_only_its_record());
         let DiskFolder {
             id,
             digest,
@@ -159,20 +135,21 @@ impl Found {
             data_bytes,
             occupied,
             other_names,
-            has_old_pin,
             staged_seconds_left,
         } = folder;
         self.staged.push((id, staged_seconds_left));
         ledger.next_id = ledger.next_id.max(id.saturating_add(1));
-        if has_old_pin {
-            self.pins.entry(digest).or_default();
-        }
         match record.and_then(|record| self.rebuild(&ledger.tiers, id, Tier::Disk, &dir, record)) {
             Ok(replica) => {
                 *replica.other_names.lock() = other_names;
                 replica.adopt_on_disk(marks.as_deref(), data_bytes, occupied);
                 self.replicas.push(replica);
                 self.keep_one_on_disk(digest);
+            }
+            Err(cause) if is_kept => {
+                let plan = "keeping it until its version is asked for, unless its room is needed and it is not pinned";
+                tracing::warn!(?dir, %cause, "a copy has no usable record; {plan}");
+                ledger.unread.push((digest, removal));
             }
             Err(cause) if is_certain(&cause) => {
                 tracing::warn!(?dir, %cause, "removing a copy that has no usable record");
@@ -208,9 +185,6 @@ impl Found {
         dirs: Vec<(Tier, TierPath)>,
     ) -> io::Result<()> {
         let tiers = &ledger.tiers;
-        if dirs.iter().any(|(_, dir)| dir.join(OLD_PIN).exists()) {
-            self.pins.entry(digest).or_default();
-        }
         let mut causes = Vec::new();
         for (home, dir) in &dirs {
             let read = Record::read(&dir.join(RECORD), *home).and_then(|record| {
@@ -284,103 +258,10 @@ impl Found {
         let replica = Replica::new(Contents::new(id, &record.name, manifest, layout), tiers);
         ensure(replica.home().shown() == dir.shown(), "it is of another version").map(|()| replica)
     }
-
-    /// Gives each pin to the tiers that lack it, before any folder that has an earlier build's can be removed.
-    fn spread_pins(&self, ledger: &mut Ledger) -> Vec<ModelRef> {
-        let Ledger { tiers, pinned_at, .. } = ledger;
-        let spread = |(&digest, (name, has_it)): (&Digest, &(Option<String>, Vec<Tier>))| {
-            let time = |tier| in_root(tiers, tier, move |root| pins::time(root, digest))?.ok()?;
-            let at = Tier::ALL.into_iter().filter_map(time).max();
-            pinned_at.extend(at.map(|at| (digest, at)));
-            let replica = self.replicas.iter().find(|replica| replica.manifest.digest() == digest);
-            let name = name.as_deref().or(replica.map(|replica| &*replica.name)).unwrap_or(NO_NAME);
-            let model = ModelRef { name: name.to_owned(), digest };
-            // Only the disk's time outlasts a reboot.
-            let lacks_it = |&tier: &Tier| !has_it.contains(&tier) || tier == Tier::Disk && time(tier) < at;
-            for tier in Tier::ALL.into_iter().filter(lacks_it) {
-                let pin = model.clone();
-                if let Some(Err(error)) = in_root(tiers, tier, move |root| pins::write(root, &pin, at)) {
-                    tracing::warn!(model = %model.short(), %tier, %error, "cannot keep a pin in this tier");
-                }
-            }
-            model
-        };
-        self.pins.iter().map(spread).collect()
-    }
 }
 
-/// Withdraws the copies that were evicted while their tier was off. A replica's id is about its agent's start, in
-/// microseconds, so a note that outstays this spares the later ones.
-fn finish_evictions(tiers: &Tiers) {
-    let on = Tier::ALL.into_iter().filter(|&tier| tiers.root(tier).is_some());
-    for (tier, digest, at) in tiers.unpins.evictions_from(on.collect()) {
-        let later_ids = at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
-        let finish =
-            move |root: &_| Ok(!was_wanted_since(root, digest, at)? && withdraw(root, digest, later_ids)?);
-        let Some(Ok(was_there)) = in_root(tiers, tier, finish) else { continue };
-        if was_there {
-            tracing::info!(version = digest.short(), %tier, "it was evicted while this tier was off");
-        }
-        _ = tiers.unpins.of_evictions_from(tier).record(digest, None);
-    }
-}
-
-/// Pinned or staged, by an agent that did not read the note.
-fn was_wanted_since(root: &TierPath, digest: Digest, since: SystemTime) -> io::Result<bool> {
-    for (_, dir) in replica_folders(root, &root.names()?).filter(|((_, of), _)| *of == digest) {
-        match dir.join(PREFETCHED).symlink_metadata() {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            Ok(note) if note.modified()? <= since => {}
-            note => return note.map(|_| true),
-        }
-    }
-    pins::was_pinned_since(root, digest, since)
-}
-
-/// When an earlier build unpinned it, if some copy shows that; and whether no other leaves a doubt.
-fn old_unpin(tiers: &Tiers, digest: Digest) -> (Option<SystemTime>, bool) {
-    let look = |tier| in_root(tiers, tier, move |root| pins::old_unpins(root, digest));
-    let signs = Tier::ALL.into_iter().filter_map(look).flat_map(|it| it.unwrap_or(vec![OldUnpin::Refuted]));
-    signs.fold((None, true), |(latest, is_sure), sign| match sign {
-        OldUnpin::NoLaterThan(time) => (latest.max(Some(time)), is_sure),
-        OldUnpin::Refuted => (latest, false),
-    })
-}
-
-/// Removes the pins that an `unpin` did not reach, unless any may be later than it. Returns whether it is unpinned.
-fn finish_unpin(tiers: &Tiers, digest: Digest, noted: Option<SystemTime>) -> bool {
-    let unpins = Tier::MEMORY.into_iter().filter_map(|tier| pins::unpinned_at(tiers.root(tier)?, digest));
-    let Some(unpinned) = unpins.chain(noted).max() else { return false };
-    let look = |tier| in_root(tiers, tier, move |root| pins::was_pinned_since(root, digest, unpinned));
-    if Tier::ALL.into_iter().filter_map(look).any(|is_later| is_later.unwrap_or(true)) {
-        return false;
-    }
-    tracing::info!(version = digest.short(), "removing what is left of a pin that was undone");
-    for tier in Tier::ALL {
-        if let Some(Err(error)) = in_root(tiers, tier, move |root| pins::remove(root, digest)) {
-            tracing::warn!(version = digest.short(), %tier, %error, "cannot remove a pin that was undone");
-        }
-    }
-    true
-}
-
-/// `None` if the tier is off.
-fn in_root<T: Send + 'static>(
-    tiers: &Tiers,
-    tier: Tier,
-    call: impl FnOnce(&TierPath) -> io::Result<T> + Send + 'static,
-) -> Option<io::Result<T>> {
-    let (root, mut helper) = (tiers.root(tier)?.clone(), DiskThread::with_timeout(SYNC_TIMEOUT).thread);
-    Some(match tier {
-        Tier::Disk => {
-            tiers.watchdog.attempt(&mut helper, move || call(&root)).unwrap_or_else(|_| Err(hangs()))
-        }
-        Tier::Accel | Tier::Ram => call(&root),
-    })
-}
-
-/// The names in its root, and its replicas' folders in order of age.
-fn look_at_disk(tiers: &Tiers) -> io::Result<(Vec<String>, Vec<DiskFolder>)> {
+/// Its replicas' folders, in order of age.
+fn look_at_disk(tiers: &Tiers) -> io::Result<Vec<DiskFolder>> {
     let Some(root) = tiers.root(Tier::Disk) else { return Ok(Default::default()) };
     let (listed, mut helper) = (root.clone(), DiskThread::default().thread);
     let list = move || twice(|| listed.names());
@@ -391,10 +272,16 @@ fn look_at_disk(tiers: &Tiers) -> io::Result<(Vec<String>, Vec<DiskFolder>)> {
         folders.extend(tiers.watchdog.attempt(&mut helper, look).map_err(|_| hangs())??);
     }
     folders.sort_by_key(|folder| folder.id);
-    Ok((names, folders))
+    Ok(folders)
 }
 
 impl DiskFolder {
+    /// A copy that is withdrawn loses its marks too.
+    pub fn lacks_only_its_record(&self) -> bool {
+        let has_chunks = self.data_bytes > 0 && self.marks.iter().flatten().any(|&mark| mark != 0);
+        has_chunks && self.record.as_ref().is_err_and(is_certain)
+    }
+
     /// It begins once it is polled.
     pub fn removal(&self) -> Removal {
         let space = Space::only(Tier::Disk, self.occupied);
@@ -412,7 +299,7 @@ impl DiskFolder {
         };
         let marks = unless_shortage(twice(|| files::read(&dir.join(MARKS))))?;
         let data_bytes = unless_shortage(data_bytes(&dir))?.unwrap_or(u64::MAX);
-        let (occupied, has_old_pin) = (measure(&dir)?, twice(|| files::stat(&dir.join(OLD_PIN))).is_ok());
+        let occupied = measure(&dir)?;
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let staged_seconds_left = files::stat(&dir.join(PREFETCHED))
             .map_or(0, |note| STAGED_SECONDS.saturating_sub(now.saturating_sub(note.st_mtime as u64)));
@@ -426,18 +313,9 @@ impl DiskFolder {
             data_bytes,
             occupied,
             other_names,
-            has_old_pin,
             staged_seconds_left,
         }))
     }
-}
-
-/// Anything with another name is not ours to remove.
-pub(super) fn replica_folders(
-    root: &TierPath,
-    names: &[String],
-) -> impl Iterator<Item = ((ReplicaId, Digest), TierPath)> {
-    names.iter().filter_map(|name| Some((parse_replica_name(name)?, root.join(name))))
 }
 
 /// Unless it is known to be something else.

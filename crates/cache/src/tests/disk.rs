@@ -25,7 +25,7 @@ async fn a_flipped_byte_in_every_disk_file_costs_one_chunk_again_and_again() {
     model.load(&cache).await;
     for round in 0..12 {
         settle(&cache);
-        for path in files_under(&node.root(Tier::Disk)) {
+        for path in files_under(disk_file(&node, "data").parent().unwrap()) {
             let bytes = fs::read(&path).unwrap();
             let (at, file) =
                 (random.usize(..bytes.len()), fs::File::options().write(true).open(path).unwrap());
@@ -141,7 +141,7 @@ async fn a_hanging_disk_is_not_offered_and_holds_up_no_load_or_eviction() {
     assert!(cache.chunk_from_disk(a.digest(), 0).is_none());
     assert!(losses.try_recv().is_ok() && cache.held(a.digest()).is_empty());
     assert!(matches!(cache.manage().evict(a.digest()), Err(ManageError::DiskHangs)));
-    wait_until(|| fs::read_dir(node.root(Tier::Disk)).unwrap().count() == 1);
+    wait_until(|| node.names_in(Tier::Disk).len() == 1);
     assert_eq!(b.load(&cache).await.fetched_chunks, 16);
     assert_eq!(a.load(&cache).await.fetched_chunks, 16);
     assert_eq!(cache.manage().counters().rotten_chunks, 0);
@@ -190,7 +190,7 @@ async fn a_prefetch_to_a_hanging_disk_fails_instead_of_stopping_its_thread() {
 }
 
 #[tokio::test]
-async fn a_pin_holds_in_memory_while_the_disk_hangs_and_says_so() {
+async fn pin_and_unpin_need_no_disk_tier_but_evict_says_that_it_hangs() {
     let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
     let cache = node.open();
     model.load(&cache).await;
@@ -198,10 +198,9 @@ async fn a_pin_holds_in_memory_while_the_disk_hangs_and_says_so() {
     hang(&disk_file(&node, "data"));
     assert!(cache.chunk_from_disk(model.digest(), 0).is_none());
 
-    let error = cache.manage().pin(model.digest()).unwrap_err().to_string();
-    assert!(error.contains("the disk tier hangs"), "{error}");
+    cache.manage().pin(model.digest()).unwrap();
     assert!(matches!(cache.manage().evict(model.digest()), Err(ManageError::Pinned)));
-    assert!(cache.manage().unpin(model.digest()).is_err());
+    cache.manage().unpin(model.digest()).unwrap();
     assert!(matches!(cache.manage().evict(model.digest()), Err(ManageError::DiskHangs)));
     assert!(model.status(&cache).is_none());
 }

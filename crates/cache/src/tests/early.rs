@@ -45,7 +45,7 @@ async fn start_early(fill: &Fill) -> (PathBuf, Offer) {
 #[ignore = "the child of the test below"]
 async fn script() {
     let Ok(memory) = env::var("MEMORY") else { return };
-    let cache = Cache::open(config(Path::new(&memory), Path::new(&memory), CAPS)).unwrap();
+    let cache = Cache::open(config(Path::new(&memory), Path::new(&env::var("DISK").unwrap()), CAPS)).unwrap();
     let (model, fill) = (model(), model().admit(&cache).await);
     assert_eq!(fill.tiers().len(), 2);
     let _lease = start_early(&fill).await;
@@ -75,6 +75,7 @@ async fn a_kill_at_any_step_of_an_early_start_shows_only_whole_files_and_takes_n
             let child = Command::new(env::current_exe().unwrap())
                 .args(["--exact", "tests::early::script", "--ignored", "--nocapture"])
                 .env("MEMORY", node.memory.path())
+                .env("DISK", node.disk.path())
                 .env("KILL_AT", kill_at.to_string())
                 .output()
                 .unwrap();

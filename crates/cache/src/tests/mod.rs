@@ -19,6 +19,8 @@ mod measuring;
 mod mishaps;
 mod names;
 mod passing;
+mod pin_histories;
+mod pin_list;
 mod pinned_path;
 mod places;
 mod polling;

@@ -67,5 +67,5 @@ async fn a_plain_reader_that_came_first_does_not_take_its_path_back_from_the_acc
     [fill, plain].into_iter().for_each(|fill| _ = fill.show(View::Whole).unwrap());
     settle(&cache);
     let is_back = model.tiers(&cache) == [Ram];
-    chainload_abilities::known_bug("H20e", "back in RAM", || assert!(!is_back, "it is back in RAM"));
+    assert!(!is_back, "it is back in RAM");
 }

@@ -154,7 +154,6 @@ fn take<T>(from: &mut Vec<T>, at: usize) -> Option<T> {
 
 async fn play(node: &Node, models: &[Model], actions: Vec<Action>) {
     let (mut cache, mut loads) = (node.open(), Loads::default());
-    let mut handed_down = std::collections::BTreeSet::new();
     for action in actions {
         match action {
             Action::Ask { model, placement, priority } => {
@@ -179,7 +178,6 @@ async fn play(node: &Node, models: &[Model], actions: Vec<Action>) {
             Action::Pin(model, false) => drop(cache.manage().unpin(models[model].digest())),
             Action::Evict(model) => drop(cache.manage().evict(models[model].digest())),
             Action::Restart => {
-                handed_down.extend(cache.ledger().pins.keys());
                 drop((cache, std::mem::take(&mut loads.waiting), std::mem::take(&mut loads.admitted)));
                 cache = node.open();
             }
@@ -200,5 +198,5 @@ async fn play(node: &Node, models: &[Model], actions: Vec<Action>) {
         }
     };
     tokio::time::timeout(Duration::from_secs(60), drain).await.expect("no load waits for ever");
-    node.check_only_unpins_are_left(&cache, &handed_down);
+    node.check_nothing_leaked(&cache);
 }

@@ -9,7 +9,7 @@ use super::{
 use crate::*;
 
 /// Returns the folder that it covers.
-fn mount(node: &Node, folder: PathBuf) -> PathBuf {
+pub(super) fn mount(node: &Node, folder: PathBuf) -> PathBuf {
     let beneath = node.disk.path().join("beneath");
     fs::rename(node.root(Tier::Disk), &beneath).unwrap();
     fs::rename(folder, node.root(Tier::Disk)).unwrap();
@@ -40,7 +40,7 @@ async fn a_disk_that_is_mounted_during_a_load_keeps_its_copies() {
         wait_until(|| cache.chunk_from_disk(a.digest(), 1).is_some());
 
         mount(&node, hidden);
-        tidy_until(&cache, || is_on_disk(&cache, &a) || is_on_disk(&cache, &b) || is_pinned(&cache, &a));
+        tidy_until(&cache, || is_on_disk(&cache, &a) || is_on_disk(&cache, &b));
         assert!(is_on_disk(&cache, &a) && is_on_disk(&cache, &b));
         drop(fill);
         let cache = node.reboot(cache);
@@ -163,16 +163,16 @@ async fn an_eviction_while_the_disk_is_not_mounted_holds() {
     cache.manage().evict(model.digest()).unwrap();
     mount(&node, hidden);
     let is_back = model.status(&node.reboot(cache)).is_some();
-    chainload_abilities::known_bug("L5k", "the copy is back", || assert!(!is_back, "the copy is back"));
+    assert!(!is_back, "the copy is back");
 }
 
 /// As when the state folder lies on the same disk, and is hidden with it.
-fn hide_notes(node: &Node) {
-    fs::remove_dir_all(node.config().unpins_dir.unwrap()).unwrap();
+fn hide_list(node: &Node) {
+    fs::remove_file(node.config().pins.list).unwrap();
 }
 
 #[tokio::test]
-async fn an_unpin_holds_when_a_mount_hides_its_note() {
+async fn an_unpin_holds_when_a_mount_hides_the_list() {
     let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
     let cache = node.open();
     stage(&cache, &model).await;
@@ -181,7 +181,7 @@ async fn an_unpin_holds_when_a_mount_hides_its_note() {
     tidy_until(&cache, || cache.held(model.digest()).is_empty());
     cache.manage().unpin(model.digest()).unwrap();
     tidy_until(&cache, || model.status(&cache).is_none());
-    hide_notes(&node);
+    hide_list(&node);
     mount(&node, hidden);
     tidy_until(&cache, || is_on_disk(&cache, &model));
     assert!(!is_pinned(&cache, &model), "the disk's pin is back");
@@ -202,7 +202,7 @@ async fn and_when_the_agent_has_yet_to_see_that_the_disk_is_away() {
         }
         cache.manage().unpin(model.digest()).unwrap();
         tidy_until(&cache, || other.status(&cache).is_none());
-        hide_notes(&node);
+        hide_list(&node);
         mount(&node, hidden);
         tidy_until(&cache, || is_on_disk(&cache, &other));
         assert!(!is_pinned(&cache, &model), "the disk's pin is back");
@@ -211,7 +211,7 @@ async fn and_when_the_agent_has_yet_to_see_that_the_disk_is_away() {
 }
 
 #[tokio::test]
-async fn an_unpin_holds_when_a_mount_hides_its_note_after_a_reboot() {
+async fn an_unpin_holds_when_a_mount_hides_the_list_after_a_reboot() {
     let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
     let cache = node.open();
     model.load(&cache).await;
@@ -220,79 +220,11 @@ async fn an_unpin_holds_when_a_mount_hides_its_note_after_a_reboot() {
     cache.manage().pin(model.digest()).unwrap();
     let beneath = mount(&node, hidden);
     cache.manage().unpin(model.digest()).unwrap();
-    hide_notes(&node);
+    hide_list(&node);
     hide_disk(&node);
     fs::rename(beneath, node.root(Tier::Disk)).unwrap();
     let is_back = is_pinned(&node.reboot(cache), &model);
-    chainload_abilities::known_bug("L5l", "the pin is back", || assert!(!is_back, "the pin is back"));
-}
-
-/// Returns the note of its `unpin`, which cannot be removed.
-async fn unpin_for_good(node: &Node, cache: &Cache, model: &Model) -> PathBuf {
-    stage(cache, model).await;
-    cache.manage().unpin(model.digest()).unwrap();
-    // Not even root can remove a folder as a file.
-    let note = node.config().unpins_dir.unwrap().join(model.digest().to_string());
-    fs::remove_file(&note).and_then(|()| fs::create_dir(&note)).unwrap();
-    note
-}
-
-#[tokio::test]
-async fn a_pin_that_reaches_every_tier_needs_no_state_folder() {
-    let (node, model) = (Node::new([ONE, ONE, 2 * ONE]), Model::new("a"));
-    let cache = node.open();
-    unpin_for_good(&node, &cache, &model).await;
-    let fails = matches!(cache.manage().pin(model.digest()), Err(ManageError::StateFails(..)));
-    chainload_abilities::known_bug("L5m", "the pin fails", || assert!(!fails, "the pin fails"));
-}
-
-#[tokio::test]
-async fn and_outlasts_that_note_if_the_clock_is_set_back_and_every_tier_is_written_anew() {
-    let (node, model) = (Node::new([ONE, ONE, 2 * ONE]), Model::new("a"));
-    let cache = node.open();
-    let note = unpin_for_good(&node, &cache, &model).await;
-    _ = cache.manage().pin(model.digest());
-    let pin = node.root(Tier::Disk).join(format!("pin.{}.a", model.digest()));
-    for file in [&note, &pin].map(|it| fs::File::open(it).unwrap()) {
-        file.set_modified(file.metadata().unwrap().modified().unwrap() + Duration::from_secs(3600)).unwrap();
-    }
-    let cache = node.reboot(cache);
-    fs::remove_file(&pin).unwrap();
-    tidy_until(&cache, || pin.exists());
-    let cache = node.reboot(cache);
-    assert!(is_pinned(&cache, &model), "the pin is lost");
-    _ = cache.manage().pin(model.digest());
-    assert!(is_pinned(&node.reboot(cache), &model));
-}
-
-#[tokio::test]
-async fn a_pin_that_was_made_again_while_the_disk_was_away_outlasts_a_restored_note() {
-    for restarts in [true, false] {
-        let (node, [model, other]) = (Node::new([ONE, 0, 3 * ONE]), ["a", "b"].map(Model::new));
-        let (mut cache, digest) = (node.open(), model.digest());
-        stage(&cache, &other).await;
-        model.load(&cache).await;
-        settle(&cache);
-        cache.manage().pin(digest).unwrap();
-        let hidden = hide_disk(&node);
-        cache.manage().unpin(digest).unwrap();
-        tidy_until(&cache, || other.status(&cache).is_none());
-        let note = node.config().unpins_dir.unwrap().join(digest.to_string());
-        let (backup, unpinned_at) = (fs::read(&note).unwrap(), note.metadata().unwrap().modified().unwrap());
-        cache.manage().pin(digest).unwrap();
-        settle(&cache);
-        if restarts {
-            drop(cache);
-            mount(&node, hidden);
-            cache = node.open();
-        } else {
-            mount(&node, hidden);
-            let pin = node.root(Tier::Disk).join(format!("pin.{digest}.a"));
-            tidy_until(&cache, || pin.metadata().unwrap().modified().unwrap() > unpinned_at);
-        }
-        fs::write(note, backup).unwrap();
-        assert!(is_pinned(&node.reboot(cache), &model), "the pin is lost");
-    }
+    assert!(!is_back, "the pin is back");
 }
 
 #[tokio::test]
@@ -325,7 +257,7 @@ async fn the_chunks_of_a_disk_that_was_unmounted_are_not_called_rotten() {
 }
 
 #[tokio::test]
-async fn a_prefetch_to_disk_outlasts_a_mount() {
+async fn a_prefetch_to_disk_is_told_to_begin_again_after_a_mount() {
     let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
     let (cache, disk) = (node.open(), node.disk.path().join("new"));
     let request = Request { priority: Priority::Prefetch, ..model.request(Placement::Only(Tier::Disk)) };
@@ -333,24 +265,10 @@ async fn a_prefetch_to_disk_outlasts_a_mount() {
     model.write(&fill, fill.missing().iter());
     fs::create_dir(&disk).unwrap();
     mount(&node, disk);
-    let outcome = fill.seal().await.map(drop);
-    chainload_abilities::known_bug("L5g", "it fails", || assert!(outcome.is_ok(), "it fails: {outcome:?}"));
-}
-
-#[tokio::test]
-async fn an_unpin_holds_though_the_disk_that_is_mounted_later_will_not_give_up_its_pin() {
-    let (node, model) = (Node::new([ONE, 0, 2 * ONE]), Model::new("a"));
-    let cache = node.open();
+    assert!(fill.seal().await.is_err() && fill.has_lost_its_disk().await);
+    drop(fill);
     stage(&cache, &model).await;
-    cache.manage().pin(model.digest()).unwrap();
-    let pin = disk_file(&node, "pinned");
-    fs::remove_file(&pin).and_then(|()| fs::create_dir(&pin)).unwrap();
-    let hidden = hide_disk(&node);
-    cache.manage().unpin(model.digest()).unwrap();
-    tidy_until(&cache, || model.status(&cache).is_none());
-    mount(&node, hidden);
-    tidy_until(&cache, || is_on_disk(&cache, &model));
-    assert!(!is_pinned(&cache, &model), "the pin is back");
+    assert_eq!(model.check_served(&node.reboot(cache)), 16);
 }
 
 #[tokio::test]
@@ -369,5 +287,5 @@ async fn a_copy_that_is_restored_into_the_folder_of_a_running_agent_is_counted()
         std::thread::sleep(Duration::from_millis(5));
     }
     let is_counted = node.occupied(Tier::Disk) <= cache.ledger().used()[Tier::Disk];
-    chainload_abilities::known_bug("L5s", "not counted", || assert!(is_counted, "it is not counted"));
+    assert!(is_counted, "it is not counted");
 }

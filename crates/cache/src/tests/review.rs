@@ -74,7 +74,7 @@ async fn unpin_and_evict_reach_the_disk_that_the_next_agent_will_find() {
     cache.manage().pin(model.digest()).unwrap();
     let hidden = hide_disk(&node);
     let cache = node.reboot(cache);
-    fs::rename(hidden, node.root(Tier::Disk)).unwrap();
+    super::remount::mount(&node, hidden);
     cache.manage().unpin(model.digest()).unwrap();
     cache.manage().evict(model.digest()).unwrap();
     assert!(model.status(&node.reboot(cache)).is_none());
@@ -165,7 +165,7 @@ async fn a_disk_that_is_mounted_late_brings_back_no_pin_that_was_undone() {
 
     node.caps[2] = 2 * ONE;
     let (hidden, cache) = (hide_disk(&node), node.open());
-    fs::rename(hidden, node.root(Tier::Disk)).unwrap();
+    super::remount::mount(&node, hidden);
     tidy_until(&cache, || is_on_disk(&cache, &model));
     assert!(!model.status(&cache).unwrap().pinned);
 }
@@ -191,5 +191,5 @@ async fn a_copy_outlasts_a_reboot_straight_after_its_record_is_deleted() {
     let fill = model.admit(&cache).await;
     fill.restore().await.unwrap();
     let is_kept = fill.missing().is_empty();
-    chainload_abilities::known_bug("T4d", "the copy is lost", || assert!(is_kept, "the copy is lost"));
+    assert!(is_kept, "the copy is lost");
 }

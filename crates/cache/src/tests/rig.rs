@@ -1,7 +1,7 @@
 //! Small models, a node's directories, and a stand-in for the relay.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::HashMap,
     fs::{self, File},
     io,
     os::unix::fs::{FileExt, MetadataExt},
@@ -205,6 +205,12 @@ impl Node {
         if tier == Tier::Disk { &self.disk } else { &self.memory }.path().join(format!("chainload-{tier}"))
     }
 
+    /// Of all that is in a tier's folder, apart from its stamp.
+    pub fn names_in(&self, tier: Tier) -> Vec<String> {
+        let names = fs::read_dir(self.root(tier)).into_iter().flatten().map(|it| it.unwrap().file_name());
+        names.map(|it| it.into_string().unwrap()).filter(|it| !it.starts_with("folder.")).collect()
+    }
+
     pub fn reboot(&self, cache: Cache) -> Cache {
         settle(&cache);
         drop(cache);
@@ -239,13 +245,8 @@ impl Node {
         }
     }
 
-    /// Evicts everything, after which nothing may be left.
+    /// Evicts everything, after which nothing may be left but each folder's empty stamp.
     pub fn check_nothing_leaked(&self, cache: &Cache) {
-        self.check_only_unpins_are_left(cache, &BTreeSet::new());
-    }
-
-    /// The same, but each memory tier must keep an empty note for each of these, whose pins outlived an agent.
-    pub fn check_only_unpins_are_left(&self, cache: &Cache, undone: &BTreeSet<Digest>) {
         let evict = |status: VersionStatus| {
             cache.manage().unpin(status.model.digest).unwrap();
             cache.manage().evict(status.model.digest).unwrap();
@@ -257,11 +258,7 @@ impl Node {
         cache.manage().list().into_iter().for_each(evict);
         wait_until(|| cache.manage().usage().iter().all(|usage| usage.used_bytes == 0));
         for tier in Tier::ALL {
-            let left = fs::read_dir(self.root(tier)).into_iter().flatten().map(Result::unwrap);
-            let left = left.map(|it| (it.file_name().into_string().unwrap(), it.metadata().unwrap().len()));
-            let has_notes = tier != Tier::Disk && cache.ledger().tiers.root(tier).is_some();
-            let notes = undone.iter().filter(|_| has_notes).map(|digest| (format!("unpin.{digest}"), 0));
-            assert_eq!(BTreeSet::from_iter(left), notes.collect(), "in {tier}");
+            assert_eq!((self.names_in(tier), self.occupied(tier)), (Vec::new(), 0), "in {tier}");
         }
     }
 }
@@ -282,7 +279,7 @@ pub fn config(memory: &Path, disk: &Path, caps: [u64; 3]) -> Config {
         disk: tier(disk, caps[2]),
         can_spread: true,
         gate: Default::default(),
-        unpins_dir: Some(disk.join("unpins")),
+        pins: PinFiles::all_in(&disk.join("state")),
     }
 }
 

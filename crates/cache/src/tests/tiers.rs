@@ -239,7 +239,7 @@ async fn the_files_are_gone_by_the_time_that_evict_returns() {
     let cache = node.open();
     model.load(&cache).await;
     cache.manage().evict(model.digest()).unwrap();
-    assert_eq!(fs::read_dir(node.root(Accel)).unwrap().count(), 0);
+    assert_eq!(node.names_in(Accel).len(), 0);
 }
 
 #[tokio::test]

@@ -33,14 +33,14 @@ use crate::{
             self, is_shortage, kind, measure_whole, open_existing, open_for_reading, open_for_writing, stat,
         },
         folders::{DATA, Folders},
-        pins::remove_for_good,
         record::{RECORD, Record},
         replica::MARKS,
         root::TierPath,
+        withdrawal::withdraw,
     },
 };
 
-const WRITTEN: u8 = 1;
+pub(crate) const WRITTEN: u8 = 1;
 const SYNCED: u8 = 2;
 /// Its files have no pages of their own, so a range of one cannot be written out.
 const OVERLAY_FILE_SYSTEM: u32 = 0x794c_7630;
@@ -350,7 +350,7 @@ impl DiskCopy {
         let _visit = self.open_files.visit()?;
         self.folders.home().require_fresh()?;
         Record::of(&self.contents).write(&self.path(RECORD), Tier::Disk)?;
-        self.open_files.visit().map(drop).inspect_err(|_| _ = remove_for_good(self.folders.home(), RECORD))
+        self.open_files.visit().map(drop).inspect_err(|_| _ = withdraw(self.folders.home()))
     }
 
     /// A failure does not say which bytes were lost, and the next try would pass without writing them.

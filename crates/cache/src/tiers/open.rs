@@ -19,7 +19,6 @@ use crate::{
         device::Device,
         files::{is_shortage, occupied, open_for_writing},
         root::TierPath,
-        unpins::LastingUnpins,
         watcher::FileWatcher,
     },
 };
@@ -28,7 +27,7 @@ use crate::{
 const MEMORY_FILE_SYSTEMS: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
 
 /// A tier that is `None`, or whose cap is 0, is off.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Config {
     pub accel: Option<TierConfig>,
     pub ram: Option<TierConfig>,
@@ -37,8 +36,41 @@ pub struct Config {
     pub can_spread: bool,
     /// Shows versions that are arriving, being mended or spread.
     pub gate: Gate,
-    /// Made if need be, for notes of unpins. It should outlast a reboot, and be the same whichever tiers are on.
-    pub unpins_dir: Option<PathBuf>,
+    pub pins: PinFiles,
+}
+
+/// Absolute paths, whose folders are made if need be. They should outlast a reboot.
+#[derive(Clone, Debug)]
+pub struct PinFiles {
+    pub list: PathBuf,
+    /// Says where the list was last, and on which mount. No flag of a tier or of the state folder should move it.
+    pub last_place: PathBuf,
+    /// The folder in which 0.2.0 noted unpins and evictions. It is only read.
+    pub old_notes: PathBuf,
+}
+
+impl Config {
+    /// Every tier is off.
+    pub fn with_state_in(dir: &Path) -> Self {
+        Self {
+            accel: None,
+            ram: None,
+            disk: None,
+            can_spread: false,
+            gate: Gate::default(),
+            pins: PinFiles::all_in(dir),
+        }
+    }
+}
+
+impl PinFiles {
+    pub fn all_in(dir: &Path) -> Self {
+        Self {
+            list: dir.join("pins.json"),
+            last_place: dir.join("pins-place.json"),
+            old_notes: dir.join("unpins"),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -71,7 +103,6 @@ pub struct Tiers {
     pub(crate) disk_trouble: Option<String>,
     pub(crate) gate: Gate,
     pub(crate) watcher: Arc<FileWatcher>,
-    pub(crate) unpins: LastingUnpins,
 }
 
 impl Tiers {
@@ -91,7 +122,6 @@ impl Tiers {
             disk_trouble: None,
             gate: config.gate,
             watcher: Arc::default(),
-            unpins: LastingUnpins(config.unpins_dir),
         };
         for (tier, config) in Tier::ALL.into_iter().zip([config.accel, config.ram, config.disk]) {
             let Some(TierConfig { dir, cap_bytes }) = config.filter(|config| config.cap_bytes > 0) else {

@@ -21,6 +21,7 @@ use crate::{
         extent::{LINGER_TIMEOUT, OpenFiles},
         files::{measure_whole, remove_counting},
         record::RECORD,
+        replica::MARKS,
         root::TierPath,
         stable_path::remove_link_to,
     },
@@ -173,7 +174,7 @@ impl Removal {
 /// An error comes with what is left.
 fn unlink(dirs: &[(Tier, TierPath)], linked: &Mutex<Space>) -> Result<(), (io::Error, Space)> {
     let remove = |(tier, dir): &(Tier, TierPath)| {
-        let _ = fs::remove_file(dir.join(RECORD));
+        [RECORD, MARKS].into_iter().for_each(|name| _ = fs::remove_file(dir.join(name)));
         crash::point("record unlinked");
         let on_freed = |bytes| {
             let mut linked = linked.lock();

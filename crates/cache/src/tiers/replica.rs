@@ -44,7 +44,6 @@ use crate::{
         gate::ReplicaGate,
         model_dir::ModelDir,
         open::Tiers,
-        pins,
         record::{RECORD, Record},
         removal::Removal,
         root::TierPath,
@@ -178,7 +177,6 @@ impl Replica {
         crash::point("marks cleared");
         Record::of(self).write(&self.home().join(RECORD), self.layout.home)?;
         crash::point("record written");
-        pins::inherit(self.home(), self.manifest.digest());
         if let Some(leases) = self.leases() {
             make_dirs(&self.model_dir.path())?;
             leases.begin()?;

@@ -172,10 +172,6 @@ impl TierPath {
         self.root.tier == Tier::Disk && self.renewals != self.root.renewals.load(SeqCst)
     }
 
-    pub(crate) fn was_ever_renewed(&self) -> bool {
-        self.root.renewals.load(SeqCst) > 0
-    }
-
     pub(crate) fn require_fresh(&self) -> io::Result<()> {
         if self.is_stale() {
             Err(io::Error::other("the disk tier's folder has been replaced"))
@@ -235,12 +231,20 @@ impl fmt::Debug for TierPath {
 }
 
 /// `folder` is the one at `path`.
-pub(super) fn sync_with_those_above(folder: &File, path: &Path) -> io::Result<()> {
+pub(crate) fn sync_with_those_above(folder: &File, path: &Path) -> io::Result<()> {
     folder.sync_all()?;
     let device = folder.metadata()?.dev();
     // One that the agent may not open was not made by it.
     let above = path.ancestors().skip(1).map_while(|folder| File::open(folder).ok());
     above.take_while(|it| it.metadata().is_ok_and(|it| it.dev() == device)).try_for_each(|it| it.sync_all())
+}
+
+/// Anything with another name is not ours to remove.
+pub(crate) fn replica_folders(
+    root: &TierPath,
+    names: &[String],
+) -> impl Iterator<Item = ((u64, Digest), TierPath)> {
+    names.iter().filter_map(|name| Some((parse_replica_name(name)?, root.join(name))))
 }
 
 /// A replica's id and its version, from the name of its folder.

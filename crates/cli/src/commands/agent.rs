@@ -59,7 +59,7 @@ pub struct Args {
     /// Where to listen for this node's readers
     #[arg(long, env = "CHAINLOAD_SOCKET", value_name = "PATH", default_value = DEFAULT_SOCKET)]
     socket: PathBuf,
-    /// Where to remember peers across reboots [default: under --disk-dir, in /var/lib/chainload/state for a socket under /run, or beside the socket]
+    /// Where to remember pins and peers across reboots [default: under --disk-dir, in /var/lib/chainload/state for a socket under /run, or beside the socket]
     #[arg(long, env = "CHAINLOAD_STATE_DIR", value_name = "DIR")]
     state_dir: Option<PathBuf>,
     #[command(flatten)]
@@ -238,12 +238,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let Args { tiers, transfers, access, monitoring, .. } = args;
     monitoring.start_logs();
     let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
-    let unpins_dir = chainload_agent::unpins_dir(args.state_dir.as_deref(), &args.socket);
-    let state_dir = args.state_dir.unwrap_or_else(|| match tiers.disk_size {
-        0 if args.membership.etcd.is_empty() => args.socket.with_added_extension("state"),
-        0 => chainload_agent::lasting_state_dir(&args.socket),
-        _ => tiers.disk_dir.join("state"),
-    });
+    let disk_dir = (tiers.disk_size > 0).then_some(&*tiers.disk_dir);
+    let (state_dir, pins) = chainload_agent::state_places(args.state_dir.as_deref(), disk_dir, &args.socket)?;
     let private_files = [
         &access.secret_file,
         &access.tls_key,
@@ -271,7 +267,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         sources: args.sources,
         registry,
         state_dir,
-        tiers: chainload_cache::Config { unpins_dir: Some(unpins_dir), ..tiers.config()? },
+        tiers: tiers.config(pins)?,
         tie_keeper: tie_keeper::on_demand(),
         scrub_period: tiers.scrub_every,
         restore_from_peers: transfers.restore_from_peers,
@@ -287,7 +283,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 impl Tiers {
-    fn config(&self) -> io::Result<chainload_cache::Config> {
+    fn config(&self, pins: chainload_cache::PinFiles) -> io::Result<chainload_cache::Config> {
         let machine = rustix::system::sysinfo();
         let ram_size = self.ram_size.unwrap_or(machine.totalram * u64::from(machine.mem_unit) / 4);
         let tier = |dir: Option<&PathBuf>, name, cap_bytes| -> io::Result<_> {
@@ -304,8 +300,8 @@ impl Tiers {
             ram: tier(self.ram_dir.as_ref(), "ram", ram_size)?.map(nameable).transpose()?,
             disk: tier(Some(&self.disk_dir), "disk", self.disk_size)?,
             can_spread: gate.is_available(),
-            unpins_dir: None,
             gate,
+            pins,
         })
     }
 }

@@ -45,7 +45,7 @@ pub fn run(args: Args, action: Action) -> anyhow::Result<()> {
                 ));
             }
         } else if client.manage(action, &model)? == Outcome::DoneUntilReboot {
-            output::note("this node has no disk tier, so the pin lasts only until it reboots");
+            output::note("this node's --state-dir does not outlast a reboot, so neither does the pin");
         }
         if action == Action::EvictDryRun {
             output::line(format_args!("{}: would be evicted", model.short()))?;
@@ -57,7 +57,7 @@ pub fn run(args: Args, action: Action) -> anyhow::Result<()> {
     let fleeting = report.outcomes.iter().filter(|(_, outcome)| *outcome == Outcome::DoneUntilReboot).count();
     if fleeting > 0 {
         output::note(format_args!(
-            "on {fleeting} of them the pin lasts only until a reboot, for want of a disk tier"
+            "on {fleeting} of them the pin lasts only until a reboot, for want of a lasting --state-dir"
         ));
     }
     judge(&report, action, &targets)

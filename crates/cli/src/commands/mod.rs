@@ -54,7 +54,7 @@ pub enum Command {
     Ls(ls::Args),
     /// Keep a cached version where it is, even while nobody reads it
     ///
-    /// After a reboot it waits on disk for its next load. A node with no disk tier forgets the pin then.
+    /// The pin is kept in the agent's --state-dir, so it outlasts a reboot, and holds for the version's next load.
     Pin(manage::Args),
     /// Let a pinned version be evicted again
     Unpin(manage::Args),
@@ -62,6 +62,12 @@ pub enum Command {
     ///
     /// A copy that is leased, pinned or loading stays.
     Evict(manage::EvictArgs),
+    /// Give up a disk that has left this node for good, or a lost list of pins
+    ///
+    /// While a disk tier that the node has used is off or not mounted, `evict` fails. While its list of pins is
+    /// missing, `pin` and `unpin` fail too, and nothing that may be pinned is evicted. If you cannot bring them back,
+    /// run this, and pin again what `ls` no longer shows as pinned. It deletes no copy, and no pin that is known.
+    Forget(Socket),
     /// Print a script that completes these commands in a shell
     Completions(completions::Args),
 }
@@ -87,13 +93,14 @@ impl Command {
             Self::Pin(args) => manage::run(args, Action::Pin),
             Self::Unpin(args) => manage::run(args, Action::Unpin),
             Self::Evict(args) => manage::evict(args),
+            Self::Forget(socket) => Ok(socket.client().forget()?),
             Self::Completions(args) => completions::run(args),
         }
     }
 }
 
 #[derive(clap::Args)]
-struct Socket {
+pub struct Socket {
     /// The local agent's socket
     #[arg(long, env = "CHAINLOAD_SOCKET", value_name = "PATH", default_value = DEFAULT_SOCKET)]
     socket: PathBuf,

@@ -37,7 +37,7 @@ fn relay_with_store(dir: &Path, store: &Path) -> Arc<Shared> {
         cross_domain: true,
     };
     let ram = Some(TierConfig { dir: dir.into(), cap_bytes: 16 << 20 });
-    let cache = Cache::open(Config { ram, ..Config::default() }).unwrap();
+    let cache = Cache::open(Config { ram, ..Config::with_state_in(dir) }).unwrap();
     let (listener, dialer) = (listener(), Dialer::new(Security::new(None, None).unwrap(), None));
     let store = Store::open(store.to_str().unwrap()).unwrap();
     Relay::start(

@@ -163,9 +163,14 @@ fn an_agent_starts_on_a_read_only_disk_and_serves_from_it() -> Result<()> {
     let agent = host.boot(&[])?;
     host.load(&model)?;
     assert!(host.must(&["status"])?.contains("its disk tier is off"));
-    // It may have versions and pins that this agent cannot see.
-    for command in ["pin", "unpin", "evict", "evict"] {
-        assert!(host.fails(&[command, &model])?.contains("a restart may undo it"));
+    // It has the list of pins, and may have versions that this agent cannot see.
+    for (command, why) in [
+        ("pin", "list of pins"),
+        ("unpin", "list of pins"),
+        ("evict", "may undo it"),
+        ("evict", "may undo it"),
+    ] {
+        assert!(host.fails(&[command, &model])?.contains(why));
     }
     drop(agent);
 

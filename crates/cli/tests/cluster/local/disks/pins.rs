@@ -1,10 +1,16 @@
 //! A pin is kept apart from any copy.
 
-use std::fs;
+use std::{fs, process::Command};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use chainload_lab::wait_until;
+use chainload_model::Digest;
+use rustix::mount::{UnmountFlags, mount_bind, unmount};
 
-use super::{Host, volume::Volume};
+use super::{
+    Host,
+    volume::{Volume, keep_mounts_private},
+};
 use crate::local::{CHUNK, files_under};
 
 fn is_pinned(host: &Host, model: &str) -> bool {
@@ -55,7 +61,7 @@ fn a_pin_outlasts_every_copy_and_a_reboot_and_can_be_undone_without_one() -> Res
 }
 
 #[test]
-fn with_no_disk_tier_a_pin_outlasts_its_copy_and_says_that_a_reboot_ends_it() -> Result<()> {
+fn with_its_state_in_memory_a_pin_outlasts_its_copy_and_says_that_a_reboot_ends_it() -> Result<()> {
     let host = Host::new()?;
     let (model, agent) = (host.publish("m", &[CHUNK])?, host.agent(&[])?);
     host.load(&model)?;
@@ -74,21 +80,12 @@ fn with_no_disk_tier_a_pin_outlasts_its_copy_and_says_that_a_reboot_ends_it() ->
 }
 
 #[test]
-fn a_pin_outlasts_a_cleaner_of_memory_and_then_a_restart() -> Result<()> {
+fn with_default_flags_a_pin_outlasts_all_that_is_in_the_tiers() -> Result<()> {
     let host = Host::new()?;
     let (model, agent) = (host.publish("m", &[CHUNK])?, host.agent(&[])?);
     host.load(&model)?;
     host.must(&["pin", &model])?;
-    let root = host.path("home/ram/chainload-ram");
-    let pins = || {
-        let paths = fs::read_dir(&root).into_iter().flatten().flatten();
-        Vec::from_iter(
-            paths.filter(|it| it.file_name().to_string_lossy().starts_with("pin.")).map(|it| it.path()),
-        )
-    };
-    pins().iter().try_for_each(fs::remove_file)?;
-    chainload_lab::wait_until("it is back", || !pins().is_empty())?;
-    drop(agent);
+    host.power_off(agent)?;
     let _agent = host.agent(&[])?;
     assert!(is_pinned(&host, &model));
     Ok(())
@@ -106,10 +103,14 @@ fn the_pins_and_copies_of_an_earlier_build_are_taken_up() -> Result<()> {
     for folder in [host.disk_folder(&kept)?, host.disk_folder(&undone)?] {
         fs::write(folder.join("marks"), [1; 3]).and_then(|()| fs::write(folder.join("pinned"), ""))?;
     }
+    let is_newer = |path: &&std::path::PathBuf| {
+        ["/folder.", "/pins-"].iter().any(|it| path.to_string_lossy().contains(it))
+    };
+    files_under(&host.path("disk")).iter().filter(is_newer).try_for_each(fs::remove_file)?;
 
     let agent = host.boot_without_storage(&[])?;
     assert!(is_pinned(&host, &kept) && is_pinned(&host, &undone));
-    chainload_lab::wait_until("it is on disk", || host.listed(&undone).is_some_and(|it| it.is_whole()))?;
+    wait_until("it is on disk", || host.listed(&undone).is_some_and(|it| it.is_whole()))?;
     host.must(&["unpin", &undone])?;
     host.power_off(agent)?;
     fs::remove_dir_all(host.disk_folder(&kept)?)?;
@@ -118,21 +119,175 @@ fn the_pins_and_copies_of_an_earlier_build_are_taken_up() -> Result<()> {
     host.load(&undone).map(drop)
 }
 
-/// After a rollback, such a build looks only in the folders.
+/// A folder that can be mounted on `disk/`, for the test's thread and what that starts.
+struct Plug<'a>(&'a Host);
+
+impl<'a> Plug<'a> {
+    fn mounted(host: &'a Host) -> Result<Option<Self>> {
+        if !chainload_abilities::can_mount() {
+            return Ok(None);
+        }
+        keep_mounts_private()?;
+        let plug = Self(host);
+        plug.mount().map(|()| Some(plug))
+    }
+
+    fn mount(&self) -> Result<()> {
+        Ok(mount_bind(self.0.folder("device", 0o755)?, self.0.folder("disk", 0o755)?)?)
+    }
+
+    fn unmount(&self) -> Result<()> {
+        Ok(unmount(self.0.path("disk"), UnmountFlags::DETACH)?)
+    }
+}
+
+impl Drop for Plug<'_> {
+    fn drop(&mut self) {
+        _ = self.unmount();
+    }
+}
+
 #[test]
-fn a_pin_is_also_kept_where_an_earlier_build_looks_for_it() -> Result<()> {
+fn evict_fails_until_a_late_disk_is_mounted_and_then_holds_on_both_sides_of_the_mount() -> Result<()> {
+    let (host, flags) = (Host::new()?, ["--state-dir", "home/state"]);
+    let Some(plug) = Plug::mounted(&host)? else { return Ok(()) };
+    let (model, agent) = (host.publish("m", &[CHUNK])?, host.boot(&flags)?);
+    host.stage(&model)?;
+    host.power_off(agent).and_then(|()| plug.unmount())?;
+
+    let agent = host.boot(&flags)?;
+    assert!(host.fails(&["evict", &model])?.contains("not mounted"));
+    assert!(host.fails(&["evict", &model, "--dry-run"])?.contains("chainload forget"));
+    host.stage(&model)?;
+    plug.mount()?;
+    host.must(&["evict", &model])?;
+    host.power_off(agent)?;
+    for _ in 0..2 {
+        let _agent = host.boot(&flags)?;
+        assert!(host.listed(&model).is_none());
+        _ = plug.unmount();
+    }
+    Ok(())
+}
+
+/// That is where the list is by default.
+#[test]
+fn while_the_disk_with_the_list_is_not_mounted_loads_go_on_and_commands_fail() -> Result<()> {
     let host = Host::new()?;
-    let (model, _agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);
-    let pinned_folders = || {
-        let files = ["home/ram", "disk"].into_iter().flat_map(|tier| files_under(&host.path(tier)));
-        files.filter(|it| it.ends_with("pinned")).count()
-    };
+    let Some(plug) = Plug::mounted(&host)? else { return Ok(()) };
+    let (model, mut agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);
     host.stage(&model)?;
     host.must(&["pin", &model])?;
-    assert_eq!(pinned_folders(), 1);
+    for comes_back in [true, false] {
+        host.power_off(agent).and_then(|()| plug.unmount())?;
+        agent = host.boot(&[])?;
+        host.load(&model)?;
+        for command in ["pin", "unpin", "evict"] {
+            assert!(host.fails(&[command, &model])?.contains("is not mounted"));
+        }
+        assert!(host.must(&["status"])?.contains("chainload forget"));
+        if comes_back {
+            plug.mount()?;
+            wait_until("the pin is known", || is_pinned(&host, &model))?;
+        }
+    }
+    host.must(&["forget"])?;
+    host.must(&["evict", &model]).map(drop)
+}
+
+#[test]
+fn a_node_that_comes_back_with_a_wiped_disk_needs_no_operator() -> Result<()> {
+    let host = Host::new()?;
+    let (model, agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);
+    host.stage(&model)?;
+    host.must(&["pin", &model])?;
+    host.power_off(agent)?;
+    fs::remove_dir_all(host.path("disk"))?;
+    let _agent = host.boot(&[])?;
     host.load(&model)?;
-    assert_eq!(pinned_folders(), 2, "a later copy has it too");
-    host.must(&["unpin", &model])?;
-    assert_eq!(pinned_folders(), 0);
+    ["pin", "unpin", "evict"].into_iter().try_for_each(|command| host.must(&[command, &model]).map(drop))
+}
+
+#[test]
+fn the_list_follows_a_change_of_flags() -> Result<()> {
+    let host = Host::new()?;
+    let (model, mut agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);
+    host.load(&model)?;
+    let changes: [&[&str]; 4] = [&["--disk-size", "0"], &[], &["--state-dir", "home/state"], &[]];
+    for (flags, command) in changes.into_iter().zip(["pin", "unpin"].repeat(2)) {
+        host.must(&[command, &model])?;
+        drop(agent);
+        agent = host.boot(flags)?;
+        assert_eq!(is_pinned(&host, &model), command == "pin", "with {flags:?}");
+    }
+    host.must(&["pin", &model])?;
+    host.power_off(agent)?;
+    let _agent = host.start(host.disk_agent(&["--socket", "home/other"]), "home/other")?;
+    assert!(host.must(&["ls", "--socket", "home/other"])?.contains("pinned"));
+    Ok(())
+}
+
+#[test]
+fn a_prefetch_to_disk_begins_again_on_a_disk_that_is_mounted_meanwhile() -> Result<()> {
+    let host = Host::new()?;
+    let Some(plug) = Plug::mounted(&host)? else { return Ok(()) };
+    plug.unmount()?;
+    let (model, agent) = (host.publish("m", &[32 * CHUNK])?, host.boot(&["--max-storage-rate", "500kB"])?);
+    std::thread::scope(|scope| {
+        let prefetch = scope.spawn(|| host.stage(&model));
+        wait_until("it has begun", || {
+            host.listed(&model).is_some_and(|it| it.tiers.values().any(|&it| it > 0))
+        })?;
+        plug.mount()?;
+        prefetch.join().expect("it does not panic")
+    })?;
+    host.power_off(agent)?;
+    let _agent = host.boot_without_storage(&[])?;
+    host.load(&model).map(drop)
+}
+
+/// The script beside the archive says what was done to each version.
+#[test]
+fn the_pins_notes_and_disk_copies_of_0_2_0_carry_over() -> Result<()> {
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/pins-0.2.0.tar.gz");
+    let given = ["--state-dir", "home/state"];
+    for (flags, state, reboots) in [
+        (&[][..], "home/socket.state", true),
+        (&given, "home/state", true),
+        (&[], "home/socket.state", false),
+    ] {
+        let host = Host::new()?;
+        ensure!(
+            Command::new("tar")
+                .args(["--no-same-owner", "-xzf", archive, "-C"])
+                .arg(host.path(""))
+                .status()?
+                .success()
+        );
+        let socket = Digest::of(host.path("home/socket").as_os_str().as_encoded_bytes()).short();
+        fs::rename(host.path("notes"), host.folder(state, 0o755)?.join(format!("unpins-{socket}")))?;
+        if reboots {
+            fs::rename(host.path("home/ram"), host.path("home/lost"))?;
+        }
+        let versions = fs::read_to_string(host.path("versions"))?;
+        let mut expected =
+            [Some(true), Some(false), Some(false), None, Some(true), (!reboots).then_some(true)];
+        for _ in 0..2 {
+            let agent = host.boot_without_storage(flags)?;
+            assert_eq!(
+                Vec::from_iter(versions.lines().map(|it| host.listed(it).map(|it| it.pinned))),
+                expected
+            );
+            for model in
+                versions.lines().filter(|it| !it.starts_with("evicted") && !it.starts_with("in-memory"))
+            {
+                let weights = host.must(&["run", model, "--", "cat", "{}/weights"])?;
+                assert_eq!(Some(weights.trim()), model.split('@').next());
+            }
+            host.must(&["unpin", versions.lines().next().expect("there are six")])?;
+            expected[0] = Some(false);
+            host.power_off(agent)?;
+        }
+    }
     Ok(())
 }

@@ -1,0 +1,86 @@
+//! Reads what 0.2.0 left, as its own next start would have. All of this blocks, on a disk for ever.
+//!
+//! Its pin was an empty file `pin.DIGEST.NAME` in every tier, and `pinned` in each copy. For tiers that were off it
+//! left notes, which overruled older files: `unpin.DIGEST` in memory, and `DIGEST` or `evicted-TIER/DIGEST` in a folder.
+
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
+
+use chainload_model::{Digest, Tier};
+use chainload_watchdog::Watchdog;
+
+use super::file::require_own;
+use crate::{
+    disk::DiskThread,
+    tiers::{
+        record::{RECORD, Record},
+        replica::PREFETCHED,
+        root::{TierPath, replica_folders},
+        withdrawal::withdraw,
+    },
+};
+
+const IN_COPY: &str = "pinned";
+
+/// Finishes its evictions from a folder, and returns the pins there: with a name, unless they were undone.
+pub(super) fn read(
+    tier: Tier,
+    root: &TierPath,
+    names: &[String],
+    notes: &Path,
+    memory: &[TierPath],
+) -> io::Result<BTreeMap<Digest, Option<String>>> {
+    let (watchdog, mut helper) = (Watchdog::default(), DiskThread::default().thread);
+    let mut noted =
+        |dir: PathBuf, digest| watchdog.attempt(&mut helper, move || note_in(&dir, digest)).ok()?;
+    let in_copies = replica_folders(root, names).filter_map(|((_, digest), dir)| {
+        let at = modified(&dir.join(IN_COPY))?;
+        Some((digest, (at, Record::read(&dir.join(RECORD), tier).ok()?.name)))
+    });
+    let in_root = names.iter().filter_map(|file| {
+        let (digest, name) = file.strip_prefix("pin.")?.split_once('.')?;
+        Some((digest.parse().ok()?, (modified(&root.join(file))?, name.replace('+', "/"))))
+    });
+    let mut found = Vec::from_iter(in_copies.chain(in_root));
+    found.sort();
+    let latest = BTreeMap::from_iter(found);
+
+    for ((id, digest), dir) in replica_folders(root, names) {
+        let Some(at) = noted(notes.join(format!("evicted-{tier}")), digest) else { continue };
+        let wanted = modified(&dir.join(PREFETCHED)).max(latest.get(&digest).map(|it| it.0));
+        // A copy's id is about when its agent started.
+        if Duration::from_micros(id) < at && wanted <= Some(at) {
+            withdraw(&dir)?;
+        }
+    }
+    let undone = names.iter().filter_map(|file| Some((file.strip_prefix("unpin.")?.parse().ok()?, None)));
+    let mut pins = BTreeMap::from_iter(undone);
+    for (digest, (at, name)) in latest {
+        let in_memory = memory.iter().filter_map(|root| modified(&root.join(format!("unpin.{digest}"))));
+        let unpinned = in_memory.chain(noted(notes.into(), digest)).max();
+        pins.insert(digest, (Some(at) > unpinned).then_some(name));
+    }
+    Ok(pins)
+}
+
+/// Once the list has them. What stays is never counted again.
+pub(super) fn clear(root: &TierPath, names: &[String]) {
+    let in_root = names.iter().filter(|it| it.starts_with("pin.") || it.starts_with("unpin."));
+    let in_copies = replica_folders(root, names).map(|(_, dir)| dir.join(IN_COPY));
+    in_root.map(|it| root.join(it)).chain(in_copies).for_each(|it| _ = fs::remove_file(it));
+}
+
+fn modified(path: &Path) -> Option<Duration> {
+    path.symlink_metadata().ok()?.modified().ok()?.duration_since(SystemTime::UNIX_EPOCH).ok()
+}
+
+/// A note holds its time in nanoseconds, unless the disk was full.
+fn note_in(dir: &Path, digest: Digest) -> Option<Duration> {
+    let note = require_own(dir).map(|()| dir.join(digest.to_string())).ok()?;
+    let nanos = fs::read_to_string(&note).ok().and_then(|it| it.strip_suffix('\n')?.parse().ok());
+    nanos.map(Duration::from_nanos).or_else(|| modified(&note))
+}

@@ -1,0 +1,162 @@
+//! The list of pins on real files: when it cannot be written, is lost, or cannot reach a disk.
+
+use std::fs;
+
+use super::{review::tidy_until, rig::*};
+use crate::*;
+
+async fn loaded() -> (Node, Cache, Model) {
+    let (node, model) = (Node::new([0, ONE, 3 * ONE / 2]), Model::new("a"));
+    let cache = node.open();
+    model.load(&cache).await;
+    settle(&cache);
+    (node, cache, model)
+}
+
+fn is_pinned(cache: &Cache, model: &Model) -> bool {
+    model.status(cache).unwrap().pinned
+}
+
+/// Not even root can write to a folder.
+fn block_writes(node: &Node) -> impl FnOnce() + use<> {
+    let draft = node.config().pins.list.with_added_extension("next");
+    fs::remove_file(&draft).and_then(|()| fs::create_dir(&draft)).unwrap();
+    || fs::remove_dir(draft).unwrap()
+}
+
+#[tokio::test]
+async fn a_pin_outlasts_a_reboot_with_no_disk_tier() {
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    model.load(&cache).await;
+    cache.manage().pin(model.digest()).unwrap();
+    assert!(is_pinned(&node.reboot(cache), &model));
+}
+
+#[tokio::test]
+async fn a_pin_or_unpin_that_cannot_be_written_fails_and_changes_nothing() {
+    let (node, mut cache, model) = loaded().await;
+    for pins in [true, false] {
+        let command = if pins { Manager::pin } else { Manager::unpin };
+        let mend = block_writes(&node);
+        assert!(matches!(command(&cache.manage(), model.digest()), Err(ManageError::StateFails(..))));
+        assert_eq!(is_pinned(&cache, &model), !pins);
+        cache = node.reboot(cache);
+        assert_eq!(is_pinned(&cache, &model), !pins);
+        mend();
+        command(&cache.manage(), model.digest()).unwrap();
+        assert_eq!(is_pinned(&cache, &model), pins);
+    }
+}
+
+#[tokio::test]
+async fn an_eviction_that_a_tier_must_hear_of_later_fails_if_that_cannot_be_written() {
+    let (mut node, cache, model) = loaded().await;
+    drop(cache);
+    node.caps[Tier::Ram as usize] = 0;
+    let (cache, mend) = (node.open(), block_writes(&node));
+    assert!(matches!(cache.manage().evict(model.digest()), Err(ManageError::StateFails(..))));
+    mend();
+    assert!(matches!(cache.manage().evict(model.digest()), Err(ManageError::NotCached)));
+    drop(cache);
+    node.caps[Tier::Ram as usize] = ONE;
+    assert!(model.status(&node.open()).is_none());
+}
+
+#[tokio::test]
+async fn evict_fails_while_the_disk_is_off_until_that_is_forgotten() {
+    let (mut node, cache, model) = loaded().await;
+    node.caps[Tier::Disk as usize] = 0;
+    let cache = node.reboot(cache);
+    assert!(matches!(cache.manage().check_reach(), Err(ManageError::DiskAway(_))));
+    assert!(matches!(cache.manage().evict(model.digest()), Err(ManageError::DiskAway(_))));
+    cache.manage().forget().unwrap();
+    let cache = node.reboot(cache);
+    model.load(&cache).await;
+    cache.manage().evict(model.digest()).unwrap();
+}
+
+#[tokio::test]
+async fn commands_for_made_up_digests_leave_nothing() {
+    let (node, cache, _) = loaded().await;
+    let before = fs::read(node.config().pins.list).unwrap();
+    for digest in (0..50u8).map(|number| chainload_model::Digest::of(&[number])) {
+        assert!(matches!(cache.manage().unpin(digest), Err(ManageError::NotCached)));
+        assert!(matches!(cache.manage().evict(digest), Err(ManageError::NotCached)));
+    }
+    assert_eq!(fs::read(node.config().pins.list).unwrap(), before);
+}
+
+#[tokio::test]
+async fn a_lost_or_damaged_list_stops_evictions_until_it_is_back_or_given_up() {
+    for (is_damaged, comes_back) in [(false, false), (false, true), (true, false), (true, true)] {
+        let ((node, cache, model), other) = (loaded().await, Model::new("b"));
+        cache.manage().pin(model.digest()).unwrap();
+        drop(cache);
+        let list = node.config().pins.list;
+        let backup = fs::read(&list).unwrap();
+        if is_damaged { fs::write(&list, &backup[..9]) } else { fs::remove_file(&list) }.unwrap();
+
+        drop(node.open());
+        let cache = node.open();
+        let (admission, reason) = queue(&cache, other.request(Placement::Memory)).await;
+        assert!(reason.to_string().contains("chainload forget"), "{reason}");
+        for command in [Manager::pin, Manager::unpin, Manager::evict] {
+            assert!(matches!(command(&cache.manage(), model.digest()), Err(ManageError::PinsUnknown(..))));
+        }
+        if comes_back {
+            fs::write(&list, backup).unwrap();
+            tidy_until(&cache, || is_pinned(&cache, &model) && cache.manage().pins_trouble().is_none());
+            cache.manage().unpin(model.digest()).unwrap();
+        } else {
+            cache.manage().forget().unwrap();
+        }
+        other.finish(admission.await.unwrap()).await;
+    }
+}
+
+#[tokio::test]
+async fn loads_go_on_without_the_list_if_it_had_no_pins_or_the_node_has_rebooted() {
+    for pins in [false, true] {
+        let (node, cache, model) = loaded().await;
+        pins.then(|| cache.manage().pin(model.digest()).unwrap());
+        drop(cache);
+        fs::remove_file(node.config().pins.list).unwrap();
+        let cache = if pins { node.reboot(node.open()) } else { node.open() };
+        for other in ["b", "c"].map(Model::new) {
+            other.load(&cache).await;
+            settle(&cache);
+        }
+        assert_eq!(model.check_served(&cache), if pins { 16 } else { 0 });
+    }
+}
+
+#[tokio::test]
+async fn a_running_agent_puts_back_a_list_that_is_deleted_damaged_or_old() {
+    let (node, mut cache, model) = loaded().await;
+    let list = node.config().pins.list;
+    let old = fs::read(&list).unwrap();
+    cache.manage().pin(model.digest()).unwrap();
+    for bytes in [None, Some(&old[..9]), Some(&old)] {
+        let sound = fs::read(&list).unwrap();
+        bytes.map_or_else(|| fs::remove_file(&list), |it| fs::write(&list, it)).unwrap();
+        tidy_until(&cache, || fs::read(&list).is_ok_and(|it| it == sound));
+        cache = node.reboot(cache);
+        assert!(is_pinned(&cache, &model));
+    }
+}
+
+#[tokio::test]
+async fn a_copy_with_no_record_gets_one_again_unless_it_was_evicted() {
+    for evicts in [false, true] {
+        let (node, cache, model) = loaded().await;
+        fs::remove_file(super::review::disk_file(&node, "record")).unwrap();
+        let cache = node.reboot(cache);
+        evicts.then(|| cache.manage().evict(model.digest()).unwrap());
+        let cache = node.reboot(cache);
+        assert_eq!(model.load(&cache).await.fetched_chunks, if evicts { 16 } else { 0 });
+        tidy_until(&cache, || super::review::is_on_disk(&cache, &model));
+        node.check_ledger(&cache);
+        assert_eq!(model.check_served(&node.reboot(cache)), 16);
+    }
+}
