@@ -41,3 +41,8 @@ These three were found by reading, and their gains were not measured. [The cost 
 
 0.2.0 takes 9 for a neighbour that will speak 8. Refused, it would have told its operator to check the secret. So a greeting says 900 for 9,
 and 0.2.0 names the version. Two real agents of each kind shared one etcd, in both orders of seniority: each logged the two versions, and all 16 loads ended within 3 s.
+
+## On 64 nodes
+
+An outside check loaded 240 MB on four racks at once, where the floor is 19.2 s. The slowest node took 20.8 s, against 0.2.0's 20.1 s, and links carried 1.019 copies, against 1.010.
+That is one run each, on a very busy machine, with the new [errands](errands.md) as well. Only the bytes mean much.

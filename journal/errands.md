@@ -17,3 +17,12 @@ The first attempt slowed sound loads because chunks waited for a slow manifest. 
 A borrower whose own storage is failing says that it would rather wait, since refusals would make it look as if nobody could help. Each borrower has its own fetch, so a slow one delays no other.
 
 The price is one manifest for each lender, from the borrower's upload: up to 18 MB for a model of 640 GB, or a thousandth of that model for 31 lenders. That is arithmetic; we did not time it at that size.
+
+An outside check had one node of twelve load 160 MB, with a manifest of 0.6 MB, over links of 25 MB/s. The builds took turns on a busy machine, and the new one also encrypts.
+
+| seconds, in three runs | 0.2.0 | now |
+| --- | --- | --- |
+| all lenders sound | 7.1, 7.2, 7.9 | 7.4, 7.9, 8.2 |
+| one lender at 50 kB/s, which needs 12 s for the manifest | 7.3, 7.4, 7.9 | 7.2, 8.2, 7.9 |
+
+So a slow lender costs nothing more. The sound load is later by 0.3 s or more, which is about what eleven such manifests take.
