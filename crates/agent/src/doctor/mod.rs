@@ -73,6 +73,10 @@ impl Doctor {
         findings.push(storage.finding);
         findings.extend(fleet.findings);
         findings.extend(setup);
+        let gate = self.config.tiers.gate.clone();
+        findings.extend(apart(move || gate.trouble()).await.flatten().map(|cause| {
+            Finding::warn("gate", "there is none, so `run --early` waits for all the weights", cause)
+        }));
 
         let mut estimate = None;
         if let Some((model, manifest)) = model.zip(storage.manifest) {

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rustix::fs::{CWD, RenameFlags, Stat};
 
 use super::{
-    early::EARLY,
+    early::{ARRIVED, EARLY},
     files::{is_own, kind, make_dirs, make_way, measure_whole, remove_tree, set_mode, stamp, stat},
     folders::{FILLING, Folders},
     root::TierPath,
@@ -25,8 +25,6 @@ use super::{
 use crate::{Tier, ledger::contents::Contents, space::Space};
 
 const FOLDER_MODE: u32 = 0o555;
-/// The links that 0.2.0 made for an early reader, who may still be running.
-const ARRIVED: &str = "arrived";
 
 pub(crate) struct ModelTree {
     contents: Arc<Contents>,

@@ -294,6 +294,10 @@ impl Replica {
     pub(crate) fn open_early(&self) -> io::Result<()> {
         self.model_dir.tree.open().and_then(|()| self.model_dir.list_missing())?;
         self.gate.open()?;
+        // A short load may have ended meanwhile.
+        if self.is_complete() {
+            self.gate.allow_bypass();
+        }
         self.early.open(self.layout.files.len(), |file| self.is_ready(file))
     }
 
@@ -301,6 +305,7 @@ impl Replica {
     pub(crate) fn show(&self, view: View) -> io::Result<bool> {
         let is_shown = self.stable_path().show(view, view == View::Early || self.gate.is_spread())?;
         if view == View::Whole {
+            self.early.complete_old_links(&self.manifest);
             self.gate.allow_bypass();
         }
         Ok(is_shown)

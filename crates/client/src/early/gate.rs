@@ -37,6 +37,7 @@ pub(crate) enum Sight {
 #[derive(Debug)]
 pub(crate) struct Watch {
     sign_of_life: File,
+    mount_point: PathBuf,
     /// The mount's.
     device: (u32, u32),
     is_lost: OnceLock<bool>,
@@ -65,7 +66,9 @@ impl Sight {
             Ok(opened) => File::from(opened),
             Err(cause) => return Self::Barred(format!("cannot watch the gate: {cause}")),
         };
-        let path = path.to_owned();
+        // The mount itself is asked, since `path` moves on as soon as the version is whole.
+        let mount_point = mount_point_beside(fifo);
+        let path = mount_point.clone();
         let found = chainload_watchdog::within(PATIENCE, move || {
             let mut text = [0; 512];
             let verdict = getxattr(&path, VERDICT_ATTRIBUTE, &mut text);
@@ -75,7 +78,7 @@ impl Sight {
         match found {
             _ if is_bypassed && !showing.spread => Self::Plain,
             Some((Ok(verdict), Some(device))) if verdict == GATED => {
-                Self::Gated(Watch { sign_of_life, device, is_lost: OnceLock::new() })
+                Self::Gated(Watch { sign_of_life, mount_point, device, is_lost: OnceLock::new() })
             }
             Some((Ok(cause), _)) if cause != GATED => Self::Barred(cause),
             Some((Err(Errno::NODATA | Errno::NOTSUP | Errno::NOENT), _)) => Self::Ungated(UNSEEN.into()),
@@ -95,12 +98,22 @@ impl Sight {
 impl Watch {
     /// Once paths lead past the gate, its death matters only to one who has stayed inside it.
     pub fn is_lost(&self) -> bool {
+        let mode = || self.sign_of_life.metadata().map_or(0, |it| it.mode());
         let judge = || {
-            let mode = self.sign_of_life.metadata().map_or(0, |it| it.mode());
-            mode & BYPASSED == 0 || mode & UNUSED == 0 && is_inside(self.device, Path::new("/proc/self"))
+            mode() & BYPASSED == 0 || mode() & UNUSED == 0 && is_inside(self.device, Path::new("/proc/self"))
         };
-        matches!((&self.sign_of_life).read(&mut [0]), Ok(0)) && *self.is_lost.get_or_init(judge)
+        // One that has been unmounted lives on for as long as a file is open.
+        let has_gone = self.is_lost.get().is_some()
+            || matches!((&self.sign_of_life).read(&mut [0]), Ok(0))
+            || device_of_folder(&self.mount_point) != Some(self.device) && mode() & BYPASSED == 0;
+        has_gone && *self.is_lost.get_or_init(judge)
     }
+}
+
+/// The FIFO is in a copy's folder, and the mount point has that folder's name.
+fn mount_point_beside(fifo: &Path) -> PathBuf {
+    let home = fifo.parent().unwrap_or(fifo);
+    home.with_file_name(GATES).join(home.file_name().unwrap_or_default())
 }
 
 /// Whether a file of a leased version opens at once, with a gate or without.

@@ -67,6 +67,15 @@ impl Gate {
         matches!(self.starter, Starter::Own(_) | Starter::Service(_))
     }
 
+    /// Blocks. Why a gate that is wanted could not be had just now.
+    pub fn trouble(&self) -> Option<String> {
+        match &self.starter {
+            Starter::Off | Starter::Own(_) => None,
+            Starter::Unable(cause) => Some(cause.to_string()),
+            Starter::Service(socket) => call(socket, 0, &[]).err().map(|cause| cause.to_string()),
+        }
+    }
+
     /// Blocks until the plan's mount point, which must exist, shows it. Take a [`Hold`] at once, or the gate will end.
     pub fn show(&self, plan: Plan) -> io::Result<()> {
         self.order(&Order::Show { plan, only_binds: self.only_binds })

@@ -13,7 +13,7 @@ use std::{
 
 use chainload_paths::gate::GATES;
 use rustix::{
-    fs::{AtFlags, FileType, Mode, OFlags, mknodat, openat, unlinkat},
+    fs::{AtFlags, FileType, Mode, OFlags, StatxFlags, mknodat, openat, statx, unlinkat},
     io::Errno,
     mount::{MountFlags, UnmountFlags, mount, unmount},
 };
@@ -123,6 +123,16 @@ impl MountPoint {
     /// Paths lead past the gate from now on. Whoever is inside it stays there.
     pub fn unmount(&self) -> io::Result<()> {
         detach(&self.gates, &self.name)
+    }
+
+    /// It asks only the kernel, and says yes when in doubt.
+    pub fn is_mounted(&self) -> bool {
+        let device = |name: &str| {
+            let found =
+                statx(&self.gates, name, AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH, StatxFlags::empty());
+            found.map(|it| (it.stx_dev_major, it.stx_dev_minor))
+        };
+        device(&self.name) != device("")
     }
 
     /// What a reader finds at this path in the mount.

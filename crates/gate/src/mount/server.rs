@@ -165,6 +165,10 @@ impl Server {
         let (copy, born) = (&self.gate.copy, Instant::now());
         let (mut named, mut has_rung) = (BTreeSet::from([ANY_FILE]), false);
         while !copy.is_deleted() {
+            // Somebody else has unmounted it. The agent starts another once this one has ended.
+            if copy.has_bell() && !copy.point.is_mounted() {
+                process::exit(0);
+            }
             if self.binds() && copy.has_bell() {
                 let is_named = |&file: &usize| named.contains(&ANY_FILE) || named.contains(&(file as u32));
                 (0..copy.plan.files.len()).filter(is_named).for_each(|file| _ = binds::update(copy, file));

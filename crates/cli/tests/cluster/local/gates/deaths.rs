@@ -6,13 +6,16 @@ use super::*;
 fn a_reader_notices_nothing_when_the_gates_server_or_its_keeper_is_killed() -> Result<()> {
     let Some(rig) = Rig::new(&[])? else { return Ok(()) };
     let mut shell = rig.early()?;
-    shell.begin("exec 7<$M/config.json; cmp $M/late.bin $TRUTH/late.bin")?;
+    let waiter = shell.begin("exec 7<$M/config.json; cmp $M/late.bin $TRUTH/late.bin")?;
+    let doomed = shell.begin("perl -e '$SIG{ALRM} = sub {}; open F, $ARGV[0]' $M/late.bin")?;
+    signal(doomed, Signal::ALARM)?;
     for victim in [1, 1, 1, 0] {
         kill(&[rig.gate()?[victim]])?;
         assert_eq!(shell.ask("cmp $M/config.json $TRUTH/config.json && find $M/ -type f | wc -l")?, "4");
     }
+    assert_eq!(shell.ask(&format!("kill {doomed}; wait {doomed} 2>/dev/null; echo $?"))?, "143");
     rig.let_the_weights_go()?;
-    assert_eq!(shell.ask(&format!("wait $! && {SAME}"))?, "same");
+    assert_eq!(shell.ask(&format!("wait {waiter} && {SAME}"))?, "same");
     assert_eq!(shell.end()?, 0);
     rig.leaves_no_mount()
 }
@@ -32,6 +35,20 @@ fn run_fails_if_the_whole_gate_is_killed_and_the_next_reader_gets_a_new_one() ->
         kill(&rig.gate()?)?;
         assert_eq!(shell.run.exit_code()?, 1);
         rig.leaves_no_mount()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn run_fails_if_its_gate_is_unmounted_though_that_lives_on() -> Result<()> {
+    for kind in KINDS {
+        let Some(rig) = Rig::new(&[kind])? else { return Ok(()) };
+        let (mut shell, gate) = (rig.early()?, rig.gate()?);
+        let _inside = fs::File::open(shell.ask("realpath $M")?)?;
+        shell.say("umount -lc $(realpath $M/..); test -f $M/late.bin; exit 0")?;
+        assert_eq!(shell.run.exit_code()?, 1);
+        end(&gate)?;
+        assert_eq!(rig.early()?.ask("find $M/ -type f | wc -l")?, "4");
     }
     Ok(())
 }

@@ -60,6 +60,9 @@ fn with_no_gate_run_says_why_and_waits_for_the_whole_version() -> Result<()> {
         let rig = Rig::on(Host::new()?.unprivileged()?, &[flag])?;
         let _service = service(&rig.host, STRANGER)?;
         waits_for_the_whole_version(&rig, &[], cause)?;
+        if flag.ends_with("absent") {
+            assert!(String::from_utf8(rig.host.command(&["doctor"]).output()?.stdout)?.contains(cause));
+        }
     }
     Ok(())
 }
