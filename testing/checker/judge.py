@@ -91,7 +91,7 @@ def whole_version(history):
 
 
 def early_files_are_whole(history):
-    """Every name is listed at the start, only weights are missing then, and whatever opens is right."""
+    """Every file is there from the start, only weights are late, and each opens at the first try and is right."""
     loads = {load["asked"]["load"]: load for load in history.loads}
     for look in history.of["looked"]:
         load = loads[look["load"]]
@@ -102,7 +102,7 @@ def early_files_are_whole(history):
             yield f"{name(load)}: early, at t={look['t']}, it got {wrong}"
         if set(look["listed"]) != wanted.keys() and "stopped" not in load:
             yield f"{name(load)}: its early listing differs in {sorted(wanted.keys() ^ set(look['listed']))}"
-        if late := [path for path in look["absent"] if not path.endswith(WEIGHTS) and "stopped" not in load]:
+        if late := [path for path in look["late"] if not path.endswith(WEIGHTS) and "stopped" not in load]:
             yield f"{name(load)}: started before {late} had arrived"
 
 

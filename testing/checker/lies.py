@@ -21,7 +21,7 @@ def refused(history):
 
 def look_early(history, **lie):
     load = reader(history)["asked"]
-    truth = {"load": load["load"], "t": load["t"], "listed": list(history.hashes(load)), "opened": {}, "absent": []}
+    truth = {"load": load["load"], "t": load["t"], "listed": list(history.hashes(load)), "opened": {}, "late": []}
     history.of["looked"].append(truth | lie)
 
 
@@ -103,8 +103,9 @@ LIES = [
     (judge.whole_version, lambda h: reader(h)["first"]["opened"].pop("empty")),
     (judge.whole_version, lambda h: reader(h)["first"]["opened"].update(extra="0")),
     (judge.early_files_are_whole, lambda h: look_early(h, opened={"w-4.bin": "0"})),
+    (judge.early_files_are_whole, lambda h: look_early(h, opened={"w-4.bin": "[Errno 2] No such file"})),
     (judge.early_files_are_whole, lambda h: look_early(h, listed=["w-4.bin"])),
-    (judge.early_files_are_whole, lambda h: look_early(h, absent=[".config.json"])),
+    (judge.early_files_are_whole, lambda h: look_early(h, late=[".config.json"])),
     (judge.leases_hold, lambda h: reader(h)["last"]["opened"].clear()),
     (judge.leases_hold, lambda h: reader(h).pop("last")),
     (judge.leases_hold, evict_under_a_lease),

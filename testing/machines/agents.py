@@ -1,6 +1,7 @@
 """One node's agent and its readers. Any flag not given here can be set by its CHAINLOAD_* variable."""
 
 import shutil
+import subprocess
 import threading
 
 from layout import METRICS_PORT
@@ -48,7 +49,7 @@ class Agent(Daemon):
         for reader in self.readers:
             kill_group(reader)
         for folder in [self.memory] if keep_disk else [self.memory, self.disk]:
-            shutil.rmtree(folder, ignore_errors=True)
+            erase(folder)
 
     def is_ready(self):
         if not self.pid:
@@ -60,3 +61,12 @@ class Agent(Daemon):
         lines = get(f"{self.metrics_url}/metrics")[1].decode().splitlines() if self.pid else []
         rows = [line.rsplit(" ", 1) for line in lines if "_total" in line and not line.startswith("#")]
         return {name.removeprefix(METRIC_PREFIX): float(value) for name, value in rows}
+
+
+def erase(folder):
+    """With any gates that are mounted there, which then end."""
+    with open("/proc/mounts") as mounts:
+        for point in [line.split()[1] for line in mounts if " fuse.chainload " in line]:
+            if point.startswith(f"{folder}/"):
+                subprocess.run(["umount", "--lazy", "--no-canonicalize", "--quiet", point])
+    shutil.rmtree(folder, ignore_errors=True)

@@ -3,7 +3,6 @@
 import os
 import resource
 import secrets
-import shutil
 import signal
 import subprocess
 import sys
@@ -18,7 +17,7 @@ import meters
 import models
 import record
 import yardsticks
-from agents import Agent
+from agents import Agent, erase
 from layout import Kind
 from loads import Loader
 from meeting import Meetings
@@ -116,7 +115,7 @@ class Machine:
             self.args.memory,
             *([] if keep_disk else [work / "agents", work / "storage", work / "etcd"]),
         ]:
-            shutil.rmtree(folder, ignore_errors=True)
+            erase(folder)
 
     def abandon(self):
         for agent in self.agents.values():

@@ -1,7 +1,10 @@
 """Readers that start before their weights, and runs that take several versions."""
 
+import contextlib
+import os
 import signal
 import time
+from pathlib import Path
 
 from cases.contracts import expect, is_served, restart
 from rig.faults import replace
@@ -12,7 +15,7 @@ SLOW_MBIT = 12  # A version takes 4 s.
 
 
 def run(cluster, rng):
-    for case in (restarts, failure, timeout, shared, opposite_orders, all_or_none):
+    for case in (restarts, killed_gates, older_or_no_gate, failure, timeout, shared, opposite_orders, all_or_none):
         case(cluster, rng)
 
 
@@ -40,6 +43,44 @@ def restarts(cluster, rng):
             expect(node, "a rival waits for an early lease", False, queued.started)
             finish([load], "with no faults")
             finish([queued], "once the early reader has gone")
+
+
+def gate_servers(node):
+    """The agent's grandchildren."""
+
+    def children(pid):
+        with contextlib.suppress(OSError):
+            return [int(it) for file in Path(f"/proc/{pid}/task").glob("*/children") for it in file.read_text().split()]
+        return []
+
+    return [server for keeper in children(node.agent.pid) for server in children(keeper)]
+
+
+def killed_gates(cluster, rng):
+    """The process that answers for the gate is killed again and again, under a reader that waits."""
+    with cluster.guest(etcd=None) as node:
+        load, kills = started(node, cluster.models.weights("gated")), 0
+        while kills < 8 and not (load.holding or load.ended):
+            time.sleep(rng.uniform(0.1, 0.5))
+            for server in gate_servers(node):
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(server, signal.SIGKILL)
+                    kills += 1
+        finish([load], "though its gate's server was killed")
+        expect(node, "a gate's server was killed", True, kills > 0)
+        expect(node, "a gate goes with its readers", True, wait_until(lambda: not node.gates(), 15))
+
+
+def older_or_no_gate(cluster, rng):
+    with cluster.guest(etcd=None, gate="binds") as node:
+        load = started(node, cluster.models.weights("bound"))
+        restart(node, rng.choice([signal.SIGKILL, signal.SIGTERM]))
+        finish([load], "without passthrough")
+    with cluster.guest(etcd=None, gate="off") as node:
+        cluster.network.shape(node, SLOW_MBIT)
+        load = Load(node, cluster.models.weights("ungated").ref, style="early")
+        finish([load], "with no gate")
+        expect(node, "with no gate, --early says why it waits", True, "--gate off" in load.errors.read_text())
 
 
 def failure(cluster, rng):

@@ -152,7 +152,15 @@ class Node:
             if load.node is self:
                 load.kill()
 
+    def gates(self):
+        with open("/proc/mounts") as mounts:
+            points = [line.split()[1] for line in mounts if " fuse.chainload " in line]
+        return [point for point in points if point.startswith(f"{self.home}/")]
+
     def wipe(self, tier):
+        for point in self.gates():
+            if point.startswith(f"{self.home / tier}/"):
+                subprocess.run(["umount", "--lazy", "--no-canonicalize", "--quiet", point])
         shutil.rmtree(self.home / tier)
         (self.home / tier).mkdir()
 
@@ -185,7 +193,9 @@ class Node:
 
     def files(self, tier):
         paths = (os.path.join(folder, name) for folder, _, names in os.walk(self.home / tier) for name in names)
-        return sorted(path for path in paths if os.path.isfile(path) and not os.path.islink(path))
+        return sorted(
+            path for path in paths if "/gates/" not in path and os.path.isfile(path) and not os.path.islink(path)
+        )
 
     def notice_trouble(self):
         """Records a death that nobody asked for, and any panic since the last look."""

@@ -2,7 +2,7 @@
 
 Styles: `plain`; `signal` is let go by SIGTERM; `closer` closes its inherited descriptors; `heir` leaves the
 lease to a child; `squatter` leaves a child that has only the mappings, and no lease; `early` runs under
-`--early`, and reads each file the moment that it opens.
+`--early`, and opens every file at once.
 """
 
 import hashlib
@@ -11,6 +11,7 @@ import mmap
 import os
 import signal
 import sys
+import threading
 import time
 
 
@@ -46,13 +47,25 @@ def map_file(path):
         return mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) if os.path.getsize(path) else b""
 
 
+def is_late(path):
+    try:
+        return bool(os.getxattr(path, "user.chainload.late"))
+    except OSError:
+        return False
+
+
 def await_files(roots, code):
-    absent, is_first = listing(roots), True
-    while absent:
-        opened = {name: seen for name, seen in by_path(absent).items() if not seen.startswith("[Errno 2]")}
-        absent = {name: path for name, path in absent.items() if name not in opened}
+    """Each file is opened once, on a thread of its own, so that this one can hear SIGTERM."""
+    awaited, seen, is_first = listing(roots), {}, True
+    for name, path in awaited.items():
+        threading.Thread(target=lambda one: seen.update(by_path(one)), args=[{name: path}], daemon=True).start()
+    while awaited:
+        opened = {name: seen[name] for name in awaited if name in seen}
+        awaited = {name: path for name, path in awaited.items() if name not in opened}
         if opened or is_first:
-            report(kind="looked", listed=list(listing(roots)), opened=opened, absent=list(absent))
+            listed = [name for name, path in listing(roots).items() if os.path.isfile(path)]
+            late = [name for name, path in awaited.items() if is_late(path)]
+            report(kind="looked", listed=listed, opened=opened, late=late)
         is_first = False
         time.sleep(0.003)
         if signal.SIGTERM in signal.sigpending():  # `sigtimedwait` makes up a signal if its process is frozen.
