@@ -38,7 +38,8 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 - [full-size](full-size.md): A load gets streams by its cores before it gives up coding. 13.8 GB/s is still missed.
 - [tls-cost](tls-cost.md): What mutual TLS costs.
 - [early-start](early-start.md): An engine starts on a directory of links, before its weights.
-- [reaching-native-engines](reaching-native-engines.md): Why `--early` stays unsafe outside Python: each attempt, measured.
+- [reaching-native-engines](reaching-native-engines.md): Why `--early` stayed unsafe outside Python: each attempt, measured.
+- [gate](gate.md): A mount replaces those links, and makes any program wait for a late file.
 - [real-engines-after-the-fixes](real-engines-after-the-fixes.md): vLLM and transformers under `--early`, in a live swap, and when a load fails.
 - [python-without-patches](python-without-patches.md): How `chainload.open(early=True)` stays safe, with a gate and without, now that no Python is patched.
 - [live-swap](live-swap.md): A live swap accepts only what a test has compared with a fresh start.

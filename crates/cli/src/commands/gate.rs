@@ -28,7 +28,7 @@ pub struct AgentFlags {
 #[derive(Clone, clap::ValueEnum)]
 enum Kind {
     Auto,
-    // What `auto` does before Linux 6.9. It makes each `open` 30 µs quicker. Off, since `cp -a` then fails on a late
+    // What `auto` does before Linux 6.9. An `open` then takes 5 µs instead of 59. Off, since `cp` fails on a late
     // file, and a gate's server has no successor. Turn it on to try what older nodes get. See journal/gate.md.
     Binds,
     Off,

@@ -1,0 +1,59 @@
+# A reader's folder is the version, to any program
+
+## The problem
+
+Under `--early`, a reader got a directory of links, and a late file gave ENOENT. We patched every Python to wait, which bred some twenty bugs (W2 to W3c).
+A shell, a static program and `python -SE` still went on without the file, and exited with 0. `cp -a` copied only links, from a spread version too.
+[Ten attempts](reaching-native-engines.md) to reach such programs without a mount had failed.
+
+## The options
+
+A prototype in C tried four mounts, on Linux 7.3 and a busy machine. These figures are its own.
+
+| for a late file | a link that waits | a link to a stand-in, then ESTALE | the same with binds | passthrough |
+| --- | --- | --- | --- | --- |
+| `test -f`, static C, llama.cpp | right | right | right | right |
+| `find -type f`, `tar` | wrong | wrong | right | right |
+| `cp -a` | links | links | fails aloud | right |
+| a stand-in engine serves after (s), median of 5 | 28.6 | 23.5 | 23.5 | 23.4 |
+
+The links took 23.7 s, and waiting for the whole version 33.5 s. Plain FUSE made a second copy, at 1 s a GiB, and gave SIGBUS once its server had died.
+We built passthrough, and binds for kernels before 6.9.
+
+## What was decided while building it
+
+- **The gate steps aside by unmounting.** The prototype bound the real folder over the mount, which leaves a mount that only a privileged process can remove.
+  Instead, a link to the real folder lies beneath the mount. So one path serves a reader with the gate, one that cannot see it, and one that resolved its path
+  long ago. Binds do need the cover, since a lazy unmount takes them from a reader whose working directory is inside.
+- **One mount for each copy, outside the copy's folder.** One for each tier would need fewer threads, but would be there for ever, and in the way of `rm -rf`.
+  Inside the folder, each walk that measures or removes the copy could hang on a stopped gate. Neither was built.
+- **The tier says what has arrived,** and the agent only rings a FIFO. The prototype looked 500 times a second, which 1,008 nodes on one machine cannot afford.
+- **`fuser` cannot take over a mount,** since it insists on the kernel's one greeting. A successor greets itself over a socket, and puts `/dev/fuse` in its place.
+- **Before 6.9 there is no successor.** The kernel cannot repeat a lost request, whose caller could then not even be killed. So the keeper tells `run`, and
+  holds the calls for 2 s more. The command is dead before one fails.
+- **A gate must see its readers' processes.** The kernel tells of a call's first signal only, and takes no "restart" for an answer, so only `/proc` shows that a waiter has been killed.
+- **`isfile` no longer tells our clients what has arrived.** An extended attribute does. EAGAIN for `O_NONBLOCK` would not do, since `tar` opens files so.
+- **`chainload gate` reaches files as the agent's user** (`setfsuid`), so that the agent gains no file by it.
+
+## What went wrong
+
+- A gate that somebody had unmounted lived on while a file was open, so its FIFO showed no death, and late files beneath it were absent. Readers now check the mount too.
+- A reader that had started early under 0.2.0, with its working directory among the old links, never got its weights after an upgrade. The agent now completes
+  those links. That was tried by hand with the real 0.2.0, in one tier and spread.
+- A spread version that was pinned lost its path if the agent died within a second. `pin` now waits for the gate.
+- A gate's files have blocks, or `tar --sparse` would take them for holes. So `du` without `-x` counts them twice, as did our own checks of the caps.
+
+## Measured
+
+On a machine with a load of 40 to 220 on 32 cores, so times are rough. The version had 1,200 files, and each figure is from one run.
+
+| | passthrough | binds |
+| --- | --: | --: |
+| `open` and `close` of a file that has arrived, from Python | 59 µs | 5 µs |
+| threads, and private memory, of both processes | 4, 2.2 MB | 4, 2.2 MB |
+| reads by path, by resolved path and from inside, while the version became whole: all, and wrong | 3,132, 0 | 3,264, 0 |
+| the same while the server was killed 49 times | 3,162, 0 | |
+
+## Not tried
+
+A kernel before 6.9, the gate's unit under systemd, and Kubernetes.
