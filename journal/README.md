@@ -69,6 +69,7 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 - [whole-checkpoints](whole-checkpoints.md): `publish` and `tag` refuse only what the files prove to be unfinished.
 - [numbered-tags](numbered-tags.md): Each move of a tag has a number of its own.
 - [logins](logins.md): A store chooses one login, and never falls back.
+- [long-publishes](long-publishes.md): A long `publish` waits out an outage, and stops for what will not pass.
 - [sources](sources.md): Models may stay on a hub or in an OCI registry.
 - [installing](installing.md): The wheel, the Helm chart and `doctor`.
 

@@ -54,12 +54,20 @@ impl StoreError {
 
     pub(crate) fn from_io(path: impl Display, error: io::Error) -> Self {
         use io::ErrorKind::*;
+        // An upload's writer wraps the bucket's answer.
+        let error = match error.downcast() {
+            Ok(answer) => return Self::from_objects(path, answer),
+            Err(error) => error,
+        };
         let (path, cause) = (path.to_string(), error.to_string());
         match error.kind() {
             _ if error.get_ref().is_some_and(|inner| inner.is::<Unfit>()) => {
                 Self::Invalid(format!("cannot read {path}: {cause}"))
             }
             NotFound | NotADirectory | IsADirectory => Self::Missing(path),
+            Unsupported | InvalidFilename | FileTooLarge => {
+                Self::Invalid(format!("the store's file system cannot handle {path}: {cause}"))
+            }
             UnexpectedEof => Self::Shrunk(path),
             PermissionDenied | ReadOnlyFilesystem => Self::Denied { path, cause },
             _ => Self::Unavailable { path, cause },
@@ -88,6 +96,9 @@ impl StoreError {
         let io_kind = causes().find_map(|cause| Some(cause.downcast_ref::<io::Error>()?.kind()));
         let read_only = matches!(io_kind, Some(io::ErrorKind::ReadOnlyFilesystem));
         match (&error, status(&error)) {
+            _ if causes().any(is_unsendable) => Self::Invalid(format!(
+                "no request for {path} can be made; check the store's settings: {cause}"
+            )),
             (NotFound { .. }, _) | (_, Some(410)) => Self::Missing(path),
             // An object's own 404 is `NotFound`.
             (_, Some(404)) => {
@@ -138,6 +149,10 @@ pub fn is_final(status: u16, body: &str) -> bool {
         400..500 => !PASSING.iter().any(|word| body.contains(word)),
         _ => false,
     }
+}
+
+fn is_unsendable(error: &(dyn Error + 'static)) -> bool {
+    error.downcast_ref().is_some_and(reqwest::Error::is_builder)
 }
 
 /// For what the TLS library says in one word.

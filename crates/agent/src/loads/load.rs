@@ -27,7 +27,7 @@ const LONGEST_REST: Duration = Duration::from_secs(3600);
 /// One reader's or one rollout's wish for a version. It shows in status until it is dropped.
 pub struct Load {
     pub(super) loader: Arc<Loader>,
-    id: u64,
+    pub(super) id: u64,
     asked: Instant,
     pub model: ModelRef,
     priority: Priority,

@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use super::{
     Load, Loader,
     early::{EarlyLoad, EarlyLoads},
+    table::Step,
 };
 
 pub struct Reader {
@@ -110,6 +111,15 @@ impl Reader {
             is_settled = Fill::are_unchanged(&fills, view).await;
         }
         Ok(offered)
+    }
+
+    /// The file that an early start waits for.
+    pub fn awaited_file(&self) -> Option<String> {
+        self.loads.iter().find_map(|load| {
+            let Step::Filling(fill) = load.loader.table.state(load.id).step else { return None };
+            let fill = fill.upgrade()?;
+            Some(fill.manifest().first_besides_weights(&fill.missing())?.path.clone())
+        })
     }
 
     /// All the versions' bytes, and the stage of the one that has come furthest.

@@ -232,7 +232,11 @@ impl Session<'_> {
         let reader = Reader::begin(&agent.loader, model.clone(), with, pid, has_lease);
         let outcome = self
             .attend(reader.serve(placement, no_wait, early.then_some(&agent.early_loads)), || {
-                reader.progress()
+                let mut progress = reader.progress();
+                let waits =
+                    early.then(|| reader.awaited_file()).flatten().into_iter().chain(progress.waiting_for);
+                progress.waiting_for = waits.reduce(|file, cause| format!("{file}, and for {cause}"));
+                progress
             })
             .await;
         drop(reader);

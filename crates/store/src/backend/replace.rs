@@ -27,8 +27,19 @@ pub fn replace(path: &Path, bytes: &PutPayload, forerunner: &Path) -> io::Result
     let mut draft = path.as_os_str().to_owned();
     draft.push(format!("#{}", fastrand::u32(..)));
     let file = File::create_new(&draft)?;
-    let outcome = fill(file, forerunner, bytes).and_then(|()| fs::rename(&draft, path));
+    let outcome = fill(file, forerunner, bytes).and_then(|()| fs::rename(&draft, path).map_err(explain));
     outcome.inspect_err(|_| _ = fs::remove_file(&draft))
+}
+
+fn explain(error: io::Error) -> io::Error {
+    let lacks_rename = matches!(error.kind(), io::ErrorKind::Unsupported | io::ErrorKind::CrossesDevices);
+    let (kind, advice) = match lacks_rename {
+        true => {
+            (io::ErrorKind::Unsupported, "; if this mount shows a bucket, give that bucket's URL as --store")
+        }
+        false => (error.kind(), ""),
+    };
+    io::Error::new(kind, format!("cannot rename a file there: {error}{advice}"))
 }
 
 fn fill(mut draft: File, path: &Path, bytes: &PutPayload) -> io::Result<()> {

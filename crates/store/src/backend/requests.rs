@@ -90,9 +90,9 @@ impl Requests {
         while let Some(piece) = timeout(SILENCE, pieces.try_next()).await.map_err(silent)?? {
             body.extend_from_slice(&piece);
         }
-        if is_listing && is_cut_short(&String::from_utf8_lossy(&body)) {
+        if is_listing && let Some(fault) = fault_of_listing(&String::from_utf8_lossy(&body)) {
             head.status = StatusCode::UNPROCESSABLE_ENTITY;
-            body = b"its listing is cut short, with no token to go on; it must support ListObjectsV2".into();
+            body = fault.into();
         }
         Ok(HttpResponse::from_parts(head, body.into()))
     }
@@ -140,6 +140,15 @@ pub fn web_options(is_plain: bool) -> ClientOptions {
 /// Whoever names an `http://` endpoint means it.
 pub fn bucket_options() -> ClientOptions {
     web_options(false).with_allow_http(true)
+}
+
+fn fault_of_listing(page: &str) -> Option<&'static str> {
+    let start = page.trim_start().get(..5).unwrap_or_default().to_ascii_lowercase();
+    match start.as_str() {
+        "<!doc" | "<html" => Some("it answers with a web page; check the endpoint, and any proxy"),
+        _ => is_cut_short(page)
+            .then_some("its listing is cut short, with no token to go on; it must support ListObjectsV2"),
+    }
 }
 
 /// `object_store` takes a page with no token for the last. A server that knows only S3's first kind of listing sends none.

@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use chainload_model::{Digest, FileEntry, MAX_CHUNKS, Manifest, ModelRef, check_name};
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::path::Path;
+use object_store::{ObjectStoreExt, path::Path};
 
 use self::upload::Upload;
 use crate::{
     Location, Selection, Store, StoreError,
     backend::{Backend, ListedFile, OWN_FOLDER, parse_path},
     blocking, is_source,
-    retry::retrying,
+    retry::{Job, retrying},
 };
 
 /// A third of a millisecond on a 100 Gbit/s link, and a manifest of 5 MB for 640 GB.
@@ -64,7 +64,9 @@ impl Store {
         progress: impl FnMut(u64, u64),
     ) -> Result<ModelRef, StoreError> {
         let original = &upload.manifest;
-        self.index(&upload.path, name, selection, original.chunk_bytes(), progress, Some(original)).await
+        let index =
+            self.index(&upload.path, name, selection, original.chunk_bytes(), progress, Some(original));
+        Job::of(original.total_bytes()).run(index).await
     }
 
     /// `original` is that of an upload, which has been vouched for, and which its copy must equal.
@@ -124,12 +126,14 @@ impl Store {
             tokio::time::sleep(CLOCK_TICK).await;
             needs_second_look = directory.is_in_memory(folder);
         }
+        let job = job_for(&files);
         if original.is_none() {
-            self.vouch_for_files(&files, &location, selection).await?;
+            job.run(self.vouch_for_files(&files, &location, selection)).await?;
+            self.try_a_write(&job).await?;
         }
-        let hashes = self.hash_files(&listed, chunk_bytes, progress).await?;
-        check_unchanged(&listed, &self.list(&start, selection).await?)?;
-        if needs_second_look && hashes != self.hash_files(&listed, chunk_bytes, |_, _| {}).await? {
+        let hashes = job.run(self.hash_files(&listed, chunk_bytes, progress)).await?;
+        check_unchanged(&listed, &job.run(self.list(&start, selection)).await?)?;
+        if needs_second_look && hashes != job.run(self.hash_files(&listed, chunk_bytes, |_, _| {})).await? {
             return Err(changed(path));
         }
 
@@ -145,7 +149,8 @@ impl Store {
             by_links.extend(directory.as_given(path, folder));
         }
         let by_links = by_links.into_iter().map(|folder| Location { folder, ..Location::default() });
-        self.enter(name, &self.add_headers(manifest, &location).await?, location, by_links.collect()).await
+        let manifest = job.run(self.add_headers(manifest, &location)).await?;
+        job.run(self.enter(name, &manifest, location, by_links.collect())).await
     }
 
     async fn publish_from_source(
@@ -164,11 +169,32 @@ impl Store {
             )));
         }
         check(&files, selection, chunk_bytes)?;
-        self.vouch_for_files(&files, &location, selection).await?;
-        let hashes = self.sources.hash(&listing, chunk_bytes, progress).await?;
+        let job = job_for(&files);
+        job.run(self.vouch_for_files(&files, &location, selection)).await?;
+        self.try_a_write(&job).await?;
+        let hashes = job.run(self.sources.hash(&listing, chunk_bytes, progress)).await?;
         let manifest = Manifest::new(chunk_bytes, files, hashes)
             .map_err(|cause| StoreError::Invalid(format!("cannot index {url}: {cause}")))?;
-        self.enter(name, &self.add_headers(manifest, &location).await?, location, Vec::new()).await
+        let manifest = job.run(self.add_headers(manifest, &location)).await?;
+        job.run(self.enter(name, &manifest, location, Vec::new())).await
+    }
+
+    /// Due before a long job, whose work is lost if the store then takes no write.
+    async fn try_a_write(&self, job: &Job) -> Result<(), StoreError> {
+        if !job.is_long() {
+            return Ok(());
+        }
+        let (path, mut new_folders) = (format!("{OWN_FOLDER}/manifests/trial"), Vec::new());
+        if let Backend::Directory(directory) = &*self.backend {
+            let place = directory.root().join(&path);
+            new_folders
+                .extend(place.ancestors().skip(1).take_while(|it| !it.exists()).map(ToOwned::to_owned));
+        }
+        retrying(|| self.write_once(&path, "\n".into(), &path)).await?;
+        // A publisher need not be allowed to delete.
+        _ = self.objects()?.delete(&parse_path(&path)?).await;
+        new_folders.into_iter().for_each(|folder| _ = std::fs::remove_dir(folder));
+        Ok(())
     }
 
     async fn list(&self, start: &Path, selection: &Selection) -> Result<Vec<ListedFile>, StoreError> {
@@ -230,6 +256,10 @@ impl Store {
             }
         }
     }
+}
+
+fn job_for(files: &[FileEntry]) -> Job {
+    Job::of(files.iter().map(|file| file.size).sum())
 }
 
 /// Both listings are sorted.

@@ -10,7 +10,7 @@ use tokio::{
     io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
 };
 
-use super::{changed, check, check_unchanged, modes::Access};
+use super::{changed, check, check_unchanged, job_for, modes::Access};
 use crate::{
     Location, Selection, Store, StoreError,
     backend::{
@@ -70,12 +70,14 @@ impl Store {
             };
             tracing::warn!("not everyone may read some files, such as {}; {fate}", file.path);
         }
+        let job = job_for(&entries);
+        self.try_a_write(&job).await?;
         let (top, copy) = (&top, copy.as_str());
         let upload = async {
             let hashes = stream::iter(files.iter().zip(accesses)).map(|(file, access)| {
                 retrying(move || self.upload_file(top, copy, &file.path, access, chunk_bytes))
             });
-            let hashes: Vec<_> = hashes.buffered(FILES_IN_FLIGHT).try_collect().await?;
+            let hashes: Vec<_> = job.run(hashes.buffered(FILES_IN_FLIGHT).try_collect()).await?;
             // Times alone would miss a write through a mapping.
             for (file, hash) in files.iter().zip(&hashes) {
                 if copy_file(top, &file.path, chunk_bytes, tokio::io::sink()).await? != *hash {

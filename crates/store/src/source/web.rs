@@ -120,7 +120,7 @@ impl Web {
         }
         // Reading the system's certificates takes tens of milliseconds.
         let client = self.client.get_or_try_init(|| blocking(connect)).await;
-        let client = client.map_err(|error| broken(&host, error))?;
+        let client = client.map_err(|error| unavailable(&host, broken(&host, error)))?;
         let mut call = client.request(request.method.clone(), request.url.clone());
         if let Some((name, value)) = &request.header {
             call = call.header(name, value);
@@ -230,7 +230,12 @@ fn host(url: &Url) -> String {
 fn broken(what: impl Display, error: reqwest::Error) -> StoreError {
     let error = error.without_url();
     let causes = std::iter::successors(Some(&error as &dyn Error), |&error| error.source());
-    unavailable(what, causes.last().unwrap_or(&error))
+    match causes.last().unwrap_or(&error) {
+        cause if error.is_builder() => {
+            StoreError::Invalid(format!("no request for {what} can be made: {cause}"))
+        }
+        cause => unavailable(what, cause),
+    }
 }
 
 pub fn unavailable(what: impl Display, cause: impl Display) -> StoreError {
