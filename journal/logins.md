@@ -18,7 +18,7 @@ The standard requires that field, so the real service would probably have worked
 
 **One login for each store.** The choice reads files, so it is made once, and every thread's client shares the result. Before, a load of 30 MB logged in four times. Two loads now log in once.
 
-**Cost.** 40 more crates.
+**Cost.** 40 more crates. A clean release build of the whole binary then took 27 CPU-minutes. Its 3 minutes on the clock say little, since the machine was crowded.
 
 **What is left.** A setting that no list here names is still unseen, as is the account of `gcloud auth login` or `az login`. `NO_PROXY` is read by reqwest, which knows no ports or `*.`.
 `object_store` gives up an instance's or web identity's key five minutes early if renewing fails. Everything ran against mocks; SSO and Google's impersonation were not run at all.
