@@ -49,12 +49,20 @@ class Cluster:
     @contextlib.contextmanager
     def guest(self, shape=(0, 32, 0), rack=9, user=0, **flags):
         """A new agent for one case. Its flags replace the usual ones, and None leaves one out."""
+        gate = None
+        if user:
+            socket = flags["gate_socket"] = self.work / f"gate-{len(self.guests)}.sock"
+            gate = subprocess.Popen([self.binary, "gate", f"--user={user}", f"--gate-socket={socket}"])
+            wait_until(socket.exists, 60)
         node = Node(self, rack, 20 + len(self.guests), shape, flags, user)
         self.guests.append(node)
         node.wait_until_up()
         yield node
         node.kill_readers()
         node.stop(signal.SIGTERM)
+        if gate:
+            gate.kill()
+            gate.wait()
         etcd.dismiss(ETCD_URL, node)  # It may have been killed, or unable to tell etcd.
 
     def wait_until_whole(self, nodes=None):
