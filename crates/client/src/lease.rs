@@ -27,6 +27,7 @@ const MOST_CAUSE_BYTES: usize = 4096;
 /// It is a shared `flock`, held by the kernel, so it outlives the agent and needs no renewing.
 ///
 /// If the version's files prove spoilt meanwhile, the process says why on standard error, and exits with 65.
+/// If its gate is lost, it exits with 1.
 /// A program that would rather [check](Self::check) for that itself uses [`Client::checking_itself`](crate::Client::checking_itself).
 #[derive(Debug)]
 pub struct Lease {
@@ -58,6 +59,7 @@ impl Lease {
     /// Has a thread end the process if [`Self::check`] ever fails.
     pub(crate) fn guarded(self) -> Result<Self, Error> {
         let ((guarded, dropped), path) = (mpsc::channel(), self.path.clone());
+        let gate = if let Sight::Gated(watch) = &self.sight { Some(watch.clone()) } else { None };
         // Opened afresh, so that the thread has no share in the lock.
         let started = File::open(&self.lock_path).and_then(|file| {
             thread::Builder::new().name("lease-guard".into()).spawn(move || {
@@ -66,6 +68,10 @@ impl Lease {
                     if let Some(cause) = why_spoilt(&file) {
                         _ = writeln!(io::stderr(), "error: {}", Error::Spoilt { path, cause });
                         process::exit(SPOILT_CODE);
+                    }
+                    if gate.as_ref().is_some_and(|gate| gate.is_lost()) {
+                        _ = writeln!(io::stderr(), "error: {}", Error::GateLost { path });
+                        process::exit(1);
                     }
                 }
             })

@@ -5,7 +5,7 @@ use std::{
     io::Read,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::OnceLock,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -27,7 +27,7 @@ const UNSEEN: &str =
 pub(crate) enum Sight {
     /// It is an ordinary directory, and whole.
     Plain,
-    Gated(Watch),
+    Gated(Arc<Watch>),
     /// Late files fail to open, for this reason.
     Ungated(String),
     /// A gate is in the way that cannot serve us.
@@ -78,7 +78,7 @@ impl Sight {
         match found {
             _ if is_bypassed && !showing.spread => Self::Plain,
             Some((Ok(verdict), Some(device))) if verdict == GATED => {
-                Self::Gated(Watch { sign_of_life, mount_point, device, is_lost: OnceLock::new() })
+                Self::Gated(Arc::new(Watch { sign_of_life, mount_point, device, is_lost: OnceLock::new() }))
             }
             Some((Ok(cause), _)) if cause != GATED => Self::Barred(cause),
             Some((Err(Errno::NODATA | Errno::NOTSUP | Errno::NOENT), _)) => Self::Ungated(UNSEEN.into()),

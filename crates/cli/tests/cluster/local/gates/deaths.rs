@@ -129,3 +129,31 @@ fn a_spread_version_that_is_pinned_keeps_its_path_with_no_lease_and_no_agent() -
     assert!(fs::read(path.join("late.bin"))? == fs::read(rig.host.path("store/m/late.bin"))?);
     Ok(())
 }
+
+#[test]
+#[ignore = "the child of the test below"]
+fn rust_reader() -> Result<()> {
+    let (Ok(socket), Ok(model)) = (std::env::var("CHAINLOAD_SOCKET"), std::env::var("MODEL")) else {
+        return Ok(());
+    };
+    let _version =
+        chainload_client::Client::new(socket).load_early(&model.parse()?, &Default::default(), |_| {})?;
+    println!("leased");
+    Ok(std::io::stdin().read_line(&mut String::new()).map(drop)?)
+}
+
+#[test]
+fn a_rust_reader_ends_when_its_gate_is_lost() -> Result<()> {
+    let Some(rig) = Rig::new(&[])? else { return Ok(()) };
+    // The child isolates its mounts as we do, so it sees only a gate that is there already.
+    let _first = rig.early()?;
+    let mut reader = rig.host.program(None, &std::env::current_exe()?.to_string_lossy());
+    reader
+        .args(["--exact", "local::gates::deaths::rust_reader", "--ignored", "--nocapture"])
+        .env("MODEL", &rig.model);
+    let mut reader = Shell::start(reader)?;
+    while !reader.hear()?.ends_with("leased") {}
+    kill(&rig.gate()?)?;
+    assert_eq!(reader.run.exit_code()?, 1);
+    Ok(())
+}
