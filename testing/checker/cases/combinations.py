@@ -5,6 +5,7 @@ end after each one: in a long storm, the next eviction or restart would free a r
 """
 
 import contextlib
+import errno
 import os
 import pathlib
 import random
@@ -139,7 +140,7 @@ class Episode:
         if paths := [path for it in idle for path in files_in_memory(node, it) + files_filling(node, it)]:
             path, how = rng.choice(paths), rng.choice(tampering.WAYS)
             self.cluster.record.add("tampered", node=node.name, path=path, how=how.__name__)
-            with contextlib.suppress(FileNotFoundError):
+            with unless_withdrawn():
                 how(path, self.bystander, rng)
 
     def rot(self):
@@ -149,7 +150,7 @@ class Episode:
 
         def is_found():
             paths = [pathlib.Path(path) for path in files_in_memory(node, version)]
-            with contextlib.suppress(FileNotFoundError):  # A spoilt file is moved aside. Look again.
+            with unless_withdrawn():
                 return not node.has(version) or all(path.read_bytes() == version.files[path.name] for path in paths)
             return False
 
@@ -163,6 +164,16 @@ class Episode:
             tampering.write(rng.choice(files_in_memory(node, version)), self.bystander, rng)
             expect(node, f"the scrub on {node.name} finds a changed byte", True, wait_until(is_found, PATIENCE_SECONDS))
         finish([Load(node, version.ref)], "after the scrub", PATIENCE_SECONDS)
+
+
+@contextlib.contextmanager
+def unless_withdrawn():
+    """A file that was listed a moment ago may have been evicted, or taken away to be mended."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ELOOP):
+            raise
 
 
 def files_in_memory(node, version):
