@@ -21,6 +21,7 @@ ENVIRONMENT = os.environ | {
     "VLLM_HOST_IP": "127.0.0.1",
     "VLLM_NO_USAGE_STATS": "1",
 }
+ENVIRONMENT.pop("VLLM_CACHE_ROOT", None)  # It would win over --compile-cache-dir.
 QUESTION = {"prompt": "The capital of France is", "temperature": 0, "max_tokens": 24, "stream": True}
 
 
