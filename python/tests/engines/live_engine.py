@@ -17,7 +17,7 @@ PROMPTS = [[5, 6, 7], list(range(40, 60)), list(range(100, 300))]
 
 class LiveEngine:
     def __init__(self, agent, ref, **options):
-        self._process = subprocess.Popen(
+        self.process = subprocess.Popen(
             [sys.executable, __file__, ref, json.dumps(options)],
             env=ENVIRONMENT | {"CHAINLOAD_SOCKET": str(agent.socket), "VLLM_DISABLE_COMPILE_CACHE": "1"},
             stdin=subprocess.PIPE,
@@ -28,18 +28,18 @@ class LiveEngine:
 
     def __call__(self, step, *args):
         """What that method of `Steps` returns, or the name and message of what it raises."""
-        print(json.dumps([step, *args]), file=self._process.stdin, flush=True)
-        return json.loads(self._process.stdout.readline())
+        print(json.dumps([step, *args]), file=self.process.stdin, flush=True)
+        return json.loads(self.process.stdout.readline())
 
     def __enter__(self):
         return self
 
     def __exit__(self, *_):
         try:
-            self._process.communicate(timeout=60)
+            self.process.communicate(timeout=60)
         except subprocess.TimeoutExpired:
-            os.killpg(self._process.pid, signal.SIGKILL)
-            self._process.wait()
+            os.killpg(self.process.pid, signal.SIGKILL)
+            self.process.wait()
 
 
 class Steps:
@@ -47,7 +47,7 @@ class Steps:
         from vllm import LLM, SamplingParams
 
         self.greedy = SamplingParams(temperature=0, max_tokens=12, logprobs=5, ignore_eos=True)
-        self.model = chainload.open(ref)
+        self.model = chainload.open(ref, early=options.pop("early", False))
         defaults = {"enforce_eager": True, "max_model_len": 2048, "skip_tokenizer_init": True}
         self.engine = LLM(str(self.model.path), **defaults | options)
 

@@ -5,6 +5,7 @@ import sys
 import time
 
 import pytest
+from live_engine import LiveEngine
 from safetensors.torch import load, save
 from server import ENVIRONMENT, Server, await_the_gate
 from smollm import checkpoint
@@ -81,6 +82,17 @@ def test_an_engine_that_knows_nothing_of_us_waits_for_its_files(cluster, held, t
     held.release_all()
     process.communicate()
     assert process.returncode == 0
+
+
+@pytest.mark.parametrize("gate", ["auto", "off"])
+def test_vllm_answers_as_after_a_plain_start_if_its_own_process_opens_early(cluster, held, today, gate):
+    ref, agent = cluster.publish("smollm", today), cluster.add_agent(store=held.url, gate=gate, **ROOM)
+    stranger = cluster.add_agent(registry_dir=cluster.dir / "another fleet", **ROOM)
+    with LiveEngine(agent, ref, early=True) as early, LiveEngine(stranger, ref) as plain:
+        # By the time the other has answered, the early one has long needed its weights.
+        answers = plain("answer")
+        held.release_all()
+        assert isinstance(answers, list) and early("answer") == answers
 
 
 def test_a_compile_cache_serves_another_node_and_tomorrows_version(cluster, today, tomorrow, tmp_path):

@@ -134,7 +134,14 @@ def test_a_refused_swap_leaves_the_engine_answering_as_before(cluster):
         assert (engine("answer")[:24], leased(agent)) == (before[:24], [old])
 
 
+QUANTISED = {
+    "quant_method": "compressed-tensors",
+    "format": "dense",
+    "config_groups": {},
+    "ignore": ["re:.*"],
+}
 UNPROVEN = {
+    "the quantisation compressed-tensors": ("llama", {"hf_overrides": {"quantization_config": QUANTISED}}),
     "the architecture Gemma2ForCausalLM": ("gemma2", {}),
     "pipeline parallelism": ("llama", {"pipeline_parallel_size": 2}),
     "a tied output layer that is stored too": ("llama", {"hf_overrides": {"tie_word_embeddings": True}}),
