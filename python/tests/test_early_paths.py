@@ -154,7 +154,15 @@ def test_so_is_one_whose_gate_dies(cluster, start):
         for pid in processes:
             with suppress(ProcessLookupError):
                 os.kill(pid, blow)
-    assert "has died" in reader.stdout.read() and reader.wait() == -signal.SIGKILL
+    assert "is gone" in reader.stdout.read() and reader.wait() == -signal.SIGKILL
+
+
+def test_and_one_whose_gate_is_unmounted(cluster, start):
+    reader = start("os.chdir(model.path); print(); sys.stdin.read()")
+    assert reader.stdout.readline() == "\n"
+    [mount] = cluster.dir.glob("*/ram/chainload-ram/gates/*")
+    subprocess.run(["umount", "--lazy", mount], check=True)
+    assert "is gone" in reader.stdout.read() and reader.wait() == -signal.SIGKILL
 
 
 def test_nothing_watches_a_reader_whose_version_is_whole(start, held):

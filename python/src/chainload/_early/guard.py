@@ -60,5 +60,5 @@ class Guard:
             found = verdict(self._version._folder)
             # A frozen program's `executable` is no Python.
             if found == GATED and sys.executable and not hasattr(sys, "frozen"):
-                self._watcher = Watcher(self._version, fifo)
+                self._watcher = Watcher(self._version, fifo, Path(fifo_path).parent.name)
             return found

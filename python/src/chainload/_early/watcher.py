@@ -26,11 +26,12 @@ PROGRAM = f"import sys; sys.path.append(sys.argv[1]); from {__name__} import wat
 class Watcher:
     """It ends by itself with the reader, or once the reader's path leads past the gate."""
 
-    def __init__(self, version: Version, fifo: int) -> None:
+    def __init__(self, version: Version, fifo: int, copy: str) -> None:
+        """`copy` names the FIFO's folder, and so the gate's mount point."""
         self._reader = os.getpid()
         words = [Path(__file__).parents[2], self._reader, version.ref, version._folder, version._socket]
         self._process = subprocess.Popen(
-            [sys.executable, "-ISBc", PROGRAM, *map(str, words)],
+            [sys.executable, "-ISBc", PROGRAM, *map(str, words), copy],
             stdin=fifo,
             stdout=subprocess.DEVNULL,
             cwd="/",
@@ -43,7 +44,7 @@ class Watcher:
             self._process.wait()
 
 
-def watch(pid: str, ref: str, folder: str, socket: str) -> None:
+def watch(pid: str, ref: str, folder: str, socket: str, copy: str) -> None:
     """Standard input is the gate's FIFO, which has a writer for as long as the gate lives."""
 
     def await_failure() -> None:
@@ -56,10 +57,12 @@ def watch(pid: str, ref: str, folder: str, socket: str) -> None:
     threading.Thread(target=await_failure, daemon=True).start()
     while True:
         has_gate_ended = bool(select.select([0], [], [], LOOK_SECONDS)[0])
+        # A gate that has been unmounted lives on for as long as a file is open.
+        is_mounted = f"/gates/{copy} ".encode() in Path("/proc/self/mounts").read_bytes()
         if os.getppid() != reader or is_bypassed(0):
             return
-        if has_gate_ended:
-            return _kill(reader, f"the gate of {ref} has died, so its files would look absent")
+        if has_gate_ended or not is_mounted:
+            return _kill(reader, f"the gate of {ref} is gone, so its files would look absent")
         stuck_looks = stuck_looks + 1 if failures and any(map(_waits_in_fuse, _family(reader))) else 0
         if stuck_looks == STUCK_LOOKS:
             return _kill(reader, f"it waits for a file of {ref} that will not come: {failures[0]}")
