@@ -36,10 +36,20 @@ Only the design above was built. These were dropped on paper, each for a history
 | A lost list stops every eviction. | A node that never had a pin stops loading because its disk has died. |
 | Keep writing 0.2.0's pin files, for a rollback. | After a second upgrade there are two truths again. |
 
+## What the property test missed
+
+Its model keeps the list apart from the disk. A throwaway script then played 36 random histories of 90 steps on real agents and mounts, two thirds of them with the list
+on the disk. Fourteen failed, for two causes, and each now has a test:
+
+- In thirteen, the folder beneath the mount was filled while the list was away. It was never listed, so its evicted copies came back at the next unmount. Now it is not used.
+- In one, turning the disk tier on moved the list to beneath a disk that was not mounted yet. Now the list waits for that disk.
+
+After both fixes, the same 36 passed.
+
 ## What it cost
 
 **It is more code, where the goal was less.** Without tests, pins had 628 lines: two files of 275, and 353 that left `manage.rs`, `restart.rs` and `remount.rs`.
-They now have 854: 707 in their own files, of which 86 are the migration, and 147 in those three. The estimate of 600 fewer assumed the first plan above, a refused state folder,
+They now have 880: 722 in their own files, of which 86 are the migration, and 158 in those three. The estimate of 600 fewer assumed the first plan above, a refused state folder,
 and an agent that executes itself anew when its disk changes. That last was not built: `exec` waits for every thread, and the old disk may be one that hangs.
 
 Each boot writes and syncs the list once. A node with pins reads it every second, and any other every ten.

@@ -15,7 +15,7 @@ use super::list::{List, is_mounted};
 use crate::{
     PinFiles,
     disk::{DiskThread, hangs},
-    tiers::root::sync_with_those_above,
+    tiers::root::{TierPath, sync_with_those_above},
 };
 
 pub(super) struct ListFile {
@@ -30,6 +30,17 @@ pub(super) struct ListFile {
 struct Place {
     path: PathBuf,
     mount: String,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0} is not mounted")]
+struct NotMounted(String);
+
+/// Whether this error says that the list's mount is away, and the folder lies beneath its mount point. Such a folder is
+/// not used: it could not be listed, so no later `evict` would reach its copies.
+pub(crate) fn is_beneath_lost_mount(root: &TierPath, error: &io::Error) -> bool {
+    let cause = error.get_ref().and_then(|it| it.downcast_ref());
+    cause.is_some_and(|NotMounted(mount)| root.shown_root().starts_with(mount))
 }
 
 impl ListFile {
@@ -66,9 +77,10 @@ impl ListFile {
             .or_else(|it| if it.kind() == ErrorKind::InvalidData { Ok(None) } else { Err(it) })
     }
 
-    /// Makes the list durable where the flags say, unless it `is_stored` there.
-    pub fn write(&mut self, list: &List, is_stored: bool) -> io::Result<()> {
-        let here = Place { path: self.files.list.clone(), mount: mount_of(&self.files.list) };
+    /// Makes the list durable, unless it `is_stored`: where the flags say if it `may_move`, and else where it is.
+    pub fn write(&mut self, list: &List, is_stored: bool, may_move: bool) -> io::Result<()> {
+        let by_flags = || Place { path: self.files.list.clone(), mount: mount_of(&self.files.list) };
+        let here = self.last.clone().filter(|_| !may_move).unwrap_or_else(by_flags);
         let former = self.last.clone().filter(|it| it.path != here.path);
         if !is_stored || former.is_some() {
             replace(&here.path, list)?;
@@ -101,7 +113,7 @@ impl ListFile {
 impl Place {
     fn read(&self) -> io::Result<Option<List>> {
         if !is_mounted(&self.mount, &mount_of(&self.path)) {
-            return Err(io::Error::other(format!("{} is not mounted", self.mount)));
+            return Err(io::Error::other(NotMounted(self.mount.clone())));
         }
         read(&self.path)
     }

@@ -18,6 +18,7 @@ use std::{
 use chainload_model::{ModelRef, Tier};
 use parking_lot::Mutex;
 
+pub(crate) use self::file::is_beneath_lost_mount;
 use self::{
     file::ListFile,
     list::{Folder, List, Seen},
@@ -232,7 +233,9 @@ impl Pins {
     }
 
     fn save(&self, file: &mut ListFile, list: List, is_stored: bool) -> io::Result<()> {
-        file.write(&list, is_stored)?;
+        let disk = self.view.lock().seen.get(&Tier::Disk).map(|it| it.folder.clone());
+        // Or it might move to beneath a disk that is yet to be mounted.
+        file.write(&list, is_stored, disk.is_none_or(|it| list.disk_away(&[it]).is_none()))?;
         let mut view = self.view.lock();
         (view.in_force, view.durable) = (Some(list.clone()), Some(list));
         drop(view);

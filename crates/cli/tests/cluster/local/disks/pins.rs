@@ -291,3 +291,42 @@ fn the_pins_notes_and_disk_copies_of_0_2_0_carry_over() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn no_copy_is_left_beneath_the_mount_that_has_the_list() -> Result<()> {
+    for restarts in [false, true] {
+        let host = Host::new()?;
+        let Some(plug) = Plug::mounted(&host)? else { return Ok(()) };
+        let (model, mut agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);
+        plug.unmount()?;
+        if restarts {
+            agent = host.power_off(agent).and_then(|()| host.boot(&[]))?;
+        }
+        host.load(&model)?;
+        assert!(host.stage(&model).is_err());
+        host.ask(&["prefetch", &model, "--cancel"])?;
+        plug.mount()?;
+        host.stage(&model)?;
+        host.must(&["evict", &model])?;
+        host.power_off(agent).and_then(|()| plug.unmount())?;
+        let _agent = host.boot(&[])?;
+        assert!(host.listed(&model).is_none());
+    }
+    Ok(())
+}
+
+#[test]
+fn the_list_does_not_move_to_beneath_a_disk_that_is_yet_to_be_mounted() -> Result<()> {
+    let host = Host::new()?;
+    let Some(plug) = Plug::mounted(&host)? else { return Ok(()) };
+    let model = host.publish("m", &[CHUNK])?;
+    [&[][..], &["--disk-size", "0"]].into_iter().try_for_each(|flags| host.boot(flags).map(drop))?;
+    plug.unmount()?;
+    let agent = host.boot(&[])?;
+    host.load(&model)?;
+    host.must(&["pin", &model])?;
+    host.power_off(agent).and_then(|()| plug.mount())?;
+    let _agent = host.boot(&[])?;
+    assert!(is_pinned(&host, &model));
+    Ok(())
+}
