@@ -41,7 +41,7 @@ But a load reserves its whole size before it holds any, so a rollout that began 
 
 ## Limits
 
-- A newer rollout that storage stalls, or that waits for a lease, keeps its room in the plan. Only a failure gives it up.
+- A newer rollout that storage stalls keeps its room. Only a failure or a cancel gives it up.
 - If over 128 rollouts are unfinished on a node, the oldest wait for as long as the newer ones do. They no longer take turns.
 - In a directory, `--cancel` now takes the turn too, so it fails after 15 s if an agent is frozen in its own.
 - An ending of 0.2.0 outlives what it ends by an hour. If 0.2.0 had shortened the two leases at different times, a restart of etcd can use that margin up, and the replaced rollout then returns until its own lease ends.
@@ -50,3 +50,31 @@ But a load reserves its whole size before it holds any, so a rollout that began 
 
 Two property tests play the plan against a model of a cache that spares only what ranks higher, on 1,000 random cases each. One draws histories of starts, cancels, failures, evictions and restarts.
 `precedence.rs` and `replacements.rs` in the cluster tests do the like on real agents. `carried_over.rs` starts from what a real 0.2.0 wrote, in etcd and in a directory.
+
+## A separate review
+
+**What broke.** Each has a test that fails without its fix. All but the last were seen on real agents.
+
+| what a user saw | cause | the rule now |
+| --- | --- | --- |
+| A node staged neither of two rollouts, though the older fitted. | The newer waited for a lease, and had its room in the sums all the while. | The sums count only room that a rollout holds. The ranks still let the newer one win later. |
+| A plain `prefetch` removed a confirmed `--tier disk` copy. | Its backup ranked as its rollout did. | The backup of what is only prefetched displaces no rollout to disk. |
+| A plain `prefetch` moved a confirmed `--tier accel` copy down to empty RAM. | It took the best tier, as a reader does. | Only a later rollout to the accelerator moves such a copy down. |
+| A rollout to the accelerator waited for good behind an older one. | Ranks went by version, so the older had the rank of its version's newest rollout. | Ranks go by version and tier. |
+| A rollout to empty RAM was said not to fit. | A newer one to RAM lay in the accelerator, and was counted in RAM. | It counts as one to any memory. |
+| The first of two equal `prefetch` commands exited with 1, as in 0.2.0. | A repeat has a new id. | The command follows a repeat. |
+| A copy could seem "evicted since" at the moment that it was staged. | The cache was listed before the outcome was read. | `standing.rs` reads them in the other order, for the plan and for `status`. |
+
+By reading, a cancelled prefetch also had no rank until its task ended, and could then evict anything. What is not listed now ranks lowest. No test reaches that moment.
+
+We first meant to count a newer rollout until the cache said that it must wait. But the older would have been called failed in between, and its `prefetch` would have ended.
+The price of our choice is that an older rollout may begin first on an empty node, and lose its first chunks.
+
+**What held.** Six fleets of three agents, half with etcd and half with a directory, took 1,558 random steps after the fixes: starts, cancels, `evict --fleet`, readers, and kills of agents and of etcd.
+The listed rollouts matched a model after every step, each exit 0 was true by `ls` on every node, and a latecomer staged the newest that fit.
+One version in all three tiers came back after a loss of memory. A real 0.2.0 staged, replaced and cancelled what this build had recorded, in both registries.
+
+**Retired tests.** Two were of rules that still stand, and are back in a new form: a start that never reaches etcd replaces nothing, and one that cannot work
+does not replace a rival that started while it waited its turn. The others were of holds, endings, the counting of leases, turns among 128, or builds before 0.2.0.
+
+**Left.** The limits above stand, and the last two were not reproduced. To a reader, what is staged is still ordinary cache: its load may move a `--tier accel` copy down, and its backup may displace a `--tier disk` one.

@@ -147,7 +147,7 @@ impl Cache {
         _ = crate::disk::apart(move || scrubber.look_for_deletions(digest)).await;
     }
 
-    /// Says which prefetches give way to which, from now on. One that is not listed has no rank.
+    /// Says which prefetches give way to which, from now on. One that is not listed gives way to all that are.
     pub fn rank_prefetches(&self, highest_first: impl IntoIterator<Item = (Digest, Placement)>) {
         self.ledger().ranking = Ranking::new(highest_first);
     }

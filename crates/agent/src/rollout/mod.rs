@@ -3,6 +3,7 @@
 //! A restart forgets what was tried, so every live rollout is tried again.
 
 mod plan;
+mod standing;
 mod start;
 mod stored;
 
@@ -14,7 +15,7 @@ use std::{
 
 use chainload_cache::{Cache, Placement, Priority};
 use chainload_client::{
-    CachedVersion, ModelRef, Refusal, RefusalKind, Tier,
+    ModelRef, Refusal, Tier,
     status::{Member, Rollout, Staging},
 };
 use chainload_model::Digest;
@@ -28,13 +29,14 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 
-use self::plan::{Attempt, Caps, Step, Want, plan};
 pub use self::stored::decode;
+use self::{
+    plan::{Caps, Step, plan},
+    standing::{Standing, State},
+};
 use crate::{
     loads::{Load, Loader},
-    manage::describe,
     order::{Order, Subject, Wish},
-    refusal,
 };
 
 /// Between looks at a staged copy. One takes a `stat` for each file, and all get a hundredth of a core.
@@ -67,17 +69,6 @@ struct Ours {
     state: Mutex<State>,
 }
 
-#[derive(Default)]
-struct State {
-    total_bytes: u64,
-    outcome: Option<Result<(), Refusal>>,
-    /// The version of a newer rollout, if the last plan had no room for both.
-    yields_to: Option<ModelRef>,
-}
-
-/// What the cache holds now.
-struct Copies(HashMap<Digest, CachedVersion>);
-
 impl Rollouts {
     pub fn new(
         me: Member,
@@ -104,22 +95,8 @@ impl Rollouts {
     /// A copy counts as staged only while it is there.
     pub fn staging(&self) -> Vec<(String, Staging)> {
         let ours = self.ours.lock().clone();
-        let copies = self.copies_for(&ours);
-        let staging = |Ours { rollout, state }: &Ours| {
-            let failed =
-                |cause: &str| Staging::Failed(refusal(&self.me, RefusalKind::Failed, &rollout.model, cause));
-            let state = state.lock();
-            match (&state.outcome, &state.yields_to) {
-                (Some(Ok(())), _) if copies.fulfil(rollout) => Staging::Staged,
-                (Some(Ok(())), _) => failed(
-                    "it was staged, but has been evicted since, or has lost files; prefetch it again, and pin it",
-                ),
-                (Some(Err(refusal)), _) => Staging::Failed(refusal.clone()),
-                (None, Some(newer)) => failed(&no_room_beside(newer)),
-                (None, None) => Staging::Running,
-            }
-        };
-        ours.iter().map(|it| (it.rollout.id.clone(), staging(it))).collect()
+        let staging = |it: Standing| (it.rollout.id.clone(), it.staging(&self.me));
+        self.standings(&ours).into_iter().map(staging).collect()
     }
 
     /// The version of a rollout that would stage it here after a restart, as far as this node has heard.
@@ -162,14 +139,13 @@ impl Rollouts {
     /// Tells the cache the plan's order, and returns the rollouts to stage or to keep.
     fn replan(&self) -> Vec<Arc<Ours>> {
         let ours = self.ours.lock().clone();
-        let copies = self.copies_for(&ours);
-        let steps = plan(&Vec::from_iter(ours.iter().map(|it| it.want(&copies))), self.caps());
+        let steps = plan(&Vec::from_iter(self.standings(&ours).iter().map(Standing::want)), self.caps());
         let steps = Vec::from_iter(ours.iter().zip(steps));
         for &(it, step) in &steps {
             let newer = if let Step::Yield(place) = step { Some(&ours[place].rollout.model) } else { None };
             let before = std::mem::replace(&mut it.state.lock().yields_to, newer.cloned());
             if let (None, Some(newer)) = (before, newer) {
-                warn!(rollout = %it.rollout.id, cause = no_room_beside(newer), "cannot stage");
+                warn!(rollout = %it.rollout.id, cause = standing::no_room_beside(newer), "cannot stage");
             }
         }
         let planned = steps.iter().filter(|(_, step)| step.is_in_plan());
@@ -178,10 +154,8 @@ impl Rollouts {
         active.map(|(it, _)| it.clone()).collect()
     }
 
-    /// Listing the cache looks at every lease, so a node with no rollout is spared it.
-    fn copies_for(&self, ours: &[Arc<Ours>]) -> Copies {
-        let versions = if ours.is_empty() { Vec::new() } else { self.cache.manage().versions() };
-        Copies(versions.into_iter().map(|it| (it.model.digest, describe(it))).collect())
+    fn standings<'a>(&self, ours: &'a [Arc<Ours>]) -> Vec<Standing<'a>> {
+        Standing::of(ours.iter().map(|it| (&it.rollout, &it.state)), || self.cache.manage().versions())
     }
 
     fn caps(&self) -> Caps {
@@ -207,8 +181,9 @@ impl Rollouts {
                 Ok(()) => info!(model = %model.short(), rollout = %id, "staged"),
                 Err(refusal) => warn!(rollout = %id, cause = %refusal, "cannot stage"),
             }
+            let has_failed = ours.state.lock().outcome.insert(outcome).is_err();
             self.news.notify_one();
-            if ours.state.lock().outcome.insert(outcome).is_err() {
+            if has_failed {
                 return;
             }
         }
@@ -239,8 +214,6 @@ impl Rollouts {
         let total_bytes = load.manifest().await?.total_bytes();
         ours.state.lock().total_bytes = total_bytes;
         self.news.notify_one();
-        // The plan may have no room for it after all, and it should evict nothing in vain.
-        tokio::task::yield_now().await;
         load.ahead_of_readers(ours.placement()).await?;
         // An `evict` from before must be over, or never begin, once we say that it is staged.
         self.order.turn(Subject::Copy(model.digest), Wish::Keep, Instant::now()).await;
@@ -252,36 +225,4 @@ impl Ours {
     fn placement(&self) -> Placement {
         self.rollout.tier.map_or(Placement::Memory, Placement::Only)
     }
-
-    fn want(&self, copies: &Copies) -> Want {
-        let State { total_bytes, ref outcome, .. } = *self.state.lock();
-        let attempt = match outcome {
-            None => Attempt::Unfinished,
-            Some(Ok(())) => Attempt::Succeeded,
-            Some(Err(_)) => Attempt::Failed,
-        };
-        let Rollout { ref model, tier, .. } = self.rollout;
-        Want { digest: model.digest, tier, total_bytes, is_whole: copies.fulfil(&self.rollout), attempt }
-    }
-}
-
-impl Copies {
-    /// A version that has moved up from RAM to the accelerator is as good.
-    fn fulfil(&self, rollout: &Rollout) -> bool {
-        let Some(copy) = self.0.get(&rollout.model.digest) else { return false };
-        // A pin with no copy is listed with no tiers, and no bytes.
-        let is_all_in = |tier| copy.tiers.get(&tier) >= Some(&copy.total_bytes);
-        match rollout.tier {
-            None | Some(Tier::Ram) => copy.ready,
-            Some(Tier::Accel) => copy.ready && is_all_in(Tier::Accel),
-            Some(Tier::Disk) => is_all_in(Tier::Disk),
-        }
-    }
-}
-
-fn no_room_beside(newer: &ModelRef) -> String {
-    format!(
-        "it does not fit beside {}, whose rollout is later; cancel either, or prefetch it again",
-        newer.short()
-    )
 }

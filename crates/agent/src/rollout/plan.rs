@@ -1,7 +1,8 @@
 //! What a node does about its rollouts: newest first, as many as fit, passing over any that has failed here.
 //! No I/O, no clock, and no memory of earlier plans.
 //!
-//! The sums leave out leases, pins and bookkeeping. So a rollout is refused only if it cannot fit whatever readers do.
+//! The sums count only the room that newer rollouts hold now, so one that waits for a lease keeps no other out. They
+//! leave out leases, pins and bookkeeping, so a rollout is refused only if it cannot fit whatever readers do.
 //! The rest is the cache's to decide, which is told the plan's order, and never evicts against it.
 
 #[cfg(test)]
@@ -20,10 +21,12 @@ const MAX_STAGING: usize = 128;
 pub struct Want {
     pub digest: Digest,
     pub tier: Option<Tier>,
-    /// Zero until its manifest has come, so that a search which hangs holds up no other.
+    /// Zero until its manifest has come.
     pub total_bytes: u64,
     /// Its copy is there now.
     pub is_whole: bool,
+    /// Its copy is being filled, in room that the cache has reserved.
+    pub is_loading: bool,
     pub attempt: Attempt,
 }
 
@@ -71,12 +74,14 @@ pub fn plan(newest_first: &[Want], caps: Caps) -> Vec<Step> {
             return Step::PassOver;
         }
         let mut pools = Vec::from_iter(pools.iter_mut().filter(|pool| pool.tiers.contains(&want.tier)));
-        // One that can never fit takes no room. It is tried all the same, for the cache to say why.
+        // One that can never fit is tried all the same, for the cache to say why.
         if pools.iter().all(|pool| want.total_bytes <= pool.cap_bytes) {
             match pools.iter().find_map(|pool| pool.in_the_way_of(want)) {
-                None => pools.iter_mut().for_each(|pool| pool.add(place, want)),
-                Some(_) if want.is_whole => {}
-                Some(newer) => return Step::Yield(newer),
+                Some(newer) if !want.is_whole => return Step::Yield(newer),
+                None if want.is_whole || want.is_loading => {
+                    pools.iter_mut().for_each(|it| it.add(place, want))
+                }
+                _ => {}
             }
         }
         if want.attempt == Attempt::Succeeded {

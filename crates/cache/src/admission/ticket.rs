@@ -18,6 +18,7 @@ use crate::{
         credit::Credit,
         packing::{pack, rules_out},
         plan::{Hold, Need, RoomPlan, Spot, Step},
+        ranking::Prefetch,
         rise::Rise,
         version::{Claim, Purpose},
     },
@@ -348,15 +349,14 @@ impl Ticket {
         if (self.placement, self.priority) == (Placement::Memory, Priority::Reader) {
             plan.copy_budget_bytes = READER_COPY_BUDGET_BYTES;
         }
-        if let Some(rank) = self.rank(ledger) {
-            ledger.heed_ranks(&mut plan, rank, self.placement);
+        if let Some(prefetch) = self.as_prefetch() {
+            ledger.heed_ranks(&mut plan, prefetch);
         }
         plan
     }
 
-    fn rank<M: TierBackend>(&self, ledger: &Ledger<M>) -> Option<usize> {
-        let rank = ledger.ranking.of(self.items[0].model.digest, self.placement.is_disk());
-        rank.filter(|_| self.priority == Priority::Prefetch)
+    fn as_prefetch(&self) -> Option<Prefetch> {
+        (self.priority == Priority::Prefetch).then(|| (self.items[0].model.digest, self.placement))
     }
 
     fn take_step<M: TierBackend>(
@@ -365,7 +365,10 @@ impl Ticket {
         plan: &RoomPlan,
         step: Step,
     ) -> Result<Move, Delay> {
-        let step = ledger.sparing_higher(step, self.rank(ledger));
+        let step = match self.as_prefetch() {
+            Some(prefetch) => ledger.sparing_higher(step, prefetch),
+            None => step,
+        };
         let fits = !matches!(step, Step::Wait { .. });
         if fits && ledger.make_way(self.items.iter().map(|it| &it.manifest), self.placement) {
             return Err(MAKING_ROOM);

@@ -67,11 +67,12 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
         client.cancel_prefetch(&model)?;
         return Ok(output::line(format_args!("{label}: cancelled; what was staged stays as cache"))?);
     }
-    let rollout = client.prefetch(&model, args.tier, &args.targets.into(), args.lifetime).map_err(explain)?;
+    let mut rollout =
+        client.prefetch(&model, args.tier, &args.targets.into(), args.lifetime).map_err(explain)?;
     if args.detach {
         return Ok(output::line(format_args!("{label}: rollout started"))?);
     }
-    let (fleet, lost) = watch(&client, &rollout, deadline)?;
+    let (fleet, lost) = watch(&client, &mut rollout, deadline)?;
     let tally = status::Tally::of(&rollout, &fleet);
     output::line(format_args!("{label}: {tally}"))?;
     if let Some(&refusal) = tally.failures.first() {
@@ -103,9 +104,10 @@ fn way_back(Rollout { previous, tier, targets, .. }: &Rollout) -> Option<String>
 }
 
 /// Until every target has staged the version, failed to, or stayed away. Also names the last kind.
+/// If someone repeats the same command meanwhile, `rollout` becomes theirs.
 fn watch(
     client: &Client,
-    rollout: &Rollout,
+    rollout: &mut Rollout,
     deadline: Option<Instant>,
 ) -> anyhow::Result<(FleetStatus, Option<String>)> {
     let mut attendance = Attendance::default();
@@ -114,6 +116,9 @@ fn watch(
         let mut fleet = status::poll(client, &rollout.targets)?;
         if left(deadline).is_zero() {
             return Err(timed_out(format!("the rollout, which goes on: {detail}")));
+        }
+        if let Some(repeat) = fleet.rollouts.iter().find(|other| repeats(other, rollout)) {
+            *rollout = repeat.clone();
         }
         attendance.take(&mut fleet, rollout, Instant::now());
         let tally = status::Tally::of(rollout, &fleet);
@@ -138,6 +143,10 @@ fn watch(
         meter.show(tally.held_bytes, tally.total_bytes, &detail);
         thread::sleep(status::pause(&fleet, Duration::from_millis(200)).min(left(deadline)));
     }
+}
+
+fn repeats(new: &Rollout, old: &Rollout) -> bool {
+    new.number > old.number && (&new.model, new.tier, &new.targets) == (&old.model, old.tier, &old.targets)
 }
 
 fn left(deadline: Option<Instant>) -> Duration {

@@ -18,7 +18,7 @@ enum Event {
     Cancel {
         key: usize,
     },
-    /// The load of one of those being staged takes its next step: it learns its size, or it ends.
+    /// The load of one of those being staged takes its next step: it learns its size and asks for room, or it ends.
     Advance {
         which: usize,
         fails: bool,
@@ -29,6 +29,10 @@ enum Event {
     Restart {
         is_reboot: bool,
     },
+    /// From now on, servers lease this much of RAM.
+    Serve {
+        bytes: u64,
+    },
 }
 
 #[derive(Default)]
@@ -37,6 +41,8 @@ struct Node {
     wants: Vec<(usize, Want)>,
     /// A version, and whether the copy is on disk.
     copies: Vec<(Digest, bool)>,
+    loading: Vec<(Digest, bool)>,
+    leased_bytes: u64,
 }
 
 fn digest(version: usize) -> Digest {
@@ -44,7 +50,14 @@ fn digest(version: usize) -> Digest {
 }
 
 fn want(version: usize, tier: Option<Tier>, total_bytes: u64) -> Want {
-    Want { digest: digest(version), tier, total_bytes, is_whole: false, attempt: Attempt::Unfinished }
+    Want {
+        digest: digest(version),
+        tier,
+        total_bytes,
+        is_whole: false,
+        is_loading: false,
+        attempt: Attempt::Unfinished,
+    }
 }
 
 fn copy_of(want: &Want) -> (Digest, bool) {
@@ -52,7 +65,11 @@ fn copy_of(want: &Want) -> (Digest, bool) {
 }
 
 fn fit(copies: impl IntoIterator<Item = (Digest, bool)>) -> bool {
-    let mut used_bytes = [0, 0];
+    fit_beside(0, copies)
+}
+
+fn fit_beside(leased_bytes: u64, copies: impl IntoIterator<Item = (Digest, bool)>) -> bool {
+    let mut used_bytes = [leased_bytes, 0];
     for (digest, on_disk) in HashSet::<_>::from_iter(copies) {
         used_bytes[usize::from(on_disk)] += SIZES[usize::from(digest.0[0])];
     }
@@ -61,15 +78,20 @@ fn fit(copies: impl IntoIterator<Item = (Digest, bool)>) -> bool {
 
 impl Node {
     fn plan(&self) -> Vec<(Want, Step)> {
-        let as_it_is = |(_, it): &(_, Want)| Want { is_whole: self.copies.contains(&copy_of(it)), ..*it };
+        let as_it_is = |(_, it): &(_, Want)| Want {
+            is_whole: self.copies.contains(&copy_of(it)),
+            is_loading: self.loading.contains(&copy_of(it)),
+            ..*it
+        };
         let wants = Vec::from_iter(self.wants.iter().map(as_it_is));
         wants.iter().copied().zip(plan(&wants, CAPS)).collect()
     }
 
-    /// Of those in the plan, and in the same tier.
+    /// Of those in the plan that hold room in the same tier.
     fn newer_copies(&self, place: usize) -> Vec<(Digest, bool)> {
         let (plan, (_, on_disk)) = (self.plan(), copy_of(&self.wants[place].1));
-        let newer = plan[..place].iter().filter(|(_, step)| step.is_in_plan());
+        let newer =
+            plan[..place].iter().filter(|(it, step)| step.is_in_plan() && (it.is_whole || it.is_loading));
         newer.map(|(want, _)| copy_of(want)).filter(|copy| copy.1 == on_disk).collect()
     }
 
@@ -97,24 +119,52 @@ impl Node {
                     (want.total_bytes, want.attempt) = (0, Attempt::Unfinished);
                 }
             }
+            Event::Serve { bytes } => {
+                self.leased_bytes = bytes;
+                self.make_room(Vec::new());
+            }
         }
+        self.settle();
     }
 
     fn advance(&mut self, place: usize, fails: bool) {
-        let (newer, want) = (self.newer_copies(place), &mut self.wants[place].1);
+        let want = &mut self.wants[place].1;
         let copy = copy_of(want);
-        let (mut kept, free): (Vec<_>, Vec<_>) = self.copies.iter().partition(|it| newer.contains(it));
-        kept.push(copy);
         if want.total_bytes == 0 {
             want.total_bytes = SIZES[usize::from(want.digest.0[0])];
         } else if fails || !fit([copy]) {
             want.attempt = Attempt::Failed;
-        } else if fit(kept.clone()) {
-            for other in free {
-                kept.extend(fit(kept.iter().copied().chain([other])).then_some(other));
-            }
-            (self.copies, want.attempt) = (kept, Attempt::Succeeded);
+        } else if self.loading.contains(&copy) || self.copies.contains(&copy) {
+            want.attempt = Attempt::Succeeded;
+            self.copies.push(copy);
         }
+        self.settle();
+    }
+
+    /// Lets in the loads that wait, oldest first, which is the worst order. Each preempts any older one.
+    fn settle(&mut self) {
+        for _ in 0..1000 {
+            let asks = |(it, step): &(Want, Step)| *step == Step::Stage && it.total_bytes > 0 && !it.is_whole;
+            let asking = self.plan().into_iter().enumerate().filter(|(_, it)| asks(it));
+            let asking = Vec::from_iter(asking.map(|(place, (want, _))| (place, copy_of(&want))));
+            if self.loading.extract_if(.., |copy| asking.iter().all(|it| it.1 != *copy)).count() > 0 {
+                continue;
+            }
+            let waiting = asking.into_iter().rev().filter(|it| !self.loading.contains(&it.1));
+            let mut kept = waiting.map(|(place, copy)| [vec![copy], self.newer_copies(place)].concat());
+            let Some(kept) = kept.find(|it| fit_beside(self.leased_bytes, it.clone())) else { return };
+            self.loading.push(kept[0]);
+            self.make_room(kept);
+        }
+        panic!("they preempt each other for ever");
+    }
+
+    fn make_room(&mut self, mut kept: Vec<(Digest, bool)>) {
+        for &other in self.loading.iter().chain(&self.copies) {
+            kept.extend(fit_beside(self.leased_bytes, kept.iter().copied().chain([other])).then_some(other));
+        }
+        self.copies.retain(|it| kept.contains(it));
+        self.loading.retain(|it| kept.contains(it));
     }
 }
 
@@ -125,6 +175,7 @@ fn event() -> impl Strategy<Value = Event> {
         10 => (0..7usize, prop::bool::weighted(0.1)).prop_map(|(which, fails)| Event::Advance { which, fails }),
         1 => (0..SIZES.len()).prop_map(|version| Event::Evict { version }),
         1 => any::<bool>().prop_map(|is_reboot| Event::Restart { is_reboot }),
+        1 => (0..CAP_BYTES).prop_map(|bytes| Event::Serve { bytes }),
     ]
 }
 
@@ -146,10 +197,17 @@ proptest! {
                     prop_assert!(!fit(newer.into_iter().chain([copy_of(&want)])), "it would fit");
                 }
             }
-            let is_fetching = |(it, step): &&(Want, Step)| {
+            let is_fetching = |(it, step): &(Want, Step)| {
                 *step == Step::Stage && !it.is_whole && (1..=CAP_BYTES).contains(&it.total_bytes)
             };
-            prop_assert!(fit(plan.iter().filter(is_fetching).map(|it| copy_of(&it.0))), "they contend for room");
+            for (place, (want, _)) in plan.iter().enumerate().filter(|(_, it)| is_fetching(it)) {
+                let is_sized = |copy: &_| {
+                    let mut planned = plan[..place].iter().filter(|(_, step)| step.is_in_plan());
+                    planned.any(|(it, _)| copy_of(it) == *copy && it.total_bytes > 0)
+                };
+                let newer = node.newer_copies(place).into_iter().filter(is_sized);
+                prop_assert!(fit(newer.chain([copy_of(want)])), "it waits for room that no reader can give it");
+            }
         }
         // Oldest first, which is the worst order.
         for _ in 0..3 * node.wants.len() {
@@ -160,8 +218,8 @@ proptest! {
             }
         }
         for place in node.staging() {
-            let there = node.newer_copies(place).into_iter().filter(|it| node.copies.contains(it));
-            prop_assert!(!fit(there.chain([copy_of(&node.wants[place].1)])), "it waits for nothing");
+            let needed = node.newer_copies(place).into_iter().chain([copy_of(&node.wants[place].1)]);
+            prop_assert!(!fit_beside(node.leased_bytes, needed), "it waits for nothing");
         }
     }
 
@@ -174,7 +232,7 @@ proptest! {
         starts.into_iter().for_each(|(key, version)| node.handle(Event::Start { key, version }));
         let mut expected = Vec::new();
         for place in 0..node.wants.len() {
-            node.advance(place, false);
+            node.advance(node.wants.len() - 1 - place, false);
             let copy = copy_of(&node.wants[place].1);
             expected.extend(fit(expected.iter().copied().chain([copy])).then_some(copy));
         }
@@ -189,6 +247,7 @@ fn a_rollout_to_any_memory_shares_both_tiers_with_those_that_name_one() {
     let caps = Caps { accel_bytes: 5, ram_bytes: 5, disk_bytes: 0 };
     let (accel, ram) = (Some(Tier::Accel), Some(Tier::Ram));
     let wants = [want(0, None, 5), want(1, accel, 3), want(2, accel, 3), want(3, ram, 3), want(4, ram, 2)];
+    let wants = wants.map(|it| Want { is_loading: true, ..it });
     assert_eq!(plan(&wants, caps), [Step::Stage, Step::Stage, Step::Yield(1), Step::Yield(0), Step::Stage]);
 }
 

@@ -10,7 +10,16 @@ use crate::cli::{cached, json, printed};
 const BYTES: u64 = 2_000_000;
 
 fn node_with(ram: u64, disk: u64) -> Result<(Cluster, [Model; 2])> {
-    let cluster = Cluster::start(Spec { tiers: Tiers { accel: 0, ram, disk }, ..Spec::new(BINARY, &[1]) })?;
+    node_of(Tiers { accel: 0, ram, disk })
+}
+
+/// Each memory tier holds one version.
+fn node_with_accelerator() -> Result<(Cluster, [Model; 2])> {
+    node_of(Tiers { accel: 3_000_000, ram: 3_000_000, disk: 0 })
+}
+
+fn node_of(tiers: Tiers) -> Result<(Cluster, [Model; 2])> {
+    let cluster = Cluster::start(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
     let models = ["old", "new"].map(|name| cluster.publish(name, Shape::of(BYTES)).unwrap());
     Ok((cluster, models))
 }
@@ -134,14 +143,15 @@ fn a_restart_does_not_let_an_earlier_builds_rollout_evict_a_later_one() -> Resul
 #[test]
 fn an_earlier_rollout_that_cannot_be_fetched_leaves_its_room_to_a_later_one() -> Result<()> {
     // The larger tier could hold both, but for the server.
-    for (ram, served_bytes) in [(3_000_000, 1000), (5_000_000, BYTES)] {
-        let (cluster, [old, new]) = node_with(ram, 0)?;
+    for (ram, disk, served_bytes) in [(3_000_000, 0, 1000), (5_000_000, 0, BYTES), (BYTES, 3_000_000, 1000)] {
+        let (cluster, [old, new]) = node_with(ram, disk)?;
+        let tier: &[_] = if disk > 0 { &["--tier=disk"] } else { &[] };
         let server = cluster.load(0, &cluster.publish("other", Shape::of(served_bytes))?)?;
         server.served()?;
         cluster.refuse_files(&old);
-        printed(&cluster, 0, &["prefetch", &old.reference, "--detach"])?;
+        printed(&cluster, 0, &[&["prefetch", &old.reference, "--detach"], tier].concat())?;
         wait_until("it has its room", || !cached(&cluster, 0, &old).is_null())?;
-        printed(&cluster, 0, &["prefetch", &new.reference, "--timeout=25"])?;
+        printed(&cluster, 0, &[&["prefetch", &new.reference, "--timeout=25"], tier].concat())?;
     }
     Ok(())
 }
@@ -184,14 +194,9 @@ fn the_backup_of_an_earlier_rollout_displaces_no_later_one_from_the_disk() -> Re
 
 #[test]
 fn a_later_rollout_to_any_memory_moves_down_for_an_earlier_one_to_the_accelerator() -> Result<()> {
-    let tiers = Tiers { accel: 3_000_000, ram: 3_000_000, disk: 0 };
-    let cluster = Cluster::start(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
-    let [old, new] = ["old", "new"].map(|name| cluster.publish(name, Shape::of(BYTES)).unwrap());
+    let (cluster, [old, new]) = node_with_accelerator()?;
     printed(&cluster, 0, &["prefetch", &new.reference])?;
-    record(
-        &cluster,
-        json!({"id": "by-hand", "model": old.reference, "tier": "accel", "targets": {}, "expires_unix_seconds": u32::MAX}),
-    )?;
+    record_to(&cluster, &old, Some("accel"), 0)?;
     wait_until("both are staged", || [&old, &new].iter().all(|it| cached(&cluster, 0, it)["ready"] == true))
 }
 
@@ -204,10 +209,7 @@ fn an_earlier_rollout_is_staged_in_the_room_that_coding_has_saved_on_disk() -> R
     let shape = Shape { data: Data::Bf16, ..Shape::of(2 * BYTES) };
     let [old, new] = ["old", "new"].map(|name| cluster.publish(name, shape).unwrap());
     printed(&cluster, 0, &["prefetch", &new.reference, "--tier=disk"])?;
-    record(
-        &cluster,
-        json!({"id": "by-hand", "model": old.reference, "tier": "disk", "targets": {}, "expires_unix_seconds": u32::MAX}),
-    )?;
+    record_to(&cluster, &old, Some("disk"), 0)?;
     wait_until("it is staged", || cached(&cluster, 0, &old)["tiers"]["disk"] == old.bytes)?;
     assert!(!cluster.nodes[0].log().contains("cannot stage"), "it was said not to fit");
     assert_eq!(cached(&cluster, 0, &new)["tiers"]["disk"], new.bytes);
@@ -235,6 +237,72 @@ fn a_later_rollout_does_not_wait_for_an_earlier_ones_slow_read() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn a_later_rollout_that_waits_for_a_lease_keeps_no_earlier_one_out_and_still_wins() -> Result<()> {
+    let (cluster, [old, other]) = node_with(5_000_000, 0)?;
+    let (server, large) = (cluster.load(0, &other)?, cluster.publish("large", Shape::of(2 * BYTES))?);
+    server.served()?;
+    printed(&cluster, 0, &["prefetch", &large.reference, "--detach"])?;
+    wait_until("it waits for room", || cluster.nodes[0].log().contains("load queued"))?;
+    stage_numbered(&cluster, &old, 0)?;
+    drop(server);
+    wait_until("it is staged", || cached(&cluster, 0, &large)["ready"] == true)
+}
+
+#[test]
+fn the_backup_of_a_later_rollout_displaces_no_earlier_one_from_the_disk() -> Result<()> {
+    let (cluster, [old, new]) = node_with(3_000_000, 3_000_000)?;
+    printed(&cluster, 0, &["prefetch", &old.reference, "--tier=disk"])?;
+    printed(&cluster, 0, &["prefetch", &new.reference])?;
+    std::thread::sleep(SETTLING);
+    assert_eq!(cached(&cluster, 0, &old)["tiers"], json!({"disk": old.bytes}));
+    Ok(())
+}
+
+#[test]
+fn a_later_rollout_to_any_memory_leaves_the_accelerator_to_an_earlier_one_that_needs_it() -> Result<()> {
+    let (cluster, [old, new]) = node_with_accelerator()?;
+    printed(&cluster, 0, &["prefetch", &old.reference, "--tier=accel"])?;
+    printed(&cluster, 0, &["prefetch", &new.reference])?;
+    assert_eq!(cached(&cluster, 0, &old)["tiers"], json!({"accel": old.bytes}));
+    printed(&cluster, 0, &["prefetch", &new.reference, "--tier=accel"]).map(drop)
+}
+
+#[test]
+fn a_versions_later_rollout_lends_no_rank_to_its_earlier_one_to_the_accelerator() -> Result<()> {
+    let (cluster, [between, twice]) = node_with_accelerator()?;
+    for tier in ["--tier=accel", "--tier=ram", "--tier=ram"] {
+        printed(&cluster, 0, &["prefetch", &twice.reference, tier])?;
+    }
+    record_to(&cluster, &between, Some("accel"), 2)?;
+    wait_until("it is staged", || cached(&cluster, 0, &between)["ready"] == true)?;
+    assert_eq!(cached(&cluster, 0, &twice)["ready"], true);
+    Ok(())
+}
+
+#[test]
+fn a_later_rollout_to_ram_whose_copy_is_in_the_accelerator_leaves_ram_to_an_earlier_one() -> Result<()> {
+    let (cluster, [old, new]) = node_with_accelerator()?;
+    cluster.load(0, &new)?.served()?;
+    printed(&cluster, 0, &["prefetch", &new.reference, "--tier=ram"])?;
+    record_to(&cluster, &old, Some("ram"), 0)?;
+    wait_until("it is staged", || cached(&cluster, 0, &old)["ready"] == true)
+}
+
+#[test]
+fn a_waiting_prefetch_succeeds_though_someone_repeats_it() -> Result<()> {
+    let (cluster, [old, new]) = node_with(3_000_000, 0)?;
+    let server = cluster.load(0, &old)?;
+    server.served()?;
+    std::thread::scope(|scope| {
+        let first = scope.spawn(|| printed(&cluster, 0, &["prefetch", &new.reference, "--timeout=100"]));
+        wait_until("it waits for room", || cluster.nodes[0].log().contains("load queued"))?;
+        printed(&cluster, 0, &["prefetch", &new.reference, "--detach"])?;
+        drop(server);
+        first.join().unwrap().map(drop)
+    })
+}
+
 fn record(cluster: &Cluster, entry: Value) -> Result<()> {
     let registry = PathBuf::from(flag(cluster, 0, "--registry-dir"));
     fs::create_dir_all(registry.join("rollouts"))?;
@@ -242,9 +310,13 @@ fn record(cluster: &Cluster, entry: Value) -> Result<()> {
     Ok(fs::rename(registry.join("draft"), registry.join("rollouts").join(entry["id"].as_str().unwrap()))?)
 }
 
-fn record_numbered(cluster: &Cluster, model: &Model, number: u64) -> Result<()> {
+pub fn record_numbered(cluster: &Cluster, model: &Model, number: u64) -> Result<()> {
+    record_to(cluster, model, None, number)
+}
+
+fn record_to(cluster: &Cluster, model: &Model, tier: Option<&str>, number: u64) -> Result<()> {
     let rollout = json!({
-        "id": "by-hand", "model": model.reference, "tier": null, "targets": {},
+        "id": "by-hand", "model": model.reference, "tier": tier, "targets": {},
         "expires_unix_seconds": u32::MAX, "number": number,
     });
     record(cluster, rollout)

@@ -1,10 +1,11 @@
 //! A replaced rollout is over for good, whatever becomes of the next.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use chainload_lab::{Fault, Model, Shape, Tiers};
 
 use super::{
+    gate::Gate,
     rollouts::{rollout_entries, wanted},
     *,
 };
@@ -166,6 +167,43 @@ fn a_replaced_rollout_stays_ended_though_no_agent_saw_the_next_expire() -> Resul
     assert!(cached(&cluster, 1, &old).is_null());
     await_keys(&cluster, "rollouts", 0)?;
     assert!(cached(&cluster, 1, &old).is_null(), "its ending was swept away first");
+    Ok(())
+}
+
+#[test]
+fn a_start_that_never_reaches_etcd_replaces_nothing() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[1]))?;
+    let gate = Gate::open(etcd_addr(&cluster))?;
+    let _agent = start_with(&cluster, 0, &[("--etcd", &gate.url)])?;
+    let [old, next] = ["old", "next"].map(|folder| publish_apart(&cluster, folder).unwrap());
+    printed(&cluster, 0, &["prefetch", &old.reference, "--detach"])?;
+    gate.state().delay = Some(("expires_unix_seconds", Duration::MAX));
+    assert_eq!(outcome(&cluster, 0, &["prefetch", &next.reference, "--detach"])?.0, 1);
+    assert_eq!(wanted(&cluster, 0), [old.reference]);
+    Ok(())
+}
+
+#[test]
+fn a_version_without_files_does_not_replace_a_rollout_that_was_started_while_it_waited_its_turn() -> Result<()>
+{
+    let cluster = Cluster::start(Spec::new(BINARY, &[1]))?;
+    let [good, gone] = ["good", "gone"].map(|folder| publish_apart(&cluster, folder).unwrap());
+    fs::remove_dir_all(gone.source.join("experts"))?;
+    let path = fs::canonicalize(flag(&cluster, 0, "--registry-dir"))?.join("turn");
+    let turn = fs::File::create(&path)?;
+    turn.lock()?;
+    let (code, said) = std::thread::scope(|scope| {
+        let late = scope.spawn(|| outcome(&cluster, 0, &["prefetch", &gone.reference, "--detach"]));
+        let files = format!("/proc/{}/fd", cluster.nodes[0].pid().unwrap().as_raw_pid());
+        wait_until("it waits its turn", || {
+            fs::read_dir(&files).unwrap().flatten().any(|it| it.path().read_link().is_ok_and(|it| it == path))
+        })?;
+        super::precedence::record_numbered(&cluster, &good, 1)?;
+        turn.unlock()?;
+        late.join().unwrap()
+    })?;
+    assert!(code == 1 && said.contains("does not replace"), "{said}");
+    assert_eq!(wanted(&cluster, 0), [good.reference]);
     Ok(())
 }
 

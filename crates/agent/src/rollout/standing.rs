@@ -1,0 +1,109 @@
+//! How each rollout stands on this node: what came of the attempt to stage it, and what the cache holds of it now.
+
+use std::collections::HashMap;
+
+use chainload_cache::VersionStatus;
+use chainload_client::{
+    ModelRef, Refusal, RefusalKind, Tier,
+    status::{Member, Rollout, Staging},
+};
+use parking_lot::Mutex;
+
+use super::plan::{Attempt, Want};
+use crate::refusal;
+
+pub struct Standing<'a> {
+    pub rollout: &'a Rollout,
+    state: State,
+    copy: Option<VersionStatus>,
+}
+
+#[derive(Clone, Default)]
+pub struct State {
+    pub total_bytes: u64,
+    pub outcome: Option<Result<(), Refusal>>,
+    /// The version of a newer rollout, if the last plan had no room for both.
+    pub yields_to: Option<ModelRef>,
+}
+
+impl<'a> Standing<'a> {
+    /// The cache is listed last. Or a load that ended in between would seem to have been evicted.
+    pub fn of(
+        rollouts: impl Iterator<Item = (&'a Rollout, &'a Mutex<State>)>,
+        list: impl FnOnce() -> Vec<VersionStatus>,
+    ) -> Vec<Self> {
+        let states = Vec::from_iter(rollouts.map(|(rollout, state)| (rollout, state.lock().clone())));
+        // Listing looks at every lease, so a node with no rollout is spared it.
+        let versions = if states.is_empty() { Vec::new() } else { list() };
+        let copies: HashMap<_, _> = versions.into_iter().map(|it| (it.model.digest, it)).collect();
+        let copy_of = |rollout: &Rollout| copies.get(&rollout.model.digest).cloned();
+        states.into_iter().map(|(rollout, state)| Self { rollout, state, copy: copy_of(rollout) }).collect()
+    }
+
+    pub fn staging(&self, me: &Member) -> Staging {
+        let failed =
+            |cause: &str| Staging::Failed(refusal(me, RefusalKind::Failed, &self.rollout.model, cause));
+        match (&self.state.outcome, &self.state.yields_to) {
+            (Some(Ok(())), _) if self.is_whole() => Staging::Staged,
+            (Some(Ok(())), _) => failed(
+                "it was staged, but has been evicted since, or has lost files; prefetch it again, and pin it",
+            ),
+            (Some(Err(refusal)), _) => Staging::Failed(refusal.clone()),
+            (None, Some(newer)) => failed(&no_room_beside(newer)),
+            (None, None) => Staging::Running,
+        }
+    }
+
+    pub fn want(&self) -> Want {
+        let attempt = match self.state.outcome {
+            None => Attempt::Unfinished,
+            Some(Ok(())) => Attempt::Succeeded,
+            Some(Err(_)) => Attempt::Failed,
+        };
+        let would_do = |tier| (tier == Tier::Disk) == (self.rollout.tier == Some(Tier::Disk));
+        let is_loading = |copy: &VersionStatus| copy.loading && copy.tiers.iter().any(|it| would_do(it.0));
+        Want {
+            digest: self.rollout.model.digest,
+            // One that has moved up takes no room in RAM.
+            tier: self.rollout.tier.filter(|&tier| tier != Tier::Ram || !self.is_all_in(Tier::Accel)),
+            total_bytes: self.state.total_bytes,
+            is_whole: self.is_whole(),
+            is_loading: self.copy.as_ref().is_some_and(is_loading),
+            attempt,
+        }
+    }
+
+    /// A version that has moved up from RAM to the accelerator is as good.
+    fn is_whole(&self) -> bool {
+        let is_ready = self.copy.as_ref().is_some_and(|copy| copy.ready);
+        match self.rollout.tier {
+            None | Some(Tier::Ram) => is_ready,
+            Some(Tier::Accel) => is_ready && self.is_all_in(Tier::Accel),
+            Some(Tier::Disk) => self.is_all_in(Tier::Disk),
+        }
+    }
+
+    /// A pin with no copy is listed with no tiers, and no bytes.
+    fn is_all_in(&self, tier: Tier) -> bool {
+        self.copy.iter().any(|copy| copy.tiers.iter().any(|it| it.0 == tier && it.1 >= copy.total_bytes))
+    }
+}
+
+pub fn no_room_beside(newer: &ModelRef) -> String {
+    format!(
+        "it does not fit beside {}, whose rollout is later; cancel either, or prefetch it again",
+        newer.short()
+    )
+}
+
+#[test]
+fn a_load_that_ends_just_after_the_listing_does_not_seem_evicted() {
+    let model = format!("m@{}", "0".repeat(64));
+    let rollout = serde_json::json!({"id": "id", "model": model, "targets": {}, "expires_unix_seconds": 1});
+    let (rollout, state) = (serde_json::from_value(rollout).unwrap(), Mutex::<State>::default());
+    let list = || {
+        state.lock().outcome = Some(Ok(()));
+        Vec::new()
+    };
+    assert_eq!(Standing::of([(&rollout, &state)].into_iter(), list)[0].want().attempt, Attempt::Unfinished);
+}
