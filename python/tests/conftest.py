@@ -144,6 +144,12 @@ def cluster(monkeypatch):
         for point in (line.split()[1] for line in Path("/proc/self/mounts").read_text().splitlines()):
             if point.startswith(f"{directory}/"):
                 subprocess.run(["umount", "--lazy", "--no-canonicalize", "--quiet", point])
+        make_mutable(directory)
+
+
+def make_mutable(path):
+    """A version that has readers may be immutable, which neither rot nor a reboot heeds."""
+    subprocess.run(["chattr", "-Rf", "-i", os.path.realpath(path)])
 
 
 @pytest.fixture

@@ -69,4 +69,5 @@ def erase(folder):
         for point in [line.split()[1] for line in mounts if " fuse.chainload " in line]:
             if point.startswith(f"{folder}/"):
                 subprocess.run(["umount", "--lazy", "--no-canonicalize", "--quiet", point])
+    subprocess.run(["chattr", "-Rf", "-i", folder])
     shutil.rmtree(folder, ignore_errors=True)

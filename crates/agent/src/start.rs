@@ -118,6 +118,7 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
         _ = interrupt.recv() => {}
     }
     agent.cache.untie_dead_readers().await;
+    agent.cache.sentinel().stand_down();
     agent.registry.leave().await;
     Ok(())
 }

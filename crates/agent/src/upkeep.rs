@@ -2,7 +2,7 @@
 
 use std::{mem, time::Duration};
 
-use chainload_cache::Cache;
+use chainload_cache::{Cache, Sentinel};
 use chainload_relay::{Count, Relay};
 use tokio::time::sleep;
 
@@ -26,6 +26,7 @@ pub fn start(cache: Cache, relay: Relay, loads: LoadTable, scrub_period: Duratio
             gated.tend_gates().await;
         }
     });
+    tokio::spawn(guard_readers(cache.sentinel()));
     tokio::spawn(async move {
         loop {
             sleep(TICK).await;
@@ -33,6 +34,15 @@ pub fn start(cache: Cache, relay: Relay, loads: LoadTable, scrub_period: Duratio
             cache.untie_dead_readers().await;
         }
     });
+}
+
+async fn guard_readers(mut sentinel: Sentinel) {
+    loop {
+        sleep(TICK).await;
+        if sentinel.has_work() {
+            sentinel = blocking(move || (sentinel.round(), sentinel).1).await;
+        }
+    }
 }
 
 /// Only while no bytes are moving. A load that waits, for space or for storage, may do so for a day.

@@ -13,7 +13,7 @@ use tokio::sync::broadcast;
 
 use crate::{
     AdmitError, Config, Device, Extent, Fill, Manager, OpenError, Placement, Readers, Request, Scrubber,
-    SharedMemory, Tier, TierLocks, WaitingFor,
+    Sentinel, SharedMemory, Tier, TierLocks, WaitingFor,
     admission::ticket::POLL_INTERVAL,
     disk::{Disk, review::Review},
     leases::untie,
@@ -139,6 +139,10 @@ impl Cache {
     /// One round takes `period`, or longer if there is too much to check at a gentle rate.
     pub fn scrubber(&self, period: Duration) -> Scrubber {
         Scrubber::new(self.ledger.clone(), self.disk.clone(), self.verifier.clone(), period)
+    }
+
+    pub fn sentinel(&self) -> Sentinel {
+        Sentinel::new(self.verifier.clone())
     }
 
     /// Stops counting what has been deleted from under a version's copies, sooner than the scrub or a reader would.

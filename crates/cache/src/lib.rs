@@ -67,6 +67,7 @@ pub use load::fill::{Fill, SealError};
 pub use load::slot::{CommitError, Slot, SlotError};
 pub use manage::Manager;
 pub use recovery::scrub::Scrubber;
+pub use recovery::sentinel::Sentinel;
 pub use request::{AdmitError, Obstacle, Placement, Priority, Request, WaitingFor};
 pub use shared::TierLocks;
 pub use status::{Counters, Holder, ManageError, TierUsage, VersionStatus};

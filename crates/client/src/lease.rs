@@ -65,7 +65,10 @@ impl Lease {
             thread::Builder::new().name("lease-guard".into()).spawn(move || {
                 _ = SigSet::all().thread_block();
                 while dropped.recv_timeout(BETWEEN_CHECKS) == Err(RecvTimeoutError::Timeout) {
-                    if let Some(cause) = why_spoilt(&file) {
+                    // A tier that is deleted whole changes no byte, and leaves nothing to take for the model.
+                    if let Some(cause) = why_spoilt(&file)
+                        && file.metadata().is_ok_and(|found| found.len() > 0)
+                    {
                         _ = writeln!(io::stderr(), "error: {}", Error::Spoilt { path, cause });
                         process::exit(SPOILT_CODE);
                     }

@@ -4,6 +4,7 @@ import os
 import shutil
 
 import pytest
+from conftest import make_mutable
 from server import Server
 from smollm import checkpoint
 
@@ -22,6 +23,7 @@ def restart(cluster, label, ref, *flags, **options):
         transfer = [line for line in server.log().splitlines() if line.startswith("smollm@")][-1:]
     print(f"{label:10} {seconds:5.1f} s  {text!r}  {transfer}  load {os.getloadavg()[0]:.0f}", flush=True)
     agent.kill()
+    make_mutable(agent.dir / "ram")
     shutil.rmtree(agent.dir / "ram")
     return text
 

@@ -134,12 +134,13 @@ class Episode:
         restart(node, rng.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM]))
 
     def tamper(self, node, version, rng):
-        """Never under a reader, who would be beyond help."""
+        """Never under a reader, who would be ended."""
         wanted = [version for load in self.running(node) for version in self.wants[load]]
         idle = [it for it in self.versions if it not in wanted]
         if paths := [path for it in idle for path in files_in_memory(node, it) + files_filling(node, it)]:
             path, how = rng.choice(paths), rng.choice(tampering.WAYS)
             self.cluster.record.add("tampered", node=node.name, path=path, how=how.__name__)
+            tampering.make_mutable(path)
             with unless_withdrawn():
                 how(path, self.bystander, rng)
 
@@ -161,7 +162,8 @@ class Episode:
                 if other is not version:
                     self.prefetch(node, other, rng)
             time.sleep(1)
-            tampering.write(rng.choice(files_in_memory(node, version)), self.bystander, rng)
+            tampering.make_mutable(path := rng.choice(files_in_memory(node, version)))
+            tampering.write(path, self.bystander, rng)
             expect(node, f"the scrub on {node.name} finds a changed byte", True, wait_until(is_found, PATIENCE_SECONDS))
         finish([Load(node, version.ref)], "after the scrub", PATIENCE_SECONDS)
 

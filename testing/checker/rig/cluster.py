@@ -169,6 +169,7 @@ class Node:
         for point in self.gates():
             if point.startswith(f"{self.home / tier}/"):
                 subprocess.run(["umount", "--lazy", "--no-canonicalize", "--quiet", point])
+        subprocess.run(["chattr", "-Rf", "-i", self.home / tier])
         shutil.rmtree(self.home / tier)
         (self.home / tier).mkdir()
 

@@ -261,13 +261,14 @@ impl Drop for Strike<'_> {
     }
 }
 
-/// Agents mount gates, and make a finished model's folders read-only.
+/// Agents mount gates, and make a finished model's folders read-only or immutable.
 fn erase(dir: &Path) -> anyhow::Result<()> {
     let mounts = fs::read_to_string("/proc/self/mounts")?;
     let points = mounts.lines().filter_map(|line| line.split(' ').nth(1));
     for point in points.filter(|it| Path::new(it).starts_with(dir)) {
         _ = rustix::mount::unmount(point, rustix::mount::UnmountFlags::DETACH);
     }
+    _ = std::process::Command::new("chattr").args(["-Rf", "-i"]).arg(dir).status();
     for entry in walkdir::WalkDir::new(dir).into_iter().filter_entry(|entry| entry.file_type().is_dir()) {
         fs::set_permissions(entry?.path(), fs::Permissions::from_mode(0o700))?;
     }

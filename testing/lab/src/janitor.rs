@@ -16,7 +16,7 @@ const SWEEP: &str = r#"
 read _
 kill -s KILL -- "-$0"
 awk -v dir="$1/" 'index($2, dir) == 1 { print $2 }' /proc/mounts | xargs -r umount -lc
-for _ in 1 2 3 4 5 6 7 8 9 10; do chmod -R u+w "$@"; rm -rf "$@" && break; sleep 0.2; done
+for _ in 1 2 3 4 5 6 7 8 9 10; do chattr -Rf -i "$@"; chmod -R u+w "$@"; rm -rf "$@" && break; sleep 0.2; done
 "#;
 
 pub struct Janitor {

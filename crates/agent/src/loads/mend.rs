@@ -1,5 +1,5 @@
-//! A file in which rot is found stops opening. Its readers might take it for one that the model lacks, so it is
-//! fetched again at once, and not only for the next reader.
+//! A file in which rot is found stops opening, and its readers are told to end. It is fetched again at once, for
+//! those that are restarted, and for any client that does not heed its lease.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 

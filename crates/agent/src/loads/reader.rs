@@ -104,11 +104,14 @@ impl Reader {
             }))
         };
         let mut offered = offer_each().await?;
-        let mut is_settled = view == View::Whole && fills.len() == 1;
+        let mut is_settled = view == View::Whole && fills.len() == 1 && offered[0].fill.is_complete();
         while !is_settled {
             offered = offer_each().await?;
             let fills = Vec::from_iter(offered.iter().map(|it| it.fill.clone()));
             is_settled = Fill::are_unchanged(&fills, view).await;
+        }
+        for one in &offered {
+            one.fill.protect_if_shared().await;
         }
         Ok(offered)
     }

@@ -1,6 +1,6 @@
-//! The leases of each `run` that has just ended, whose keeper is still looking for daemons.
+//! The leases of each reader that has just ended, whose keeper has yet to notice, or is looking for daemons.
 //!
-//! Whoever has killed a `run` expects its room to be free. So an exact answer waits a moment for such a lock. That
+//! Whoever has killed a reader expects its room to be free. So an exact answer waits a moment for such a lock. That
 //! only costs time: the lock alone decides.
 
 use std::{
@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 const PATIENCE: Duration = Duration::from_secs(1);
 pub const BETWEEN_TRIES: Duration = Duration::from_millis(5);
 
-/// Each file that is locked though its `run` has ended, with when that was first seen.
+/// Each file that is locked though its reader has ended, with when that was first seen.
 static SEEN: Mutex<BTreeMap<PathBuf, Instant>> = Mutex::new(BTreeMap::new());
 
 /// Returns whether it is still worth waiting for.

@@ -19,7 +19,7 @@ use std::{
     ffi::OsString,
     fs::{self, File},
     io::{self, ErrorKind},
-    os::unix::fs::{DirEntryExt, MetadataExt, OpenOptionsExt, PermissionsExt, symlink},
+    os::unix::fs::{DirEntryExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
 };
 
@@ -115,10 +115,30 @@ impl Leases<'_> {
 
     /// Those that may be alive. Zero stands for all that cannot be told apart.
     pub fn ids(self) -> Vec<u64> {
-        let inherited = self.predecessors().unwrap_or_default();
-        let folders = inherited.iter().map(PathBuf::as_path).chain([self.0]);
-        let ids = Vec::from_iter(folders.flat_map(|folder| Leases(folder).live()).flatten().map(|it| it.0));
+        let ids = Vec::from_iter(self.all_live());
         if ids.is_empty() && self.are_held() { vec![0] } else { ids }
+    }
+
+    /// Whether two or more may be alive.
+    pub fn are_shared(self) -> bool {
+        self.all_live().nth(1).is_some()
+    }
+
+    /// Writes the cause to each reader's file, unless it has one. Returns how many that were.
+    pub fn spoil(self, cause: &str) -> usize {
+        let entries = self.folders().flat_map(fs::read_dir).flatten().flatten();
+        let is_untold = |entry: &fs::DirEntry| {
+            entry.metadata().is_ok_and(|it| it.is_file() && it.len() == 0 && it.nlink() == 1)
+        };
+        let files = entries.filter(|it| is_lock(it) && is_untold(it)).map(|it| it.path());
+        let tell = |path: &PathBuf| -> io::Result<()> {
+            fs::set_permissions(path, fs::Permissions::from_mode(0o644))?;
+            let written =
+                File::options().write(true).open(path).and_then(|it| it.write_all_at(cause.as_bytes(), 0));
+            // A length needs neither room nor a descriptor.
+            Ok(written.or_else(|_| nix::unistd::truncate(path, 1))?)
+        };
+        files.filter(|it| !it.ends_with(LEASE) && may_be_held(it) && tell(it).is_ok()).count()
     }
 
     /// From now on, whoever leases `other`, or a replica that it has inherited from, leases this one too.
@@ -176,7 +196,7 @@ impl Leases<'_> {
                 && may_be_held(&entry.path())
             {
                 holders.insert(reader.pid, reader.command());
-                let mark = reader.mark.filter(|_| reader.is_ended_run());
+                let mark = reader.mark.filter(|_| reader.is_seen_to_have_ended());
                 left.extend(mark.map(|mark| (mark.number, (reader.pid, Daemons::of(mark, self.0)))));
             }
         }
@@ -210,6 +230,15 @@ impl Leases<'_> {
         }
     }
 
+    /// This one, and those that it has inherited from.
+    fn folders(self) -> impl Iterator<Item = PathBuf> {
+        self.predecessors().unwrap_or_default().into_iter().chain([self.0.into()])
+    }
+
+    fn all_live(self) -> impl Iterator<Item = u64> {
+        self.folders().flat_map(|folder| Leases(&folder).live()).flatten().map(|(id, _)| id)
+    }
+
     fn are_held_here(self) -> bool {
         self.live().map_or_else(is_inconclusive, |live| {
             // It goes past those in doubt, so that one search does for them all.
@@ -233,7 +262,7 @@ impl Leases<'_> {
     }
 
     /// The inode of each lease that may be alive, and whether it awaits a search. Removes the dead ones on its way.
-    fn live(self) -> io::Result<impl Iterator<Item = (u64, bool)>> {
+    fn live(self) -> io::Result<impl Iterator<Item = (u64, bool)> + use<>> {
         let may_be_alive = |entry: &fs::DirEntry| {
             let is_alive = match tied_process(entry) {
                 Some(process) => may_be_tied(entry, &process),
@@ -246,7 +275,7 @@ impl Leases<'_> {
             is_alive
         };
         let is_in_doubt = |entry: &fs::DirEntry| match locking_process(entry) {
-            Some(reader) => reader.is_ended_run() && closing::note(entry.path()),
+            Some(reader) => reader.is_seen_to_have_ended() && closing::note(entry.path()),
             None => tied_process(entry).and_then(|it| it.mark).is_some_and(Mark::is_in_doubt),
         };
         let describe = move |entry| may_be_alive(&entry).then(|| (entry.ino(), is_in_doubt(&entry)));

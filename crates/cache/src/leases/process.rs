@@ -68,8 +68,8 @@ impl Process {
         }
     }
 
-    pub fn is_ended_run(&self) -> bool {
-        self.mark.is_some() && !self.is_in_another_namespace() && !self.may_be_alive()
+    pub fn is_seen_to_have_ended(&self) -> bool {
+        !self.is_in_another_namespace() && !self.may_be_alive()
     }
 
     /// For a `run`, its command's. Once it has ended, its pid may be another's.

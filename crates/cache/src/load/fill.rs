@@ -313,6 +313,19 @@ impl Fill {
         leases.offer(&self.replica().home().shown(), pid)
     }
 
+    /// Due between an offer and its hand-over. Readers that share a copy are kept from changing it, where they can be.
+    pub async fn protect_if_shared(&self) {
+        let replica = self.replica().clone();
+        if self.is_complete()
+            && !replica.immutable.is(true)
+            && replica.leases().is_some_and(|it| it.are_shared())
+        {
+            let turn = replica.turn.clone().lock_owned().await;
+            _ = tokio::task::spawn_blocking(move || (crate::recovery::sentinel::protect(&replica), turn).0)
+                .await;
+        }
+    }
+
     /// Leases the version for as long as a process lives, even if it closes the lease's descriptor.
     /// Returns the tie unless somebody keeps it already. Dropping that does not end it.
     pub fn tie_to_process(&self, pid: u32) -> io::Result<Option<crate::Tie>> {

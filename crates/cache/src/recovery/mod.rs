@@ -5,4 +5,5 @@ pub(crate) mod remount;
 pub(crate) mod restart;
 pub(crate) mod reverify;
 pub(crate) mod scrub;
+pub(crate) mod sentinel;
 pub(crate) mod strays;

@@ -106,6 +106,9 @@ impl Verifier {
             return Ok(());
         }
         let sealed = until_settled(|_| {
+            if !replica.model_dir.tree.is_closed() {
+                replica.allow_changes();
+            }
             replica.model_dir.tree.open()?;
             self.verify_files(replica)?;
             Ok(!replica.is_complete() || replica.model_dir.tree.close()?)
@@ -171,6 +174,7 @@ impl Verifier {
                     Err(Doubt::Unwatchable) if !is_first_look => return Ok(None),
                     Err(Doubt::Unwatchable | Doubt::Untracked) => {}
                     Err(Doubt::Changed(sign)) => {
+                        replica.allow_changes();
                         let path = replica.model_dir.place(file);
                         tracing::warn!(
                             ?path,
@@ -262,7 +266,7 @@ impl Verifier {
         tracing::error!(
             model = %replica.model().short(), tier = %replica.layout.home, chunks = rotten.len(),
             readers = ?Vec::from_iter(readers.iter().map(|reader| reader.pid)),
-            "bytes in memory have changed; the next load fetches them again, but restart the readers that have them"
+            "bytes in memory have changed; the next load fetches them again"
         );
         let mut ledger = self.ledger.lock();
         ledger.counters.rotten_chunks += rotten.len();

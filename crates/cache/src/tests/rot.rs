@@ -97,28 +97,17 @@ pub fn block_on(test: impl Future<Output = ()>) {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(test);
 }
 
-#[test]
-fn a_running_reader_does_not_see_roots_write() {
-    let test = async {
-        let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
-        let cache = node.open();
-        let reader = model.load(&cache).await;
-        let path = reader.dir.join(&model.manifest.files()[0].path);
-        let (opened, mut first) = (File::open(&path).unwrap(), [0]);
-        super::tampering::writable(&path).write_all_at(&[!model.files[0][0]], 0).unwrap();
-        let is_wrong = opened.read_exact_at(&mut first, 0).is_ok() && first[0] != model.files[0][0];
-        assert!(!is_wrong, "it read what root wrote");
-    };
-    chainload_abilities::known_bug("W16", "it read what root wrote", || block_on(test));
-}
-
-#[test]
-fn a_bit_that_flips_in_memory_reaches_no_reader() {
-    let test = async {
-        let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
-        let cache = node.open();
-        rot(&cache, &model.load(&cache).await.dir, &model, 0);
-        super::tampering::complete(&model, model.admit(&cache).await).await;
-    };
-    chainload_abilities::known_bug("W17", "differs", || block_on(test));
+#[tokio::test]
+async fn the_scrub_tells_the_readers_of_a_bit_that_has_flipped_and_none_that_comes_later() {
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    let reader = model.load(&cache).await;
+    let earlier = model.admit(&cache).await.offer_lease(None).unwrap();
+    rot(&cache, &reader.dir, &model, 0);
+    cache.scrubber(Duration::ZERO).step();
+    assert!(fs::read_to_string(&earlier.path).unwrap().ends_with("has rotted in memory"));
+    assert_eq!(model.load(&cache).await.fetched_chunks, 1);
+    let later = model.admit(&cache).await.offer_lease(None).unwrap();
+    cache.scrubber(Duration::ZERO).step();
+    assert_eq!(fs::read_to_string(&later.path).unwrap(), "");
 }

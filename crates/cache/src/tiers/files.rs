@@ -171,6 +171,11 @@ pub(crate) fn stamp(place: &TierPath, mode: u32) -> io::Result<()> {
     }
 }
 
+/// Whether it still has the time that [`stamp`] gave it.
+pub(crate) fn is_stamped(found: &Stat) -> bool {
+    found.st_mtime == STAMP.tv_sec
+}
+
 /// Returns whether it was there already, and writable.
 fn make_dir(path: &TierPath) -> io::Result<bool> {
     match stat(path) {

@@ -17,7 +17,9 @@ use rustix::fs::{CWD, RenameFlags, Stat};
 
 use super::{
     early::{ARRIVED, EARLY},
-    files::{is_own, kind, make_dirs, make_way, measure_whole, remove_tree, set_mode, stamp, stat},
+    files::{
+        is_own, is_stamped, kind, make_dirs, make_way, measure_whole, remove_tree, set_mode, stamp, stat,
+    },
     folders::{FILLING, Folders},
     root::TierPath,
     tracking::fingerprint,
@@ -91,6 +93,17 @@ impl ModelTree {
         }
         *self.closed.lock() = closed;
         Ok(closed.is_some())
+    }
+
+    /// `flag` sets or clears the folders' immutable flags, which leaves them closed if they were.
+    pub fn excuse_flagging(&self, flag: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let was_closed = self.is_closed();
+        flag()?;
+        let now = self.fingerprint();
+        if was_closed && self.all_folders().all(|folder| stat(&folder).is_ok_and(|it| is_stamped(&it))) {
+            *self.closed.lock() = now;
+        }
+        Ok(())
     }
 
     pub fn is_closed(&self) -> bool {
@@ -211,7 +224,8 @@ impl ModelTree {
         self.folders.of(tier).join(Path::new(MODEL).iter().chain(path).collect::<PathBuf>())
     }
 
-    fn all_folders(&self) -> impl Iterator<Item = TierPath> {
+    /// Each before those inside it.
+    pub fn all_folders(&self) -> impl Iterator<Item = TierPath> {
         self.contents
             .layout
             .tiers()

@@ -10,6 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use chainload_gate::{Gate, MODEL};
 use parking_lot::Mutex;
 
 use crate::{
@@ -20,6 +21,7 @@ use crate::{
     tiers::{
         extent::{LINGER_TIMEOUT, OpenFiles},
         files::{measure_whole, remove_counting},
+        immutable,
         record::RECORD,
         replica::MARKS,
         root::TierPath,
@@ -35,6 +37,8 @@ pub struct Removal {
     links: Option<TierPath>,
     space: Space,
     open_files: Arc<OpenFiles>,
+    /// For what may be immutable.
+    gate: Option<Gate>,
     stage: Stage,
     has_warned: bool,
 }
@@ -63,7 +67,13 @@ impl Removal {
         open_files: Arc<OpenFiles>,
     ) -> Self {
         open_files.announce_eviction();
-        Self { dirs, links, space, open_files, stage: Stage::Waiting, has_warned: false }
+        Self { dirs, links, space, open_files, gate: None, stage: Stage::Waiting, has_warned: false }
+    }
+
+    /// Lets it clear the immutable flag, which only memory has.
+    pub(crate) fn through(self, gate: &Gate) -> Self {
+        let gate = self.in_memory().next().map(|_| gate.clone());
+        Self { gate, ..self }
     }
 
     /// Its files were in a folder that the disk's root no longer is, so it removes nothing.
@@ -94,9 +104,10 @@ impl Removal {
         }
         let linked = Arc::new(Mutex::new(self.space));
         let (dirs, left, open_files) = (self.dirs.clone(), linked.clone(), self.open_files.clone());
+        let gate = self.gate.clone();
         let thread = thread::Builder::new().name("cache-unlink".into()).spawn(move || {
             open_files.await_visitors();
-            unlink(&dirs, &left)
+            unlink(&dirs, gate.as_ref(), &left)
         });
         thread.map_or(Stage::Waiting, |thread| Stage::Unlinking { thread, linked })
     }
@@ -172,7 +183,11 @@ impl Removal {
 }
 
 /// An error comes with what is left.
-fn unlink(dirs: &[(Tier, TierPath)], linked: &Mutex<Space>) -> Result<(), (io::Error, Space)> {
+fn unlink(
+    dirs: &[(Tier, TierPath)],
+    gate: Option<&Gate>,
+    linked: &Mutex<Space>,
+) -> Result<(), (io::Error, Space)> {
     let remove = |(tier, dir): &(Tier, TierPath)| {
         [RECORD, MARKS].into_iter().for_each(|name| _ = fs::remove_file(dir.join(name)));
         crash::point("record unlinked");
@@ -180,7 +195,8 @@ fn unlink(dirs: &[(Tier, TierPath)], linked: &Mutex<Space>) -> Result<(), (io::E
             let mut linked = linked.lock();
             *linked = *linked - Space::only(*tier, bytes);
         };
-        let failure = remove_counting(dir, &on_freed).err();
+        let cleared = gate.map_or(Ok(()), |gate| immutable::clear_all(gate, &dir.join(MODEL)));
+        let failure = remove_counting(dir, &on_freed).err().map(|error| cleared.err().unwrap_or(error));
         super::gate::remove_mount_point(dir);
         failure
     };

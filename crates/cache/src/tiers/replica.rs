@@ -39,11 +39,13 @@ use crate::{
         disk_copy::DiskCopy,
         early::Early,
         extent::OpenFiles,
-        files::{make_dirs, measure_whole, open_existing, open_for_writing},
+        files::{is_own, kind, make_dirs, measure_whole, open_existing, open_for_writing, stat},
         folders::Folders,
         gate::ReplicaGate,
+        immutable::Immutable,
         model_dir::ModelDir,
         open::Tiers,
+        readers_view::{Flaw, find_plain_flaw},
         record::{RECORD, Record},
         removal::Removal,
         root::TierPath,
@@ -90,6 +92,7 @@ pub struct Replica {
     ran_out: AtomicBool,
     /// The agent has been forbidden to write or mend it, as by `chattr +i`, and has not sealed it since.
     is_forbidden: AtomicBool,
+    pub(crate) immutable: Immutable,
     pub(crate) open_files: Arc<OpenFiles>,
     links: Option<TierPath>,
     accel: Arc<dyn Device>,
@@ -126,6 +129,7 @@ impl Replica {
             offers_until_sweep: Mutex::default(),
             ran_out: AtomicBool::new(false),
             is_forbidden: AtomicBool::new(false),
+            immutable: Immutable::new(tiers.gate.clone()),
             open_files,
             links: tiers.links().cloned(),
             accel: tiers.accel.clone(),
@@ -190,6 +194,7 @@ impl Replica {
         for (id, _) in (0..self.manifest.chunk_count()).zip(marks).filter(|&(_, &mark)| mark != 0) {
             self.set_held(id, true);
         }
+        self.immutable.adopt(&self.model_dir);
         for file in self.model_dir.adopt() {
             self.manifest.chunks_of_file(file).for_each(|id| _ = self.forget(id));
         }
@@ -211,6 +216,7 @@ impl Replica {
         let chunks = self.manifest.chunks_of_file(file);
         // First, since the next agent forgets the marks of a file that is not there.
         self.open_marks()?.write_all_at(&vec![1; chunks.len()], chunks.start.into())?;
+        source.allow_changes();
         self.model_dir.take(&source.model_dir, file)?;
         _ = source.open_marks().and_then(|it| it.write_all_at(&vec![0; chunks.len()], chunks.start.into()));
         self.set_file_held(file, true);
@@ -227,6 +233,10 @@ impl Replica {
         if let Some(region) = regions.get(&file) {
             return Ok(region.clone());
         }
+        if !self.is_on_disk() && stat(&self.folders.in_model(file)).is_ok_and(|it| kind(&it).is_file()) {
+            self.tell_readers(file, Flaw::GivenAway);
+        }
+        self.allow_changes();
         let device = if self.layout.files[file] == Tier::Accel { &*self.accel } else { &SharedMemory };
         let region = match self.model_dir.open_region(file, device) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
@@ -341,15 +351,50 @@ impl Replica {
         if let Some(copy) = &self.on_disk {
             return copy.forget(&ChunkSet::from_iter([id]));
         }
+        let (file, flaw) = (self.manifest.chunk(id).file, self.flaw_for_readers(id));
+        // First, so that no crash leaves them untold, and none finds the file missing and then succeeds.
+        flaw.inspect(|&flaw| self.tell_readers(file, flaw));
+        self.allow_changes();
         let _ = open_existing(&self.home().join(MARKS)).and_then(|marks| marks.write_all_at(&[0], id.into()));
-        let file = self.manifest.chunk(id).file;
         // If this fails, so does the load that would mend the file.
         _ = self.model_dir.withdraw(file);
         // It may be of a file that is no longer in its place.
         self.regions.lock().remove(&file);
         let was_held = self.set_held(id, false);
         self.announce(file);
+        // Until now it could still be offered.
+        flaw.inspect(|&flaw| self.tell_readers(file, flaw));
         was_held
+    }
+
+    /// Tells everyone who has a lease now that they must not go on.
+    pub(crate) fn tell_readers(&self, file: usize, flaw: Flaw) {
+        let cause = format!("{} {flaw}", self.manifest.files()[file].path);
+        let readers = self.leases().map_or(0, |leases| leases.spoil(&cause));
+        if readers > 0 {
+            tracing::error!(model = %self.model().short(), readers, cause, "ending the readers of a spoilt copy");
+        }
+    }
+
+    /// If this fails, so does the change.
+    pub(crate) fn allow_changes(&self) {
+        _ = self.immutable.turn(&self.model_dir, false);
+    }
+
+    /// What readers would see of a chunk that is about to be forgotten. They keep a file that root has given away,
+    /// and the sentinel hashes that.
+    fn flaw_for_readers(&self, id: ChunkId) -> Option<Flaw> {
+        let file = self.manifest.chunk(id).file;
+        let may_have_had_it = || self.folders.is_in_model(file) || self.is_lost_since_last_agent(file);
+        (self.holds_file(file) && may_have_had_it()).then_some(())?;
+        let place = self.folders.in_model(file);
+        let is_given_away = stat(&place).is_ok_and(|found| !is_own(&found));
+        let plain = find_plain_flaw(&self.manifest, file, &place).ok().flatten();
+        plain.or((!is_given_away).then_some(Flaw::Changed(id)))
+    }
+
+    fn is_lost_since_last_agent(&self, file: usize) -> bool {
+        !*self.is_created.lock() && stat(&self.folders.in_filling(file)).is_err()
     }
 
     pub fn extent(&self, id: ChunkId) -> io::Result<Extent> {
@@ -430,5 +475,6 @@ impl StoredReplica for Replica {
         let dirs = self.layout.tiers().map(|tier| (tier, self.folders.of(tier).clone())).collect();
         let links = self.links.clone().filter(|_| !self.is_on_disk());
         Removal::new(dirs, links, charge + self.set_aside(), self.open_files.clone())
+            .through(&self.immutable.gate)
     }
 }

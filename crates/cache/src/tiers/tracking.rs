@@ -12,7 +12,7 @@ use rustix::fs::{Stat, fstat, inotify::ReadFlags};
 
 use crate::tiers::{
     device::Region,
-    files::{FILE_MODE, open_for_reading, stamp, stat, unless_shortage},
+    files::{FILE_MODE, is_stamped, open_for_reading, stamp, stat, unless_shortage},
     root::TierPath,
     watcher::{FileWatch, FileWatcher, may_have_writer},
 };
@@ -156,6 +156,36 @@ impl Tracker {
             },
         );
         Ok(())
+    }
+
+    /// `flag` sets or clears a finished file's immutable flag. That changes its times, but casts no doubt on it.
+    pub fn excuse_flagging(
+        &self,
+        file: usize,
+        path: &TierPath,
+        flag: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let State::Finished { watch, inode, fingerprint: kept } = self.get(file) else { return flag() };
+        self.watcher.catch_up();
+        let was_untouched = stat(path).is_ok_and(|found| fingerprint([found]) == kept);
+        self.watcher.excuse(&watch, ReadFlags::ATTRIB, flag)?;
+        if let Some(found) =
+            stat(path).ok().filter(|it| was_untouched && it.st_ino == inode && is_stamped(it))
+        {
+            self.set(file, State::Finished { watch, inode, fingerprint: fingerprint([found]) });
+        }
+        Ok(())
+    }
+
+    pub fn file_count(&self) -> usize {
+        self.manifest.files().len()
+    }
+
+    /// The finished files whose watches have fired.
+    pub fn touched(&self) -> Vec<usize> {
+        self.watcher.catch_up();
+        let has_fired = |state: &State| matches!(state, State::Finished { watch, .. } if watch.has_fired());
+        self.states.lock().iter().enumerate().filter(|(_, it)| has_fired(it)).map(|(file, _)| file).collect()
     }
 
     pub fn abandon(&self, file: usize) {

@@ -66,6 +66,8 @@ struct Inotify {
 #[derive(Default)]
 pub(crate) struct FileWatch {
     has_fired: AtomicBool,
+    /// How many of its events may have changed the bytes at its name. These are counted after it has fired too.
+    writes: AtomicU32,
     is_blind: AtomicBool,
     /// The events that the agent itself is causing.
     excused: AtomicU32,
@@ -240,6 +242,10 @@ impl FileWatch {
         self.has_fired.load(SeqCst)
     }
 
+    pub fn writes(&self) -> u32 {
+        self.writes.load(SeqCst)
+    }
+
     pub fn has_lost_inode(&self) -> bool {
         self.has_lost_inode.load(SeqCst)
     }
@@ -264,12 +270,15 @@ impl FileWatch {
         } else {
             what.bits() & self.excused.load(SeqCst) != 0
         };
-        if !is_own {
-            self.fire();
+        match is_own {
+            true => {}
+            false if what == ReadFlags::ATTRIB => self.has_fired.store(true, SeqCst),
+            false => self.fire(),
         }
     }
 
     fn fire(&self) {
+        self.writes.fetch_add(1, SeqCst);
         self.has_fired.store(true, SeqCst);
     }
 }

@@ -154,11 +154,14 @@ fn a_leased_version_is_mended_under_its_second_name_once_the_first_is_withdrawn(
     let down = cluster.strike(Fault::Crash, &[0])?;
     let lost =
         WalkDir::new(&path).into_iter().flatten().find(|it| it.file_type().is_file()).unwrap().into_path();
+    // Or it would end, and its lease with it.
+    rustix::process::kill_process(rustix::process::Pid::from_child(&reader), rustix::process::Signal::STOP)?;
+    crate::local::make_mutable(&path);
     fs::set_permissions(lost.parent().unwrap(), fs::Permissions::from_mode(0o755))?;
     fs::remove_file(&lost)?;
     down.heal()?;
     wait_until("it is mended", || lost.exists())?;
-    reader.wait()?;
+    reader.kill().and_then(|()| reader.wait())?;
     prod.check(&path)
 }
 

@@ -2,6 +2,8 @@
 
 use std::{
     cell::Cell,
+    io::ErrorKind,
+    path::Path,
     time::{Duration, SystemTime},
 };
 
@@ -28,7 +30,12 @@ impl Held {
 
     /// Never blocks.
     pub fn check(&self) -> Result<(), Error> {
-        self.leases.iter().try_for_each(Lease::check)
+        self.leases.iter().try_for_each(Lease::check)?;
+        // The path itself is a link, which nothing can protect from root.
+        let is_gone =
+            |path: &&Path| path.symlink_metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound);
+        let gone = self.leases.iter().map(Lease::path).find(is_gone);
+        gone.map_or(Ok(()), |path| Err(Error::Spoilt { path: path.into(), cause: "it was deleted".into() }))
     }
 
     /// Due before a success is reported, since the agent may have yet to notice a write. It is asked only if the

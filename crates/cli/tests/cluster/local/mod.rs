@@ -16,6 +16,7 @@ mod ownership;
 mod rot;
 mod setup;
 mod signals;
+mod spoilt;
 mod threads;
 mod users;
 
@@ -176,6 +177,16 @@ impl Host {
         Ok((reader, dir.ok_or_else(|| anyhow::anyhow!("no reader started: {}", self.log()))?.into()))
     }
 
+    /// One whose `run` is paused, and so keeps its lease whatever happens to the files.
+    fn heedless_reader(&self, model: &str) -> Result<(Background, PathBuf)> {
+        let (run, dir) = self.reader(model)?;
+        rustix::process::kill_process(
+            rustix::process::Pid::from_child(&run.0),
+            rustix::process::Signal::STOP,
+        )?;
+        Ok((run, dir))
+    }
+
     fn connect(&self) -> Result<Line> {
         Ok(Line(BufReader::new(UnixStream::connect(self.path("home/socket"))?)))
     }
@@ -186,6 +197,7 @@ impl Drop for Host {
         gates::mounts(self)
             .iter()
             .for_each(|it| _ = rustix::mount::unmount(it, rustix::mount::UnmountFlags::DETACH));
+        make_mutable(self.dir.path());
         let _ = Command::new("chmod").args(["-Rf", "u+w"]).arg(self.dir.path()).status();
     }
 }
@@ -225,4 +237,9 @@ fn succeeds(mut command: Command) -> Result<String> {
 fn files_under(dir: &Path) -> Vec<PathBuf> {
     let entries = walkdir::WalkDir::new(dir).same_file_system(true).into_iter().flatten();
     entries.filter(|entry| entry.file_type().is_file()).map(walkdir::DirEntry::into_path).collect()
+}
+
+/// Neither rot nor a reboot heeds the immutable flag.
+pub fn make_mutable(path: &Path) {
+    _ = path.canonicalize().and_then(|path| Command::new("chattr").args(["-Rf", "-i"]).arg(path).status());
 }

@@ -22,7 +22,7 @@ fn files_that_root_gives_away_count_against_the_cap_until_root_deletes_them() ->
     host.load(&model)?;
     drop(agent);
     agent = host.agent(&[])?;
-    let (_reader, _) = host.reader(&model)?;
+    let (_reader, _) = host.heedless_reader(&model)?;
     give_away()?;
 
     let refusal = String::from_utf8(host.run(&model, "true").output()?.stderr)?;
@@ -94,7 +94,7 @@ fn a_reader_keeps_the_files_that_it_has_given_away_through_a_scrub_and_a_restart
     let Some(host) = Host::for_root()? else { return Ok(()) };
     let model = host.publish("a", &[CHUNK, 5, 0])?;
     let agent = host.agent(&["--scrub-every", "0.1"])?;
-    let (_reader, dir) = host.reader(&model)?;
+    let (_reader, dir) = host.heedless_reader(&model)?;
     as_root(&host, &format!("chown -R {STRANGER} {}/", dir.display()))?;
     let compare = || as_root(&host, &format!("diff -r {}/ store/a", dir.display()));
     wait_until("the scrub meets them", || host.log().contains("have changed"))?;
@@ -111,7 +111,7 @@ fn a_file_that_is_spoilt_and_then_made_immutable_is_replaced_under_a_lease() -> 
     let Some(host) = Host::for_root()? else { return Ok(()) };
     let model = host.publish("a", &[CHUNK, CHUNK])?;
     let _agent = host.agent(&[])?;
-    let (_reader, dir) = host.reader(&model)?;
+    let (_reader, dir) = host.heedless_reader(&model)?;
     let spoil = format!("cd {}; echo x | dd of=0 conv=notrunc; chattr +i 0", dir.display());
     if as_root(&host, &spoil).is_err() {
         return Ok(());

@@ -9,7 +9,8 @@ use super::*;
 use crate::cli::printed;
 
 /// As bad memory would, which leaves no trace on the file.
-fn flip(path: &Path, at: u64) -> Result<()> {
+pub(super) fn flip(path: &Path, at: u64) -> Result<()> {
+    make_mutable(path);
     let before = fs::metadata(path)?;
     fs::set_permissions(path, Permissions::from_mode(0o644))?;
     let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
@@ -33,9 +34,8 @@ fn a_node_that_a_peer_catches_mends_its_copy_before_its_next_reader() -> Result<
     }
     cluster.load(1, &model)?.served()?;
     wait_until("the holder knows", || cluster.nodes[0].log().contains("have changed"))?;
-    cluster.load(0, &model)?.served()?;
-    // In place, so the first reader has the right bytes again too.
-    first.served().map(drop)
+    wait_until("the first reader is ended", || first.stderr().contains("spoilt while in use"))?;
+    cluster.load(0, &model)?.served().map(drop)
 }
 
 #[test]
@@ -66,7 +66,7 @@ fn a_prefetch_that_only_waits_for_space_does_not_stop_the_scrub() -> Result<()> 
     let host = Host::new()?;
     let (a, b) = (host.publish("a", &[2_000_000])?, host.publish("b", &[2_000_000])?);
     let _agent = host.agent(&["--scrub-every", "0.1"])?;
-    let (_reader, dir) = host.reader(&a)?;
+    let (_reader, dir) = host.heedless_reader(&a)?;
     succeeds(host.command(&["prefetch", &b, "--detach"]))?;
     wait_until("the prefetch waits", || host.log().contains("load queued"))?;
     flip(&dir.join("0"), 5)?;
@@ -98,7 +98,7 @@ fn an_unprivileged_agent_undoes_what_root_does_to_its_folders_whether_the_scrub_
         let signal = |signal| kill_process(Pid::from_child(&agent.0), signal);
         for (accident, loses_chunks) in accidents {
             println!("{accident}, with --scrub-every {scrub_every}");
-            let (_reader, dir) = host.reader(&model)?;
+            let (_reader, dir) = host.heedless_reader(&model)?;
             let (noticed, mut root) = (host.log().matches("have changed").count(), host.program(None, "sh"));
             root.args(["-ec", &format!("cd -P $0; {accident}")]).arg(&dir);
             // Or the scrub might put a file back between `rm` and `mkdir`, and fail the accident.
@@ -151,7 +151,7 @@ fn a_leased_version_gets_a_rotten_file_back_though_no_other_reader_comes() -> Re
         let host = Host::new()?;
         let model = host.publish("a", &[2 * CHUNK, 5])?;
         let mut agent = host.agent(&["--scrub-every", if is_found_at_start { "0" } else { "0.1" }])?;
-        let (_reader, dir) = host.reader(&model)?;
+        let (_reader, dir) = host.heedless_reader(&model)?;
         flip(&dir.join("0"), 5)?;
         if is_found_at_start {
             drop(agent);
@@ -168,7 +168,7 @@ fn a_leased_version_gets_a_rotten_file_back_though_no_other_reader_comes() -> Re
 fn a_leased_copy_in_ram_is_mended_though_the_accelerator_has_a_whole_one() -> Result<()> {
     let host = Host::new()?;
     let (model, agent) = (host.publish("a", &[2 * CHUNK, 5])?, host.agent(&[])?);
-    let (_reader, dir) = host.reader(&model)?;
+    let (_reader, dir) = host.heedless_reader(&model)?;
     drop(agent);
     let _agent = host.agent(&["--accel-dir", "home/accel", "--accel-size", "3MB", "--scrub-every", "0.1"])?;
     succeeds(host.command(&["run", &model, "--tier", "accel", "--", "true"]))?;
@@ -193,8 +193,11 @@ fn so_is_one_whose_reader_started_early_if_it_loses_a_file_between_two_agents() 
     let agent = host.agent(&flags)?;
     wait_until("it has arrived", || file.exists())?;
     succeeds(host.command(&["run", &model, "--tier", "accel", "--", "true"]))?;
+    // Or it would end, and its lease with it.
+    kill_process(Pid::from_child(&reader.0), Signal::STOP)?;
     drop(agent);
     let place = file.canonicalize()?;
+    make_mutable(&place.with_file_name("."));
     fs::set_permissions(place.with_file_name("."), Permissions::from_mode(0o755))?;
     fs::remove_file(place)?;
     let _agent = host.agent(&flags)?;
@@ -207,7 +210,7 @@ fn a_mending_load_that_fails_is_tried_again_though_no_other_reader_comes() -> Re
     let host = Host::new()?;
     let model = host.publish("a", &[2 * CHUNK])?;
     let _agent = host.agent(&["--scrub-every", "0.1"])?;
-    let (_reader, dir) = host.reader(&model)?;
+    let (_reader, dir) = host.heedless_reader(&model)?;
     flip(&host.path("store/a/0"), 5)?;
     flip(&dir.join("0"), 5)?;
     wait_until("mending fails", || host.log().contains("a mending load has failed"))?;
@@ -231,6 +234,7 @@ fn so_is_an_early_load_that_the_next_agent_has_taken_up() -> Result<()> {
     kill_process(Pid::from_child(&reader.0), Signal::STOP)?;
     drop(agent);
     let place = file.canonicalize()?;
+    make_mutable(&place.with_file_name("."));
     fs::set_permissions(place.with_file_name("."), Permissions::from_mode(0o755))?;
     fs::remove_file(place)?;
     flip(&host.path("store/a/w.bin"), 5)?;
@@ -247,7 +251,7 @@ fn a_mending_load_whose_readers_have_gone_does_not_hold_up_evict() -> Result<()>
     for _ in 0..3 {
         let host = Host::new()?;
         let (model, agent) = (host.publish("a", &[16 * CHUNK, 5])?, host.agent(&[])?);
-        let (reader, dir) = host.reader(&model)?;
+        let (reader, dir) = host.heedless_reader(&model)?;
         drop(agent);
         (0..16).try_for_each(|chunk| flip(&dir.join("0"), (chunk * CHUNK) as u64))?;
         let _agent = host.agent(&["--max-storage-rate", "10kB", "--scrub-every", "0.1"])?;

@@ -254,7 +254,7 @@ fn what_even_root_alters_is_put_right_for_the_next_reader_while_another_has_its_
     let model = host.publish("a", &[CHUNK * 6; 4])?;
     for tiers in [&[][..], &["--accel-dir", "home/accel", "--accel-size", "1MB", "--ram-size", "1MB"]] {
         let _agent = host.agent(tiers)?;
-        let (reader, dir) = host.reader(&model)?;
+        let (reader, dir) = host.heedless_reader(&model)?;
         succeeds(host.run(&model, CLUMSY))?;
         assert_eq!(host.load(&model)?, dir);
         drop(reader);
@@ -268,7 +268,7 @@ fn what_root_leaves_that_an_unprivileged_agent_cannot_remove_is_not_shown_to_the
     let Some(host) = Host::for_root()? else { return Ok(()) };
     let host = host.unprivileged()?;
     let (model, _agent) = (host.publish("a", &[CHUNK; 4])?, host.agent(&[])?);
-    let (_reader, dir) = host.reader(&model)?;
+    let (_reader, dir) = host.heedless_reader(&model)?;
     let mut clumsy = host.program(None, "sh");
     clumsy.args(["-c", CLUMSY]).arg(&dir);
     succeeds(clumsy)?;

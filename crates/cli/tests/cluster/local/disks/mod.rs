@@ -52,6 +52,7 @@ impl Host {
     /// Kills the agent, and empties memory.
     fn power_off(&self, agent: Background) -> Result<()> {
         drop(agent);
+        super::make_mutable(&self.path("home/ram"));
         ensure!(Command::new("chmod").args(["-Rf", "u+w"]).arg(self.path("home/ram")).status()?.success());
         Ok(fs::remove_dir_all(self.path("home/ram"))?)
     }

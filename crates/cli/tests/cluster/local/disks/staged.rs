@@ -27,7 +27,7 @@ struct Displaced {
 fn displace(host: &Host) -> Result<Displaced> {
     let (served, staged) = (host.publish("served", &[BYTES])?, host.publish("staged", &[BYTES])?);
     let agent = host.boot(&SMALL_DISK)?;
-    let (_reader, _) = host.reader(&served)?;
+    let (_reader, _) = host.heedless_reader(&served)?;
     wait_until("it is on disk", || is_on_disk(host, &served))?;
     host.stage(&staged)?;
     Ok(Displaced { agent, _reader, served, staged })
@@ -68,6 +68,7 @@ fn nor_does_mending_a_version_that_is_served() -> Result<()> {
     let Displaced { agent, _reader, served, staged } = displace(&host)?;
     let file = host.load(&served)?.join("0").canonicalize()?;
     drop(agent);
+    crate::local::make_mutable(&file.with_file_name("."));
     std::fs::set_permissions(file.with_file_name("."), Permissions::from_mode(0o755))?;
     std::fs::remove_file(file)?;
     let _agent = host.boot(&SMALL_DISK)?;
