@@ -183,7 +183,6 @@ def test_a_lease_lasts_through_an_exec_that_finds_no_agent(cluster):
     launcher = """
 import chainload, os, sys
 chainload.open(sys.argv[1], socket=sys.argv[2])
-chainload._exec.TIE_SECONDS = 0.1
 print("opened", flush=True); os.read(0, 1)
 os.execl(sys.executable, "python", "-uc", "import os; os.closerange(3, 999); print('started'); os.read(0, 1)")
 """

@@ -4,7 +4,7 @@ import subprocess
 import sys
 
 import pytest
-from conftest import BINARY, known_bug, wait_until
+from conftest import BINARY, wait_until
 
 SHARD = "w.safetensors"
 PRELUDE = f"""
@@ -89,8 +89,7 @@ ctypes.CDLL(None).execl(*map(os.fsencode, [*[sys.executable] * 2, "-c", script, 
 """)
     before, after = engine.stdout.read().split()
     assert before == "True"
-    with known_bug("W11g", "the lease ended"):
-        assert after == "True", "the lease ended"
+    assert after == "True", "the lease ended"
 
 
 def test_a_variable_that_was_emptied_lists_nothing(start, monkeypatch):

@@ -13,7 +13,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import known_bug
 
 import chainload
 
@@ -152,5 +151,4 @@ def test_a_load_is_withdrawn_if_its_process_is_killed_and_leaves_a_child(tmp_pat
         requests.readline()
         client.sendall(b'{"event":"progress","stage":"queued"}\n')
         assert (parent.stdout.readline(), parent.wait()) == (b"forked\n", -signal.SIGKILL)
-        with known_bug("H37b", "the request lives on"):
-            assert select.select([client], [], [], 0)[0], "the request lives on"
+        assert select.select([client], [], [], 0)[0], "the request lives on"

@@ -26,6 +26,7 @@ def open(
     socket: str | os.PathLike[str] | None = None,
     tier: Literal["accel", "ram"] = "ram",
     wait_for_room: bool = True,
+    end_if_spoilt: bool = True,
     timeout: float | None = None,
     on_progress: Callable[[Progress], object] | None = None,
 ) -> Model:
@@ -39,6 +40,7 @@ def open(
         socket: The agent's socket; by default `$CHAINLOAD_SOCKET`, or `DEFAULT_SOCKET`.
         tier: The slowest memory tier that will do.
         wait_for_room: Queue if the version does not fit now, instead of raising `NoRoom`.
+        end_if_spoilt: End this process if a file changes under it. Without that, call `Model.check`.
         timeout: Seconds for the whole load, the wait for the agent included.
         on_progress: Called while waiting. An exception from it cancels the load.
 
@@ -61,7 +63,7 @@ def open(
             path,
             {"op": "load", "model": ref, "tier": tier, "no_wait": not may_queue, "early": early},
             "ready",
-            lambda agent, ready: _take_lease(agent, ref, path, ready, early),
+            lambda agent, ready: _take_lease(agent, ref, path, ready, early, end_if_spoilt),
             subject=ref,
             timeout=time_left(),
             on_progress=on_progress,
@@ -100,7 +102,9 @@ def _socket_path(given: str | os.PathLike[str] | None) -> str:
     return os.fspath(given or os.environ.get("CHAINLOAD_SOCKET") or DEFAULT_SOCKET)
 
 
-def _take_lease(agent: Connection, ref: str, socket: str, ready: dict[str, Any], early: bool) -> Model:
+def _take_lease(
+    agent: Connection, ref: str, socket: str, ready: dict[str, Any], early: bool, end_if_spoilt: bool
+) -> Model:
     def confirm() -> None:
         """An answer proves that the same agent has kept the version in place until now."""
         agent.send(op="leased")
@@ -108,7 +112,7 @@ def _take_lease(agent: Connection, ref: str, socket: str, ready: dict[str, Any],
 
     lock_path = Path(ready["lease"])
     try:
-        model = Model(ref, Path(ready["path"]), socket, lock_path)
+        model = Model(ref, Path(ready["path"]), socket, lock_path, end_if_spoilt)
     except OSError as cause:
         # The lock may rightly be gone if the agent is.
         confirm()

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
+from weakref import WeakSet
 
 from ._errors import REFUSALS, Denied, Error, ProtocolError
 from ._paths import is_entrusted_to
@@ -20,6 +21,8 @@ MAX_ADDRESS = 107
 MAX_SECONDS = 10**9
 # An agent that was killed while its disk hangs keeps its connections, so a silent one may have a successor.
 BETWEEN_LOOKS_SECONDS = 2
+
+_sockets: WeakSet[socket.socket] = WeakSet()
 
 
 class AgentGone(Exception):
@@ -44,6 +47,7 @@ class Connection:
         self._inode = _inode_of(path)
         self._unread = b""
         self._pid = os.getpid()
+        _sockets.add(self._socket)
 
     def connect(self) -> None:
         """Whoever answers decides which bytes the reader gets, so it must be someone with that right."""
@@ -157,3 +161,14 @@ def _inode_of(path: str) -> int | None:
         return posix.stat(path).st_ino
     except OSError:
         return None
+
+
+def _hang_up_in_child() -> None:
+    """Or a request would outlive a parent that is killed. A child that goes on with it asks afresh."""
+    for inherited in [it for it in _sockets if it.fileno() >= 0]:
+        ended, other_end = socket.socketpair()
+        with ended, other_end:
+            os.dup2(ended.fileno(), inherited.fileno(), inheritable=False)
+
+
+os.register_at_fork(after_in_child=_hang_up_in_child)

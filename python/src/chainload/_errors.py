@@ -25,6 +25,10 @@ class BadSource(Error):
     """A file in storage changed, shrank or went after it was published."""
 
 
+class Spoilt(Error):
+    """A file changed, rotted or went while it was leased, so what was read from it may be wrong."""
+
+
 class TooLarge(Error):
     """The version can never fit this node's tiers."""
 

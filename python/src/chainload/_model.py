@@ -3,7 +3,8 @@ from __future__ import annotations
 from pathlib import Path
 
 from ._early.guard import Guard
-from ._exec import forget, keep_through_exec
+from ._errors import Spoilt
+from ._keeper import Keeper
 from ._lock import Lock
 from ._version import Version
 
@@ -17,11 +18,18 @@ class Model(Version):
 
     _lock: Lock | None = None
     _guard: Guard | None = None
+    _keeper: Keeper | None = None
 
-    def __init__(self, ref: str, path: Path, socket: str, lock_path: Path) -> None:
+    def __init__(
+        self, ref: str, path: Path, socket: str, lock_path: Path, end_if_spoilt: bool = True
+    ) -> None:
         super().__init__(ref, path, socket)
         self._lock = Lock(lock_path)
-        keep_through_exec(self, ref, self._socket, self._lock)
+        try:
+            self._keeper = Keeper(ref, lock_path, end_if_spoilt)
+        except BaseException:
+            self._lock.close()
+            raise
 
     @property
     def path(self) -> Path:
@@ -34,19 +42,27 @@ class Model(Version):
             raise ValueError(f"the lease on {self.ref} has ended, or this is a copy")
         return self._lock.fileno()
 
+    def check(self) -> None:
+        """Raises `Spoilt` once the agent has found a file changed, rotten or gone under this lease."""
+        if self._keeper and (cause := self._keeper.why_spoilt(self.fileno())):
+            raise Spoilt(
+                f"{self.ref} was spoilt while in use: {cause}; open it again, and the agent mends it"
+            )
+
     def close(self) -> None:
         """Ends the lease. Files that are already open or mapped keep their bytes."""
         # In one step, so that only one of several threads gets it.
         lock = vars(self).pop("_lock", None)
-        forget(self)
         if self._guard:
             self._guard.close()
+        if keeper := vars(self).pop("_keeper", None):
+            keeper.close()
         if lock is not None:
             lock.close()
 
     def __getstate__(self) -> dict[str, object]:
         """A copy, such as a worker is sent, holds no lease and so cannot end one."""
-        return vars(self) | {"_lock": None}
+        return vars(self) | {"_lock": None, "_keeper": None}
 
     def __enter__(self) -> Model:
         return self

@@ -1,0 +1,166 @@
+"""An idle process for each open model, which needs neither the agent nor a thread of the reader's.
+
+It holds the lease until the model is closed or this process ends, whatever this one execs or closes. If the
+model's files prove spoilt, it ends this process and its forks: SIGTERM, and SIGKILL 10 s later.
+"""
+
+import atexit
+import fcntl
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from . import _keeper_main
+from ._keeper_main import has_ended, why_spoilt
+
+SPOILT_CODE = 65
+# A keeper answers at once, unless the machine is starved.
+PATIENCE_SECONDS = 5
+
+_open: set["Keeper"] = set()
+_is_doomed = False
+_hears_of_exec = False
+
+
+class Keeper:
+    def __init__(self, ref: str, lease: Path, end_if_spoilt: bool) -> None:
+        self._ref, self._lease, self._ends_us = ref, lease, end_if_spoilt
+        self._process: _Process | None = None
+        self.start()
+        _open.add(self)
+
+    def start(self) -> None:
+        """For this process, unless it has one."""
+        if self._process and self._process.reader == os.getpid():
+            return
+        try:
+            self._process = _Process(self._lease, self._ref if self._ends_us else "")
+        except _CannotStart as cause:
+            import logging
+
+            loss = "nothing will end this process if its files are spoilt, so call check()"
+            logging.getLogger("chainload").warning("%s has no keeper (%s): %s", self._ref, cause, loss)
+
+    def why_spoilt(self, lease: int) -> str | None:
+        """`lease` is a descriptor of the lease's file."""
+        global _is_doomed
+        cause = why_spoilt(lease)
+        _is_doomed |= self._ends_us and cause is not None
+        return cause
+
+    def close(self) -> None:
+        """A fork leaves its parent's keeper alone."""
+        self._look_last()
+        _open.discard(self)
+        if self._process and self._process.reader == os.getpid():
+            self._process.dismiss()
+
+    def _look_last(self) -> None:
+        with suppress(FileNotFoundError, PermissionError), open(self._lease, "rb") as lease:
+            self.why_spoilt(lease.fileno())
+
+
+class _CannotStart(Exception):
+    pass
+
+
+class _Process:
+    def __init__(self, lease_path: Path, name: str) -> None:
+        # In a program that embeds Python, that is the program itself.
+        if not os.path.basename(sys.executable or "").startswith(("python", "pypy")):
+            raise _CannotStart("there is no Python to run it")
+        self.reader = os.getpid()
+        try:
+            ours, theirs = socket.socketpair()
+            with ours, theirs, open("/proc/self/stat", "rb") as state, open(lease_path, "rb") as lease:
+                fcntl.flock(lease, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                shared = [state.fileno(), lease.fileno()]
+                subprocess.run(
+                    [sys.executable, "-IS", _keeper_main.__file__, *map(str, [self.reader, *shared]), name],
+                    stdin=theirs.fileno(),
+                    stdout=subprocess.DEVNULL,
+                    pass_fds=shared,
+                    cwd="/",
+                    start_new_session=True,
+                    check=True,
+                )
+                self._pid = int(ours.recv(16, socket.MSG_DONTWAIT))
+                self._started, self._socket = _start_time(self._pid), os.fstat(ours.fileno())
+                self._line = ours.detach()
+        except (OSError, subprocess.CalledProcessError) as cause:
+            if getattr(cause, "errno", 0) is None:
+                raise  # A signal's handler did.
+            raise _CannotStart(getattr(cause, "strerror", "it failed")) from cause
+
+    def dismiss(self) -> None:
+        """Returns once it has given up its lock."""
+        answer = self._ask_to_go()
+        if answer is None:
+            self._kill()
+        elif not answer:
+            # If we are process 1, every orphan is ours.
+            with suppress(ChildProcessError):
+                os.waitpid(self._pid, 0)
+
+    def _ask_to_go(self) -> bytes | None:
+        """Its answer is empty unless it stays, for a fork. A daemon has closed the line, and gets none."""
+        try:
+            is_open = os.path.samestat(os.fstat(self._line), self._socket)
+        except OSError:
+            return None
+        if is_open:
+            with socket.socket(fileno=self._line) as line, suppress(ConnectionError, TimeoutError):
+                line.settimeout(PATIENCE_SECONDS)
+                line.send(b".", socket.MSG_NOSIGNAL)
+                return line.recv(1)
+        return None
+
+    def _kill(self) -> None:
+        with (
+            suppress(FileNotFoundError, ProcessLookupError, PermissionError),
+            open(f"/proc/{self._pid}/stat", "rb") as state,
+        ):
+            if _start_time(self._pid) == self._started:
+                os.kill(self._pid, signal.SIGKILL)
+                while not has_ended(state.fileno()):
+                    time.sleep(0.001)
+
+
+def _start_time(pid: int) -> bytes:
+    """With the pid, this names a process for good."""
+    return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[19]
+
+
+@atexit.register
+def _fail_if_spoilt() -> None:
+    """The process may have handled SIGTERM, or have ended before its keeper looked."""
+    for keeper in list(_open):
+        keeper._look_last()
+    if _is_doomed:
+        with suppress(Exception):
+            sys.stdout.flush()
+            print("error: a model was spoilt while this process used it", file=sys.stderr, flush=True)
+        os._exit(SPOILT_CODE)
+
+
+def _listen_for_exec() -> None:
+    """A fork has its lease by a mapping, and so needs a keeper of its own only if it execs."""
+    global _hears_of_exec
+
+    def hear(event: str, arguments: tuple[Any, ...]) -> None:
+        if event == "os.exec":
+            for keeper in list(_open):
+                keeper.start()
+
+    if _open and not _hears_of_exec:
+        _hears_of_exec = True
+        sys.addaudithook(hear)
+
+
+os.register_at_fork(after_in_child=_listen_for_exec)

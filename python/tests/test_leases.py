@@ -1,0 +1,103 @@
+"""A lease's keeper: what it holds, when it lets go, and whom it ends."""
+
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from conftest import make_mutable, wait_until
+
+import chainload
+
+IN_USE = 76
+PRELUDE = """
+import chainload, os, signal, sys
+model = chainload.open(sys.argv[1], socket=sys.argv[2])
+"""
+
+
+@pytest.fixture
+def node(cluster):
+    return cluster.publish("m", {"w": b"weights"}), cluster.add_agent()
+
+
+def start(node, script):
+    ref, agent = node
+    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+    argv = [sys.executable, "-uc", PRELUDE + script, ref, agent.socket]
+    agent.children.append(subprocess.Popen(argv, text=True, **pipes))
+    return agent.children[-1]
+
+
+def spoil(folder):
+    make_mutable(folder)
+    Path(folder, "w").chmod(0o644)
+    Path(folder, "w").write_bytes(b"WEIGHTS")
+
+
+@pytest.mark.parametrize(
+    ("handler", "code"),
+    [
+        ("signal.SIG_DFL", -signal.SIGTERM),
+        ("lambda *_: sys.exit(model.close())", 65),
+        ("signal.SIG_IGN", -signal.SIGKILL),
+    ],
+)
+def test_a_reader_whose_file_is_spoilt_is_ended_and_never_succeeds(node, handler, code):
+    reader = start(node, f"signal.signal(signal.SIGTERM, {handler}); print(model.path); input()")
+    spoil(reader.stdout.readline().strip())
+    assert reader.wait() == code
+    assert "spoilt while in use: w was written" in reader.stderr.read()
+
+
+def test_so_is_a_daemon_that_it_has_forked(node):
+    reader = start(
+        node, "os.fork() and os._exit(0); os.closerange(3, 999); print(model.path); signal.pause()"
+    )
+    assert reader.wait() == 0
+    spoil(reader.stdout.readline().strip())
+    assert reader.stdout.read() == ""
+
+
+def test_a_reader_may_check_for_itself_instead(node):
+    ref, agent = node
+    with chainload.open(ref, socket=agent.socket, end_if_spoilt=False) as model:
+        model.check()
+        spoil(model.path)
+        with chainload.open(ref, socket=agent.socket) as again:
+            assert (again.path / "w").read_bytes() == b"weights"
+            again.check()
+        with pytest.raises(chainload.Spoilt, match="w was written"):
+            model.check()
+
+
+def test_a_fork_that_execs_keeps_the_lease_after_its_parent_has_gone(node):
+    ref, agent = node
+    engine = "import os; os.closerange(3, 999); print(); input()"
+    reader = start(node, f"os.fork() or os.execl(sys.executable, sys.executable, '-uc', {engine!r})")
+    assert (reader.stdout.readline(), reader.wait()) == ("\n", 0)
+    assert agent.command("evict", ref).returncode == IN_USE
+    reader.stdin.close()
+    wait_until(lambda: agent.command("evict", ref).returncode == 0)
+
+
+@pytest.mark.parametrize("before", ["pass", "os.closerange(3, 999)"])
+def test_closing_needs_no_agent_and_ends_the_lease_at_once(node, before):
+    ref, agent = node
+    reader = start(node, f"print(); input(); {before}; model.close(); print(); input()")
+    reader.stdout.readline()
+    agent.kill()
+    print(file=reader.stdin, flush=True)
+    assert reader.stdout.readline() == "\n"
+    agent.start()
+    wait_until(lambda: agent.command("ls").returncode == 0)
+    assert agent.command("evict", ref).returncode == 0
+
+
+def test_a_reader_gets_no_thread_and_no_child(node):
+    reader = start(node, "print(); input()")
+    reader.stdout.readline()
+    assert os.listdir(f"/proc/{reader.pid}/task") == [str(reader.pid)]
+    assert Path(f"/proc/{reader.pid}/task/{reader.pid}/children").read_text() == ""
