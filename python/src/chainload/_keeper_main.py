@@ -44,7 +44,7 @@ def keep(reader: int, state: int, lease: int, name: str) -> None:
 
 
 def why_spoilt(lease: int) -> str | None:
-    """A lease's file is empty until the agent writes the cause there. A full tier has no room for the words."""
+    """A lease's file is empty until the agent writes the cause there. In a full tier, that is a zero."""
     if cause := os.pread(lease, 4096, 0):
         return cause.rstrip(b"\0").decode(errors="replace") or "see the agent's log"
     return None

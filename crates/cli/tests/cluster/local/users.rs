@@ -255,7 +255,10 @@ fn what_even_root_alters_is_put_right_for_the_next_reader_while_another_has_its_
     for tiers in [&[][..], &["--accel-dir", "home/accel", "--accel-size", "1MB", "--ram-size", "1MB"]] {
         let _agent = host.agent(tiers)?;
         let (reader, dir) = host.heedless_reader(&model)?;
-        succeeds(host.run(&model, CLUMSY))?;
+        make_mutable(&dir);
+        let mut clumsy = host.program(None, "sh");
+        clumsy.args(["-c", CLUMSY]).arg(&dir);
+        succeeds(clumsy)?;
         assert_eq!(host.load(&model)?, dir);
         drop(reader);
         succeeds(host.command(&["evict", &model]))?;
