@@ -56,7 +56,9 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 - [eviction-policy](eviction-policy.md): Which version to evict, and why not the least recently used.
 - [evicting-while-fetching](evicting-while-fetching.md): A load starts on credit, while its victims are still going.
 - [restoring-from-peers](restoring-from-peers.md): After a reboot, the disk may race the links.
-- [run-and-the-agent](run-and-the-agent.md): `run` becomes its command, and passes it the lease.
+- [run-and-the-agent](run-and-the-agent.md): How a load is handed over, and why `run` once became its command.
+- [staying-run](staying-run.md): The reader's side holds its own lease: `run` stays, and a keeper follows daemons.
+- [spoilt-readers](spoilt-readers.md): A shared copy is immutable, and a reader whose files change is ended.
 - [noticing-writes](noticing-writes.md): A file is trusted only while it has been watched without a break.
 - [local-users](local-users.md): Other users, and memory that changes, are kept from readers.
 - [security-review](security-review.md): Each row of the security table about the network, etcd and peers, attacked afresh.

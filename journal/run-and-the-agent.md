@@ -4,6 +4,8 @@ The alternatives here were weighed on paper; only the chosen ones were built.
 
 ## `run` becomes the command
 
+That was so until 0.2.0. Now [it stays](staying-run.md).
+
 A lease must outlive the agent and die with the reader, and streams, signals and the exit code must pass through.
 
 | option | what goes wrong |

@@ -1,5 +1,7 @@
 # H37b. A Python process that is killed in mid-load leaves its request alive in a child that it forked
-Status: open
+Status: fixed
+
+**Closed in 0.3.0.** A child that Python forks hangs up its copy of the connection, and asks afresh if it goes on with the `open`. The test below now passes. A fork by native code that does not exec still keeps its copy. The rest of this file is of 0.2.0.
 
 **How it showed.** A process forked while `open` waited, and was then killed. Its connection to the agent stayed open until the child ended. By reading, the load goes on, and may evict idle versions.
 

@@ -1,5 +1,7 @@
 # W11g. A Python lease ends if native code execs a program that closes its descriptors
-Status: open
+Status: fixed
+
+**Closed in 0.3.0.** `open` starts [a keeper](../staying-run.md#python) that holds the lock until `close`, or the process's end. The test below now passes. The rest of this file is of 0.2.0.
 
 **How it showed.** A program opened a model, and called `execl` through `ctypes`. Once the new program had closed every descriptor, the model could be evicted. `posix.execv` does the same.
 

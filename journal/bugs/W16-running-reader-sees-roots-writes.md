@@ -1,5 +1,7 @@
 # W16. A reader that is already running sees what root writes to its files
-Status: open
+Status: fixed
+
+**Closed in 0.3.0.** A copy that is shared, or has a lasting reader, is immutable, and otherwise the reader is ended with 65 ([the design](../spoilt-readers.md)). The tests are in `crates/cli/tests/cluster/local/spoilt.rs`. What root can still do for a moment is a stated limit. The rest of this file is of 0.2.0.
 
 **How it showed.** Root writes to a file of a leased version, perhaps through a mapping that it made earlier. Every reader that has the file
 sees that at once.
