@@ -20,6 +20,8 @@ RLIMIT_LOCKS = 10
 
 def keep(reader: int, state: int, lease: int, name: str) -> None:
     is_held, line = True, [0]
+    # A record lock tells the agent that, once the reader has ended, the lease is about to.
+    fcntl.lockf(lease, fcntl.LOCK_SH)
     while True:
         is_closed = False
         if select.select(line, [], [], BETWEEN_CHECKS_SECONDS)[0]:
@@ -69,6 +71,7 @@ def is_shared(lease: int) -> bool:
     try:
         fcntl.flock(lease, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
+        fcntl.lockf(lease, fcntl.LOCK_UN)
         return True
     finally:
         fcntl.flock(lease, fcntl.LOCK_UN)

@@ -176,7 +176,9 @@ impl Race {
             };
             wait_until("every lease and reservation has ended", is_gone)?;
         }
-        wait_until("the tiers are empty", || tiers(node).iter().all(|(dir, _)| occupied(dir).is_empty()))?;
+        let left = || Vec::from_iter(tiers(node).iter().flat_map(|(dir, _)| occupied(dir).into_keys()));
+        let emptied = wait_until("the tiers are empty", || left().is_empty());
+        emptied.map_err(|error| error.context(format!("they hold {:?}", left())))?;
         let process = PathBuf::from(format!("/proc/{}", node.pid().context("no agent")?.as_raw_nonzero()));
         wait_until("the agent has let go of every evicted file", || {
             let open = fs::read_dir(process.join("fd")).unwrap().flat_map(|fd| fs::read_link(fd?.path()));

@@ -17,6 +17,7 @@ use chainload_cache::Daemons;
 use chainload_client::{BETWEEN_CHECKS, why_spoilt};
 use rustix::{
     event::{PollFd, PollFlags, poll},
+    fs::{FlockOperation, fcntl_lock},
     io::retry_on_intr,
     process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal},
 };
@@ -45,6 +46,7 @@ pub fn serve(line: Line) -> io::Result<()> {
     let leases = inherited::close_all_but_leases();
     let daemons = leases.first().and_then(|(path, _)| Daemons::like_us(path));
     chainload_cache::drop_mark();
+    set_undecided(&leases, FlockOperation::NonBlockingLockShared);
     // One that is left for daemons is told of no command. Whatever else fails, the command has the mark too.
     _ = kill_the_command_after_run(&line);
     daemons.inspect(|&daemons| outlast(daemons, &leases));
@@ -71,6 +73,7 @@ fn outlast(daemons: Daemons, leases: &[(PathBuf, File)]) {
                 Ok(found) if found.is_empty() => return,
                 found => followed = found.ok().map(|found| found[0]),
             }
+            set_undecided(leases, FlockOperation::NonBlockingUnlock);
         }
         match kill_at {
             None if leases.iter().any(|(_, lease)| why_spoilt(lease).is_some()) => {
@@ -85,4 +88,9 @@ fn outlast(daemons: Daemons, leases: &[(PathBuf, File)]) {
         }
         thread::sleep(BETWEEN_CHECKS);
     }
+}
+
+/// A record lock, beside the lease's `flock`, tells the agent that the lease may be about to end.
+fn set_undecided(leases: &[(PathBuf, File)], how: FlockOperation) {
+    leases.iter().for_each(|(_, lease)| _ = fcntl_lock(lease, how));
 }

@@ -150,3 +150,20 @@ fn the_service_touches_only_what_is_its_callers_own() -> Result<()> {
     assert!(is_guarded && fs::remove_file(host.path("own")).is_ok());
     Ok(())
 }
+
+#[test]
+fn the_service_keeps_root_from_an_unprivileged_agents_readers_and_lets_it_evict() -> Result<()> {
+    if !chainload_abilities::has_fuse() {
+        return Ok(());
+    }
+    let host = Host::new()?.unprivileged()?;
+    let (_service, _agent) = (service(&host, AGENT_USER)?, host.agent(&["--gate-socket=gate.sock"])?);
+    let (model, other) = (host.publish("a", &[2_000_000])?, host.publish("b", &[2_000_000])?);
+    let readers = [host.reader(&model)?, host.reader(&model)?];
+    let file = readers[0].1.join("0").canonicalize()?;
+    assert!(std::fs::write(&file, "tuned").is_err() && std::fs::remove_file(&file).is_err());
+    drop(readers);
+    host.load(&other)?;
+    assert!(!file.exists());
+    Ok(())
+}
