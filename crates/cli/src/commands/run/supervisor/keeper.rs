@@ -10,7 +10,7 @@ use std::{
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use chainload_cache::Daemons;
@@ -29,6 +29,8 @@ use super::{
 };
 
 pub const NAME: &str = "lease-keeper";
+/// What is found sooner may be no daemon, but only on its way out.
+const FOR_STRAGGLERS: Duration = Duration::from_secs(1);
 
 pub fn start() -> io::Result<Helper> {
     Helper::start(NAME, |command| command.process_group(0).current_dir("/"))
@@ -66,13 +68,15 @@ fn kill_the_command_after_run(line: &Line) -> io::Result<()> {
 
 /// Follows one at a time, and looks for another when that has gone.
 fn outlast(daemons: Daemons, leases: &[(PathBuf, File)]) {
-    let (mut followed, mut kill_at) = (None, None);
+    let (mut followed, mut kill_at, mut decide_at) = (None, None, Some(Instant::now() + FOR_STRAGGLERS));
     loop {
         if !followed.is_some_and(|pid| daemons.may_include(pid)) {
             match daemons.list() {
                 Ok(found) if found.is_empty() => return,
                 found => followed = found.ok().map(|found| found[0]),
             }
+        }
+        if decide_at.take_if(|at| *at <= Instant::now()).is_some() {
             set_undecided(leases, FlockOperation::NonBlockingUnlock);
         }
         match kill_at {
