@@ -35,4 +35,4 @@ is new. A command of under a second is spared that, and so can still succeed on 
 A deleted tier first ended Python and Rust readers too. That would kill a test runner that had left a model open and cleared its folder, so only `run` does it.
 
 One outside check plays rot by a second reader's write, which is now refused, so its control no longer fits.
-`a_prefetch_that_only_waits_for_space_does_not_stop_the_scrub` clears the flag first, but the sentinel can now find that write too. The checker's `rot` step still tests the scrub, on an idle version.
+Our test of the same, `a_prefetch_that_only_waits_for_space_does_not_stop_the_scrub`, now spoils an idle version, which only the scrub looks at.

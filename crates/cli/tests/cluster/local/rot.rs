@@ -66,7 +66,8 @@ fn a_prefetch_that_only_waits_for_space_does_not_stop_the_scrub() -> Result<()> 
     let host = Host::new()?;
     let (a, b) = (host.publish("a", &[2_000_000])?, host.publish("b", &[2_000_000])?);
     let _agent = host.agent(&["--scrub-every", "0.1"])?;
-    let (_reader, dir) = host.heedless_reader(&a)?;
+    // An idle version, since a write to a leased one is found without the scrub.
+    let (dir, _reader) = (host.load(&host.publish("idle", &[CHUNK])?)?, host.reader(&a)?);
     succeeds(host.command(&["prefetch", &b, "--detach"]))?;
     wait_until("the prefetch waits", || host.log().contains("load queued"))?;
     flip(&dir.join("0"), 5)?;

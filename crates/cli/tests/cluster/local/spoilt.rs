@@ -34,7 +34,7 @@ impl Server {
         Ok(Self { dir: run.lines().next().unwrap().into(), run })
     }
 
-    fn is_ended_for(mut self, cause: &str) -> Result<()> {
+    fn ends_for(mut self, cause: &str) -> Result<()> {
         let code = self.run.exit_code()?;
         let said = std::io::read_to_string(self.run.0.stderr.take().unwrap())?;
         ensure!(code == 65 && said.contains(cause), "exit {code}: {said}");
@@ -115,7 +115,7 @@ fn an_edit_that_cannot_be_prevented_ends_the_reader_and_the_next_gets_the_versio
         let (model, _agent) = (host.publish("a", &[2 * CHUNK])?, host.agent(&["--scrub-every", "0"])?);
         let server = Server::start(host.run(&model, CAREFREE))?;
         as_root(&host, edit, &server.dir)?;
-        server.is_ended_for("spoilt while in use: 0 was")?;
+        server.ends_for("spoilt while in use: 0 was")?;
         host.load(&model)?;
     }
     Ok(())
@@ -131,7 +131,7 @@ fn so_does_a_write_through_a_mapping_that_stays_and_the_deleting_of_its_path_or_
         let (model, _agent) = (host.publish("a", &[2 * CHUNK])?, host.agent(&["--scrub-every", "0"])?);
         let server = Server::start(host.run(&model, CAREFREE))?;
         let _root = Background::start(host.program(None, "sh").args(["-c", harm]).arg(&server.dir))?;
-        server.is_ended_for("spoilt while in use")?;
+        server.ends_for("spoilt while in use")?;
     }
     Ok(())
 }
@@ -162,17 +162,17 @@ fn a_reader_is_ended_for_what_happened_between_two_agents_or_was_found_by_one_th
     drop(agent);
     flip(&awake.dir.join("0"), 5)?;
     let agent = host.agent(&[])?;
-    awake.is_ended_for("0 was written, or has rotted in memory")?;
+    awake.ends_for("0 was written, or has rotted in memory")?;
     let later = Server::start(host.run(&model, CAREFREE))?;
     drop(agent);
     kill_process(Pid::from_child(&paused.run.0), Signal::CONT)?;
-    paused.is_ended_for("0 was written, or has rotted in memory")?;
+    paused.ends_for("0 was written, or has rotted in memory")?;
 
     make_mutable(&later.dir);
     fs::set_permissions(&later.dir, Permissions::from_mode(0o755))?;
     fs::remove_file(later.dir.join("0"))?;
     let _agent = host.agent(&[])?;
-    later.is_ended_for("0 was deleted")
+    later.ends_for("0 was deleted")
 }
 
 #[test]
@@ -185,7 +185,7 @@ fn a_command_that_ends_before_the_agent_has_noticed_a_write_does_not_succeed() -
         let mut server = Server::start(host.run(&model, script))?;
         agent.take_if(|_| cause.starts_with("no agent"));
         server.run.0.stdin.take();
-        server.is_ended_for(cause)?;
+        server.ends_for(cause)?;
     }
     Ok(())
 }
