@@ -54,6 +54,18 @@ On a machine with a load of 40 to 220 on 32 cores, so times are rough. The versi
 | reads by path, by resolved path and from inside, while the version became whole: all, and wrong | 3,132, 0 | 3,264, 0 |
 | the same while the server was killed 49 times | 3,162, 0 | |
 
+An outside check started 16 stand-in engines early. A node then had at most 15 threads, its engine's one included. These are all the runs; 0.2.0's ran beside the
+gate's second to fourth. The machine was quietest during the last two.
+
+| | limit | with the gate, encrypted | the same in the clear | 0.2.0 |
+| --- | --: | --- | --- | --- |
+| serving after (s) | 20.6 | 20.0, 20.4, **20.75**, 20.5, 20.3, 20.1 | 19.7, 19.7 | 19.9, 20.0, 19.8 |
+| with latecomers | 21.5 | 21.3, 21.4, 21.3, **21.6**, 21.3, 21.1 | **21.6**, 20.7 | 20.9, 20.8, **23.4** |
+| with crashes and a freeze | 21.5 | 20.4, 20.2, 20.1, 20.4, 20.2, 20.3 | 20.2, 19.9 | 20.2, 20.2, 20.1 |
+| copies read from storage then | 1.1 | **1.19**, 1.09, **1.16**, **1.22**, 1.08, 1.097 | both within it | **1.18**, 1.09, **1.103** |
+
+So the few tenths of a second seem to be encryption's, but two runs on such a machine do not prove it.
+
 ## Not tried
 
-A kernel before 6.9, the gate's unit under systemd, and Kubernetes.
+A kernel before 6.9, the gate's unit under systemd, Kubernetes, and 1,008 gates at once.
