@@ -28,7 +28,10 @@ use super::{
     folders::Folders,
     root::TierPath,
 };
-use crate::{leases::FOLDER_MODE, ledger::contents::Contents};
+use crate::{
+    leases::{FOLDER_MODE, Leases},
+    ledger::contents::Contents,
+};
 
 /// A gate that is ending does so in a millisecond, unless it has been stopped.
 const FOR_AN_ENDING: Duration = Duration::from_secs(5);
@@ -188,6 +191,10 @@ impl ReplicaGate {
     }
 
     fn clear(&self) {
+        // All its readers were in that gate, and a daemon that `run` has left watches only its lease.
+        if self.is_spread() {
+            Leases(self.folders.home()).spoil("its gate has died");
+        }
         let failure = self.gate.clear(self.place()).err().map(tracing::field::display);
         tracing::warn!(model = %self.contents.model().short(), failure, "clearing away a gate that has died");
     }

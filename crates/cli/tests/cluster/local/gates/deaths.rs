@@ -85,6 +85,18 @@ fn once_the_version_is_whole_a_gates_death_ends_only_a_reader_that_has_stayed_in
 }
 
 #[test]
+fn a_daemon_is_ended_if_the_gate_of_its_spread_version_dies() -> Result<()> {
+    let Some(rig) = Rig::new(&SPREAD)? else { return Ok(()) };
+    rig.let_the_weights_go()?;
+    let mut shell = rig.shell(&[], &[])?;
+    shell.say("{ trap 'echo ended; exit' TERM; echo up; sleep 90 & wait; } & exit")?;
+    assert_eq!((&*shell.hear()?, shell.run.exit_code()?), ("up", 0));
+    kill(&rig.gate()?)?;
+    assert_eq!(shell.hear()?, "ended");
+    Ok(())
+}
+
+#[test]
 fn a_waiting_reader_outlives_its_agent() -> Result<()> {
     for kind in KINDS {
         let Some(mut rig) = Rig::new(&[kind])? else { return Ok(()) };
