@@ -35,7 +35,7 @@ pub struct Tag {
 }
 
 /// The file is documented to hold a digest, and its readers trim white space. So the number is a second line, in binary,
-/// of spaces and tabs.
+/// of spaces and tabs. A third ties it to this tag and digest, since a person may edit the file, or copy another tag's over it.
 #[derive(Debug, PartialEq)]
 struct Head {
     digest: Digest,
@@ -56,9 +56,9 @@ impl Store {
         self.sync(&record_path(model)).await?;
         for tries in 1..=MAX_TRIES {
             let began = tokio::time::Instant::now();
-            if let number @ Some(_) = retrying(|| self.try_to_move(&tag, model.digest)).await? {
-                let head = Head { digest: model.digest, number };
-                return self.write(&tag.path(), head.to_string().into()).await.map(|()| tag);
+            if let Some(number) = retrying(|| self.try_to_move(&tag, model.digest)).await? {
+                let head = Head::encode(&tag, model.digest, number);
+                return self.write(&tag.path(), head.into()).await.map(|()| tag);
             }
             let pause = (began.elapsed() * tries * tries).min(LONGEST_PAUSE);
             tokio::time::sleep(pause.mul_f64(fastrand::f64())).await;
@@ -90,7 +90,11 @@ impl Store {
             Err(error) if error.is_permanent() => None,
             head => head?.and_then(|head| head.number),
         };
-        let number = self.last_taken(tag, known.unwrap_or(0)).await? + 1;
+        let mut number = self.last_taken(tag, known.unwrap_or(0)).await? + 1;
+        // Someone may have deleted the oldest files. To close such a gap would lead readers on to the old moves above it.
+        while self.is_taken(tag, number + 1).await? {
+            number = self.last_taken(tag, number + 1).await? + 1;
+        }
         let write = async |path: String, text: String| {
             self.write_once(&path, text.into(), &tag.path()).await?;
             self.sync(&path).await
@@ -131,14 +135,16 @@ impl Store {
                 let (folder, name) = path.rsplit_once('/').expect("it is in our folder");
                 Ok(self.names_in(folder).await?.iter().any(|it| it == name))
             }
-            read => read.map(|_| true),
+            // Some web servers answer with a page for what they lack.
+            Err(StoreError::Damaged { .. }) => Ok(false),
+            read => read.map(|bytes| bytes.trim_ascii().is_empty()),
         }
     }
 
     /// The head, or a move.
     async fn read_head(&self, tag: &Tag, path: String) -> Result<Option<Head>, StoreError> {
         let decode = |bytes: &[u8]| {
-            String::from_utf8_lossy(bytes).parse().map_err(|cause| {
+            Head::decode(&String::from_utf8_lossy(bytes), tag).map_err(|cause| {
                 StoreError::Invalid(format!(
                     "the tag {tag} is damaged ({cause}); set it with `chainload tag`"
                 ))
@@ -196,32 +202,29 @@ impl fmt::Display for Tag {
     }
 }
 
-impl FromStr for Head {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
+impl Head {
+    fn decode(text: &str, tag: &Tag) -> Result<Self, String> {
         let digest = text.trim().parse::<Digest>().map_err(|cause| cause.to_string())?;
-        let line = text.trim_start().split_once('\n').and_then(|(_, rest)| rest.strip_suffix('\n'));
-        let bits = line.unwrap_or_default().replace(' ', "0").replace('\t', "1");
-        Ok(Self { digest, number: u32::from_str_radix(&bits, 2).ok().map(u64::from) })
+        let bits = text.lines().nth(1).unwrap_or_default().replace(' ', "0").replace('\t', "1");
+        let number = u32::from_str_radix(&bits, 2).ok().map(u64::from);
+        Ok(Self { digest, number: number.filter(|&number| text == Self::encode(tag, digest, number)) })
     }
-}
 
-impl fmt::Display for Head {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "{}", self.digest)?;
-        let line = |number| format!("{number:b}").replace('0', " ").replace('1', "\t");
-        self.number.map_or(Ok(()), |number| writeln!(f, "{}", line(number)))
+    fn encode(tag: &Tag, digest: Digest, number: u64) -> String {
+        let seal = blake3::hash(format!("{tag} {digest}").as_bytes());
+        let seal = u32::from_le_bytes(*seal.as_bytes().first_chunk().expect("a hash is longer"));
+        format!("{digest}\n") + &format!("{number:b}\n{seal:b}\n").replace('0', " ").replace('1', "\t")
     }
 }
 
 #[cfg(test)]
 proptest::proptest! {
     #[test]
-    fn a_head_keeps_its_number_and_is_a_digest_to_whoever_trims_it(number: Option<u32>) {
-        let head = Head { digest: Digest::of(b""), number: number.map(u64::from) };
-        let text = head.to_string();
-        assert_eq!(text.trim(), head.digest.to_string());
-        assert_eq!(text.parse(), Ok(head));
+    fn a_head_keeps_its_number_for_its_own_tag_and_is_a_digest_to_whoever_trims_it(number: u32) {
+        let (digest, [own, other]) = (Digest::of(b""), ["m:a", "m:b"].map(|it| it.parse().unwrap()));
+        let text = Head::encode(&own, digest, number.into());
+        assert_eq!(text.trim(), digest.to_string());
+        assert_eq!(Head::decode(&text, &own), Ok(Head { digest, number: Some(number.into()) }));
+        assert_eq!(Head::decode(&text, &other), Ok(Head { digest, number: None }));
     }
 }

@@ -16,6 +16,15 @@ from server import Server, served
 import chainload
 
 
+@pytest.fixture(autouse=True)
+def no_login_of_this_machine(monkeypatch: pytest.MonkeyPatch) -> None:
+    for name in [it for it in os.environ if it.startswith("AWS_")]:
+        monkeypatch.delenv(name)
+    monkeypatch.setenv("AWS_CONFIG_FILE", os.devnull)
+    monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", os.devnull)
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+
+
 def test_a_folders_marker_is_no_file_and_an_empty_file_is_no_marker(cluster):
     files = {"w": b"weights", "empty": b""}
     markers = dict.fromkeys(["m/", "m/logs/", "new/"], b"")
@@ -87,8 +96,6 @@ def test_an_answer_that_will_never_do_fails_the_load(cluster, status, phrase):
 def test_a_passing_trouble_that_aws_reports_with_400_fails_no_load(cluster, monkeypatch, who, code):
     keys = {"AccessKeyId": "a", "SecretAccessKey": "b", "Token": "c", "Expiration": "2200-01-01T00:00:00Z"}
     (token := cluster.dir / "token").write_text("secret")
-    for name in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_WEB_IDENTITY_TOKEN_FILE"]:
-        monkeypatch.delenv(name, raising=False)
     with Bucket({"m/w": b"weights"}) as bucket:
         ref, refusals = cluster.index("m", store=bucket.store), iter(range(4))
 
@@ -165,8 +172,6 @@ def test_a_stores_token_file_that_hangs_does_not_stop_the_agent(cluster, monkeyp
 
 def test_a_workloads_token_file_that_hangs_does_not_stop_the_agent(cluster, monkeypatch):
     token = cluster.dir / "token"
-    for name in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"]:
-        monkeypatch.delenv(name, raising=False)
     monkeypatch.setenv("AWS_WEB_IDENTITY_TOKEN_FILE", str(token))
     monkeypatch.setenv("AWS_ROLE_ARN", "role")
     monkeypatch.setenv("AWS_ENDPOINT_URL_STS", "https://127.0.0.1:1")
@@ -187,8 +192,6 @@ def test_a_workload_logs_in_with_its_token_file(cluster, monkeypatch):
         "Token": "t",
         "Expiration": "2200-01-01T00:00:00Z",
     }
-    for name in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_WEB_IDENTITY_TOKEN_FILE"]:
-        monkeypatch.delenv(name, raising=False)
     with Server(lambda _: (200, {}, keys)) as logins, Bucket({"m/w": b"weights"}) as bucket:
         monkeypatch.setenv("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", str(token))
         monkeypatch.setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", logins.url)
@@ -256,8 +259,6 @@ def test_an_answer_with_no_length_that_is_cut_short_is_tried_again(cluster, part
 
 def test_a_login_that_is_not_found_is_not_taken_for_a_tag_that_is_not(cluster, monkeypatch):
     (token := cluster.dir / "token").write_text("secret")
-    for name in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_WEB_IDENTITY_TOKEN_FILE"]:
-        monkeypatch.delenv(name, raising=False)
     with Server(lambda _: (404, {}, b"")) as aws:
         monkeypatch.setenv("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", str(token))
         monkeypatch.setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", f"{aws.url}/login")

@@ -123,3 +123,38 @@ def test_the_versions_and_tags_of_0_2_0_carry_over(cluster: Cluster) -> None:
             assert resolve(cluster, web.url, "org/m:prod") == refs["plain"]
         (cluster.store / head).unlink()
         assert_fails(cluster.command("resolve", "org/m:prod", "--store", web.url), NO_SUCH_VERSION)
+
+
+def test_a_tag_that_is_copied_over_another_moves_it(cluster: Cluster) -> None:
+    with Bucket(dict(FOLDERS)) as bucket:
+        refs = publish_all(cluster, bucket)
+        for ref in refs[:2]:
+            tag(cluster, ref, bucket.store)
+        cluster.command("tag", refs[2], "staging", "--store", bucket.store, check=True)
+        bucket.objects[".chainload/tags/m@prod"] = bucket.objects[".chainload/tags/m@staging"]
+        assert resolve(cluster, bucket.store) == refs[2]
+        tag(cluster, refs[0], bucket.store)
+        assert resolve(cluster, bucket.store) == refs[0]
+
+
+def test_what_is_left_of_a_deleted_tag_undoes_no_new_move(cluster: Cluster) -> None:
+    with Bucket(dict(FOLDERS)) as bucket:
+        refs = publish_all(cluster, bucket)
+        for ref in refs:
+            tag(cluster, ref, bucket.store)
+        for part in "", "@1", "@1.taken", "@2", "@2.taken":
+            del bucket.objects[f".chainload/tags/m@prod{part}"]
+        for ref in refs[:2] * 2:
+            tag(cluster, ref, bucket.store)
+            assert resolve(cluster, bucket.store) == ref
+
+
+@pytest.mark.parametrize("lines", [1, 1000])
+def test_a_web_servers_page_for_what_it_lacks_is_no_move(cluster: Cluster, lines: int) -> None:
+    def answer(exchange: Exchange) -> tuple[int, dict[str, str], bytes]:
+        status, headers, body = served(exchange, cluster.store)
+        return (200, {}, b"<p>Not here</p>" * lines) if status == 404 else (status, headers, body)
+
+    tag(cluster, ref := cluster.publish("m", {"w": b"weights"}), cluster.store)
+    with Server(answer) as web:
+        assert cluster.command("resolve", "m:prod", "--store", web.url, timeout=60).stdout.strip() == ref

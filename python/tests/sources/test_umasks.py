@@ -84,7 +84,8 @@ def test_a_publisher_who_may_not_chown_locks_no_owner_out(cluster):
 @pytest.mark.parametrize("umask", [0o000, 0o022, 0o077])
 def test_an_upload_widens_no_files_mode(cluster: Cluster, umask: int) -> None:
     require("root", os.geteuid() == 0)
-    (folder := cluster.dir / "cache").mkdir(0o700)
+    (folder := cluster.dir / "cache").mkdir()
+    folder.chmod(0o755)
     (folder / "closed").mkdir(0o700)
     modes = {
         "public": 0o644,
@@ -103,6 +104,16 @@ def test_an_upload_widens_no_files_mode(cluster: Cluster, umask: int) -> None:
     [copy] = (cluster.store / "chainload-uploads/m").iterdir()
     expected = {name: mode & ~umask for name, mode in (modes | {"theirs": 0o600, "closed/in": 0o600}).items()}
     assert {name: stat.S_IMODE((copy / name).stat().st_mode) for name in modes} == expected
+
+
+def test_an_upload_of_a_private_folder_is_private(cluster: Cluster) -> None:
+    (folder := cluster.dir / "cache").mkdir(0o700)
+    (folder / "w").write_text("weights")
+    (folder / "w").chmod(0o644)
+    said = cluster.command("publish", folder, "--upload", "--name=m", "--store", cluster.store, umask=0o022)
+    assert said.returncode == 0 and "check that agents can read them" in said.stderr
+    [copy] = cluster.store.glob("chainload-uploads/m/*/w")
+    assert stat.S_IMODE(copy.stat().st_mode) == 0o600
 
 
 # As on a mount that sends a file's bytes when it is first closed, and then fails.

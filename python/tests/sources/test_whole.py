@@ -12,6 +12,7 @@ import safetensors.numpy
 from bucket import Bucket
 from checks import BAD_DATA, NO_SUCH_VERSION, assert_fails
 from conftest import Cluster
+from server import Server
 
 FIRST, SECOND = (f"model-0000{it}-of-00002.safetensors" for it in (1, 2))
 INDEX = "model.safetensors.index.json"
@@ -103,3 +104,26 @@ def test_a_version_is_tagged_only_while_some_place_has_its_files(
     assert_fails(tag(cluster, ref), BAD_DATA, "copy/w", phrase)
     assert_fails(cluster.command("resolve", "m:prod", "--store", cluster.store), NO_SUCH_VERSION)
     assert tag(cluster, ref, "--allow-incomplete").returncode == 0
+
+
+def test_an_index_with_no_weights_beside_it_is_refused_unless_they_were_left_out(cluster: Cluster) -> None:
+    write(cluster.store / "m", {f"unet/{INDEX}": WHOLE[INDEX], "vae/model.safetensors": WHOLE[FIRST]})
+    assert_fails(cluster.try_index("m"), BAD_DATA, f"unet/{FIRST}", "missing")
+    write(cluster.store / "m/unet", WHOLE)
+    assert tag(cluster, cluster.index("m", "--include=*.json")).returncode == 0
+
+
+def test_an_onnx_file_needs_all_of_its_graph(cluster: Cluster) -> None:
+    whole = b"\x08\x07\x12\x07pytorch\x3a\x80\x40" + bytes(8192)
+    write(cluster.store, {"whole.onnx": whole, "cut.onnx": whole[:-1]})
+    cluster.index("whole.onnx")
+    assert_fails(cluster.try_index("cut.onnx"), BAD_DATA, "cut.onnx is cut short")
+
+
+def test_a_login_that_may_not_read_weights_can_tag_a_version_that_has_moved(cluster: Cluster) -> None:
+    with Bucket({"old/w": b"weights", "new/w": b"weights"}) as bucket:
+        [ref] = {cluster.index(it, store=bucket.store) for it in ("old", "new")}
+        del bucket.objects["old/w"]
+        with Server(lambda it: (403, {}, b"") if "/new/" in it.path else bucket.answer(it)) as gateway:
+            store = bucket.store.replace(bucket.url, gateway.url)
+            assert_fails(cluster.command("tag", ref, "prod", "--store", store), 0, "cannot check")

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 
-use super::{gguf, names};
+use super::{gguf, names, onnx};
 
 /// Enough to know any format by, and for the header of a small file.
 const GLANCE_BYTES: u64 = 4 << 10;
@@ -88,6 +88,7 @@ impl<'a> Ends<'a> {
             _ if has_format && WEB_PAGES.iter().any(opens_with) => Ok(Claim::WebPage),
             _ if is_index => self.index(),
             "safetensors" => self.safetensors(),
+            "onnx" if head.starts_with(onnx::START) => Ok(onnx::claim(head, self.size)),
             _ if !names::may_be_weights(self.path) => Ok(Claim::Silent),
             _ if head.starts_with(b"GGUF") => gguf::claim(&self.head, self.size),
             "gguf" => Ok(Claim::Foreign),

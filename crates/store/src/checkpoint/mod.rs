@@ -5,6 +5,7 @@
 mod claim;
 mod gguf;
 mod names;
+mod onnx;
 mod rule;
 #[cfg(test)]
 mod tests;

@@ -43,11 +43,12 @@ pub fn is_index(path: &str) -> bool {
 /// The file that a downloader's leftover was to become.
 pub fn download_of(path: &str) -> Option<String> {
     let without = |marks: &[&str]| marks.iter().find_map(|mark| path.strip_suffix(mark));
-    // huggingface_hub, rclone and the AWS CLI add hexadecimal digits.
+    // huggingface_hub, rclone and the AWS CLI add hexadecimal digits. Decimal ones are a date, or a trainer's step.
+    let is_random = |end: &str| {
+        end.bytes().all(|it| it.is_ascii_hexdigit()) && !end.bytes().all(|it| it.is_ascii_digit())
+    };
     let without_digits = |path: &'_ str| match path.rsplit_once('.') {
-        Some((stem, end)) if end.len() >= 8 && end.bytes().all(|it| it.is_ascii_hexdigit()) => {
-            stem.to_owned()
-        }
+        Some((stem, end)) if end.len() >= 8 && is_random(end) => stem.to_owned(),
         _ => path.to_owned(),
     };
     // rsync writes `.NAME.XXXXXX`.
@@ -80,7 +81,13 @@ impl<'a> Series<'a> {
             let is_piece =
                 series.starts_at_zero() || before.strip_suffix(".part").is_some_and(may_be_weights);
             let is_shard = if end.is_empty() { is_piece } else { may_be_weights(path) && !end.contains('/') };
-            (is_shard && number.parse().is_ok_and(|it: u32| it <= count)).then_some((series, number))
+            // `2of4` is also a kind of sparsity, and `fold_1_of_5` is a whole model.
+            let noun = before.trim_end_matches(['-', '_', '.']);
+            let counts_shards = word == "-of-"
+                || number.len() > 1 && number.starts_with('0')
+                || ["part", "shard", "split"].iter().any(|it| noun.ends_with(it));
+            (is_shard && counts_shards && number.parse().is_ok_and(|it: u32| it <= count))
+                .then_some((series, number))
         };
         let mut words = ["-of-", "_of_", "of"].into_iter().flat_map(|word| path.rmatch_indices(word));
         words.find_map(|(at, word)| around(at, word))

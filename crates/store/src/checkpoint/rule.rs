@@ -10,6 +10,8 @@ use super::{
 
 /// A copy in 4 bits is an eighth of one in 32. Anything smaller is a part of the model, or a trainer's state.
 const SMALLEST_COPY: u64 = 8;
+/// Twice the largest tokenizer. Such a file may be weights in a format that we do not know.
+const LARGE_BYTES: u64 = 64 << 20;
 
 /// Each file's size and claim, by its path.
 pub type Files<'a> = BTreeMap<&'a str, (u64, Claim)>;
@@ -22,9 +24,10 @@ pub struct Verdict {
 }
 
 /// `downloads` are the unfinished ones in a downloader's own folder, which is no part of the version.
-pub fn judge(files: &Files, downloads: &[String]) -> Verdict {
+/// `is_wanted` says of an absent file that the publisher did not leave it out on purpose.
+pub fn judge(files: &Files, downloads: &[String], is_wanted: impl Fn(&str) -> bool) -> Verdict {
     let mut verdict = Verdict::default();
-    let indexes = verdict.indexes(files);
+    let indexes = verdict.indexes(files, is_wanted);
     let series = verdict.series(files, &indexes);
     verdict.splits(files);
     // Shards are all in one format, so one that is whole shows what the others should be.
@@ -42,7 +45,7 @@ impl Verdict {
     }
 
     /// Returns the shards that are there, for each index.
-    fn indexes<'a>(&mut self, files: &Files<'a>) -> Vec<Vec<&'a str>> {
+    fn indexes<'a>(&mut self, files: &Files<'a>, is_wanted: impl Fn(&str) -> bool) -> Vec<Vec<&'a str>> {
         let mut sets = Vec::new();
         for (path, (_, claim)) in files {
             let Claim::Index(shard_of) = claim else { continue };
@@ -54,9 +57,11 @@ impl Verdict {
                     None => absent.push(shard),
                 }
             }
+            // With no weights at all in its folder, only the small files have arrived.
+            let may_be_stale = |shard| has_weights(files, names::split(path).0) || !is_wanted(shard);
             match &absent[..] {
                 [] => self.tensors(path, shard_of.keys(), there.iter().map(|shard| &files[shard].1)),
-                [first, ..] if there.is_empty() => self
+                [first, ..] if there.is_empty() && may_be_stale(first) => self
                     .add(false, format!("{path} may be stale: none of its shards is here, such as {first}")),
                 [first, rest @ ..] => {
                     self.add(true, format!("{path} names {first}, which is missing{}", and_more(rest.len())))
@@ -157,8 +162,7 @@ impl Verdict {
         }
         // Their names do not say which files they were to become.
         if let Some(path) = downloads.first() {
-            let has_weights = files.keys().any(|path| names::is_weights(path));
-            self.add(!has_weights, format!("{path} is left by an unfinished download"));
+            self.add(!has_weights(files, ""), format!("{path} is left by an unfinished download"));
         }
     }
 
@@ -179,6 +183,11 @@ impl Verdict {
             );
         }
     }
+}
+
+fn has_weights(files: &Files, folder: &str) -> bool {
+    let mut under = files.range(folder..).take_while(|(path, _)| path.starts_with(folder));
+    under.any(|(path, (size, _))| names::is_weights(path) || *size >= LARGE_BYTES)
 }
 
 /// The path of what `index` calls `name`.

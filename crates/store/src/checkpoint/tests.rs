@@ -24,7 +24,11 @@ fn claim(path: &str, bytes: &[u8]) -> Claim {
 }
 
 fn verdict(folder: &Folder) -> Verdict {
-    judge(&folder.iter().map(|(path, it)| (path.as_str(), (it.len() as u64, claim(path, it)))).collect(), &[])
+    judge(
+        &folder.iter().map(|(path, it)| (path.as_str(), (it.len() as u64, claim(path, it)))).collect(),
+        &[],
+        |_| true,
+    )
 }
 
 fn safetensors(tensor: &str, bytes: usize) -> Vec<u8> {
@@ -148,12 +152,17 @@ fn the_oddities_of_sound_repositories_are_no_faults() {
     let others =
         ["train-00000-of-00009.parquet", "._m-1-of-3.safetensors", "notes.part", "v.data-00000-of-00001"];
     assert_eq!(counts(&others, &[]), (0, 0));
+    for path in ["sparse-8B-2of4.safetensors", "fold_1_of_5.pt", "model.pt.20260108"] {
+        assert_eq!(counts(&[path], &[]), (0, 0), "{path}");
+    }
 }
 
 #[test]
 fn a_name_alone_can_show_that_something_is_absent() {
     for path in [
         "m.gguf.part1of2",
+        "shard_1_of_2.pt",
+        "m_001_of_002.safetensors",
         "variables/variables.data-00001-of-00002",
         "model.safetensors-00001-of-00002.safetensors",
         "m-1-of-4000000000.safetensors",

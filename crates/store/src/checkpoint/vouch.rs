@@ -36,7 +36,7 @@ impl Store {
             downloads.extend(names.map(|name| format!("{HUB_DOWNLOADS}/{name}")));
         }
         let claims = self.claims(files.iter().map(|file| (file, location.path_of(&file.path)))).await?;
-        self.pronounce(judge(&claims, &downloads))
+        self.pronounce(judge(&claims, &downloads, |path| selection.takes(path)))
     }
 
     /// Fails if a published version's files are gone, or are plainly unfinished.
@@ -51,7 +51,8 @@ impl Store {
         let faults = async {
             let manifest = retrying(|| self.manifest(model)).await?;
             let found = self.find_files(&manifest, record).await?;
-            Ok(judge(&self.claims(found.into_iter()).await?, &[]).faults)
+            // A version does not say what its publisher left out.
+            Ok(judge(&self.claims(found.into_iter()).await?, &[], |_| false).faults)
         };
         match faults.await {
             Ok(faults) => self.pronounce(Verdict { faults, warnings: Vec::new() }),
@@ -149,7 +150,7 @@ impl Store {
             };
             loss.get_or_insert(Incomplete(vec![lost]));
         }
-        let outage = doubt.take_if(|it| !it.is_permanent());
-        Err(outage.or(loss).or(doubt).expect("a record names a place"))
+        // A place that we could not read may have it.
+        Err(doubt.or(loss).expect("a record names a place"))
     }
 }

@@ -23,11 +23,11 @@ pub struct Access {
 }
 
 impl Access {
-    /// `top` itself does not count: it is what the publisher chose to share, and temporary folders are all private.
+    /// As for `cp -r`, `top` counts, and the folders above it do not.
     pub fn of(top: &Path, file: &str) -> io::Result<Self> {
         let own = fs::symlink_metadata(top.join(file))?;
         let (mut mode, group) = (own.mode() & ALL, own.gid());
-        for step in Path::new(file).ancestors().filter(|it| *it != Path::new("")).map(|it| top.join(it)) {
+        for step in Path::new(file).ancestors().map(|it| top.join(it)) {
             let meta = fs::symlink_metadata(&step)?;
             let right = if meta.is_dir() { 0o1 } else { 0o4 };
             let (has_group, have_others) = (meta.mode() & right << 3 != 0, meta.mode() & right != 0);
