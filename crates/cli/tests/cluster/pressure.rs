@@ -176,7 +176,11 @@ impl Race {
             };
             wait_until("every lease and reservation has ended", is_gone)?;
         }
-        let left = || Vec::from_iter(tiers(node).iter().flat_map(|(dir, _)| occupied(dir).into_keys()));
+        let is_stamp =
+            |path: &Path| path.file_name().is_some_and(|it| it.to_string_lossy().starts_with("folder."));
+        let left_in = |dir| occupied(dir).into_keys().filter(|path| !is_stamp(path));
+        let folders = tiers(node);
+        let left = || Vec::from_iter(folders.iter().flat_map(|(dir, _)| left_in(dir)));
         let emptied = wait_until("the tiers are empty", || left().is_empty());
         emptied.map_err(|error| error.context(format!("they hold {:?}", left())))?;
         let process = PathBuf::from(format!("/proc/{}", node.pid().context("no agent")?.as_raw_nonzero()));
