@@ -22,3 +22,14 @@ The standard requires that field, so the real service would probably have worked
 
 **What is left.** A setting that no list here names is still unseen, as is the account of `gcloud auth login` or `az login`. `NO_PROXY` is read by reqwest, which knows no ports or `*.`.
 `object_store` gives up an instance's or web identity's key five minutes early if renewing fails. Everything ran against mocks; SSO and Google's impersonation were not run at all.
+
+## A separate review
+
+A reading of the code found no way to reach the machine's identity past a setting that the lists name. Four older tests would have used a developer's default profile, now that it outranks a container's role,
+so they shut out `~/.aws` and the metadata service. The tests of sources pass in a network that has only loopback.
+
+Timed crate by crate on a crowded machine, a release build took 995 CPU-seconds in the compiler, and the login libraries 197 of those. They are built beside `object_store`, and the chain of their
+front ends is 12.6 s against its 10.2 s. So they should add 3 to 9 s on 32 cores, and their optimisation was left as it is. That is arithmetic, and no idle machine was timed.
+A whole `resolve` in a directory took 9 to 11 ms, against 0.2.0's 7 to 9.
+
+From the code: while a login service is silent, each try to renew a key holds up reads for 30 s, though the old key is still good. That lasts for the key's last five minutes.

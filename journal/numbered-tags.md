@@ -20,3 +20,15 @@ A head with no number was written by 0.2.0 or by hand, and wins, so an old `tag`
 **Cost.** Four writes for a move instead of one, and two small files that stay. They are the tag's history, and a move that names no version could later serve for `untag`.
 
 **What is left.** 0.2.0's own late requests, and its readers, have the old fault. A store must show a write to the next read, so a cache that remembers a 404 can hide a move behind a late head.
+
+## A separate review
+
+| what broke | now |
+| --- | --- |
+| A head that was copied from another tag brought its number along, and `resolve` went on from there to an old move. | A third line ties the number to the tag and the digest. Any other head counts as written by hand. |
+| With the head and the oldest moves deleted, new moves filled the gap, and `resolve` then gave an old move from above it. | A writer passes over a number whose successor is taken, at the cost of one more read. |
+| A web server that answers 200 and a page for what it lacks seemed to have moves without end. 0.2.0 had worked there. | Only a blank file marks a number as taken. |
+
+The real 0.2.0 still resolves and lists the new tags. The tests that replaced those of conditional writes are stricter: they replay every write, with and without conditions.
+Taking a 403 for "absent" gives at worst the head, which is all that 0.2.0 gave. A cache can give an old head, as before.
+A head that is restored from a backup cannot be told from a late request, so it is passed over. The manual says both.

@@ -11,7 +11,7 @@ import tarfile
 from subprocess import CompletedProcess
 
 import pytest
-from checks import BAD_DATA, BAD_REQUEST, DENIED, assert_fails, load
+from checks import BAD_DATA, BAD_REQUEST, DENIED, NO_SUCH_VERSION, assert_fails, load
 from conftest import Cluster
 from server import Server, ranged
 from test_oci import ORAS_FILE, archive, digest, log_in
@@ -188,3 +188,19 @@ def test_a_login_is_found_where_podman_or_ci_leaves_it(
     assert publish_with({"username": "me", "password": "right"}).returncode == 0
     assert_fails(publish_with({"username": "me", "password": "wrong"}), DENIED, place)
     assert_fails(publish_with({"registrytoken": "token"}), DENIED, place, "registrytoken")
+
+
+def test_an_index_stands_for_its_only_image(registry: Registry, cluster: Cluster) -> None:
+    registry.layers = [("w", b"weights")]
+    image = describe(None, json.dumps({"layers": [describe(*registry.layers[0])]}).encode())
+    other = describe(None, b"other")
+    attestation = other | {"annotations": {"vnd.docker.reference.type": "attestation-manifest"}}
+
+    def publish(*manifests: object) -> CompletedProcess[str]:
+        index = {"manifests": manifests}
+        with Server(lambda it: (200, {}, index) if it.path.endswith("/1") else registry.answer(it)) as front:
+            return cluster.try_index(f"oci://{front.host}/m:1")
+
+    assert publish(image, attestation).stdout.strip() == cluster.index(registry.artifact)
+    assert_fails(publish(image, other), BAD_REQUEST, "is an index", image["digest"])
+    assert_fails(publish(other), NO_SUCH_VERSION, "the registry answers")

@@ -83,7 +83,9 @@ impl Sources {
             answer.map_err(|_| web::unavailable(path, format_args!("no answer came in {limit:.0?}")))??;
         let is_whole_file = first == 0 && answer.content_length() == Some(len.into());
         if answer.status() != StatusCode::PARTIAL_CONTENT && !is_whole_file {
-            return Err(StoreError::Invalid(format!("the server of {path} does not support `Range`")));
+            return Err(StoreError::Invalid(format!(
+                "the server of {path} does not support `Range`; download the model into the store, and publish that copy"
+            )));
         }
         // With no length, an answer that was cut short ends like any other.
         let range = answer.headers().get(reqwest::header::CONTENT_RANGE).and_then(|it| it.to_str().ok());

@@ -15,7 +15,7 @@ pub fn next(page: &Url, headers: &HeaderMap) -> Result<Option<Url>, Unreadable> 
             let parts = link.strip_prefix('<').and_then(|link| link.split_once('>'));
             match parts {
                 Some((target, parameters)) if split(parameters, ';').any(says_next) => {
-                    return page.join(target).map(Some).map_err(|_| Unreadable);
+                    return page.join(target).map(|it| Some(at_server_of(page, it))).map_err(|_| Unreadable);
                 }
                 None if link.to_lowercase().contains("next") => doubt = Err(Unreadable),
                 _ => {}
@@ -23,6 +23,13 @@ pub fn next(page: &Url, headers: &HeaderMap) -> Result<Option<Url>, Unreadable> 
         }
     }
     doubt
+}
+
+/// A mirror may leave the hub's own address in a link. The query alone says which page it is.
+fn at_server_of(page: &Url, link: Url) -> Url {
+    let mut next = if link.origin() == page.origin() { link.clone() } else { page.clone() };
+    next.set_query(link.query());
+    next
 }
 
 fn says_next(parameter: &str) -> bool {
@@ -61,6 +68,7 @@ fn every_lawful_link_is_found_and_a_broken_one_is_not_taken_for_the_last_page() 
     ] {
         assert_eq!(find(values), Ok(Some("http://hub/b,c;d".into())), "{values:?}");
     }
+    assert_eq!(find(&["<https://other/b?page=2>; rel=next"]), Ok(Some("http://hub/a?page=2".into())));
     assert_eq!(find(&["</next>; rel=prev"]), Ok(None));
     assert_eq!(find(&["/b; rel=next"]), Err(Unreadable));
 }

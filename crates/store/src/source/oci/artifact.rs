@@ -26,6 +26,8 @@ const MANIFEST_TYPES: &str = "application/vnd.oci.image.manifest.v1+json, \
     application/vnd.docker.distribution.manifest.v2+json, application/vnd.oci.image.index.v1+json, \
     application/vnd.docker.distribution.manifest.list.v2+json";
 const LAYERS_IN_FLIGHT: usize = 8;
+/// An index may hold another.
+const MAX_INDEX_DEPTH: usize = 3;
 
 /// A manifest, by tag or by digest.
 pub struct Artifact {
@@ -44,18 +46,7 @@ struct ImageManifest {
 
 impl Artifact {
     pub async fn list(&self, sources: &Sources, selection: &Selection) -> Result<Listing, StoreError> {
-        let bytes = retrying(|| self.manifest(sources)).await?;
-        let found = format!("sha256:{}", hex(digest(&SHA256, &bytes).as_ref()));
-        if is_digest(&self.reference) && found != self.reference {
-            return Err(StoreError::NotAtSource(format!("the registry answers for {self} with {found}")));
-        }
-        let ImageManifest { config, mut layers, manifests } = web::parse(self, &bytes)?;
-        if !manifests.is_empty() {
-            let digests = manifests.into_iter().map(|it| it.digest).collect::<Vec<_>>().join(", ");
-            return Err(StoreError::Invalid(format!(
-                "{self} is an index; name one of its manifests: {digests}"
-            )));
-        }
+        let (found, ImageManifest { config, mut layers, .. }) = self.image(sources).await?;
         // `oras pull` writes out a config that has a title.
         let config = config.and_then(|config| Descriptor::deserialize(config).ok());
         layers.extend(config.filter(|config| config.name().is_some()));
@@ -69,9 +60,35 @@ impl Artifact {
         Ok(Listing { folder: format!("{}@{found}", self.repository.shown), blobs })
     }
 
-    async fn manifest(&self, sources: &Sources) -> Result<Vec<u8>, StoreError> {
+    /// With its digest. An index stands for its image, if it has only one.
+    async fn image(&self, sources: &Sources) -> Result<(String, ImageManifest), StoreError> {
+        let mut choices = vec![self.reference.clone()];
+        for _ in 0..=MAX_INDEX_DEPTH {
+            let [reference] = &choices[..] else { break };
+            let bytes = retrying(|| self.manifest(sources, reference)).await?;
+            let found = format!("sha256:{}", hex(digest(&SHA256, &bytes).as_ref()));
+            if is_digest(reference) && found != *reference {
+                return Err(StoreError::NotAtSource(format!("the registry answers for {self} with {found}")));
+            }
+            let manifest: ImageManifest = web::parse(self, &bytes)?;
+            if manifest.manifests.is_empty() {
+                return Ok((found, manifest));
+            }
+            let images = manifest.manifests.into_iter().filter(|it| !it.is_attestation());
+            choices = images.map(|it| it.digest).collect();
+            if !choices.iter().all(|it| is_digest(it)) {
+                break;
+            }
+        }
+        Err(StoreError::Invalid(format!(
+            "{self} is an index; name one of its manifests: {}",
+            choices.join(", ")
+        )))
+    }
+
+    async fn manifest(&self, sources: &Sources, reference: &str) -> Result<Vec<u8>, StoreError> {
         let header = Some((header::ACCEPT, MANIFEST_TYPES.to_owned()));
-        let request = Request { header, ..Request::get(self.repository.url("manifests", &self.reference)) };
+        let request = Request { header, ..Request::get(self.repository.url("manifests", reference)) };
         web::document(self, self.repository.send(&sources.web, &sources.logins, request, self).await?).await
     }
 

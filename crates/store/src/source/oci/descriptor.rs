@@ -15,6 +15,8 @@ const TITLE: &str = "org.opencontainers.image.title";
 const UNPACK: &str = "io.deis.oras.content.unpack";
 /// ModelPack's name for a file.
 const FILE_PATH: &str = "org.cncf.model.filepath";
+/// Docker marks so what an index holds about an image, such as how it was built.
+const REFERENCE_TYPE: &str = "vnd.docker.reference.type";
 
 /// How the media types of compressed layers end.
 const COMPRESSIONS: [&str; 5] = ["gzip", "zstd", "xz", "bzip2", "lz4"];
@@ -36,6 +38,10 @@ pub enum Packing<'a> {
 }
 
 impl Descriptor {
+    pub fn is_attestation(&self) -> bool {
+        self.annotations.contains_key(REFERENCE_TYPE)
+    }
+
     pub fn name(&self) -> Option<&str> {
         self.names().next()
     }
