@@ -31,3 +31,13 @@ What is left: a program can take the text of an arrived file's path, cut off its
 | **An audit hook for `open`, and a watching process for the rest** | Chosen. The hook keeps `WeightsLost` and signal handlers for the main thread. The watcher kills only if the gate has died, or if `wchan` shows a thread held in FUSE for 2 s after the load has failed. |
 
 What is left: a worker, or `safetensors.safe_open`, used to get `WeightsLost`, and is now killed. A reader that forks and lets its parent exit is no longer watched.
+
+## The overlap is kept
+
+Seconds from launching a real `vllm serve` to its first token, in turns, with a transfer of 40 s. The binary was a debug build, and the machine was busy
+(a load of 27 to 60 on 32 cores). The text was the same in all six.
+
+| | runs |
+| --- | --- |
+| plain | 78.6, 77.4, 88.8 |
+| `--early`, through the gate | 44.6, 45.6, 53.2 |
