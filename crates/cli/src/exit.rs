@@ -9,18 +9,38 @@ use chainload_store::StoreError;
 
 use crate::{commands::run::CannotStart, output};
 
-const FAILED: u8 = 1;
-const BAD_REQUEST: u8 = 2;
-const BAD_DATA: u8 = 65;
-const NO_SUCH_VERSION: u8 = 66;
-const NO_AGENT: u8 = 69;
-const TOO_LARGE: u8 = 73;
-const NO_ROOM: u8 = 75;
-const IN_USE: u8 = 76;
-const DENIED: u8 = 77;
-const TIMED_OUT: u8 = 124;
-const CANNOT_START: u8 = 126;
-const NO_SUCH_COMMAND: u8 = 127;
+/// Why `chainload` failed. These comments are the rows of `docs/reference/exit-codes.md`.
+#[derive(Clone, Copy)]
+#[cfg_attr(test, derive(strum::EnumIter, strum::EnumMessage))]
+#[repr(u8)]
+pub enum Failure {
+    /// Anything not listed below. For example, storage is unavailable, a node of the fleet failed or did not
+    /// answer, or a check of `doctor` failed.
+    Other = 1,
+    /// The request is wrong: a flag, name or version is malformed, or the version has no such file.
+    BadRequest = 2,
+    /// The data is bad: a manifest is damaged, a checkpoint is unfinished, a file in storage changed or went after
+    /// publishing, or a file was spoilt under the running command.
+    BadData = 65,
+    /// The version or tag has not been published, its source lacks it, or the node does not hold it.
+    NoSuchVersion = 66,
+    /// No agent answers on the socket. `run` waits for one instead.
+    NoAgent = 69,
+    /// The version can never fit this node's tiers, or the one that `--tier` asks for.
+    TooLarge = 73,
+    /// The version does not fit now, and `--no-wait` was given.
+    NoRoom = 75,
+    /// The version is leased, pinned or loading, so it cannot be evicted.
+    InUse = 76,
+    /// The agent or storage denies this user, or the socket belongs to a user who is not trusted to be the agent.
+    Denied = 77,
+    /// `--timeout` has passed.
+    TimedOut = 124,
+    /// The command given to `run` cannot be started.
+    CannotStart = 126,
+    /// The command given to `run` was not found.
+    NoSuchCommand = 127,
+}
 
 /// Says what went wrong, and returns the code to exit with.
 pub fn report(error: &anyhow::Error) -> u8 {
@@ -32,42 +52,50 @@ pub fn report(error: &anyhow::Error) -> u8 {
 }
 
 pub fn code(error: &anyhow::Error) -> u8 {
+    classify(error) as u8
+}
+
+fn classify(error: &anyhow::Error) -> Failure {
     if let Some(CannotStart { source, .. }) = error.downcast_ref() {
-        return if source.kind() == io::ErrorKind::NotFound { NO_SUCH_COMMAND } else { CANNOT_START };
+        return if source.kind() == io::ErrorKind::NotFound {
+            Failure::NoSuchCommand
+        } else {
+            Failure::CannotStart
+        };
     }
     if let Some(error) = error.downcast_ref() {
         return match error {
-            StoreError::Invalid(_) => BAD_REQUEST,
+            StoreError::Invalid(_) => Failure::BadRequest,
             StoreError::UnknownVersion(_)
             | StoreError::UnknownDigits(_)
             | StoreError::UnknownTag(_)
-            | StoreError::NotAtSource(_) => NO_SUCH_VERSION,
+            | StoreError::NotAtSource(_) => Failure::NoSuchVersion,
             StoreError::Missing(_)
             | StoreError::Shrunk(_)
             | StoreError::Damaged { .. }
-            | StoreError::Incomplete(_) => BAD_DATA,
-            StoreError::Denied { .. } => DENIED,
-            StoreError::Unavailable { .. } | StoreError::RateLimited { .. } => FAILED,
+            | StoreError::Incomplete(_) => Failure::BadData,
+            StoreError::Denied { .. } => Failure::Denied,
+            StoreError::Unavailable { .. } | StoreError::RateLimited { .. } => Failure::Other,
         };
     }
     if error.is::<BadReference>() {
-        return BAD_REQUEST;
+        return Failure::BadRequest;
     }
     match error.downcast_ref() {
         Some(Error::Refused(refusal)) => match refusal.kind {
-            RefusalKind::BadRequest | RefusalKind::NoSuchFile => BAD_REQUEST,
-            RefusalKind::BadManifest | RefusalKind::BadSource => BAD_DATA,
-            RefusalKind::UnknownVersion | RefusalKind::NotCached => NO_SUCH_VERSION,
-            RefusalKind::TooLarge => TOO_LARGE,
-            RefusalKind::NoRoom => NO_ROOM,
-            RefusalKind::InUse => IN_USE,
-            RefusalKind::Denied => DENIED,
-            RefusalKind::Failed | RefusalKind::Unavailable => FAILED,
+            RefusalKind::BadRequest | RefusalKind::NoSuchFile => Failure::BadRequest,
+            RefusalKind::BadManifest | RefusalKind::BadSource => Failure::BadData,
+            RefusalKind::UnknownVersion | RefusalKind::NotCached => Failure::NoSuchVersion,
+            RefusalKind::TooLarge => Failure::TooLarge,
+            RefusalKind::NoRoom => Failure::NoRoom,
+            RefusalKind::InUse => Failure::InUse,
+            RefusalKind::Denied => Failure::Denied,
+            RefusalKind::Failed | RefusalKind::Unavailable => Failure::Other,
         },
-        Some(Error::Spoilt { .. }) => BAD_DATA,
-        Some(Error::NoAgent { .. }) => NO_AGENT,
-        Some(Error::Denied { .. } | Error::Impostor { .. }) => DENIED,
-        Some(Error::TimedOut { .. }) => TIMED_OUT,
-        _ => FAILED,
+        Some(Error::Spoilt { .. }) => Failure::BadData,
+        Some(Error::NoAgent { .. }) => Failure::NoAgent,
+        Some(Error::Denied { .. } | Error::Impostor { .. }) => Failure::Denied,
+        Some(Error::TimedOut { .. }) => Failure::TimedOut,
+        _ => Failure::Other,
     }
 }

@@ -6,6 +6,8 @@ mod exit;
 mod log_limit;
 mod output;
 mod progress;
+#[cfg(test)]
+mod reference;
 mod signals;
 mod units;
 

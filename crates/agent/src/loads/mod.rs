@@ -6,7 +6,7 @@ pub mod early;
 mod load;
 mod loader;
 mod mend;
-mod metrics;
+pub mod metrics;
 mod reader;
 mod shared;
 mod slow_disk;

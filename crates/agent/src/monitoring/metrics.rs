@@ -1,7 +1,11 @@
 //! Prometheus metrics. They are read from their owners at each scrape.
 
+#[cfg(test)]
+mod reference;
+
 use std::{collections::BTreeMap, sync::atomic::AtomicU64};
 
+use chainload_client::status::TierUsage;
 use chainload_relay::{Count, Supplier};
 use prometheus_client::{
     encoding::text::encode,
@@ -9,15 +13,62 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::agent::Agent;
+use crate::{agent::Agent, loads::metrics::LoadMetrics};
 
 type Labels = Vec<(&'static str, String)>;
 
 pub fn render(agent: &Agent) -> String {
+    let status = agent.reporter.status();
+    let loads = status.loads.iter().map(|load| Load {
+        model: load.model.short(),
+        readers: load.readers.into(),
+        missing_bytes: load.progress.total_bytes.saturating_sub(load.progress.held_bytes),
+    });
+    let slow_peers = status.loads.iter().flat_map(|load| {
+        let bypassed = load.upstreams.iter().filter_map(|it| Some((it.addr, it.bypassed.clone()?)));
+        bypassed.chain(load.slow.clone())
+    });
+    expose(&Readings {
+        node: &status.member.node,
+        domain: &status.member.domain,
+        ended_loads: &agent.loader.metrics,
+        registry_connected: agent.registry.is_connected(),
+        storage_failing: status.storage_trouble.is_some(),
+        tiers: &status.tiers,
+        versions_not_on_disk: agent.cache.manage().not_on_disk().len() as u64,
+        loads: loads.collect(),
+        slow_peers: slow_peers.map(|(peer, why)| (peer.to_string(), why)).collect(),
+        cache: agent.cache.manage().counters(),
+        relay: agent.relay.counts(),
+    })
+}
+
+/// All that one scrape tells.
+struct Readings<'a> {
+    node: &'a str,
+    domain: &'a str,
+    ended_loads: &'a LoadMetrics,
+    registry_connected: bool,
+    storage_failing: bool,
+    tiers: &'a [TierUsage],
+    versions_not_on_disk: u64,
+    loads: Vec<Load>,
+    /// Each with the reason.
+    slow_peers: Vec<(String, String)>,
+    cache: chainload_cache::Counters,
+    relay: Vec<(Count, u64)>,
+}
+
+struct Load {
+    model: String,
+    readers: u64,
+    missing_bytes: u64,
+}
+
+fn expose(now: &Readings) -> String {
     let mut scrape = Scrape(Registry::with_prefix("chainload"));
-    let (status, own) = (agent.reporter.status(), &agent.loader.metrics);
-    let me = &status.member;
-    let identity = [("node", &*me.node), ("domain", &me.domain), ("version", env!("CARGO_PKG_VERSION"))];
+    let own = now.ended_loads;
+    let identity = [("node", now.node), ("domain", now.domain), ("version", env!("CARGO_PKG_VERSION"))];
     let identity: Labels = identity.map(|(key, value)| (key, escape(value))).into();
     scrape.0.register("agent", "Who this agent is", Info::new(identity));
     scrape.0.register("loads", "Readers' loads, by how they ended", own.outcomes.clone());
@@ -35,40 +86,36 @@ pub fn render(agent: &Agent) -> String {
         longest,
     );
 
-    let connected = [(Vec::new(), agent.registry.is_connected().into())];
+    let connected = [(Vec::new(), now.registry_connected.into())];
     scrape.gauge("registry_connected", "Whether the view of the fleet is kept up to date", connected);
-    let failing = [(Vec::new(), status.storage_trouble.is_some().into())];
+    let failing = [(Vec::new(), now.storage_failing.into())];
     scrape.gauge("storage_failing", "Whether this node has lately failed to read storage", failing);
-    let tiers = || status.tiers.iter().map(|it| (vec![("tier", it.tier.to_string())], it));
+    let tiers = || now.tiers.iter().map(|it| (vec![("tier", it.tier.to_string())], it));
     scrape.gauge("tier_cap_bytes", "A tier's cap", tiers().map(|(labels, it)| (labels, it.cap_bytes)));
     scrape.gauge(
         "tier_used_bytes",
         "What a tier holds or has reserved",
         tiers().map(|(labels, it)| (labels, it.used_bytes)),
     );
-    let unsaved = [(Vec::new(), agent.cache.manage().not_on_disk().len() as u64)];
+    let unsaved = [(Vec::new(), now.versions_not_on_disk)];
     scrape.gauge(
         "versions_not_on_disk",
-        "In memory, while the disk tier has no room for them or fails",
+        "Versions in memory that a reboot would lose, since the disk tier is full, failing or off",
         unsaved,
     );
-    let loads = || status.loads.iter().map(|it| (vec![("model", it.model.short())], it));
+    let loads = || now.loads.iter().map(|it| (vec![("model", it.model.clone())], it));
     scrape.gauge(
         "load_readers",
         "Readers waiting for a version",
-        loads().map(|(labels, it)| (labels, it.readers.into())),
+        loads().map(|(labels, it)| (labels, it.readers)),
     );
-    let missing =
-        loads().map(|(labels, it)| (labels, it.progress.total_bytes.saturating_sub(it.progress.held_bytes)));
+    let missing = loads().map(|(labels, it)| (labels, it.missing_bytes));
     scrape.gauge("load_missing_bytes", "What a load still lacks", missing);
-    let slow = status.loads.iter().flat_map(|load| {
-        let bypassed = load.upstreams.iter().filter_map(|it| Some((it.addr, it.bypassed.clone()?)));
-        bypassed.chain(load.slow.clone())
-    });
-    let slow = slow.map(|(peer, why)| (vec![("peer", peer.to_string()), ("reason", escape(&why))], 1));
+    let slow =
+        now.slow_peers.iter().map(|(peer, why)| (vec![("peer", peer.clone()), ("reason", escape(why))], 1));
     scrape.gauge("slow_peer", "Peers that this node goes around, or judges slow", slow);
 
-    let cache = agent.cache.manage().counters();
+    let cache = now.cache;
     for (name, help, value) in [
         ("evictions", "Versions evicted from a tier", cache.evictions),
         ("demotions", "Versions moved down a tier", cache.demotions),
@@ -87,7 +134,7 @@ pub fn render(agent: &Agent) -> String {
     let received = [Supplier::Domain, Supplier::Fleet, Supplier::Storage].map(Count::ReceivedBytes);
     let from_zero = received.into_iter().chain([Count::WireReceivedBytes]).map(|count| (count, 0));
     let mut counts = BTreeMap::from_iter(from_zero);
-    counts.extend(agent.relay.counts());
+    counts.extend(now.relay.iter().copied());
     for (count, value) in counts {
         let labels = count.label().into_iter().map(|(key, label)| (key, label.to_owned())).collect();
         relay.entry(count.describe()).or_default().push((labels, value));

@@ -7,11 +7,6 @@ use chainload_lab::{Cluster, Model, Spec, Tiers};
 
 use crate::{BINARY, cli::printed};
 
-fn help(subcommand: &[&str]) -> String {
-    String::from_utf8(Command::new(BINARY).env_clear().args(subcommand).arg("-h").output().unwrap().stdout)
-        .unwrap()
-}
-
 /// The same bytes every time, and so the same digest.
 fn fixed_model(cluster: &Cluster, name: &str, bytes: usize) -> Result<Model> {
     fs::create_dir(cluster.store_dir().join(name))?;
@@ -20,14 +15,6 @@ fn fixed_model(cluster: &Cluster, name: &str, bytes: usize) -> Result<Model> {
         name.bytes().cycle().take(bytes).collect::<Vec<_>>(),
     )?;
     cluster.publish_folder(name, name, 1 << 20)
-}
-
-#[test]
-fn help_pages() {
-    insta::assert_snapshot!("help", help(&[]));
-    for subcommand in ["run", "agent", "publish", "prefetch", "status"] {
-        insta::assert_snapshot!(format!("help_{subcommand}"), help(&[subcommand]));
-    }
 }
 
 #[test]

@@ -11,7 +11,7 @@ use tracing::{info, warn};
 const DROPPED_VERSIONS: usize = 64;
 
 /// A string is the reason, which becomes a label.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumCount)]
 pub enum Count {
     ReceivedBytes(Supplier),
     SentBytes,
