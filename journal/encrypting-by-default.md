@@ -46,3 +46,9 @@ and 0.2.0 names the version. Two real agents of each kind shared one etcd, in bo
 
 An outside check loaded 240 MB on four racks at once, where the floor is 19.2 s. The slowest node took 20.8 s, against 0.2.0's 20.1 s, and links carried 1.019 copies, against 1.010.
 That is one run each, on a very busy machine, with the new [errands](errands.md) as well. Only the bytes mean much.
+
+## A separate review
+
+Reading the handshake found no flaw. The key's proof covers both nonces, and TLS has that key sign the session, so the dialer needs no second proof. A command line with `--trust-proxy` alone still starts, and warns.
+No test flipped a bit in a single record, so one now does, in both directions. Each flip ends the call, but for one in a record's outer type, which rustls ignores.
+An outside check on far, slow and deeply queued links found no promise broken, with this build or 0.2.0. That is one seed.

@@ -26,3 +26,13 @@ An outside check had one node of twelve load 160 MB, with a manifest of 0.6 MB, 
 | one lender at 50 kB/s, which needs 12 s for the manifest | 7.3, 7.4, 7.9 | 7.2, 8.2, 7.9 |
 
 So a slow lender costs nothing more. The sound load is later by 0.3 s or more, which is about what eleven such manifests take.
+
+## A separate review
+
+In an outside check, storage misled most of twelve nodes. All 104 loads finished with each build, in one run each, side by side on a busy machine.
+
+| | 0.2.0 | now |
+| --- | --: | --: |
+| median and slowest `run`, in seconds | 5.9, 18.8 | 6.2, 15.6 |
+| copies read from storage | 1.01 | 1.00 |
+| requests to storage for manifests | 150 | 153 |

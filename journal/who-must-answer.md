@@ -9,7 +9,7 @@ untrue 0. An agent was excused when another node took its address, as pods do. O
 | Keep commands in etcd, and replay them to an agent that joins | It acts hours later, on a version that has since been wanted again: see [fleet-commands](fleet-commands.md). |
 | Wait for the absent agent | It may never come. A script can repeat the command, which is the same. |
 | Count stopped agents for commands, but not for listings or `prefetch` | Two answers to one question, and `ls --fleet` would hide a copy that `evict` fails for. |
-| **Count whoever was registered within ten minutes, whatever became of it** | Chosen. |
+| **Count whoever was registered within ten minutes, whatever became of it** | Chosen, and then narrowed to the row above: see the review. |
 
 The price is that a node which is removed or renamed fails commands for ten minutes, unless it is dismissed. A fleet that scales down all day will have to dismiss its nodes.
 
@@ -37,3 +37,12 @@ it cannot be told from one that has moved. Two tests that used a wrong URL for "
 Running agents write their id back to an etcd that was emptied, so one that is cut off meanwhile still obeys. An id that was only read from disk is never written back, or a node would carry it into a new fleet.
 
 Not closed: a node that moves to an etcd with the very same URL is of its former fleet until it first reaches the new one.
+
+## A separate review
+
+One clean stop failed `status` and `ls --fleet` for ten minutes, and made every `prefetch` wait a minute and fail. That broke scripts written for 0.2.0, on any fleet that scales down.
+The questions differ after all. A command acts once, so a node that misses it never obeys. A rollout is a key that the node finds on its return, and a listing speaks of running agents.
+So those three name an agent that is known to have ended, and succeed. The commands still fail for it.
+At first `prefetch` did so at once, and a test caught it saying "staged" in the middle of a restart. It now waits its usual minute first.
+
+The retired test for an agent that never joined was expected to fail, and nothing could have made it pass, since no message ever reaches the fleet. It stays a stated limit.

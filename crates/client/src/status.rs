@@ -16,6 +16,9 @@ pub struct FleetStatus {
     pub nodes: Vec<NodeStatus>,
     /// Members that did not answer in time.
     pub silent: Vec<Member>,
+    /// Agents that were stopped within the last ten minutes. Their nodes may still have copies.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stopped: Vec<Member>,
     /// Members whose registration has run out. Those that answer are alive, but hear of no rollout.
     #[serde(default)]
     pub lapsed: Vec<Member>,

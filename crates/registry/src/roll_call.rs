@@ -2,8 +2,9 @@
 //!
 //! **An agent must answer if it is registered, if it is found alive, or if it was lately in the fleet and has not
 //! come back in another place.** It makes no difference why it went, since its node keeps its copies and pins either way.
+//! A listing speaks only of running agents, so it may do without one that has [ended](Roster::ended).
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use crate::{Peer, Roster, Trace};
 
@@ -48,6 +49,13 @@ impl Roster {
             (Trace::Lapsed | Trace::Stopped, _) => self.namesakes.contains(peer) || !has_successor(peer),
         };
         self.absent.iter().filter(must).map(|(peer, _)| peer).collect()
+    }
+
+    /// Those of the absent whose process has ended: it said so, or another agent has its address.
+    pub fn ended(&self) -> HashSet<&Peer> {
+        let taken: HashSet<_> = self.registered.iter().map(|peer| peer.addr).collect();
+        let ended = self.absent.iter().filter(|it| it.1 == Trace::Stopped || taken.contains(&it.0.addr));
+        ended.map(|(peer, _)| peer).collect()
     }
 }
 
@@ -178,6 +186,8 @@ mod tests {
                 }
                 let mut alive = world.traces.keys().filter(|peer| echo(peer) == Echo::Alive);
                 prop_assert!(alive.all(|peer| told.contains(&peer)));
+                let mut lapsed = world.running().filter(|it| world.traces.get(&it.0) == Some(&Trace::Lapsed));
+                prop_assert!(lapsed.all(|(peer, _)| !roster.ended().contains(peer)));
             }
         }
     }

@@ -24,6 +24,8 @@ pub struct Fleet {
     pub members: Vec<Member>,
     /// Those of the members that are not registered.
     pub lapsed: Vec<Member>,
+    /// Agents whose process ended. Some may be back, and unable to register.
+    pub ended: HashSet<Member>,
     pub rollouts: Vec<Rollout>,
     /// Why there may be live agents that are not among the members.
     pub doubt: Option<String>,
@@ -72,6 +74,7 @@ impl Fleet {
         Self {
             members: among(targets, members),
             lapsed: among(targets, lapsed()),
+            ended: roster.ended().into_iter().map(member).collect(),
             rollouts: rollout::decode(&roster.rollouts),
             // It does not keep us from striking names off, which is how a roster that is too long gets shorter.
             doubt: roster.cut.clone().or(doubt),
@@ -84,6 +87,7 @@ impl Fleet {
         Self {
             members: among(targets, members),
             lapsed: Vec::new(),
+            ended: HashSet::new(),
             rollouts: Vec::new(),
             doubt: Some(doubt),
         }

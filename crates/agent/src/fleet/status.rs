@@ -62,7 +62,7 @@ impl Default for SpareCalls {
 
 impl Surveyor {
     pub async fn survey(&self, targets: &Targets, with_versions: bool) -> FleetStatus {
-        let Fleet { members, lapsed, rollouts, doubt } =
+        let Fleet { members, lapsed, ended, rollouts, doubt } =
             Fleet::find(&self.me, &self.registry, &self.relay, targets).await;
         let mut status = FleetStatus {
             asked: self.me.node.clone(),
@@ -83,7 +83,10 @@ impl Surveyor {
         let mut unheard: HashSet<_> = members.iter().collect();
         status.nodes.retain(|node| unheard.remove(&node.member));
         status.nodes.sort_by_cached_key(|it| (it.member.domain.clone(), it.member.node.clone()));
-        status.silent = members.iter().filter(|member| unheard.contains(member)).cloned().collect();
+        let unheard = members.iter().filter(|member| unheard.contains(member)).cloned();
+        (status.stopped, status.silent) = unheard.partition(|member| ended.contains(member));
+        let stopped: HashSet<_> = status.stopped.iter().collect();
+        status.lapsed.retain(|member| !stopped.contains(member));
         status.rollouts = rollouts;
         let heard = status.nodes.iter().flat_map(|node| node.refusals.clone()).chain(self.relay.refusals());
         let refusals: BTreeMap<_, _> = heard.filter(|(peer, _)| asked.contains(peer)).collect();

@@ -87,6 +87,7 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
     if let Some(names) = lost {
         bail!("{names} dropped out, or cannot hear the registry; the rollout goes on, for any that return");
     }
+    status::note_stopped(&fleet);
     if let Some(names) = absent(&rollout.targets, fleet.nodes.iter().map(|node| &node.member)) {
         bail!("the fleet has no {names}; check the name, or it will be staged on joining");
     }

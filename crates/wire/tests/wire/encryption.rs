@@ -70,3 +70,31 @@ async fn an_encrypted_call_is_ready_after_one_round_trip_of_under_a_kilobyte() {
     println!("{bytes} bytes");
     assert!(bytes < 1000);
 }
+
+#[tokio::test]
+async fn a_bit_that_is_flipped_on_the_way_ends_the_call_and_is_not_delivered() {
+    // Of a record with 64 bytes: its length, and both ends of its content and of its tag. rustls ignores its outer type.
+    for (at, to_listener) in [4, 5, 68, 70, 85].into_iter().flat_map(|at| [(at, true), (at, false)]) {
+        let (mut server, proxy) = Server::behind_proxy(secret("s")).await;
+        let (addr, mut far) = (proxy.local_addr().unwrap(), TcpStream::connect(server.addr).await.unwrap());
+        let dial = tokio::spawn(async move { Dialer::new(secret("s"), None).dial(addr).await });
+        let mut near = proxy.accept().await.unwrap().0;
+        let mut ends = tokio::select! {
+            ends = async { [dial.await.unwrap().unwrap(), server.admitted.recv().await.unwrap()] } => ends,
+            ended = copy_bidirectional(&mut near, &mut far) => panic!("{ended:?}"),
+        };
+        if !to_listener {
+            ends.reverse();
+            std::mem::swap(&mut near, &mut far);
+        }
+        let [sender, receiver] = &mut ends;
+        for flip in [0, 1] {
+            sender.write_all(&[7; 64]).await.and(sender.flush().await).unwrap();
+            let mut record = read(&mut near, 86).await;
+            record[at] ^= flip;
+            far.write_all(&record).await.unwrap();
+            let got = timeout(Duration::from_secs(20), receiver.read(&mut [0; 64])).await.unwrap();
+            assert_eq!(got.ok(), (flip == 0).then_some(64), "byte {at}");
+        }
+    }
+}

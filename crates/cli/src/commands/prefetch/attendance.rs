@@ -14,6 +14,7 @@ const GRACE: Duration = Duration::from_secs(60);
 pub struct Attendance {
     /// With since when each has been away: gone, silent, or deaf to the rollout.
     seen: HashMap<Member, Option<Instant>>,
+    began: Option<Instant>,
 }
 
 impl Attendance {
@@ -36,6 +37,11 @@ impl Attendance {
         }
         let gone: Vec<_> = self.seen.keys().filter(|member| !listed.contains_key(member)).cloned().collect();
         fleet.silent.extend(gone);
+
+        // One that was stopped before we began may be restarting, or its node may have been removed.
+        if now < *self.began.get_or_insert(now) + GRACE {
+            fleet.silent.extend(fleet.stopped.iter().filter(|it| !self.seen.contains_key(it)).cloned());
+        }
     }
 
     /// The names of those that are not worth waiting for any longer.
@@ -92,6 +98,16 @@ mod tests {
         poll(&mut it, now, &[member("a", 1), member("b", 2), member("c", 3)], false);
         assert_eq!(poll(&mut it, now, &[member("a", 1)], false), (3, "".into()));
         assert_eq!(poll(&mut it, now + GRACE, &[member("a", 1), member("b", 4)], false), (3, "c".into()));
+    }
+
+    #[test]
+    fn a_stopped_target_is_waited_for_and_then_blamed_only_if_it_was_seen_running() {
+        let (mut it, now) = (Attendance::default(), Instant::now());
+        let fleet =
+            || FleetStatus { stopped: vec![member("a", 1), member("b", 2)], ..FleetStatus::default() };
+        poll(&mut it, now, &[member("a", 1)], false);
+        assert_eq!(show(&mut it, now, fleet()), (2, "".into()));
+        assert_eq!(show(&mut it, now + GRACE, fleet()), (1, "a".into()));
     }
 
     #[test]

@@ -61,6 +61,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// Fails if a listing lacks, or may lack, a node that it was meant to have.
 pub fn ensure_whole(fleet: &FleetStatus, targets: &Targets) -> anyhow::Result<()> {
+    note_stopped(fleet);
     // An agent needs no registry to speak of itself.
     let is_local = targets.domains.is_empty() && targets.nodes == [&*fleet.asked];
     if let Some(why) = fleet.registry_error.as_ref().filter(|_| !is_local) {
@@ -75,6 +76,15 @@ pub fn ensure_whole(fleet: &FleetStatus, targets: &Targets) -> anyhow::Result<()
         bail!("this listing is not known to be whole: no answer from {}", some_of(&silent));
     }
     Ok(())
+}
+
+/// Names the agents that an answer leaves out because they are not running.
+pub fn note_stopped(fleet: &FleetStatus) {
+    let mut names: Vec<_> = fleet.stopped.iter().map(|member| member.node.clone()).collect();
+    names.sort();
+    if !names.is_empty() {
+        output::note(format_args!("lately stopped, and not counted: {}", some_of(&names)));
+    }
 }
 
 /// For watchers, which outlast a restart of the local agent.

@@ -153,7 +153,7 @@ fn every_command_names_an_agent_that_is_restarting_and_succeeds_once_it_is_back_
         let cluster = start_joined(Spec { registry, ..Spec::new(BINARY, &[1, 1]) })?;
         let model = held_by(&cluster, &[0, 1])?;
         stop(&cluster, 1)?;
-        for verb in ["pin", "unpin", "evict", "ls"] {
+        for verb in ["pin", "unpin", "evict"] {
             let (code, said) = outcome(&cluster, 0, &[verb, &model.reference, "--fleet"])?;
             assert!(code == 1 && said.contains("node-1-0"), "{verb} with {registry:?}: {said}");
         }
@@ -162,6 +162,22 @@ fn every_command_names_an_agent_that_is_restarting_and_succeeds_once_it_is_back_
         wait_until("it has joined", || is_connected(&cluster, 1))?;
         assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
         assert!(cached(&cluster, 1, &model).is_null());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_listing_names_a_stopped_agent_and_fails_only_if_it_was_asked_for() -> Result<()> {
+    for registry in [Registry::Etcd, Registry::Embedded] {
+        let cluster = start_joined(Spec { registry, ..Spec::new(BINARY, &[1, 1]) })?;
+        stop(&cluster, 1)?;
+        for words in [&["status"][..], &["ls", "--fleet"]] {
+            let (code, said) = outcome(&cluster, 0, words)?;
+            assert!(code == 0 && said.contains("not counted: node-1-0"), "{words:?}, {registry:?}: {said}");
+        }
+        for verb in ["status", "ls"] {
+            assert_eq!(outcome(&cluster, 0, &[verb, "--nodes=node-0-0,node-1-0"])?.0, 1);
+        }
     }
     Ok(())
 }
