@@ -38,6 +38,7 @@ pub struct Lease {
     /// Its end is that of the thread that checks.
     _guarded: Option<mpsc::Sender<()>>,
     pub(crate) sight: Sight,
+    pub(crate) is_spread: bool,
 }
 
 impl Lease {
@@ -46,6 +47,7 @@ impl Lease {
         match File::open(&lock_path).and_then(|lock| Ok(lock.try_lock_shared().map(|()| lock)?)) {
             Ok(lock) => Ok(Self {
                 sight: Sight::of(&path, &showing)?,
+                is_spread: showing.spread,
                 path,
                 lock,
                 lock_path,

@@ -8,7 +8,7 @@ pub const VERDICT_ATTRIBUTE: &str = "user.chainload.gate";
 pub const GATED: &str = "ok";
 /// An extended attribute that only a file which has not arrived has.
 pub const LATE_ATTRIBUTE: &str = "user.chainload.late";
-/// In the mode of a gate's FIFO, once no path leads through the gate any more.
+/// In the mode of a gate's FIFO, while the version is whole and no path leads through the gate.
 pub const BYPASSED: u32 = 0o100;
 /// In the same mode, once nothing is open in the gate either.
 pub const UNUSED: u32 = 0o010;

@@ -33,8 +33,8 @@ use crate::{
     ledger::contents::Contents,
 };
 
-/// A gate that is ending does so in a millisecond, unless it has been stopped.
-const FOR_AN_ENDING: Duration = Duration::from_secs(5);
+/// A gate ends or changes its mounts in milliseconds, unless it has been stopped.
+const FOR_A_CHANGE: Duration = Duration::from_secs(5);
 const BETWEEN_TRIES: Duration = Duration::from_millis(2);
 
 /// What a reader must know of a path that leads to a gate's mount point.
@@ -89,20 +89,17 @@ impl ReplicaGate {
 
     /// Takes hold of an earlier agent's gate.
     pub fn adopt(&self) {
-        *self.state.lock() = match self.take_hold() {
+        *self.state.lock() = match self.take_hold(self.contents.is_complete()) {
             Ok(Some(hold)) => State::Held(hold),
             _ if Hold::has_a_trace(&self.place()) => State::Abandoned,
             _ => State::Shut,
         };
-        if self.contents.is_complete() {
-            self.allow_bypass();
-        }
     }
 
     /// Blocks. Makes the mount point, and has a gate on it if one can be had. Only the first is an error.
     pub fn open(&self) -> io::Result<()> {
         let _changing = self.changing.lock();
-        let hold = match self.take_hold().transpose() {
+        let hold = match self.take_hold(false).transpose() {
             Some(hold) => hold,
             None => {
                 if Hold::has_a_trace(&self.place()) {
@@ -111,7 +108,7 @@ impl ReplicaGate {
                 // The last mount point to go takes `gates/` with it, perhaps just now.
                 self.make_mount_point().or_else(|_| self.make_mount_point())?;
                 let ended = || io::Error::other("the gate ended at once");
-                self.gate.show(self.plan()).and_then(|()| self.take_hold()?.ok_or_else(ended))
+                self.gate.show(self.plan()).and_then(|()| self.take_hold(false)?.ok_or_else(ended))
             }
         };
         let mut state = self.state.lock();
@@ -183,7 +180,7 @@ impl ReplicaGate {
             Repair::Open => _ = self.open(),
             Repair::Clear => {
                 let _changing = self.changing.lock();
-                if matches!(self.take_hold(), Ok(None)) {
+                if matches!(self.take_hold(true), Ok(None)) {
                     self.clear();
                 }
             }
@@ -199,18 +196,14 @@ impl ReplicaGate {
         tracing::warn!(model = %self.contents.model().short(), failure, "clearing away a gate that has died");
     }
 
-    fn take_hold(&self) -> io::Result<Option<Hold>> {
-        let (place, began) = (self.place(), Instant::now());
-        loop {
-            match Hold::take(&place) {
-                Err(error)
-                    if error.kind() == io::ErrorKind::WouldBlock && began.elapsed() < FOR_AN_ENDING =>
-                {
-                    thread::sleep(BETWEEN_TRIES);
-                }
-                taken => return taken,
-            }
-        }
+    /// Unless the replica `is_whole`, paths lead through the gate when this returns.
+    fn take_hold(&self, is_whole: bool) -> io::Result<Option<Hold>> {
+        let hold = patiently(|| Hold::take(&self.place(), is_whole))?;
+        patiently(|| match !is_whole && hold.as_ref().is_some_and(Hold::is_bypassed) {
+            true => Err(io::ErrorKind::WouldBlock.into()),
+            false => Ok(()),
+        })?;
+        Ok(hold)
     }
 
     fn make_mount_point(&self) -> io::Result<()> {
@@ -266,6 +259,17 @@ pub(crate) fn left_behind(root: &TierPath) -> Vec<TierPath> {
 pub(crate) fn clear_away(gate: &Gate, replica: &TierPath) {
     _ = gate.clear(place_of(replica));
     remove_mount_point(replica);
+}
+
+fn patiently<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let began = Instant::now();
+    while began.elapsed() < FOR_A_CHANGE {
+        match attempt() {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => thread::sleep(BETWEEN_TRIES),
+            outcome => return outcome,
+        }
+    }
+    attempt().map_err(|_| io::Error::other("the gate does not answer"))
 }
 
 fn place_of(replica: &TierPath) -> Place {

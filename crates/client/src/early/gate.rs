@@ -10,6 +10,7 @@ use std::{
 };
 
 use chainload_paths::gate::{BYPASSED, GATED, GATES, LATE_ATTRIBUTE, UNUSED, VERDICT_ATTRIBUTE};
+use nix::sys::signal::SigSet;
 use rustix::{
     fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, getxattr, statx},
     io::Errno,
@@ -69,7 +70,7 @@ impl Sight {
         // The mount itself is asked, since `path` moves on as soon as the version is whole.
         let mount_point = mount_point_beside(fifo);
         let path = mount_point.clone();
-        let found = chainload_watchdog::within(PATIENCE, move || {
+        let found = ask(move || {
             let mut text = [0; 512];
             let verdict = getxattr(&path, VERDICT_ATTRIBUTE, &mut text);
             (verdict.map(|len| String::from_utf8_lossy(&text[..len]).into_owned()), device_of_folder(&path))
@@ -77,6 +78,7 @@ impl Sight {
         let is_bypassed = sign_of_life.metadata().is_ok_and(|it| it.mode() & BYPASSED != 0);
         match found {
             _ if is_bypassed && !showing.spread => Self::Plain,
+            _ if has_no_writer(&sign_of_life) => Self::Barred("the gate has ended".into()),
             Some((Ok(verdict), Some(device))) if verdict == GATED => {
                 Self::Gated(Arc::new(Watch { sign_of_life, mount_point, device, is_lost: OnceLock::new() }))
             }
@@ -104,10 +106,14 @@ impl Watch {
         };
         // One that has been unmounted lives on for as long as a file is open.
         let has_gone = self.is_lost.get().is_some()
-            || matches!((&self.sign_of_life).read(&mut [0]), Ok(0))
+            || has_no_writer(&self.sign_of_life)
             || device_of_folder(&self.mount_point) != Some(self.device) && mode() & BYPASSED == 0;
         has_gone && *self.is_lost.get_or_init(judge)
     }
+}
+
+fn has_no_writer(mut fifo: &File) -> bool {
+    matches!(fifo.read(&mut [0]), Ok(0))
 }
 
 /// The FIFO is in a copy's folder, and the mount point has that folder's name.
@@ -123,13 +129,24 @@ pub(crate) fn has_arrived(path: &Path) -> bool {
         && path.is_file()
 }
 
-/// Looks at a version's directory. If that is a gate's, which may have been stopped, it gives up after a while.
-pub(crate) fn look_at(path: &Path, look: impl FnOnce(&Path) -> bool + Send + 'static) -> bool {
-    if !fs::read_link(path).is_ok_and(|target| target.iter().any(|name| name == GATES)) {
+/// Looks at a version's directory, and asks a gate only if no tier has all of it.
+pub(crate) fn look_at(path: &Path, is_in_one_tier: bool, look: fn(&Path) -> bool) -> bool {
+    let Some(target) = fs::read_link(path).ok().filter(|it| it.iter().any(|name| name == GATES)) else {
         return look(path);
+    };
+    if is_in_one_tier {
+        return look(&path.with_file_name(PathBuf::from_iter(target.iter().filter(|&name| name != GATES))));
     }
     let path = path.to_owned();
-    chainload_watchdog::within(PATIENCE, move || look(&path)).unwrap_or(false)
+    ask(move || look(&path)).unwrap_or(false)
+}
+
+/// Gives up on a gate that has been stopped. The thread that is left waiting takes none of the process's signals.
+fn ask<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+    chainload_watchdog::within(PATIENCE, || {
+        _ = SigSet::all().thread_block();
+        call()
+    })
 }
 
 /// Whether a process, or one that it has started, works in a folder of this device or has one open.

@@ -36,6 +36,9 @@ pub struct Arriving {
     /// Under `run --early`, the command has it instead.
     #[serde(skip)]
     lease: Option<Lease>,
+    /// False if that is not known.
+    #[serde(skip)]
+    is_in_one_tier: bool,
 }
 
 impl Client {
@@ -54,7 +57,13 @@ impl Client {
     /// For waiting on a version while `lease`, or a copy of it, is held elsewhere.
     pub fn arriving(&self, model: &ModelRef, lease: &Lease) -> Arriving {
         let socket = std::path::absolute(self.socket()).unwrap_or_else(|_| self.socket().into());
-        Arriving { socket, model: model.clone(), path: lease.path().into(), lease: None }
+        Arriving {
+            socket,
+            model: model.clone(),
+            path: lease.path().into(),
+            lease: None,
+            is_in_one_tier: !lease.is_spread,
+        }
     }
 }
 
@@ -96,7 +105,7 @@ impl Arriving {
     }
 
     pub fn is_whole(&self) -> bool {
-        gate::look_at(&self.path, files::have_all_arrived)
+        gate::look_at(&self.path, self.is_in_one_tier, files::have_all_arrived)
     }
 
     /// Each file's path in the version, as it lands. `timeout` bounds the wait for each.

@@ -6,6 +6,7 @@ use std::{
     os::unix::fs::MetadataExt,
 };
 
+use chainload_paths::gate::BYPASSED;
 use rustix::{
     fs::{Mode, OFlags},
     io::Errno,
@@ -25,7 +26,8 @@ pub struct Hold {
 
 impl Hold {
     /// `None` if no gate is running there. The error is `WouldBlock` while one is ending, or deciding whether to.
-    pub fn take(place: &Place) -> io::Result<Option<Self>> {
+    /// With `is_whole`, it begins as after [`Self::allow_bypass`].
+    pub fn take(place: &Place, is_whole: bool) -> io::Result<Option<Self>> {
         let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let open = |name| match rustix::fs::open(place.file(name), flags, Mode::empty()) {
             Err(Errno::NOENT | Errno::NXIO) => Ok(None),
@@ -35,6 +37,9 @@ impl Hold {
         let kept = open(KEPT)?.ok_or(ErrorKind::WouldBlock)?;
         let hold = Self { place: place.clone(), bell, kept };
         hold.bell.try_lock_shared().and_then(|()| hold.kept.try_lock_shared())?;
+        if is_whole {
+            hold.bell.unlock()?;
+        }
         hold.ring(ANY_FILE);
         Ok(hold.is_mounted().then_some(hold))
     }
@@ -44,9 +49,14 @@ impl Hold {
         place.file(BELL).exists()
     }
 
-    /// Whether the gate lives, and has not stepped aside.
+    /// Whether the gate lives, and has not unmounted.
     pub fn is_mounted(&self) -> bool {
         self.ring(0) && self.bell.metadata().is_ok_and(|it| it.nlink() > 0)
+    }
+
+    /// Whether paths lead past the gate. They go on doing so for a moment after a hold has been taken.
+    pub fn is_bypassed(&self) -> bool {
+        self.place.sign_of_life().metadata().is_ok_and(|it| it.mode() & BYPASSED != 0)
     }
 
     /// A file has arrived, or has been withdrawn. Never blocks.

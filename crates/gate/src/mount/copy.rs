@@ -113,8 +113,9 @@ impl MountPoint {
 
     pub fn mount(&self, device: &File, group: u32) -> io::Result<()> {
         let (point, user) = (owned(beneath(&self.gates, &self.name)?, self.user)?, self.user);
+        let fd = device.as_raw_fd();
         let options =
-            format!("fd={},rootmode=40000,user_id={user},group_id={group},allow_other", device.as_raw_fd());
+            format!("fd={fd},rootmode=40000,user_id={user},group_id={group},allow_other,default_permissions");
         let flags = MountFlags::RDONLY | MountFlags::NOSUID | MountFlags::NODEV;
         mount(&self.name, path_of(&point), FILE_SYSTEM, flags, &*std::ffi::CString::new(options)?)
             .map_err(|cause| io::Error::other(format!("cannot mount the gate: {cause}")))

@@ -10,11 +10,13 @@ use std::{
 use chainload_paths::gate::{LATE_ATTRIBUTE, VERDICT_ATTRIBUTE};
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, Generation, INodeNo, InitFlags, KernelConfig, LockOwner,
-    OpenFlags, ReplyAttr, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyXattr, Request, RequestId,
+    OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyXattr, Request,
+    RequestId,
 };
 
 use super::{
     backings::life_of,
+    binds,
     server::Server,
     tree::{Node, Tree},
     waiting::Open,
@@ -116,6 +118,25 @@ impl fuser::Filesystem for Filesystem {
         self.server.handle_open(Open { file, life, reply, id: request.request_id(), thread: request.pid() });
     }
 
+    fn read(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        most: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        // With passthrough only a read-ahead comes here, whose copy nobody would use.
+        let file = self.file(inode).filter(|_| self.server.binds());
+        match file.map(|(file, _)| binds::read(&self.server.gate.copy, file, offset, most)) {
+            Some(Ok(bytes)) => reply.data(&bytes),
+            _ => reply.error(Errno::EIO),
+        }
+    }
+
     fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), Errno> {
         self.server.handle_signal(id);
         Ok(())
@@ -136,6 +157,11 @@ impl fuser::Filesystem for Filesystem {
         if let Some((file, life)) = self.file(inode) {
             self.server.backings.release(&self.server.gate, file, life);
         }
+    }
+
+    /// Ours are left out, so that no copy of a file gets them.
+    fn listxattr(&self, _: &Request, _: INodeNo, room: u32, reply: ReplyXattr) {
+        if room == 0 { reply.size(0) } else { reply.data(&[]) }
     }
 
     fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {

@@ -15,7 +15,7 @@ use nix::{
         signal::SigSet,
         wait::{WaitStatus, waitpid},
     },
-    unistd::{ForkResult, fork, setfsgid, setfsuid},
+    unistd::{ForkResult, fork, geteuid, setfsgid, setfsuid, setgroups},
 };
 
 use super::{
@@ -57,6 +57,9 @@ fn obey(line: &UnixStream, is_leased: IsLeased) -> io::Result<Option<Inheritance
     let device = File::options().read(true).write(true).open("/dev/fuse");
     let device = device.map_err(|cause| io::Error::other(format!("cannot open /dev/fuse: {cause}")))?;
     // From here on, no path that the agent names leads to more than the agent could reach by itself.
+    if user != geteuid().as_raw() {
+        setgroups(&[]).map_err(|_| io::Error::other("the gate lacks CAP_SETGID"))?;
+    }
     setfsgid(group.into());
     setfsuid(user.into());
     if setfsuid(user.into()).as_raw() != user || setfsgid(group.into()).as_raw() != group {

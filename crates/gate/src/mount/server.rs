@@ -25,7 +25,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use super::{
     IsLeased,
     backings::{self, Backings},
-    binds,
+    binds::{self, Binds},
     copy::{TierCopy, path_of},
     filesystem::Filesystem,
     notes::{Note, Notes},
@@ -53,14 +53,15 @@ pub(super) struct Inheritance {
 pub(super) struct Server {
     pub gate: Inheritance,
     pub backings: Backings,
+    binds: Binds,
     pub kernel_resends: Once,
     waiting: Waiting,
 }
 
 /// Returns once nothing is left of the mount. The first server tells `line` whether the gate is up.
 pub(super) fn run(gate: Inheritance, line: &UnixStream) -> io::Result<()> {
-    let (backings, waiting) = Default::default();
-    let server = Arc::new(Server { gate, backings, waiting, kernel_resends: Once::new() });
+    let (backings, binds, waiting) = Default::default();
+    let server = Arc::new(Server { gate, backings, binds, waiting, kernel_resends: Once::new() });
     let is_first = !server.gate.notes.has(Note::KernelResends);
     let session = if is_first { begin(&server) } else { resume(&server) }.and_then(|session| {
         let server = server.clone();
@@ -68,13 +69,13 @@ pub(super) fn run(gate: Inheritance, line: &UnixStream) -> io::Result<()> {
     });
     if is_first {
         if session.is_err() {
-            server.step_aside();
+            server.end();
         }
         order::answer(line, &session);
     }
     session?.run()?;
     let copy = &server.gate.copy;
-    // Otherwise somebody else has unmounted it, and its readers have lost it.
+    // Otherwise any reader that is left has lost it.
     if copy.has_declared(BYPASSED) {
         copy.declare(BYPASSED | UNUSED);
         if copy.has_bell() {
@@ -153,7 +154,7 @@ impl Server {
         }
     }
 
-    fn binds(&self) -> bool {
+    pub fn binds(&self) -> bool {
         !self.gate.notes.has(Note::Passthrough)
     }
 
@@ -169,16 +170,9 @@ impl Server {
             if copy.has_bell() && !copy.point.is_mounted() {
                 process::exit(0);
             }
-            if self.binds() && copy.has_bell() {
-                let is_named = |&file: &usize| named.contains(&ANY_FILE) || named.contains(&(file as u32));
-                (0..copy.plan.files.len()).filter(is_named).for_each(|file| _ = binds::update(copy, file));
-            }
+            self.update_binds(|&file| named.contains(&ANY_FILE) || named.contains(&(file as u32)));
             self.waiting.review(|open| match self.binds() {
-                true if copy.has_bell() => binds::answer(copy, open),
-                true => {
-                    open.reply.error(fuser::Errno::ESTALE);
-                    None
-                }
+                true => self.binds.answer(copy, open),
                 false => self.backings.answer(&self.gate, open),
             });
             if copy.has_bell() && (has_rung || born.elapsed() > FOR_THE_AGENT) {
@@ -189,6 +183,13 @@ impl Server {
         }
         copy.point.remove();
         process::exit(0);
+    }
+
+    fn update_binds(&self, is_due: impl Fn(&usize) -> bool) {
+        let copy = &self.gate.copy;
+        if self.binds() {
+            (0..copy.plan.files.len()).filter(is_due).for_each(|file| _ = binds::update(copy, file));
+        }
     }
 
     /// Waits for the bell or for the next look, and returns the files that were named.
@@ -205,13 +206,13 @@ impl Server {
     fn review_need(&self) {
         let copy = &self.gate.copy;
         let is_free = copy.bell.try_lock().is_ok();
-        let is_spare = is_free && copy.needs_no_gate();
-        if is_spare && !self.binds() || is_free && !self.is_in_use() {
-            self.step_aside();
-        } else if self.binds() && is_spare != copy.has_declared(BYPASSED) {
-            let bind_all = || (0..copy.plan.files.len()).try_for_each(|it| binds::update(copy, it).map(drop));
-            let changed = binds::set_covered(copy, false).and_then(|()| bind_all());
-            if changed.and_then(|()| binds::set_covered(copy, is_spare)).is_ok() {
+        let is_covered = copy.has_declared(BYPASSED);
+        let is_spare = is_free && (is_covered || copy.needs_no_gate());
+        if is_free && !self.is_in_use() {
+            self.end();
+        } else if is_spare != is_covered && binds::set_covered(copy, false).is_ok() {
+            self.update_binds(|_| true);
+            if binds::set_covered(copy, is_spare).is_ok() {
                 copy.declare(if is_spare { BYPASSED } else { 0 });
             }
         }
@@ -225,9 +226,8 @@ impl Server {
         found.nlink() > 0 && (has_agent || found.len() > 0 || (self.gate.is_leased)(&path_of(home).join(".")))
     }
 
-    fn step_aside(&self) {
+    fn end(&self) {
         let copy = &self.gate.copy;
-        copy.declare(BYPASSED);
         if copy.point.unmount().is_ok() {
             copy.remove_bell();
         }

@@ -8,6 +8,7 @@ use std::{
 };
 
 use chainload_client::{Client, Error, Lease, LoadOptions, ModelRef};
+use rustix::{fs::statfs, io::Errno};
 use walkdir::{DirEntry, WalkDir};
 
 /// A command that ends sooner is spared the last look, which would take a large share of its time.
@@ -41,6 +42,11 @@ impl Held {
     /// Due before a success is reported, since the agent may have yet to notice a write. It is asked only if the
     /// times of a file or a folder show one.
     pub fn look_last(&self) -> Result<(), Error> {
+        // A dying gate fails its calls a moment before its FIFO shows anything.
+        let is_dead = |path: &&Path| matches!(statfs(*path), Err(Errno::NOTCONN | Errno::CONNABORTED));
+        if let Some(path) = self.leases.iter().map(Lease::path).find(is_dead) {
+            return Err(Error::GateLost { path: path.into() });
+        }
         if self.since.elapsed().is_ok_and(|lasted| lasted < BRIEF) {
             return self.check();
         }

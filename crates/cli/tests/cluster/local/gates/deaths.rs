@@ -1,5 +1,7 @@
 //! Whoever dies, a reader gets its files or fails aloud, and nothing stays behind.
 
+use std::os::unix::fs::MetadataExt;
+
 use super::*;
 
 #[test]
@@ -94,6 +96,51 @@ fn a_daemon_is_ended_if_the_gate_of_its_spread_version_dies() -> Result<()> {
     kill(&rig.gate()?)?;
     assert_eq!(shell.hear()?, "ended");
     Ok(())
+}
+
+#[test]
+fn run_fails_if_its_command_ends_before_the_gates_death_shows() -> Result<()> {
+    let Some(rig) = Rig::new(&SPREAD)? else { return Ok(()) };
+    rig.let_the_weights_go()?;
+    let mut shell = rig.shell(&[], &[])?;
+    shell.ask("cd -P $M; echo")?;
+    let gate = rig.gate()?;
+    gate.into_iter().try_for_each(|pid| signal(pid, Signal::STOP))?;
+    // This cuts the gate off, and leaves it mounted, since it is busy.
+    shell.say("umount -fc $(dirname $PWD); test -f late.bin; exit 0")?;
+    let code = shell.run.exit_code();
+    gate.into_iter().for_each(|pid| _ = signal(pid, Signal::CONT));
+    assert_eq!(code?, 1, "{}", rig.notes());
+    Ok(())
+}
+
+#[test]
+fn a_gate_that_ends_before_a_slow_reader_has_its_lease_is_not_taken_for_a_whole_version() -> Result<()> {
+    let Some(mut rig) = Rig::new(&[])? else { return Ok(()) };
+    let (mut shell, gate) = (rig.early()?, rig.gate()?);
+    let folder = shell.ask("realpath $M")?.replace("/gates/", "/");
+    rig.agent = None;
+    shell.end().and_then(|_| end(&gate))?;
+    let fifo = Path::new(&folder).with_file_name("gate-alive").metadata()?;
+    assert_eq!(fifo.mode() & 0o111, 0, "readers are told that they need no gate");
+    Ok(())
+}
+
+#[test]
+fn a_frozen_gate_holds_up_only_those_inside_it() -> Result<()> {
+    let Some(mut rig) = Rig::new(&[])? else { return Ok(()) };
+    let (mut inside, gate) = (rig.early()?, rig.gate()?);
+    inside.begin("cmp $M/late.bin $TRUTH/late.bin")?;
+    gate.into_iter().try_for_each(|pid| signal(pid, Signal::STOP))?;
+    rig.agent = None;
+    let next = rig.start_agent().and_then(|()| {
+        let mut next = rig.shell(&[], &["--early"])?;
+        wait_until("it says why it waits", || rig.notes().contains("the gate does not answer"))?;
+        rig.let_the_weights_go().and_then(|()| next.ask(SAME))
+    });
+    gate.into_iter().try_for_each(|pid| signal(pid, Signal::CONT))?;
+    assert_eq!((&*next?, &*inside.ask("wait $!; echo $?")?, inside.end()?), ("same", "0", 0));
+    rig.leaves_no_mount()
 }
 
 #[test]

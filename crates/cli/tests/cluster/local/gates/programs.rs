@@ -11,7 +11,9 @@ fn a_late_file_is_listed_at_its_size_and_opens_once_it_is_there_by_every_path() 
         let (mut shell, gate) = (rig.early()?, rig.gate()?);
         assert_eq!(shell.ask(&format!("cd $TRUTH; {LIST}"))?, shell.ask(&format!("cd $M; {LIST}"))?);
         assert_eq!(
-            shell.ask("test -f late.bin -a -r late.bin -a -s late.bin -a ! -e other && echo yes")?,
+            shell.ask(
+                "test -f late.bin -a -r late.bin -a -s late.bin -a ! -x late.bin -a ! -e other && echo yes"
+            )?,
             "yes"
         );
         assert!(shell.ask("R=$(realpath .); touch new; true")?.contains("Read-only"));
@@ -111,8 +113,9 @@ fn only_a_signal_that_kills_ends_a_wait() -> Result<()> {
 
 #[test]
 fn a_file_that_is_being_mended_is_still_there_and_opens_once_it_is_right() -> Result<()> {
-    for kind in KINDS {
+    for (kind, began_early) in KINDS.into_iter().flat_map(|kind| [(kind, false), (kind, true)]) {
         let Some(rig) = Rig::new(&[kind, "--scrub-every=1s"])? else { return Ok(()) };
+        let first = began_early.then(|| rig.early()).transpose()?;
         rig.let_the_weights_go()?;
         // A bare client, since our own end a reader whose file has rotted.
         let mut line = rig.host.connect()?;
@@ -120,6 +123,7 @@ fn a_file_that_is_being_mended_is_still_there_and_opens_once_it_is_right() -> Re
         let lease = fs::File::open(ready["lease"].as_str().context("no lease")?)?;
         lease.lock_shared()?;
         drop(line);
+        first.map(Shell::end).transpose()?;
         let path = Path::new(ready["path"].as_str().context("no path")?).join("late.bin");
         let real = path.canonicalize()?;
         fs::remove_file(rig.host.path("let"))?;
@@ -147,6 +151,38 @@ fn a_file_that_the_agent_has_replaced_opens_beside_the_old_one() -> Result<()> {
         fs::remove_file(&real).and_then(|()| fs::write(&real, "123456789"))?;
         fs::write(Path::new(&real).with_file_name("../gate-bell"), [0; 4])?;
         wait_until("the new one opens", || fs::read(&gated).unwrap() == b"123456789")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_working_directory_and_an_open_file_keep_their_paths_once_the_version_is_whole() -> Result<()> {
+    for kind in KINDS {
+        let Some(mut rig) = Rig::new(&[kind])? else { return Ok(()) };
+        let mut shell = rig.early()?;
+        shell.ask("cd -P $M; R=$PWD; exec 7<config.json; echo")?;
+        rig.let_the_weights_go()?;
+        wait_until("paths lead past the gate", || shell.ask("stat -fc %T $R/").unwrap() == "tmpfs")?;
+        let by_paths = format!("cmp $(readlink /proc/$$/fd/7) config.json && M=$(env pwd -P) && {SAME}");
+        assert_eq!(shell.ask(&by_paths)?, "same", "{kind}");
+        shell.ask("cd $R; echo")?;
+        rig.agent = None;
+        rig.start_agent().and_then(|()| rig.host.load(&rig.model))?;
+        assert_eq!((&*shell.ask(&by_paths)?, shell.end()?), ("same", 0), "{kind}");
+        rig.leaves_no_mount()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_sandbox_that_the_command_starts_gets_its_late_files() -> Result<()> {
+    for kind in KINDS {
+        let Some(rig) = Rig::new(&[kind])? else { return Ok(()) };
+        let mut shell = rig.early()?;
+        let inside = "mount --rbind $M box && exec diff -r box $TRUTH";
+        shell.begin(&format!("mkdir box; unshare --mount --propagation=private sh -c '{inside}'"))?;
+        rig.let_the_weights_go()?;
+        assert_eq!(shell.ask("wait $!; echo $?")?, "0", "{kind}");
     }
     Ok(())
 }
