@@ -22,7 +22,7 @@ We built passthrough, and binds for kernels before 6.9.
 
 ## What was decided while building it
 
-- **The gate steps aside by unmounting.** The prototype bound the real folder over the mount, which leaves a mount that only a privileged process can remove.
+- **The gate steps aside by unmounting.** [That proved wrong](#a-separate-review). The prototype bound the real folder over the mount, which leaves a mount that only a privileged process can remove.
   Instead, a link to the real folder lies beneath the mount. So one path serves a reader with the gate, one that cannot see it, and one that resolved its path
   long ago. Binds do need the cover, since a lazy unmount takes them from a reader whose working directory is inside.
 - **One mount for each copy, outside the copy's folder.** One for each tier would need fewer threads, but would be there for ever, and in the way of `rm -rf`.
@@ -65,6 +65,34 @@ gate's second to fourth. The machine was quietest during the last two.
 | copies read from storage then | 1.1 | **1.19**, 1.09, **1.16**, **1.22**, 1.08, 1.097 | both within it | **1.18**, 1.09, **1.103** |
 
 So the few tenths of a second seem to be encryption's, but two runs on such a machine do not prove it.
+
+## A separate review
+
+It used real processes and both kinds of gate. Each of these now has a test.
+
+| what broke | the fix |
+| --- | --- |
+| With passthrough, `cd {}` and then `getcwd` failed once the version was whole, and so did Python's `abspath`. `/proc/self/fd` named `/model/config.json`. A mount that is lazily unmounted has no path. | Both kinds bind the real folder over the gate, as the prototype did, and unmount after the last reader. The price is two idle processes and a mount for that long. |
+| With binds, a sandbox that the command started got ESTALE for a late file, which an engine takes for absent. So did an `O_PATH` handle that was opened again. | A thread that comes back after ESTALE is served by plain FUSE reads. That is slower and makes a second copy, but is right. |
+| `test -x` said yes to every file. | The kernel checks the modes. |
+| `run` started a thread for each look at an arriving version, which failed a test of its threads about once in five. | It looks at the tier's own folder, unless the version is spread. |
+| From reading: a covered gate was uncovered only after the agent had gone on to withdraw a file, or to offer an early lease. | The agent waits for that. An agent that restarts leaves the cover alone. |
+| From reading: a gate that ended for want of readers marked its FIFO as if the version were whole. | Only the cover sets that mark. |
+| From reading: a dying gate may fail a call before its FIFO closes, so a command on a spread version could exit with 0. | `run` asks the mount before it reports a success. |
+
+`chainload gate` also kept root's supplementary groups while it acted for an agent, and now drops them. That was read, and has no test.
+Two tests had gone with the patching of Python, though their behaviour stays: a nested `run`, and a load that is slow to fail. They are back.
+
+These held: odd names, empty files, 4,000 files under `--with`, a stranger, `run` as process 1, a bad source, `--timeout`, and a frozen gate with a restarting agent.
+So did an upgrade under an early reader of 0.2.0, and 0.2.0's `run` on the new agent. 100 early starts of each kind, among evictions and six kills of the agent,
+were all right, and left no mount or process.
+
+What is left is rare:
+
+- With binds, the server walks its own mount. By reading, a SIGKILL in the midst of that could leave it waiting for itself until `umount -f`. Twelve kills did not show it.
+- A frozen gate holds up `chainload.open` in Python beyond its timeout, and the exit of a `run` on a spread version.
+- If both of a gate's processes die after the version is whole, only `run` and the Rust client look for a reader that has stayed inside, and only among their
+  descendants. A Python reader that has, or a container that was given the folder, gets ENOTCONN and is not ended.
 
 ## Not tried
 

@@ -1,5 +1,6 @@
 """Code that is given `model.path` after `open(early=True)` never goes on without a late file, or hangs."""
 
+import json
 import os
 import pickle
 import signal
@@ -11,7 +12,7 @@ from pathlib import Path
 
 import numpy
 import pytest
-from conftest import wait_until
+from conftest import BINARY, wait_until
 from safetensors.numpy import save
 
 import chainload
@@ -123,6 +124,9 @@ except chainload.WeightsLost as error:
     print(error)
 subprocess.run(["sleep", "4"])
 """)
+    # A load may take long to fail.
+    with pytest.raises(subprocess.TimeoutExpired):
+        reader.wait(2.5)
     fail_the_load(cluster, held)
     assert SHARD in reader.stdout.read() and reader.wait() == 0
 
@@ -188,3 +192,13 @@ def test_a_version_in_two_tiers_opens_only_for_a_reader_that_sees_the_gate(clust
     assert blind.returncode == 1 and "HostToContainer" in blind.stderr
     with chainload.open(ref, socket=agent.socket) as model:
         assert {it.name: it.read_bytes() for it in model.path.iterdir() if not it.is_symlink()} == files
+
+
+@pytest.mark.parametrize("flags", [[], ["--early"]], ids=["plain", "early"])
+def test_a_nested_run_does_not_hide_what_is_still_arriving(cluster, held, ref, gates, flags):
+    agent, adapter = cluster.add_agent(store=held.url), cluster.publish("adapter", {"a": b"a"})
+    script = 'test -f "$OUTER" && echo "$CHAINLOAD_ARRIVING"'
+    inner = [BINARY, "run", adapter, "--socket", agent.socket, *flags, "--", "sh", "-c", script]
+    engine = agent.spawn("run", ref, "--early", "--", "env", f"OUTER={{}}/{SHARD}", *inner)
+    names = [it["model"].split("@")[0] for it in json.loads(engine.stdout.read())]
+    assert names == ["adapter"] * len(flags) + ["m"]

@@ -2,7 +2,7 @@
 //! arriving or lie in two tiers.
 //!
 //! `stat` and `readdir` answer from a [`Plan`]. `open` waits until the tier has the verified file, and the kernel
-//! then reads and maps that file itself, so no byte passes through the gate. The tier alone says what has arrived,
+//! then reads and maps that file itself. The tier alone says what has arrived,
 //! which is why a gate needs no agent to go on.
 //!
 //! `agent/` is what the agent calls. `mount/` runs in the two processes that each mount has. `service` starts those

@@ -5,7 +5,7 @@
 //! gates/DIGEST.ID/model -> ../../DIGEST.ID/model   beneath the mount, unless the replica is spread
 //! ```
 //!
-//! So one path serves a reader with a gate and one without, and goes on working once the gate has been unmounted.
+//! So one path serves a reader with a gate and one without, and goes on working if the gate is cleared away.
 //! The mount lies outside the replica's folder, so nothing that measures or removes that can wait on a gate.
 
 use std::{
