@@ -20,6 +20,7 @@ const MAX_RATE_LIMIT_WAIT: Duration = Duration::from_secs(600);
 const LONG_JOB_BYTES: u64 = 8 << 20;
 /// Time for a bucket to scale up, or a filer to fail over.
 const LONG_JOB_PATIENCE: Duration = Duration::from_secs(300);
+const BEFORE_A_WARNING: Duration = Duration::from_secs(2);
 const BETWEEN_WARNINGS: Duration = Duration::from_secs(30);
 const MAX_REQUESTS: usize = 256;
 
@@ -55,8 +56,9 @@ where
         };
         let waited = first_failure.get_or_insert_with(Instant::now).elapsed();
         match &pace {
-            _ if retries < RETRIES => {}
+            Some(_) if waited < BEFORE_A_WARNING => {}
             Some(pace) if waited < LONG_JOB_PATIENCE => pace.warn(&error, LONG_JOB_PATIENCE - waited),
+            _ if retries < RETRIES => {}
             _ => return Err(error),
         }
         match error {
