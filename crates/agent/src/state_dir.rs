@@ -1,13 +1,14 @@
 //! Where an agent remembers its pins and its peers through a reboot.
 
 use std::{
-    env, io,
+    env, fs, io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
 use chainload_cache::PinFiles;
 use chainload_model::Digest;
-use rustix::fs::{Access, access, statfs};
+use rustix::{fs::statfs, process::geteuid};
 
 const TMPFS: u32 = 0x0102_1994;
 const RAMFS: u32 = 0x8584_58f6;
@@ -20,9 +21,15 @@ pub fn state_places(
 ) -> io::Result<(PathBuf, PinFiles)> {
     let (fixed, name) = (lasting_state_dir(socket), name_for(&std::path::absolute(socket)?));
     let dir = given.map(PathBuf::from).or(disk_dir.map(|it| it.join("state"))).unwrap_or(fixed.clone());
+    // Machines may share a home folder.
+    let host = match users_place().is_some_and(|it| fixed.starts_with(it)) {
+        true => format!("-{}", rustix::system::uname().nodename().to_string_lossy()),
+        false => String::new(),
+    };
+    let list = format!("pins-{name}{}.json", if dir == fixed { &host } else { "" });
     let pins = PinFiles {
-        list: std::path::absolute(dir.join(format!("pins-{name}.json")))?,
-        last_place: std::path::absolute(fixed.join("where-pins-are.json"))?,
+        list: std::path::absolute(dir.join(list))?,
+        spare: std::path::absolute(fixed.join(format!("spare-pins{host}.json")))?,
         old_notes: std::path::absolute(given.unwrap_or(&fixed).join(format!("unpins-{name}")))?,
     };
     Ok((dir, pins))
@@ -38,16 +45,20 @@ fn lasting_state_dir(socket: &Path) -> PathBuf {
         return beside;
     }
     let name = &name_for(&socket);
-    let users = env::var_os("XDG_STATE_HOME")
-        .map(PathBuf::from)
-        .or(env::home_dir().map(|it| it.join(".local/state")));
-    let places = [Some(PathBuf::from("/var/lib")), users].into_iter().flatten().filter(|it| it.is_absolute());
+    let places = [Some(PathBuf::from("/var/lib")), users_place()].into_iter().flatten();
+    // One that has become read-only still has the pins.
     let is_usable = |dir: &PathBuf| {
         !is_lost_in_a_reboot(dir)
-            && chainload_paths::make_dirs(dir).is_ok()
-            && access(dir, Access::WRITE_OK).is_ok()
+            && chainload_paths::make_dirs(dir)
+                .and_then(fs::metadata)
+                .is_ok_and(|it| it.uid() == geteuid().as_raw())
     };
     places.map(|place| place.join("chainload/state").join(name)).find(is_usable).unwrap_or(beside)
+}
+
+fn users_place() -> Option<PathBuf> {
+    let given = env::var_os("XDG_STATE_HOME").map(PathBuf::from);
+    given.or(env::home_dir().map(|it| it.join(".local/state"))).filter(|it| it.is_absolute())
 }
 
 fn name_for(socket: &Path) -> String {

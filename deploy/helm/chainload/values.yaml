@@ -38,13 +38,13 @@ tiers:
   ram:
     gibibytes: 700
     # A privileged init container mounts a tmpfs here, on the host, whenever there is none.
-    # Set mount to false if the node does that itself.
+    # Set mount to false if the node does that itself. A spare copy of the pins goes in `state`, beside this folder.
     hostPath: /var/lib/chainload/ram
     mount: true
     # Add noswap on Linux 6.4 and later, if nodes have swap.
     mountOptions: huge=within_size
   disk:
-    # 0 turns it off. Agents still remember their peers there, so it must outlast a reboot.
+    # 0 turns it off. Agents still remember their pins and peers there, so it must outlast a reboot.
     gibibytes: 2000
     hostPath: /var/cache/chainload
 

@@ -83,7 +83,7 @@ impl Review {
         state.ticks += 1;
         state.stale_ticks = if root.is_stale() { state.stale_ticks + 1 } else { 0 };
         if state.stale_ticks == STALL_TICKS {
-            let cause = "its disk is not mounted, the old one hangs, or the new one cannot be read";
+            let cause = "the old one hangs, or the new one cannot be read";
             tracing::warn!(dir = ?root, "nothing is kept on disk since the tier's folder changed: {cause}");
         }
         let is_looking = state.look.as_ref().is_some_and(|it| !it.is_finished());

@@ -20,11 +20,13 @@ pub(crate) const MOST_MISSED: usize = 1000;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct List {
     id: u64,
+    /// Goes up with each change, so that the later of two copies is known.
+    revision: u64,
     /// With their names.
     pub pins: BTreeMap<Digest, String>,
     /// The one that was in use last comes last. With each, the evictions that it has missed.
     folders: Vec<(Folder, BTreeSet<Digest>)>,
-    /// 0.2.0 kept each pin in every tier. It counts only the first time that it is found.
+    /// 0.2.0 kept each pin in every tier. It counts only the first time that it is found, or if a rollback made it again.
     imported: BTreeSet<Digest>,
 }
 
@@ -57,27 +59,41 @@ impl List {
         Self { id, ..Self::default() }
     }
 
-    /// The list in force, given the one that this agent `held` and the one that is `stored`. `None` if it is lost.
-    pub fn in_force(held: Option<Self>, stored: Option<Self>, seen: &[Seen], new_id: u64) -> Option<Self> {
-        let mut list = match (held, stored) {
-            (Some(held), Some(stored)) if held.id == stored.id => held,
-            (held, Some(stored)) => stored.joined_by(held.unwrap_or_default(), seen),
-            (Some(held), None) => held,
-            (None, None) => seen.iter().all(|it| !it.is_stamped).then(|| Self::new(new_id))?,
-        };
+    /// What counts, given the list that this agent `held` and one that it has `found` in a file.
+    pub fn latest(held: Option<Self>, found: Self, seen: &[Seen]) -> Self {
+        match held {
+            Some(held) if held.id != found.id => found.joined_by(held, seen),
+            Some(held) if held.revision >= found.revision => held,
+            _ => found.joined_by(Self::default(), seen),
+        }
+    }
+
+    /// The list in force, given the [latest](Self::latest) of all that were found. `None` if it is lost.
+    pub fn in_force(latest: Option<Self>, seen: &[Seen], new_id: u64) -> Option<Self> {
+        let mut list = latest.or(seen.iter().all(|it| !it.is_stamped).then(|| Self::new(new_id)))?;
         let own = Vec::from_iter(seen.iter().filter(|it| !it.hides_pins(Some(&list))).cloned());
-        list.meet(&own);
+        list.revise(|list| list.meet(&own));
         Some(list)
+    }
+
+    /// Every change goes through this.
+    pub fn revise<T>(&mut self, edit: impl FnOnce(&mut Self) -> T) -> T {
+        let before = self.clone();
+        let answer = edit(self);
+        self.revision += u64::from(*self != before);
+        answer
     }
 
     /// A list that comes into sight late removes nothing from a folder that is in use by then.
     fn joined_by(mut self, other: Self, seen: &[Seen]) -> Self {
         let is_in_use = |id| seen.iter().any(|it| it.is_in_use && it.folder.id == id);
-        self.folders.retain(|(it, _)| !other.knows(it.id));
-        self.folders.iter_mut().filter(|(it, _)| is_in_use(it.id)).for_each(|(_, missed)| missed.clear());
-        self.folders.extend(other.folders);
-        self.pins.extend(other.pins);
-        self.imported.extend(other.imported);
+        self.revise(|list| {
+            list.folders.retain(|(it, _)| !other.knows(it.id));
+            list.folders.iter_mut().filter(|(it, _)| is_in_use(it.id)).for_each(|(_, missed)| missed.clear());
+            list.folders.extend(other.folders);
+            list.pins.extend(other.pins);
+            list.imported.extend(other.imported);
+        });
         self
     }
 
@@ -90,10 +106,19 @@ impl List {
                 self.folders.extract_if(.., |(it, _)| it.tier == folder.tier).next();
             }
         }
-        let old_pins = || seen.iter().flat_map(|it| &it.old_pins);
-        let new = old_pins().filter(|(digest, _)| !self.imported.contains(digest));
-        self.pins.extend(new.filter_map(|(&digest, name)| Some((digest, name.clone()?))));
-        self.imported.extend(old_pins().map(|(&digest, _)| digest));
+        let known = self.imported.clone();
+        for folder in seen {
+            let is_after_rollback = folder.is_stamped && !folder.is_in_use;
+            let new =
+                folder.old_pins.iter().filter(|(digest, _)| is_after_rollback || !known.contains(digest));
+            self.pins.extend(new.filter_map(|(&digest, name)| Some((digest, name.clone()?))));
+            self.imported.extend(folder.old_pins.keys());
+        }
+    }
+
+    /// Whether this is the last folder that it had for that tier. One that another agent took over goes on knowing it.
+    pub fn was_last_with(&self, folder: &Folder) -> bool {
+        self.folders.iter().rfind(|(it, _)| it.tier == folder.tier).is_some_and(|(it, _)| it.id == folder.id)
     }
 
     pub fn knows(&self, id: u64) -> bool {
@@ -103,8 +128,8 @@ impl List {
     /// A disk that the operator could bring back, by turning the tier on or by mounting it.
     pub fn disk_away(&self, here: &[Folder]) -> Option<&Folder> {
         let disk = here.iter().find(|it| it.tier == Tier::Disk);
-        let is_away =
-            |it: &Folder| disk.is_none_or(|now| now.id != it.id && !is_mounted(&it.mount, &now.mount));
+        let is_mounted = |it: &Folder, now: &Folder| Path::new(&now.mount).starts_with(&it.mount);
+        let is_away = |it: &Folder| disk.is_none_or(|now| now.id != it.id && !is_mounted(it, now));
         self.folders.iter().map(|(it, _)| it).find(|it| it.tier == Tier::Disk && is_away(it))
     }
 
@@ -148,9 +173,4 @@ impl Seen {
             None => self.has_pins || self.old_pins.values().any(Option::is_some),
         }
     }
-}
-
-/// Whether the mount that a path lay on `then` is still there, given the one that it lies on `now`.
-pub(crate) fn is_mounted(then: &str, now: &str) -> bool {
-    Path::new(now).starts_with(then)
 }

@@ -1,5 +1,8 @@
 //! Pins are one synced file in the state folder. [`list`] has the rules, and this runs them on files.
 //!
+//! A spare copy lies where no flag moves it, and the later of the two counts. That one rule carries the list over a
+//! change of flags, and over a disk that comes back late, empty, old or damaged.
+//!
 //! A change is written before it counts, so a crash loses only a command that had not been confirmed.
 
 mod file;
@@ -10,6 +13,7 @@ mod stamp;
 use std::{
     collections::BTreeMap,
     io::{self, ErrorKind},
+    path::Path,
     sync::Arc,
     thread,
     time::Duration,
@@ -18,11 +22,7 @@ use std::{
 use chainload_model::{ModelRef, Tier};
 use parking_lot::Mutex;
 
-pub(crate) use self::file::is_beneath_lost_mount;
-use self::{
-    file::ListFile,
-    list::{Folder, List, Seen},
-};
+use self::list::{Folder, List, Seen};
 use crate::{
     ManageError, PinFiles,
     disk::{STALL_TIMEOUT, SYNC_TIMEOUT, hangs},
@@ -41,7 +41,7 @@ pub(crate) struct Pins {
     pub files: PinFiles,
     memory: Vec<(Tier, TierPath)>,
     /// Held for I/O, which may hang.
-    file: Mutex<ListFile>,
+    turn: Mutex<()>,
     /// Never held for I/O.
     view: Mutex<View>,
 }
@@ -57,10 +57,20 @@ struct View {
     ticks: u64,
 }
 
+impl View {
+    fn folders(&self) -> Vec<Seen> {
+        self.seen.values().cloned().collect()
+    }
+
+    fn take_in(&mut self, found: List) {
+        self.in_force = Some(List::latest(self.in_force.take(), found, &self.folders()));
+    }
+}
+
 impl Pins {
     pub fn new(files: PinFiles, tiers: &Tiers) -> Arc<Self> {
         let memory = Tier::MEMORY.into_iter().filter_map(|it| Some((it, tiers.root(it)?.clone()))).collect();
-        Arc::new(Self { file: ListFile::new(files.clone()).into(), files, memory, view: Mutex::default() })
+        Arc::new(Self { files, memory, turn: Mutex::default(), view: Mutex::default() })
     }
 
     /// The first step in taking up a folder. Then [`Self::settle`], and [`Self::catch_up`]. Blocks, on a disk for ever.
@@ -77,7 +87,7 @@ impl Pins {
 
     /// Reads the list, and lists the folders that have been seen. Blocks, but not for long.
     pub fn settle(self: &Arc<Self>) -> io::Result<()> {
-        self.within(STALL_TIMEOUT, |pins, file| pins.rewrite(file, |_| ()))
+        self.within(STALL_TIMEOUT, |pins| pins.rewrite(|_| ()))
     }
 
     /// Withdraws the copies that were evicted while the folder was away. Blocks, on a disk for ever.
@@ -92,7 +102,7 @@ impl Pins {
         if list.is_behind(id) {
             let mut evicted = replica_folders(root, &names).filter(|((_, it), _)| list.has_missed(id, *it));
             evicted.try_for_each(|(_, dir)| dir.require_fresh().and_then(|()| withdraw(&dir).map(drop)))?;
-            self.within(STALL_TIMEOUT, move |pins, file| pins.rewrite(file, |list| list.note_caught_up(id)))?;
+            self.within(STALL_TIMEOUT, move |pins| pins.rewrite(|list| list.note_caught_up(id)))?;
         }
         if is_saved && list.knows(id) {
             import::clear(root, &names);
@@ -116,19 +126,20 @@ impl Pins {
         self: &Arc<Self>,
         edit: impl FnOnce(&mut List) -> T + Send + 'static,
     ) -> Result<T, ManageError> {
-        self.within(SYNC_TIMEOUT, |pins, file| pins.rewrite(file, edit)).map_err(|it| self.failure(&it))
+        self.within(SYNC_TIMEOUT, |pins| pins.rewrite(edit)).map_err(|it| self.failure(&it))
     }
 
     /// Goes on with the folders that are here, and with no pins if the list is lost. Blocks, but not for long.
     pub fn forget(self: &Arc<Self>, has_disk: bool) -> Result<(), ManageError> {
-        self.within(SYNC_TIMEOUT, move |pins, file| {
-            let held = pins.view.lock().in_force.clone();
-            let mut list = held.or(file.salvage()?).unwrap_or_else(|| List::new(fastrand::u64(..)));
+        self.within(SYNC_TIMEOUT, move |pins| {
+            // The list may just have come back.
+            _ = pins.rewrite(|_| ());
             let mut view = pins.view.lock();
             view.seen.retain(|&tier, _| has_disk || tier != Tier::Disk);
-            list.forget_all_but(&Vec::from_iter(view.seen.values().cloned()));
+            view.in_force.get_or_insert_with(|| List::new(fastrand::u64(..)));
+            let seen = view.folders();
             drop(view);
-            pins.save(file, list, false)
+            pins.rewrite(|list| list.forget_all_but(&seen))
         })
         .map_err(|it| self.failure(&it))
     }
@@ -182,7 +193,7 @@ impl Pins {
         let mut view = self.view.lock();
         view.ticks += 1;
         let is_idle = view.trouble.is_none() && view.in_force.as_ref().is_some_and(|it| it.pins.is_empty());
-        if (!is_idle || view.ticks.is_multiple_of(IDLE_TICKS)) && !self.file.is_locked() {
+        if (!is_idle || view.ticks.is_multiple_of(IDLE_TICKS)) && !self.turn.is_locked() {
             let (pins, ledger) = (self.clone(), ledger.clone());
             _ = thread::Builder::new().name("cache-pins".into()).spawn(move || {
                 _ = pins.settle();
@@ -191,14 +202,15 @@ impl Pins {
         }
     }
 
-    /// Work that is given up on keeps the file until it ends, so it cannot undo later work.
+    /// Work that is given up on keeps its turn until it ends, so it cannot undo later work.
     fn within<T: Send + 'static>(
         self: &Arc<Self>,
         timeout: Duration,
-        work: impl FnOnce(&Self, &mut ListFile) -> io::Result<T> + Send + 'static,
+        work: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let pins = self.clone();
-        let work = move || work(&pins, &mut *pins.file.try_lock_for(timeout / 2).ok_or_else(hangs)?);
+        let work =
+            move || pins.turn.try_lock_for(timeout / 2).ok_or_else(hangs).and_then(|_turn| work(&pins));
         let outcome = chainload_watchdog::within(timeout, work).unwrap_or_else(|| Err(hangs()));
         let trouble = outcome.as_ref().err().map(io::Error::to_string);
         let is_news = std::mem::replace(&mut self.view.lock().trouble, trouble.clone()) != trouble;
@@ -212,34 +224,43 @@ impl Pins {
         ManageError::StateFails(self.files.list.clone(), cause.to_string())
     }
 
-    fn rewrite<T>(&self, file: &mut ListFile, edit: impl FnOnce(&mut List) -> T) -> io::Result<T> {
-        let stored = match file.read() {
-            Err(error) if error.kind() == ErrorKind::InvalidData && self.view.lock().in_force.is_some() => {
-                None
-            }
+    fn read(&self, path: &Path) -> io::Result<Option<List>> {
+        file::read(path).inspect(|found| found.iter().for_each(|it| self.view.lock().take_in(it.clone())))
+    }
+
+    fn rewrite<T>(&self, edit: impl FnOnce(&mut List) -> T) -> io::Result<T> {
+        let is_first = self.view.lock().durable.is_none();
+        // The spare first, so that the pins are known even if the state folder hangs.
+        let (spare, stored) = (self.read(&self.files.spare).ok().flatten(), self.read(&self.files.list));
+        if is_first {
+            let is_ours =
+                |list: &List| self.view.lock().seen.values().any(|it| list.was_last_with(&it.folder));
+            file::neighbours(&self.files.list).filter(is_ours).for_each(|it| self.view.lock().take_in(it));
+        }
+        let mut view = self.view.lock();
+        let stored = match stored {
+            Err(error) if error.kind() == ErrorKind::InvalidData && view.in_force.is_some() => None,
             stored => stored?,
         };
-        let is_ours = |list: &List| self.view.lock().seen.values().any(|it| list.knows(it.folder.id));
-        let (stored, mut view) = (stored.or_else(|| file.find(is_ours)), self.view.lock());
-        let seen = Vec::from_iter(view.seen.values().cloned());
-        view.in_force = List::in_force(view.in_force.take(), stored.clone(), &seen, fastrand::u64(..));
+        view.in_force = List::in_force(view.in_force.take(), &view.folders(), fastrand::u64(..));
         let mut list = view.in_force.clone().ok_or_else(|| io::Error::other("it is missing"))?;
         // After a failure, what is stored may not have been synced.
         let is_sound = view.trouble.is_none();
         drop(view);
-        let answer = edit(&mut list);
-        let is_stored = is_sound && stored.as_ref() == Some(&list);
-        self.save(file, list, is_stored).map(|()| answer)
-    }
+        let answer = list.revise(edit);
 
-    fn save(&self, file: &mut ListFile, list: List, is_stored: bool) -> io::Result<()> {
-        let disk = self.view.lock().seen.get(&Tier::Disk).map(|it| it.folder.clone());
-        // Or it might move to beneath a disk that is yet to be mounted.
-        file.write(&list, is_stored, disk.is_none_or(|it| list.disk_away(&[it]).is_none()))?;
+        let draft = |path, found: &Option<List>| {
+            (!is_sound || found.as_ref() != Some(&list)).then(|| file::draft(path, &list)).transpose()
+        };
+        let main = draft(&self.files.list, &stored)?;
+        // A node can do without a spare, but an old one would mislead the next agent.
+        let spare =
+            draft(&self.files.spare, &spare).or_else(|error| spare.map_or(Ok(None), |_| Err(error)))?;
+        [spare, main].into_iter().flatten().try_for_each(|put_in_place| put_in_place())?;
         let mut view = self.view.lock();
         (view.in_force, view.durable) = (Some(list.clone()), Some(list));
         drop(view);
         self.memory.iter().for_each(|(tier, root)| self.stamp(*tier, root));
-        Ok(())
+        Ok(answer)
     }
 }

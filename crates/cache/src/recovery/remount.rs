@@ -13,7 +13,6 @@ use crate::{
     Manager, Tier,
     admission::ticket::POLL_INTERVAL,
     disk::{DiskThread, SYNC_TIMEOUT, hangs},
-    pins::is_beneath_lost_mount,
     tiers::root::{TierPath, replica_folders},
 };
 
@@ -61,7 +60,7 @@ pub(crate) fn take_up_disk(manager: &Manager) -> io::Result<()> {
     let Some(root) = let_go_of_old_root(manager)? else { return Ok(()) };
     let commands = manager.commands.at_rest();
     manager.pins.look(Tier::Disk, &root)?;
-    manager.pins.settle().err().filter(|it| is_beneath_lost_mount(&root, it)).map_or(Ok(()), Err)?;
+    _ = manager.pins.settle();
     manager.pins.catch_up(Tier::Disk, &root)?;
     let names = root.names()?;
     let folders = replica_folders(&root, &names)

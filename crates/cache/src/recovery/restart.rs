@@ -22,7 +22,7 @@ use crate::{
         version::STAGED_SECONDS,
     },
     load::rise::resume_rises,
-    pins::{Pins, is_beneath_lost_mount},
+    pins::Pins,
     shared::Ledger,
     space::Space,
     tiers::{
@@ -64,7 +64,7 @@ pub(super) struct DiskFolder {
 /// Fails if it is short of descriptors or memory, since what it cannot see it cannot charge.
 pub(crate) fn recover(ledger: &mut Ledger, pins: &Arc<Pins>) -> io::Result<()> {
     let mut found = Found::default();
-    match consult_list(&mut ledger.tiers, pins)?.and_then(|()| look_at_disk(&ledger.tiers)) {
+    match consult_list(&ledger.tiers, pins)?.and_then(|()| look_at_disk(&ledger.tiers)) {
         Ok(folders) => folders.into_iter().for_each(|folder| found.take_from_disk(ledger, folder)),
         Err(error) if is_shortage(&error) => return Err(error),
         Err(cause) => ledger.tiers.turn_disk_off(&cause),
@@ -98,7 +98,7 @@ pub(crate) fn recover(ledger: &mut Ledger, pins: &Arc<Pins>) -> io::Result<()> {
 }
 
 /// Brings each tier's folder up to date with the list of pins. The inner result is the disk's.
-fn consult_list(tiers: &mut Tiers, pins: &Arc<Pins>) -> io::Result<io::Result<()>> {
+fn consult_list(tiers: &Tiers, pins: &Arc<Pins>) -> io::Result<io::Result<()>> {
     let memory = || Tier::MEMORY.into_iter().filter_map(|tier| Some((tier, tiers.root(tier)?)));
     let on_disk = |step: fn(&Arc<Pins>, Tier, &TierPath) -> io::Result<()>| {
         let (Some(root), pins) = (tiers.root(Tier::Disk).cloned(), pins.clone()) else { return Ok(()) };
@@ -110,16 +110,8 @@ fn consult_list(tiers: &mut Tiers, pins: &Arc<Pins>) -> io::Result<io::Result<()
     };
     memory().try_for_each(|(tier, root)| unless_shortage(pins.look(tier, root)).map(drop))?;
     let looked = on_disk(|pins, tier, root| pins.look(tier, root));
-    let settled = pins.settle();
-    let is_unusable = |root: &&TierPath| settled.as_ref().is_err_and(|it| is_beneath_lost_mount(root, it));
-    let unusable = tiers.root(Tier::Disk).filter(is_unusable).map(TierPath::made_stale);
-    unless_shortage(settled)?;
+    unless_shortage(pins.settle())?;
     memory().try_for_each(|(tier, root)| unless_shortage(pins.catch_up(tier, root)).map(drop))?;
-    if let Some(root) = unusable {
-        // The disk is then taken up once it is mounted, as after any change of folder.
-        tiers.move_disk_to(root);
-        return Ok(Ok(()));
-    }
     Ok(looked.and_then(|()| on_disk(Pins::catch_up)))
 }
 
@@ -271,9 +263,7 @@ impl Found {
 
 /// Its replicas' folders, in order of age.
 fn look_at_disk(tiers: &Tiers) -> io::Result<Vec<DiskFolder>> {
-    let Some(root) = tiers.root(Tier::Disk).filter(|it| !it.is_stale()) else {
-        return Ok(Default::default());
-    };
+    let Some(root) = tiers.root(Tier::Disk) else { return Ok(Default::default()) };
     let (listed, mut helper) = (root.clone(), DiskThread::default().thread);
     let list = move || twice(|| listed.names());
     let names = tiers.watchdog.attempt(&mut helper, list).map_err(|_| hangs())??;

@@ -70,7 +70,11 @@ pub(crate) fn take_up_restored(disk: &Disk, root: &TierPath, before: &Sightings)
         let Some(marks) = folder.marks.as_mut().filter(|it| !it.is_empty() && size.0 > 0) else { continue };
         marks.iter_mut().for_each(|mark| *mark = (*mark).min(WRITTEN));
         let mut ledger = disk.ledger.lock();
-        if folder.record.is_err() || before.get(&id) != Some(&size) || !is_unknown(&ledger, id, digest) {
+        let is_ready = folder.record.is_ok() && before.get(&id) == Some(&size);
+        // It may have what that one lacks. The next start keeps the better of the two.
+        let has_partial_twin = is_on_disk(&ledger, digest)
+            && ledger.versions[&digest].on_disk().is_some_and(|it| !it.replica.is_safely_whole());
+        if !is_ready || has_partial_twin || !is_unknown(&ledger, id, digest) {
             sightings.insert(id, size);
         } else if is_on_disk(&ledger, digest)
             || folder.occupied > ledger.free()[Tier::Disk]

@@ -40,12 +40,14 @@ struct Contents {
     stamp: Option<u64>,
     has_pins: bool,
     copies: BTreeSet<Digest>,
+    /// By default the state folder lies on the disk tier's mount.
+    list: Option<List>,
 }
 
 #[derive(Default)]
 struct Node {
     places: BTreeMap<Place, Contents>,
-    stored: Option<List>,
+    spare: Option<List>,
     boots: u64,
     ids: u64,
     /// What the running agent has.
@@ -83,8 +85,19 @@ impl Node {
 
     fn settle(&mut self) {
         let seen = Vec::from_iter(self.seen.values().map(|(_, seen)| seen.clone()));
-        self.held = List::in_force(self.held.take(), self.stored.clone(), &seen, self.ids);
-        self.stored.clone_from(&self.held);
+        let on_disk = self.seen.get(&Tier::Disk).and_then(|(place, _)| self.places[place].list.clone());
+        for found in [self.spare.clone(), on_disk].into_iter().flatten() {
+            self.held = Some(List::latest(self.held.take(), found, &seen));
+        }
+        self.held = List::in_force(self.held.take(), &seen, self.ids);
+        self.save();
+    }
+
+    fn save(&mut self) {
+        self.spare.clone_from(&self.held);
+        if let Some((place, _)) = self.seen.get(&Tier::Disk) {
+            self.places.get_mut(place).unwrap().list.clone_from(&self.held);
+        }
     }
 
     fn catch_up(&mut self) {
@@ -98,7 +111,7 @@ impl Node {
             list.note_caught_up(id);
             (contents.stamp, contents.has_pins) = (Some(id), !list.pins.is_empty());
         }
-        self.stored.clone_from(&self.held);
+        self.save();
     }
 
     fn holds(&self, digest: &Digest) -> bool {
@@ -125,19 +138,19 @@ impl Node {
                 if self.holds(&digest)
                     && let Some(list) = self.list()
                 {
-                    list.pins.insert(digest, "m".into());
+                    list.revise(|it| it.pins.insert(digest, "m".into()));
                     self.pinned.insert(digest);
                 }
             }
             Event::Unpin(digest) => {
                 if let Some(list) = self.list() {
-                    list.pins.remove(&digest);
+                    list.revise(|it| it.pins.remove(&digest));
                     self.pinned.remove(&digest);
                 }
             }
             Event::Evict(digest) => {
                 let Some(list) = self.list().filter(|list| !list.pins.contains_key(&digest)) else { return };
-                if list.evict(digest, &here).is_ok() {
+                if list.revise(|it| it.evict(digest, &here)).is_ok() {
                     self.evicted.insert(digest);
                     self.wanted.retain(|&(_, it)| it != digest);
                 } else {
@@ -161,7 +174,8 @@ impl Node {
             Event::Restart { on, disk, reboots, loses_list } => {
                 self.boots += u64::from(reboots);
                 self.places.retain(|place, _| !(reboots && matches!(place, Place::Memory(_))));
-                self.stored.take_if(|_| loses_list);
+                self.spare.take_if(|_| loses_list);
+                self.places.values_mut().for_each(|it| _ = it.list.take_if(|_| loses_list));
                 let all = [Place::Memory(Tier::Accel), Place::Memory(Tier::Ram), disk];
                 self.start(all.into_iter().zip(on).filter_map(|(place, is_on)| is_on.then_some(place)));
             }
@@ -236,7 +250,7 @@ proptest! {
 #[test]
 fn the_list_stops_growing_while_a_folder_stays_away_and_still_no_eviction_is_undone() {
     let (mut node, digest) = (Node::default(), |number: usize| Digest::of(&number.to_le_bytes()));
-    let size = |node: &Node| serde_json::to_vec(&node.stored).unwrap().len();
+    let size = |node: &Node| serde_json::to_vec(&node.spare).unwrap().len();
     [FIRST_START, Event::Load(digest(0)), Event::Mount(Place::SpareDisk)]
         .iter()
         .for_each(|it| node.handle(it));

@@ -1,6 +1,6 @@
 //! The list of pins on real files: when it cannot be written, is lost, or cannot reach a disk.
 
-use std::fs;
+use std::{fs, path::Path};
 
 use super::{review::tidy_until, rig::*};
 use crate::*;
@@ -18,8 +18,8 @@ fn is_pinned(cache: &Cache, model: &Model) -> bool {
 }
 
 /// Not even root can write to a folder.
-fn block_writes(node: &Node) -> impl FnOnce() + use<> {
-    let draft = node.config().pins.list.with_added_extension("next");
+fn block_writes(file: &Path) -> impl FnOnce() + use<> {
+    let draft = file.with_added_extension("next");
     fs::remove_file(&draft).and_then(|()| fs::create_dir(&draft)).unwrap();
     || fs::remove_dir(draft).unwrap()
 }
@@ -36,9 +36,10 @@ async fn a_pin_outlasts_a_reboot_with_no_disk_tier() {
 #[tokio::test]
 async fn a_pin_or_unpin_that_cannot_be_written_fails_and_changes_nothing() {
     let (node, mut cache, model) = loaded().await;
-    for pins in [true, false] {
+    let PinFiles { list, spare, .. } = node.config().pins;
+    for (pins, file) in [(true, &list), (false, &list), (true, &spare), (false, &spare)] {
         let command = if pins { Manager::pin } else { Manager::unpin };
-        let mend = block_writes(&node);
+        let mend = block_writes(file);
         assert!(matches!(command(&cache.manage(), model.digest()), Err(ManageError::StateFails(..))));
         assert_eq!(is_pinned(&cache, &model), !pins);
         cache = node.reboot(cache);
@@ -54,7 +55,7 @@ async fn an_eviction_that_a_tier_must_hear_of_later_fails_if_that_cannot_be_writ
     let (mut node, cache, model) = loaded().await;
     drop(cache);
     node.caps[Tier::Ram as usize] = 0;
-    let (cache, mend) = (node.open(), block_writes(&node));
+    let (cache, mend) = (node.open(), block_writes(&node.config().pins.list));
     assert!(matches!(cache.manage().evict(model.digest()), Err(ManageError::StateFails(..))));
     mend();
     assert!(matches!(cache.manage().evict(model.digest()), Err(ManageError::NotCached)));
@@ -95,6 +96,7 @@ async fn a_lost_or_damaged_list_stops_evictions_until_it_is_back_or_given_up() {
         drop(cache);
         let list = node.config().pins.list;
         let backup = fs::read(&list).unwrap();
+        fs::remove_file(node.config().pins.spare).unwrap();
         if is_damaged { fs::write(&list, &backup[..9]) } else { fs::remove_file(&list) }.unwrap();
 
         drop(node.open());
@@ -121,7 +123,7 @@ async fn loads_go_on_without_the_list_if_it_had_no_pins_or_the_node_has_rebooted
         let (node, cache, model) = loaded().await;
         pins.then(|| cache.manage().pin(model.digest()).unwrap());
         drop(cache);
-        fs::remove_file(node.config().pins.list).unwrap();
+        [node.config().pins.list, node.config().pins.spare].iter().try_for_each(fs::remove_file).unwrap();
         let cache = if pins { node.reboot(node.open()) } else { node.open() };
         for other in ["b", "c"].map(Model::new) {
             other.load(&cache).await;
@@ -158,5 +160,56 @@ async fn a_copy_with_no_record_gets_one_again_unless_it_was_evicted() {
         tidy_until(&cache, || super::review::is_on_disk(&cache, &model));
         node.check_ledger(&cache);
         assert_eq!(model.check_served(&node.reboot(cache)), 16);
+    }
+}
+
+#[tokio::test]
+async fn either_file_is_mended_from_the_other_if_it_is_deleted_old_or_has_one_wrong_digit() {
+    let (node, mut cache, model) = loaded().await;
+    let PinFiles { list, spare, .. } = node.config().pins;
+    let old = fs::read_to_string(&list).unwrap();
+    cache.manage().pin(model.digest()).unwrap();
+    for file in [&list, &spare] {
+        for damage in ["deleted", "old", "rotten"] {
+            drop(cache);
+            let (sound, digest) = (fs::read_to_string(file).unwrap(), model.digest().to_string());
+            let wrong = format!("{}{}", u8::from(digest.starts_with('0')), &digest[1..]);
+            match damage {
+                "deleted" => fs::remove_file(file),
+                "old" => fs::write(file, &old),
+                _ => fs::write(file, sound.replace(&digest, &wrong)),
+            }
+            .unwrap();
+            cache = node.open();
+            assert!(
+                is_pinned(&cache, &model) && cache.manage().pins_trouble().is_none(),
+                "{file:?} {damage}"
+            );
+            assert_eq!(fs::read_to_string(file).unwrap(), sound);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_node_with_no_place_for_a_spare_keeps_its_pins_all_the_same() {
+    let (node, cache, model) = loaded().await;
+    let spare = node.config().pins.spare;
+    let _mend = block_writes(&spare);
+    fs::remove_file(spare).unwrap();
+    cache.manage().pin(model.digest()).unwrap();
+    assert!(is_pinned(&node.reboot(cache), &model));
+}
+
+#[tokio::test]
+async fn a_pin_that_0_2_0_makes_again_after_a_rollback_carries_over_once() {
+    let (node, mut cache, model) = loaded().await;
+    for _ in 0..2 {
+        drop(cache);
+        fs::write(node.root(Tier::Disk).join(format!("pin.{}.a", model.digest())), "").unwrap();
+        cache = node.open();
+        assert!(is_pinned(&cache, &model));
+        cache.manage().unpin(model.digest()).unwrap();
+        cache = node.reboot(cache);
+        assert!(!is_pinned(&cache, &model));
     }
 }

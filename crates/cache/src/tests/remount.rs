@@ -289,3 +289,23 @@ async fn a_copy_that_is_restored_into_the_folder_of_a_running_agent_is_counted()
     let is_counted = node.occupied(Tier::Disk) <= cache.ledger().used()[Tier::Disk];
     assert!(is_counted, "it is not counted");
 }
+
+#[tokio::test]
+async fn a_restored_copy_is_not_removed_for_one_that_has_lost_chunks() {
+    let (node, model) = (Node::new([0, 0, 3 * ONE]), Model::new("a"));
+    let (cache, backup) = (node.open(), node.disk.path().join("backup"));
+    stage(&cache, &model).await;
+    drop(cache);
+    let folder = disk_file(&node, "data").parent().unwrap().to_owned();
+    assert!(Command::new("cp").arg("-aT").args([&folder, &backup]).status().unwrap().success());
+    let mut marks = fs::read(folder.join("marks")).unwrap();
+    marks[..8].fill(0);
+    fs::write(folder.join("marks"), marks).unwrap();
+    let cache = node.open();
+    fs::rename(backup, folder.with_extension("1")).unwrap();
+    for _ in 0..120 {
+        cache.tidy();
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    assert_eq!(model.check_served(&node.reboot(cache)), 16);
+}

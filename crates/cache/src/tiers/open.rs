@@ -43,8 +43,8 @@ pub struct Config {
 #[derive(Clone, Debug)]
 pub struct PinFiles {
     pub list: PathBuf,
-    /// Says where the list was last, and on which mount. No flag of a tier or of the state folder should move it.
-    pub last_place: PathBuf,
+    /// A copy of the list. No flag of a tier or of the state folder should move it.
+    pub spare: PathBuf,
     /// The folder in which 0.2.0 noted unpins and evictions. It is only read.
     pub old_notes: PathBuf,
 }
@@ -67,7 +67,7 @@ impl PinFiles {
     pub fn all_in(dir: &Path) -> Self {
         Self {
             list: dir.join("pins.json"),
-            last_place: dir.join("pins-place.json"),
+            spare: dir.join("spare-pins.json"),
             old_notes: dir.join("unpins"),
         }
     }

@@ -180,11 +180,6 @@ impl TierPath {
         }
     }
 
-    /// The same path, meant for no folder.
-    pub(crate) fn made_stale(&self) -> Self {
-        Self { renewals: u64::MAX, ..self.clone() }
-    }
-
     /// The same path, meant for the folder that the root is now.
     pub(crate) fn afresh(&self) -> Self {
         Self { renewals: self.root.renewals.load(SeqCst), ..self.clone() }

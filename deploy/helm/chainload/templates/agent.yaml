@@ -96,7 +96,7 @@ spec:
             - --ram-size={{ int $ram.gibibytes }}GiB
             - --disk-dir=/var/cache/chainload
             - --disk-size={{ int $disk.gibibytes }}GiB
-            # On the host's disk even if that tier is off, so that peers are remembered through a reboot.
+            # On the host's disk even if that tier is off, so that pins and peers are remembered through a reboot.
             - --state-dir=/var/cache/chainload/state
             - --log-format=json
             {{- range .Values.extraArgs }}
@@ -136,6 +136,8 @@ spec:
             - { name: gate, mountPath: /run/chainload-gate, readOnly: true }
             {{- end }}
             - { name: disk, mountPath: /var/cache/chainload }
+            # The agent's default place for the spare copy of its pins.
+            - { name: spare, mountPath: /var/lib/chainload/state }
             - { name: config, mountPath: /config, readOnly: true }
             {{- range $use, $name := $secrets }}{{ if $name }}
             - { name: {{ $use }}-secret, mountPath: /secrets/{{ $use }}, readOnly: true }
@@ -150,6 +152,7 @@ spec:
         - { name: gate, hostPath: { path: {{ .Values.gate.hostPath }}, type: DirectoryOrCreate } }
         {{- end }}
         - { name: disk, hostPath: { path: {{ $disk.hostPath }}, type: DirectoryOrCreate } }
+        - { name: spare, hostPath: { path: {{ dir $ram.hostPath }}/state/{{ .Release.Name }}, type: DirectoryOrCreate } }
         - { name: config, emptyDir: {} }
         {{- range $use, $name := $secrets }}{{ if $name }}
         - { name: {{ $use }}-secret, secret: { secretName: {{ $name }}, defaultMode: 256 } }

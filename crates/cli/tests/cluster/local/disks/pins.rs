@@ -1,6 +1,6 @@
 //! A pin is kept apart from any copy.
 
-use std::{fs, process::Command};
+use std::{fs, os::unix::fs::symlink, process::Command};
 
 use anyhow::{Result, ensure};
 use chainload_lab::wait_until;
@@ -107,6 +107,7 @@ fn the_pins_and_copies_of_an_earlier_build_are_taken_up() -> Result<()> {
         ["/folder.", "/pins-"].iter().any(|it| path.to_string_lossy().contains(it))
     };
     files_under(&host.path("disk")).iter().filter(is_newer).try_for_each(fs::remove_file)?;
+    fs::remove_dir_all(host.path("home/socket.state"))?;
 
     let agent = host.boot_without_storage(&[])?;
     assert!(is_pinned(&host, &kept) && is_pinned(&host, &undone));
@@ -172,40 +173,118 @@ fn evict_fails_until_a_late_disk_is_mounted_and_then_holds_on_both_sides_of_the_
 
 /// That is where the list is by default.
 #[test]
-fn while_the_disk_with_the_list_is_not_mounted_loads_go_on_and_commands_fail() -> Result<()> {
+fn what_is_confirmed_while_the_disk_with_the_list_is_not_mounted_outlasts_the_mount() -> Result<()> {
     let host = Host::new()?;
     let Some(plug) = Plug::mounted(&host)? else { return Ok(()) };
     let (model, mut agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);
     host.stage(&model)?;
-    host.must(&["pin", &model])?;
-    for comes_back in [true, false] {
+    for (command, reboots) in [("pin", false), ("unpin", false), ("pin", true), ("unpin", true)] {
         host.power_off(agent).and_then(|()| plug.unmount())?;
         agent = host.boot(&[])?;
         host.load(&model)?;
-        for command in ["pin", "unpin", "evict"] {
-            assert!(host.fails(&[command, &model])?.contains("is not mounted"));
-        }
-        assert!(host.must(&["status"])?.contains("chainload forget"));
-        if comes_back {
+        assert_eq!(is_pinned(&host, &model), command == "unpin");
+        host.must(&[command, &model])?;
+        if reboots {
+            agent = host.power_off(agent).and_then(|()| plug.mount()).and_then(|()| host.boot(&[]))?;
+        } else {
             plug.mount()?;
-            wait_until("the pin is known", || is_pinned(&host, &model))?;
         }
+        host.stage(&model)?;
+        assert_eq!(is_pinned(&host, &model), command == "pin");
     }
+    plug.unmount()?;
+    assert!(host.fails(&["evict", &model])?.contains("not mounted"));
+    host.stage(&model)?;
     host.must(&["forget"])?;
     host.must(&["evict", &model]).map(drop)
 }
 
 #[test]
-fn a_node_that_comes_back_with_a_wiped_disk_needs_no_operator() -> Result<()> {
+fn a_node_that_comes_back_with_a_wiped_or_old_disk_keeps_its_pins_and_needs_no_operator() -> Result<()> {
+    for (is_old, reboots) in [(false, false), (false, true), (true, false), (true, true)] {
+        let host = Host::new()?;
+        let (model, agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);
+        ensure!(host.program(None, "cp").args(["-a", "disk", "old"]).status()?.success());
+        host.stage(&model)?;
+        host.must(&["pin", &model])?;
+        if reboots {
+            host.power_off(agent)?
+        } else {
+            drop(agent)
+        }
+        fs::remove_dir_all(host.path("disk"))?;
+        if is_old {
+            fs::rename(host.path("old"), host.path("disk"))?;
+        }
+        let _agent = host.boot(&[])?;
+        host.load(&model)?;
+        assert!(is_pinned(&host, &model));
+        ["pin", "unpin", "evict"]
+            .into_iter()
+            .try_for_each(|command| host.must(&[command, &model]).map(drop))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn with_the_list_and_its_spare_lost_loads_go_on_and_commands_fail() -> Result<()> {
+    let host = Host::new()?;
+    let (model, agent) = (host.publish("m", &[CHUNK])?, host.agent(&[])?);
+    drop(agent);
+    fs::remove_dir_all(host.path("home/socket.state"))?;
+    let _agent = host.agent(&[])?;
+    host.load(&model)?;
+    for command in ["pin", "unpin", "evict"] {
+        assert!(host.fails(&[command, &model])?.contains("it is missing"));
+    }
+    assert!(host.must(&["status"])?.contains("chainload forget"));
+    host.must(&["forget"])?;
+    host.must(&["evict", &model]).map(drop)
+}
+
+#[test]
+fn a_list_that_was_begun_while_the_disk_was_off_does_not_replace_the_disks() -> Result<()> {
     let host = Host::new()?;
     let (model, agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);
-    host.stage(&model)?;
+    host.load(&model)?;
     host.must(&["pin", &model])?;
     host.power_off(agent)?;
-    fs::remove_dir_all(host.path("disk"))?;
+    fs::remove_dir_all(host.path("home/socket.state"))?;
+    drop(host.agent(&[])?);
     let _agent = host.boot(&[])?;
+    assert!(is_pinned(&host, &model));
+    Ok(())
+}
+
+#[test]
+fn machines_that_share_a_home_folder_keep_their_own_pins_even_once_it_is_read_only() -> Result<()> {
+    let (host, home) = (Host::new()?, tempfile::TempDir::new_in(env!("CARGO_TARGET_TMPDIR"))?);
+    symlink(host.folder("run", 0o755)?.join("trial.sock"), host.path("home/socket"))?;
+    let boot = |name: &str, access: &str| {
+        let script = format!(
+            r#"hostname {name} && mount --bind -o {access} "$HOME" "$HOME" && mount --bind run /run &&
+            mount --rbind /var/lib /var/lib && mount -o remount,bind,ro /var/lib && exec "$0" agent"#
+        );
+        let mut agent = host.program(None, "unshare");
+        agent
+            .env("HOME", home.path())
+            .env_remove("XDG_STATE_HOME")
+            .env("CHAINLOAD_SOCKET", "/run/trial.sock");
+        agent.args(["--mount", "--uts", "sh", "-c", &script, crate::BINARY]);
+        host.start(agent, "home/socket")
+    };
+    if !chainload_abilities::can_mount() {
+        return Ok(());
+    }
+    let (model, mut agent) = (host.publish("m", &[CHUNK])?, boot("one", "rw")?);
     host.load(&model)?;
-    ["pin", "unpin", "evict"].into_iter().try_for_each(|command| host.must(&[command, &model]).map(drop))
+    host.must(&["pin", &model])?;
+    for (name, access) in [("two", "rw"), ("one", "rw"), ("one", "ro")] {
+        agent = host.power_off(agent).and_then(|()| boot(name, access))?;
+        assert_eq!(is_pinned(&host, &model), name == "one", "on {name}, {access}");
+    }
+    assert!(host.fails(&["unpin", &model])?.contains("Read-only"));
+    Ok(())
 }
 
 #[test]
@@ -293,7 +372,7 @@ fn the_pins_notes_and_disk_copies_of_0_2_0_carry_over() -> Result<()> {
 }
 
 #[test]
-fn no_copy_is_left_beneath_the_mount_that_has_the_list() -> Result<()> {
+fn no_evicted_copy_returns_from_beneath_the_mount_that_has_the_list() -> Result<()> {
     for restarts in [false, true] {
         let host = Host::new()?;
         let Some(plug) = Plug::mounted(&host)? else { return Ok(()) };
@@ -303,8 +382,7 @@ fn no_copy_is_left_beneath_the_mount_that_has_the_list() -> Result<()> {
             agent = host.power_off(agent).and_then(|()| host.boot(&[]))?;
         }
         host.load(&model)?;
-        assert!(host.stage(&model).is_err());
-        host.ask(&["prefetch", &model, "--cancel"])?;
+        host.stage(&model)?;
         plug.mount()?;
         host.stage(&model)?;
         host.must(&["evict", &model])?;
@@ -316,7 +394,7 @@ fn no_copy_is_left_beneath_the_mount_that_has_the_list() -> Result<()> {
 }
 
 #[test]
-fn the_list_does_not_move_to_beneath_a_disk_that_is_yet_to_be_mounted() -> Result<()> {
+fn a_pin_outlasts_turning_on_a_disk_that_is_yet_to_be_mounted() -> Result<()> {
     let host = Host::new()?;
     let Some(plug) = Plug::mounted(&host)? else { return Ok(()) };
     let model = host.publish("m", &[CHUNK])?;
