@@ -68,12 +68,13 @@ So the few tenths of a second seem to be encryption's, but two runs on such a ma
 
 ## A separate review
 
-It used real processes and both kinds of gate. Each of these now has a test.
+It used real processes and both kinds of gate. Each of these now has a test, though the one for uncovering does not force that race.
 
 | what broke | the fix |
 | --- | --- |
 | With passthrough, `cd {}` and then `getcwd` failed once the version was whole, and so did Python's `abspath`. `/proc/self/fd` named `/model/config.json`. A mount that is lazily unmounted has no path. | Both kinds bind the real folder over the gate, as the prototype did, and unmount after the last reader. The price is two idle processes and a mount for that long. |
 | With binds, a sandbox that the command started got ESTALE for a late file, which an engine takes for absent. So did an `O_PATH` handle that was opened again. | A thread that comes back after ESTALE is served by plain FUSE reads. That is slower and makes a second copy, but is right. |
+| From reading: a Python reader that worked inside a whole version's gate was not ended when that died. | Its watcher stays for as long as it is inside. |
 | `test -x` said yes to every file. | The kernel checks the modes. |
 | `run` started a thread for each look at an arriving version, which failed a test of its threads about once in five. | It looks at the tier's own folder, unless the version is spread. |
 | From reading: a covered gate was uncovered only after the agent had gone on to withdraw a file, or to offer an early lease. | The agent waits for that. An agent that restarts leaves the cover alone. |
@@ -91,8 +92,8 @@ What is left is rare:
 
 - With binds, the server walks its own mount. By reading, a SIGKILL in the midst of that could leave it waiting for itself until `umount -f`. Twelve kills did not show it.
 - A frozen gate holds up `chainload.open` in Python beyond its timeout, and the exit of a `run` on a spread version.
-- If both of a gate's processes die after the version is whole, only `run` and the Rust client look for a reader that has stayed inside, and only among their
-  descendants. A Python reader that has, or a container that was given the folder, gets ENOTCONN and is not ended.
+- If both of a gate's processes die after the version is whole, our clients look for one who has stayed inside only among their descendants.
+  A daemon that has, or a container that was given the folder, gets ENOTCONN and is not ended.
 
 ## Not tried
 

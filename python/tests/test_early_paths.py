@@ -150,8 +150,16 @@ def gate_processes(cluster):
     return found
 
 
-def test_so_is_one_whose_gate_dies(cluster, start):
-    reader = start("sys.stdin.read()")
+@pytest.mark.parametrize("is_whole", [False, True])
+def test_so_is_one_whose_gate_dies(cluster, start, held, is_whole):
+    reader = start(f"{is_whole} and os.chdir(model.path); os.listdir(); print(); sys.stdin.read()")
+    assert reader.stdout.readline() == "\n"
+    if is_whole:
+        held.release_all()
+        [fifo] = cluster.dir.glob("*/ram/chainload-ram/*/gate-alive")
+        wait_until(lambda: os.access(fifo, os.X_OK))
+        with pytest.raises(subprocess.TimeoutExpired):
+            reader.wait(0.5)
     processes = gate_processes(cluster)
     assert len(processes) == 2
     for blow in signal.SIGSTOP, signal.SIGKILL:

@@ -7,6 +7,7 @@ code may hold the interpreter's lock while it waits.
 import os
 import select
 import signal
+import stat
 import subprocess
 import sys
 import threading
@@ -24,14 +25,14 @@ PROGRAM = f"import sys; sys.path.append(sys.argv[1]); from {__name__} import wat
 
 
 class Watcher:
-    """It ends by itself with the reader, or once the reader's path leads past the gate."""
+    """It ends by itself with the reader, or once the reader no longer depends on the gate."""
 
     def __init__(self, version: Version, fifo: int, copy: str) -> None:
         """`copy` names the FIFO's folder, and so the gate's mount point."""
         self._reader = os.getpid()
         words = [Path(__file__).parents[2], self._reader, version.ref, version._folder, version._socket]
         self._process = subprocess.Popen(
-            [sys.executable, "-ISBc", PROGRAM, *map(str, words), copy],
+            [sys.executable, "-ISBc", PROGRAM, *map(str, [*words, copy, *_mounts_of(copy)])],
             stdin=fifo,
             stdout=subprocess.DEVNULL,
             cwd="/",
@@ -44,7 +45,7 @@ class Watcher:
             self._process.wait()
 
 
-def watch(pid: str, ref: str, folder: str, socket: str, copy: str) -> None:
+def watch(pid: str, ref: str, folder: str, socket: str, copy: str, *devices: str) -> None:
     """Standard input is the gate's FIFO, which has a writer for as long as the gate lives."""
 
     def await_failure() -> None:
@@ -54,18 +55,41 @@ def watch(pid: str, ref: str, folder: str, socket: str, copy: str) -> None:
             failures.append(cause)
 
     reader, stuck_looks, failures = int(pid), 0, list[Error]()
+    gate = set(map(int, devices))
     threading.Thread(target=await_failure, daemon=True).start()
     while True:
         has_gate_ended = bool(select.select([0], [], [], LOOK_SECONDS)[0])
         # A gate that has been unmounted lives on for as long as a file is open.
-        is_mounted = f"/gates/{copy} ".encode() in Path("/proc/self/mounts").read_bytes()
-        if os.getppid() != reader or is_bypassed(0):
+        mounts = _mounts_of(copy)
+        if (
+            os.getppid() != reader
+            or is_bypassed(0)
+            and not any(_is_inside(it, gate) for it in _family(reader))
+        ):
             return
-        if has_gate_ended or not is_mounted:
+        if has_gate_ended or not mounts:
             return _kill(reader, f"the gate of {ref} is gone, so its files would look absent")
         stuck_looks = stuck_looks + 1 if failures and any(map(_waits_in_fuse, _family(reader))) else 0
         if stuck_looks == STUCK_LOOKS:
             return _kill(reader, f"it waits for a file of {ref} that will not come: {failures[0]}")
+
+
+def _mounts_of(copy: str) -> set[int]:
+    """Their devices."""
+    lines = Path("/proc/self/mountinfo").read_bytes().splitlines()
+    numbers = [line.split()[2].split(b":") for line in lines if f"/gates/{copy} ".encode() in line]
+    return {os.makedev(int(major), int(minor)) for major, minor in numbers}
+
+
+def _is_inside(pid: int, devices: set[int]) -> bool:
+    """Whether it works in a folder of theirs, or has one open. The kernel remembers those of a dead gate."""
+    with suppress(OSError):
+        for name in ["cwd", *(f"fd/{it}" for it in os.listdir(f"/proc/{pid}/fd"))]:
+            with suppress(OSError):
+                found = os.stat(f"/proc/{pid}/{name}")
+                if found.st_dev in devices and stat.S_ISDIR(found.st_mode):
+                    return True
+    return False
 
 
 def _kill(reader: int, cause: str) -> None:
