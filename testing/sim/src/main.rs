@@ -78,6 +78,14 @@ struct Restart {
     /// Agents start with their loads.
     #[arg(long)]
     cold: bool,
+    /// Small models besides, which are dealt to the nodes in turn.
+    #[arg(long, default_value_t = 0)]
+    adapters: usize,
+    #[arg(long, default_value_t = 20)]
+    adapter_kb: u32,
+    /// Charge for planning, on this share of a core.
+    #[arg(long)]
+    cores: Option<f64>,
     #[arg(long, default_value_t = 0)]
     seed: u64,
     #[arg(long)]
@@ -135,15 +143,22 @@ impl Restart {
         }
         slots.iter().take(self.nodes).for_each(|slot| racks[slot / self.rack_size] += 1);
         racks.retain(|&size| size > 0);
-        let mut fleet =
-            Fleet { cold_agents: self.cold, readers: self.readers, ..Fleet::larkspur(racks, self.scale) };
+        let mut fleet = Fleet {
+            cold_agents: self.cold,
+            readers: self.readers,
+            cores: self.cores,
+            ..Fleet::larkspur(racks, self.scale)
+        };
         fleet.link = fleet.link.min(self.relay_mb * 1e6 * self.coded_size / self.scale);
         let model =
             Model { bytes: self.model_mb * 1_000_000, files: self.files, chunk_bytes: self.chunk_kib << 10 };
         let ingest = self.ingest_mb.map(|mb| mb * 1e6);
-        (0..self.nodes).fold(
+        let restart = (0..self.nodes).fold(
             Scenario { seed: self.seed, coded_size: self.coded_size, ingest, ..Scenario::new(fleet, model) },
             |scenario, host| scenario.at(rng.f64() * self.spread, Step::Load(Who::Host(host), 0)),
-        )
+        );
+        (0..self.adapters).fold(restart, |scenario, number| {
+            scenario.with_adapter(rng.f64() * self.spread, number % self.nodes, self.adapter_kb * 1000)
+        })
     }
 }

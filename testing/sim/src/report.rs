@@ -25,6 +25,8 @@ pub struct Report {
     pub received: f64,
     /// Control traffic in and out, for each host.
     pub traffic: Vec<Traffic>,
+    /// Control connections that were dialled.
+    pub calls: u64,
     /// How often each kind of decision was noted.
     pub notes: BTreeMap<String, u64>,
     pub events: u64,
@@ -47,6 +49,8 @@ pub struct Wait {
 pub struct Traffic {
     pub messages: u64,
     pub bytes: u64,
+    /// For planning, if that takes time.
+    pub cpu: Time,
 }
 
 /// A broken promise, or another rule that must hold.
@@ -62,6 +66,13 @@ impl Report {
     pub fn slowest(&self, was_struck: bool) -> f64 {
         let waits = self.waits.iter().filter(|wait| wait.was_struck == was_struck);
         waits.map(|wait| wait.took).max().unwrap_or_default().as_secs_f64()
+    }
+
+    /// Seconds, among all loads.
+    pub fn median(&self) -> f64 {
+        let mut waits: Vec<_> = self.waits.iter().map(|wait| wait.took).collect();
+        waits.sort();
+        waits.get(waits.len() / 2).map_or(0.0, Time::as_secs_f64)
     }
 
     /// Seconds until the last engine has taken the last byte.
@@ -82,6 +93,7 @@ impl fmt::Display for Report {
         traffic.sort();
         let (median, busiest) = (traffic[traffic.len() / 2], traffic[traffic.len() - 1]);
         writeln!(f, "slowest   {:.2} s healthy, {:.2} s struck", self.slowest(false), self.slowest(true))?;
+        writeln!(f, "median    {:.2} s", self.median())?;
         if self.waits.iter().any(|wait| wait.ingested > wait.took) {
             writeln!(f, "ingested  {:.2} s", self.slowest_engine())?;
         }
@@ -95,14 +107,14 @@ impl fmt::Display for Report {
             "moved     {:.3} copies a node, {:.3} on the busiest uplink, {:.3} into a site",
             self.received, self.uplink_copies, self.site_copies
         )?;
-        writeln!(f, "control   busiest {busiest}; median {median}")?;
+        writeln!(f, "control   {} calls; busiest {busiest}; median {median}", self.calls)?;
         write!(f, "decisions {:?}", self.notes)
     }
 }
 
 impl fmt::Display for Traffic {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{} messages, {} bytes", self.messages, self.bytes)
+        write!(f, "{} messages, {} bytes, {:.2} CPU-s", self.messages, self.bytes, self.cpu.as_secs_f64())
     }
 }
 

@@ -60,6 +60,8 @@ pub struct Fleet {
     pub stealing: bool,
     /// An agent starts only with its first load.
     pub cold_agents: bool,
+    /// The share of a core that each agent has for planning. With `None`, planning takes no time.
+    pub cores: Option<f64>,
 }
 
 /// The caps of every host's tiers.
@@ -209,6 +211,13 @@ impl Scenario {
         self
     }
 
+    /// Adds a model of one chunk, which only this host loads.
+    pub fn with_adapter(mut self, seconds: f64, host: HostId, bytes: u32) -> Self {
+        self.models.push(Model { bytes: bytes.into(), files: 1, chunk_bytes: bytes });
+        let model = self.models.len() - 1;
+        self.at(seconds, Step::Load(Who::Host(host), model))
+    }
+
     /// Seconds for the first model to cross the tightest link that it must.
     pub fn floor(&self) -> f64 {
         let Fleet { link, uplink, storage, .. } = self.fleet;
@@ -254,6 +263,7 @@ impl Fleet {
             stealing: true,
             max_storage_rate: None,
             cold_agents: false,
+            cores: None,
         }
     }
 

@@ -9,7 +9,12 @@ use chainload_chain::{
 use chainload_model::{ChunkId, ChunkSet};
 use rustc_hash::FxHashMap;
 
-use super::{Cache, Due, Process, Stage, Task, World, addr_of, cache::Order, host_of};
+use super::{
+    Cache, Due, Process, Stage, Task, World, addr_of,
+    cache::Order,
+    cpu::{Cpu, Work},
+    host_of,
+};
 use crate::{Fault, HostId, ModelId, Scenario, Time, Wait, ms};
 
 #[derive(Default)]
@@ -22,6 +27,7 @@ pub struct Host {
     /// Since when it has not run, while it is paused.
     pub paused_at: Time,
     pub parked: Vec<Task>,
+    pub cpu: Cpu,
     /// Each with the number of its step.
     pub faults: Vec<(usize, Fault)>,
     /// The steps under which it is paused just now.
@@ -239,6 +245,8 @@ impl World<'_> {
             assert!(copy.coming.is_empty(), "an idle node has no fetches");
             return self.drop_transfer(host, model, true);
         }
+        let lines = transfer.connections.len();
+        self.charge(host, Work::Tick(lines));
         let traffic = self.traffic(host, model);
         self.tell(host, model, Event::Traffic(traffic));
         self.tell(host, model, Event::Tick);

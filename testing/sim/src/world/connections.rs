@@ -4,7 +4,7 @@ use std::{collections::VecDeque, mem};
 
 use chainload_chain::{ConnId, Event, Message, Node};
 
-use super::{Due, Task, World, addr_of};
+use super::{Due, Task, World, addr_of, cpu::Work};
 use crate::{HostId, ModelId, Time, ms, network::Payload};
 
 const FIRST_RETRY: Time = ms(200);
@@ -47,6 +47,8 @@ impl World<'_> {
             |host, state, retry| End { host, state, inbound: VecDeque::new(), is_scheduled: false, retry };
         let ends = [end(host, State::Open(id), FIRST_RETRY), end(to, State::Unaccepted, FIRST_SYN_RETRY)];
         let number = self.next_number();
+        self.charge(host, Work::Call);
+        self.report.calls += 1;
         self.connections.insert(number, Connection { model, ends, was_abandoned: false, hung_up: None });
         self.transfer(host, model).connections.insert(id, (number, 0));
         let round_trip = self.round_trip(host, to);
@@ -113,6 +115,7 @@ impl World<'_> {
             self.check_message(host, model, &message);
         }
         let Some((number, side)) = line else { return };
+        self.charge(host, Work::Message);
         let to = self.connections[&number].ends[1 - side].host;
         let bytes = 1 + postcard::experimental::serialized_size(&message).expect("messages can be encoded");
         for host in [host, to] {
@@ -174,6 +177,7 @@ impl World<'_> {
         let id = match state {
             State::Open(id) => id,
             State::Unaccepted if self.hosts[to].is_running => {
+                self.charge(to, Work::Call);
                 let transfer = self.wake(to, model);
                 let id = transfer.node.accept(now);
                 transfer.connections.insert(id, (number, side));
@@ -187,6 +191,7 @@ impl World<'_> {
         };
         if let Some((_, Some(message))) = self.end(number, side).inbound.pop_front() {
             self.schedule_delivery(number, side);
+            self.charge(to, Work::Message);
             self.tell(to, model, Event::Message(id, message));
         } else {
             self.close(number, side, false);

@@ -3,6 +3,7 @@
 mod agent;
 mod cache;
 mod connections;
+mod cpu;
 mod faults;
 mod membership;
 mod readers;
@@ -75,6 +76,8 @@ pub enum Due {
     Registry,
     Inspection,
     Reader(HostId, u64, Act),
+    /// The host has time for its next task.
+    Cpu(HostId),
     /// Waits while the host is paused.
     Agent(HostId, Task),
 }
@@ -129,6 +132,7 @@ pub fn run(scenario: &Scenario, is_traced: bool) -> Result<Report, Violation> {
             Due::Inspection if world.inspect() => break,
             Due::Inspection => world.agenda.after(ms(250), Due::Inspection),
             Due::Reader(host, number, act) => world.act(host, number, act),
+            Due::Cpu(host) => world.run_next(host),
             Due::Agent(host, task) => world.perform(host, task),
         }
     }
@@ -245,6 +249,12 @@ impl<'a> World<'a> {
     }
 
     fn perform(&mut self, host: HostId, task: Task) {
+        if !self.wait_for_cpu(host, task) {
+            self.perform_now(host, task);
+        }
+    }
+
+    fn perform_now(&mut self, host: HostId, task: Task) {
         if self.hosts[host].pauses > 0 {
             return self.hosts[host].parked.push(task);
         }
