@@ -16,6 +16,7 @@ use crate::{
     draw,
     draw::draw_wide,
     lopsided::draw_lopsided,
+    region::draw_region,
     run,
     sites::draw_sited,
     uneven::draw_uneven,
@@ -48,10 +49,12 @@ pub enum Family {
     Relayed,
     /// Small and roomy, with lasting partitions, regular pauses and lies together.
     Lopsided,
+    /// Roomy, with many small versions besides, and planning takes time.
+    Region,
 }
 
 impl Family {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Roomy,
         Self::Crowded,
         Self::Wide,
@@ -64,6 +67,7 @@ impl Family {
         Self::Held,
         Self::Relayed,
         Self::Lopsided,
+        Self::Region,
     ];
 
     pub fn draw(self, seed: u64) -> Scenario {
@@ -80,6 +84,7 @@ impl Family {
             Self::Held => draw_held(seed),
             Self::Relayed => draw_relayed(seed),
             Self::Lopsided => draw_lopsided(seed),
+            Self::Region => draw_region(seed),
         }
     }
 

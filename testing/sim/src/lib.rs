@@ -14,6 +14,7 @@ mod link;
 mod lopsided;
 mod network;
 mod promises;
+mod region;
 mod registry;
 mod report;
 mod room;

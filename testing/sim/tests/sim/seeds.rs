@@ -32,6 +32,7 @@ mod a_thousand_random_fleets_keep_the_promises {
         held: Held,
         relayed: Relayed,
         lopsided: Lopsided,
+        region: Region,
     }
 
     fn check(family: Family, seeds: std::ops::Range<u64>) {
