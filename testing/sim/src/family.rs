@@ -88,6 +88,11 @@ impl Family {
         }
     }
 
+    /// The seed's scenario, under another order of seniority and of messages. Order 0 is its own.
+    pub fn draw_in_order(self, seed: u64, order: u64) -> Scenario {
+        Scenario { seed: seed + order, ..self.draw(seed) }
+    }
+
     /// Prints a line for each seed, with tabs: its slowest waits, copies read, false proofs, and the rule that it broke.
     pub fn survey(self, seeds: Range<u64>) {
         seeds.par_bridge().for_each(|seed| match run(&self.draw(seed), false) {

@@ -2,6 +2,7 @@ use std::process::ExitCode;
 
 use chainload_sim::{Family, Fleet, Model, Scenario, Step, Who, run};
 use clap::{Args, Parser};
+use rayon::prelude::*;
 
 /// Runs Chainload's state machines on a simulated fleet.
 #[derive(Parser)]
@@ -23,11 +24,22 @@ enum Command {
         #[arg(long)]
         family: Family,
     },
+    /// Plays one seed's scenario under other orders of messages, and lists those that break a promise.
+    Orders {
+        seed: u64,
+        #[arg(long, default_value = "roomy")]
+        family: Family,
+        #[arg(long, default_value_t = 100)]
+        count: u64,
+    },
     /// Plays one seed.
     Replay {
         seed: u64,
         #[arg(long, default_value = "roomy")]
         family: Family,
+        /// Of messages.
+        #[arg(long, default_value_t = 0)]
+        order: u64,
         /// Print what every node hears and does.
         #[arg(long)]
         trace: bool,
@@ -109,8 +121,15 @@ fn main() -> ExitCode {
             family.survey(first..first + count);
             return ExitCode::SUCCESS;
         }
-        Command::Replay { seed, family, trace } => {
-            let scenario = family.draw(seed);
+        Command::Orders { seed, family, count } => {
+            let play = |order| Some((order, run(&family.draw_in_order(seed, order), false).err()?));
+            let failures: Vec<_> = (0..count).into_par_iter().filter_map(play).collect();
+            failures.iter().for_each(|(order, violation)| println!("order {order}: {violation}"));
+            println!("{} of {count} orders failed", failures.len());
+            return ExitCode::from(u8::from(!failures.is_empty()));
+        }
+        Command::Replay { seed, family, order, trace } => {
+            let scenario = family.draw_in_order(seed, order);
             println!("{:?}\n{:?}", scenario.fleet, scenario.models);
             scenario.memory.inspect(|memory| println!("{memory:?}"));
             scenario.script.iter().for_each(|(when, step)| println!("{when:?}: {step:?}"));
