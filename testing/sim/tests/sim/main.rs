@@ -10,6 +10,7 @@ mod found;
 mod leases;
 mod lenders;
 mod line_rate;
+mod many_versions;
 mod model;
 mod rereads;
 mod seeds;
