@@ -202,3 +202,17 @@ fn sigtstp_and_sigcont_to_a_plain_run_alone_reach_its_command() -> Result<()> {
     kill_process(Pid::from_child(&run.0), Signal::CONT)?;
     wait_until("both go on", || both.iter().all(|pid| state(pid) == Some('S')))
 }
+
+#[test]
+fn run_goes_on_watching_a_command_that_sigtstp_does_not_stop() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let (mut run, script) =
+        (host.program(None, "env"), "trap 'exit 3' TSTP; echo; while :; do read -t 0.1; done");
+    run.args(["--default-signal", BINARY, "run", &model, "--", "bash", "-c", script]);
+    let mut run = Background::start(run.process_group(0))?;
+    run.lines().next();
+    kill_process_group(Pid::from_child(&run.0), Signal::TSTP)?;
+    assert_eq!(run.exit_code()?, 3);
+    Ok(())
+}

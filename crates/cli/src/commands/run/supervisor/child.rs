@@ -50,6 +50,7 @@ pub struct Child {
     leases: Vec<(PathBuf, File)>,
     /// SIGTSTP has come, and no SIGCONT since.
     is_told_to_suspend: bool,
+    is_stopped: bool,
     /// The first signal that asked for an end.
     told_to_end: Option<i32>,
 }
@@ -92,6 +93,7 @@ impl Child {
             keeper,
             leases: inherited::close_all_but_leases(),
             is_told_to_suspend: false,
+            is_stopped: false,
             told_to_end: None,
         })
     }
@@ -129,12 +131,21 @@ impl Child {
                 Target::Us => self.signal(number),
                 Target::Group => self.signal_if_outside_our_group(number),
             }
-            if number == libc::SIGTSTP && std::mem::take(&mut self.is_told_to_suspend) {
-                suspend_ourselves();
+        }
+        while let Ok(Some((pid, status))) =
+            wait(WaitOptions::NOHANG | WaitOptions::UNTRACED | WaitOptions::CONTINUED)
+        {
+            if pid == self.pid && !self.has_ended() {
+                self.is_stopped = status.stopped();
+                self.status = (!status.stopped() && !status.continued()).then_some(status);
             }
         }
-        while let Ok(Some((pid, status))) = wait(WaitOptions::NOHANG) {
-            self.status = self.status.or((pid == self.pid).then_some(status));
+        // Only after the command, which may ignore the signal, or have a terminal to put right first.
+        if self.is_stopped
+            && self.witness.deadline().is_none()
+            && std::mem::take(&mut self.is_told_to_suspend)
+        {
+            suspend_ourselves();
         }
     }
 
