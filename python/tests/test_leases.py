@@ -52,6 +52,27 @@ def test_a_reader_whose_file_is_spoilt_is_ended_and_never_succeeds(node, handler
     assert "spoilt while in use: w was written" in reader.stderr.read()
 
 
+@pytest.mark.parametrize("ending", ["pass", "model.close(); signal.pause()"])
+@pytest.mark.parametrize("has_agent", [True, False])
+def test_so_is_one_that_has_done_before_the_agent_has_noticed(node, ending, has_agent):
+    haste = "pass" if has_agent else "chainload._last_look.PATIENCE_SECONDS = 0.1"
+    reader = start(node, f"{haste}; print(model.path); sys.stdin.read(); {ending}")
+    folder = reader.stdout.readline().strip()
+    if not has_agent:
+        node[1].kill()
+    spoil(folder)
+    reader.stdin.close()
+    assert reader.wait(60) in (65, -signal.SIGTERM)
+    assert ("spoilt" if has_agent else "no agent could verify it") in reader.stderr.read()
+
+
+def test_so_is_a_program_that_embeds_python(node):
+    again = "model = chainload.open(sys.argv[1], socket=sys.argv[2])"
+    reader = start(node, f"model.close(); sys.executable = '/bin/uwsgi'; {again}; print(model.path); input()")
+    spoil(reader.stdout.readline().strip())
+    assert reader.wait(60) == -signal.SIGTERM
+
+
 def test_so_is_a_daemon_that_it_has_forked(node):
     reader = start(
         node, "os.fork() and os._exit(0); os.closerange(3, 999); print(model.path); signal.pause()"

@@ -54,7 +54,7 @@ pub struct LoadOptions {
     /// Bounds the whole load, the wait for the agent included.
     pub timeout: Option<Duration>,
     // Keeps a model for a program that closes what it inherits; there is no gain to measure. Off, since dropping
-    // the lease then frees nothing. Turn it on before an `exec`, as `run` does. See journal/run-and-the-agent.md.
+    // the lease then frees nothing. Turn it on before an `exec`. See journal/run-and-the-agent.md.
     /// Keep the lease until this process ends, even if the [`Lease`] is dropped or its descriptor closed.
     /// [`Lease::is_tied`] says whether the agent could.
     pub whole_process: bool,
@@ -325,7 +325,10 @@ impl Client {
                 if others.len() == with.len() =>
             {
                 let offers = [Offer { path, lease, showing }].into_iter().chain(others);
-                offers.map(|offer| Lease::take(offer, options.whole_process && !unseen)).collect()
+                let take = |(offer, model)| {
+                    Lease::take(&self.socket, model, offer, options.whole_process && !unseen)
+                };
+                offers.zip([model].into_iter().chain(with)).map(take).collect()
             }
             Some(other) => return Err(unexpected(&other)),
             None => return Ok(None),

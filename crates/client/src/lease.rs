@@ -14,7 +14,7 @@ use std::{
 
 use nix::sys::signal::SigSet;
 
-use crate::{Error, early::gate::Sight, protocol::Offer};
+use crate::{Error, ModelRef, early::gate::Sight, last_look::LastLook, protocol::Offer};
 
 /// How often a lease is checked, by whoever ends its reader. A check is one `fstat`.
 pub const BETWEEN_CHECKS: Duration = Duration::from_millis(100);
@@ -27,7 +27,7 @@ const MOST_CAUSE_BYTES: usize = 4096;
 /// It is a shared `flock`, held by the kernel, so it outlives the agent and needs no renewing.
 ///
 /// If the version's files prove spoilt meanwhile, the process says why on standard error, and exits with 65.
-/// If its gate is lost, it exits with 1.
+/// Dropping it takes [a last look](Self::look_last) for that. If its gate is lost, it exits with 1.
 /// A program that would rather [check](Self::check) for that itself uses [`Client::checking_itself`](crate::Client::checking_itself).
 #[derive(Debug)]
 pub struct Lease {
@@ -36,30 +36,33 @@ pub struct Lease {
     lock_path: PathBuf,
     is_tied: bool,
     /// Its end is that of the thread that checks.
-    _guarded: Option<mpsc::Sender<()>>,
+    guarded: Option<mpsc::Sender<()>>,
+    last_look: LastLook,
     pub(crate) sight: Sight,
     pub(crate) is_spread: bool,
 }
 
 impl Lease {
-    pub(crate) fn take(offer: Offer, is_tied: bool) -> Result<Self, Error> {
+    pub(crate) fn take(socket: &Path, model: &ModelRef, offer: Offer, is_tied: bool) -> Result<Self, Error> {
         let Offer { path, lease: lock_path, showing } = offer;
-        match File::open(&lock_path).and_then(|lock| Ok(lock.try_lock_shared().map(|()| lock)?)) {
-            Ok(lock) => Ok(Self {
-                sight: Sight::of(&path, &showing)?,
-                is_spread: showing.spread,
-                path,
-                lock,
-                lock_path,
-                is_tied,
-                _guarded: None,
-            }),
-            Err(source) => Err(Error::Lease { path: lock_path, source }),
-        }
+        let lock = File::open(&lock_path).and_then(|lock| Ok(lock.try_lock_shared().map(|()| lock)?));
+        let lock = lock.map_err(|source| Error::Lease { path: lock_path.clone(), source })?;
+        let sight = Sight::of(&path, &showing)?;
+        let last_look = LastLook::prepare(socket, model, &path, showing.spread);
+        Ok(Self {
+            path,
+            lock,
+            lock_path,
+            is_tied,
+            guarded: None,
+            last_look,
+            sight,
+            is_spread: showing.spread,
+        })
     }
 
     /// Has a thread end the process if [`Self::check`] ever fails.
-    pub(crate) fn guarded(self) -> Result<Self, Error> {
+    pub(crate) fn guarded(mut self) -> Result<Self, Error> {
         let ((guarded, dropped), path) = (mpsc::channel(), self.path.clone());
         let gate = if let Sight::Gated(watch) = &self.sight { Some(watch.clone()) } else { None };
         // Opened afresh, so that the thread has no share in the lock.
@@ -67,24 +70,16 @@ impl Lease {
             thread::Builder::new().name("lease-guard".into()).spawn(move || {
                 _ = SigSet::all().thread_block();
                 while dropped.recv_timeout(BETWEEN_CHECKS) == Err(RecvTimeoutError::Timeout) {
-                    // A tier that is deleted whole changes no byte, and leaves nothing to take for the model.
-                    if let Some(cause) = why_spoilt(&file)
-                        && file.metadata().is_ok_and(|found| found.len() > 0)
-                    {
-                        _ = writeln!(io::stderr(), "error: {}", Error::Spoilt { path, cause });
-                        process::exit(SPOILT_CODE);
-                    }
+                    end_if_told(&file, &path);
                     if gate.as_ref().is_some_and(|gate| gate.is_lost()) {
-                        _ = writeln!(io::stderr(), "error: {}", Error::GateLost { path });
-                        process::exit(1);
+                        end(&Error::GateLost { path });
                     }
                 }
             })
         });
-        match started {
-            Ok(_) => Ok(Self { _guarded: Some(guarded), ..self }),
-            Err(source) => Err(Error::Lease { path: self.lock_path, source }),
-        }
+        started.map_err(|source| Error::Lease { path: self.lock_path.clone(), source })?;
+        self.guarded = Some(guarded);
+        Ok(self)
     }
 
     /// A read-only directory that holds exactly the version's files.
@@ -104,11 +99,44 @@ impl Lease {
         }
     }
 
+    /// [`Self::check`] for a reader that has done, which also finds a write that the agent has yet to notice. If a file
+    /// is missing or its time has changed, it waits up to 10 s for the agent to verify the version.
+    pub fn look_last(&self) -> Result<(), Error> {
+        self.await_verdict().and_then(|()| self.check())
+    }
+
+    fn await_verdict(&self) -> Result<(), Error> {
+        self.last_look.take(&self.path, || why_spoilt(&self.lock).is_some())
+    }
+
     /// Whether it lasts as long as this process, even without its descriptor. That must have been asked for,
     /// and the agent must be able to see the process.
     pub fn is_tied(&self) -> bool {
         self.is_tied
     }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        if self.guarded.take().is_some() {
+            self.await_verdict().unwrap_or_else(|error| end(&error));
+            end_if_told(&self.lock, &self.path);
+        }
+    }
+}
+
+/// A tier that is deleted whole changes no byte, and leaves nothing to take for the model.
+fn end_if_told(lease: &File, path: &Path) {
+    if let Some(cause) = why_spoilt(lease)
+        && lease.metadata().is_ok_and(|found| found.len() > 0)
+    {
+        end(&Error::Spoilt { path: path.into(), cause });
+    }
+}
+
+fn end(error: &Error) -> ! {
+    _ = writeln!(io::stderr(), "error: {error}");
+    process::exit(if let Error::Spoilt { .. } = error { SPOILT_CODE } else { 1 })
 }
 
 /// Whoever inherits this descriptor shares the lease.

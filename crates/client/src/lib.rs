@@ -17,6 +17,7 @@ mod connection;
 pub mod doctor;
 mod early;
 mod error;
+mod last_look;
 mod lease;
 mod progress;
 pub mod protocol;

@@ -25,6 +25,9 @@ use rustix::{
 use self::users::{is_trusted, owns_the_top};
 pub use self::{handles::open_dirs, users::is_unmapped};
 
+/// The modification time of a version's finished files, which a write replaces however coarse the kernel's clock is.
+/// It is the start of 2000: some archive formats cannot hold a time before 1980.
+pub const FINISHED_TIME: i64 = 946_684_800;
 /// As in the kernel.
 const MAX_LINKS: u32 = 40;
 const STICKY: u32 = 0o1000;

@@ -18,6 +18,8 @@ from typing import Any
 
 from . import _keeper_main
 from ._keeper_main import has_ended, why_spoilt
+from ._last_look import LastLook
+from ._version import Version
 
 SPOILT_CODE = 65
 # A keeper answers at once, unless the machine is starved.
@@ -29,8 +31,9 @@ _hears_of_exec = False
 
 
 class Keeper:
-    def __init__(self, ref: str, lease: Path, end_if_spoilt: bool) -> None:
-        self._ref, self._lease, self._ends_us = ref, lease, end_if_spoilt
+    def __init__(self, version: Version, lease: Path, end_if_spoilt: bool) -> None:
+        self._ref, self._lease, self._ends_us = version.ref, lease, end_if_spoilt
+        self._last_look = LastLook(version) if end_if_spoilt else None
         self._process: _Process | None = None
         self.start()
         _open.add(self)
@@ -56,14 +59,31 @@ class Keeper:
 
     def close(self) -> None:
         """A fork leaves its parent's keeper alone."""
-        self._look_last()
         _open.discard(self)
-        if self._process and self._process.reader == os.getpid():
-            self._process.dismiss()
+        try:
+            is_unverified = self._look_last()
+        finally:
+            self._is_spoilt()
+            if self._process and self._process.reader == os.getpid():
+                self._process.dismiss()
+        if is_unverified:
+            # It may have copied wrong bytes, and its keeper knows nothing of that.
+            os.kill(os.getpid(), signal.SIGTERM)
 
-    def _look_last(self) -> None:
+    def _look_last(self) -> bool:
+        """Returns whether a file has changed with no agent to judge it."""
+        global _is_doomed
+        if cause := self._last_look.take(self._is_spoilt) if self._last_look else None:
+            _is_doomed = True
+            with suppress(Exception):
+                print(f"error: {self._ref} was spoilt while in use: {cause}", file=sys.stderr, flush=True)
+        return cause is not None
+
+    def _is_spoilt(self) -> bool:
+        """If it is, this process can no longer succeed."""
         with suppress(FileNotFoundError, PermissionError), open(self._lease, "rb") as lease:
-            self.why_spoilt(lease.fileno())
+            return self.why_spoilt(lease.fileno()) is not None
+        return False
 
 
 class _CannotStart(Exception):
@@ -72,17 +92,14 @@ class _CannotStart(Exception):
 
 class _Process:
     def __init__(self, lease_path: Path, name: str) -> None:
-        # In a program that embeds Python, that is the program itself.
-        if not os.path.basename(sys.executable or "").startswith(("python", "pypy")):
-            raise _CannotStart("there is no Python to run it")
-        self.reader = os.getpid()
+        python, self.reader = _find_python(), os.getpid()
         try:
             ours, theirs = socket.socketpair()
             with ours, theirs, open("/proc/self/stat", "rb") as state, open(lease_path, "rb") as lease:
                 fcntl.flock(lease, fcntl.LOCK_SH | fcntl.LOCK_NB)
                 shared = [state.fileno(), lease.fileno()]
                 subprocess.run(
-                    [sys.executable, "-IS", _keeper_main.__file__, *map(str, [self.reader, *shared]), name],
+                    [python, "-IS", _keeper_main.__file__, *map(str, [self.reader, *shared]), name],
                     stdin=theirs.fileno(),
                     stdout=subprocess.DEVNULL,
                     pass_fds=shared,
@@ -132,6 +149,16 @@ class _Process:
                     time.sleep(0.001)
 
 
+def _find_python() -> str:
+    """In a program that embeds Python, `sys.executable` is that program itself."""
+    if os.path.basename(sys.executable or "").startswith(("python", "pypy")):
+        return sys.executable
+    installed = f"{sys.base_exec_prefix}/bin/python{sys.version_info.major}.{sys.version_info.minor}"
+    if not os.access(installed, os.X_OK):
+        raise _CannotStart("there is no Python to run it")
+    return installed
+
+
 def _start_time(pid: int) -> bytes:
     """With the pid, this names a process for good."""
     return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[19]
@@ -141,7 +168,10 @@ def _start_time(pid: int) -> bytes:
 def _fail_if_spoilt() -> None:
     """The process may have handled SIGTERM, or have ended before its keeper looked."""
     for keeper in list(_open):
-        keeper._look_last()
+        # The keeper's SIGTERM may come meanwhile, and its handler raise.
+        with suppress(SystemExit):
+            keeper._look_last()
+        keeper._is_spoilt()
     if _is_doomed:
         with suppress(Exception):
             sys.stdout.flush()

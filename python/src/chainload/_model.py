@@ -26,7 +26,7 @@ class Model(Version):
         super().__init__(ref, path, socket)
         self._lock = Lock(lock_path)
         try:
-            self._keeper = Keeper(ref, lock_path, end_if_spoilt)
+            self._keeper = Keeper(Version(ref, path, socket), lock_path, end_if_spoilt)
         except BaseException:
             self._lock.close()
             raise
@@ -55,10 +55,12 @@ class Model(Version):
         lock = vars(self).pop("_lock", None)
         if self._guard:
             self._guard.close()
-        if keeper := vars(self).pop("_keeper", None):
-            keeper.close()
-        if lock is not None:
-            lock.close()
+        try:
+            if keeper := vars(self).pop("_keeper", None):
+                keeper.close()
+        finally:
+            if lock is not None:
+                lock.close()
 
     def __getstate__(self) -> dict[str, object]:
         """A copy, such as a worker is sent, holds no lease and so cannot end one."""

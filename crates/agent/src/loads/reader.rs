@@ -111,7 +111,7 @@ impl Reader {
             is_settled = Fill::are_unchanged(&fills, view).await;
         }
         for one in &offered {
-            one.fill.protect_if_shared().await;
+            one.fill.protect_if_shared(self.loads[0].has_lease).await;
         }
         Ok(offered)
     }

@@ -119,9 +119,9 @@ impl Leases<'_> {
         if ids.is_empty() && self.are_held() { vec![0] } else { ids }
     }
 
-    /// Whether two or more may be alive.
-    pub fn are_shared(self) -> bool {
-        self.all_live().nth(1).is_some()
+    /// Counts those that may be alive.
+    pub fn are_more_than(self, count: usize) -> bool {
+        self.all_live().nth(count).is_some()
     }
 
     /// Writes the cause to each reader's file, unless it has one. Returns how many that were.

@@ -314,11 +314,12 @@ impl Fill {
     }
 
     /// Due between an offer and its hand-over. Readers that share a copy are kept from changing it, where they can be.
-    pub async fn protect_if_shared(&self) {
+    /// With `has_lease`, one more of the leases is this reader's own.
+    pub async fn protect_if_shared(&self, has_lease: bool) {
         let replica = self.replica().clone();
         if self.is_complete()
             && !replica.immutable.is(true)
-            && replica.leases().is_some_and(|it| it.are_shared())
+            && replica.leases().is_some_and(|it| it.are_more_than(1 + usize::from(has_lease)))
         {
             let turn = replica.turn.clone().lock_owned().await;
             _ = tokio::task::spawn_blocking(move || (crate::recovery::sentinel::protect(&replica), turn).0)

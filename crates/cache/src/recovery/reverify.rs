@@ -183,7 +183,7 @@ impl Verifier {
                         );
                     }
                 }
-                replica.model_dir.observe_afresh(file).map(Some)
+                replica.observe_afresh(file).map(Some)
             };
             // One that is not whole is looked at again when its last chunk lands.
             let is_whole = replica.holds_file(file);

@@ -20,9 +20,7 @@ use crate::tiers::root::TierPath;
 
 /// Of a file that readers may have.
 pub(crate) const FILE_MODE: u32 = 0o444;
-/// What is finished has this modification time, which a write replaces however coarse the kernel's clock is.
-/// It is the start of 2000: some archive formats cannot hold a time before 1980.
-const STAMP: Timespec = Timespec { tv_sec: 946_684_800, tv_nsec: 0 };
+const STAMP: Timespec = Timespec { tv_sec: chainload_paths::FINISHED_TIME, tv_nsec: 0 };
 
 /// A new file is private, since it is about to hold bytes that nobody has verified.
 pub(crate) fn open_for_writing(path: &TierPath) -> io::Result<File> {

@@ -105,15 +105,12 @@ impl State {
     }
 }
 
-/// For a `model/` that is about to be removed, whose manifest may be unknown.
-pub(crate) fn clear_all(gate: &Gate, model: &TierPath) -> io::Result<()> {
-    fn clear(gate: &Gate, place: &TierPath) -> io::Result<()> {
-        if kind(&stat(place)?).is_dir() {
-            fs::read_dir(place)?.try_for_each(|entry| clear(gate, &place.join(entry?.file_name())))?;
-        }
-        flag(gate, place, false)
+/// For a `model/` that has withstood its removal, and whose manifest may be unknown.
+pub(crate) fn clear_all(gate: &Gate, place: &TierPath) -> io::Result<()> {
+    if stat(place).is_ok_and(|found| kind(&found).is_dir() && is_own(&found)) {
+        fs::read_dir(place)?.try_for_each(|entry| clear_all(gate, &place.join(entry?.file_name())))?;
     }
-    if is_set(model) { clear(gate, model) } else { Ok(()) }
+    if is_set(place) { flag(gate, place, false) } else { Ok(()) }
 }
 
 fn is_set(place: &TierPath) -> bool {

@@ -17,12 +17,10 @@ use rustix::fs::{CWD, RenameFlags, Stat};
 
 use super::{
     early::{ARRIVED, EARLY},
-    files::{
-        is_own, is_stamped, kind, make_dirs, make_way, measure_whole, remove_tree, set_mode, stamp, stat,
-    },
+    files::{is_own, kind, make_dirs, make_way, measure_whole, remove_tree, set_mode, stamp, stat},
     folders::{FILLING, Folders},
     root::TierPath,
-    tracking::fingerprint,
+    tracking::{differs_only_in_flags, fingerprint},
 };
 use crate::{Tier, ledger::contents::Contents, space::Space};
 
@@ -97,10 +95,13 @@ impl ModelTree {
 
     /// `flag` sets or clears the folders' immutable flags, which leaves them closed if they were.
     pub fn excuse_flagging(&self, flag: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        let was_closed = self.is_closed();
+        let look = || Vec::from_iter(self.all_folders().flat_map(|folder| stat(&folder)));
+        let (before, was_closed) = (look(), self.is_closed());
         flag()?;
         let now = self.fingerprint();
-        if was_closed && self.all_folders().all(|folder| stat(&folder).is_ok_and(|it| is_stamped(&it))) {
+        if was_closed
+            && before.iter().zip(&look()).all(|(before, after)| differs_only_in_flags(before, after))
+        {
             *self.closed.lock() = now;
         }
         Ok(())

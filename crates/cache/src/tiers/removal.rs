@@ -195,8 +195,9 @@ fn unlink(
             let mut linked = linked.lock();
             *linked = *linked - Space::only(*tier, bytes);
         };
-        let cleared = gate.map_or(Ok(()), |gate| immutable::clear_all(gate, &dir.join(MODEL)));
-        let failure = remove_counting(dir, &on_freed).err().map(|error| cleared.err().unwrap_or(error));
+        let clear = || gate.map_or(Ok(()), |gate| immutable::clear_all(gate, &dir.join(MODEL)));
+        let remove = || remove_counting(dir, &on_freed);
+        let failure = remove().or_else(|_| clear().and(remove())).err();
         super::gate::remove_mount_point(dir);
         failure
     };

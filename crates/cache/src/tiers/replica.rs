@@ -50,6 +50,7 @@ use crate::{
         removal::Removal,
         root::TierPath,
         stable_path::StablePath,
+        tracking::Observed,
     },
 };
 
@@ -365,6 +366,22 @@ impl Replica {
         // Until now it could still be offered.
         flaw.inspect(|&flaw| self.tell_readers(file, flaw));
         was_held
+    }
+
+    /// Readies a file to be hashed. That takes one of the wrong shape from its readers, so they are told.
+    pub(crate) fn observe_afresh(&self, file: usize) -> io::Result<Option<Observed>> {
+        let was_shown = self.holds_file(file) && self.folders.is_in_model(file);
+        let look = || {
+            if was_shown
+                && let Ok(Some(flaw)) = find_plain_flaw(&self.manifest, file, &self.folders.in_model(file))
+            {
+                self.tell_readers(file, flaw);
+            }
+        };
+        look();
+        let observed = self.model_dir.observe_afresh(file);
+        look();
+        observed
     }
 
     /// Tells everyone who has a lease now that they must not go on.

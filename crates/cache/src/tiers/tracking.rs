@@ -12,7 +12,7 @@ use rustix::fs::{Stat, fstat, inotify::ReadFlags};
 
 use crate::tiers::{
     device::Region,
-    files::{FILE_MODE, is_stamped, open_for_reading, stamp, stat, unless_shortage},
+    files::{FILE_MODE, open_for_reading, stamp, stat, unless_shortage},
     root::TierPath,
     watcher::{FileWatch, FileWatcher, may_have_writer},
 };
@@ -165,14 +165,16 @@ impl Tracker {
         path: &TierPath,
         flag: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
-        let State::Finished { watch, inode, fingerprint: kept } = self.get(file) else { return flag() };
+        let State::Finished { watch, fingerprint: kept, .. } = self.get(file) else { return flag() };
         self.watcher.catch_up();
-        let was_untouched = stat(path).is_ok_and(|found| fingerprint([found]) == kept);
+        let before = stat(path).ok().filter(|&found| fingerprint([found]) == kept);
         self.watcher.excuse(&watch, ReadFlags::ATTRIB, flag)?;
-        if let Some(found) =
-            stat(path).ok().filter(|it| was_untouched && it.st_ino == inode && is_stamped(it))
+        if let Some((before, after)) = before.zip(stat(path).ok())
+            && differs_only_in_flags(&before, &after)
+            && let State::Finished { fingerprint: latest, .. } = &mut self.states.lock()[file]
+            && *latest == kept
         {
-            self.set(file, State::Finished { watch, inode, fingerprint: fingerprint([found]) });
+            *latest = fingerprint([after]);
         }
         Ok(())
     }
@@ -258,6 +260,13 @@ impl Tracker {
     fn set(&self, file: usize, state: State) {
         self.states.lock()[file] = state;
     }
+}
+
+/// Flagging hides any other change of the same moment from the watch and from the change time.
+pub(crate) fn differs_only_in_flags(before: &Stat, after: &Stat) -> bool {
+    let rest =
+        |it: &Stat| (it.st_ino, it.st_size, it.st_mtime, it.st_mode, it.st_uid, it.st_gid, it.st_nlink);
+    rest(before) == rest(after)
 }
 
 /// Changes with anything that is done to these files or folders but a write through a mapping. Even root

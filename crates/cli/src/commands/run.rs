@@ -136,7 +136,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             awaited = arriving;
         }
     }
-    Err(supervisor::supervise(command, &Held::new(client, models, leases), awaited, time_left()))
+    Err(supervisor::supervise(command, &Held(leases), awaited, time_left()))
 }
 
 /// Leaves a copy open for all that we start. Its number is beyond those that shell scripts redirect.

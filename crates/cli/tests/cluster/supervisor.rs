@@ -152,7 +152,9 @@ fn streams_signals_and_the_commands_end_pass_through() -> Result<()> {
         anyhow::Ok((Pid::from_child(&run.0), run, lines))
     };
     let (pid, mut run, mut lines) = start(r#"exec env --ignore-signal=CHLD "$@""#)?;
-    assert!(fs::read_dir(format!("/proc/{}/task", run.0.id()))?.count() <= 2);
+    // A third has asked the gate for its verdict, and may have yet to end.
+    let threads = || fs::read_dir(format!("/proc/{}/task", run.0.id())).unwrap().count();
+    wait_until("it follows the load with one more thread", || threads() == 2)?;
     kill_process(pid, Signal::USR1)?;
     assert_eq!(lines.next().as_deref(), Some("caught"));
     run.0.stdin.as_ref().unwrap().write_all(b"42\n")?;

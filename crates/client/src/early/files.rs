@@ -13,9 +13,8 @@ pub struct Files<'a> {
 
 impl<'a> Files<'a> {
     pub(super) fn new(version: &'a Arriving, timeout: Option<Duration>) -> Result<Self, Error> {
-        let mut names = Vec::new();
-        let listed = list(&version.path, "", &mut names);
-        listed.map_err(|source| Error::File { path: version.path.clone(), source })?;
+        let mut names =
+            names_in(&version.path).map_err(|source| Error::File { path: version.path.clone(), source })?;
         names.sort();
         Ok(Self { version, timeout, count: names.len(), awaited: names.into() })
     }
@@ -38,8 +37,12 @@ impl Iterator for Files<'_> {
 }
 
 pub(super) fn have_all_arrived(folder: &Path) -> bool {
+    names_in(folder).is_ok_and(|names| names.iter().all(|name| has_arrived(&folder.join(name))))
+}
+
+pub(crate) fn names_in(folder: &Path) -> io::Result<Vec<String>> {
     let mut names = Vec::new();
-    list(folder, "", &mut names).is_ok() && names.iter().all(|name| has_arrived(&folder.join(name)))
+    list(folder, "", &mut names).map(|()| names)
 }
 
 fn list(folder: &Path, prefix: &str, names: &mut Vec<String>) -> io::Result<()> {

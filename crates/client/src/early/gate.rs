@@ -130,15 +130,23 @@ pub(crate) fn has_arrived(path: &Path) -> bool {
 }
 
 /// Looks at a version's directory, and asks a gate only if no tier has all of it.
-pub(crate) fn look_at(path: &Path, is_in_one_tier: bool, look: fn(&Path) -> bool) -> bool {
-    let Some(target) = fs::read_link(path).ok().filter(|it| it.iter().any(|name| name == GATES)) else {
+pub(crate) fn look_at<T: Default + Send + 'static>(
+    path: &Path,
+    is_in_one_tier: bool,
+    look: fn(&Path) -> T,
+) -> T {
+    let Some(target) = target_in_a_gate(path) else {
         return look(path);
     };
     if is_in_one_tier {
         return look(&path.with_file_name(PathBuf::from_iter(target.iter().filter(|&name| name != GATES))));
     }
     let path = path.to_owned();
-    ask(move || look(&path)).unwrap_or(false)
+    ask(move || look(&path)).unwrap_or_default()
+}
+
+pub(crate) fn target_in_a_gate(path: &Path) -> Option<PathBuf> {
+    fs::read_link(path).ok().filter(|it| it.iter().any(|name| name == GATES))
 }
 
 /// Gives up on a gate that has been stopped. The thread that is left waiting takes none of the process's signals.

@@ -3,7 +3,7 @@
 //! The directory alone says what has arrived: a file that opens is whole and verified. The agent is asked
 //! only to wake us, or to say why the load has failed, so any wait simply carries on with the next agent.
 
-mod files;
+pub(crate) mod files;
 pub(crate) mod gate;
 mod tensors;
 

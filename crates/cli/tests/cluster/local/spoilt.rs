@@ -122,6 +122,20 @@ fn an_edit_that_cannot_be_prevented_ends_the_reader_and_the_next_gets_the_versio
 }
 
 #[test]
+fn it_does_even_if_the_next_reader_comes_before_the_agent_has_noticed() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let host = host.unprivileged()?;
+    let (model, _agent) = (host.publish("a", &[2 * CHUNK, 0])?, host.agent(&["--scrub-every", "0"])?);
+    for edit in EDITS.into_iter().chain(["echo more > $0/1", "rm $0/1", "ln -sf 1 $0/0"]) {
+        let server = Server::start(host.run(&model, CAREFREE))?;
+        as_root(&host, edit, &server.dir)?;
+        host.load(&model)?;
+        assert_eq!(server.finish()?, 65, "{edit}");
+    }
+    Ok(())
+}
+
+#[test]
 fn so_does_a_write_through_a_mapping_that_stays_and_the_deleting_of_its_path_or_its_tier() -> Result<()> {
     let mapper =
         "import mmap, sys; f = open(sys.argv[1], 'r+b'); m = mmap.mmap(f.fileno(), 0); m[5] ^= 1; input()";
@@ -177,17 +191,38 @@ fn a_reader_is_ended_for_what_happened_between_two_agents_or_was_found_by_one_th
 
 #[test]
 fn a_command_that_ends_before_the_agent_has_noticed_a_write_does_not_succeed() -> Result<()> {
-    let host = Host::new()?.unprivileged()?;
-    let (model, agent) = (host.publish("a", &[2 * CHUNK])?, host.agent(&[])?);
-    let script = "echo $0; sleep 1; read _; chmod u+w $0/0; printf tuned 1<> $0/0";
-    let mut agent = Some(agent);
-    for cause in ["0 was written", "no agent could verify it"] {
-        let mut server = Server::start(host.run(&model, script))?;
-        agent.take_if(|_| cause.starts_with("no agent"));
-        server.run.0.stdin.take();
-        server.ends_for(cause)?;
+    for (harm, found) in
+        [("printf tuned 1<> $0/0; touch -d 2020-01-01 $0/0", "0 was written"), ("rm $0/0", "0 was deleted")]
+    {
+        let host = Host::new()?.unprivileged()?;
+        let (model, agent) = (host.publish("a", &[2 * CHUNK])?, host.agent(&[])?);
+        let script = format!("echo $0; read _; chmod u+w $0/ $0/0; {harm}");
+        let mut agent = Some(agent);
+        for cause in [found, "no agent could verify it"] {
+            let mut server = Server::start(host.run(&model, &script))?;
+            agent.take_if(|_| cause != found);
+            server.run.0.stdin.take();
+            server.ends_for(cause)?;
+        }
     }
     Ok(())
+}
+
+#[test]
+fn a_version_is_evicted_although_root_has_cleared_only_its_folders_flag() -> Result<()> {
+    let Some(host) = with_the_flag()? else { return Ok(()) };
+    let (model, agent) = (host.publish("a", &[CHUNK])?, host.agent(&[])?);
+    let readers = [host.reader(&model)?, host.reader(&model)?];
+    let dir = readers[0].1.canonicalize()?;
+    drop(agent);
+    drop(readers);
+    as_root(&host, "chattr -i $0", &dir)?;
+    assert!(is_immutable(&dir.join("0")));
+    let _agent = host.agent(&[])?;
+    succeeds(host.command(&["evict", &model]))?;
+    wait_until("its files have gone", || {
+        !files_under(&host.path("home/ram")).iter().any(|it| it.ends_with("0"))
+    })
 }
 
 #[test]
@@ -215,10 +250,14 @@ fn a_rust_reader_is_ended_unless_it_checks_for_itself() -> Result<()> {
     }
     let host = Host::new()?;
     let (model, _agent) = (host.publish("a", &[CHUNK])?, host.agent(&[])?);
-    let mut other = host.program(None, "/proc/self/exe");
-    other.args(["--nocapture", "a_rust_reader_is_ended_unless_it_checks_for_itself"]).env(MODEL, &model);
-    let mut other = Background::start(&mut other)?;
-    assert!(other.lines().any(|line| line.ends_with("loaded")));
+    let start = || {
+        let mut other = host.program(None, "/proc/self/exe");
+        other.args(["--nocapture", "a_rust_reader_is_ended_unless_it_checks_for_itself"]).env(MODEL, &model);
+        let mut other = Background::start(&mut other)?;
+        assert!(other.lines().any(|line| line.ends_with("loaded")));
+        anyhow::Ok(other)
+    };
+    let mut other = start()?;
     let client = Client::new(host.path("home/socket")).checking_itself();
     let load = || client.load(&model.parse().unwrap(), &LoadOptions::default(), |_| {});
     let lease = load()?;
@@ -227,5 +266,12 @@ fn a_rust_reader_is_ended_unless_it_checks_for_itself() -> Result<()> {
     assert_eq!(other.exit_code()?, 65);
     load()?.check()?;
     assert!(matches!(lease.check(), Err(Error::Spoilt { .. })));
+
+    // This one drops its lease before the agent has noticed.
+    let mut other = start()?;
+    make_mutable(lease.path());
+    as_root(&host, "chmod u+w $0/0; printf tuned 1<> $0/0", lease.path())?;
+    other.0.stdin.take();
+    assert_eq!(other.exit_code()?, 65);
     Ok(())
 }

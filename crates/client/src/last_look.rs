@@ -1,0 +1,67 @@
+//! A reader's look at its files when it has done with them, since the agent takes up to a second to notice a write.
+
+use std::{
+    cell::Cell,
+    fs,
+    io::ErrorKind,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use chainload_paths::FINISHED_TIME;
+
+use crate::{
+    Client, Error, LoadOptions, ModelRef,
+    early::{
+        files::names_in,
+        gate::{look_at, target_in_a_gate},
+    },
+};
+
+/// For the agent to hash what was written, or to come back from a restart.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+pub(crate) struct LastLook {
+    socket: PathBuf,
+    model: ModelRef,
+    /// As they were at first, so that a deleted one is missed, and a stray one ignored.
+    files: Vec<String>,
+}
+
+impl LastLook {
+    pub fn prepare(socket: &Path, model: &ModelRef, folder: &Path, is_spread: bool) -> Self {
+        let files = look_at(folder, !is_spread, |folder| names_in(folder).unwrap_or_default());
+        let socket = std::path::absolute(socket).unwrap_or_else(|_| socket.into());
+        Self { socket, model: model.clone(), files }
+    }
+
+    /// If a file is missing, or its time shows a write, has the agent verify the version. The verdict goes to the
+    /// lease's file, as `is_spoilt` tells. This fails only if there is none.
+    pub fn take(&self, folder: &Path, is_spoilt: impl Fn() -> bool) -> Result<(), Error> {
+        // A gate's times never change.
+        if is_spoilt() || target_in_a_gate(folder).is_some() || !folder.exists() {
+            return Ok(());
+        }
+        let Some(path) = self.files.iter().map(|name| folder.join(name)).find(|it| seems_changed(it)) else {
+            return Ok(());
+        };
+        // The agent looks at the files whenever it is asked for them. Their mending is not waited for.
+        let (client, wanted) = Client::new(&self.socket).checking_itself().cancellable();
+        let wanted = Cell::new(Some(wanted));
+        let options = LoadOptions { has_lease: true, timeout: Some(PATIENCE), ..Default::default() };
+        let again = client.load(&self.model, &options, |_| _ = is_spoilt().then(|| wanted.set(None)));
+        match again.is_ok() || is_spoilt() {
+            true => Ok(()),
+            false => {
+                Err(Error::Spoilt { path, cause: "it has changed, and no agent could verify it".into() })
+            }
+        }
+    }
+}
+
+/// A reader that has dropped its privileges may no longer be able to tell.
+fn seems_changed(file: &Path) -> bool {
+    fs::metadata(file).map_or_else(|it| it.kind() == ErrorKind::NotFound, |it| it.mtime() != FINISHED_TIME)
+}

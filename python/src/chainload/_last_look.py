@@ -1,0 +1,57 @@
+"""A look at a model's files as it is closed, since the agent takes up to a second to notice a write."""
+
+import os
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from ._errors import Error, Spoilt
+from ._version import Version
+
+# The modification time of every finished file.
+FINISHED_TIME = 946_684_800
+# For the agent to hash what was written, or to come back from a restart.
+PATIENCE_SECONDS = 10
+
+
+class LastLook:
+    def __init__(self, version: Version) -> None:
+        self._version = version
+        # As they were at first, so that a deleted one is missed, and a stray one ignored.
+        self._names = self._list()
+
+    def take(self, is_spoilt: Callable[[], bool]) -> str | None:
+        """If a file is missing, or its time shows a write, has the agent verify the version.
+
+        The verdict goes to the lease's file, as `is_spoilt` tells. If there is none, this says so.
+        """
+
+        def look() -> None:
+            if is_spoilt():
+                raise Spoilt("its mending is not waited for")
+
+        names = (self._names or self._list()) if self._has_true_times() and not is_spoilt() else []
+        if name := next(filter(self._seems_changed, names), None):
+            try:
+                self._version._ask("ready", name, PATIENCE_SECONDS, look=look, op="load", has_lease=True)
+            except Error:
+                return None if is_spoilt() else f"{name} has changed, and no agent could verify it"
+        return None
+
+    def _has_true_times(self) -> bool:
+        """A gate's never change."""
+        with suppress(OSError):
+            return "gates" not in Path(os.readlink(self._version.path)).parts and self._version.path.exists()
+        return False
+
+    def _list(self) -> list[str]:
+        with suppress(Error):
+            return self._version.names() if self._has_true_times() else []
+        return []
+
+    def _seems_changed(self, name: str) -> bool:
+        try:
+            return int(os.stat(f"{self._version.path}/{name}").st_mtime) != FINISHED_TIME
+        except OSError as cause:
+            # A reader that has dropped its privileges may no longer be able to tell.
+            return isinstance(cause, FileNotFoundError)
