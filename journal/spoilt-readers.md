@@ -30,9 +30,27 @@ Readers poll that with `fstat` ten times a second. inotify gives a user only 128
 The agent used to look at a changed file only for the next reader, or in the scrub. Now the sentinel does so each second, for leased copies. It hashes a file only on a sign
 of a write, and changes nothing itself, so an entrypoint's `chmod -R` or `chown -R` ends nobody. A stray file does not either, since Python leaves `__pycache__`.
 That leaves a second in which a command could read wrong bytes and succeed. So `run` looks at the files' times before it exits with 0, and asks the agent if one
-is new. A command of under a second is spared that, and so can still succeed on a write that it met, where the flag is not to be had.
+is new. A command of under a second was spared that, until the review below.
 
 A deleted tier first ended Python and Rust readers too. That would kill a test runner that had left a model open and cleared its folder, so only `run` does it.
 
 One outside check plays rot by a second reader's write, which is now refused, so its control no longer fits.
 Our test of the same, `a_prefetch_that_only_waits_for_space_does_not_stop_the_scrub`, now spoils an idle version, which only the scrub looks at.
+
+## A separate review
+
+It ran 19 accidents as a brief command, under an agent that was root and one that was not. Each break below is fixed, and has a test.
+
+| what broke | the rule now |
+| --- | --- |
+| **A file was deleted, cut or replaced, and another load came before the sentinel. The running readers were never told,** since the file had left `model/` before its chunks were forgotten. | Readers are told when the file is readied for hashing. |
+| A command of under a second exited with 0 on a write. So did any command if the write set an old time, or if a file was deleted while no agent ran. | The last look is always taken. It goes by the names that the lease began with, and by the one time that all finished files have. |
+| Python and Rust took no last look. One that copied its weights and closed the model within a second of a write went on to serve them. | `close`, Python's exit and a lease's drop take the same look. |
+| After `chattr -i` on `model/` alone, the files were never removed. | A removal that fails clears every flag, and tries again. |
+| A `chmod` or a link made during the flagging was excused with it. | The new change time is taken only if nothing else differs. |
+
+Three accidents still exit with 0 if the command ends within the second: they put one finished file in another's place, and so keep the time. The change time would show that, but
+flagging and every restart change it too, so most readers would wait for an agent as they exit. That was weighed and not built. Nor was the flag from the first lease on, for the reason above.
+The look errs the other way if files were only touched, and no agent has hashed them within 10 s. One more outside check plays rot by a brief command's write, and needs that to exit with 0, which it no longer does.
+
+W17 had been marked fixed, and its test removed. Its title is still true, so both are back.

@@ -39,3 +39,12 @@ An `open` and `close` took 38 ms (29 to 53) in the same rough run, and each open
 
 A fork has the lease by its mapping, and gets a keeper of its own only if it execs, which an audit hook hears. Left over: a fork that execs from native code,
 closes its descriptors, and outlives its parent's lease. A program that embeds Python has no keeper, and is warned.
+
+## A separate review
+
+- **Held.** `evict` came straight after an exit, SIGTERM, SIGKILL, SIGKILL of the group, and a Python reader's exit and kill. All 72 succeeded, on two cores that 16 busy loops shared.
+- **Broke.** `run` suspended itself on SIGTSTP even if its command did not, which then ran unwatched, and whose exit went unreported. Now it stops only after its command.
+  A command that stops only itself still leaves `run` awake, so the shell needs a second Ctrl-Z. To follow it would leave `run` stopped for good after a SIGCONT to the command alone.
+- **Broke.** A program that embeds Python had no keeper. It now uses the interpreter that was installed with its library.
+- **Found by reading.** The thread that asks a gate could outlive its question, and take a signal that was meant for the command. It now blocks them all.
+  The test that counts `run`'s threads waits for that one to go.

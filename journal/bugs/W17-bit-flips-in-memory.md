@@ -1,7 +1,7 @@
 # W17. A bit that flips in memory reaches readers until a peer or the scrub meets it
-Status: fixed
+Status: open
 
-**Closed in 0.3.0.** Once the rot is met, [its readers are ended](../spoilt-readers.md), as `the_scrub_tells_the_readers_of_a_bit_that_has_flipped_and_none_that_comes_later` tests. A flip that nobody has met still reaches readers. No software can close that, so it is now a stated limit, and its test has gone. The rest of this file is of 0.2.0.
+**Narrowed in 0.3.0.** Once the rot is met, [its readers are ended](../spoilt-readers.md), as `the_scrub_tells_the_readers_of_a_bit_that_has_flipped_and_none_that_comes_later` tests. A flip that nobody has met still reaches readers.
 
 **How it showed.** A byte changes with no write to its file, and the next reader gets it.
 
