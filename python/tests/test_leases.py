@@ -32,9 +32,16 @@ def start(node, script):
 
 
 def spoil(folder):
-    make_mutable(folder)
-    Path(folder, "w").chmod(0o644)
-    Path(folder, "w").write_bytes(b"WEIGHTS")
+    def attempt():
+        make_mutable(folder)
+        Path(folder, "w").chmod(0o644)
+        Path(folder, "w").write_bytes(b"WEIGHTS")
+
+    # The agent sets the flag once, and may do so in between.
+    try:
+        attempt()
+    except PermissionError:
+        attempt()
 
 
 @pytest.mark.parametrize(

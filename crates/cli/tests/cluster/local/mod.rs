@@ -243,3 +243,13 @@ fn files_under(dir: &Path) -> Vec<PathBuf> {
 pub fn make_mutable(path: &Path) {
     _ = path.canonicalize().and_then(|path| Command::new("chattr").args(["-Rf", "-i"]).arg(path).status());
 }
+
+/// So that the agent neither sets the flag nor begins to mend in the middle of root's accident.
+fn while_paused<T>(agent: &Background, dir: &Path, accident: impl FnOnce() -> Result<T>) -> Result<T> {
+    use rustix::process::{Pid, Signal, kill_process};
+    kill_process(Pid::from_child(&agent.0), Signal::STOP)?;
+    make_mutable(dir);
+    let outcome = accident();
+    kill_process(Pid::from_child(&agent.0), Signal::CONT)?;
+    outcome
+}

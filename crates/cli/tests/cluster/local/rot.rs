@@ -10,14 +10,18 @@ use crate::cli::printed;
 
 /// As bad memory would, which leaves no trace on the file.
 pub(super) fn flip(path: &Path, at: u64) -> Result<()> {
-    make_mutable(path);
-    let before = fs::metadata(path)?;
-    fs::set_permissions(path, Permissions::from_mode(0o644))?;
-    let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
+    let (before, mut byte) = (fs::metadata(path)?, [0]);
+    let file = File::open(path)?;
     file.read_exact_at(&mut byte, at)?;
-    file.write_all_at(&[!byte[0]], at)?;
-    file.set_modified(before.modified()?)?;
-    Ok(file.set_permissions(before.permissions())?)
+    let attempt = || {
+        make_mutable(path);
+        file.set_permissions(Permissions::from_mode(0o644))?;
+        File::options().write(true).open(path)?.write_all_at(&[!byte[0]], at)?;
+        file.set_modified(before.modified()?)?;
+        file.set_permissions(before.permissions())
+    };
+    // The agent sets the flag once, and may do so in between.
+    Ok(attempt().or_else(|_| attempt())?)
 }
 
 #[test]

@@ -253,12 +253,11 @@ fn what_even_root_alters_is_put_right_for_the_next_reader_while_another_has_its_
     let Some(host) = Host::for_root()? else { return Ok(()) };
     let model = host.publish("a", &[CHUNK * 6; 4])?;
     for tiers in [&[][..], &["--accel-dir", "home/accel", "--accel-size", "1MB", "--ram-size", "1MB"]] {
-        let _agent = host.agent(tiers)?;
+        let agent = host.agent(tiers)?;
         let (reader, dir) = host.heedless_reader(&model)?;
-        make_mutable(&dir);
         let mut clumsy = host.program(None, "sh");
         clumsy.args(["-c", CLUMSY]).arg(&dir);
-        succeeds(clumsy)?;
+        while_paused(&agent, &dir, || succeeds(clumsy))?;
         assert_eq!(host.load(&model)?, dir);
         drop(reader);
         succeeds(host.command(&["evict", &model]))?;
