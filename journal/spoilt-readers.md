@@ -51,6 +51,6 @@ It ran 19 accidents as a brief command, under an agent that was root and one tha
 
 Three accidents still exit with 0 if the command ends within the second: they put one finished file in another's place, and so keep the time. The change time would show that, but
 flagging and every restart change it too, so most readers would wait for an agent as they exit. That was weighed and not built. Nor was the flag from the first lease on, for the reason above.
-The look errs the other way if files were only touched, and no agent has hashed them within 10 s. One more outside check plays rot by a brief command's write, and needs that to exit with 0, which it no longer does.
+The look errs the other way if files were only touched, and no agent has hashed them within 10 s. Two more outside checks play their accident by a brief command, and need that to exit with 0. It now gives 65, since nobody can tell its own write from another's.
 
 W17 had been marked fixed, and its test removed. Its title is still true, so both are back.

@@ -46,5 +46,4 @@ closes its descriptors, and outlives its parent's lease. A program that embeds P
 - **Broke.** `run` suspended itself on SIGTSTP even if its command did not, which then ran unwatched, and whose exit went unreported. Now it stops only after its command.
   A command that stops only itself still leaves `run` awake, so the shell needs a second Ctrl-Z. To follow it would leave `run` stopped for good after a SIGCONT to the command alone.
 - **Broke.** A program that embeds Python had no keeper. It now uses the interpreter that was installed with its library.
-- **Found by reading.** The thread that asks a gate could outlive its question, and take a signal that was meant for the command. It now blocks them all.
-  The test that counts `run`'s threads waits for that one to go.
+- The test that counts `run`'s threads now waits for the one that asked the gate to end.
