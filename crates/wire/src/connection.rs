@@ -1,5 +1,6 @@
 use std::fs::File;
-use std::io::{self, IoSlice};
+use std::io::{self, IoSlice, Write};
+use std::ops::DerefMut;
 use std::os::unix::fs::FileExt;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -8,9 +9,12 @@ use std::task::{Context, Poll};
 use std::time::Instant;
 
 use rustix::net::SendFlags;
+use rustls::ConnectionCommon;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
 
+use crate::read_ahead::ReadAhead;
 use crate::tls::Encrypted;
 
 /// Four TLS records, which is what rustls buffers, and few enough bytes to stay in the CPU's cache.
@@ -84,12 +88,18 @@ impl Connection {
     }
 
     /// Writes a few bytes that should share a packet with those that are written next.
-    pub async fn write_ahead(&mut self, mut bytes: &[u8]) -> io::Result<()> {
-        if let Stream::Plain(socket) = &self.stream {
-            let send = || Ok(rustix::net::send(socket.tcp(), bytes, SendFlags::MORE | SendFlags::NOSIGNAL)?);
-            bytes = &bytes[socket.tcp().async_io(Interest::WRITABLE, send).await?..];
-        }
-        self.write_all(bytes).await
+    /// Alone, they could overtake earlier bytes in a queue that favours small packets, which TCP takes for a loss.
+    pub async fn write_ahead(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let taken = match &mut self.stream {
+            Stream::Plain(socket) => {
+                socket.tcp().async_io(Interest::WRITABLE, || Ahead(socket.tcp()).write(bytes)).await?
+            }
+            Stream::Encrypted(stream) => match &mut **stream {
+                TlsStream::Client(stream) => encrypt_ahead(stream.get_mut(), bytes)?,
+                TlsStream::Server(stream) => encrypt_ahead(stream.get_mut(), bytes)?,
+            },
+        };
+        self.write_all(&bytes[taken..]).await
     }
 
     /// Sends part of a file that is in memory, without copying it unless it has to be encrypted.
@@ -138,6 +148,31 @@ impl Connection {
             Stream::Plain(socket) => Pin::new(socket),
             Stream::Encrypted(stream) => Pin::new(stream.as_mut()),
         }
+    }
+}
+
+fn encrypt_ahead<Side>(
+    (beneath, session): (&mut ReadAhead, &mut impl DerefMut<Target = ConnectionCommon<Side>>),
+    bytes: &[u8],
+) -> io::Result<usize> {
+    let taken = session.writer().write(bytes)?;
+    match session.write_tls(&mut Ahead(beneath.socket.tcp())) {
+        // What a full socket does not take, the session sends with the next record.
+        Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
+        _ => Ok(taken),
+    }
+}
+
+/// The kernel keeps what is written here until more follows.
+struct Ahead<'a>(&'a TcpStream);
+
+impl Write for Ahead<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Ok(rustix::net::send(self.0, bytes, SendFlags::MORE | SendFlags::NOSIGNAL)?)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
