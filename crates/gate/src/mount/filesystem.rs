@@ -10,8 +10,8 @@ use std::{
 use chainload_paths::gate::{LATE_ATTRIBUTE, VERDICT_ATTRIBUTE};
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, Generation, INodeNo, InitFlags, KernelConfig, LockOwner,
-    OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyXattr, Request,
-    RequestId,
+    OpenFlags, ReplyAttr, ReplyData, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyXattr,
+    Request, RequestId,
 };
 
 use super::{
@@ -76,6 +76,7 @@ impl Filesystem {
 
 impl fuser::Filesystem for Filesystem {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        _ = config.add_capabilities(InitFlags::FUSE_DO_READDIRPLUS);
         let wanted = InitFlags::FUSE_PASSTHROUGH | InitFlags::FUSE_HAS_RESEND;
         if !self.server.gate.only_binds && config.capabilities().contains(InitFlags::FUSE_HAS_RESEND) {
             self.server.kernel_resends.call_once(|| {});
@@ -99,14 +100,22 @@ impl fuser::Filesystem for Filesystem {
         }
     }
 
-    fn readdir(&self, _: &Request, inode: INodeNo, _: FileHandle, offset: u64, mut reply: ReplyDirectory) {
+    /// A listing describes its files too, which spares a reader one wait for us at each `open`.
+    fn readdirplus(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        mut reply: ReplyDirectoryPlus,
+    ) {
         let Some(Node::Folder { parent, entries }) = self.tree.get(inode.0 as u32) else {
             return reply.error(Errno::ENOTDIR);
         };
         let dots = [(".".to_owned(), inode.0 as u32), ("..".to_owned(), *parent)];
         for (at, (name, number)) in dots.iter().chain(entries).enumerate().skip(offset as usize) {
             let found = self.describe(*number).expect("an entry is in the tree");
-            if reply.add(found.ino, at as u64 + 1, found.kind, name) {
+            if reply.add(at as u64 + 1, name, &FOR_EVER, &found, Generation(0)) {
                 break;
             }
         }

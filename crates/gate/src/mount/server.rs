@@ -38,6 +38,8 @@ use crate::order::{self, ANY_FILE};
 const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
 /// While a reader waits for something that no bell will tell of.
 const BETWEEN_QUICK_LOOKS: Duration = Duration::from_millis(20);
+/// With passthrough, a file that nobody waits for needs nothing done. So their arrivals are heard in batches.
+const BETWEEN_ARRIVALS: Duration = Duration::from_millis(250);
 /// A new gate gives its agent this long to take hold of it.
 const FOR_THE_AGENT: Duration = Duration::from_secs(2);
 
@@ -177,6 +179,9 @@ impl Server {
             });
             if copy.has_bell() && (has_rung || born.elapsed() > FOR_THE_AGENT) {
                 self.review_need();
+            }
+            if !named.is_empty() && !named.contains(&ANY_FILE) && !self.binds() {
+                self.waiting.rest_while_empty(BETWEEN_ARRIVALS);
             }
             named = self.listen();
             has_rung |= named.contains(&ANY_FILE);

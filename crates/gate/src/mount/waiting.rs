@@ -8,7 +8,7 @@ use std::{
 };
 
 use fuser::{Errno, ReplyOpen, RequestId};
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 
 use super::reader::is_dying;
 
@@ -28,6 +28,7 @@ pub(super) struct Open {
 #[derive(Default)]
 pub(super) struct Waiting {
     opens: Mutex<Vec<Open>>,
+    added: Condvar,
     /// The kernel tells only of a call's first signal, so these are looked at again and again.
     signalled: Mutex<Vec<(RequestId, Instant)>>,
 }
@@ -35,6 +36,11 @@ pub(super) struct Waiting {
 impl Waiting {
     pub fn add(&self, open: Open) {
         self.opens.lock().push(open);
+        self.added.notify_one();
+    }
+
+    pub fn rest_while_empty(&self, most: Duration) {
+        self.added.wait_while_for(&mut self.opens.lock(), |opens| opens.is_empty(), most);
     }
 
     pub fn handle_signal(&self, id: RequestId) {
