@@ -60,3 +60,21 @@ async fn a_connection_moves_to_another_runtime_with_its_unread_bytes() {
         assert_eq!(frame::read::<u8>(&mut near, 1).await.unwrap(), 2);
     }
 }
+
+#[tokio::test]
+async fn bytes_written_ahead_wait_for_those_that_follow() {
+    for security in plain_and_encrypted() {
+        let (mut near, mut far) = Server::start(security.clone()).connect(security).await.unwrap();
+        for _each_way in 0..2 {
+            let began = std::time::Instant::now();
+            far.write_ahead(b"head").await.unwrap();
+            let arrived = rustix::io::ioctl_fionread(near.tcp()).unwrap();
+            // The kernel keeps them for only 200 ms.
+            assert!(arrived == 0 || began.elapsed().as_millis() >= 200, "{arrived} bytes went alone");
+            far.write_all(b"body").await.unwrap();
+            far.flush().await.unwrap();
+            assert_eq!(&near.read_u64().await.unwrap().to_be_bytes(), b"headbody");
+            std::mem::swap(&mut near, &mut far);
+        }
+    }
+}
