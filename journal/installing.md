@@ -11,7 +11,16 @@ have just built: the test of the wheel takes about 5 s. The hook reads the wheel
 wheel built without LTO was 7.4 MB.
 
 `scripts/test-quickstart` runs [the quickstart](../docs/quickstart.md) word for word. Its first run crashed in llama.cpp, which
-looked like our fault until the same happened on the original file. The page now asks for llama.cpp's portable build.
+looked like our fault until the same happened on the original file. Its portable build worked, but took minutes to compile, and the page
+needed an OCI registry too.
+
+The page now takes its model from the hub, and serves it with `transformers serve`, which comes as wheels. pip took 145 s for those
+alone, most of them PyTorch's CUDA libraries, so the page uses uv, which fetches them while Chainload compiles. One run from nothing, through
+caches of PyPI and the hub and with the crates already downloaded, took **381 s, against our aim of 300**. The 32 cores had a load of about 100, so that is
+noisy: 289 s were our own release build, and every wheel had come before it ended. With everything installed and a load of 50 to 70, the rest took 42 s.
+No quiet machine has timed it.
+
+Stopping servers and agents together left a root agent's files immutable, so the page now evicts in between.
 
 ## The chart
 
