@@ -92,6 +92,7 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 - [bugs/](bugs/README.md): One file for each bug, fixed or open.
 - [the-suite-under-load](the-suite-under-load.md): Which tests failed beside a heavy load or on two cores, and why.
 - [cost-of-the-fixes](cost-of-the-fixes.md): The restart of 400 servers, before and after them.
+- [limits-of-0.2.0](limits-of-0.2.0.md): The runs behind the manual's known limits.
 - [seen-once](seen-once.md): What became of each fault that was seen once, and each hang that only this journal admitted.
 - [own-checker-after-the-fixes](own-checker-after-the-fixes.md): Every stretch of that checker after 130 fixes, and where it had lost its reach.
 - [fuzzing](fuzzing.md): Fuzzing the decoders, and what lies behind them.
