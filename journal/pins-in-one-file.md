@@ -14,7 +14,7 @@ a reboot lost every pin. Most had one cause: the agent could not tell its disk f
 2. A folder is stamped with its id after it has been listed. A stamp with no list means that the list is lost, and commands fail.
    The stamp also says whether the list had any pins. If so, nothing in that folder is evicted.
 3. `evict` fails while a listed disk is off or not mounted. For any other folder that is out of reach, the list keeps the digests that it has missed.
-4. A second, tiny file says where the list was last, and on which mount. It holds no pin.
+4. A second, tiny file says where the list was last, and on which mount. It holds no pin. [The review](#a-separate-review) replaced it with a spare copy of the list.
 5. `chainload forget` accepts the node as it is.
 
 The rules are in `cache/src/pins/list.rs`. No clock is read, except by the migration, which judges 0.2.0's notes as 0.2.0 did.
@@ -54,9 +54,50 @@ and an agent that executes itself anew when its disk changes. That last was not 
 
 Each boot writes and syncs the list once. A node with pins reads it every second, and any other every ten.
 
+## A separate review
+
+Twelve scripted histories ran on real agents, some with the real 0.2.0, and eleven went wrong. All twelve are right now.
+
+| history | what happened | fix |
+| --- | --- | --- |
+| The disk comes back old, from this boot or an earlier one (two histories). | The pin was lost, and in one `evict` exited with 0. | the spare |
+| The disk is wiped with no reboot, or the list is torn (two). | Commands failed until `forget`, though there had never been a pin. | the spare |
+| An upgrade's first start comes before the mount, and the second after it. | 0.2.0's pin was not shown, and commands failed. | the spare |
+| 0.2.0 had a disk tier, and `--state-dir` in memory. | Its pin was lost at the first reboot after the upgrade. | the spare |
+| Some digits of the list change. | The pinned version was evicted. | a checksum |
+| Rule 4's file is lost, and the disk tier is turned off and on. | An empty list overwrote the disk's. | Both are read, and joined. |
+| Two machines share the home folder of a user who is not root. | They shared one list, so `unpin` on one undid `pin` on the other. | Files there are named for the host. |
+| That home folder becomes read-only. | The agent began an empty list under `/run`. | It keeps to its folder, and commands fail. |
+| A version is unpinned, pinned again after a rollback, and upgraded again. | The pin was deleted. | A pin of 0.2.0 beside a stamp is a new one. |
+
+By reading, a restored copy was also deleted in favour of a partial one. It now waits until that one is whole, or the agent restarts.
+
+**The spare.** Rule 4 already needed a second file that lasts. That file now holds the list itself, with a counter, and the later copy counts. This replaces moving the list,
+comparing its mounts, and shunning the folder beneath its mount point. It also needs no view of the host's mounts, so it works in the chart, which gives it a volume.
+Both drafts are synced before either is renamed. A command costs two synced files where it cost one, and `pin` now works while the disk is away.
+
+Two other fixes were dropped on paper. Starting afresh if no stamp says `has-pins` mends only nodes with no pins. Moving the chart's `--state-dir` strands 0.2.0's notes.
+
+**What held.** A first upgraded start with the disk tier off lost no pin. With the spare, nothing was undone in 24 random histories of 100 steps on real agents: commands, kills during them, reboots,
+mounts, wiped and old disks, and three state folders. They confirmed 265 commands. The property test now keeps a list on each side of the mount.
+
+**It is still more code.** These are whole files: `pins/` or `tiers/{pins,unpins}.rs`, with `manage.rs`, `restart.rs`, `remount.rs`, `root.rs`, `withdrawal.rs` and the agent's `state_dir.rs`.
+
+| | lines | without comments and blank lines |
+| --- | --: | --: |
+| 0.2.0 | 1,524 | 1,251 |
+| before the review | 1,797 | 1,454 |
+| after it | 1,753 | 1,410 |
+| of which the migration | 86 | 69 |
+
+`strays.rs` (106 lines) and the wiring of `forget` are new features, and come on top. What could still go is `remount.rs` and the checks for a stale root,
+but then a disk that is mounted under a running agent would not be used.
+
 ## What is left
 
-- Where rule 4's file does not last, as in the chart, a reboot with a late mount still looks like a wiped disk. Commands confirmed meanwhile can be undone by the mount.
-- A list that is restored from a backup while the agent is down is believed.
-- A tier that 0.2.0 used and this version has never seen is in no list. Its copies come back with it, and so do the pins that only it had.
+- Where the spare does not last, an old list is believed, and a late mount can undo commands that were confirmed meanwhile. If `--state-dir` does not last either, a reboot ends even the pins that 0.2.0 kept on its disk.
+- With no disk tier, pins are not found after a reboot that also changes the socket, or the host's name if the state is in a home folder.
+- An agent that takes over another's socket takes over its list. Two machines that are given one `--state-dir` share one.
+- A tier that 0.2.0 used and this version has never seen is in no list. Its copies come back with it, and so do the pins that only it had. An `unpin` during a rollback does not reach the list.
 - A list that comes into sight after the start removes nothing from a folder that is in use by then, since the copy may have been staged again.
+- [H20f](bugs/H20f-damaged-copy-takes-the-path-along.md).

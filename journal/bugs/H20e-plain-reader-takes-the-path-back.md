@@ -24,4 +24,5 @@ Two cases with a damaged copy in the accelerator have no test, and no fix was tr
 
 **Review,** by a tester. In 84 trials that damaged, filled, unmounted or evicted a copy under a waiting reader, and 78 rounds with kills, rivals, early and Python readers, none got wrong bytes, lost its lease or hung; four failed on a read-only tier, as on the earlier build. But if the accelerator's copy is damaged, and the reader or the agent is killed while that is being mended, a pinned version stays whole in RAM and has no path until the next `run`: 9 times of 15, against none before. The earlier build did the same, 3 times of 3, when a `--tier accel` reader began the mending.
 
-**Closed** with [pins in one file](../pins-in-one-file.md). `Fill::show` leaves the path on a whole copy in the accelerator, unless this reader has tried that one, and the reader follows it up. The expected failure passes unchanged. The two cases that need a damaged copy and a kill were not tried again; they wait for copies that never move.
+**Closed** with [pins in one file](../pins-in-one-file.md). `Fill::show` leaves the path on a whole copy in the accelerator, unless this reader has tried that one, and the reader follows it up. The expected failure passes unchanged. A separate review tried the two cases that need a damaged copy and a kill, and both remain.
+One is now [H20f](H20f-damaged-copy-takes-the-path-along.md). In the other, damage that nobody has noticed still displaces the sound copy (6 of 6), as if the only copy had been damaged. The next `run` mended it each time.

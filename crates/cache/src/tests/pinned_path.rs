@@ -1,6 +1,10 @@
 //! A pinned version's path, which a server may use with no lease, while the version moves to the accelerator.
 
-use std::path::PathBuf;
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::PermissionsExt,
+    path::PathBuf,
+};
 
 use super::rig::*;
 use crate::{Tier::*, *};
@@ -68,4 +72,21 @@ async fn a_plain_reader_that_came_first_does_not_take_its_path_back_from_the_acc
     settle(&cache);
     let is_back = model.tiers(&cache) == [Ram];
     assert!(!is_back, "it is back in RAM");
+}
+
+#[tokio::test]
+async fn its_path_returns_to_ram_if_the_new_copy_is_damaged_and_nobody_stays_to_mend_it() {
+    let (_node, cache, model, path) = pinned_in_ram().await;
+    let (plain, fill) = (model.admit(&cache).await, cache.admit(prefetch(&model), |_| {}).await.unwrap());
+    model.finish(fill.clone()).await;
+    assert!(fill.show(View::Whole).unwrap());
+    let file = files_under(&path).into_iter().max_by_key(|it| it.metadata().unwrap().len()).unwrap();
+    fs::set_permissions(&file, Permissions::from_mode(0o644))
+        .and_then(|()| fs::write(&file, "junk"))
+        .unwrap();
+    assert!(fill.seal().await.is_err());
+    drop((fill, plain));
+    settle(&cache);
+    assert_eq!(model.tiers(&cache), [Ram]);
+    chainload_abilities::known_bug("H20f", "it has no path", || assert!(path.exists(), "it has no path"));
 }
