@@ -13,6 +13,11 @@ use crate::{
     *,
 };
 
+/// Not the wall's, which would count the turns of a busy machine's other processes.
+fn thread_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
+}
+
 /// A hundred loads wait beside a hundred cached versions.
 async fn leaves_the_thread_free(priority: Priority, is_pinned: bool) -> bool {
     const WINDOW: Duration = Duration::from_secs(3);
@@ -29,9 +34,9 @@ async fn leaves_the_thread_free(priority: Priority, is_pinned: bool) -> bool {
     for window in 0..4 {
         let (mut busy, opened) = (Duration::ZERO, Instant::now());
         let wait = poll_fn(|context| {
-            let began = Instant::now();
+            let began = thread_time();
             assert!(loads.iter_mut().all(|load| load.as_mut().poll(context).is_pending()));
-            busy += began.elapsed();
+            busy += thread_time() - began;
             Poll::<()>::Pending
         });
         _ = tokio::time::timeout(WINDOW, wait).await;
