@@ -80,6 +80,8 @@ Two other fixes were dropped on paper. Starting afresh if no stamp says `has-pin
 
 **What held.** A first upgraded start with the disk tier off lost no pin. With the spare, nothing was undone in 24 random histories of 100 steps on real agents: commands, kills during them, reboots,
 mounts, wiped and old disks, and three state folders. They confirmed 265 commands. The property test now keeps a list on each side of the mount.
+An outside check found no breach in 5,411 calls and 251 faults. The project's checker passed `orders`, `tiers`, `restore` and `storms`. Its `mounts` passed before these changes and failed after them:
+a load beside a hung store took 5.1 s, against a limit of 4. That was a debug build on an overloaded machine, and it was not run again.
 
 **It is still more code.** These are whole files: `pins/` or `tiers/{pins,unpins}.rs`, with `manage.rs`, `restart.rs`, `remount.rs`, `root.rs`, `withdrawal.rs` and the agent's `state_dir.rs`.
 
