@@ -16,8 +16,10 @@ stage_lints() {
     cargo fmt --all --check
     ruff format --no-cache --check python testing
     ruff check --no-cache python testing
+    ruff check --no-cache --config python/pyproject.toml scripts/links
     (cd python && nice -n 19 mypy --cache-dir "$target/mypy")
     scripts/licences
+    scripts/links
     # Cargo locks its folder while it works, and the other stages would wait for that.
     nice -n 19 cargo clippy --locked --workspace --all-targets --target-dir "$target/lints" -- -D warnings
 }
