@@ -2,6 +2,7 @@
 
 Each entry records one decision: the problem, the options with their figures, and our wrong guesses. An entry describes the
 code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../docs/benchmarks.md) describe today's.
+The code and its reviews were written by language models. A *separate review* is one by a model that did not write the change.
 
 ## Moving chunks
 
@@ -87,7 +88,7 @@ code of its day. [ARCHITECTURE.md](../ARCHITECTURE.md) and [the benchmarks](../d
 - [local-cluster](local-cluster.md): A cluster of real processes that needs no root.
 - [independent-check](independent-check.md): What a checker written from the documents alone found.
 - [checking-the-fixes](checking-the-fixes.md): The fixes, run against the list of promises and the first reproductions.
-- [testers](testers.md): What five testers found in a build that had passed its checks, and in the fixes.
+- [reviews-on-real-processes](reviews-on-real-processes.md): What five separate reviews found in a build that had passed its checks, and in the fixes.
 - [hostile-review](hostile-review.md): Bugs where the fixes meet.
 - [bugs/](bugs/README.md): One file for each bug, fixed or open.
 - [the-suite-under-load](the-suite-under-load.md): Which tests failed beside a heavy load or on two cores, and why.

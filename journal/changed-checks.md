@@ -205,7 +205,7 @@ So `late_lenders_are_probed` failed. They now have a peak rate, as real ones do.
 ## The wire's tests that listen twice at one address
 
 One failed once with "address in use", at a load of 85. By reading, a child that another test was starting still had a copy of the first listener. They now wait for any such child, and no assertion changed.
-A second person agrees that they are as strict. Each still binds once, with no retry, and fails if it cannot. The lock covers both places where those tests start a child. They passed when run.
+A separate review agrees that they are as strict. Each still binds once, with no retry, and fails if it cannot. The lock covers both places where those tests start a child. They passed when run.
 
 ## The test of a rollout that stays ended
 
@@ -234,7 +234,7 @@ By someone who wrote none of them.
 - **`test_a_kill_costs_only_time`** ran `evict` without waiting for the agent that it had restarted after the last file. It failed once, and does so at will if the agent starts 2 s late. It now waits, and no assertion changed.
   With every agent 0.7 s late, no other of 300 Python tests raced its start.
 
-A second person read both. The second is as strict. The first is too where one load holds all the restarts. Otherwise it has the same limit, but fewer restarts may meet in one load.
+A separate review read both. The second is as strict. The first is too where one load holds all the restarts. Otherwise it has the same limit, but fewer restarts may meet in one load.
 
 ## A prefetch that must wait
 
@@ -297,7 +297,7 @@ It calls it again now, and fails without it.
 
 ## Checks that changed after 3ff2a59
 
-Each was read by a tester who had not written it. The bugs' files have their words.
+Each was read by a separate review that had not written it. The bugs' files have their words.
 
 | check | verdict |
 | --- | --- |
@@ -311,7 +311,7 @@ Each was read by a tester who had not written it. The bugs' files have their wor
 
 ## The other checks that lost lines after 3fa21757
 
-Read up to 25c75df1 by a tester who had written none of them. None was run for this. No limit was loosened, and no test was lost.
+Read up to 25c75df1 by a separate review that had written none of them. None was run for this. No limit was loosened, and no test was lost.
 
 | check | what changed | verdict |
 | --- | --- | --- |
@@ -325,3 +325,11 @@ Read up to 25c75df1 by a tester who had written none of them. None was run for t
 | The faults `ChunkErrors` and `LoseBulk` | New, and used only where a test asks for them. | As strict. The other faults act as before. |
 | The lab's etcd | Each has a cluster id of its own. | As strict. |
 | The rest | Imports, visibility, a new argument or a helper's option. | As strict. No assertion changed. |
+
+## Two checks that changed with the `run` that stays
+
+A separate review read both.
+
+- **`polling::*` counts the thread's CPU time, and no longer the wall's.** On an idle machine the two are the same, so it is as strict there. On a machine that gives
+  the thread under half a core it can no longer fail, where it used to fail whatever the code did: three times at loads of 64 to 230, since the first hundred looks take about 3 CPU-s.
+- **`streams_signals_and_the_commands_end_pass_through` waits for exactly two threads,** where it asserted at most two at one moment. A thread that stays still fails it.

@@ -6,7 +6,7 @@ from the documents alone. It plays 26 stretches on fleets of up to 24 real agent
 
 **No run showed a wrong byte, a mix, a broken lease or a lost confirmation. One run on the final code, 42a253e, broke nothing. On da872ac, which lacks only the two lines of [L8s](bugs/L8s-waiting-rollout-is-blamed.md)'s fix, each of three runs broke one promise: 6 twice, and 4 once,** on an overloaded machine.
 Of the earlier runs, those on 6a35f2d and 5a61420 broke nothing, and one each on cd463f6 and 893ef53 broke promise 6. Three on e23fd4a broke it in 3 of 456 trials, and promise 14, as an agent panicked ([since fixed](bugs/H36-restock-keeps-stale-chunks.md)).
-0dca94f broke promises 5, 6, 11 and 15 while the machine's file locks were jammed ([S18](bugs/S18-readers-of-proc-locks.md)). [Testers with checkers of their own](testers.md) broke more.
+0dca94f broke promises 5, 6, 11 and 15 while the machine's file locks were jammed ([S18](bugs/S18-readers-of-proc-locks.md)). [Separate reviews with checkers of their own](reviews-on-real-processes.md) broke more.
 
 ## The last outside check, on 42a253e
 

@@ -59,7 +59,7 @@ signal handlers, `exec`, daemons, copies of a `Model`, and no descriptors to spa
 With those fixes, a load failed under 32 commands that swallow errors: pools of each kind, an `exec`, a daemon, asyncio, a fast timer and a handler that exits with 0, as process 1 too.
 None went on without its file, `run` exited with 65, and nothing was left. Eight signals each reached asyncio once, whether sent to `run` or to its group, and through two `run`s.
 
-A second person then attacked those fixes, as each bug's file says. Python 3.14 was not tried, and PyPy was only started. On 1ed3a99, at a load of 70 to 90, the Python suite passed 9 times of 9:
+A separate review then attacked those fixes, as each bug's file says. Python 3.14 was not tried, and PyPy was only started. On 1ed3a99, at a load of 70 to 90, the Python suite passed 9 times of 9:
 four plain, one on two cores, and four on two cores with 8 or 16 tests at once. So did four tests on real engines: two that wait without the plug-in, and two in which `vllm serve` was gone 10.3 and 10.4 s after `run` gave the cause.
 
 ## Many nodes

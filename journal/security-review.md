@@ -44,7 +44,7 @@ Not tried: forged packets, a real Kubernetes or systemd, and posing as the agent
 
 ## A third time
 
-A third person, who had written none of it, tried those fixes and every row, on a release build of real agents in private network namespaces, at a load of 30 to 85.
+A third review, which had written none of it, tried those fixes and every row, on a release build of real agents in private network namespaces, at a load of 30 to 85.
 **Nobody without the secret got anything that the table denies them.** A member could still take memory without end, and builds that could not talk admitted each other. Both are fixed.
 
 | attacker | what was tried | what came of it |

@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** In a test, a write met a full file system, and the copy was finished all the same, and pinned. Once a chunk had rotted, all of it was fetched again.
 
-**Found by.** A tester of the cache, by reading. Its fixer showed it in a test.
+**Found by.** A separate review of the cache, by reading. Its fixer showed it in a test.
 
 **Cause.** An unfinished copy that has run out of space is dropped, and the sign of that was never cleared.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review,** by a tester. Read, and no fault seen. On real processes a copy that was finished after its tier ran out, and then damaged, fetched just one chunk, but so it did in the earlier build, so that run does not show the fix.
+**Review,** by a separate review. Read, and no fault seen. On real processes a copy that was finished after its tier ran out, and then damaged, fetched just one chunk, but so it did in the earlier build, so that run does not show the fix.

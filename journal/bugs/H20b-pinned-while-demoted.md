@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** `pin` exited with 0, and `ls` showed the version whole in the accelerator. A moment later it was only in RAM.
 
-**Found by.** A tester of the cache, on real processes.
+**Found by.** A separate review of the cache, on real processes.
 
 **Cause.** Of two whole copies the later one stayed, pinned or not.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** The copy is wasted, and the load that wanted the room waits for `unpin`.
 
-**Review,** by a tester. A tester pinned a version during its demotion, alone, with a kill of the agent, with a reader, and with repeated `unpin` and `pin`. Each time it stayed in the accelerator with its path, and was demoted after `unpin`.
+**Review,** by a separate review. A separate review pinned a version during its demotion, alone, with a kill of the agent, with a reader, and with repeated `unpin` and `pin`. Each time it stayed in the accelerator with its path, and was demoted after `unpin`.

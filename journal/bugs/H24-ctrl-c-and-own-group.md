@@ -15,4 +15,4 @@ so the witness of H26 passes that on.
 
 **Cost.** None.
 
-**Review.** Under tmux: Ctrl-C, Ctrl-Z, `fg`, Ctrl-\, a background job that reads, an inner shell and a hang-up, the first four also behind `timeout`. All behaved. The test of Ctrl-C hung in 36 of 400 tries on busy cores, because its shell put off a signal that had arrived. With `tail` in the shell's place it hung in none, and still always hangs without the fix. A second reviewer saw the changed test hang without the fix, and found it as strict.
+**Review.** Under tmux: Ctrl-C, Ctrl-Z, `fg`, Ctrl-\, a background job that reads, an inner shell and a hang-up, the first four also behind `timeout`. All behaved. The test of Ctrl-C hung in 36 of 400 tries on busy cores, because its shell put off a signal that had arrived. With `tail` in the shell's place it hung in none, and still always hangs without the fix. A second review saw the changed test hang without the fix, and found it as strict.

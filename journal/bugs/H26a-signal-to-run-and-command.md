@@ -20,6 +20,6 @@ Signal only `run`, as `KillMode=mixed` does, or only its group.
 
 **Cost.** `ps` shows `run` without its command. A pattern that spans the words of both finds nothing, as after a plain `run`.
 
-**Review.** A second person added the wiping, and tried it with empty words, words that are not UTF-8, and a start through the loader. A third tried 1.3 MB of words,
+**Review.** A separate review added the wiping, and tried it with empty words, words that are not UTF-8, and a start through the loader. A third tried 1.3 MB of words,
 5,000 empty ones and a command that cannot start. Both environments and the command's own line were unchanged, and no variable showed in `run`'s. The words went too soon:
 [H26b](H26b-no-process-has-the-words.md).

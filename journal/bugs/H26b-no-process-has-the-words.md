@@ -11,5 +11,5 @@ Status: fixed
 
 **Cost.** In the instant of the command's start, a pattern finds both.
 
-**Review.** Found and fixed in the review of H26a. A second person saw no gap in 60 starts, and no `pkill` was lost in 60 more, sent 0 to 30 ms after the start. H26a's test is as strict once
+**Review.** Found and fixed in the review of H26a. A separate review saw no gap in 60 starts, and no `pkill` was lost in 60 more, sent 0 to 30 ms after the start. H26a's test is as strict once
 the words are wiped, and fails if they never are. It no longer covers the instant that the cost names.

@@ -11,5 +11,5 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** Found and fixed in the review of H31. A second person tried a chain of links, a folder below the link and the accelerator's tier, which were refused, as was a loop.
+**Review.** Found and fixed in the review of H31. A separate review tried a chain of links, a folder below the link and the accelerator's tier, which were refused, as was a loop.
 A sound dangling link, a umask of 077 and a disk tier that is not UTF-8 all served.

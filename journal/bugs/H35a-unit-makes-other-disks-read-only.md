@@ -13,5 +13,5 @@ disk tier off, and `doctor` said "mend the disk".
 **Cost.** The agent, which has a user of its own and no capabilities, may write wherever that user may outside `/usr`, `/boot`, `/etc` and `/home`. Give it
 a store that it can only read.
 
-**Review.** A second person imitated the unit's mounts, user and capabilities, without systemd. A prefetch to disk worked under `/mnt`, `/srv` and `/opt`, and failed
+**Review.** A separate review imitated the unit's mounts, user and capabilities, without systemd. A prefetch to disk worked under `/mnt`, `/srv` and `/opt`, and failed
 under `/home`.

@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** A thread waited in `open` while the process forked a worker. `open` raised `TimedOut`, but its load stayed queued, and later evicted another model.
 
-**Found by** a tester of the clients, on real processes.
+**Found by** a separate review of the clients, on real processes.
 
 **Cause.** The child had a copy of the socket, so closing ours told the agent nothing.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** None. A parent that is killed in mid-load shuts nothing down, so its load goes on for its child (H37b).
 
-**Review,** by a tester. Forked while an `open` waited and then timed out: the load was withdrawn and evicted nothing. A lease still held after a child had ended.
+**Review,** by a separate review. Forked while an `open` waited and then timed out: the load was withdrawn and evicted nothing. A lease still held after a child had ended.

@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** The agent was frozen. A load whose guard had been dropped went on until its timeout.
 
-**Found by** a tester of the clients, on real processes.
+**Found by** a separate review of the clients, on real processes.
 
 **Cause.** The guard was looked at only after a reply.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** A client that waits wakes that often. One that is still connecting, behind a full backlog, does not.
 
-**Review,** by a tester. Dropped the guard of a Rust load while the agent was frozen. It was cancelled at once, in both of two runs.
+**Review,** by a separate review. Dropped the guard of a Rust load while the agent was frozen. It was cancelled at once, in both of two runs.

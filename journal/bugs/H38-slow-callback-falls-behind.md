@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** The callback took 1 s. The load was whole after 6 s, and `open(timeout=12)` raised `TimedOut` after 16 s.
 
-**Found by** a tester of the clients, on real processes.
+**Found by** a separate review of the clients, on real processes.
 
 **Cause.** The agent reports four times a second, and each report was handed to the callback, however old. The Rust client did the same.
 
@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review,** by a tester. With a Python callback of 1 s, a load of 6 s took 6.5 s. The Rust client's change was only read.
+**Review,** by a separate review. With a Python callback of 1 s, a load of 6 s took 6.5 s. The Rust client's change was only read.

@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** `$HOME` was on a mount that never answered, and the model was in memory. Neither command started, nor ended at `--timeout`.
 
-**Found by** a tester of the clients, on real processes.
+**Found by** a separate review of the clients, on real processes.
 
 **Cause.** Python's folder and the cache's copy were written on the main thread, with no limit.
 
@@ -15,4 +15,4 @@ at `--timeout`, or when it has made no headway for `--compile-cache-wait` (2 s a
 **Cost.** A copy that is given up leaves its draft (H41).
 If no thread can be started, there is no limit.
 
-**Review,** by a tester. With a hung home, `--early` and `--compile-cache` started within 2 s. A cache of 3,000 files arrived whole in plain use, also for four runs at once. One that came after 8 s and took 4 s to copy was given up, which is [H39b](H39b-slow-copy-is-given-up.md), since fixed.
+**Review,** by a separate review. With a hung home, `--early` and `--compile-cache` started within 2 s. A cache of 3,000 files arrived whole in plain use, also for four runs at once. One that came after 8 s and took 4 s to copy was given up, which is [H39b](H39b-slow-copy-is-given-up.md), since fixed.

@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** A cache came after 8 s, and needed 4 s to be copied. `run` started without it, and left the draft.
 
-**Found by** a tester of H39's fix, on real processes. No release had it.
+**Found by** a separate review of H39's fix, on real processes. No release had it.
 
 **Cause.** That fix counted the copy against `--compile-cache-wait`.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** A slow copy delays the command, as it did before H39. A home that hangs costs the whole of `--compile-cache-wait`, even after a late cache.
 
-**Review,** by a tester. Slow copies of 4 to 8 s arrived whole, also after a late cache and with `--compile-cache-wait=1`, as did files of sizes around a MiB. A stalled copy, and one that reached `--timeout`, were given up with a warning.
+**Review,** by a separate review. Slow copies of 4 to 8 s arrived whole, also after a late cache and with `--compile-cache-wait=1`, as did files of sizes around a MiB. A stalled copy, and one that reached `--timeout`, were given up with a warning.

@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** Standard error was a pipe whose reader stalled during the load.
 
-**Found by** a tester of the clients, on real processes.
+**Found by** a separate review of the clients, on real processes.
 
 **Cause.** The progress lines looked for room first, but the last line, warnings and errors did not.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** A log that is stalled loses those lines. The exit code still tells the cause.
 
-**Review,** by a tester. With a full standard error, `run` started its command, and exited with 124 at its timeout.
+**Review,** by a separate review. With a full standard error, `run` started its command, and exited with 124 at its timeout.

@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** After SIGTERM during the copy, `.chainload-<digits>` stayed in the place, and `publish --upload` took it into a new version. If a folder in the place was a mount, the copy failed.
 
-**Found by** a tester of the clients, on real processes.
+**Found by** a separate review of the clients, on real processes.
 
 **Cause.** Only the run that made a draft removed it. Files were renamed out of the draft, which cannot cross mounts.
 
@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** Only names that the present cache has are deleted, since the place may be another user's. So files of another cache's draft stay. What goes to a mount is copied twice.
 
-**Review,** by a tester. A stopped run's draft was left out of the next publish, and a volume below the place got all its files. The sweep of old drafts was only read.
+**Review,** by a separate review. A stopped run's draft was left out of the next publish, and a volume below the place got all its files. The sweep of old drafts was only read.

@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** Three versions were staged, with no room for a fourth. After `remount,ro`, one `run` of a fourth took all three out of `ls`, and none loaded with storage down. Once the disk was writable they were deleted.
 
-**Found by.** A tester of the cache, on real processes.
+**Found by.** A separate review of the cache, on real processes.
 
 **Cause.** A victim that cannot be removed keeps its space, [so another is chosen](H19-victim-that-cannot-go.md). On such a disk none can be.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** That file, once for each eviction, and every 10 ms while a prefetch waits for its victims to go. A prefetch that is queued for such a disk's space fails, where it waited for its timeout.
 
-**Review,** by a tester. The first script passes. A disk that had been shut down, or made immutable, lost no copy to a load or a prefetch, and one that was full still evicted. 45 read-only spells under a random load with power cuts undid nothing that had been confirmed.
+**Review,** by a separate review. The first script passes. A disk that had been shut down, or made immutable, lost no copy to a load or a prefetch, and one that was full still evicted. 45 read-only spells under a random load with power cuts undid nothing that had been confirmed.

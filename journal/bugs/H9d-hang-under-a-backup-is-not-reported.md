@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** With the disk frozen, a new version never reached it. Ten minutes later `versions_not_on_disk` was 0, and neither the log nor `status` said anything.
 
-**Found by.** A tester of the cache, on real processes.
+**Found by.** A separate review of the cache, on real processes.
 
 **Cause.** Backups and removals have no time limit, and only a queued prefetch probed the disk.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** A small file every 5 s meanwhile. A disk on which only writes hang is now done without for reads too, as it was once a `pin` had met it.
 
-**Review,** by a tester. The first script passes. With the disk frozen under a backup and the mending of a pin and a record, the hang was reported after 26 s, loads went on, and `unpin` reported its failure. After the thaw and a power cut, both versions were on disk and the repeated `unpin` held.
+**Review,** by a separate review. The first script passes. With the disk frozen under a backup and the mending of a pin and a record, the hang was reported after 26 s, loads went on, and `unpin` reported its failure. After the thaw and a power cut, both versions were on disk and the repeated `unpin` held.

@@ -17,5 +17,5 @@ which fails without the fix.
 **Cost.** `publish` waits for files that are still being written back: 8.6 GB that had just been written took 6.3 s, and 0.8 s before.
 Once they are on disk it takes 0.5 to 0.7 s, as it did. A sync for each file makes 20,000 small ones take 0.8 s, and not 0.2 s.
 
-**Review.** The first reproduction was rerun. A second reviewer cut the power after `publish` and `tag` on ext4 and btrfs, with nested folders, a chain of links, a hard link,
+**Review.** The first reproduction was rerun. A second review cut the power after `publish` and `tag` on ext4 and btrfs, with nested folders, a chain of links, a hard link,
 an upload, a renamed folder and a version that fe1f93d had just published. All 12 loaded with the right bytes.

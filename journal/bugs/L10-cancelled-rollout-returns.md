@@ -11,4 +11,4 @@ which fails without the fix.
 **Cost.** One more key. Rollouts that are started at the same moment take turns.
 
 **Review.** The first reproduction holds. Late copies of each request were only traced by reading, and none undoes a confirmed one.
-A second reviewer froze one of three members while three rollouts replaced each other, seven times, and cancelled in three. After each thaw etcd held just what was last confirmed.
+A second review froze one of three members while three rollouts replaced each other, seven times, and cancelled in three. After each thaw etcd held just what was last confirmed.

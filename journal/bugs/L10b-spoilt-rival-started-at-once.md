@@ -9,4 +9,4 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/registry/replacements.rs::a_spoilt_version_does_not_replace_a_rollout_that_was_started_while_it_waited_its_turn`, which fails without the fix.
 **Cost.** One more round of requests for each rival that gets in first.
 
-**Review.** A second person had two agents start a sound and a spoilt version at once, 16 times each in etcd and in a directory. The target staged the sound one each time, and never the one before. The test fails with the fix undone.
+**Review.** A separate review had two agents start a sound and a spoilt version at once, 16 times each in etcd and in a directory. The target staged the sound one each time, and never the one before. The test fails with the fix undone.

@@ -13,4 +13,4 @@ A refused command whose client is still there is given again, up to ten times.
 `one_that_is_overtaken_while_its_client_waits_is_given_again` guards the second try. Taking turns has only a unit test, in `order.rs`.
 **Cost.** A `pin` or `unpin` waits for the one before it of the same version, for as long as that waits for a disk. An `evict`, and a rollout's "staged", wait likewise for an `evict`.
 No message changes its form. An earlier build that is told "overtaken" shows that as a failure, and does not try again.
-**Review,** by a tester. With a proxy holding an interrupted `pin`, `unpin` or `evict`, the later command stood in 9 of 9 runs (0 of 9 before), also when the caller was an earlier build, and in 192 of 192 runs with the caller paused at a random moment. A command whose client waited was given again, and 2,290 concurrent pins and unpins all succeeded. A hung disk was not tried; by reading, the rewritten test is as strict.
+**Review,** by a separate review. With a proxy holding an interrupted `pin`, `unpin` or `evict`, the later command stood in 9 of 9 runs (0 of 9 before), also when the caller was an earlier build, and in 192 of 192 runs with the caller paused at a random moment. A command whose client waited was given again, and 2,290 concurrent pins and unpins all succeeded. A hung disk was not tried; by reading, the rewritten test is as strict.

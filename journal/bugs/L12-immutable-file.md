@@ -19,4 +19,4 @@ the fix.
 
 **Review.** Made a leased version's file, each of its folders, its marks and its record immutable, and then append-only, with a restart each time. All loads were right, but for an immutable home folder, which can take no lease: those failed until the flag was off. The changed test in `accidents.rs` still has a load fail on what it may not change, and the next succeed; the case
 that it had before is now mended, and tested in `ownership.rs`.
-A second reviewer made a whole pinned model immutable, which was served before and after a restart. With the whole tier immutable, a load and a start fail, and say why.
+A second review made a whole pinned model immutable, which was served before and after a restart. With the whole tier immutable, a load and a start fail, and say why.

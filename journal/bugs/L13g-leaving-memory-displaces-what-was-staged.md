@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** An interrupted `run` had left 4 of 17 MB in memory. When another load needed that room, a staged version was deleted from the full disk to save them.
 
-**Found by.** A tester of the disk fixes, on real processes.
+**Found by.** A separate review of the disk fixes, on real processes.
 
 **Cause.** The backup of a victim could displace any copy that no load was waiting for.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** Such a part is lost if the disk is full.
 
-**Review,** by a tester. The first script passes. A whole version that left memory displaced no staged copy either, and a part was still kept when the disk had room.
+**Review,** by a separate review. The first script passes. A whole version that left memory displaced no staged copy either, and a part was still kept when the disk had room.

@@ -3,7 +3,7 @@ Status: open
 
 **How it showed.** The accelerator had room for the version, but not for a second copy. The load waited for space "held by" that version until its timeout. No data is lost, and a plain `run` is served.
 
-**Found by.** A tester of L14a's fix, on real processes.
+**Found by.** A separate review of L14a's fix, on real processes.
 
 **Cause.** Room is planned for a whole second copy, and files are moved only in place of evicting the first. So another version may also be evicted where the move alone would fit,
 and an unpinned one that would fit to the last page is still evicted for itself.

@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** `run --tier accel` of a spread version timed out, and the move went on. `evict` deleted the disk copy, and exited with 1 after 15 s, saying that the disk was slow. The version was soon ready again.
 
-**Found by.** A tester of the cache, on real processes.
+**Found by.** A separate review of the cache, on real processes.
 
 **Cause.** `evict` counted on ending any move by removing its source. The source of this one is claimed.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** `evict` must be repeated even if the move would have ended within 15 s.
 
-**Review,** by a tester. The first case was rerun on real processes: `evict` during the move exited with 76, the disk copy stayed, and the version ended up whole in the accelerator.
+**Review,** by a separate review. The first case was rerun on real processes: `evict` during the move exited with 76, the disk copy stayed, and the version ended up whole in the accelerator.

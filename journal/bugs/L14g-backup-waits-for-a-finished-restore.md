@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** The disk was full of an idle version. A prefetch had joined a load that waited for storage, and then yielded to a third version. That was served and pinned, but was not written to disk, and a reboot lost it.
 
-**Found by.** A tester of the cache, on real processes.
+**Found by.** A separate review of the cache, on real processes.
 
 **Cause.** Since [L14b](L14b-backup-evicts-the-base.md) a backup waits until every load has copied what the node has. The record of that was cleared when any claim on the copy ended, though its load went on.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review,** by a tester. The first script passes, and fails on the earlier build. 140 s of concurrent loads, prefetches, pins, evictions and restarts broke no check.
+**Review,** by a separate review. The first script passes, and fails on the earlier build. 140 s of concurrent loads, prefetches, pins, evictions and restarts broke no check.

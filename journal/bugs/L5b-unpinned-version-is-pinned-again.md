@@ -18,7 +18,7 @@ and no pin is newer, a start takes that for an `unpin`, and logs it.
 **Left open in 0.2.0.** An earlier build's `unpin` with an `evict` after it, or with the loss of every copy that this build had seen. That leaves exactly the files that a lost copy does, which a pin
 must outlast (L5), so no later build can tell the two apart. One that did not reach the disk leaves what a half-done `unpin` does. And a node with nowhere that lasts loses the note in a reboot: it has no place left to write.
 
-A tester also showed the reverse. After an `unpin` with the disk off and a rollback, fe1f93d still sees the pin on disk, and its `pin` only opens that file. With no copy in memory it changes nothing, so no later build can tell that it ran,
+A separate review also showed the reverse. After an `unpin` with the disk off and a rollback, fe1f93d still sees the pin on disk, and its `pin` only opens that file. With no copy in memory it changes nothing, so no later build can tell that it ran,
 and the upgrade finishes the `unpin`. `a_pin_that_an_earlier_build_made_again_outlasts_an_upgrade` is expected to fail.
 
 **Test.** In `crates/cache/src/tests/flags.rs`: `a_version_that_was_unpinned_while_a_tier_was_off_stays_so`, `an_unpin_with_the_disk_off_outlasts_a_reboot` and `an_unpin_with_no_memory_tier_holds`, which were expected

@@ -14,4 +14,4 @@ On a real agent with a read-only state folder both commands exited with 1, and h
 **Cost.** Availability: on a node with no disk tier, `unpin` exits with 1 for as long as its state folder cannot be written, or other users can write there, though that node may never have had a disk.
 On any node, `pin` does while that folder hangs.
 
-**Review.** On a real agent, the notes' folder was made writable by all, a plain file, and read-only. `unpin` exited with 1 each time. Repeated, it said "not cached" with 66, and held through a reboot with the disk. A second reviewer saw `pin` exit with 1 likewise, and hold through a restart and a reboot once it was repeated.
+**Review.** On a real agent, the notes' folder was made writable by all, a plain file, and read-only. `unpin` exited with 1 each time. Repeated, it said "not cached" with 66, and held through a reboot with the disk. A second review saw `pin` exit with 1 likewise, and hold through a restart and a reboot once it was repeated.

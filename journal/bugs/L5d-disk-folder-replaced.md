@@ -4,7 +4,7 @@ Status: fixed
 **How it showed.** After `rm -rf` in `--disk-dir`, a pinned version was staged again, and after a reboot it was not pinned. With the disk mounted only after the agent
 had started, `prefetch --tier disk` exited with 0 for a copy that lay on the hidden file system.
 
-**Found by.** A tester of the cache, on real processes.
+**Found by.** A separate review of the cache, on real processes.
 
 **Cause.** Only a new copy or a `pin` looked whether the tier's folder was still the one at its path. Syncs, `unpin` and `evict` went through the old handle, and only memory had its pins put back.
 
@@ -17,6 +17,6 @@ and `unpin_and_evict_reach_the_disk_that_the_next_agent_will_find`. Each fails w
 **Cost.** A short-lived thread and a few calls of `stat` each second. If the disk is unmounted under the agent, what is in memory is now written to the file system beneath at once,
 where only new loads were.
 
-**Review,** by a tester. Loads, prefetches, pins and evictions ran through 70 unmounts and 84 power cuts of ext4 on a loop device, and no wrong byte was served and no confirmed pin was lost. Two faults came with the fix: a copy that is made again beneath the mount under the same name is believed of the real disk, so that holes were called staged; and a pin that the agent left beneath the mount undid a later `unpin` at the next late mount.
+**Review,** by a separate review. Loads, prefetches, pins and evictions ran through 70 unmounts and 84 power cuts of ext4 on a loop device, and no wrong byte was served and no confirmed pin was lost. Two faults came with the fix: a copy that is made again beneath the mount under the same name is believed of the real disk, so that holes were called staged; and a pin that the agent left beneath the mount undid a later `unpin` at the next late mount.
 
 They are [L5g](L5g-old-folder-is-believed-of-the-new.md) and [L5i](L5i-unpin-undone-across-a-mount.md).

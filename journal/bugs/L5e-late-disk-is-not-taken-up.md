@@ -13,6 +13,6 @@ Status: fixed
 
 **Cost.** An `unpin` (until [L5i](L5i-unpin-undone-across-a-mount.md)) or [`evict`](L5k-evict-misses-an-unmounted-disk.md) that comes while the disk is not mounted reaches only the file system beneath, so the mount undoes it, where the next restart did.
 
-**Review,** by a tester. A disk that is mounted late under an idle agent is taken up. Mounted during a load of a version that it held, it had that whole copy deleted, or another staged one if that was pinned, 3 times of 3, where the earlier build kept both. A reader that was already waiting with storage down did not see the disk, and an earlier copy of the folder that was mounted over it was taken for whole.
+**Review,** by a separate review. A disk that is mounted late under an idle agent is taken up. Mounted during a load of a version that it held, it had that whole copy deleted, or another staged one if that was pinned, 3 times of 3, where the earlier build kept both. A reader that was already waiting with storage down did not see the disk, and an earlier copy of the folder that was mounted over it was taken for whole.
 
 These are [L5g](L5g-old-folder-is-believed-of-the-new.md) and [L5j](L5j-waiting-reader-misses-a-late-disk.md).

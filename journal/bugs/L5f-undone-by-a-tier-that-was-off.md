@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** A version was evicted under `--disk-size 0`, and was back once the disk was on. One that was unpinned with the accelerator off was pinned again after a start with RAM off.
 
-**Found by.** A tester of the cache, on real processes.
+**Found by.** A separate review of the cache, on real processes.
 
 **Cause.** `evict` left no note. `unpin` left [its note](L5b-unpinned-version-is-pinned-again.md) only in the memory tier that was on.
 
@@ -15,7 +15,7 @@ Status: fixed
 **Cost.** Format: an empty file for each evicted version and each tier that is off, which earlier builds ignore. A `--state-dir` that hangs delays `evict` and every start by 5 s.
 If one of these new notes cannot be written, the agent only warns, since most nodes never had the tier that is off.
 
-**Review,** by a tester. The first script passes, and an eviction with the disk off held through a kill and a power cut, while a copy staged afterwards stayed. A note that outlived a rollback deleted a copy that had since been staged and pinned, 3 times of 3. By reading, the changed test is as strict for a cached version, and stricter for an evicted one.
+**Review,** by a separate review. The first script passes, and an eviction with the disk off held through a kill and a power cut, while a copy staged afterwards stayed. A note that outlived a rollback deleted a copy that had since been staged and pinned, 3 times of 3. By reading, the changed test is as strict for a cached version, and stricter for an evicted one.
 
 The deletion is fixed as [L5h](L5h-old-note-deletes-a-staged-copy.md).
 

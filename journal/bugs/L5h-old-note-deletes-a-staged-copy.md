@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** A version was evicted with the disk off, staged and pinned after a rollback, and deleted by the upgrade. It came with [L5f](L5f-undone-by-a-tier-that-was-off.md).
 
-**Found by.** A tester of the disk fixes, on real processes.
+**Found by.** A separate review of the disk fixes, on real processes.
 
 **Cause.** The note went only by the age of the copy, which the earlier build had taken up again.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review,** by a tester. The first script passes. After a rollback, a prefetch alone or a pin alone kept the copy through the upgrade, and with neither the note removed it.
+**Review,** by a separate review. The first script passes. After a rollback, a prefetch alone or a pin alone kept the copy through the upgrade, and with neither the note removed it.

@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** With storage down, `run` waited out its timeout for a manifest, while `ls` said "on disk".
 
-**Found by.** A tester of the disk fixes, on real processes.
+**Found by.** A separate review of the disk fixes, on real processes.
 
 **Cause.** Nothing told the search that the cache had gained the version.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review,** by a tester. The first script passes. With storage down, a waiting `run --early`, prefetches to RAM and to disk, and 12 readers of a disk with 90 versions were all served once it was mounted. So were a `run` and prefetches that already had the manifest; with a prefetch stuck on storage that hung, the disk was taken up after 6 s.
+**Review,** by a separate review. The first script passes. With storage down, a waiting `run --early`, prefetches to RAM and to disk, and 12 readers of a disk with 90 versions were all served once it was mounted. So were a `run` and prefetches that already had the manifest; with a prefetch stuck on storage that hung, the disk was taken up after 6 s.

@@ -21,8 +21,8 @@ It deleted a copy from a backup that was moved into place. The agent cannot tell
 But then the clock was set back an hour, and one start could not see `--state-dir`. A version that this agent staged and pinned was deleted by the next, on a disk that had never been away.
 A lost copy is worse than one too many.
 
-**Review,** by a tester. An `evict` before a late mount removed the copy on that disk, and spared one that was pinned there or loaded again. But a backup of the tier's folder that was made before an `evict`, and renamed into place after it, lost that version, 4 times of 4, where the earlier build kept it.
+**Review,** by a separate review. An `evict` before a late mount removed the copy on that disk, and spared one that was pinned there or loaded again. But a backup of the tier's folder that was made before an `evict`, and renamed into place after it, lost that version, 4 times of 4, where the earlier build kept it.
 
-**Review,** by a tester. By reading, the two tests that were removed tested only the fix that was undone. The bug keeps its expected failure, and the new test guards the backup that the fix lost.
+**Review,** by a separate review. By reading, the two tests that were removed tested only the fix that was undone. The bug keeps its expected failure, and the new test guards the backup that the fix lost.
 
 **Closed** with [pins in one file](../pins-in-one-file.md). Each folder has an id, so the agent knows that its disk is away, and `evict` fails. A folder that was replaced is told when it returns. The expected failure passes unchanged, and so does the test of a backup.

@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** After a `pin` and an `unpin`, the state folder turned read-only. `pin` then exited 1 each time, though every tier was sound and the pin held through a reboot.
 
-**Found by.** A tester of the disk fixes, on real processes.
+**Found by.** A separate review of the disk fixes, on real processes.
 
 **Cause.** Since [L5i](L5i-unpin-undone-across-a-mount.md) every `unpin` leaves a note, and `pin` fails if it cannot remove that.
 
@@ -18,8 +18,8 @@ so after a reboot the note undid a confirmed pin. The agent cannot know that a d
 
 One part stays, since it only keeps pins: a pin that is written anew keeps the latest time that it has had. `and_outlasts_that_note_if_the_clock_is_set_back_and_every_tier_is_written_anew` fails without that.
 
-**Review,** by a tester. With `--state-dir` read-only, a pin held through reboots, two rollbacks, a clock set back an hour and the deletion of its file on disk. But if the disk had been away for the `unpin` and the `pin`, and came back with a restart, the next reboot lost the confirmed pin, 3 times of 3. By reading, the changed test is narrower, as intended: it demands the failure only for a later note, and no longer covers a note that is older than the pin.
+**Review,** by a separate review. With `--state-dir` read-only, a pin held through reboots, two rollbacks, a clock set back an hour and the deletion of its file on disk. But if the disk had been away for the `unpin` and the `pin`, and came back with a restart, the next reboot lost the confirmed pin, 3 times of 3. By reading, the changed test is narrower, as intended: it demands the failure only for a later note, and no longer covers a note that is older than the pin.
 
-**Review,** by a tester. By reading, the test of a note that cannot be removed is stricter again, since it covers an older note too, and the expected failure matches the very error. The test of a clock that is set back now ignores the result of `pin`, as it must, and still demands that the pin holds.
+**Review,** by a separate review. By reading, the test of a note that cannot be removed is stricter again, since it covers an older note too, and the expected failure matches the very error. The test of a clock that is set back now ignores the result of `pin`, as it must, and still demands that the pin holds.
 
 **Closed** with [pins in one file](../pins-in-one-file.md). By a change of rule: a `pin` that cannot write the list still fails, but is now not made. `a_pin_or_unpin_that_cannot_be_written_fails_and_changes_nothing` replaces the expected failure.

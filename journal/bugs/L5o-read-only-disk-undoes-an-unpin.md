@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** A version was unpinned while the disk was away. The disk was mounted read-only, and `ls` said "pinned".
 
-**Found by.** A tester of the cache, by reading. Its fixer showed it on real processes.
+**Found by.** A separate review of the cache, by reading. Its fixer showed it on real processes.
 
 **Cause.** The pin in the disk's root was overruled, but the one in the copy's folder, which is kept for earlier builds, was believed if it could not be removed.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review,** by a tester. An `unpin` held when the disk was mounted late and read-only, and after a reboot, where the earlier build said "pinned" at the mount. A pin made once that disk was writable held through a reboot.
+**Review,** by a separate review. An `unpin` held when the disk was mounted late and read-only, and after a reboot, where the earlier build said "pinned" at the mount. A pin made once that disk was writable held through a reboot.

@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** After `cp -a BACKUP/. DISK/`, `ls` lacked the restored version, and one more prefetch left 6 MB in a tier of 4. A restart takes the copy up.
 
-**Found by.** A tester of operations, on real processes.
+**Found by.** A separate review of operations, on real processes.
 
 **Cause.** The agent reads the tier's folder again only if the folder itself has been replaced.
 

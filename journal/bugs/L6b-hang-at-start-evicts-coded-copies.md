@@ -12,4 +12,4 @@ Status: fixed
 **Cost.** None.
 
 **Review.** Two coded copies that fit only as such outlasted four starts with the disk frozen after 0 to 100 ms. Whether a freeze met the very moment is not known.
-A second reviewer met it, by holding up the sync of a pin at the start for 25 s. The agent said that the disk hung, and kept both copies.
+A second review met it, by holding up the sync of a pin at the start for 25 s. The agent said that the disk hung, and kept both copies.

@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** With storage down, a `run` that met 0.5 s of EIO waited out its timeout, and so did later ones. The idle scrub could put off a whole copy in the same way.
 
-**Found by.** A tester of the cache, on real processes.
+**Found by.** A separate review of the cache, on real processes.
 
 **Cause.** A chunk that gave an error was left for [the next agent](L6-read-error-deletes-disk-copy.md).
 
@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** A bad sector is read about once a minute, until its chunk is written anew. Chunks come back one at a time, and a load that needs them reads them again.
 
-**Review,** by a tester. The first script passes. With EIO injected into reads, and the power cut during the errors or after them, the version loaded from disk with storage down. Real bad sectors were not tried.
+**Review,** by a separate review. The first script passes. With EIO injected into reads, and the power cut during the errors or after them, the version loaded from disk with storage down. Real bad sectors were not tried.

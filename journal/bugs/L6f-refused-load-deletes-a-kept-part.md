@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** A pinned version lay in both memory tiers, and the agent restarted with the accelerator off. A version that was larger than the caps was refused. With the accelerator back, the pinned one was absent.
 
-**Found by.** A tester of the cache, on real processes.
+**Found by.** A separate review of the cache, on real processes.
 
 **Cause.** Copies that could not be taken up at start were given up before each look at a load, whatever that would decide. So were those on disk, for a backup that had no room anyway.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review,** by a tester. With either memory tier off, the kept part of a pinned version outlasted loads that were refused or had to wait (6 of 6; the build before lost it in all), and gave way to plain, early and prefetch loads that needed its room. The change to backups was only read.
+**Review,** by a separate review. With either memory tier off, the kept part of a pinned version outlasted loads that were refused or had to wait (6 of 6; the build before lost it in all), and gave way to plain, early and prefetch loads that needed its room. The change to backups was only read.

@@ -3,7 +3,7 @@ Status: open
 
 **How it showed.** In a test, a leased version's marks were dated before its files. The next agent charged those files twice, and evicted an idle version from memory to stay under its cap. The charge ends with the leases of that time.
 
-**Found by.** A tester of the cache, by reading. Its fixer showed it in a test.
+**Found by.** A separate review of the cache, by reading. Its fixer showed it in a test.
 
 **Cause.** A file that was made after the last mark is taken for [a replacement of one that readers still hold](W14a-deleted-but-open.md). Only the two times say so.
 

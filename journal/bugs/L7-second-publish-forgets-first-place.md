@@ -20,4 +20,4 @@ agent that can list the store tries the notes too. L7a is what that leaves.
 **Cost.** The record gains `fallbacks`, and `versions/` gains notes; older builds ignore both. A version keeps 32 places, and `publish`
 warns when it drops one. A bad chunk is read once from each place, and then costs a listing. `publish` lists `versions/` twice.
 
-**Review.** Races in an imitated bucket lost a place without conditions, and made publishers fail with them; the notes mend both, and leave L7a. A fleet loads from two places that are each half damaged. A load that waits for another place now names the first one's trouble too. The changes to `test_oci.py` keep the registry as the only place, so they are as strict. A second reviewer traced the notes' races by reading, and ran 12 rounds of 19 publishers on a directory, a third of them killed, over a record by an earlier build: no confirmed place was lost, and that build still lists the store.
+**Review.** Races in an imitated bucket lost a place without conditions, and made publishers fail with them; the notes mend both, and leave L7a. A fleet loads from two places that are each half damaged. A load that waits for another place now names the first one's trouble too. The changes to `test_oci.py` keep the registry as the only place, so they are as strict. A second review traced the notes' races by reading, and ran 12 rounds of 19 publishers on a directory, a third of them killed, over a record by an earlier build: no confirmed place was lost, and that build still lists the store.

@@ -8,5 +8,5 @@ With both copies deleted, loads failed with 65, though the first folder was whol
 **Test.** `crates/store/tests/store/catalog.rs::a_place_from_before_notes_outlives_its_record_once_another_has_been_added`, which fails without the fix.
 **Cost.** One more read for each `publish`, and one more listing if the version exists.
 
-**Review.** A second person published up to five copies in five orders of the two builds, and loaded from each copy alone. All loaded, but for one whose record fe1f93d had
+**Review.** A separate review published up to five copies in five orders of the two builds, and loaded from each copy alone. All loaded, but for one whose record fe1f93d had
 overwritten before this build ever saw it.

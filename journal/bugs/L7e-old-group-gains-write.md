@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** A tag had mode 0640 and the agents' group. Its owner set it again under umask 007 and her own group. The agents could then write it.
 
-**Found by** a tester of L7c's fix, on real processes. No release had it.
+**Found by** a separate review of L7c's fix, on real processes. No release had it.
 
 **Cause.** That fix put the old group back, and left the bits that were meant for the new one.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** Such a group loses that right even if it had it. `publish` and `tag` need it only on the folder.
 
-**Review,** by a tester. Replaced a tag in 120 combinations of old mode, ACL, umask and membership. Nobody gained a right that neither the old file nor a new one gave, and no reader was lost when the publisher was in the old group.
+**Review,** by a separate review. Replaced a tag in 120 combinations of old mode, ACL, umask and membership. Nobody gained a right that neither the old file nor a new one gave, and no reader was lost when the publisher was in the old group.

@@ -3,7 +3,7 @@ Status: open
 
 **How it showed.** A tag had mode 0640 and the wrong group. It was set again with the agents' group, and they still got 77. Nor does a reader who is added to the folder's default ACL get it.
 
-**Found by** a tester of L7c's fix, on real processes. Before that fix the new group won, and the old one was locked out.
+**Found by** a separate review of L7c's fix, on real processes. Before that fix the new group won, and the old one was locked out.
 
 **Cause.** A file has one group and one ACL. The old ones win, since their readers may be at work.
 

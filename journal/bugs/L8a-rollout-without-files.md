@@ -10,5 +10,5 @@ s without a verdict, refuses nothing. L8b covers what that leaves.
 **Cost.** One request for each file, when a rollout replaces another. To roll out a version that only peers still have, cancel the other
 first.
 
-**Review.** Reading found nothing beyond L8b. A second reviewer deleted a file, cut it by a byte, and put a folder, a broken link or a pipe in its place. The good rollout stood each time.
+**Review.** Reading found nothing beyond L8b. A second review deleted a file, cut it by a byte, and put a folder, a broken link or a pipe in its place. The good rollout stood each time.
 A longer file, a missing empty one, and files that only two places had between them were staged.

@@ -12,4 +12,4 @@ Status: fixed
 **Cost.** Over plain HTTP, a file that was cut short passes, as one that was overwritten does ([L8b](L8b-rollout-of-overwritten-files.md)).
 
 **Review.** Only read. A server that ignores `Range`, or gives any answer but 404 or 416, leaves the file in doubt, which counts as sound. So no honest rollout is refused.
-A second reviewer tried servers that answer 416, 400, 403, an empty 206 or the whole file. Each rollout went through, with `GET` alone.
+A second review tried servers that answer 416, 400, 403, an empty 206 or the whole file. Each rollout went through, with `GET` alone.

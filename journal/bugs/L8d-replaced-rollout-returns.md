@@ -14,5 +14,5 @@ gets [an ending](L8b-rollout-of-overwritten-files.md). A node remembers a rollou
 **Cost.** Two more requests to etcd for each rollout that is replaced. A node that evicted the
 old version to make room for a spoilt one staged it again only after another `prefetch`, until [L8k](L8k-spoilt-version-keeps-the-earlier-out.md).
 
-**Review.** A second person tried, with etcd: a disk with room for one version, chains of three with a cancellation, a repeat with a shorter lifetime, lifetimes a second apart,
+**Review.** A separate review tried, with etcd: a disk with room for one version, chains of three with a cancellation, a repeat with a shorter lifetime, lifetimes a second apart,
 a stale mirror, spoilt files that were mended, and two starts at once. A chain of three with mixed lifetimes gave [L8e](L8e-rollout-outlives-its-holder.md). The rest held.

@@ -10,6 +10,6 @@ though the second had been sound. No release had this.
 **Test.** `crates/cli/tests/cluster/registry/replacements.rs::a_rollout_on_hold_ends_with_the_one_that_holds_it`. It now lets a target run, which must stage the second and never the first, and fails with the first fix.
 **Cost.** None.
 
-**Review.** A second person ran the chain on real agents. With the first fix the sound second rollout was lost, which was L8b, so that person replaced the fix and the test.
+**Review.** A separate review ran the chain on real agents. With the first fix the sound second rollout was lost, which was L8b, so that person replaced the fix and the test.
 A third ran the chain in etcd and in a directory: as it is, with the second or the third cancelled, and with the second repeated for 2 s. The first never returned.
 The test fails with the first fix, without that, and without the hold.

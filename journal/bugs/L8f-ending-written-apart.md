@@ -9,5 +9,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/registry/replacements.rs::a_start_whose_ending_never_reaches_etcd_replaces_nothing`, which fails without the fix.
 **Cost.** None. In a directory they are two renames in a row, in one turn. A kill between those leaves the rollout without its ending, and confirms nothing.
 
-**Review.** A second person killed etcd or the starting agent 25 times, in streams of replacements. No rollout held another without its ending. [A random stress](../hostile-review.md#rollouts-again) with stalls found
+**Review.** A separate review killed etcd or the starting agent 25 times, in streams of replacements. No rollout held another without its ending. [A random stress](../hostile-review.md#rollouts-again) with stalls found
 nothing here either. The kill between a directory's two renames was only read. The test fails with the fix undone.

@@ -10,5 +10,5 @@ With a lifetime of 3 s and no kill, it ended for a few seconds, and was then sta
 **Test.** In `crates/cli/tests/cluster/registry/replacements.rs`, `nor_if_the_only_target_dies_as_soon_as_it_has_said_so` and `a_rollout_whose_ending_is_deleted_late_does_not_undo_an_eviction`, which fail without the fix.
 **Cost.** That one `status` or `prefetch` writes to the registry, and reports it as in trouble if that fails or takes 5 s. If nobody asks, and all who found the version spoilt die within 7 s, it counts as unread.
 
-**Review.** A second person ran [a random stress](../hostile-review.md#rollouts-again), in etcd and in a directory. No eviction was undone, and no good rollout ended when a spoilt one expired.
+**Review.** A separate review ran [a random stress](../hostile-review.md#rollouts-again), in etcd and in a directory. No eviction was undone, and no good rollout ended when a spoilt one expired.
 One did when that was cancelled: [L8h](L8h-cancelled-while-the-target-is-away.md). Both tests fail with the fix undone.

@@ -12,6 +12,6 @@ A repeat's ending replaces the last, or a script that retries would fill the 1 M
 **Cost.** One more key and lease for each replacement, until some 40 s after the replaced rollout is gone.
 If one target found it spoilt, and another staged it and died within 7 s and before any survey, `--cancel` leaves the earlier rollout: [L8i](L8i-cancelled-after-the-stager-died.md).
 
-**Review.** A second person ran twelve histories on three agents, each in etcd and in a directory, and looked again after the sweep. They had a paused or killed target, a restart of every agent, repeats, mended files,
+**Review.** A separate review ran twelve histories on three agents, each in etcd and in a directory, and looked again after the sweep. They had a paused or killed target, a restart of every agent, repeats, mended files,
 a rollback, and cancellations of staged, unread and held versions. Eleven ended as expected. In the other, the spoilt version was started again while its only target was away, and then cancelled. That ends the good rollout,
 since a repeat is a new replacement that nobody has read; it is left so. Each test fails with its part of the fix undone, the first in both registries. A restart of etcd was not run.

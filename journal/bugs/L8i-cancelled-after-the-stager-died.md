@@ -15,4 +15,4 @@ Having each target hide "staged" until it has told the registry was not built: i
 The registry cannot tell this from a target that died just before it had the copy, unless a copy is not ready until the registry knows, and then loads would need etcd. To take silence for staging would be L8h again.
 A target that comes back, or any other that stages it, ends the earlier rollout, if the new one is still there. Otherwise `status` lists the earlier one, and `--cancel` ends it.
 `a_version_that_was_mended_replaces_the_last_though_the_target_that_staged_it_dies`, in the same file, is expected to fail.
-**Review,** by a tester. A second person killed the only target that had staged a mended version as soon as `status` said so, with three surveys at once, and then cancelled that version or let it expire. The earlier rollout came back in none of 16 trials, in etcd and in a directory, and in all 8 before the fix. By reading, the test that is expected to fail is as strict as it was.
+**Review,** by a separate review. A separate review killed the only target that had staged a mended version as soon as `status` said so, with three surveys at once, and then cancelled that version or let it expire. The earlier rollout came back in none of 16 trials, in etcd and in a directory, and in all 8 before the fix. By reading, the test that is expected to fail is as strict as it was.

@@ -11,4 +11,4 @@ fails without the fix.
 **Cost.** None.
 
 **Review.** Read, and ran its test. The count was lost with the agent, which L9b now mends.
-A second reviewer kept etcd down past a rollout's 20 s: plainly, with a second crash as it returned, and with the starter killed too. The key went within 4 s of its return each time.
+A second review kept etcd down past a rollout's 20 s: plainly, with a second crash as it returned, and with the starter killed too. The key went within 4 s of its return each time.

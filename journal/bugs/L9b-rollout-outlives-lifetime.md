@@ -21,7 +21,7 @@ A councillor ends it up to 1 s and a thousandth late. Shortening takes some fort
 
 **Review.** Other clocks under the starter's boot id gave L9d. The council's count came after that.
 With the starter killed and etcd restarted after 30 s, a rollout of 40 s then lived 40.7 s, and 73 s without that count.
-A second reviewer found a narrower way into what is open. In a fleet of one domain the council is one agent. That was the starter, and was killed, and etcd
+A second review found a narrower way into what is open. In a fleet of one domain the council is one agent. That was the starter, and was killed, and etcd
 restarted before its successor had its chair: a rollout of 20 s lived 38 s. None ended early. The council's test is as strict as the one that it replaced.
 A third tried the shortening, with a rollout of 90 s, three councillors and no starter. It lived 90.6 s with etcd stalled for 25 s or all agents paused for 30 s, 93 s with all restarted four times,
 and 103 s after a power cut. None ended early. A pause and then a restart gave [L9e](L9e-paused-councillor-lengthens-a-lease.md). The test fails with the shortening undone.

@@ -12,5 +12,5 @@ that too. Counting afresh after a reboot, as etcd does, would revive every expir
 `in_a_directory_a_rollout_outlasts_a_reboot_with_a_wrong_clock` is expected to fail.
 **Cost.** That of L9b.
 
-**Review.** No fix had been tried. The review made this one. A second reviewer tried time namespaces, which gave L9d.
+**Review.** No fix had been tried. The review made this one. A second review tried time namespaces, which gave L9d.
 A third looked for another clock, by reading. The files' times, like the record's, come from the time of day, and a directory has no second machine to ask.

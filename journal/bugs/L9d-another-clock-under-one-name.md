@@ -11,5 +11,5 @@ the rollout was over. A copy of a running virtual machine is in the same positio
 the fix. The time namespaces were tried by hand, before and after.
 **Cost.** The record has the starter's name.
 
-**Review.** A second person restarted the agent of a directory seven times, under the starter's name and another, in time namespaces from 100 s behind to two days ahead.
+**Review.** A separate review restarted the agent of a directory seven times, under the starter's name and another, in time namespaces from 100 s behind to two days ahead.
 A rollout of 25 s outlasted each, and ended after 25 s.

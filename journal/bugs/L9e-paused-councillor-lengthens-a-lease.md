@@ -9,5 +9,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/registry/rollouts.rs::a_councillor_that_was_paused_does_not_lengthen_a_rollout`, which fails without the fix, by 27 s.
 **Cost.** None.
 
-**Review.** A second person killed the starter of a rollout of 120 s, paused the only other agent for 35 s, and later killed that too. It lived 124 s, and 126 s with three pauses of 17 s.
+**Review.** A separate review killed the starter of a rollout of 120 s, paused the only other agent for 35 s, and later killed that too. It lived 124 s, and 126 s with three pauses of 17 s.
 So after a pause those 2 s can add up, over the twenty or so shortenings. That shows only if every agent that was counting is gone before the end. None ended early. The test fails with the fix undone, by 23 s.

@@ -3,7 +3,7 @@ Status: open
 
 **How it showed.** A version's newest place answered 503, or hung, and an older one was sound. A node that storage refuses had idle mates, and its load failed with 65.
 
-**Found by** a tester of the clients, on real processes.
+**Found by** a separate review of the clients, on real processes.
 
 **Cause.** P15a's fix reaches only a loader's own reads. Each errand of a lender begins again with the first place.
 
@@ -13,5 +13,5 @@ into a failed load if the older place hung: a hung read fails only after the bor
 **Test.** `python/tests/sources/test_places.py::test_a_lender_turns_to_another_place_if_the_newest_is_down`, which is expected to fail.
 `python/tests/sources/test_places.py::test_a_lender_rides_out_a_short_outage_though_an_older_place_hangs` fails with the fix that was undone.
 
-**Review,** by a tester, of the fix that was undone. A lender now turns from a place that answers 503, but a newest place that hangs still fails the load with 65. Found a regression: after 2 s of 503s a lender turns to an older place that hangs, and the load fails with 65, where the earlier build loaded.
-**Review,** by a tester. After the undoing, a lender behaves as in the earlier build: it rides out a short outage beside an older place that hangs, and the load exits with 65 if the newest keeps failing or hangs. The expected-fail test flags the undone fix, but accepted any exit code as the known failure. It now demands 65.
+**Review,** by a separate review, of the fix that was undone. A lender now turns from a place that answers 503, but a newest place that hangs still fails the load with 65. Found a regression: after 2 s of 503s a lender turns to an older place that hangs, and the load fails with 65, where the earlier build loaded.
+**Review,** by a separate review. After the undoing, a lender behaves as in the earlier build: it rides out a short outage beside an older place that hangs, and the load exits with 65 if the newest keeps failing or hangs. The expected-fail test flags the undone fix, but accepted any exit code as the known failure. It now demands 65.

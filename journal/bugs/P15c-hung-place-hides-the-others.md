@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** The newest place was on a second mount below the store, which hung. The load timed out, though the record and an older place could be read.
 
-**Found by** a tester of the clients, on real processes.
+**Found by** a separate review of the clients, on real processes.
 
 **Cause.** A directory that hangs gets one trial at a time. Each went to the hung place, and the look for others that followed was refused at once.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** After an outage of the whole store that lasts over 10 s, a load may go on from an older place. A copy that is published during such a hang is found only by a new load.
 
-**Review,** by a tester. With the newest place on a hung mount, the load ended in 14 s. Through 17 s of outage of a whole HTTP store, loads got right bytes with the older place sound, gone, changed or hung.
+**Review,** by a separate review. With the newest place on a hung mount, the load ended in 14 s. Through 17 s of outage of a whole HTTP store, loads got right bytes with the older place sound, gone, changed or hung.

@@ -17,10 +17,10 @@ The simulator's loads have no chunks that go first. With every seventh made one 
 
 **Cost.** None known.
 
-**Review,** by a tester. On one real agent, eight early starts straight after an eviction took 2.6 to 2.7 s each. In two racks of three, 9 of 20 such starts still took 10 to 20 s of a 22 s load, and none took over 8 s with `--stealing false`: by reading, small files that sort after the weights are the first to be stolen. The bytes were right, and no small file was read twice, also in a mix with the earlier build.
+**Review,** by a separate review. On one real agent, eight early starts straight after an eviction took 2.6 to 2.7 s each. In two racks of three, 9 of 20 such starts still took 10 to 20 s of a 22 s load, and none took over 8 s with `--stealing false`: by reading, small files that sort after the weights are the first to be stolen. The bytes were right, and no small file was read twice, also in a mix with the earlier build.
 So those are now stolen last, from a head and from a domain (`table.rs::chunks_that_go_first_are_given_up_last`). The same rounds then took 3.5 to 8.6 s, in 20 of 20.
 Seen and not traced: an early reader that joined five plain loads under a cap waited 15 to 19 s for its small files, as it did in one of two runs before the fix.
 
-**Review,** by a tester. With small files stolen last, eight rounds of early starts and evictions in two racks of three real agents took 1.4 to 2.8 s each, and six in a mix with the earlier build 1.2 to 6.7 s; the bytes were right, and no small file was read twice. An early reader that joined five plain loads under a cap still waited 19 s of a 22 s load, in 2 of 2 runs.
+**Review,** by a separate review. With small files stolen last, eight rounds of early starts and evictions in two racks of three real agents took 1.4 to 2.8 s each, and six in a mix with the earlier build 1.2 to 6.7 s; the bytes were right, and no small file was read twice. An early reader that joined five plain loads under a cap still waited 19 s of a 22 s load, in 2 of 2 runs.
 
 **After the review.** That is [P19a](P19a-early-reader-behind-a-plain-head.md).

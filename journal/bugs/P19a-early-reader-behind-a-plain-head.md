@@ -3,7 +3,7 @@ Status: open
 
 **How it showed.** Under `--max-storage-rate`, an early reader that joined five plain loads waited 19 s of a 22 s load for its small files. The bytes were right.
 
-**Found by.** A tester of [P19](P19-early-start-after-an-eviction.md), on real processes.
+**Found by.** A separate review of [P19](P19-early-start-after-an-eviction.md), on real processes.
 
 **Cause.** By reading: a head puts small files first only if its own load is early (`member/head.rs`). One that was granted them with weights reads its grant in order, and under a cap that takes long.
 

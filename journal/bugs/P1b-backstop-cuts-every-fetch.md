@@ -12,4 +12,4 @@ read is given up for a peer.
 **Cost.** After an outage of storage, a last fetch that never ends is waited for up to 189 s. One that takes longer than that is
 still given up for as long as the outage lasts.
 
-**Review.** Found in the review of P1. A second reviewer only read the fix, and found nothing.
+**Review.** Found in the review of P1. A second review only read the fix, and found nothing.

@@ -8,4 +8,4 @@ Status: fixed
 which fails without the fix.
 **Cost.** A node whose reads are all failing leaves a crawling peer for storage later.
 
-**Review.** Found in the review of P1. A second reviewer only read the fix, and found nothing.
+**Review.** Found in the review of P1. A second review only read the fix, and found nothing.

@@ -3,7 +3,7 @@ Status: partly fixed
 
 **How it showed.** 1.3 GB was whole in RAM, and a prefetch had begun to move it up. `ls` said "ready", but `run` waited for the copy. A reader of another version, which fitted in free memory, likewise waited for a demotion.
 
-**Found by.** A tester of the cache, on real processes. The second case by reading.
+**Found by.** A separate review of the cache, on real processes. The second case by reading.
 
 **Cause.** The budget of 1 GiB held only for copying that the reader itself began.
 
@@ -19,6 +19,6 @@ Status: partly fixed
 **Tried, and undone.** Past the budget, a plain reader was given the copy in RAM during a promotion. The review below is of that. It could move the path back there under a `--tier accel` reader, and a pinned version
 then lost its copy in the accelerator, which is worse than a wait. [H20e](H20e-plain-reader-takes-the-path-back.md) would have to be fixed first.
 
-**Review,** by a tester. Plain and early readers in a loop beside a prefetch's move of 1.1 GB, pinned or not and with kills, were all served within 1 s in 14 rounds. A reader that is given the RAM copy can now move the path back there under a `--tier accel` reader, if that started early or the plain one has a slow `--with`. A reader of another version still waits for a long demotion that `run --tier accel` began.
+**Review,** by a separate review. Plain and early readers in a loop beside a prefetch's move of 1.1 GB, pinned or not and with kills, were all served within 1 s in 14 rounds. A reader that is given the RAM copy can now move the path back there under a `--tier accel` reader, if that started early or the plain one has a slow `--with`. A reader of another version still waits for a long demotion that `run --tier accel` began.
 
-**Review,** by a tester. By reading, the test of a reader during a promotion keeps its other checks, and expects only the undone part to fail.
+**Review,** by a separate review. By reading, the test of a reader during a promotion keeps its other checks, and expects only the undone part to fail.

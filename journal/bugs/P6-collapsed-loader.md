@@ -15,7 +15,7 @@ Of 648 simulated collapses to a 160th, in nine roles, with three sizes of chunk 
 Those are the roles and cases of `collapses.rs`, each in two fleets and six orders of messages. At 58ed6a6, 12 did: the rise is what is left of the cost of [R8a](R8a-slow-lender-drowned-in-ballast.md).
 **Still open.** Behind a queue of 4 s, the news itself takes that long, and a collapsed planner is left and followed again: 11 to 16 s, and up to 21 s if it lends a chunk of 4 MiB.
 On real links, such a planner held its mate up for 15.5 s while loading, and for 11 s while lending. Behind a queue of a quarter of a second, which loses packets, a holder and a loader have each done so for 11 s.
-A loader that fell to 1 Mbit/s after 0.3 s held up one in another rack for 21 s in the outside check, and for 30 s in 1 of a tester's 183 trials. The other 182 stayed under 10 s.
+A loader that fell to 1 Mbit/s after 0.3 s held up one in another rack for 21 s in the outside check, and for 30 s in 1 of a separate review's 183 trials. The other 182 stayed under 10 s.
 The healthy one went on fetching from it, though its own rack had never read those chunks. The likely cause, neither proven nor fixed: a head reads only while its upstreams offer little (`Downloader::backlog`), however slow they are.
 In the simulator, a lender in a rack of two that collapses in mid-load behind a queue of 1 s takes up to 14 s.
 A loader whose chunks of 32 KiB keep coming, behind a queue of 0.5 s, may never be proven to have fallen. Its mate, which fetches from it, is then judged slow too, and took 28 s.

@@ -3,7 +3,7 @@ Status: open
 
 **How it showed.** In a rack of three, a load of 16 MB takes about 1 s. Beside an idle mate that lost 10 to 30% of its packets it took over 10 s in 9 of 26 runs, and once 76 s.
 If that mate's large packets were all dropped, as with a wrong MTU, it took up to 17 s, and over 10 s in 4 of 5. A wrong MTU on one loader held five others for 10 to 17 s.
-**Found by.** A tester of the core, on real processes.
+**Found by.** A separate review of the core, on real processes.
 **Cause.** By reading: the mate is asked to lend. A lossy link has no queue and passes short messages, so `plan/roster/collapse.rs` finds no fall and the probe no silence.
 `relay/src/origin/lending.rs` waits out four stalls for as long as the lender takes calls.
 **Fix.** None was tried. The borrower cannot tell this from losses on its own busy link, where giving the read up would read the chunk twice with nothing failed, against promise 5.

@@ -2,7 +2,7 @@
 Status: open
 
 **How it showed.** Twelve nodes loaded three versions of 32 MB in turn, and read 6.5 MB/s for 15 s under a cap of 2 MB/s.
-**Found by.** A tester of the fleet, on real processes.
+**Found by.** A separate review of the fleet, on real processes.
 **Cause.** A reader pays for a chunk after it has begun it, and its debt ends with the load. So 32 readers begin with 128 MiB.
 **Fix.** None. An attempt allowed only as many readers as have their first chunks within a second of the cap, and at least one. The same loads read 2.4 MB/s.
 It was undone after the review below, since a load that stalls is worse than a cap that is passed.
@@ -10,4 +10,4 @@ To pay first, or to keep the debt, would leave a load under a low cap with no ch
 **Test.** `crates/cli/tests/cluster/caps.rs::the_cap_on_storage_holds_for_first_chunks`, which is expected to fail.
 `a_cap_on_storage_leaves_no_load_to_one_slow_reader` fails with the attempt.
 **Cost.** None.
-**Review,** by a tester, of the attempt. On real processes, the first reproduction read 2.8 MB/s under a cap of 2, as did six versions at once. The review found two regressions from having one reader: a node with slow storage can keep the permit (68 s for all, where it was 11), and a load of a changed file beside 35 idle nodes failed after 103 s, where it was 13.
+**Review,** by a separate review, of the attempt. On real processes, the first reproduction read 2.8 MB/s under a cap of 2, as did six versions at once. The review found two regressions from having one reader: a node with slow storage can keep the permit (68 s for all, where it was 11), and a load of a changed file beside 35 idle nodes failed after 103 s, where it was 13.

@@ -3,7 +3,7 @@ Status: open
 
 **How it showed.** The fleet's planner was stopped for 1.5 s while one version loaded, and then a second was asked for. For the next 12 s storage served 4.0 MB/s under a cap of 2. Parts of a fleet that are cut off from each other pass it too.
 
-**Found by.** A tester of the core, on real processes.
+**Found by.** A separate review of the core, on real processes.
 
 **Cause.** An agent divides the budget only among the versions that it plans itself. After a pause it stands aside for 20 s, but only for the versions that were under way, so it plans new ones while another plans those. By reading, the same goes for `--storage-readers`.
 

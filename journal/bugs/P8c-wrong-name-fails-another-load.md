@@ -2,7 +2,7 @@
 Status: partly fixed
 
 **How it showed.** A denied node asked for `name@DIGEST`, and another node for `typo@DIGEST`, or by a name whose folder was gone. The first exited with 65 after 2 s.
-**Found by.** A tester of the fleet, on real processes.
+**Found by.** A separate review of the fleet, on real processes.
 **Cause.** Storage is searched by name, but lenders stood down for the digest. They all failed on the wrong name's errands.
 **Fix.** A lender tries every name that it has heard before it stands down, and stands again when it hears a new one (`crates/relay/src/origin/names.rs`).
 Domains take turns at a lender for the manifest, and all members of one who seek it ask. Once every lender has stood down, each node that blames its storage tells its name to
@@ -11,7 +11,7 @@ four of them every half second, until loads are given up ([P8h](P8h-right-name-g
 `a_name_whose_files_are_gone_does_not_fail_another_node_that_must_borrow`, which fail without the fix.
 **Cost.** A lender may read a manifest once for each member of a domain, where it was once. By reading, the right name can still go unheard if the wrong one came first,
 and none of the lenders that are told it can help.
-**Review,** by a tester. On real processes, a denied node loaded in all eight trials beside a mistyped name or one whose files were gone. Hopeless loads under several names still ended, though twenty names of one missing digest took 31 s where they took 10.
+**Review,** by a separate review. On real processes, a denied node loaded in all eight trials beside a mistyped name or one whose files were gone. Hopeless loads under several names still ended, though twenty names of one missing digest took 31 s where they took 10.
 **Still open.** A node that is itself loading the version under another name does not lend under the right one. With two real agents, one waiting on 503s for its name, the other exited with 66 after 10 s.
 By reading, the right name can also go unheard if the fleet's planner changes after the lenders have stood down.
 `python/tests/sources/test_other_names.py::test_a_node_that_waits_for_another_name_still_lends` is expected to fail.

@@ -10,4 +10,4 @@ Lifting that limit would make a mistyped digest take 13 minutes to fail beside 4
 **Test.** `testing/sim/tests/sim/lenders.rs::the_last_idle_host_of_a_large_rack_gets_a_turn`. Its rack of 24 fails without the fix, and its rack of 40 is expected to fail.
 In a rack of 20 real agents whose last alone can read, a load that failed now takes 2 s, or 38 s if it also lacks the manifest.
 **Cost.** In a rack of over 17 whose idle nodes cannot reach storage, a hopeless load takes up to 45 s to fail, where it took 36.
-**Review,** by a tester. In a rack of 20 real agents whose last alone can read, loads that failed before took 2 s, or 37 s without the manifest. Hopeless loads in racks of 20 to 40 failed after 14 to 43 s, which is 1 to 10 s later than before. Each case was run once on each build.
+**Review,** by a separate review. In a rack of 20 real agents whose last alone can read, loads that failed before took 2 s, or 37 s without the manifest. Hopeless loads in racks of 20 to 40 failed after 14 to 43 s, which is 1 to 10 s later than before. Each case was run once on each build.

@@ -11,4 +11,4 @@ A lender's names and its word to the session change under one lock. The messages
 **Cost.** A hopeless load that begins in the last second of an inquiry waits for another: 1.5 s as a rule, and 10 s if some loader cannot reach storage. It makes up to four short calls every half second meanwhile.
 By reading, the right name can still go unheard if the fleet's planner changes after the lenders have stood down, or if all who are told it have begun to load the version themselves.
 Both stay open under [P8c](P8c-wrong-name-fails-another-load.md).
-**Review,** by a tester. On real processes, a denied node that began 0 to 2 s after a wrongly named load was served in all 26 trials, where the code before these fixes served 2. Staggered hopeless loads all ended within 6 s. For a mistyped digest, storage was asked for the manifest two to three times as often as before these fixes.
+**Review,** by a separate review. On real processes, a denied node that began 0 to 2 s after a wrongly named load was served in all 26 trials, where the code before these fixes served 2. Staggered hopeless loads all ended within 6 s. For a mistyped digest, storage was asked for the manifest two to three times as often as before these fixes.

@@ -8,4 +8,4 @@ Status: fixed
 fails without the fix.
 **Cost.** None.
 
-**Review.** Found in the review of P9. A second reviewer only read the fix, and found nothing.
+**Review.** Found in the review of P9. A second review only read the fix, and found nothing.

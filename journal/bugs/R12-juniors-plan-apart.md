@@ -22,4 +22,4 @@ Two other rules were tried, and each was played on 30,000 `lopsided` seeds:
 `racks_whose_seniors_have_all_collapsed_share_one_copy` is expected to fail.
 **Cost.** A deputy is named by a `Summon` on a line that is open already, which earlier builds of this protocol ignore. No message's definition changes.
 A deputy has no seat, so its roll call may use the proof of R10c, and log a follower as silent that is not. A pause has come first, which is a failure.
-**Review,** by a tester. On two to four racks of real agents whose seniors paused, about 20 runs read 1.00 copies (1.8 to 2.0 before), with deputies that were idle, died, restarted, paused or froze; seniors that died after naming one gave 1.56, which is listed as open. Four mixes with the earlier build loaded correctly and read 1.83 copies, as the earlier build does alone. A seat with the secret that named silent, closed or wrong addresses caused no crash or leak, but by naming new ones in turn it held loads up for 14 to 20 s, while the real seats stood aside.
+**Review,** by a separate review. On two to four racks of real agents whose seniors paused, about 20 runs read 1.00 copies (1.8 to 2.0 before), with deputies that were idle, died, restarted, paused or froze; seniors that died after naming one gave 1.56, which is listed as open. Four mixes with the earlier build loaded correctly and read 1.83 copies, as the earlier build does alone. A seat with the secret that named silent, closed or wrong addresses caused no crash or leak, but by naming new ones in turn it held loads up for 14 to 20 s, while the real seats stood aside.

@@ -15,5 +15,5 @@ Up to two copies are read, and the loads end with the right bytes. No cure was t
 The test on real processes is unchanged. With its fault aimed at the small rack, and debug builds on two crowded cores, 3 of 62 runs read over 1.5 copies before, and none over 1.26 after.
 `the_only_mate_of_a_corrupt_fleet_planner_is_fed_by_the_other_rack` is expected to fail.
 **Cost.** A domain that no other agrees with may secede up to a second later. Beside two corrupt mates, a load that nobody can supply fails about 20 s later ([P12](P12-a-minute-without-a-chunk.md)).
-**Review,** by a tester. On real agents behind a corrupting proxy, all 99 loads of a fleet ended with the right bytes, and 42 of them, in four layouts, read under 1.25 copies (the earlier build read under 1.4 there, so the bug itself did not show). The fix does not help in two racks of two whose corrupt node also plans for the fleet: 21 of 57 runs read over 1.5 copies, against 22 of 57 before. There the other rack leaves the fleet, and the mate has no source but storage.
-**Review,** by a tester. Beside one corrupt holder, with storage refusing everyone, loads on real agents failed after 5 to 41 s in eight fleets, as before the fix. Beside two corrupt mates that each alone held some chunks, the last healthy node failed after 10 to 85 s in 10 runs, seven of them over 61 s, against 30 to 60 s in 6 runs before; none hung. In the simulator the cause is that a domain's count of quarantines starts again each time it joins the fleet's planner anew. The saving of reads that the fix is for was not measured.
+**Review,** by a separate review. On real agents behind a corrupting proxy, all 99 loads of a fleet ended with the right bytes, and 42 of them, in four layouts, read under 1.25 copies (the earlier build read under 1.4 there, so the bug itself did not show). The fix does not help in two racks of two whose corrupt node also plans for the fleet: 21 of 57 runs read over 1.5 copies, against 22 of 57 before. There the other rack leaves the fleet, and the mate has no source but storage.
+**Review,** by a separate review. Beside one corrupt holder, with storage refusing everyone, loads on real agents failed after 5 to 41 s in eight fleets, as before the fix. Beside two corrupt mates that each alone held some chunks, the last healthy node failed after 10 to 85 s in 10 runs, seven of them over 61 s, against 30 to 60 s in 6 runs before; none hung. In the simulator the cause is that a domain's count of quarantines starts again each time it joins the fleet's planner anew. The saving of reads that the fix is for was not measured.

@@ -4,7 +4,7 @@ Status: open
 **How it showed.** Six nodes each loaded 300 small versions at once, beside 300 cached ones. The senior agent's thread was busy for three quarters of the time, and peers went on without it.
 They read 95 to 129 MB for 60, mostly on a busy machine. All loads ended well. It did not show with 200, or on empty caches.
 
-**Found by.** A tester of the core, on real processes.
+**Found by.** A separate review of the core, on real processes.
 
 **Cause.** Only partly traced. One agent plans every version, on one thread, and each admission there looks at every cached version. By reading, requests for chunks then wait long enough to count as errors.
 

@@ -11,4 +11,4 @@ It left both levels at once, which is what this rule does.
 There slow storage causes the wait: 320 simulated copies of the checker's own case did not show it. The checker was not run again.
 **Cost.** If shorter stops alone keep a load from getting anywhere, it waits for [the backstop](P1a-backstop-reads-again.md). No seed in the tests does.
 
-**Review.** The reviewer who found it wrote the fix. A second only read it, and found nothing.
+**Review.** The separate review that found it wrote the fix. A second only read it, and found nothing.

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug found in or since commit fe1f93d: how it showed, its cause, its fix, its test, what the fix cost, and what a second person tried against it.
+One file for each bug found in or since commit fe1f93d: how it showed, its cause, its fix, its test, what the fix cost, and what a separate review tried against it.
 An id with a letter, such as W1a, is a relative that was found later. Those whose second line is not `Status: fixed` are the
 [known issues](../../docs/known-issues.md), and `scripts/test` checks that each has a test that is expected to fail.
 
@@ -16,8 +16,8 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 
 ## What is left to do
 
-- **Each round of [testers](../testers.md) has found new bugs,** in the fixes too. The last made 40 finds, after 44.
-- **No fix has been tried** for H20f, H37b, H39a, L7f, L7g, P6f, P9e, P19a, P24a, R1e and R16a, nor for what is left of P8d, P8g, P9c, R13, S7h and S19g. Their files say what might work.
+- **Each round of [separate reviews](../reviews-on-real-processes.md) has found new bugs,** in the fixes too. The last made 40 finds, after 44.
+- **No fix has been tried** for H20f, H39a, L7f, L7g, P6f, P9e, P19a, P24a, R1e and R16a, nor for what is left of P8d, P8g, P9c, R13, S7h and S19g. Their files say what might work.
 - **Some cases have no test of their own,** though the known issues name them: parts of P6f, P7f, P8g, R16a and S19g, and remainders of H20e, H37a, L5r, L7c, P21b, R14, R15 and S19f, whose files say "fixed".
   The files of H39, H41, P15c, T12d, T23a and T23d admit slight remainders that are not listed at all.
 - **Promise 5:** [the fresh seeds](../fresh-seeds.md) are not yet a million on one build, and the latest that failed are not traced.
@@ -27,6 +27,6 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 - **Two checks are looser than at first:** [the window after a slow first chunk](../changed-checks.md#the-deleted-tests), by one chunk, and [the simulator's rule of keeping quiet](../changed-checks.md#checks-that-changed-after-3ff2a59), for several versions.
 - **Each attack on the security table has found something,** most lately [S21](S21-errands-for-unpublished-files.md) and [S7h](S7h-flood-under-tls-alone.md). A planner's steps still have no time limit, and `scripts/fuzz fleet` can find one that is too slow.
 - **The external judge's `swap` has not been timed.**
-- **Some fixes were only read by a second person.** Each file's review says which. Many of the older files do not say who found their bug.
+- **Some fixes were only read by a separate review.** Each file's review says which. Many of the older files do not say who found their bug.
 - **One test failed once for no known cause:** `supervisor::it_does_the_same_as_process_1`, at a load of 83. It then passed some 3,000 times. 600 runs with pauses and timeouts of 10 to 400 ms all gave 124,
   and reading found no race. It had exited with 1 within 0.2 s. `unshare` itself does that if `/` has mode 000, or its child gets SIGKILL: both were shown.

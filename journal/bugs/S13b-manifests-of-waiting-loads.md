@@ -3,7 +3,7 @@ Status: partly fixed
 
 **How it showed.** Each unpacked to 32 MiB of headers. Queued loads of 100 such versions took 3.2 GB, and 16 answers to `describe` that nobody read took 3.8 GB.
 
-**Found by.** A tester of the security table, on real processes.
+**Found by.** A separate review of the security table, on real processes.
 
 **Cause.** [S13](S13-large-manifests.md) counted a manifest only while it was being read. An answer was three copies of the header, two of them six times as long.
 
@@ -15,7 +15,7 @@ leave room for smaller. An answer is written in pieces, straight from the manife
 **Cost.** A load or a rollout fails if about fifty versions of 640 GB are already waiting on its node, and one user can bring that about.
 The manifest of a version that has been admitted counts only against its tier, which may be a large disk.
 
-**Review,** by a tester. Sixty versions with manifests of 30 MiB loaded in turn with no refusal. A node whose allowance was full refused at once, held up no peer's load of the same version, and had room 0.1 s after the waiting loads left. A rollout that is refused so stays failed on that node. The answers in pieces were only read.
+**Review,** by a separate review. Sixty versions with manifests of 30 MiB loaded in turn with no refusal. A node whose allowance was full refused at once, held up no peer's load of the same version, and had room 0.1 s after the waiting loads left. A rollout that is refused so stays failed on that node. The answers in pieces were only read.
 
 **Still open.** Such a load fails, where it should wait its turn.
 One step of `the_manifests_of_waiting_loads_share_one_allowance_and_leave_room_for_smaller` is expected to fail.

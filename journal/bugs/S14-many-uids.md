@@ -17,4 +17,4 @@ shared limits, and `a_range_of_sub_uids_is_one_user`.
 **Cost.** Under a flood from uids that the agent cannot group, an ordinary user's load of a version whose manifest the node lacks waits for
 a turn: up to 13 s for each version. `/etc/subuid` is read only at the start.
 
-**Review.** Reading found [S14a](S14a-resting-user-holds-up-searches.md). The first reproduction says fixed. The older test of pacing failed with less than half a core. Its clock now stands still, its limit is 10 in a row instead of 40, and it fails without pacing. A second reviewer found that test stricter, and saw it fail without pacing.
+**Review.** Reading found [S14a](S14a-resting-user-holds-up-searches.md). The first reproduction says fixed. The older test of pacing failed with less than half a core. Its clock now stands still, its limit is 10 in a row instead of 40, and it fails without pacing. A second review found that test stricter, and saw it fail without pacing.

@@ -47,4 +47,4 @@ if it got that from an earlier build, or from an agent in another pid namespace.
 **Review.** Each of the three counts failed with its part of the fix taken out. Root opened, wrote, mapped, linked and allocated an empty file 240 times, mostly through descriptors that it kept, and each next reader got it empty.
 `evict` was refused while 30 readers started, and obeyed once they had ended. The timings were not repeated. That was before the names of leases changed.
 
-**Review,** by a tester. The new names of leases were tried in 60 combinations of upgrade, rollback or restart, agents inside and outside a pid namespace, and five kinds of reader. Each time `evict` and a competing load were refused, the files stayed, and the version could be evicted once the reader had ended. No wrong holder was named; the timings were not repeated.
+**Review,** by a separate review. The new names of leases were tried in 60 combinations of upgrade, rollback or restart, agents inside and outside a pid namespace, and five kinds of reader. Each time `evict` and a competing load were refused, the files stayed, and the version could be evicted once the reader had ended. No wrong holder was named; the timings were not repeated.

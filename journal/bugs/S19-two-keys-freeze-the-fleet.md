@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** A rollout that replaced 250,000 ids, and an ending of as many. No agent answered a cached load, a probe or SIGTERM, and a restart did not help.
 
-**Found by.** A tester of the security table, on real processes.
+**Found by.** A separate review of the security table, on real processes.
 
 **Cause.** Each id of one list was searched for in the other. Only an honest writer kept to the limit of 1 MiB. Surveys and fleet commands had such searches too,
 and each id that was to be ended got a task, a copy of its rollout and a listing of its own.
@@ -17,4 +17,4 @@ A list that was cut puts the fleet in doubt, and `prefetch` refuses to work on i
 **Cost.** While the rollouts are too many, `prefetch --cancel` failed too, until [S19i](S19i-no-cancel-in-a-long-list.md) was fixed. One answer of etcd may still take 256 MiB for a moment,
 and a writer who keeps changing a full list keeps agents busy, though they answer in between.
 
-**Review,** by a tester. With each of the four lists cut in turn, `status`, `ls`, `pin`, `unpin` and `evict --dry-run` exited with 1 and said why, and `prefetch` failed or waited; `doctor` says nothing of it. Two steps back, each from a writer to etcd: over 65,536 expired rollouts with no lease hide every newer one from a listing that passes for whole, and behind that many keys in its domain an agent misses its own entry and registers twice a second. The batches were only read.
+**Review,** by a separate review. With each of the four lists cut in turn, `status`, `ls`, `pin`, `unpin` and `evict --dry-run` exited with 1 and said why, and `prefetch` failed or waited; `doctor` says nothing of it. Two steps back, each from a writer to etcd: over 65,536 expired rollouts with no lease hide every newer one from a listing that passes for whole, and behind that many keys in its domain an agent misses its own entry and registers twice a second. The batches were only read.

@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** With 50,000 in its domain, one step of the planner took 120 s.
 
-**Found by.** A tester of the security table, on real processes.
+**Found by.** A separate review of the security table, on real processes.
 
 **Cause.** Nothing bounded the view. For each call that ended, the roll call looked through all the absent, and for each call that it made, through all the members.
 An election did the same for each candidate, when the made-up members were senior.
@@ -19,6 +19,6 @@ Under the same attack a cached load now takes up to 0.3 s, and the cold one took
 An election now considers only the 1,024 oldest, and the same load took 17 s, with every probe answered in 0.5 s. For what happens if all of those are gone, and for the delay that silent seniors still cause, see [S19g](S19g-mates-behind-dead-seniors.md).
 The test is `crates/chain/src/talk/follower.rs::an_election_ends_without_knocking_on_thousands_who_are_gone`, which fails without the fix.
 
-**Review,** by a tester. Only read. The roll call's index and its rule of seniority answer as the searches did.
+**Review,** by a separate review. Only read. The roll call's index and its rule of seniority answer as the searches did.
 
-**Review,** by a tester. On real processes, the second part is a regression behind 1,100 dead seniors: a load on any but the oldest live agent took 16 s where it took 0.5, and read a second copy although an older mate held the version. By reading, that mate refuses a younger one's summons. With 1,000 dead seniors, or loads on all agents at once, one copy was read.
+**Review,** by a separate review. On real processes, the second part is a regression behind 1,100 dead seniors: a load on any but the oldest live agent took 16 s where it took 0.5, and read a second copy although an older mate held the version. By reading, that mate refuses a younger one's summons. With 1,000 dead seniors, or loads on all agents at once, one copy was read.

@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** Behind 65,600 expired rollouts with no lease, `status` listed no rollout and exited with 0, `prefetch --cancel` found none, and a new agent neither staged it nor warned. It takes a writer to etcd.
 
-**Found by.** A tester of [S19](S19-two-keys-freeze-the-fleet.md), whose fix brought it, on real processes.
+**Found by.** A separate review of [S19](S19-two-keys-freeze-the-fleet.md), whose fix brought it, on real processes.
 
 **Cause.** A list counted as cut only when its room was full. Such rollouts take no room, but use up the limit of a listing.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** As with any list that is too long, `prefetch` fails until they are deleted with `etcdctl`.
 
-**Review,** by a tester. Behind 65,600 expired rollouts, `status`, `prefetch`, `--cancel` and `evict --fleet` exited with 1 and said why, and a new agent warned. By reading, a list of exactly 65,536 is still whole.
+**Review,** by a separate review. Behind 65,600 expired rollouts, `status`, `prefetch`, `--cancel` and `evict --fleet` exited with 1 and said why, and a new agent warned. By reading, a list of exactly 65,536 is still whole.

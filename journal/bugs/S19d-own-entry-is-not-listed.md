@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** It logged "our entry is gone" twice a second, and kept two thirds of a core of etcd busy. It takes a writer to etcd.
 
-**Found by.** A tester of [S19](S19-two-keys-freeze-the-fleet.md), whose fix brought it, on real processes.
+**Found by.** A separate review of [S19](S19-two-keys-freeze-the-fleet.md), whose fix brought it, on real processes.
 
 **Cause.** etcd cuts a listing after the oldest entries, so the agent's own was not in it.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** Two more reads, only then.
 
-**Review,** by a tester. Behind 66,000 older keys an agent registered once and staged a rollout. With a namesake and a killed and restarted agent there was no loop of registrations, loads were served, and `status` and `prefetch` worked at once when the keys were deleted.
+**Review,** by a separate review. Behind 66,000 older keys an agent registered once and staged a rollout. With a namesake and a killed and restarted agent there was no loop of registrations, loads were served, and `status` and `prefetch` worked at once when the keys were deleted.

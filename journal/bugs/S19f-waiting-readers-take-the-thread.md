@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** In a test of the cache, 100 readers that wait for room beside 100 cached versions keep its thread busy. Rollouts that wait for their turn behind such a reader poll in the same way.
 
-**Found by.** The tester who found [S19e](S19e-waiting-rollouts-take-the-thread.md), by reading.
+**Found by.** The separate review that found [S19e](S19e-waiting-rollouts-take-the-thread.md), by reading.
 
 **Cause.** Each waiting load polled every 10 ms, and made a plan, which looks at the leases of every cached version, even if it was not its turn.
 
@@ -18,4 +18,4 @@ On a debug agent on a busy machine, with 60 readers waiting beside 100 versions,
 Each change at the head of the line still costs a poll by all, and a load that waits for another of its own version polls as before.
 While 200 readers arrive at once, a cached `run` still takes 16 to 19 s.
 
-**Review,** by a tester. On a real agent with 100 to 300 cached versions and 20 to 200 waiting readers, none was starved or stuck through a lease's end, an unpin, a pause of the agent or a drain (33 s on both builds). Beside a standing line of 200, a cached `run` mostly took under 0.1 s, against 15 s before. While 200 arrive at once it still takes 16 to 19 s, as before.
+**Review,** by a separate review. On a real agent with 100 to 300 cached versions and 20 to 200 waiting readers, none was starved or stuck through a lease's end, an unpin, a pause of the agent or a drain (33 s on both builds). Beside a standing line of 200, a cached `run` mostly took under 0.1 s, against 15 s before. While 200 arrive at once it still takes 16 to 19 s, as before.

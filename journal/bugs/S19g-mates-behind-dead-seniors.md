@@ -3,7 +3,7 @@ Status: partly fixed
 
 **How it showed.** A domain had 1,100 members with closed ports, and then four real agents. A load on any but the oldest of those took 16 s where it had taken 0.5, in 8 of 8 trials.
 Beside an older mate that held the version, 4 of 4 read a second copy from storage. With 1,000 dead seniors, or loads on all four at once, one copy was read.
-**Found by.** A tester of [S19a](S19a-made-up-members.md), on real processes. It is a regression of that fix's second part, which stays because the freeze that it mends is worse.
+**Found by.** A separate review of [S19a](S19a-made-up-members.md), on real processes. It is a regression of that fix's second part, which stays because the freeze that it mends is worse.
 **Cause.** `seniors` in `crates/chain/src/talk/follower.rs` keeps the 1,024 oldest, so the junior never calls the live senior, and plans for itself.
 `handle_summon` looks the junior up in the same short list, so the senior hangs up on its summons. By reading, the same holds for seats.
 **Fix.** An agent that is not among the 1,024 oldest takes a junior's summons as a reason to plan, and so summons that junior in turn (`is_hidden`).
@@ -13,4 +13,4 @@ Behind 1,000 the first read comes after 7 s, and behind 1,100 after 8.5. A mate 
 that could pass only with the fixes first proposed. `silent_seniors_do_not_delay_a_cold_load` is expected to fail.
 On real processes, the loads of 16 s now take under 2 s, and read one copy.
 **Cost.** In such a domain, each older live agent calls every dead member too.
-**Review,** by a tester. Behind 1,100 dead seniors, loads on real agents that took 16 to 18 s took 2 to 5, no domain read a chunk twice, and the agents went idle afterwards. On both builds, another domain still reads a copy of its own if only the oldest live agent behind 1,000 dead ones holds the version. By reading, the new test is stricter than the one it replaced: it plays whole nodes, with refusing and with silent seniors, and checks the source of the first fetch and its time.
+**Review,** by a separate review. Behind 1,100 dead seniors, loads on real agents that took 16 to 18 s took 2 to 5, no domain read a chunk twice, and the agents went idle afterwards. On both builds, another domain still reads a copy of its own if only the oldest live agent behind 1,000 dead ones holds the version. By reading, the new test is stricter than the one it replaced: it plays whole nodes, with refusing and with silent seniors, and checks the source of the first fetch and its time.

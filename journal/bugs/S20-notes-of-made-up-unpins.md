@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** With no disk tier, each left a file for good, at about 600 a second.
 
-**Found by.** A tester of the security table, on real processes.
+**Found by.** A separate review of the security table, on real processes.
 
 **Cause.** A tier that is off may have a pin of any version, so each `unpin` [leaves a note](L5b-unpinned-version-is-pinned-again.md).
 
@@ -13,7 +13,7 @@ Status: fixed
 
 **Cost.** From then on, `unpin --fleet` exits with 1 if such a node lacks the version, until its folder is emptied. A peer can bring that about, and so can years of use.
 
-**Review,** by a tester. 10,400 unpins of made-up digests on eight connections left 10,007 notes. A cached version could then still be pinned and unpinned, and the unpin of one that only a switched-off disk held exited with 1 and said why.
+**Review,** by a separate review. 10,400 unpins of made-up digests on eight connections left 10,007 notes. A cached version could then still be pinned and unpinned, and the unpin of one that only a switched-off disk held exited with 1 and said why.
 
 **Left open in 0.2.0.** Nothing thins the notes out, so that `unpin` fails from then on.
 `crates/cache/src/tests/flags.rs::old_notes_do_not_fail_the_unpin_of_a_version_that_the_node_lacks` is expected to fail.

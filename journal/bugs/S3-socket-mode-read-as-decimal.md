@@ -16,4 +16,4 @@ the fix.
 **Cost.** Modes under 600 are refused.
 
 **Review.** 17 ways to write a mode in a config file, and 10 to turn `insecure` off, on a real agent. Each was refused or meant what it said, but for `0o1232`, which is
-no mode and is 666 in decimal. A second person tried 12 modes as a flag and as a variable. Another user got in only at 666.
+no mode and is 666 in decimal. A separate review tried 12 modes as a flag and as a variable. Another user got in only at 666.

@@ -13,4 +13,4 @@ fails without the fix.
 In one run of 2,400 idle agents on a busy machine, etcd used 0.38 of a core, up from 0.19.
 
 **Review.** The first reproduction holds, and the test passes on two busy cores; otherwise only read.
-A second reviewer froze one of three members, seven times, and all 24 starts and cancellations went through.
+A second review froze one of three members, seven times, and all 24 starts and cancellations went through.

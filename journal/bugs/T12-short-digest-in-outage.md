@@ -17,4 +17,4 @@ without the fix.
 waits too.
 
 **Review.** The first reproduction was rerun, and the fix was otherwise only read. Nothing was found.
-A second reviewer tried six commands with the store absent, and with an empty mount point, which gave T12b.
+A second review tried six commands with the store absent, and with an empty mount point, which gave T12b.

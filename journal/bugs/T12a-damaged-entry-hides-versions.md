@@ -13,4 +13,4 @@ without the fix.
 **Cost.** In 0.2.0 it exited with 0 after such a warning. It now exits with 1.
 
 **Review.** Only read, and its test run. Nothing was found.
-A second reviewer cut a record short: `versions` warned that it was not whole, and listed the rest.
+A second review cut a record short: `versions` warned that it was not whole, and listed the rest.

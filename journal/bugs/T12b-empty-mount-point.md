@@ -13,7 +13,7 @@ waits, and `doctor` fails. Making every read of it an outage was tried first. A 
 **Cost.** `doctor` fails on a new store with no file in it. A mount point with a stray file in it still looks like a store, and the error then says only that
 the version is not published in that directory.
 
-**Review.** A second person tried eleven commands on an empty mount point. `tag` still said "not published", with 66: that is fixed, with one more line in the test, which fails without it.
+**Review.** A separate review tried eleven commands on an empty mount point. `tag` still said "not published", with 66: that is fixed, with one more line in the test, which fails without it.
 `versions` lists nothing and exits with 0, as for a new store. Once the store was mounted, the same agent loaded.
 A third tried `tag` by digest and by 12 digits, and eight more commands. The line for `tag` fails with its fix undone. `versions` was still silent, and now warns, with one more line in the test.
 A fourth saw that line fail with the warning undone. `--json` still prints only the list, and neither a directory in use nor an empty bucket draws the warning.

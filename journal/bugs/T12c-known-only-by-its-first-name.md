@@ -4,7 +4,7 @@ Status: partly fixed
 **How it showed.** The same files were published as `staging` and then as `prod`, and a node had run both. With the store away, `run prod@` and twelve digits waited, though the version was in memory.
 Once `prod` was withdrawn, `evict` of it exited with 66. Once `staging` was, a file that a reader of `prod` had lost was never fetched again.
 
-**Found by.** A tester of the cache, on real processes.
+**Found by.** A separate review of the cache, on real processes.
 
 **Cause.** The ledger and each copy's record kept one name, and storage is searched by name.
 
@@ -16,7 +16,7 @@ A load that fails is tried once more, under a name that is still published. The 
 **Cost.** That second try, for a version with several names. Earlier builds ignore the files. They are not synced, so a power cut may lose the latest.
 `ls` still shows the first name, and a pin with no copy keeps only that.
 
-**Review,** by a tester. A tester reran the first case, and both names answered with storage down after a kill and after a reboot; an upgrade and a rollback with the name files in place served the version and left nothing behind. With no disk tier, `ls` shows the second name once the version has been promoted under it and the agent restarted. Twenty made-up names, used with the whole digest, push a real second name out of the sixteen.
+**Review,** by a separate review. A separate review reran the first case, and both names answered with storage down after a kill and after a reboot; an upgrade and a rollback with the name files in place served the version and left nothing behind. With no disk tier, `ls` shows the second name once the version has been promoted under it and the agent restarted. Twenty made-up names, used with the whole digest, push a real second name out of the sixteen.
 
 **Still open.** A crowd of names pushes a real second one out, and the first symptoms are then back.
 `crates/cache/src/tests/names.rs::a_crowd_of_names_spares_a_second_one` is expected to fail.

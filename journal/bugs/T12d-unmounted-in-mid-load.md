@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** `--store` was itself a mount point, and was remounted during a load. The load said that a file was missing from the store, and the next that the version was not published.
 
-**Found by** a tester of the clients, on real processes.
+**Found by** a separate review of the clients, on real processes.
 
 **Cause.** T12b's look at the directory was taken only when the manifest was unknown.
 
@@ -14,4 +14,4 @@ Status: fixed
 **Cost.** The load still fails, as stores.md says, and does not wait for the mount. An agent that is given an empty directory on purpose now names that, with 1, when its peers
 cannot read a version either. A mount that is back in the instant between the last read and the look still gives 65.
 
-**Review,** by a tester. Unmounted the store in mid-load. That load and the next exited with 1 and named the empty directory.
+**Review,** by a separate review. Unmounted the store in mid-load. That load and the next exited with 1 and named the empty directory.

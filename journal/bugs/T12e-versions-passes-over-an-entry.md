@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** In a directory store, one `stat` of a record or a tag failed with an I/O error. The version was absent, or had no tag, with exit code 0 and no warning.
 
-**Found by** a tester of the clients, on real processes.
+**Found by** a separate review of the clients, on real processes.
 
 **Cause.** `object_store` drops such an entry from a listing, whatever the error.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Review,** by a tester. Failed a `stat` of a record and of a tag, and both were listed. Broken links and drafts are passed over; loops and private folders fail the command, as before.
+**Review,** by a separate review. Failed a `stat` of a record and of a tag, and both were listed. Broken links and drafts are passed over; loops and private folders fail the command, as before.

@@ -16,4 +16,4 @@ without the fix.
 **Cost.** None.
 
 **Review.** The first reproduction was rerun, and the fix was otherwise only read. Nothing was found.
-A second reviewer tried nine more wrong listings, with pages missing, empty, repeated or cut, and with wrong sizes and kinds. Each failed.
+A second review tried nine more wrong listings, with pages missing, empty, repeated or cut, and with wrong sizes and kinds. Each failed.

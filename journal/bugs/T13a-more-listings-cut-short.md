@@ -9,5 +9,5 @@ So it did with a mirror of the hub that gave no `siblings` and did not list subf
 and `test_hub.py::test_a_mirror_that_lists_only_the_top_folder_is_refused`, which fail without the fix.
 **Cost.** None. A server that leaves files out, and gives no sign of it, is still believed.
 
-**Review.** A second person tried honest answers from imitated servers: five forms of paged listing, one with an empty first page; six errors for the `HEAD`, with and without leave to list the folder above; and nested and excluded folders on the hub.
+**Review.** A separate review tried honest answers from imitated servers: five forms of paged listing, one with an empty first page; six errors for the `HEAD`, with and without leave to list the folder above; and nested and excluded folders on the hub.
 None was refused. The tests fail with the fix undone. GCS and Azure were only read, and no real service was reached.

@@ -16,4 +16,4 @@ seems to hold nothing that was chosen.
 **Cost.** An archive from which nothing is chosen is read whole, unless `--exclude` names its layer.
 
 **Review.** After a merge, every tar made `publish` panic (T14a). With that mended, the first reproduction was rerun; the rest was only read.
-A second reviewer forged three more sets of headers, with other names, an early end and one file for all. Each failed.
+A second review forged three more sets of headers, with other names, an early end and one file for all. Each failed.

@@ -12,4 +12,4 @@ Status: fixed
 **Cost.** None.
 
 **Review.** Every other piece of work for the store's threads was read, and none asks for a runtime. The tests of OCI layers were run.
-A second reviewer published 17 odd tars with the real binary, and none panicked.
+A second review published 17 odd tars with the real binary, and none panicked.

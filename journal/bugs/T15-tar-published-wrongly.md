@@ -19,4 +19,4 @@ fix.
 published still load.
 
 **Review.** The first reproduction was rerun, and the fix was otherwise only read. The test in `descriptor.rs` now uses a whole gzip, and is as strict.
-A second reviewer tried 18 more odd layers, which gave T15a. A tar that is cut between two files is taken as it is, as `tar` takes it, and an empty folder in a later layer hides no file.
+A second review tried 18 more odd layers, which gave T15a. A tar that is cut between two files is taken as it is, as `tar` takes it, and an empty folder in a later layer hides no file.

@@ -12,5 +12,5 @@ of zeros in its middle, and a folder's entry with a size hid the file after it.
 
 **Cost.** At most one more small request for an ordinary tar.
 
-**Review.** A second person tried 17 more tars. Junk up to 5 MB after the end, a blank start and a folder sized by a PAX header were refused. GNU, PAX, `tar -A`, records of up to 4 MB
+**Review.** A separate review tried 17 more tars. Junk up to 5 MB after the end, a blank start and a folder sized by a PAX header were refused. GNU, PAX, `tar -A`, records of up to 4 MB
 and missing end blocks gave the folder's version. None gave another. A sound tar with 8 MB of padding is refused, as the fix says.

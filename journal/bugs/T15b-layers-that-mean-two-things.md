@@ -9,4 +9,4 @@ unpackers take different ones. A later layer put a folder in a file's place. A `
 and `test_a_config_that_is_named_as_a_file_is_taken_as_oras_takes_it`, which fail without the fix.
 **Cost.** An artifact whose config has a title gives another version than it did.
 
-**Review.** A second person published honest archives from GNU tar in four formats, and from Python with PAX names and sizes, each beside an empty layer. None was refused. The tests fail with the fix undone. A third person added the form with two sizes, which fails without that check.
+**Review.** A separate review published honest archives from GNU tar in four formats, and from Python with PAX names and sizes, each beside an empty layer. None was refused. The tests fail with the fix undone. A third review added the form with two sizes, which fails without that check.

@@ -16,4 +16,4 @@ without the fix.
 else.
 
 **Review.** The first reproduction was rerun, and the fix was otherwise only read. Nothing was found.
-A second reviewer tried ten odd buckets, with markers that have bytes or share a name with a file. Markers held; a file and a folder of one name gave T2a.
+A second review tried ten odd buckets, with markers that have bytes or share a name with a file. Markers held; a file and a folder of one name gave T2a.

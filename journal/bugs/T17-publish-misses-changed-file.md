@@ -17,4 +17,4 @@ the fix.
 The progress shows only the first pass. A `chmod` or a new hard link during the hashing now fails the publish too.
 
 **Review.** The first reproduction was rerun, and the fix was otherwise only read. Nothing was found.
-A second reviewer changed a file and put back its time, renamed another over it, and swapped the folder, each during the hashing. Each publish failed.
+A second review changed a file and put back its time, renamed another over it, and swapped the folder, each during the hashing. Each publish failed.

@@ -10,5 +10,5 @@ still counts as read when grants are decided, which is the safe side.
 fails without the fix.
 **Cost.** One more field in a report.
 
-**Review.** The first reproduction says "fixed". A second reviewer tried a denied planner, three denied lenders, an empty mount, a refused connection, two loaders, a denied loader
+**Review.** The first reproduction says "fixed". A second review tried a denied planner, three denied lenders, an empty mount, a refused connection, two loaders, a denied loader
 and a new planner. Storage sent no chunk twice and nothing warned. A true second read still did.

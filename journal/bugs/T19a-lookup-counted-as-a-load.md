@@ -7,5 +7,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/fleet.rs::a_node_that_only_starts_a_rollout_for_others_is_not_loading`, which fails without the fix.
 **Cost.** `status` no longer shows that lookup.
 
-**Review.** A second person held a lookup up on real agents, with the store away. `evict`, with and without `--fleet`, and `pin` said "not cached". Beside a real load `evict` said 76, and 66 again
+**Review.** A separate review held a lookup up on real agents, with the store away. `evict`, with and without `--fleet`, and `pin` said "not cached". Beside a real load `evict` said 76, and 66 again
 once that had ended. The rollout started when the store came back. The test fails with the fix undone.

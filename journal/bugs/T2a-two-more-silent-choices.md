@@ -13,5 +13,5 @@ a directory, an upload or a bucket, and taken from a hub or a registry.
 
 **Cost.** Two more requests to publish a bucket's folder.
 
-**Review.** A second person tried 12 more buckets. A clash was refused with a trailing slash, nested, or inside the folder. An empty object beside a folder of its name counts as its marker.
+**Review.** A separate review tried 12 more buckets. A clash was refused with a trailing slash, nested, or inside the folder. An empty object beside a folder of its name counts as its marker.
 `.chainload` was reported as a file and as a deep folder, and `.chainload2` was taken.

@@ -17,4 +17,4 @@ deleted and nothing is published. A link or a special file is refused unless it 
 **Cost.** The local folder is read twice. A folder with links needs `--exclude`.
 
 **Review.** The first reproduction was rerun, and the fix was otherwise only read. The changed upload test also demands the refusal, so it is stricter.
-A second reviewer uploaded folders with `.git` and `.chainload` in them, which gave T2a.
+A second review uploaded folders with `.git` and `.chainload` in them, which gave T2a.

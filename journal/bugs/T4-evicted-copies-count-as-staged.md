@@ -11,4 +11,4 @@ fix.
 **Cost.** A status lists the cache's versions once, while a rollout concerns the node.
 
 **Review.** The first reproduction holds, and a copy on disk still counts. The rest was only read.
-A second reviewer deleted staged files by hand, which gave T4a.
+A second review deleted staged files by hand, which gave T4a.

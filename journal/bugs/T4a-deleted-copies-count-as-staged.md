@@ -13,5 +13,5 @@ by the count that a waiting `prefetch` uses.
 **Cost.** One `stat` for each file every 5 s, or as seldom as once a minute if that would take over a hundredth of a core. A count can be that much out of date.
 Bytes that are overwritten in place are still found only by a reader, a peer or the scrub.
 
-**Review.** A second person deleted a file, cut it short and deleted its folder, in each of three tiers. Each ceased to count within 6 s. Staging again mended all but the
+**Review.** A separate review deleted a file, cut it short and deleted its folder, in each of three tiers. Each ceased to count within 6 s. Staging again mended all but the
 cut copy on disk, which gave [T4c](T4c-chunk-cut-in-its-middle.md).

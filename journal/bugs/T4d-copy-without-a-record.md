@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** With `record` deleted, `status` and `ls` still counted the copy, and each new `prefetch --tier disk` failed. With it zeroed, the prefetch exited with 0. After a reboot the version was gone.
 
-**Found by.** A tester of the cache, on real processes.
+**Found by.** A separate review of the cache, on real processes.
 
 **Cause.** The record was read only at start.
 
@@ -14,7 +14,7 @@ Status: fixed
 **Cost.** Each copy's record is read from the device once a minute, so the disk never sleeps, and from the page cache every 5 s during a rollout. That is 10 MB for a version of 640 GB.
 A reboot that comes before the next check still loses the copy.
 
-**Review,** by a tester. The first script passes. Records were deleted in 23 rounds of a random load with power cuts, and every copy that was listed as on disk afterwards loaded with storage down. A record that was deleted just before the disk froze was written again after the thaw.
+**Review,** by a separate review. The first script passes. Records were deleted in 23 rounds of a random load with power cuts, and every copy that was listed as on disk afterwards loaded with storage down. A record that was deleted just before the disk froze was written again after the thaw.
 
 **Left open in 0.2.0.** A copy whose record is lost within a minute of the agent stopping, or while it is down, is deleted at the next start.
 `crates/cache/src/tests/review.rs::a_copy_outlasts_a_reboot_straight_after_its_record_is_deleted` is expected to fail.

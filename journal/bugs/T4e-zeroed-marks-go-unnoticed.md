@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** The next agent would have removed it. If an earlier state of the copy was written over it, its holes counted as staged.
 
-**Found by.** A tester of the disk fixes suggested it.
+**Found by.** A separate review of the disk fixes suggested it.
 
 **Cause.** A copy's check read its record and the length of its data, but not its marks.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** Each check reads a byte for each chunk.
 
-**Review,** by a tester. Zeroed marks were written again by a prefetch, or by the idle agent after a minute, and the version then loaded after a power cut with storage down. With 1 MiB of data zeroed too, exactly that was fetched. A sound copy stayed "on disk" through its check, and its data was not read back.
+**Review,** by a separate review. Zeroed marks were written again by a prefetch, or by the idle agent after a minute, and the version then loaded after a power cut with storage down. With 1 MiB of data zeroed too, exactly that was fetched. A sound copy stayed "on disk" through its check, and its data was not read back.

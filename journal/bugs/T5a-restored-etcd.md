@@ -9,4 +9,4 @@ doubt for 30 s. A backup so fresh that others' writes have made up the differenc
 **Cost.** One more empty read for each reconnection and each listing.
 
 **Review.** Read, and ran its test. Probes that overlap cannot raise a false doubt. An agent that restarts along with etcd forgets the revision, which is T6b.
-A second reviewer restored a snapshot, and then a copy of the data, each older than a node that was frozen meanwhile. Of some 110 listings each time, none that lacked it exited with 0.
+A second review restored a snapshot, and then a copy of the data, each older than a node that was frozen meanwhile. Of some 110 listings each time, none that lacked it exited with 0.

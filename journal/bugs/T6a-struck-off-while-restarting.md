@@ -11,5 +11,5 @@ fails without the fix.
 **Cost.** For 10 minutes after a machine was stopped and switched off, each fleet command waits 3 s for it, where only the first did.
 
 **Review.** The two changed tests were read, and are as strict. One adds three `status` calls before the same checks. The other still demands success at once after a stop, and an emptied roster, the latter only once the mark has run out, as the fix requires.
-A second reviewer restarted a real agent without etcd or its memory, with six listings meanwhile. After SIGTERM and SIGKILL it was commanded. At another address it was not, which is T6b,
+A second review restarted a real agent without etcd or its memory, with six listings meanwhile. After SIGTERM and SIGKILL it was commanded. At another address it was not, which is T6b,
 and under another name neither: [T6c](T6c-renamed-agent-is-passed-over.md).

@@ -7,5 +7,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/registry/lost_members.rs::an_agent_that_is_restarted_under_another_name_and_cannot_register_is_missed_aloud`, which fails without the fix.
 **Cost.** If an address passes to an agent of another fleet that has the same secret, fleet commands fail until the old name's key under `/chainload/roster/` is deleted.
 
-**Review.** A second person put a real agent with another name and no etcd at a stopped member's address. `evict --fleet` exited with 1 and named it. Once it was killed, the next exited with 0 and struck the old name off.
+**Review.** A separate review put a real agent with another name and no etcd at a stopped member's address. `evict --fleet` exited with 1 and named it. Once it was killed, the next exited with 0 and struck the old name off.
 The test fails with the fix undone. The way out that the cost names was in no document, and now is.

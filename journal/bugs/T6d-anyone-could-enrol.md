@@ -7,5 +7,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/registry/lost_members.rs::an_agent_that_lets_anyone_in_enrols_nobody`, which fails without the fix.
 **Cost.** In an `--insecure` fleet, all of T6b is open.
 
-**Review.** A second person had a stranger with no secret, and one with another secret, ask an `--insecure` agent and one with a secret. None was enrolled in 25 s, and one with the right secret was.
+**Review.** A separate review had a stranger with no secret, and one with another secret, ask an `--insecure` agent and one with a secret. None was enrolled in 25 s, and one with the right secret was.
 TLS was only read. The test fails with the fix undone.

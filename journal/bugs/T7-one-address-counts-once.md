@@ -11,4 +11,4 @@ the fix.
 **Cost.** If an agent crashes, and comes back at its address under another name, commands fail for the 10 s of its old lease.
 
 **Review.** The first reproduction holds; otherwise only read.
-A second reviewer tried `status`, `ls`, `pin` and `prefetch` with two agents at one address. Each named both, and none exited with 0.
+A second review tried `status`, `ls`, `pin` and `prefetch` with two agents at one address. Each named both, and none exited with 0.

@@ -9,5 +9,5 @@ fails without the fix.
 **Cost.** If a machine dies and its name comes back at another address, fleet commands fail for the rest of the 10 minutes, as they do for any
 dead machine.
 
-**Review.** Found and fixed in review. A second reviewer only read the fix, and found nothing.
+**Review.** Found and fixed in review. A second review only read the fix, and found nothing.
 A third started three of one name, each after the last had frozen. Listings and `evict` failed until all ran again, and then counted all three.

@@ -12,4 +12,4 @@ which fails without the fix.
 **Cost.** The question between agents has changed, in protocol 6.
 
 **Review.** The first reproduction holds; otherwise only read.
-A second reviewer gave a crashed agent's address to another, and aimed five commands at the first, and three again after its lease. None exited with 0, and the other kept its copy.
+A second review gave a crashed agent's address to another, and aimed five commands at the first, and three again after its lease. None exited with 0, and the other kept its copy.

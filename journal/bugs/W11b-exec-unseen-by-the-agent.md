@@ -11,4 +11,4 @@ Status: fixed
 
 **Cost.** One idle Python process for each lease that passes through such an exec.
 
-**Review.** Found and fixed in the review of W11a. A second reviewer let the launcher become a C program whose first thread ends, which lost the lease: [W11c](W11c-keeper-takes-a-thread-for-the-process.md).
+**Review.** Found and fixed in the review of W11a. A second review let the launcher become a C program whose first thread ends, which lost the lease: [W11c](W11c-keeper-takes-a-thread-for-the-process.md).

@@ -9,4 +9,4 @@ agent could not have started while a reader lived.
 refused, which fails without the fix.
 **Cost.** None.
 
-**Review.** Found and fixed in review. A second reviewer gave the agent 3,000 descriptors, one of them above its limit, and refused `close_range`. The keeper had only its three. It needs `/proc`, and ends at once without it.
+**Review.** Found and fixed in review. A second review gave the agent 3,000 descriptors, one of them above its limit, and refused `close_range`. The keeper had only its three. It needs `/proc`, and ends at once without it.

@@ -14,5 +14,5 @@ without the fix.
 
 **Cost.** One pass over the loaded modules' names, once in a process.
 
-**Review.** Found and fixed in the review of W2b. A second reviewer read the fix, and tried one thing, which fails: a class that was derived from `FileIO`
+**Review.** Found and fixed in the review of W2b. A second review read the fix, and tried one thing, which fails: a class that was derived from `FileIO`
 before the version was opened, and that calls `FileIO.__init__(self, ...)` by that name, now raises `TypeError`. That is [W2f](W2f-derived-file-class.md). By reading, `super()` is not affected.

@@ -12,7 +12,7 @@ Status: fixed
 
 **Cost.** Such a `run` often has no place left. It then warns, and waits for all the weights.
 
-**Review.** Found and fixed in the review of W2d. A second person tried 30 imitated containers, as process 1. With a writable or a read-only root, these all started early, and their Python was made to wait:
+**Review.** Found and fixed in the review of W2d. A separate review tried 30 imitated containers, as process 1. With a writable or a read-only root, these all started early, and their Python was made to wait:
 root with Docker's capabilities or none, root that changes its user, a plain user with or without a home, and the chart's settings. Our units start no `run`.
 These warn and wait: a user with ambient `CAP_SETUID`, one with another ambient capability and no home, and root with `/run` and `/dev` both read-only. The warning named `/tmp`,
 which was writable, and now says that the place must not be shared. The harnesses no longer pass on the real `HOME`. No assertion changed with that, and `test_python_folder.py` sets its own.

@@ -3,7 +3,7 @@ Status: fixed
 
 **How it showed.** `wait_for("unet")` returned while the weights in that folder were missing, and native code took them for absent. `has_arrived` was true of it, and of `/etc/passwd`.
 
-**Found by** a tester of the clients, on real processes.
+**Found by** a separate review of the clients, on real processes.
 
 **Cause.** `has_arrived` asked only whether the path exists.
 
@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** One more system call for a file that is there.
 
-**Review,** by a tester. Waited for folders, outside paths, an empty file and odd spellings during an early load. Only files returned; a path through `..` now raises `NoSuchFile` even if it leads to one.
+**Review,** by a separate review. Waited for folders, outside paths, an empty file and odd spellings during an early load. Only files returned; a path through `..` now raises `NoSuchFile` even if it leads to one.

@@ -11,5 +11,5 @@ Status: fixed
 
 **Cost.** None.
 
-**Review.** Found and fixed in the review of W4. A second person tried shards cut at eight places, a longer one, zeros, a pointer file and a broken header, and none reached the engine.
+**Review.** Found and fixed in the review of W4. A separate review tried shards cut at eight places, a longer one, zeros, a pointer file and a broken header, and none reached the engine.
 Padded and reordered headers did, as they should. So did a whole header whose tensors overlap, which is left to the engine to refuse.

@@ -4,7 +4,7 @@ Status: open
 **How it showed.** The agent was killed or frozen while `run` waited for the cache. The command did not start until an agent answered, or `run` exited with 124. By reading, an agent that has restarted
 hashes the version first.
 
-**Found by** a tester of the clients, on real processes.
+**Found by** a separate review of the clients, on real processes.
 
 **Cause.** W5's last look at the model needs the agent.
 
@@ -14,5 +14,5 @@ so the command got wrong bytes, which is worse than a wait.
 **Test.** `python/tests/test_run_delays.py::test_a_model_that_is_leased_starts_though_the_agent_fails_while_its_cache_is_awaited`, which is expected to fail.
 `python/tests/test_run_delays.py::test_it_waits_for_the_agent_if_a_file_has_been_written_meanwhile` fails with the fix that was undone.
 
-**Review,** by a tester, of the fix that was undone. Killed the agent during the cache's wait and changed the model in nine ways. `run` waited and got right bytes in eight; after root read and then wrote through a mapping it started on wrong bytes, which the earlier build caught, and which is the stated cost. A run that started with no agent kept its lease under the next one.
-**Review,** by a tester. After the undoing, killed the agent during the cache's wait and changed the model in nine ways, one a write through a mapping. `run` waited and got right bytes each time, as in the earlier build. The expected-fail test flags the undone fix, but took any failing exit for the wait, and no longer checked the output. Both have been mended since.
+**Review,** by a separate review, of the fix that was undone. Killed the agent during the cache's wait and changed the model in nine ways. `run` waited and got right bytes in eight; after root read and then wrote through a mapping it started on wrong bytes, which the earlier build caught, and which is the stated cost. A run that started with no agent kept its lease under the next one.
+**Review,** by a separate review. After the undoing, killed the agent during the cache's wait and changed the model in nine ways, one a write through a mapping. `run` waited and got right bytes each time, as in the earlier build. The expected-fail test flags the undone fix, but took any failing exit for the wait, and no longer checked the output. Both have been mended since.

@@ -14,4 +14,4 @@ Each of 5 loads from disk dropped 3 to 12 sound chunks there as rotten, and then
 **Cost.** A chunk that fails its checksum is read once more. A load goes on trying for as long as root writes. Peers were still blamed: [W8d](W8d-peer-blamed-for-roots-write.md).
 
 **Review.** Both tests failed with the fix taken out. With storage gone, root wrote to, mapped and cut the files of six loads from disk: all were right, and the disk kept every chunk.
-A file that had really changed in storage still gave 65. The reviewer then changed the part for storage, with W8d.
+A file that had really changed in storage still gave 65. The separate review then changed the part for storage, with W8d.

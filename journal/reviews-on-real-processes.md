@@ -1,11 +1,11 @@
-# Testers
+# Separate reviews
 
 People who wrote none of the code tried to make it lose data or answer wrongly, each in one part, on real processes. A find counted only if it repeated, and its control passed.
 **Two rounds made 44 and 40 finds, so a third would find more.** No new find gave a reader a wrong byte, a mix of versions or a broken lease.
 
 ## On 3ff2a59
 
-Two of the five testers first read what had changed since fe1f93d, for bugs where fixes meet: one the cache, and one the network, the registry and the agent.
+Two of the five separate reviews first read what had changed since fe1f93d, for bugs where fixes meet: one the cache, and one the network, the registry and the agent.
 They did not read the tests, and nobody read the whole of the changes to `chain`, `store` or `cli` in that way.
 
 | part | finds | the worst |
@@ -33,7 +33,7 @@ Of [the 60 promises](../docs/promises.md), **18 broke**, 37 held, and 10, 27, 54
 
 ### Testing the fixes
 
-Other testers then compared each group of fixes with the build before. **Again nearly every group had made a new bug, or left part of the old one,** and some of those lost a pin, a copy or a store's entry.
+Other separate reviews then compared each group of fixes with the build before. **Again nearly every group had made a new bug, or left part of the old one,** and some of those lost a pin, a copy or a store's entry.
 Each file's review has the details. These fixes were undone, in whole or in part, since they did more harm than their bugs:
 [L5k](bugs/L5k-evict-misses-an-unmounted-disk.md), [L5m](bugs/L5m-pin-needs-the-state-dir.md), [P15b](bugs/P15b-lender-stays-with-a-place-that-is-down.md), [P24](bugs/P24-reader-waits-for-a-prefetchs-move.md),
 [S21](bugs/S21-errands-for-unpublished-files.md) and [W5c](bugs/W5c-last-look-waits-for-a-slow-agent.md).
@@ -42,7 +42,7 @@ Later fixes of fixes were tested too, and each round of that found something mor
 
 ## On 5fb41bb
 
-Five testers made 44 finds, many of which take no fault at all. So the outside check, which that build had all but passed, covers less than it seems to.
+Five separate reviews made 44 finds, many of which take no fault at all. So the outside check, which that build had all but passed, covers less than it seems to.
 
 | part | finds | the worst |
 | --- | --: | --- |
@@ -59,7 +59,7 @@ Of [the 60 promises](../docs/promises.md), 47 held, and **4, 6, 11, 12, 18, 20 a
 
 ### Testing the fixes
 
-Other testers then had half an hour with each group of fixes. **Nearly every group had made a new bug, or left part of the old one.** Each file's review has the details.
+Other separate reviews then had half an hour with each group of fixes. **Nearly every group had made a new bug, or left part of the old one.** Each file's review has the details.
 Most were mended. Four fixes were undone, since their harm took no attacker: [S10g](bugs/S10g-member-crowds-out-peers.md), [P7c](bugs/P7c-domains-each-take-the-cap.md), [P7d](bugs/P7d-first-chunks-beyond-the-cap.md) and [P23](bugs/P23-slow-reader-of-storage.md).
 The fixes' own tests and the simulator had passed each time. A fix here should not be trusted until someone has compared it with the build before, on real processes.
 
