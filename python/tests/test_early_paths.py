@@ -189,6 +189,26 @@ def test_nothing_watches_a_reader_whose_version_is_whole(start, held):
     assert (reader.communicate()[0], reader.returncode) == ("", 0)
 
 
+def test_open_keeps_its_timeout_beside_a_frozen_gate(cluster, held, ref, gates):
+    agent = cluster.add_agent(store=held.url)
+    script = f"""
+import chainload, signal
+signal.alarm(4)
+chainload.open("{ref}", socket="{agent.socket}", early=True, timeout=1)
+"""
+    with chainload.open(ref, socket=agent.socket, early=True):
+        processes = gate_processes(cluster)
+        assert len(processes) == 2
+        try:
+            for pid in processes:
+                os.kill(pid, signal.SIGSTOP)
+            late = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, timeout=20)
+        finally:
+            for pid in processes:
+                os.kill(pid, signal.SIGCONT)
+    assert "TimedOut" in late.stderr
+
+
 def test_a_version_in_two_tiers_opens_only_for_a_reader_that_sees_the_gate(cluster, gates):
     files = {name: os.urandom(6_000_000) for name in "ab"}
     ref, tiers = cluster.publish("m", files), {"accel_size": "10MB", "ram_size": "10MB"}

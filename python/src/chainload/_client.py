@@ -63,7 +63,7 @@ def open(
             path,
             {"op": "load", "model": ref, "tier": tier, "no_wait": not may_queue, "early": early},
             "ready",
-            lambda agent, ready: _take_lease(agent, ref, path, ready, early, end_if_spoilt),
+            lambda agent, ready: _take_lease(agent, ref, path, ready, early, end_if_spoilt, time_left),
             subject=ref,
             timeout=time_left(),
             on_progress=on_progress,
@@ -103,7 +103,13 @@ def _socket_path(given: str | os.PathLike[str] | None) -> str:
 
 
 def _take_lease(
-    agent: Connection, ref: str, socket: str, ready: dict[str, Any], early: bool, end_if_spoilt: bool
+    agent: Connection,
+    ref: str,
+    socket: str,
+    ready: dict[str, Any],
+    early: bool,
+    end_if_spoilt: bool,
+    time_left: Callable[[], float | None],
 ) -> Model:
     def confirm() -> None:
         """An answer proves that the same agent has kept the version in place until now."""
@@ -121,6 +127,6 @@ def _take_lease(
     with ExitStack() as on_failure:
         on_failure.callback(model.close)
         confirm()
-        model._guard = Guard(model, ready, early)
+        model._guard = Guard(model, ready, early, time_left())
         on_failure.pop_all()
     return model

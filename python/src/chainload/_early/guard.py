@@ -21,10 +21,10 @@ class Guard:
     """A gate that cannot serve this process is in the way, until the version is whole."""
     _watcher: Watcher | None = None
 
-    def __init__(self, version: Version, ready: dict[str, Any], early: bool) -> None:
+    def __init__(self, version: Version, ready: dict[str, Any], early: bool, timeout: float | None) -> None:
         """`ready` is the agent's reply."""
         self._version = version
-        found = self._watch(ready["gate"]) if ready.get("gate") else None
+        found = self._watch(ready["gate"], timeout) if ready.get("gate") else None
         if ready.get("spread") and found != GATED:
             cause = found or ready.get("no_gate") or UNSEEN
             raise Error(f"{version.ref} lies in two tiers, and can be read only through a gate, but {cause}")
@@ -49,7 +49,7 @@ class Guard:
     def __getstate__(self) -> dict[str, object]:
         return vars(self) | {"_watcher": None}
 
-    def _watch(self, fifo_path: str) -> str | None:
+    def _watch(self, fifo_path: str, timeout: float | None) -> str | None:
         """Returns the gate's verdict. The FIFO is opened first, so that no death of the gate goes unseen."""
         with ExitStack() as stack:
             try:
@@ -57,7 +57,7 @@ class Guard:
             except OSError as cause:
                 return f"the gate cannot be watched: {cause}"
             stack.callback(os.close, fifo)
-            found = verdict(self._version._folder)
+            found = verdict(self._version._folder, timeout)
             # A frozen program's `executable` is no Python.
             if found == GATED and sys.executable and not hasattr(sys, "frozen"):
                 self._watcher = Watcher(self._version, fifo, Path(fifo_path).parent.name)
