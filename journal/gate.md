@@ -91,9 +91,27 @@ were all right, and left no mount or process.
 What is left is rare:
 
 - With binds, the server walks its own mount. By reading, a SIGKILL in the midst of that could leave it waiting for itself until `umount -f`. Twelve kills did not show it.
-- A frozen gate holds up `chainload.open` in Python beyond its timeout, and the exit of a `run` on a spread version.
-- If both of a gate's processes die after the version is whole, our clients look for one who has stayed inside only among their descendants.
-  A daemon that has, or a container that was given the folder, gets ENOTCONN and is not ended.
+- A frozen gate holds up Python's waits for files beyond their timeouts (but not `chainload.open`, which asks from a thread), and the exit of a `run` on a spread version.
+
+## Whoever is left in a dead gate
+
+The review left one wrong answer. If both of a gate's processes died after the version was whole, our clients looked for those inside only among their descendants,
+and not at their mounts. On real processes, a daemon with its working directory there lived on, and `test -f` told it that its weights were absent.
+
+| option | outcome |
+| --- | --- |
+| Spoil every lease, as for a spread version | Weighed. Replacing the gate's pod would end every server that once started early. |
+| `lease-keeper` looks among its daemons | Weighed. Docker's container bears no mark, and `run`'s user may not kill it. Python would need the same again. |
+| The gate enters each container and covers its volume | Weighed. That container would read rightly, but each gate would search all of `/proc` on the critical path, and a working directory cannot be covered. |
+| **Whoever clears a dead gate away kills those inside** | Built. It is one rule for every client, and costs nothing while gates live. The unit gains `CAP_KILL` and `CAP_SYS_PTRACE`. |
+
+- They get SIGSTOP, and SIGKILL a second later. A prompt kill could take a grandchild before `run` had seen it inside, and the command might then exit with 0.
+- An unmount propagates, and would take the cover from a container with an `rslave` volume. So a dead gate that is covered stays mounted until its last reader has gone.
+- The agent tried to clear a gate only once, though `chainload gate` dies along with it when its pod is replaced. It now tries each second.
+- A bind that process 1 or the gate has too counts for nobody, or the whole machine would be inside.
+
+Those inside still get ENOTCONN until the agent's next look, or until it and `chainload gate` are back. One that leaves or exits in that time goes unnoticed.
+So does one in a gate that somebody has unmounted by hand, since its device's number may be another's by then.
 
 ## Not tried
 

@@ -5,12 +5,12 @@
 
 use std::{
     io::{self, BufRead, BufReader, Read, Write},
-    os::unix::net::UnixStream,
+    os::unix::{fs::MetadataExt, net::UnixStream},
     path::PathBuf,
     time::Duration,
 };
 
-use chainload_paths::gate::GATES;
+use chainload_paths::gate::{BYPASSED, GATES};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// In a copy's folder, and in its mount, the directory with the version's files.
@@ -40,8 +40,13 @@ pub(crate) enum Order {
         plan: Plan,
         only_binds: bool,
     },
-    /// Unmount what a dead gate has left.
+    /// Unmount the gate of a copy that has gone.
     Clear(Place),
+    /// Kill whoever is inside a dead gate.
+    EndStranded {
+        place: Place,
+        unmounts: bool,
+    },
 }
 
 /// A copy of a version, whose folder is `root/name`.
@@ -76,6 +81,11 @@ impl Place {
     /// The FIFO that readers watch.
     pub fn sign_of_life(&self) -> PathBuf {
         self.file(ALIVE)
+    }
+
+    /// Whether the copy's own directory covers the gate's, be that dead or alive.
+    pub fn is_bypassed(&self) -> bool {
+        self.sign_of_life().metadata().is_ok_and(|it| it.mode() & BYPASSED != 0)
     }
 
     pub(crate) fn file(&self, name: &str) -> PathBuf {

@@ -1,5 +1,9 @@
 //! The names by which a gate and its readers understand each other. `docs/socket-protocol.md` tells them for
-//! other languages.
+//! other languages. Both also ask here who is inside a gate.
+
+use std::{fs, path::Path};
+
+use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 
 /// The folder in a tier's root that has the gates' mount points.
 pub const GATES: &str = "gates";
@@ -12,3 +16,32 @@ pub const LATE_ATTRIBUTE: &str = "user.chainload.late";
 pub const BYPASSED: u32 = 0o100;
 /// In the same mode, once nothing is open in the gate either.
 pub const UNUSED: u32 = 0o010;
+
+/// A major and a minor number.
+pub type Device = (u32, u32);
+
+/// From what the kernel remembers, so no file system is asked.
+pub fn device_of_folder(path: &Path) -> Option<Device> {
+    let found = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok()?;
+    FileType::from_raw_mode(found.stx_mode.into())
+        .is_dir()
+        .then_some((found.stx_dev_major, found.stx_dev_minor))
+}
+
+/// Whether the process with this folder in `/proc` works in a folder of the device, or has one open.
+pub fn works_in(process: &Path, device: Device) -> bool {
+    let open = fs::read_dir(process.join("fd")).into_iter().flatten().flatten().map(|it| it.path());
+    open.chain([process.join("cwd")]).any(|it| device_of_folder(&it) == Some(device))
+}
+
+/// Whether a part of the device is bind-mounted for the process, as a container's volume is, and nothing covers that.
+pub fn was_given(process: &Path, (major, minor): Device) -> bool {
+    let text = fs::read(process.join("mountinfo")).unwrap_or_default();
+    let (text, wanted) = (String::from_utf8_lossy(&text), format!("{major}:{minor}"));
+    let fields = |line| <[&str; 5]>::try_from(Vec::from_iter(str::split(line, ' ').take(5))).ok();
+    let mounts = Vec::from_iter(text.lines().filter_map(fields));
+    mounts.iter().any(|&[id, _, device, part, point]| {
+        let is_covered = || mounts.iter().any(|&[_, parent, _, _, on]| parent == id && on == point);
+        device == wanted && part != "/" && !is_covered()
+    })
+}

@@ -20,7 +20,7 @@ use std::{
 };
 
 use chainload_gate::{Gate, Hold, MODEL, Place, Plan, PlannedFile};
-use chainload_paths::gate::GATES;
+use chainload_paths::gate::{GATES, device_of_folder};
 use parking_lot::Mutex;
 
 use super::{
@@ -55,14 +55,18 @@ pub(crate) struct ReplicaGate {
     state: Mutex<State>,
     /// As of the last review.
     is_pinned: AtomicBool,
+    /// Whether the last try to clear a dead gate away failed. That is logged once.
+    is_stuck: AtomicBool,
 }
 
 enum State {
     Shut,
     Held(Hold),
     Failed(String),
-    /// An earlier agent's gate has died, and is still mounted.
+    /// A gate has died, and is still mounted.
     Abandoned,
+    /// The same, but nobody is left inside. Its cover stays for the readers, since a container may have no other path.
+    Vacated,
 }
 
 impl ReplicaGate {
@@ -75,6 +79,7 @@ impl ReplicaGate {
             changing: Mutex::default(),
             state: Mutex::new(State::Shut),
             is_pinned: false.into(),
+            is_stuck: false.into(),
         }
     }
 
@@ -84,7 +89,7 @@ impl ReplicaGate {
 
     /// Whether none has been asked for since the last ended.
     pub fn is_shut(&self) -> bool {
-        matches!(*self.state.lock(), State::Shut | State::Abandoned)
+        matches!(*self.state.lock(), State::Shut | State::Abandoned | State::Vacated)
     }
 
     /// Takes hold of an earlier agent's gate.
@@ -103,7 +108,7 @@ impl ReplicaGate {
             Some(hold) => hold,
             None => {
                 if Hold::has_a_trace(&self.place()) {
-                    self.clear();
+                    self.clear(true);
                 }
                 // The last mount point to go takes `gates/` with it, perhaps just now.
                 self.make_mount_point().or_else(|_| self.make_mount_point())?;
@@ -115,6 +120,7 @@ impl ReplicaGate {
         if let (Err(cause), false) = (&hold, matches!(*state, State::Failed(_))) {
             tracing::warn!(model = %self.contents.model().short(), %cause, "a version has no gate");
         }
+        self.is_stuck.fetch_and(hold.is_err(), Relaxed);
         let hold = hold.inspect(|hold| hold.set_pinned(self.is_pinned.load(Relaxed)));
         *state = hold.map_or_else(|cause| State::Failed(cause.to_string()), State::Held);
         Ok(())
@@ -124,7 +130,7 @@ impl ReplicaGate {
         let gate = match &*self.state.lock() {
             State::Held(_) => Ok(self.place().sign_of_life()),
             State::Failed(cause) => Err(cause.clone()),
-            State::Shut | State::Abandoned => Err("the gate has ended".into()),
+            State::Shut | State::Abandoned | State::Vacated => Err("the gate has ended".into()),
         };
         let is_spread = self.is_spread();
         Gated { is_arriving: !is_spread || !self.contents.is_complete(), is_spread, gate }
@@ -162,14 +168,23 @@ impl ReplicaGate {
                 None
             }
             State::Held(_) | State::Abandoned if Hold::has_a_trace(&self.place()) => {
-                let is_needed =
-                    (self.is_spread() || !self.contents.is_complete()) && (is_pinned || is_in_use());
-                Some(if is_needed { Repair::Open } else { Repair::Clear })
+                Some(match is_pinned || is_in_use() {
+                    true if self.is_spread() || !self.contents.is_complete() => Repair::Open,
+                    is_in_use => Repair::Clear { unmounts: !(is_in_use && self.place().is_bypassed()) },
+                })
+            }
+            State::Vacated => {
+                if is_in_use() {
+                    *state = State::Vacated;
+                    return None;
+                }
+                Some(Repair::Clear { unmounts: true })
             }
             State::Held(_) | State::Abandoned => None,
             other => {
                 *state = other;
-                is_pinned.then_some(Repair::Open)
+                let is_stuck = self.is_stuck.load(Relaxed);
+                is_pinned.then_some(Repair::Open).or(is_stuck.then_some(Repair::Clear { unmounts: true }))
             }
         }
     }
@@ -178,22 +193,31 @@ impl ReplicaGate {
     pub fn repair(&self, repair: Repair) {
         match repair {
             Repair::Open => _ = self.open(),
-            Repair::Clear => {
+            Repair::Clear { unmounts } => {
                 let _changing = self.changing.lock();
                 if matches!(self.take_hold(true), Ok(None)) {
-                    self.clear();
+                    self.clear(unmounts);
+                    if !unmounts {
+                        let is_stuck = self.is_stuck.load(Relaxed);
+                        *self.state.lock() = if is_stuck { State::Abandoned } else { State::Vacated };
+                    }
                 }
             }
         }
     }
 
-    fn clear(&self) {
+    /// A failure is tried again at the next review, since `chainload gate` may have died along with this gate.
+    fn clear(&self, unmounts: bool) {
         // All its readers were in that gate, and a daemon that `run` has left watches only its lease.
         if self.is_spread() {
             Leases(self.folders.home()).spoil("its gate has died");
         }
-        let failure = self.gate.clear(self.place()).err().map(tracing::field::display);
-        tracing::warn!(model = %self.contents.model().short(), failure, "clearing away a gate that has died");
+        let failure = self.gate.end_stranded(self.place(), unmounts).err().map(tracing::field::display);
+        let can_retry = self.gate.is_available() && device_of_folder(&self.place().mount_point()).is_some();
+        if !self.is_stuck.swap(failure.is_some() && can_retry, Relaxed) || failure.is_none() {
+            let model = self.contents.model().short();
+            tracing::warn!(%model, failure, "a gate has died; ending whoever is still inside it");
+        }
     }
 
     /// Unless the replica `is_whole`, paths lead through the gate when this returns.
@@ -235,7 +259,7 @@ impl ReplicaGate {
 
 pub(crate) enum Repair {
     Open,
-    Clear,
+    Clear { unmounts: bool },
 }
 
 /// Fails while a gate is mounted there. A living one then does this itself, as soon as the replica has gone.

@@ -9,10 +9,12 @@ use std::{
     time::Duration,
 };
 
-use chainload_paths::gate::{BYPASSED, GATED, GATES, LATE_ATTRIBUTE, UNUSED, VERDICT_ATTRIBUTE};
+use chainload_paths::gate::{
+    BYPASSED, GATED, GATES, LATE_ATTRIBUTE, UNUSED, VERDICT_ATTRIBUTE, device_of_folder, was_given, works_in,
+};
 use nix::sys::signal::SigSet;
 use rustix::{
-    fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, getxattr, statx},
+    fs::{Mode, OFlags, getxattr},
     io::Errno,
 };
 
@@ -157,20 +159,13 @@ fn ask<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'static) -> Option<T
     })
 }
 
-/// Whether a process, or one that it has started, works in a folder of this device or has one open.
+/// Whether a process, or one that it has started, has no way past the gate on this device.
 fn is_inside(device: (u32, u32), process: &Path) -> bool {
     let entries = |name| fs::read_dir(process.join(name)).into_iter().flatten().flatten().map(|it| it.path());
     let children = |thread: PathBuf| fs::read_to_string(thread.join("children")).unwrap_or_default();
-    entries("fd").chain([process.join("cwd")]).any(|it| device_of_folder(&it) == Some(device))
+    works_in(process, device)
+        || was_given(process, device)
         || String::from_iter(entries("task").map(children))
             .split_whitespace()
             .any(|child| is_inside(device, &Path::new("/proc").join(child)))
-}
-
-/// From what the kernel remembers, so no file system is asked.
-fn device_of_folder(path: &Path) -> Option<(u32, u32)> {
-    let found = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok()?;
-    FileType::from_raw_mode(found.stx_mode.into())
-        .is_dir()
-        .then_some((found.stx_dev_major, found.stx_dev_minor))
 }

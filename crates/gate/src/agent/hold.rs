@@ -6,7 +6,6 @@ use std::{
     os::unix::fs::MetadataExt,
 };
 
-use chainload_paths::gate::BYPASSED;
 use rustix::{
     fs::{Mode, OFlags},
     io::Errno,
@@ -56,7 +55,7 @@ impl Hold {
 
     /// Whether paths lead past the gate. They go on doing so for a moment after a hold has been taken.
     pub fn is_bypassed(&self) -> bool {
-        self.place.sign_of_life().metadata().is_ok_and(|it| it.mode() & BYPASSED != 0)
+        self.place.is_bypassed()
     }
 
     /// A file has arrived, or has been withdrawn. Never blocks.

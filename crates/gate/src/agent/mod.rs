@@ -86,6 +86,11 @@ impl Gate {
         self.order(&Order::Clear(place))
     }
 
+    /// Blocks. Kills every process that is inside the place's gate, which must have died.
+    pub fn end_stranded(&self, place: Place, unmounts: bool) -> io::Result<()> {
+        self.order(&Order::EndStranded { place, unmounts })
+    }
+
     /// Blocks. Sets or clears the immutable flag of one of the agent's files or folders, with the privileges of
     /// `chainload gate` if there is one.
     pub fn set_immutable(&self, file: BorrowedFd, is_on: bool) -> io::Result<()> {

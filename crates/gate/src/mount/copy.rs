@@ -136,6 +136,11 @@ impl MountPoint {
         device(&self.name) != device("")
     }
 
+    /// It asks only the kernel.
+    pub fn root(&self) -> io::Result<File> {
+        beneath(&self.gates, &self.name)
+    }
+
     /// What a reader finds at this path in the mount.
     pub fn enter(&self, path: &str) -> io::Result<File> {
         beneath(&self.gates, &format!("{}/{path}", self.name))

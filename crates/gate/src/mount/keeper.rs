@@ -24,6 +24,7 @@ use super::{
     notes::{Note, Notes},
     peer_of,
     server::{self, Inheritance},
+    stranded,
 };
 use crate::order::{self, Order};
 
@@ -67,6 +68,9 @@ fn obey(line: &UnixStream, is_leased: IsLeased) -> io::Result<Option<Inheritance
     }
     match order {
         Order::Clear(place) => MountPoint::open(&place, user)?.unmount().map(|()| None),
+        Order::EndStranded { place, unmounts } => {
+            stranded::end(&MountPoint::open(&place, user)?, unmounts).map(|()| None)
+        }
         Order::Show { plan, only_binds } => {
             let (copy, notes) = (TierCopy::open(plan, user, group)?, Notes::new()?);
             let mounted = copy.point.unmount().and_then(|()| copy.point.mount(&device, group));

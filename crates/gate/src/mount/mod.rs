@@ -2,7 +2,8 @@
 //!
 //! To `test -f`, every error means that a file is absent, so a reader must never get one. While either process
 //! lives, calls wait instead of failing. The keeper replaces a server that dies, and the kernel repeats to the new
-//! one what the old had not answered. If both die, readers see it on a FIFO.
+//! one what the old had not answered. If both die, readers see it on a FIFO, and the agent has
+//! whoever is left inside ended.
 
 mod backings;
 mod binds;
@@ -12,6 +13,7 @@ mod keeper;
 mod notes;
 mod reader;
 mod server;
+mod stranded;
 mod tree;
 mod waiting;
 

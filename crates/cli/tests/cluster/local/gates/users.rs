@@ -1,6 +1,9 @@
 //! Agents and readers that are not root, readers in containers, and no gate at all.
 
-use std::os::{fd::AsFd, unix::fs::chown};
+use std::os::{
+    fd::AsFd,
+    unix::fs::{MetadataExt, chown},
+};
 
 use chainload_client::{Client, LoadOptions};
 use chainload_gate::{Gate, Place, Plan};
@@ -17,7 +20,7 @@ const AS_A_STRANGER: [&str; 5] =
 /// `chainload gate`, with only the capabilities that the unit and the chart give it.
 fn service(host: &Host, user: u32) -> Result<Background> {
     let mut gate = host.program(None, "setpriv");
-    gate.arg("--bounding-set=-all,+sys_admin,+setuid,+setgid,+linux_immutable,+fowner");
+    gate.arg("--bounding-set=-all,+sys_admin,+setuid,+setgid,+linux_immutable,+fowner,+sys_ptrace,+kill");
     gate.args([crate::BINARY, "gate", "--gate-socket=gate.sock", "--user", &user.to_string()]);
     host.start(gate, "gate.sock")
 }
@@ -113,6 +116,79 @@ fn a_container_starts_early_only_if_the_gates_mounts_reach_it() -> Result<()> {
     rig.let_the_weights_go()?;
     assert_eq!(rig.shell(&container("--propagation=private"), &[])?.end()?, 1);
     assert!(rig.notes().contains("HostToContainer"), "{}", rig.notes());
+    Ok(())
+}
+
+#[test]
+fn a_dead_gate_ends_the_daemons_and_containers_inside_it_and_nobody_else() -> Result<()> {
+    for kind in KINDS.into_iter().filter(|_| chainload_abilities::has_fuse()) {
+        let rig =
+            Rig::on(Host::new()?.unprivileged()?, &[kind, "--gate-socket=gate.sock", "--socket-mode=666"])?;
+        mount_change("/dev/shm", MountPropagationFlags::SHARED)?;
+        rig.host.folder("volume", 0o755)?;
+        let pod = service(&rig.host, AGENT_USER)?;
+        let mut server = rig.early()?;
+        let folder = server.ask("M=$(realpath $M); exec 7<$M/config.json; echo $M")?;
+        let daemon = |first: &str| -> Result<Shell> {
+            let mut shell = rig.shell(&AS_A_STRANGER, &["--early"])?;
+            shell.say(&format!("{first}; exec 6<&0; setsid sh <&6 & exit")).map(|()| shell)
+        };
+        // As under Docker, it is no descendant of any `run`.
+        let container = |propagation: &str| -> Result<Shell> {
+            let mut shell = rig.host.program(None, "unshare");
+            shell.args(["--mount", propagation, "sh"]).env("TRUTH", rig.host.path("store/m"));
+            let mut shell = Shell::start(shell)?;
+            assert_eq!(shell.ask(&format!("M=volume; mount --bind {folder} $M && echo given"))?, "given");
+            Ok(shell)
+        };
+        let mut daemons = [daemon("cd $M; echo")?, daemon("exec 7<$M; echo")?, daemon("echo")?];
+        daemons.iter_mut().try_for_each(|it| it.hear().map(drop))?;
+        let (private, covered) = (container("--propagation=private")?, container("--propagation=slave")?);
+        rig.let_the_weights_go()?;
+        for daemon in &mut daemons {
+            // `exit_code` would close the daemon's input.
+            wait_until("`run` succeeds", || matches!(daemon.run.0.try_wait(), Ok(Some(it)) if it.success()))?;
+            assert_eq!(daemon.ask(SAME)?, "same");
+        }
+        let fifo = Path::new(&folder.replace("/gates/", "/")).with_file_name("gate-alive");
+        wait_until("paths lead past the gate", || fifo.metadata().is_ok_and(|it| it.mode() & 0o100 != 0))?;
+
+        let keeper = gate_under(pod.0.id()).context("no keeper")?;
+        let gate = [keeper, gate_under(keeper).context("no server")?];
+        drop(pod);
+        kill(&gate)?;
+        // The agent's first try finds no `chainload gate`.
+        thread::sleep(Duration::from_millis(1500));
+        let _pod = service(&rig.host, AGENT_USER)?;
+        let [working, holding, outside] = daemons;
+        for mut inside in [working, holding, private] {
+            let end = inside.lines.recv_timeout(Duration::from_secs(20));
+            let look = "test -f late.bin || test -f volume/late.bin; echo $?";
+            assert_eq!(end, Err(mpsc::RecvTimeoutError::Disconnected), "{kind}: {:?}", inside.ask(look));
+        }
+        assert_eq!(server.ask("cmp - $TRUTH/config.json <&7; echo $?")?, "0");
+        let mut unharmed = [rig.early()?, outside, covered, server];
+        for shell in &mut unharmed {
+            assert_eq!(shell.ask(SAME)?, "same", "{kind}");
+        }
+        drop(unharmed);
+        rig.leaves_no_mount()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn with_no_agent_run_still_ends_a_sandbox_that_was_given_the_folder_of_a_dead_gate() -> Result<()> {
+    let Some(mut rig) = Rig::new(&[])? else { return Ok(()) };
+    let (mut shell, gate) = (rig.early()?, rig.gate()?);
+    let fifo = Path::new(&shell.ask("realpath $M")?.replace("/gates/", "/")).with_file_name("gate-alive");
+    let sandbox = "mkdir volume; unshare --mount sh -c 'mount --bind $M volume && echo given && read _'";
+    assert_eq!(shell.ask(sandbox)?, "given");
+    rig.let_the_weights_go()?;
+    wait_until("paths lead past the gate", || fifo.metadata().is_ok_and(|it| it.mode() & 0o100 != 0))?;
+    rig.agent = None;
+    kill(&gate)?;
+    assert_eq!(shell.run.exit_code()?, 1);
     Ok(())
 }
 
