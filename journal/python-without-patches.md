@@ -41,3 +41,16 @@ Seconds from launching a real `vllm serve` to its first token, in turns, with a 
 | --- | --- |
 | plain | 78.6, 77.4, 88.8 |
 | `--early`, through the gate | 44.6, 45.6, 53.2 |
+
+## A separate review
+
+| tried, on real agents | result |
+| --- | --- |
+| With no gate, `glob(str(model.path / "*.safetensors"))`, a format string, and a prefix | **Broke.** Nothing lay under such a path, so it waited for nothing, and the shards looked absent. A path that is no file now waits for every name that starts as it does, up to its first wildcard. |
+| Catch `WeightsLost`, mend the store, open again, and read natively | **Broke.** The first watcher remembered the first failure, and killed a reader whose second attempt was going well. It now asks the agent again once the reader is stuck. That costs one more attempt before a kill. Counting only a failure that finds the reader stuck was not enough: the test still failed once. |
+| Kill, restart and pause the agent under a native read; close the model before reading | Held, with both kinds of gate. |
+| Fail the load after the reader has dropped root, or has become `cat` | Held: it is killed, with the cause. |
+
+The watcher stays apart from the lease's keeper: the keeper is no child of the reader and lives as long as the lease, while the watcher ends with the load.
+Where `/proc` has no `wchan`, native code waits for a failed load for ever. When a gate dies, its reader may run on for a moment before the watcher kills it.
+The test of a nested `run` had been retired with the patches, though its behaviour stays. It is back.

@@ -48,6 +48,10 @@ class HeldStore:
         for gate in list(self._gates.values()):
             gate.set()
 
+    def hold_again(self):
+        self._gates.clear()
+        self._is_open = False
+
     def close(self):
         self.release_all()
         self._server.shutdown()

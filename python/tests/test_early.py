@@ -9,7 +9,7 @@ import time
 
 import numpy
 import pytest
-from conftest import wait_until
+from conftest import BINARY, wait_until
 from safetensors.numpy import save
 
 import chainload
@@ -123,6 +123,16 @@ def test_under_run_files_look_whole_and_opening_one_waits(ref, agent, held):
     held.release(SECOND)
     assert engine.stdout.readline() == "['layer1']\n"
     assert engine.wait() == 0
+
+
+@pytest.mark.parametrize("flags", [[], ["--early"]], ids=["plain", "early"])
+def test_a_nested_run_does_not_hide_what_is_still_arriving(cluster, ref, agent, flags):
+    adapter = cluster.publish("adapter", {"a": b"a"})
+    script = 'test -f "$OUTER" && echo "$CHAINLOAD_ARRIVING"'
+    inner = [BINARY, "run", adapter, "--socket", agent.socket, *flags, "--", "sh", "-c", script]
+    outer = agent.command("run", ref, "--early", "--", "env", f"OUTER={{}}/{FIRST}", *inner, check=True)
+    names = [it["model"].split("@")[0] for it in json.loads(outer.stdout)]
+    assert names == ["adapter"] * len(flags) + ["llama"]
 
 
 def test_only_versions_that_differ_in_nothing_but_values_share_a_cache_key(cluster, agent):

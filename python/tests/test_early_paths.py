@@ -1,5 +1,6 @@
 """Code that is given `model.path` after `open(early=True)` never goes on without a late file, or hangs."""
 
+import glob
 import json
 import os
 import pickle
@@ -69,6 +70,9 @@ READS = {
     "pickled": lambda path: (pickle.loads(pickle.dumps(path)) / SHARD).read_bytes(),
     "resolved": lambda path: (path.resolve() / SHARD).read_bytes(),
     "globbed": lambda path: next(path.rglob("*.safetensors")).read_bytes(),
+    "by a pattern": lambda path: Path(*glob.glob(str(path / "*/*.safetensors"))).read_bytes(),
+    "by a template": lambda path: Path(str(path / "unet/{}.safetensors").format("w")).read_bytes(),
+    "by a prefix": lambda path: Path(f"{path / 'unet/w'}.safetensors").read_bytes(),
     "beside another": lambda path: ((path / "config.json").parent / SHARD).read_bytes(),
     "natively": lambda path: subprocess.check_output(["cat", "w.safetensors"], cwd=path / "unet"),
 }
@@ -131,7 +135,35 @@ subprocess.run(["sleep", "4"])
     assert SHARD in reader.stdout.read() and reader.wait() == 0
 
 
-@pytest.mark.parametrize("read", ["safetensors.safe_open(shard, 'numpy')", "earlier.apply(shard.read_bytes)"])
+def test_so_is_one_that_waits_in_the_gate_for_a_second_attempt(cluster, start, held):
+    reader = start(f"""
+try:
+    shard.read_bytes()
+except chainload.WeightsLost:
+    print("lost")
+input()
+chainload.open(model.ref, socket="{cluster.agents[0].socket}", early=True)
+print(safetensors.safe_open(shard, "numpy").keys())
+""")
+    fail_the_load(cluster, held)
+    assert reader.stdout.readline() == "lost\n"
+    held.hold_again()
+    (cluster.store / "m" / SHARD).write_bytes(WEIGHTS)
+    print(file=reader.stdin, flush=True)
+    with suppress(subprocess.TimeoutExpired):
+        reader.wait(4)  # Twice what it takes to count as stuck.
+    held.release_all()
+    assert (reader.stdout.read(), reader.wait()) == ("['w']\n", 0)
+
+
+STUCK = {
+    "natively": "safetensors.safe_open(shard, 'numpy')",
+    "in a worker": "earlier.apply(shard.read_bytes)",
+    "later": "try: model.wait()\nexcept chainload.Error: os.system(f'sleep 1; cat {shard}')",
+}
+
+
+@pytest.mark.parametrize("read", STUCK.values(), ids=STUCK)
 def test_one_that_waits_in_the_gate_for_a_failed_load_is_ended(cluster, start, held, read):
     reader = start(read)
     fail_the_load(cluster, held)

@@ -1,8 +1,9 @@
-"""With no gate, a late file looks absent. So nobody learns a path until all under it has arrived."""
+"""With no gate, a late file looks absent. So nobody learns a path until all that it may name has arrived."""
 
 from __future__ import annotations
 
 import os
+import re
 from pathlib import Path, PosixPath
 from typing import Any
 
@@ -11,6 +12,7 @@ from .._version import Version
 
 # These concern only the path's own file or folder. Any other, such as `parent`, may lead to the rest.
 OWN = {"exists", "is_dir", "is_file", "name", "open", "read_bytes", "read_text", "stat", "suffix"}
+WILDCARD = re.compile(r"[*?[{%]")
 
 
 class WaitingPath(PosixPath):
@@ -50,10 +52,14 @@ class WaitingPath(PosixPath):
 
 
 def _wait_under(version: Version, path: Path) -> None:
+    """A path that is no file may be a folder, a pattern, or the start of several files' names."""
     place = os.path.normpath(path)
+    inside = os.path.relpath(place, version._folder)
+    start = "" if inside.split("/")[0] in (".", "..") else WILDCARD.split(inside)[0]
+    start += "/" if start == inside and os.path.isdir(place) else ""
     try:
         for name in [] if os.path.isfile(place) else version.names():
-            if (version._folder / name).is_relative_to(place):
+            if name.startswith(start):
                 version.wait_for(name)
     except Error as cause:
         raise WeightsLost(str(cause)) from cause

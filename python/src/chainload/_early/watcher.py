@@ -11,6 +11,7 @@ import stat
 import subprocess
 import sys
 import threading
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -47,16 +48,9 @@ class Watcher:
 
 def watch(pid: str, ref: str, folder: str, socket: str, copy: str, *devices: str) -> None:
     """Standard input is the gate's FIFO, which has a writer for as long as the gate lives."""
-
-    def await_failure() -> None:
-        try:
-            Version(ref, Path(folder), socket).wait()
-        except Error as cause:
-            failures.append(cause)
-
-    reader, stuck_looks, failures = int(pid), 0, list[Error]()
     gate = set(map(int, devices))
-    threading.Thread(target=await_failure, daemon=True).start()
+    reader, version, failures = int(pid), Version(ref, Path(folder), socket), list[Error]()
+    threading.Thread(target=_await_failure, args=[reader, version, failures], daemon=True).start()
     while True:
         has_gate_ended = bool(select.select([0], [], [], LOOK_SECONDS)[0])
         # A gate that has been unmounted lives on for as long as a file is open.
@@ -69,8 +63,7 @@ def watch(pid: str, ref: str, folder: str, socket: str, copy: str, *devices: str
             return
         if has_gate_ended or not mounts:
             return _kill(reader, f"the gate of {ref} is gone, so its files would look absent")
-        stuck_looks = stuck_looks + 1 if failures and any(map(_waits_in_fuse, _family(reader))) else 0
-        if stuck_looks == STUCK_LOOKS:
+        if failures:
             return _kill(reader, f"it waits for a file of {ref} that will not come: {failures[0]}")
 
 
@@ -90,6 +83,25 @@ def _is_inside(pid: int, devices: set[int]) -> bool:
                 if found.st_dev in devices and stat.S_ISDIR(found.st_mode):
                     return True
     return False
+
+
+def _await_failure(reader: int, version: Version, failures: list[Error]) -> None:
+    """The program may have begun another attempt. So a failure counts only if we asked while it was stuck."""
+
+    def is_waiting() -> bool:
+        time.sleep(LOOK_SECONDS)
+        return any(map(_waits_in_fuse, _family(reader)))
+
+    was_stuck = False
+    while True:
+        try:
+            return version.wait()
+        except Error as cause:
+            if was_stuck and is_waiting():
+                return failures.append(cause)
+        was_stuck = False
+        while not was_stuck:
+            was_stuck = all(is_waiting() for _ in range(STUCK_LOOKS))
 
 
 def _kill(reader: int, cause: str) -> None:
