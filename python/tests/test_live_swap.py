@@ -98,6 +98,13 @@ def test_a_swap_moves_the_lease(cluster, old, new):
         assert (model.ref, engine.steps, leased(cluster)) == (new, STEPS, [new])
 
 
+def test_an_engine_reads_its_sampling_defaults_while_it_still_has_the_old_version(cluster, old, new):
+    engine, held = Engine(), []
+    engine.get_default_sampling_params = lambda: held.extend(leased(cluster))
+    with swap(engine, old, new):
+        assert old.ref in held
+
+
 def test_a_version_that_differs_in_more_never_reaches_the_engine(cluster, old):
     engine = Engine()
     with pytest.raises(SwapRefused, match="config.json"):

@@ -57,6 +57,15 @@ class Steps:
         places = (place for result in results for place in result.outputs[0].logprobs)
         return [{token: it.logprob for token, it in place.items()} for place in places]
 
+    def chat(self):
+        """vLLM reads the sampling defaults, the template and the grammar's tokenizer on their first use."""
+        from vllm.sampling_params import StructuredOutputsParams
+
+        sampling = self.engine.get_default_sampling_params()
+        sampling.seed, sampling.structured_outputs = 0, StructuredOutputsParams(regex="[a-z ]+")
+        [result] = self.engine.chat([{"role": "user", "content": "Hello"}], sampling)
+        return [sampling.temperature, result.prompt_token_ids, result.outputs[0].text]
+
     def swap(self, ref):
         self.model = swap(self.engine, self.model, ref)
 

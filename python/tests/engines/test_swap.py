@@ -18,6 +18,8 @@ from transformers import AutoConfig, AutoModelForCausalLM
 from chainload.vllm.live_swap import PROVEN
 
 pytestmark = pytest.mark.timeout(1800)
+# On a busy machine, its threads spin for minutes over what one does in seconds.
+torch.set_num_threads(1)
 
 EXAMPLE = Path(__file__).parents[3] / "examples/live_swap.py"
 SIZES = {
@@ -102,6 +104,39 @@ def test_nothing_counts_as_proven_without_such_a_case():
     assert {trait for case in CASES for trait in traits_of(*case)} == PROVEN
 
 
+LONG_ROPE = {"rope_type": "yarn", "factor": 2.0, "original_max_position_embeddings": 1024, "rope_theta": 1e4}
+ODD_LAYERS = {
+    "llama": {
+        "attention_bias": True,
+        "mlp_bias": True,
+        "num_key_value_heads": 1,
+        "rope_parameters": LONG_ROPE,
+    },
+    "qwen3_moe": {"mlp_only_layers": [0], "norm_topk_prob": True},
+}
+
+
+@pytest.mark.parametrize("kind", ODD_LAYERS)
+def test_so_does_a_swap_of_layers_that_are_biased_uneven_or_mixed(cluster, kind):
+    files = small(kind, vocab_size=1001, tie_word_embeddings=True, **ODD_LAYERS[kind])
+    check_there_and_back(cluster, files, tensor_parallel_size=2, enable_prefix_caching=False)
+
+
+def test_an_engine_needs_nothing_of_the_old_version_after_a_swap(cluster):
+    settings = {
+        "generation_config.json": b'{"do_sample": true, "temperature": 0.25, "max_new_tokens": 8}',
+        "chat_template.jinja": b"User: {{ messages[0].content }}",
+    }
+    (old, new), agent = two_versions(cluster, checkpoint() | settings), cluster.add_agent(ram_size="700MB")
+    with LiveEngine(agent, old, skip_tokenizer_init=False, early=True) as live:
+        assert live("swap", new) is None
+        agent.command("evict", old, check=True)
+        answer = live("chat")
+    assert answer[0] == 0.25, answer
+    with LiveEngine(agent, new, skip_tokenizer_init=False) as fresh:
+        assert answer == fresh("chat")
+
+
 def test_a_trained_model_swaps_as_rightly(cluster):
     assert TIED in check_there_and_back(cluster, checkpoint())
 
@@ -143,6 +178,7 @@ QUANTISED = {
 UNPROVEN = {
     "the quantisation compressed-tensors": ("llama", {"hf_overrides": {"quantization_config": QUANTISED}}),
     "the architecture Gemma2ForCausalLM": ("gemma2", {}),
+    "experts that are padded for their kernel": ("qwen3_moe", {}),
     "pipeline parallelism": ("llama", {"pipeline_parallel_size": 2}),
     "a tied output layer that is stored too": ("llama", {"hf_overrides": {"tie_word_embeddings": True}}),
 }
@@ -151,7 +187,8 @@ UNPROVEN = {
 @pytest.mark.parametrize("trait", UNPROVEN)
 def test_an_engine_that_no_case_covers_is_refused(cluster, trait):
     kind, options = UNPROVEN[trait]
-    (old, new), agent = two_versions(cluster, small(kind)), cluster.add_agent()
+    files = small(kind, moe_intermediate_size=80)
+    (old, new), agent = two_versions(cluster, files), cluster.add_agent()
     with LiveEngine(agent, old, **options) as engine:
         refusal = engine("swap", new)
         assert refusal.startswith("SwapRefused") and refusal.endswith(f"right with {trait}")

@@ -63,6 +63,10 @@ def swap(engine: Engine, old: Version, ref: str, *, timeout: float | None = None
         # The old lease is still held, so queueing for its room would wait for ever.
         new = on_failure.enter_context(open(ref, socket=old._socket, wait_for_room=False, timeout=timeout))
         _refuse_unless_proven(engine, old, new)
+        # An `LLM` reads these on first use, from the folder that it started on. Once that has been evicted,
+        # every request without settings of its own fails. An `LLMEngine` has none.
+        if read_defaults := getattr(engine, "get_default_sampling_params", None):
+            read_defaults()
         try:
             _call_workers(engine, "chainload_load", new)
             # What the engine remembers of earlier prompts was computed with the old weights.

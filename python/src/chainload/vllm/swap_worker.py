@@ -54,6 +54,10 @@ def chainload_traits(worker: Any, weights_path: str) -> list[str]:
     }
     if not settings.quantization:
         traits |= {f"the kernel {type(kernel).__name__}": True for _, kernel in _experts(model)}
+        traits["experts that are padded for their kernel"] = any(
+            layer.w13_weight.shape[1] != 2 * kernel.moe_config.intermediate_size_per_partition
+            for layer, kernel in _experts(model)
+        )
     return [trait for trait, applies in traits.items() if applies]
 
 
