@@ -47,3 +47,15 @@ The daemon needs a GPU. The test makes the key in a spawned process with no plug
 
 vLLM 0.34 renamed `compute_hash`, and one `try` around all hooks then cost the whole early start. Each has its own now.
 0.36 needs `triton-cpu` to run on a CPU, and has no CPU wheel, so the tests run only its configuration code.
+
+## A separate review
+
+It combined traits on real engines, and got no wrong answer from an accepted swap. Two accepted swaps did cost the engine its service.
+
+| tried | result |
+| --- | --- |
+| Open early, swap, evict the old version, and then chat with default settings and a grammar | **Broke.** `LLM` reads its sampling defaults on first use, from the folder that it started on, and raised an error. `swap` now has it read them first. The answer then equals a fresh start's. |
+| Experts of size 40 on each rank | **Broke.** Their kernel pads them to a multiple of 32, the reload cannot fill that shape, and the swap failed half way. It is now refused. |
+| A tied Llama on two ranks with every bias, one KV head, YaRN, 1,001 tokens, and no prefix cache | Held, there and back. |
+| A tied Qwen3-MoE on two ranks, with a dense layer among its experts | Held, there and back. |
+| The kernel that vLLM gives small layers on a CPU with AMX, forced on for a tied Qwen2 on a CPU without | Held. No real AMX has been run. |
