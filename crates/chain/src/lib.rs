@@ -20,6 +20,7 @@ mod transfer;
 pub use event::{Action, Budget, Config, Directory, Event, Failure, Inventory, Note, Outcome, Source, Want};
 pub use health::{Health, Meter, PeakRates, Traffic};
 pub use node::Node;
+pub use plan::{Demand, share_budget};
 pub use proof::{Cause, Proof};
 pub use status::{Status, UpstreamStatus};
 pub use talk::{Command, ConnId, FollowerState, Level, Message, Report};

@@ -5,8 +5,8 @@ use std::{mem, sync::Arc};
 use chainload_model::{ChunkSet, Digest};
 
 use crate::{
-    Action, Addr, Config, ConnId, Directory, Event, Level, Message, Meter, Outcome, Source, Status, Time,
-    Traffic,
+    Action, Addr, Config, ConnId, Demand, Directory, Event, Level, Message, Meter, Outcome, Source, Status,
+    Time, Traffic,
     health::Queue,
     member::Member,
     ms,
@@ -111,9 +111,9 @@ impl Node {
         !self.member.is_active() && self.lines.is_empty()
     }
 
-    /// Whether this node is sharing out the storage budget, which versions then have to share too.
-    pub fn is_granting(&self) -> bool {
-        self.fleet.as_ref().is_some_and(FleetPlanner::is_reading)
+    /// If this node is dealing out storage's budget, which versions then have to [share](crate::share_budget).
+    pub fn demand(&self) -> Option<Demand> {
+        self.fleet.as_ref()?.demand()
     }
 
     /// Whether our fetches from this peer compete with other people's traffic, and so need several connections.

@@ -17,7 +17,7 @@ use super::{
     topology::{ring::Ring, sites},
 };
 use crate::{
-    Addr, Budget, Node, Source, Time, Want,
+    Addr, Budget, Demand, Node, Source, Time, Want,
     health::Health,
     ms,
     talk::{Command, ConnId, Level, Lines, Message, Permit, Route},
@@ -59,9 +59,19 @@ impl FleetPlanner {
     }
 
     /// Whether this version is drawing on the storage budget.
-    pub fn is_reading(&self) -> bool {
+    fn is_reading(&self) -> bool {
         !self.routes.is_empty()
             && self.roster.chunk_count().is_some_and(|n| self.roster.held.len() < n.into())
+    }
+
+    pub fn demand(&self) -> Option<Demand> {
+        self.is_reading().then_some(())?;
+        let loading = || self.roster.present().filter(|entry| entry.is_loading()).map(|entry| &entry.state);
+        let loaders = loading().fold(0u32, |sum, it| sum.saturating_add(it.loaders));
+        let readers = loading().fold(loaders, |sum, it| sum.saturating_add(it.lenders.len() as u32));
+        let lacking = self.roster.chunk_count().unwrap_or(0).saturating_sub(self.roster.held.len() as u32);
+        // Each change of share costs a new plan, so the last chunks do not count down one by one.
+        Some(Demand { loaders, readers: readers.min(lacking.next_power_of_two()) })
     }
 
     pub fn handle_domain(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {

@@ -10,7 +10,7 @@ mod preemption;
 mod waiters;
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{BTreeMap, HashMap, VecDeque},
     io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
@@ -19,7 +19,8 @@ use std::{
 
 use chainload_cache::SlotError;
 use chainload_chain::{
-    Action, Budget, Config, ConnId, Directory, Event, Failure, Inventory, Node, Outcome, Source, Status, Want,
+    Action, Budget, Config, ConnId, Demand, Directory, Event, Failure, Inventory, Node, Outcome, Source,
+    Status, Want, share_budget,
 };
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use chainload_registry::{Peer, View};
@@ -55,7 +56,7 @@ pub struct Handle {
     pub manifest: Option<Arc<Manifest>>,
     pub status: Option<TransferStatus>,
     pub names: Names,
-    is_granting: bool,
+    demand: Option<Demand>,
     /// From the allowance of the peer that started it.
     _share: Option<Share>,
     /// The largest claim of any connection that has ended. A planner's own sets may have grown as large.
@@ -93,7 +94,7 @@ fn deliver(shared: &Arc<Shared>, version: Digest, input: Input, _share: Option<S
             manifest: None,
             status: None,
             names: Names::default(),
-            is_granting: false,
+            demand: None,
             _share,
             claim: None,
         }
@@ -114,6 +115,10 @@ pub fn send_if_running(shared: &Shared, version: Digest, input: Input) {
     if let Some(handle) = shared.sessions.lock().get(&version) {
         _ = handle.inbox.send(input);
     }
+}
+
+fn whole_budget(Shared { config, .. }: &Shared) -> Budget {
+    Budget { readers: config.storage_readers.max(1), bytes_per_second: config.max_storage_rate }
 }
 
 struct Session {
@@ -149,8 +154,7 @@ struct Session {
 impl Session {
     fn new(shared: Arc<Shared>, version: Digest, inbox: Inbox) -> Self {
         let config = &shared.config;
-        let budget =
-            Budget { readers: config.storage_readers.max(1), bytes_per_second: config.max_storage_rate };
+        let budget = whole_budget(&shared);
         let mut node = Node::new(
             Config { me: shared.me, stealing: config.stealing, budget, spent: shared.link.recall(version) },
             Default::default(),
@@ -551,12 +555,13 @@ impl Session {
             shared.link.remember(version, self.node.spent());
             return false;
         }
-        let sharers = sessions.values().filter(|handle| handle.is_granting).count().max(1) as u32;
-        let budget = Budget {
-            readers: (shared.config.storage_readers / sharers).max(1),
-            bytes_per_second: shared.config.max_storage_rate.map(|rate| rate / u64::from(sharers)),
-        };
-        if std::mem::replace(&mut self.budget, budget) != budget {
+        // In one order for every session, so that ties go the same way.
+        let demands: BTreeMap<_, _> =
+            sessions.iter().filter_map(|(&of, it)| Some((of, it.demand?))).collect();
+        let shares = share_budget(whole_budget(&shared), &Vec::from_iter(demands.values().copied()));
+        if let Some((_, budget)) = demands.into_keys().zip(shares).find(|&(of, _)| of == version)
+            && std::mem::replace(&mut self.budget, budget) != budget
+        {
             self.tell(Event::Budget(budget));
         }
         true
@@ -568,7 +573,7 @@ impl Session {
             chain.waiting_for =
                 chain.waiting_for.map(|it| self.shared.troubles.explain_wait(self.status.version, it));
             handle.status = Some(TransferStatus { chain, ..self.status.clone() });
-            handle.is_granting = self.node.is_granting();
+            handle.demand = self.node.demand();
         }
     }
 }

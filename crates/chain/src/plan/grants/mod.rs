@@ -5,5 +5,6 @@ pub mod handover;
 pub mod inquiry;
 pub mod lending;
 pub mod permits;
+pub mod shares;
 pub mod table;
 pub mod turns;

@@ -1,0 +1,81 @@
+//! Sharing the storage budget among the versions that this agent plans for the fleet.
+//!
+//! Each has one reader, so that none starves. The rest go where they start the most servers, as far as they can be used.
+
+use std::collections::BinaryHeap;
+
+use crate::Budget;
+
+/// What a version needs of storage, by its fleet planner.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Demand {
+    /// Nodes that wait for it.
+    pub(crate) loaders: u32,
+    /// The most that could be reading it.
+    pub(crate) readers: u32,
+}
+
+/// Each version's part of the `whole`. Ties go by the order of the demands.
+pub fn share_budget(whole: Budget, demands: &[Demand]) -> Vec<Budget> {
+    let (count, mut readers) = (demands.len() as u32, vec![1; demands.len()]);
+    // The square lets the most wanted end first, which costs the others nothing once they have. In plain proportion all end late.
+    let claim = |at: usize, has: u32| {
+        let Demand { loaders, readers } = demands[at];
+        (has < readers).then(|| ((u128::from(loaders).pow(2) << 32) / u128::from(has + 1), at))
+    };
+    let mut claims: BinaryHeap<_> = (0..demands.len()).filter_map(|at| claim(at, 1)).collect();
+    let mut used = count;
+    while used < whole.readers
+        && let Some((_, at)) = claims.pop()
+    {
+        (readers[at], used) = (readers[at] + 1, used + 1);
+        claims.extend(claim(at, readers[at]));
+    }
+    // Half of a cap is shared equally, so that a lone load beside a mass restart still gets on.
+    let rate = |total: u64, readers: u32| {
+        let [total, readers, count, used] =
+            [total, readers.into(), count.into(), used.into()].map(u128::from);
+        ((total / count + total * readers / used) / 2) as u64
+    };
+    // What nobody can use yet is there for whoever comes.
+    let spare = whole.readers.saturating_sub(used) / count.max(1);
+    let budget = |readers| Budget {
+        readers: readers + spare,
+        bytes_per_second: whole.bytes_per_second.map(|it| rate(it, readers)),
+    };
+    readers.into_iter().map(budget).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shares_keep_to_the_budget_leave_nobody_out_and_favour_the_most_wanted() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..2000 {
+            let (rate, count) = (rng.u64(1000..), rng.u32(1..40));
+            let whole = Budget { readers: rng.u32(1..100), bytes_per_second: Some(rate) };
+            let demands = Vec::from_iter(
+                (0..count).map(|_| Demand { loaders: rng.u32(0..50), readers: rng.u32(0..20) }),
+            );
+            let shares = share_budget(whole, &demands);
+            assert!(count > 1 || shares == [whole]);
+            assert!(shares.iter().map(|it| it.readers).sum::<u32>() <= whole.readers.max(count));
+            assert!(shares.iter().filter_map(|it| it.bytes_per_second).sum::<u64>() <= rate);
+            let all = || demands.iter().zip(&shares);
+            let usable: u32 = all().map(|(demand, share)| share.readers.min(demand.readers.max(1))).sum();
+            for (demand, share) in all() {
+                assert!(share.readers > 0 && share.bytes_per_second >= Some(rate / u64::from(count) / 2));
+                if share.readers < demand.readers {
+                    assert!(usable >= whole.readers, "readers are left unused");
+                    assert!(
+                        all()
+                            .all(|(other, its)| other.loaders >= demand.loaders
+                                || its.readers <= share.readers)
+                    );
+                }
+            }
+        }
+    }
+}
