@@ -1,0 +1,141 @@
+# One control plane for all versions
+
+**State.** The simulator's model of planning and the sharing of storage are in the product. The index, which ends the collapse, is built
+and is **not in the product**: it is [one-control-plane.patch](one-control-plane.patch). With it, [tests of the simulator fail](#why-the-index-is-a-patch).
+Apply it with `git apply --3way journal/one-control-plane.patch`. Elections and lines still belong to each version, even then.
+
+## The problem
+
+Each version summons every agent, and has its own elections, roll calls, heartbeats and share of storage. So the cost is versions times
+racks, on one thread. Once that thread is a second late, followers go to the next candidate, who summons everyone again for every version.
+On real processes, 64 racks restarted in 27 s alone, and in 114 and 118 s beside 128 adapters of one chunk, with up to 2.3 copies read.
+Of twenty models, the one that eleven servers wanted had one reader, and ended last.
+
+## The design
+
+Two things are mixed today. *Who is there, who plans and who has what* is a fact about agents. *Who reads and feeds which chunk* is about a
+version. The first moves to one state machine for each agent, the `Index`. The second stays in the version's `Node`, with the account that keeps promise 5.
+
+| part | what it does | state |
+| --- | --- | --- |
+| Shares | Deals `--storage-readers` and `--max-storage-rate` among versions. | in the product |
+| Lists | One line from a planner to each member or seat, on which that lists its versions. | in the patch |
+| Rolls | Tells a version's planner whom to summon, and whom only to wait for. | in the patch |
+| Recruits | Summons a few idle nodes, when a load needs lenders. | in the patch |
+| Samples, standing | Every version goes by the delays on the index's lines, and stands aside after a pause of the agent. | in the patch |
+| One election | The index chooses the planners, and tells its nodes. | designed |
+| One line | Versions' conversations travel on the index's lines. | designed |
+| Turns | Versions beyond the budget wait for a reader. | designed |
+
+**Shares.** A fleet planner gives a `Demand` for each version: how many nodes wait, and how many could read. Each version has one reader. The rest go one
+by one to the greatest *waiting² / readers*, as far as they can be used. Half of a cap on the rate is shared equally, since a small share has starved loads before (P7c).
+
+**Lists.** A member lists the first 8 bytes of each version that it holds, is at work on, or has read from storage. A seat lists its domain's, and says how
+far that is `Gathering`, `Partial` or `Whole`. Changes are pushed. A list too long to keep means "every version", which is always safe. A contact is
+`Down`, `Calling` or `Listed`, and its list ends with its line. Lines open with the first version and close 15 s after the last. etcd still holds nothing about versions.
+
+**Rolls, and why promise 5 holds.** A planner summons only those who list its version. One who has not answered is waited for, with the same proofs of failure as
+before, but is called once for all versions. So a late agent causes no calls, and a new planner costs one call to each rack, not one for each version.
+A member is excused only by an answer to a question sent *after* the roll call began. Of two planners in a domain, the later then always hears of the earlier, and
+must have it join before granting. When a former planner joins, everyone is asked again, since it may have granted meanwhile. One question serves all versions that
+wait. A seat need only be prompt, since to miss a domain costs a copy and breaks nothing.
+
+**Recruits.** A domain that is reading storage summons up to 16 idle mates: at once if over 64 chunks are left, and otherwise after 250 ms.
+While reads fail, the number doubles every half second, in other domains too. Before a load is given up, everyone is summoned, as today.
+
+**One election** (not built). Move `Election` into the index, and let the line that lists be the knock. `Listing` carries the standing and the deputy.
+A node is told its planner at each level, and only joins. A summons then means "join your planner", and `Knock`, `is_senior`, strangers and `is_hidden` go.
+The hard part is secession, which is about one version: keep it as "this version plans alone", and let an agent with such a version stand aside.
+
+**One line** (not built). Give each frame on the index's line a conversation's number, with frames to open and close one. `Liveness` then exists once for each peer, and
+`Meter::pool_heard`, the samples and a node's heartbeats go. Keep probes and ballast on their own connections, since a new call is what makes a kernel speak.
+Cut long reports into pieces, or one version's 4 MiB of chunk sets will look like silence to the rest. These two steps are where `chain` shrinks.
+
+**Turns** (not built). A share may be no reader. The scheduler then passes readers on at least every 10 s, longest waiting first, and a waiting load is told so, which counts as hope
+for its backstop. A version begins with no share, and first chunks are paid from one bucket in the scheduler. That is P7d and P7e. Fleets that cannot reach each other (P7c, P7f) cannot share a cap without starving.
+
+**Parts of a version.** The index knows only versions, so parts need nothing of it. A follower's state gains `wanted: ChunkSet`, and a domain's is the union.
+The fleet's pool is the union of those, less what is held. A ring relays only what its nodes want, so there is one for each set of nodes that want the same chunks.
+
+## What each step gains
+
+The simulator now charges 300 µs for each end of a call, 30 µs for a message, and 30 µs for a tick plus 8 for each line. Those are set to fit one measurement,
+0.65 CPU-s for a load among 150 racks. It charges only if asked, so older seeds play as they did. These are **simulated**, one seed each:
+`restart --nodes 64 --rack-size 1 --scale 10000 --model-mb 32 --files 30 --chunk-kib 32 --cores 1 --adapters N`. The floor is 25.6 s.
+
+| | adapters | slowest, s | median, s | calls | elections | busiest, CPU-s |
+| --- | --: | --: | --: | --: | --: | --: |
+| the product | 0 | 27.3 | 26.8 | 1,018 | 128 | 0.80 |
+| | 32 | 30.9 | 29.4 | 10,985 | 5,983 | 4.73 |
+| | 128 | stopped at 16.6 s, for flooding | | | | |
+| lists, rolls and recruits | 0 | 27.5 | 26.9 | 1,013 | 128 | **1.27** |
+| | 128 | 28.8 | 1.43 | 4,403 | 2,092 | 2.98 |
+| and a candidate that was only knocked on does not list the version* | 128 | 28.4 | 0.73 | 1,864 | 636 | 1.78 |
+| the same, with adapters at 3 s and the planner then frozen for 2 s | 128 | 28.8 | 2.70 | 2,948 | 1,132 | 1.96 |
+
+\* That build also had samples, standing and shares. A lone version costs its planner more with the index, until there is one line.
+
+On real processes under an outside check, on a machine with a load of 30 to 100 on 32 cores. These are single runs, not alternated, and 0.2.0's are from earlier notes.
+
+| | slowest, s | median, s | copies |
+| --- | --: | --: | --: |
+| twenty models, 0.2.0 | 60, 58 | 50, 53 | 1.00 |
+| shares alone, in the clear | 54.7 | 31.4 | 1.00 |
+| shares and an early index, encrypted | 55.5 | 34.7 | 1.00 |
+| 64 racks and 128 adapters, 0.2.0 (27 alone) | 114, 118 | 46 for adapters | 1.7, 2.3 |
+| an early index, encrypted (33.8 and 35.5 alone) | 36.4, 37.0 | 1.4, 1.6 | 1.00 |
+
+Encryption cost that build a quarter on these links: alone and in the clear it took 27.4 s, and 0.2.0 took 27.1.
+With shares alone, in the clear, that check's scenarios of four racks, stragglers and partitions kept their limits.
+
+## Why the index is a patch
+
+With it, seeds 0 to 999 of all 13 families pass. Of 13,000 others, from 31,000,000, two fail where four did, and none breaks promise 5. Those guided
+some fixes, so they are not wholly fresh. The slowest healthy wait is within 1.5% of before in every family, by its geometric mean. The tests of `chain`, `relay` and `hostile` pass.
+An earlier build passed the cluster tests, but for the protocol's snapshot and three that failed for other reasons. The last build has not run on real agents.
+
+But any new message reorders a run, and many of the simulator's tests pin one order. **Seven tests that should pass fail.** To change their seeds would prove nothing,
+and some of their causes lie in the rules that prove a fall, which are frozen. So we counted how often each fails in other orders (`orders SEED`, or other seeds for `play`).
+
+| test, in `testing/sim/tests/sim` | without the index | with a late build of it |
+| --- | --: | --: |
+| `slow_links::fast_nodes_do_not_wait_for_the_lanes_of_swamped_mates` | 0 of 10 | **4 of 10** |
+| `collapses::a_collapsed_loader_is_not_waited_for_by_its_mate` (10.6 s) | 5 of 10 | 5 of 10 |
+| `rereads::a_link_at_six_or_seven_percent_is_no_failure` (promise 5) | 2 of 10 | 3 of 10 |
+| `seeds`: `tenth` 5003300 (promise 5) | 0 of 10 | 1 of 10 |
+| `seeds`: `crowded` 191762 | 18 of 30 | 23 of 30 |
+| `seeds`: `uneven` 3303 | 5 of 30 | 5 of 30 |
+| `seeds`: `sited` 1004763 | 5 of 10 | 2 of 10 |
+
+So five of these pass today by luck, and are faults of the product. The first looks like a true regression. It failed in none of ten before an index began to ping
+its callers and share those lines' samples, which `delayed` 413 needs. Over about 60 pinned seeds in ten orders each, 13 runs failed without the index and 14 with it.
+
+Fourteen tests of known bugs also stop failing as they should, in their pinned order. Of their 19 seeds, 16 still fail in some of 24 orders. `lopsided` 20004718, the only test of R9b,
+and `tenth` 20007653 and 20000745 did not. The patch also makes `chain/src` 1,300 lines longer, with tests, where it should end no larger than its 12,000.
+
+## What lost, and wrong guesses
+
+- **To ask everyone about each version, in batches.** It needs no lists, but is still versions times agents. Not built.
+- **To summon, for each version, whoever is late with its list.** That is the storm again, just when the planner is busy. Not built. Only for far agents, and at most four
+  versions, is it worth it: a list and then a summons take two handshakes, and `delayed` 413 read 1.9 needless copies in 30 of 30 orders. That made it 11, and pinging callers none.
+- **To start with the election.** It is tangled with secession and with proofs, and gains nothing while every version still summons everyone.
+- **That bystanders were only a cost.** Their lines told a node whether a queue was its own, and how far its peers usually are. Without them a load beside
+  a collapsed link took 20 s for 9, or for 1.4. Hence the samples. A sample must not stand beside the node's own line to that peer, since a stale prompt answer vetoes a fresh late one.
+- **That a session means involvement.** Followers of a late planner knock on the next candidates, who were then summoned to every version.
+- **That a lender who joins late is like any other.** It displaced one that was still reading (7 readers on a budget of 4), was given a read before it had told its peak rate,
+  and missed the word that its domain was lending, which failed a load (`views` 31000990).
+
+The patch also mends three older faults, each of which could be taken alone. A node that waited for admission was used as a lender, so slow storage was read
+1.09 times in 7 of 10 sets of orders, and now in none. A lender that had taken 10 s for a chunk was given the last ones. And a caller with no name counted as a second late peer, so that a node beside a pausing
+planner took itself for jammed. The patch leaves stopped peers out of that count too, which by itself gained nothing.
+
+## What remains, in order
+
+1. Trace the swamped mates. Then have the tests that pin an order play many, with limits from the product's own rates, and have that checked by a separate review. Find a new seed for R9b, or close it.
+2. Land the patch. Before that: the hostile fleet plays nodes without an index (`Roll::of_all`), so fuzz the index itself; run 100,000 fresh seeds, the checker, and the large scenarios; and describe it in ARCHITECTURE.md.
+   Until then the simulator gives each version the whole budget, so only real processes test the shares.
+3. One election, and then one line. Today each new version waits 700 ms for a silent senior.
+4. Turns, and the cost of an admission (R16a). While storage is down for long, every version still recruits the whole fleet: let the index allow that to a few at a time.
+5. Parts of a version.
+6. Not begun: agents that start without etcd (P7b, R10c); routes for a rack that cannot reach the planner, raced calls and lossy mates (P6f); many disks feeding one chain;
+   a node short of CPU being judged slow; keeping `Meter::peaks` across restarts; and 2,400 real agents.
