@@ -196,7 +196,9 @@ fn so_is_one_whose_reader_started_early_if_it_loses_a_file_between_two_agents() 
     drop(agent);
     let flags = ["--accel-dir", "home/accel", "--accel-size", "3MB"];
     let agent = host.agent(&flags)?;
-    wait_until("it has arrived", || file.exists())?;
+    // In the gate it exists from the start, and cannot be deleted.
+    let device = |path: &Path| rustix::fs::stat(path).map(|it| it.st_dev);
+    wait_until("it has arrived", || device(&file) == device(&host.path("home")))?;
     succeeds(host.command(&["run", &model, "--tier", "accel", "--", "true"]))?;
     // Or it would end, and its lease with it.
     kill_process(Pid::from_child(&reader.0), Signal::STOP)?;
