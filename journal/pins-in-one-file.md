@@ -95,11 +95,30 @@ a load beside a hung store took 5.1 s, against a limit of 4. That was a debug bu
 `strays.rs` (106 lines) and the wiring of `forget` are new features, and come on top. What could still go is `remount.rs` and the checks for a stale root,
 but then a disk that is mounted under a running agent would not be used.
 
+## A second review, of the spare
+
+Three histories went wrong on real agents. Each has a test in `disks/pin_lists.rs` that fails without its fix.
+
+| history | what happened | fix |
+| --- | --- | --- |
+| Each copy is written while the other is away. | The lower counter lost a `pin` and an `unpin`. | The list keeps the counter of each version's last command, and takes later ones from the other copy. |
+| Two agents share `--state-dir`, and one hands its disk to the other and goes on without. | At a restart the giver's list replaced the taker's, and a pin was lost. | A list under another socket counts only if its last agent had one of these folders. |
+| A cached version is unpinned before 0.2.0's disk has been seen. | The disk pinned it again. | Those same counters overrule 0.2.0's pins. |
+
+The counters last for 1,000 changes, so they add under 80 kB. An `unpin` of a version that the node does not know leaves none, since made-up digests must leave nothing.
+
+**What held.** Two live agents with one `--state-dir` kept apart, and so did two clones. A socket that was reused with other tiers inherited the pins, and its commands held when the first tiers came back.
+Four kills between the two renames lost nothing, and the opposite command then held.
+
+Naming every list for its host would part two machines with one `--state-dir`, but would lose the pins of each renamed one, such as a container that is made anew.
+After a reboot with no disk tier, the files cannot tell a renamed node from a second one. So both losses stay, and the manual lists them.
+
 ## What is left
 
 - Where the spare does not last, an old list is believed, and a late mount can undo commands that were confirmed meanwhile. If `--state-dir` does not last either, a reboot ends even the pins that 0.2.0 kept on its disk.
 - With no disk tier, pins are not found after a reboot that also changes the socket, or the host's name if the state is in a home folder.
 - An agent that takes over another's socket takes over its list. Two machines that are given one `--state-dir` share one.
-- A tier that 0.2.0 used and this version has never seen is in no list. Its copies come back with it, and so do the pins that only it had. An `unpin` during a rollback does not reach the list.
+- A tier that 0.2.0 used and this version has never seen is in no list. Its copies come back with it, and so do the pins that only it had, unless they were unpinned while cached. An `unpin` during a rollback does not reach the list.
+- Lists that began apart are joined, which can undo an `unpin`. Of two copies that were written apart, only the later keeps the evictions that folders have missed, and opposite commands are ordered by counter, not by time.
 - A list that comes into sight after the start removes nothing from a folder that is in use by then, since the copy may have been staged again.
 - [H20f](bugs/H20f-damaged-copy-takes-the-path-along.md).

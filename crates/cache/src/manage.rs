@@ -117,14 +117,19 @@ impl Manager {
         // First, or it might be evicted while the list is written.
         let model = ledger.set_pinned(digest, true).ok_or(ManageError::NotCached)?;
         drop(ledger);
-        let written = self.change_pins(move |list| _ = list.pins.insert(digest, model.name));
+        let written = self.change_pins(move |list| list.command(digest, Some(model.name)));
         written.inspect_err(|_| _ = self.ledger.lock().set_pinned(digest, was_pinned))
     }
 
     /// Blocks, but not for long.
     pub fn unpin(&self, digest: Digest) -> Result<(), ManageError> {
         self.require_pins()?;
-        self.change_pins(move |list| _ = list.pins.remove(&digest))?;
+        let is_cached = self.ledger.lock().versions.contains_key(&digest);
+        self.change_pins(move |list| {
+            if is_cached || list.pins.contains_key(&digest) {
+                list.command(digest, None);
+            }
+        })?;
         self.ledger.lock().set_pinned(digest, false).map(drop).ok_or(ManageError::NotCached)
     }
 

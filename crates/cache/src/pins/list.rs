@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 const MOST_FOLDERS: usize = 8;
 /// A folder that has missed so many evictions is taken to have missed every one. This keeps the list under 2 MB.
 pub(crate) const MOST_MISSED: usize = 1000;
+/// For how many revisions a `pin` or `unpin` is remembered as such.
+const RECENT: u64 = 1000;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct List {
@@ -24,6 +26,10 @@ pub(crate) struct List {
     revision: u64,
     /// With their names.
     pub pins: BTreeMap<Digest, String>,
+    /// The revision at which each version was last pinned or unpinned, if that is recent.
+    commanded: BTreeMap<Digest, u64>,
+    /// The folders that the last agent had.
+    last_with: BTreeSet<u64>,
     /// The one that was in use last comes last. With each, the evictions that it has missed.
     folders: Vec<(Folder, BTreeSet<Digest>)>,
     /// 0.2.0 kept each pin in every tier. It counts only the first time that it is found, or if a rollback made it again.
@@ -63,8 +69,8 @@ impl List {
     pub fn latest(held: Option<Self>, found: Self, seen: &[Seen]) -> Self {
         match held {
             Some(held) if held.id != found.id => found.joined_by(held, seen),
-            Some(held) if held.revision >= found.revision => held,
-            _ => found.joined_by(Self::default(), seen),
+            Some(held) if held.revision >= found.revision => held.with_commands_of(found),
+            held => found.joined_by(Self::default(), seen).with_commands_of(held.unwrap_or_default()),
         }
     }
 
@@ -81,7 +87,31 @@ impl List {
         let before = self.clone();
         let answer = edit(self);
         self.revision += u64::from(*self != before);
+        self.commanded.retain(|_, at| *at + RECENT > self.revision);
         answer
+    }
+
+    /// Pins a version under this name, or with none unpins it.
+    pub fn command(&mut self, digest: Digest, name: Option<String>) {
+        self.set(digest, name, self.revision + 1);
+    }
+
+    fn set(&mut self, digest: Digest, name: Option<String>, at: u64) {
+        self.commanded.insert(digest, at);
+        self.pins.remove(&digest);
+        self.pins.extend(name.map(|name| (digest, name)));
+    }
+
+    /// The earlier copy may have been written while this one was away.
+    fn with_commands_of(mut self, mut earlier: Self) -> Self {
+        self.revise(|list| {
+            for (digest, at) in earlier.commanded {
+                if at + RECENT > list.revision && Some(&at) > list.commanded.get(&digest) {
+                    list.set(digest, earlier.pins.remove(&digest), at);
+                }
+            }
+        });
+        self
     }
 
     /// A list that comes into sight late removes nothing from a folder that is in use by then.
@@ -106,7 +136,8 @@ impl List {
                 self.folders.extract_if(.., |(it, _)| it.tier == folder.tier).next();
             }
         }
-        let known = self.imported.clone();
+        self.last_with = seen.iter().map(|it| it.folder.id).collect();
+        let known = BTreeSet::from_iter(self.imported.iter().chain(self.commanded.keys()).copied());
         for folder in seen {
             let is_after_rollback = folder.is_stamped && !folder.is_in_use;
             let new =
@@ -116,9 +147,9 @@ impl List {
         }
     }
 
-    /// Whether this is the last folder that it had for that tier. One that another agent took over goes on knowing it.
+    /// A list goes on knowing a folder that another agent has taken over, so that is not enough to claim it.
     pub fn was_last_with(&self, folder: &Folder) -> bool {
-        self.folders.iter().rfind(|(it, _)| it.tier == folder.tier).is_some_and(|(it, _)| it.id == folder.id)
+        self.last_with.contains(&folder.id)
     }
 
     pub fn knows(&self, id: u64) -> bool {

@@ -1,7 +1,7 @@
 //! Pins are one synced file in the state folder. [`list`] has the rules, and this runs them on files.
 //!
-//! A spare copy lies where no flag moves it, and the later of the two counts. That one rule carries the list over a
-//! change of flags, and over a disk that comes back late, empty, old or damaged.
+//! A spare copy lies where no flag moves it, and the later of the two counts, with any command that only the other
+//! has. That carries the list over a change of flags, and over a disk that comes back late, empty, old or damaged.
 //!
 //! A change is written before it counts, so a crash loses only a command that had not been confirmed.
 

@@ -138,13 +138,13 @@ impl Node {
                 if self.holds(&digest)
                     && let Some(list) = self.list()
                 {
-                    list.revise(|it| it.pins.insert(digest, "m".into()));
+                    list.revise(|it| it.command(digest, Some("m".into())));
                     self.pinned.insert(digest);
                 }
             }
             Event::Unpin(digest) => {
                 if let Some(list) = self.list() {
-                    list.revise(|it| it.pins.remove(&digest));
+                    list.revise(|it| it.command(digest, None));
                     self.pinned.remove(&digest);
                 }
             }
@@ -260,4 +260,17 @@ fn the_list_stops_growing_while_a_folder_stays_away_and_still_no_eviction_is_und
     assert_eq!(size(&node), full);
     node.handle(&Event::Mount(Place::Disk));
     assert!(node.evicted.contains(&digest(0)) && !node.holds(&digest(0)));
+}
+
+#[test]
+fn old_commands_leave_the_list_and_an_old_copy_does_not_bring_them_back() {
+    let (mut list, digest) = (List::new(1), |number: usize| Digest::of(&number.to_le_bytes()));
+    list.revise(|it| it.command(digest(0), Some("m".into())));
+    let old = list.clone();
+    for number in 0..1500 {
+        list.revise(|it| it.command(digest(number), None));
+        assert_eq!(List::latest(Some(list.clone()), old.clone(), &[]), list);
+    }
+    assert_eq!(List::latest(Some(old), list.clone(), &[]), list);
+    assert!(serde_json::to_vec(&list).unwrap().len() < 80_000);
 }

@@ -2,6 +2,7 @@
 
 mod failures;
 mod hangs;
+mod pin_lists;
 mod pins;
 mod power_cuts;
 mod staged;

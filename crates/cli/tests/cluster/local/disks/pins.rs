@@ -13,7 +13,7 @@ use super::{
 };
 use crate::local::{CHUNK, files_under};
 
-fn is_pinned(host: &Host, model: &str) -> bool {
+pub(super) fn is_pinned(host: &Host, model: &str) -> bool {
     host.listed(model).is_some_and(|version| version.pinned)
 }
 
@@ -184,6 +184,7 @@ fn what_is_confirmed_while_the_disk_with_the_list_is_not_mounted_outlasts_the_mo
         host.load(&model)?;
         assert_eq!(is_pinned(&host, &model), command == "unpin");
         host.must(&[command, &model])?;
+        assert!(command == "pin" || host.fails(&["evict", &model])?.contains("not mounted"));
         if reboots {
             agent = host.power_off(agent).and_then(|()| plug.mount()).and_then(|()| host.boot(&[]))?;
         } else {
