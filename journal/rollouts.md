@@ -78,3 +78,8 @@ One version in all three tiers came back after a loss of memory. A real 0.2.0 st
 does not replace a rival that started while it waited its turn. The others were of holds, endings, the counting of leases, turns among 128, or builds before 0.2.0.
 
 **Left.** The limits above stand, and the last two were not reproduced. To a reader, what is staged is still ordinary cache: its load may move a `--tier accel` copy down, and its backup may displace a `--tier disk` one.
+
+**The changed assertion,** checked by reading in another review. "They contend for room" said that all rollouts being fetched fit together, which the new rule
+makes false on purpose. Its successor says that each fits beside the room that newer ones hold, and "it would fit" says that one yields only if it does not.
+That is as strict as the rule allows: the only case left open is a newer copy whose manifest has not come, whose size the plan cannot know.
+That loads never hold more than the cap is now assumed of the model's cache, and not asserted of the plan. The model still has no accelerator tier.

@@ -1,0 +1,67 @@
+# What the gate and encryption cost the main job
+
+## The problem
+
+The gate, a `run` that stays, and encryption by default had not run above 64 nodes. An outside check ran them as 400 and 1,008 nodes on one
+quiet machine with 32 cores and Linux 6.18. Every byte was right, but **400 servers with faults no longer served within 90 s, and the two fixes below did not mend that.**
+
+## Measured
+
+Times are in seconds. "First" is b4c13e07, which alternated with 0.2.0. "Second" is 23bab7ae with both fixes, so it has other changes too:
+for one, a whole version's gate stays mounted. It ran on another such machine, where 0.2.0 ran only the rows of 1,008 nodes.
+A sampler read `/proc` every 4 s in all runs, and saw 400 gates mounted in each new build's run of 400.
+
+| | limit | 0.2.0 | first | second |
+| --- | --: | --- | --- | --- |
+| 400 nodes with faults: the last healthy one serves | 90 | 85.1, 85.1, 86.1 | 94.4, 96.1, 116.2 | 99.1, 102.3, 98.7 |
+| the median one has its files | | 45.1, 45.0, 45.1 | 49.1, 47.4, 62.1 | 47.0, 49.2, 48.9 |
+| CPU of the agents | | 1,119, 1,120, 1,144 | 1,218, 1,212, 1,287 | 1,238, 1,225, 1,256 |
+| CPU of the gates | | | 112, 108, 115 | 79, 77, 76 |
+| CPU of `run` | | 10, 10, 11 | 40, 39, 47 | 39, 39, 41 |
+| CPU of the readers and the check | | 299, 205, 206 | 343, 277, 314 | 294, 280, 277 |
+| 1,008 nodes: the slowest wait | 32 | 30.8 | | 33.2 |
+| agents' CPU for each GB | | 51.9 | | 70.2 |
+| 1,008 nodes with `--early`: the last serves | | 39.8 | | 42.7 |
+| most threads seen, of 32,768 | | 10,427 | | 12,527 |
+| a clean release build | | 77, 75 | 87 | 82 |
+
+In the run of 116.2 s, the machine waited 552 CPU seconds for its host. The engine at 1,008 nodes boots for 8 s, reads 3 MB/s and warms up for 1 s.
+
+Early starts on 16 nodes kept their limits when cold and when warm, in every run. The other two phases did not always:
+
+| | limit | second, quiet | 0.2.0, busy machine | first, busy | second, busy |
+| --- | --: | --- | --- | --- | --- |
+| latecomers serve | 21.5 | 21.57 | 20.7, 20.9, 21.5 | 21.0 | 20.8, 20.7, 21.0 |
+| agents crash: the others serve | 21.5 | 20.1 | 19.7, 19.9, 20.0 | 20.7 | 22.5, 20.2, 20.0 |
+| agents crash: copies read from storage | 1.1 | 1.087 | 1.395, 1.092, 1.098 | 1.187 | 1.206, 1.093, 1.221 |
+
+## A header in a packet of its own
+
+Under TLS, an uncoded chunk's header left as a small packet. We take it that this overtook earlier data in queues that favour small packets, so that TCP
+sent bytes again; we captured no packets. The header's record now goes with `MSG_MORE`, as in the clear. Coded chunks never had the fault, so
+the 400 nodes, whose weights are coded, gained nothing. These runs were on a busy machine.
+
+| the slowest wait, and bytes received for each asked | 0.2.0 | in the clear | before | after |
+| --- | --- | --- | --- | --- |
+| 64 nodes, before and after in turn | | 27.2; 1.02 | 39.6, 40.9, 34.5, 35.5; 1.13 | 27.4, 27.5, 27.4; 1.03 |
+| 48 nodes | | | 33.6; 1.13 | 28.3; 1.04 |
+| 96 nodes | 27.9; 1.03 | 27.3; 1.03 | 32.4; 1.11 | |
+| 96 nodes with `--early` | 36.6; 1.03 | | 39.9; 1.11 | |
+
+## Waking the gate less often
+
+A listing now describes its files, which spares each `open` a lookup, and arrivals that nobody waits for are heard four times a second.
+In profiles of 24 nodes, the thread that hears arrivals fell from 1.9% of all samples to 0.7%. The one that answers the kernel went only from 3.0% to 2.9%,
+so the listing's own gain is not shown. Those nodes served after 23.8 s before, and 23.9 s after.
+
+We guessed that less CPU would shorten the restart of 400. It got longer, and no run separates this change from the others in the second build.
+
+## What is left
+
+With the same kinds of faults, 64 nodes serve after 84.1 s in the first build, 83.6 s in the clear, and 83.8 s in 0.2.0. At 400, 0.2.0 already fills the 32 cores,
+and the second build had about 300 runnable threads. So the miss seems to come from sharing one machine, but no run on many machines has shown that.
+
+- Python waits for the gate twice for each file, in `open` and in the `ioctl` of `isatty`. In long run queues that may explain the slowest readers. It is a guess.
+- A shorter time slice or a higher priority for the answering thread gave nothing above the noise in a toy with two pipes, and was not built.
+- AWS-LC seeds itself from CPU jitter, which took about 30 ms for each agent in the profile. `AWS_LC_SYS_NO_JITTER_ENTROPY=1` was not tried.
+- The cipher itself is about 1% of the samples. The rest of the agent's profile is flat, and its 35% more CPU at 1,008 nodes is unexplained.
