@@ -1,5 +1,6 @@
 //! rustls asks for 4 KiB at a time, which would be four system calls for each record.
 
+use std::cell::Cell;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -11,6 +12,11 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use crate::connection::{Socket, forward_writes};
 
 const BUFFER_BYTES: usize = 64 * 1024;
+
+thread_local! {
+    /// The buffer that was last emptied, so that each short message does not allocate a large one.
+    static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// Unlike a `BufReader`, it has a buffer only while there are bytes in it. A planner has thousands of idle connections.
 #[derive(Debug)]
@@ -36,7 +42,8 @@ impl AsyncRead for ReadAhead {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
         if self.buffer.is_empty() {
             ready!(self.socket.tcp().poll_read_ready(cx))?;
-            let mut buffer = Vec::with_capacity(BUFFER_BYTES);
+            let mut buffer = SPARE.take();
+            buffer.reserve_exact(BUFFER_BYTES);
             ready!(pin!(self.socket.read_buf(&mut buffer)).poll(cx))?;
             self.read_bytes.fetch_add(buffer.len() as u64, Relaxed);
             self.buffer = buffer;
@@ -45,7 +52,9 @@ impl AsyncRead for ReadAhead {
         out.put_slice(&self.buffer[self.taken..end]);
         self.taken = end;
         if end == self.buffer.len() {
-            (self.buffer, self.taken) = (Vec::new(), 0);
+            self.taken = 0;
+            self.buffer.clear();
+            SPARE.set(std::mem::take(&mut self.buffer));
         }
         Poll::Ready(Ok(()))
     }
