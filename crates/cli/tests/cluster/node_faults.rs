@@ -91,9 +91,9 @@ fn a_crawling_holder_is_not_waited_for() -> Result<()> {
 fn an_idle_mate_that_loses_large_packets_is_not_waited_for() -> Result<()> {
     let cluster = Cluster::start(spec(&[3]))?;
     let _strike = cluster.strike(Fault::LoseBulk, &[2])?;
-    // It is not always asked to lend.
+    // It does not always hold the load up, least of all on a busy machine.
     let slow_load = || -> Result<Option<Duration>> {
-        for round in 0..8 {
+        for round in 0..36 {
             let model = cluster.publish(&format!("m{round}"), Shape::of(4_000_000 + round * 1000))?;
             let began = Instant::now();
             cluster.load(0, &model)?.served()?;
