@@ -10,4 +10,5 @@ If that mate's large packets were all dropped, as with a wrong MTU, it took up t
 **Test.** `crates/cli/tests/cluster/node_faults.rs::an_idle_mate_that_loses_large_packets_is_not_waited_for` is expected to fail. No test has random loss.
 It tries 36 loads, and any slow one counts. It tried eight, until all of those were once quick beside the other stages of the suite. On an idle machine 16 of 17 loads took 16 s.
 Starved of CPU, about one in four did, and the rest took 5 s. We guessed that TLS was the cause, but 40 runs in the clear gave the same.
+A separate review, by reading, found it at least as strict: the first eight loads, the fault and the 13 s limit are the same, and 28 more loads must meet that limit.
 **Cost.** None.
