@@ -88,11 +88,8 @@ impl Sentinel {
     fn look_for_writes(&self, replica: &Arc<Replica>, notes: &mut Notes) {
         let count = replica.layout.files.len();
         let mut files = BTreeSet::from_iter(replica.model_dir.tracker.touched());
-        // No reader can map a file for writing through a gate, so that search can wait until the load is over.
-        if replica.is_complete() || !replica.stable_path().is_gated() {
-            files.extend((notes.next_file..).take(FILES_PER_ROUND.min(count)).map(|file| file % count));
-            notes.next_file += FILES_PER_ROUND;
-        }
+        files.extend((notes.next_file..).take(FILES_PER_ROUND.min(count)).map(|file| file % count));
+        notes.next_file += FILES_PER_ROUND;
         for (file, flaw) in files.into_iter().filter_map(|file| Some((file, notes.examine(replica, file)?))) {
             replica.tell_readers(file, flaw);
             let last = replica.manifest.chunks_of_file(file).next_back();
