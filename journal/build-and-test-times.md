@@ -38,3 +38,9 @@ so it is weak evidence. It costs only the releaser's time, so `dist` keeps it. `
   but that needs a base to compare with, and a fresh clone has none. They only compute, so they run under `nice` beside the tests that wait.
 - **Clippy has a folder of its own,** since Cargo's lock would otherwise hold up the three other stages that call it.
 - **A machine runs one stage for every four cores,** so two cores still take them in turn.
+
+One run on a fresh clone took 6 min 44 s, beside two release builds: 69 s to build, and then `python` 134 s, `lints` 140, `upgrade` 164, `rust` 184, `checker` 186 and `sweeps` 323.
+The sweeps are the longest since they run one test at a time, and yield to the rest. With the login libraries, a clean release build takes 82 to 87 s.
+
+The crowd has a price. Three tests failed in it and were mended: [one of polling](changed-checks.md), [P6f's](bugs/P6f-idle-mate-that-loses-packets.md), and one that
+showed that a long `publish` warned of an outage only after six tries, however slow. At a load of 230 several tests that watch a clock failed too, and those stand as they were.

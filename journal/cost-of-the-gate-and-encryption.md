@@ -63,5 +63,47 @@ and the second build had about 300 runnable threads. So the miss seems to come f
 
 - Python waits for the gate twice for each file, in `open` and in the `ioctl` of `isatty`. In long run queues that may explain the slowest readers. It is a guess.
 - A shorter time slice or a higher priority for the answering thread gave nothing above the noise in a toy with two pipes, and was not built.
-- AWS-LC seeds itself from CPU jitter, which took about 30 ms for each agent in the profile. `AWS_LC_SYS_NO_JITTER_ENTROPY=1` was not tried.
+- AWS-LC seeds itself from CPU jitter, which took about 30 ms for each agent in the profile.
 - The cipher itself is about 1% of the samples. The rest of the agent's profile is flat, and its 35% more CPU at 1,008 nodes is unexplained.
+
+## A second pass
+
+**The limit is still missed in two runs of three.** On a quiet machine, in turn, with both built without LTO:
+
+| | 0.2.0 | 0cf4501b |
+| --- | --- | --- |
+| the last healthy one serves | 85.7, 84.9, 85.0 | 85.8, **101.9, 97.8** |
+| the median one has its files | 45.6, 45.1, 45.0 | 45.5, 45.4, 48.6 |
+| agents' CPU for each GB | 44.6, 43.6, 42.6 | 45.0, 44.0, 46.4 |
+| the whole machine's CPU-s | 1,693, 1,564, 1,528 | 1,786, 1,708, 1,767 |
+
+In the run of 101.9 s the median was on time, so something held up a few nodes by 17 s. Its logs were not kept. **Trace that first.**
+
+These are single runs on a slower machine, whose cores were full for the whole load in every one. † marks those that ran under `perf`.
+
+| build | serves | |
+| --- | --- | --- |
+| 0.2.0 | 97.3† | So it misses there too. |
+| b63ebf7f | 92.5, 96.3†, 90.7† | Other work ran beside the first. |
+| that, with the gate at nice -15, thin LTO, and no search for mapped writers behind a gate | 99.2 | Agents' CPU was no less: 51.5 a GB, against 49.9 to 50.7. |
+| the same without LTO, and in the clear | 88.4 | 46.5 a GB. |
+
+The agents' logs show that the loads themselves were late, by up to 8 s and often by whole racks, so the guess about Python's two waits is at most a part of it.
+Of 55 s of that load, in CPU-s:
+
+| | 0.2.0 | b63ebf7f |
+| --- | --: | --: |
+| the agents' main threads, and `run` | 1,083 | 1,068 |
+| the agents' other threads | 16 | 45 |
+| the gates | | 76 |
+| the readers | 192 | 261 |
+| idle | 442 | 271 |
+
+In the main threads, sockets and the runtime take about 440, and the system calls for each file about 140. Those are where a tenth could be won. No function has over 3%.
+
+| change | its own gain | |
+| --- | --- | --- |
+| The gate at nice -15; thin LTO | None seen | Dropped. |
+| No search for mapped writers during a gated load | At most 29 CPU-s, by the profile | It is in 0cf4501b, and was then undone: a separate review saw that an early reader could end well on root's write. So today's build has that cost again. |
+| One spare buffer for TLS reads | Not measured alone; `malloc` had grown by 7 CPU-s | Kept. |
+| TLS seeded from the kernel | Not measured alone; 30 ms an agent is 12 CPU-s | Kept. |
