@@ -116,3 +116,12 @@ So does one in a gate that somebody has unmounted by hand, since its device's nu
 ## Not tried
 
 A kernel before 6.9, the gate's unit under systemd, Kubernetes, and 1,008 gates at once.
+
+## Open: a withdrawn file opened once with its rotten bytes
+
+`gates::programs::a_file_that_is_being_mended_is_still_there_and_opens_once_it_is_right` failed in one of two whole runs of the suite at e3417b90.
+A bare client of the socket opened the file just after the agent had withdrawn it, and read wrong bytes. `run` and our clients end such a reader.
+The test is right, and is unchanged, so it can fail again. It does not say which kind of gate it was.
+
+By reading, and not reproduced: under binds, `Verifier::forget` opens the gate, which binds every file, and then withdraws the rotten one. The gate removes that bind
+only once it hears the bell. The fix is for the agent to withdraw a file only after the gate has confirmed that it no longer shows it.
