@@ -91,7 +91,7 @@ were all right, and left no mount or process.
 What is left is rare:
 
 - With binds, the server walks its own mount. By reading, a SIGKILL in the midst of that could leave it waiting for itself until `umount -f`. Twelve kills did not show it.
-- A frozen gate holds up Python's waits for files beyond their timeouts (but not `chainload.open`, which asks from a thread), and the exit of a `run` on a spread version.
+- A frozen gate holds up the exit of a `run` on a spread version.
 
 ## Whoever is left in a dead gate
 
@@ -117,11 +117,18 @@ So does one in a gate that somebody has unmounted by hand, since its device's nu
 
 A kernel before 6.9, the gate's unit under systemd, Kubernetes, and 1,008 gates at once.
 
-## Open: a withdrawn file opened once with its rotten bytes
+## A withdrawn file opened with its rotten bytes
 
-`gates::programs::a_file_that_is_being_mended_is_still_there_and_opens_once_it_is_right` failed in one of two whole runs of the suite at e3417b90.
-A bare client of the socket opened the file just after the agent had withdrawn it, and read wrong bytes. `run` and our clients end such a reader.
-The test is right, and is unchanged, so it can fail again. It does not say which kind of gate it was.
+`a_file_that_is_being_mended_is_still_there_and_opens_once_it_is_right` failed once in a whole run of the suite. Stopping the gate made that certain under binds,
+and so did killing it: a bind stayed until the gate heard the bell. Passthrough passed the same tests, since it looks at the tier for each `open`.
 
-By reading, and not reproduced: under binds, `Verifier::forget` opens the gate, which binds every file, and then withdraws the rotten one. The gate removes that bind
-only once it hears the bell. The fix is for the agent to withdraw a file only after the gate has confirmed that it no longer shows it.
+| option | outcome |
+| --- | --- |
+| Withdraw only after the gate confirms that the bind has gone | Weighed. A stopped or dead gate never confirms, so the file would stay. A sandbox's private copy of the bind would too. |
+| The agent spoils the inode | Weighed. No mode stops root, and a truncated file is a wrong answer too. |
+| **The kernel asks the gate before it crosses a bind** | Built. A file's name is valid for no time, and gets a new inode number once the tier has lost what was bound. The kernel then drops the bind itself. |
+
+So both kinds now ask the tier at each `open`, and the bell matters only for speed. Under binds that adds a round trip to each `open` and `stat`, until the version is whole.
+
+If a gate has stepped aside and is then stopped, paths lead to the tier's own folder. The agent tells the readers at once, gives the gate 5 s to come back,
+and then withdraws the file anyway. An `open` then fails, instead of waiting.

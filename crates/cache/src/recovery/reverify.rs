@@ -260,6 +260,8 @@ impl Verifier {
         if rotten.is_empty() {
             return;
         }
+        // First, since a gate that has been stopped takes seconds to give up on.
+        rotten.iter().for_each(|id| replica.tell_readers_of_rot(id));
         super::gates::shield_readers(&self.ledger, replica);
         rotten.iter().for_each(|id| _ = replica.forget(id));
         let readers = replica.leases().map(|leases| leases.holders()).unwrap_or_default();

@@ -393,6 +393,11 @@ impl Replica {
         }
     }
 
+    /// The same for a chunk that is about to be forgotten, if they may have had it.
+    pub(crate) fn tell_readers_of_rot(&self, id: ChunkId) {
+        self.flaw_for_readers(id).inspect(|&flaw| self.tell_readers(self.manifest.chunk(id).file, flaw));
+    }
+
     /// If this fails, so does the change.
     pub(crate) fn allow_changes(&self) {
         _ = self.immutable.turn(&self.model_dir, false);

@@ -25,10 +25,10 @@ impl Backings {
     pub fn answer(&self, gate: &Inheritance, open: Open) -> Option<Open> {
         let mut all = self.0.lock();
         let Some((handle, found)) = gate.copy.find(open.file) else { return Some(open) };
-        let (mut life, id) = noted(gate, open.file);
+        let (mut life, id) = gate.notes.life_and_backing(open.file);
         if id != 0 && gate.notes.get(Note::Inode(open.file)) != found.ino() {
             life += 1;
-            _ = note(gate, open.file, life, 0);
+            _ = gate.notes.set_life_and_backing(open.file, life, 0);
             all.remove(&open.file);
         }
         if open.life != life {
@@ -50,18 +50,14 @@ impl Backings {
     pub fn release(&self, gate: &Inheritance, file: usize, life: u32) {
         let mut all = self.0.lock();
         if let Some(Backing { users: Some(users), .. }) = all.get_mut(&file)
-            && life == life_of(gate, file)
+            && life == gate.notes.life_and_backing(file).0
         {
             *users = users.saturating_sub(1);
-            if *users == 0 && note(gate, file, life, 0).is_ok() {
+            if *users == 0 && gate.notes.set_life_and_backing(file, life, 0).is_ok() {
                 all.remove(&file);
             }
         }
     }
-}
-
-pub(super) fn life_of(gate: &Inheritance, file: usize) -> u32 {
-    noted(gate, file).0
 }
 
 /// The kernel may offer passthrough and still refuse it, as in a user namespace, or for a tier on an overlay.
@@ -74,21 +70,11 @@ fn register(gate: &Inheritance, open: &Open, handle: &File, inode: u64) -> io::R
     let id = BackingId::create_raw(&gate.device, File::open(path_of(handle))?)?;
     let backing = Backing { id: wrap(&open.reply, id), users: Some(0) };
     gate.notes.set(Note::Inode(open.file), inode)?;
-    note(gate, open.file, open.life, id).map(|()| backing)
+    gate.notes.set_life_and_backing(open.file, open.life, id).map(|()| backing)
 }
 
 #[expect(unsafe_code, reason = "a successor has only the number")]
 fn wrap(reply: &ReplyOpen, id: u32) -> BackingId {
     // SAFETY: the number is open on this device, since it leaves the notes before it is closed, and is wrapped once.
     unsafe { reply.wrap_backing(id) }
-}
-
-/// The file's life, and its backing or zero.
-fn noted(gate: &Inheritance, file: usize) -> (u32, u32) {
-    let both = gate.notes.get(Note::File(file));
-    ((both >> 32) as u32, both as u32)
-}
-
-fn note(gate: &Inheritance, file: usize, life: u32, id: u32) -> io::Result<()> {
-    gate.notes.set(Note::File(file), u64::from(life) << 32 | u64::from(id))
 }

@@ -2,9 +2,13 @@
 //!
 //! An `open` that was waiting is then told that its inode is stale. The kernel walks the path once more by itself,
 //! and finds the real file. All this walks our own mount, so the thread that answers the kernel must not do it.
+//!
+//! No bind outlasts its file's place in the tier. The kernel asks us about a file's name before each crossing of its bind.
+//! If the tier no longer has what was bound, the name begins a new *life*, under another inode number, and the kernel
+//! drops the old one's binds in every namespace. So a stopped gate makes a reader wait, and a dead one makes it fail.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     fs::File,
     io,
     os::unix::fs::{FileExt, MetadataExt},
@@ -16,6 +20,8 @@ use rustix::mount::mount_bind;
 
 use super::{
     copy::{TierCopy, beneath, detach, owned, path_of},
+    notes::Note,
+    server::Inheritance,
     waiting::Open,
 };
 use crate::MODEL;
@@ -23,23 +29,66 @@ use crate::MODEL;
 /// A namespace may have 100,000 mounts, and whatever lists them slows down long before that.
 pub(super) const MOST_FILES: usize = 8192;
 
-/// Each thread that has been sent to look for a file's bind, with that file.
 #[derive(Default)]
-pub(super) struct Binds(Mutex<HashSet<(u32, usize)>>);
+pub(super) struct Binds {
+    /// Each thread that has been sent to look for a file's bind, with that file.
+    sent: Mutex<HashSet<(u32, usize)>>,
+    /// The life in which we last bound each file. It only spares us walks.
+    bound: Mutex<HashMap<usize, u32>>,
+    /// Held from a look at the tier until the notes agree with it, and never during a walk.
+    noting: Mutex<()>,
+}
 
 impl Binds {
     /// Gives the call back if it must go on waiting.
-    pub fn answer(&self, copy: &TierCopy, open: Open) -> Option<Open> {
-        if copy.find(open.file).is_none() {
+    pub fn answer(&self, gate: &Inheritance, open: Open) -> Option<Open> {
+        if gate.copy.find(open.file).is_none() {
             return Some(open);
         }
-        _ = update(copy, open.file);
-        match self.0.lock().insert((open.thread, open.file)) {
+        self.bound.lock().remove(&open.file);
+        _ = self.update(gate, open.file);
+        match self.sent.lock().insert((open.thread, open.file)) {
             true => open.reply.error(Errno::ESTALE),
             // It sees no bind, as in a sandbox with mounts of its own, and the kernel would not try a third time.
             false => open.reply.opened(FileHandle(0), FopenFlags::FOPEN_NOFLUSH),
         }
         None
+    }
+
+    /// Due before the kernel is told what a file's name stands for.
+    pub fn review(&self, gate: &Inheritance, file: usize) -> io::Result<()> {
+        self.look(gate, file).map(drop)
+    }
+
+    /// Binds the file or unbinds it.
+    pub fn update(&self, gate: &Inheritance, file: usize) -> io::Result<()> {
+        let (copy, real) = (&gate.copy, self.look(gate, file)?);
+        if !copy.has_bell() || self.bound.lock().get(&file) == real.as_ref().map(|(_, life)| life) {
+            return Ok(());
+        }
+        // This walk makes the kernel drop an earlier life's bind.
+        let name = copy.point.enter(&format!("{MODEL}/{}", copy.plan.files[file].path))?;
+        self.bound.lock().remove(&file);
+        let Some((real, life)) = real else { return Ok(()) };
+        let shown = name.metadata()?;
+        if shown.dev() != real.metadata()?.dev() && shown.ino() >> 32 == u64::from(life) {
+            bind(copy, &real, name)?;
+            self.bound.lock().insert(file, life);
+        }
+        Ok(())
+    }
+
+    /// The tier's file, and the only life to which it may be bound. A life ends once its file is seen to have gone.
+    fn look(&self, gate: &Inheritance, file: usize) -> io::Result<Option<(File, u32)>> {
+        let (_noting, real) = (self.noting.lock(), gate.copy.find(file));
+        let (noted, inode) = (gate.notes.get(Note::Inode(file)), real.as_ref().map_or(0, |it| it.1.ino()));
+        let mut life = gate.notes.life_and_backing(file).0;
+        if inode != noted {
+            life += u32::from(noted != 0);
+            gate.notes.set_life_and_backing(file, life, 0)?;
+            gate.notes.set(Note::Inode(file), inode)?;
+        }
+        Ok(real.map(|(handle, _)| (handle, life)))
     }
 }
 
@@ -50,34 +99,19 @@ pub(super) fn read(copy: &TierCopy, file: usize, offset: u64, most: u32) -> io::
     File::open(path_of(&handle))?.read_exact_at(&mut bytes, offset).map(|()| bytes)
 }
 
-/// Binds the file or unbinds it.
-pub(super) fn update(copy: &TierCopy, file: usize) -> io::Result<()> {
-    let path = format!("{MODEL}/{}", copy.plan.files[file].path);
-    let real = copy.find(file).map(|(handle, _)| handle);
-    if !copy.has_bell() || real.as_ref().map_or(Ok(false), |real| leads_to(copy, &path, real))? {
-        return Ok(());
-    }
-    let (folder, name) = path.rsplit_once('/').expect("it was joined to a folder");
-    detach(&copy.point.enter(folder)?, name)?;
-    real.map_or(Ok(()), |real| bind(copy, &real, &path))
-}
-
 /// Puts the copy's own directory over the gate's, or takes it away. Passthrough does so too: to unmount the gate instead
 /// would leave a reader's working directory, and the files that it has open, with no path.
 pub(super) fn set_covered(copy: &TierCopy, is_covered: bool) -> io::Result<()> {
     let real = owned(beneath(&copy.home, MODEL)?, copy.point.user)?;
-    match (leads_to(copy, MODEL, &real)?, is_covered) {
-        (false, true) => bind(copy, &real, MODEL),
+    let (shown, identity) =
+        (copy.point.enter(MODEL)?, |it: &File| it.metadata().map(|it| (it.dev(), it.ino())));
+    match (identity(&shown)? == identity(&real)?, is_covered) {
+        (false, true) => bind(copy, &real, shown),
         (true, false) => detach(&copy.point.enter(".")?, MODEL),
         _ => Ok(()),
     }
 }
 
-fn leads_to(copy: &TierCopy, path: &str, real: &File) -> io::Result<bool> {
-    let identity = |file: &File| file.metadata().map(|it| (it.dev(), it.ino()));
-    Ok(identity(&copy.point.enter(path)?)? == identity(real)?)
-}
-
-fn bind(copy: &TierCopy, real: &File, path: &str) -> io::Result<()> {
-    Ok(mount_bind(path_of(real), path_of(&owned(copy.point.enter(path)?, copy.point.user)?))?)
+fn bind(copy: &TierCopy, real: &File, name: File) -> io::Result<()> {
+    Ok(mount_bind(path_of(real), path_of(&owned(name, copy.point.user)?))?)
 }

@@ -15,7 +15,6 @@ use fuser::{
 };
 
 use super::{
-    backings::life_of,
     binds,
     server::Server,
     tree::{Node, Tree},
@@ -44,13 +43,21 @@ impl Filesystem {
         Some((*file, (inode.0 >> 32) as u32))
     }
 
+    /// How long the kernel may go by a name without asking again.
+    fn lifetime(&self, found: &FileAttr) -> Duration {
+        if found.kind == FileType::RegularFile && self.server.binds() { Duration::ZERO } else { FOR_EVER }
+    }
+
     fn describe(&self, number: u32) -> Option<FileAttr> {
         let (gate, time) = (&self.server.gate, SystemTime::UNIX_EPOCH + STAMP);
         let (kind, perm, size, life) = match *self.tree.get(number)? {
             Node::Folder { .. } => (FileType::Directory, 0o555, 0, 0),
-            Node::File(at) => {
-                (FileType::RegularFile, 0o444, gate.copy.plan.files[at].size, life_of(gate, at))
-            }
+            Node::File(at) => (
+                FileType::RegularFile,
+                0o444,
+                gate.copy.plan.files[at].size,
+                gate.notes.life_and_backing(at).0,
+            ),
         };
         Some(FileAttr {
             ino: INodeNo(u64::from(life) << 32 | u64::from(number)),
@@ -87,8 +94,14 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        match name.to_str().and_then(|name| self.describe(self.tree.look_up(parent.0 as u32, name)?)) {
-            Some(found) => reply.entry(&FOR_EVER, &found, Generation(0)),
+        let number = name.to_str().and_then(|name| self.tree.look_up(parent.0 as u32, name));
+        if let Some(&Node::File(file)) = number.and_then(|number| self.tree.get(number))
+            && let Err(cause) = self.server.handle_lookup(file)
+        {
+            return reply.error(cause.into());
+        }
+        match number.and_then(|number| self.describe(number)) {
+            Some(found) => reply.entry_with_ttls(&FOR_EVER, &self.lifetime(&found), &found, Generation(0)),
             None => reply.error(Errno::ENOENT),
         }
     }
@@ -115,7 +128,7 @@ impl fuser::Filesystem for Filesystem {
         let dots = [(".".to_owned(), inode.0 as u32), ("..".to_owned(), *parent)];
         for (at, (name, number)) in dots.iter().chain(entries).enumerate().skip(offset as usize) {
             let found = self.describe(*number).expect("an entry is in the tree");
-            if reply.add(at as u64 + 1, name, &FOR_EVER, &found, Generation(0)) {
+            if reply.add(at as u64 + 1, name, &self.lifetime(&found), &found, Generation(0)) {
                 break;
             }
         }

@@ -12,7 +12,7 @@ pub(super) enum Note {
     /// Set last by the first server, if the kernel can repeat its requests to a successor.
     KernelResends,
     Passthrough,
-    /// What [`super::backings`] keeps for a file.
+    /// A file's life and its backing, which change in one step.
     File(usize),
     /// The inode in the tier that the file stands for.
     Inode(usize),
@@ -34,6 +34,16 @@ impl Notes {
 
     pub fn set(&self, note: Note, value: u64) -> io::Result<()> {
         self.0.write_all_at(&value.to_ne_bytes(), note.offset())
+    }
+
+    /// The file's life, and its backing or zero.
+    pub fn life_and_backing(&self, file: usize) -> (u32, u32) {
+        let both = self.get(Note::File(file));
+        ((both >> 32) as u32, both as u32)
+    }
+
+    pub fn set_life_and_backing(&self, file: usize, life: u32, id: u32) -> io::Result<()> {
+        self.set(Note::File(file), u64::from(life) << 32 | u64::from(id))
     }
 }
 

@@ -132,6 +132,10 @@ impl Server {
         }
     }
 
+    pub fn handle_lookup(&self, file: usize) -> io::Result<()> {
+        if self.binds() { self.binds.review(&self.gate, file) } else { Ok(()) }
+    }
+
     pub fn handle_signal(&self, id: RequestId) {
         self.waiting.handle_signal(id);
         self.ring(0);
@@ -174,7 +178,7 @@ impl Server {
             }
             self.update_binds(|&file| named.contains(&ANY_FILE) || named.contains(&(file as u32)));
             self.waiting.review(|open| match self.binds() {
-                true => self.binds.answer(copy, open),
+                true => self.binds.answer(&self.gate, open),
                 false => self.backings.answer(&self.gate, open),
             });
             if copy.has_bell() && (has_rung || born.elapsed() > FOR_THE_AGENT) {
@@ -193,7 +197,9 @@ impl Server {
     fn update_binds(&self, is_due: impl Fn(&usize) -> bool) {
         let copy = &self.gate.copy;
         if self.binds() {
-            (0..copy.plan.files.len()).filter(is_due).for_each(|file| _ = binds::update(copy, file));
+            (0..copy.plan.files.len())
+                .filter(is_due)
+                .for_each(|file| _ = self.binds.update(&self.gate, file));
         }
     }
 

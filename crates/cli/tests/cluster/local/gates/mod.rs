@@ -2,6 +2,7 @@
 
 mod deaths;
 mod programs;
+mod rot;
 mod users;
 
 use std::{
@@ -101,6 +102,18 @@ impl Rig {
             found.is_some()
         })?;
         found.context("no gate")
+    }
+
+    /// Does `work` while the gate is stopped.
+    fn while_frozen<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let gate = self.gate()?;
+        gate.into_iter().try_for_each(|pid| signal(pid, Signal::STOP))?;
+        let has_stopped =
+            |it: fs::DirEntry| fs::read_to_string(it.path().join("stat")).unwrap().contains(") T ");
+        let threads = || fs::read_dir(format!("/proc/{}/task", gate[1])).unwrap().flatten();
+        let outcome = wait_until("the gate stops", || threads().all(has_stopped)).and_then(|()| work());
+        gate.into_iter().for_each(|pid| _ = signal(pid, Signal::CONT));
+        outcome
     }
 
     fn leaves_no_mount(&self) -> Result<()> {

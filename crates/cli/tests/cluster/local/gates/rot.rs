@@ -1,0 +1,100 @@
+//! A file that the agent has withdrawn does not open again until it is right, whatever state its gate is in.
+
+use std::{io, path::PathBuf};
+
+use super::*;
+
+/// A bare client of the socket, since our own end a reader whose file has rotted.
+struct Reader {
+    lease: fs::File,
+    path: PathBuf,
+    /// The same file in its tier.
+    real: PathBuf,
+}
+
+impl Reader {
+    /// Storage holds the weights back again afterwards.
+    fn new(rig: &Rig) -> Result<Self> {
+        rig.let_the_weights_go()?;
+        let mut line = rig.host.connect()?;
+        let ready = line.ask("load", &rig.model)?;
+        let lease = fs::File::open(ready["lease"].as_str().context("no lease")?)?;
+        lease.lock_shared()?;
+        fs::remove_file(rig.host.path("let"))?;
+        let folder = Path::new(ready["path"].as_str().context("no path")?);
+        let home = folder.join("..").canonicalize()?;
+        let in_tier = |root| rig.host.path(root).join(home.file_name().unwrap()).join("model/late.bin");
+        let places = ["home/ram/chainload-ram", "home/accel/chainload-accel"].map(in_tier);
+        let real = places.into_iter().find(|it| it.is_file()).context("no tier has it")?;
+        Ok(Self { lease, path: folder.join("late.bin"), real })
+    }
+
+    fn rot(&self) -> Result<()> {
+        wait_until("the file is written", || {
+            _ = Command::new("chattr").args(["-f", "-i"]).arg(&self.real).status();
+            fs::File::options().write(true).open(&self.real).and_then(|mut it| it.write_all(b"rot")).is_ok()
+        })?;
+        wait_until("it is withdrawn", || self.real.is_symlink())
+    }
+}
+
+#[test]
+fn a_file_that_is_withdrawn_behind_a_frozen_gate_waits_until_it_is_right() -> Result<()> {
+    for kind in KINDS {
+        let Some(rig) = Rig::new(&[&SPREAD[..], &[kind]].concat())? else { return Ok(()) };
+        let (reader, truth) = (Reader::new(&rig)?, fs::read(rig.host.path("store/m/late.bin"))?);
+        assert!(fs::read(&reader.path)? == truth);
+        let (path, (tell, read)) = (reader.path.clone(), mpsc::channel());
+        let has_opened = rig.while_frozen(|| {
+            reader.rot()?;
+            thread::spawn(move || tell.send(fs::read(path)));
+            Ok(read.recv_timeout(Duration::from_millis(500)).is_ok())
+        })?;
+        assert!(!has_opened && reader.path.is_file(), "{kind}");
+        rig.let_the_weights_go()?;
+        assert!(read.recv()?? == truth, "{kind}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_file_that_is_withdrawn_after_its_gate_has_died_does_not_open_inside_that() -> Result<()> {
+    for kind in KINDS {
+        let Some(mut rig) = Rig::new(&[kind])? else { return Ok(()) };
+        let (mut shell, gate) = (rig.early()?, rig.gate()?);
+        let gated = shell.ask("cat $M/config.json >/dev/null; realpath $M/config.json")?;
+        // The test plays the agent's part, which would also clear the gate away.
+        rig.agent = None;
+        kill(&gate)?;
+        fs::remove_file(gated.replace("/gates/", "/"))?;
+        assert_eq!(
+            fs::File::open(gated).err().map(|it| it.kind()),
+            Some(io::ErrorKind::NotConnected),
+            "{kind}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_frozen_gate_that_has_stepped_aside_does_not_keep_a_rotten_file_in_its_place() -> Result<()> {
+    for kind in KINDS {
+        let Some(rig) = Rig::new(&[kind])? else { return Ok(()) };
+        let mut first = rig.early()?;
+        let (gated, reader) = (first.ask("realpath $M")?, Reader::new(&rig)?);
+        wait_until("paths lead past the gate", || {
+            first.ask(&format!("stat -fc %T {gated}/")).unwrap() == "tmpfs"
+        })?;
+        first.end()?;
+        let paths = [reader.path.clone(), Path::new(&gated).join("late.bin")];
+        let opens =
+            rig.while_frozen(|| reader.rot().map(|()| paths.iter().any(|it| fs::File::open(it).is_ok())))?;
+        assert!(!opens && io::read_to_string(&reader.lease)?.contains("late.bin"), "{kind}");
+        rig.let_the_weights_go()?;
+        for path in paths {
+            wait_until("it is back", || fs::File::open(&path).is_ok())?;
+            assert!(fs::read(path)? == fs::read(rig.host.path("store/m/late.bin"))?, "{kind}");
+        }
+    }
+    Ok(())
+}
