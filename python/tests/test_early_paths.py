@@ -241,6 +241,33 @@ chainload.open("{ref}", socket="{agent.socket}", early=True, timeout=1)
     assert "TimedOut" in late.stderr
 
 
+def test_every_wait_keeps_its_timeout_beside_a_frozen_gate(cluster, held, ref, gates):
+    agent = cluster.add_agent(store=held.url)
+    with chainload.open(ref, socket=agent.socket, early=True):
+        processes = gate_processes(cluster)
+        script = f"""
+import chainload, os, signal
+model = chainload.open("{ref}", socket="{agent.socket}", early=True)
+for pid in {list(processes)}:
+    os.kill(pid, signal.SIGSTOP)
+    while not all(") T " in open(f"{{it.path}}/stat").read() for it in os.scandir(f"/proc/{{pid}}/task")):
+        pass
+named = [lambda t, wait=wait: wait("{SHARD}", t) for wait in (model.wait_for, model.size, model.header)]
+for wait in [*named, model.wait, lambda t: next(model.files(t))]:
+    signal.alarm(4)
+    try:
+        wait(0.2)
+    except chainload.TimedOut as cause:
+        print(cause)
+"""
+        try:
+            late = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, timeout=30)
+        finally:
+            for pid in processes:
+                os.kill(pid, signal.SIGCONT)
+    assert (late.stdout.count("the gate does not answer"), late.returncode) == (5, 0), late.stderr
+
+
 def test_a_version_in_two_tiers_opens_only_for_a_reader_that_sees_the_gate(cluster, gates):
     files = {name: os.urandom(6_000_000) for name in "ab"}
     ref, tiers = cluster.publish("m", files), {"accel_size": "10MB", "ram_size": "10MB"}

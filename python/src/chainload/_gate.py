@@ -7,7 +7,13 @@ import errno
 import os
 import stat
 import threading
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
+from typing import TypeVar
+
+from ._errors import TimedOut
+from ._progress import Progress
 
 VERDICT_ATTRIBUTE = "user.chainload.gate"
 LATE_ATTRIBUTE = "user.chainload.late"
@@ -18,15 +24,40 @@ SILENT = "the gate does not answer"
 PATIENCE_SECONDS = 5
 LEAST_PATIENCE_SECONDS = 0.5
 
+T = TypeVar("T")
+
+
+def within(timeout: float | None, look: Callable[[], T]) -> T:
+    """Raises `TimedOut` if a gate holds `look` up. Nothing interrupts such a call, so a thread makes it."""
+    if timeout is None:
+        return look()
+    answers: list[T] = []
+    failures: list[Exception] = []
+
+    def attempt() -> None:
+        try:
+            answers.append(look())
+        except Exception as cause:
+            failures.append(cause)
+
+    asking = threading.Thread(target=attempt, daemon=True)
+    asking.start()
+    # Twice, since a paused process wakes to find the first over.
+    asking.join(min(timeout, threading.TIMEOUT_MAX))
+    asking.join(LEAST_PATIENCE_SECONDS)
+    if answers:
+        return answers[0]
+    error = TimedOut(f"{SILENT}; has a process called model-gate been stopped?")
+    error.last = Progress("connecting", waiting_for="the gate")
+    raise failures[0] if failures else error
+
 
 def verdict(folder: Path, timeout: float | None) -> str | None:
     """`GATED`, or why the gate cannot serve this process; `None` if this process sees no gate there."""
-    answers: list[str | None] = []
-    asking = threading.Thread(target=lambda: answers.append(_ask(folder)), daemon=True)
-    asking.start()
-    seconds = PATIENCE_SECONDS if timeout is None else min(timeout, PATIENCE_SECONDS)
-    asking.join(max(seconds, LEAST_PATIENCE_SECONDS))
-    return answers[0] if answers else SILENT
+    with suppress(TimedOut):
+        seconds = PATIENCE_SECONDS if timeout is None else min(timeout, PATIENCE_SECONDS)
+        return within(seconds, lambda: _ask(folder))
+    return SILENT
 
 
 def _ask(folder: Path) -> str | None:

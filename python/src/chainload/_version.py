@@ -2,13 +2,15 @@ from __future__ import annotations
 
 import json
 import os
+import time
 from collections.abc import Callable, Iterator
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
 from ._agent import ask
 from ._errors import Error
-from ._gate import opens_at_once
+from ._gate import opens_at_once, within
 from ._progress import Progress
 
 ARRIVING_VARIABLE = "CHAINLOAD_ARRIVING"
@@ -54,13 +56,7 @@ class Version:
 
     def wait_for(self, name: str, timeout: float | None = None) -> Path:
         """Waits for one file, and returns where it is. Raises `NoSuchFile` if the version has none."""
-
-        def look() -> None:
-            """The agent's socket may be out of reach."""
-            if self.has_arrived(name):
-                raise Error(f"{name} has arrived without a word from the agent")
-
-        self._wait_until({"file": name}, name, timeout, lambda: self.has_arrived(name), look=look)
+        self._wait_until({"file": name}, name, timeout, lambda: self.has_arrived(name), keeps_looking=True)
         return self._folder / name
 
     def wait(
@@ -73,14 +69,16 @@ class Version:
 
     def files(self, timeout: float | None = None) -> Iterator[str]:
         """Each file's name as it lands, and otherwise in order. `timeout` bounds the wait for each."""
-        awaited = self.names()
+        awaited, landed = within(timeout, self.names), list[str]()
+
+        def has_one_landed() -> bool:
+            landed[:] = islice(filter(self.has_arrived, awaited), 1)
+            return bool(landed)
+
         for count in range(1, len(awaited) + 1):
-            self._wait_until(
-                {"files": count}, "the next file", timeout, lambda: any(map(self.has_arrived, awaited))
-            )
-            name = next(filter(self.has_arrived, awaited), awaited[0])
-            awaited.remove(name)
-            yield name
+            self._wait_until({"files": count}, "the next file", timeout, has_one_landed)
+            awaited.remove(landed[0])
+            yield landed[0]
 
     def tensors(self, framework: str = "pt", timeout: float | None = None) -> Iterator[tuple[str, Any]]:
         """Each safetensors tensor and its name, as its file lands. This needs the `safetensors` package."""
@@ -93,14 +91,14 @@ class Version:
 
     def size(self, name: str, timeout: float | None = None) -> int:
         """A file's size in bytes, without waiting for it."""
-        if self.has_arrived(name):
-            return (self._folder / name).stat().st_size
+        if within(timeout, lambda: self.has_arrived(name)):
+            return within(timeout, (self._folder / name).stat).st_size
         return int(self._ask("file", name, timeout, op="describe", file=name)["size"])
 
     def header(self, name: str, timeout: float | None = None) -> dict[str, Any]:
         """A safetensors file's verified header. It waits for the file only if the manifest lacks it."""
         text = None
-        if not self.has_arrived(name):
+        if not within(timeout, lambda: self.has_arrived(name)):
             text = self._ask("file", name, timeout, op="describe", file=name)["header"]
         if text is None:
             with self.wait_for(name, timeout).open("rb") as file:
@@ -114,17 +112,27 @@ class Version:
         timeout: float | None,
         is_there: Callable[[], bool],
         on_progress: Callable[[Progress], object] | None = None,
-        look: Callable[[], object] = lambda: None,
+        keeps_looking: bool = False,
     ) -> None:
         """The directory has the last word: a paused process may wake to a timeout, and to its files."""
-        if is_there():
+        began = time.monotonic()
+
+        def is_seen() -> bool:
+            return within(None if timeout is None else began + timeout - time.monotonic(), is_there)
+
+        def look() -> None:
+            """The agent's socket may be out of reach."""
+            if keeps_looking and is_seen():
+                raise Error(f"{subject} has arrived without a word from the agent")
+
+        if is_seen():
             return
         try:
             self._ask("done", subject, timeout, on_progress, look, op="wait", until=until)
         except Error:
-            if not is_there():
+            if not is_seen():
                 raise
-        if not is_there():
+        if not is_seen():
             cause = "the agent has restarted with other tiers, or the lease has ended"
             raise Error(f"files are missing from {self._folder}: {cause}; open it again")
 

@@ -1,6 +1,9 @@
-use std::{collections::VecDeque, fs, io, path::Path, time::Duration};
+use std::{collections::VecDeque, fs, io, path::Path, sync::Arc, time::Duration};
 
-use super::{Arriving, gate::has_arrived};
+use super::{
+    Arriving,
+    gate::{has_arrived, in_time},
+};
 use crate::{Error, protocol::Until};
 
 /// A version's files as they land, and otherwise in order of name. It ends after an error.
@@ -8,20 +11,16 @@ pub struct Files<'a> {
     version: &'a Arriving,
     timeout: Option<Duration>,
     count: usize,
-    awaited: VecDeque<String>,
+    awaited: Arc<VecDeque<String>>,
 }
 
 impl<'a> Files<'a> {
     pub(super) fn new(version: &'a Arriving, timeout: Option<Duration>) -> Result<Self, Error> {
-        let mut names =
-            names_in(&version.path).map_err(|source| Error::File { path: version.path.clone(), source })?;
+        let folder = version.path.clone();
+        let mut names = in_time(timeout, move || names_in(&folder))?
+            .map_err(|source| Error::File { path: version.path.clone(), source })?;
         names.sort();
-        Ok(Self { version, timeout, count: names.len(), awaited: names.into() })
-    }
-
-    fn take_arrived(&mut self) -> Option<String> {
-        let at = self.awaited.iter().position(|name| has_arrived(&self.version.path.join(name)))?;
-        self.awaited.remove(at)
+        Ok(Self { version, timeout, count: names.len(), awaited: Arc::new(names.into()) })
     }
 }
 
@@ -31,8 +30,11 @@ impl Iterator for Files<'_> {
     fn next(&mut self) -> Option<Self::Item> {
         self.awaited.front()?;
         let (version, until) = (self.version, Until::Files(self.count - self.awaited.len() + 1));
-        let next = version.wait_until(until, self.timeout, |_| {}, || self.take_arrived());
-        Some(next.inspect_err(|_| self.awaited.clear()))
+        let (folder, awaited) = (version.path.clone(), self.awaited.clone());
+        let look = move || awaited.iter().position(|name| has_arrived(&folder.join(name)));
+        let next = version.wait_until(until, self.timeout, |_| {}, look);
+        let awaited = Arc::make_mut(&mut self.awaited);
+        next.inspect_err(|_| awaited.clear()).map(|at| awaited.remove(at)).transpose()
     }
 }
 

@@ -18,10 +18,11 @@ use rustix::{
     io::Errno,
 };
 
-use crate::{Error, protocol::Showing};
+use crate::{Error, Progress, Stage, protocol::Showing};
 
 /// A gate answers in microseconds, unless it has been stopped.
 const PATIENCE: Duration = Duration::from_secs(5);
+const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 const UNSEEN: &str =
     "the gate's mount is not visible here; mount the tier with HostToContainer (rslave) propagation";
 
@@ -151,9 +152,25 @@ pub(crate) fn target_in_a_gate(path: &Path) -> Option<PathBuf> {
     fs::read_link(path).ok().filter(|it| it.iter().any(|name| name == GATES))
 }
 
-/// Gives up on a gate that has been stopped. The thread that is left waiting takes none of the process's signals.
 fn ask<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'static) -> Option<T> {
-    chainload_watchdog::within(PATIENCE, || {
+    ask_within(PATIENCE, call)
+}
+
+/// For a wait that has this much time left, if it has a limit.
+pub(crate) fn in_time<T: Send + 'static>(
+    left: Option<Duration>,
+    call: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Error> {
+    let Some(left) = left else { return Ok(call()) };
+    ask_within(left.max(LEAST_PATIENCE), call).ok_or_else(|| {
+        let waiting_for = Some("a gate that does not answer".into());
+        Error::TimedOut { last: Progress { stage: Stage::Connecting, waiting_for, ..Progress::default() } }
+    })
+}
+
+/// Gives up on a gate that has been stopped. The thread that is left waiting takes none of the process's signals.
+fn ask_within<T: Send + 'static>(limit: Duration, call: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+    chainload_watchdog::within(limit, || {
         _ = SigSet::all().thread_block();
         call()
     })

@@ -11,7 +11,7 @@ use std::{
     fs::File,
     io::{self, Read},
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 pub use files::Files;
@@ -90,13 +90,13 @@ impl Arriving {
             Until::File(file.into()),
             timeout,
             |_| {},
-            || gate::has_arrived(&path).then(|| path.clone()),
+            move || gate::has_arrived(&path).then_some(path),
         )
     }
 
     /// Waits for the whole version.
     pub fn wait(&self, timeout: Option<Duration>, on_progress: impl FnMut(&Progress)) -> Result<(), Error> {
-        self.wait_until(Until::Whole, timeout, on_progress, || self.is_whole().then_some(()))
+        self.wait_looking(Until::Whole, timeout, on_progress, || Ok(self.is_whole().then_some(())))
     }
 
     /// As [`Lease::check`]. Under `run`, which sees to that itself, it always passes.
@@ -130,7 +130,8 @@ impl Arriving {
 
     /// The JSON header of a safetensors file. It waits for the file only if the manifest lacks the header.
     pub fn header(&self, file: &str, timeout: Option<Duration>) -> Result<String, Error> {
-        if !gate::has_arrived(&self.path.join(file)) {
+        let path = self.path.join(file);
+        if !gate::in_time(timeout, move || gate::has_arrived(&path))? {
             let request = Request::Describe { model: self.model.clone(), file: file.into() };
             match Client::new(&self.socket).ask_retrying(&request, timeout, |_| {})? {
                 Reply::File { header: Some(header), .. } => return Ok(header),
@@ -142,20 +143,33 @@ impl Arriving {
         read_header(&path).map_err(|source| Error::File { path, source })
     }
 
-    /// The directory has the last word: a process that was paused may wake to a timeout, and to its files.
-    fn wait_until<T>(
+    /// `look` asks the gate, which may have been stopped.
+    fn wait_until<T: Send + 'static>(
         &self,
         until: Until,
         timeout: Option<Duration>,
         on_progress: impl FnMut(&Progress),
-        mut look: impl FnMut() -> Option<T>,
+        look: impl FnOnce() -> Option<T> + Clone + Send + 'static,
     ) -> Result<T, Error> {
-        if let Some(found) = look() {
+        let began = Instant::now();
+        let left = || timeout.map(|it| it.saturating_sub(began.elapsed()));
+        self.wait_looking(until, timeout, on_progress, || gate::in_time(left(), look.clone()))
+    }
+
+    /// The directory has the last word: a process that was paused may wake to a timeout, and to its files.
+    fn wait_looking<T>(
+        &self,
+        until: Until,
+        timeout: Option<Duration>,
+        on_progress: impl FnMut(&Progress),
+        mut look: impl FnMut() -> Result<Option<T>, Error>,
+    ) -> Result<T, Error> {
+        if let Some(found) = look()? {
             return Ok(found);
         }
         let request = Request::Wait { model: self.model.clone(), until };
         let answer = Client::new(&self.socket).ask_retrying(&request, timeout, on_progress);
-        look().ok_or_else(|| answer.err().unwrap_or_else(|| self.lost()))
+        look()?.ok_or_else(|| answer.err().unwrap_or_else(|| self.lost()))
     }
 
     /// The agent has the files, but they are not here.

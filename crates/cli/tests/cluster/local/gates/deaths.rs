@@ -144,6 +144,27 @@ fn a_frozen_gate_holds_up_only_those_inside_it() -> Result<()> {
 }
 
 #[test]
+fn a_rust_readers_waits_keep_their_timeouts_beside_a_frozen_gate() -> Result<()> {
+    let Some(rig) = Rig::new(&[])? else { return Ok(()) };
+    let mut shell = rig.early()?;
+    let [version]: [chainload_client::Arriving; 1] =
+        serde_json::from_str(&shell.ask("printenv CHAINLOAD_ARRIVING")?)?;
+    let (timeout, (tell, errors)) = (Some(Duration::from_millis(100)), mpsc::channel());
+    let errors = rig.while_frozen(|| {
+        thread::spawn(move || {
+            let (file, header) = (version.wait_for("late.bin", timeout), version.header("late.bin", timeout));
+            tell.send([file.err(), header.err(), version.files(timeout).err()]).is_ok()
+        });
+        Ok(errors.recv_timeout(Duration::from_secs(10))?)
+    })?;
+    assert!(
+        errors.iter().all(|it| matches!(it, Some(chainload_client::Error::TimedOut { .. }))),
+        "{errors:?}"
+    );
+    Ok(())
+}
+
+#[test]
 fn a_waiting_reader_outlives_its_agent() -> Result<()> {
     for kind in KINDS {
         let Some(mut rig) = Rig::new(&[kind])? else { return Ok(()) };
