@@ -55,7 +55,10 @@ impl Reporter {
                 .storage_trouble()
                 .map(|it| StorageTrouble { fault: it.fault.name().into(), cause: it.cause }),
             refusals: self.relay.refusals(),
-            advice: self.disk_advice().or_else(|| self.loader.slow_disk.advice()),
+            advice: self
+                .disk_advice()
+                .or_else(|| self.relay.lacking_lender())
+                .or_else(|| self.loader.slow_disk.advice()),
         }
     }
 

@@ -219,6 +219,10 @@ impl Relay {
         self.0.troubles.handle_good_listing();
     }
 
+    pub fn lacking_lender(&self) -> Option<String> {
+        self.0.troubles.lacking_lender()
+    }
+
     /// The peers that this agent has lately found to be set up differently, and how.
     pub fn refusals(&self) -> Vec<(SocketAddr, String)> {
         self.0.troubles.peers()

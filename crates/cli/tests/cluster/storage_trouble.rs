@@ -40,7 +40,16 @@ fn a_lender_whose_mirror_lacks_a_version_is_reported() -> Result<()> {
     let model = cluster.publish("m", Shape::of(1_000_000))?;
     fs::remove_dir_all(cluster.store_dir().join(&model.folder))?;
     let _load = cluster.load(0, &model)?;
-    wait_until("the lender is reported", || is_failing(&cluster, 1))
+    let reported = || {
+        let status = printed(&cluster, 1, &["status"]).ok()?;
+        Some(status.split_once("the agent at ")?.1.split_once(" lacks m@")?.0.to_owned())
+    };
+    wait_until("the lender is reported", || {
+        reported().is_some_and(|addr| cluster.nodes[1].log().contains(&format!("addr={addr} ")))
+    })?;
+    assert!(!is_failing(&cluster, 1), "it has only the borrower's word");
+    let _own_load = cluster.load(1, &model)?;
+    wait_until("it reports itself", || is_failing(&cluster, 1))
 }
 
 #[test]

@@ -67,6 +67,8 @@ pub enum Reply {
     Failed,
     /// They follow as `coding` says.
     ReadCoded,
+    /// The lender's store has no such version. Only the borrower can know whether it should.
+    Unpublished,
 }
 
 /// Connections to lenders, between errands. The last to be used comes first.
@@ -79,7 +81,7 @@ impl Lenders {
         lender: SocketAddr,
         model: &ModelRef,
         job: &mut Job,
-        shared: &Shared,
+        shared: &Arc<Shared>,
     ) -> io::Result<()> {
         let (room, mut connection) = match self.take_idle(lender) {
             Some(idle) => idle,
@@ -105,6 +107,7 @@ impl Lenders {
                 Reply::Read => receive(&mut connection, lender, job, (began, false), shared).await?,
                 Reply::ReadCoded => receive(&mut connection, lender, job, (began, true), shared).await?,
                 Reply::Failed => {}
+                Reply::Unpublished => _ = tokio::spawn(report_lack(lender, model.clone(), shared.clone())),
             }
             // Idle connections must leave room for those that have work.
             if !shared.allowances.is_half_used(shared.me.ip(), Use::OwnStreams) {
@@ -120,6 +123,12 @@ impl Lenders {
         let mut idle = self.0.lock();
         let place = idle.iter().position(|(other, ..)| *other == lender)?;
         idle.remove(place).map(|(_, connection, room)| (room, connection))
+    }
+}
+
+async fn report_lack(lender: SocketAddr, model: ModelRef, shared: Arc<Shared>) {
+    if shared.troubles.lacking_lender().is_none() && shared.store.has_version(model.digest).await {
+        shared.troubles.note_lacking_lender(lender, &model);
     }
 }
 
@@ -156,23 +165,22 @@ pub async fn tell_name(lender: SocketAddr, model: ModelRef, shared: Arc<Shared>)
 }
 
 /// Reads nothing of the chunk. It reports its own failure, as it may outlast the errand.
-async fn locate(model: ModelRef, id: ChunkId, shared: Arc<Shared>) -> Option<Location> {
-    let found = shared.store.locate(&model).await;
-    let attempt = Attempt { version: model.digest, chunk: id, shared: &shared };
-    match &found {
+async fn locate(model: ModelRef, id: ChunkId, shared: Arc<Shared>) -> Option<Result<Location, Reply>> {
+    match shared.store.locate(&model).await {
         Err(error @ StoreError::UnknownVersion(_)) => {
+            let is_typo = shared.store.has_version(model.digest).await;
             names::handle_failed(&model, Some(Failure::UnknownVersion(error.to_string())), &shared);
-            // Every idle node is asked, so a borrower's typo must not pass for trouble with their storage.
-            if shared.store.has_version(model.digest).await {
-                tracing::warn!(version = ?model.digest, "cannot lend under this name: {error}");
-            } else {
-                attempt.failed(error);
-            }
+            // A borrower's word, be it a typo or a lie, must not pass for trouble with this node's storage.
+            tracing::warn!(version = ?model.digest, "cannot lend: {error}");
+            (!is_typo).then_some(Err(Reply::Unpublished))
         }
-        Err(error) => names::handle_failed(&model, attempt.failed(error), &shared),
-        Ok(_) => {}
+        Err(error) => {
+            let attempt = Attempt { version: model.digest, chunk: id, shared: &shared };
+            names::handle_failed(&model, attempt.failed(&error), &shared);
+            None
+        }
+        Ok(place) => Some(Ok(place)),
     }
-    found.ok()
 }
 
 /// Runs one errand.
@@ -190,18 +198,20 @@ pub async fn lend(
     }
     let from = connection.tcp().peer_addr()?.ip();
     let get_ready = async {
-        if let known @ Some(_) = last.take().filter(|known| known.model == model) {
-            return known;
+        if let Some(known) = last.take().filter(|known| known.model == model) {
+            return Ok(known);
         }
-        let place = shared.precheck.run(locate(model.clone(), id, shared.clone())).await?;
+        let place =
+            shared.precheck.run(locate(model.clone(), id, shared.clone())).await.ok_or(Reply::Failed)??;
         // On a slow link it takes long to come. A borrower with another way to the chunk should take that meanwhile.
         let manifest = shared.lent_manifests.get(&model, (from, by), shared);
-        let manifest = if is_patient { manifest.await } else { timeout(PATIENCE, manifest).await.ok()? }?;
-        Some(Known { model: model.clone(), place, manifest })
+        let manifest =
+            if is_patient { manifest.await } else { timeout(PATIENCE, manifest).await.ok().flatten() };
+        Ok(Known { model: model.clone(), place, manifest: manifest.ok_or(Reply::Failed)? })
     };
-    let known = keep_waiting(connection, pin!(get_ready)).await?;
-    let Some(Known { mut place, manifest, .. }) = known.filter(|it| id < it.manifest.chunk_count()) else {
-        return frame::write(connection, &Reply::Failed).await;
+    let Known { mut place, manifest, .. } = match keep_waiting(connection, pin!(get_ready)).await? {
+        Ok(known) if id < known.manifest.chunk_count() => known,
+        other => return frame::write(connection, &other.err().unwrap_or(Reply::Failed)).await,
     };
     let Chunk { file, offset, len, hash } = manifest.chunk(id);
     let file = &manifest.files()[file].path;

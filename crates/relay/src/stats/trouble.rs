@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_model::Digest;
+use chainload_model::{Digest, ModelRef};
 use chainload_store::StoreError;
 use chainload_wire::WireError;
 use parking_lot::Mutex;
@@ -33,6 +33,7 @@ pub struct Troubles {
     /// One for each version and fault, the latest last. So a passing one hides none that lasts.
     storage: Mutex<Vec<StorageTrouble>>,
     peers: Mutex<BTreeMap<SocketAddr, (String, Instant)>>,
+    lacking_lender: Mutex<Option<(String, Instant)>>,
 }
 
 /// A failure of this node to read storage.
@@ -86,7 +87,13 @@ impl StorageFault {
 
 impl Troubles {
     pub fn new(store: String, counters: Arc<Counters>) -> Self {
-        Self { store, counters, storage: Mutex::default(), peers: Mutex::default() }
+        Self {
+            store,
+            counters,
+            storage: Mutex::default(),
+            peers: Mutex::default(),
+            lacking_lender: Mutex::default(),
+        }
     }
 
     /// The latest.
@@ -103,6 +110,18 @@ impl Troubles {
         let mut peers = self.peers.lock();
         peers.retain(|_, (_, seen)| seen.elapsed() < PEER_MEMORY);
         peers.iter().map(|(&peer, (why, _))| (peer, why.clone())).collect()
+    }
+
+    /// An agent whose store lacks a version that ours has. It cannot report that itself, since it has only our word.
+    pub fn lacking_lender(&self) -> Option<String> {
+        self.lacking_lender.lock().clone().filter(|(_, seen)| seen.elapsed() < STORAGE_MEMORY).map(|it| it.0)
+    }
+
+    pub fn note_lacking_lender(&self, lender: SocketAddr, model: &ModelRef) {
+        let what =
+            format!("the store of the agent at {lender} lacks {}; check its mirror or mount", model.short());
+        tracing::warn!("{what}");
+        *self.lacking_lender.lock() = Some((what, Instant::now()));
     }
 
     /// Somebody has the version's manifest.

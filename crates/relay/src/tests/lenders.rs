@@ -2,7 +2,6 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use chainload_abilities::known_bug;
 use chainload_cache::{Placement, Priority, Request};
 use chainload_chain::{Outcome, Source};
 use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
@@ -133,7 +132,7 @@ async fn ask(line: &mut Connection, errand: (&ModelRef, u32, bool, SocketAddr)) 
     loop {
         match frame::read(line, 16).await.unwrap() {
             Reply::StillReading => {}
-            Reply::Failed => return None,
+            Reply::Failed | Reply::Unpublished => return None,
             Reply::Read | Reply::ReadCoded => {
                 let mut bytes = Vec::new();
                 return line.read_buf(&mut bytes).await.ok().map(|_| bytes);
@@ -230,12 +229,18 @@ async fn a_made_up_version_is_not_blamed_on_storage() {
     let (mut lender, made_up) = (Lender::new().await, manifest("made up", &[b"lent"]));
     assert_eq!(lender.borrow(&name(&made_up), 0, &made_up).await, None);
     // The look at storage may outlast the errand.
-    let blame = async {
-        while lender.relay.troubles.storage().is_none() {
-            tokio::time::sleep(Duration::from_millis(10)).await;
+    let errand = (&name(&made_up), 0u32, false, false, true, lender.door.local_addr());
+    let answered = async {
+        frame::write(&mut lender.line, &errand).await.unwrap();
+        loop {
+            match frame::read(&mut lender.line, 16).await.unwrap() {
+                Reply::Unpublished => break,
+                Reply::StillReading => {}
+                _ => frame::write(&mut lender.line, &errand).await.unwrap(),
+            }
         }
     };
-    _ = timeout(Duration::from_secs(60), blame).await;
+    timeout(Duration::from_secs(60), answered).await.unwrap();
     let trouble = lender.relay.troubles.storage();
-    known_bug("S21a", "Missing", || assert!(trouble.is_none(), "{trouble:?}"));
+    assert!(trouble.is_none(), "{trouble:?}");
 }
