@@ -33,6 +33,9 @@ pub enum Outcome {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub outcomes: Vec<(Member, Outcome)>,
+    /// Agents that were not told, since they have been away for too long to be of the fleet.
+    #[serde(default)]
+    pub former: Vec<Member>,
     /// Those that stage this version on any of these nodes.
     pub rollouts: Vec<Rollout>,
     /// Why this may have reached only part of the fleet.

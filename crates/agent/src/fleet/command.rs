@@ -50,7 +50,7 @@ impl Commander {
             (member, outcome.unwrap_or(Outcome::NoAnswer))
         });
         let outcomes = commands.buffer_unordered(MAX_QUESTIONS_AT_ONCE).collect().await;
-        Report { outcomes, rollouts: fleet.rollouts, registry_error: fleet.doubt }
+        Report { outcomes, former: fleet.former, rollouts: fleet.rollouts, registry_error: fleet.doubt }
     }
 
     /// A peer's word is enough, since only an administrator of its node can have made it ask.

@@ -26,6 +26,8 @@ pub struct Fleet {
     pub lapsed: Vec<Member>,
     /// Agents whose process ended. Some may be back, and unable to register.
     pub ended: HashSet<Member>,
+    /// Those that have been away for too long to count, and do not answer.
+    pub former: Vec<Member>,
     pub rollouts: Vec<Rollout>,
     /// Why there may be live agents that are not among the members.
     pub doubt: Option<String>,
@@ -64,7 +66,14 @@ impl Fleet {
         let is_gone =
             |it: &&(Peer, Trace)| it.1 == Trace::Old && listed.contains(&it.0) && echo(&it.0) != Echo::Alive;
         let gone = Vec::from_iter(roster.absent.iter().filter(is_gone).map(|(peer, _)| peer.clone()));
+        let is_back = |old: &Peer| {
+            roster.registered.iter().any(|it| (&it.node, &it.domain) == (&old.node, &old.domain))
+        };
+        let former = Vec::from_iter(gone.iter().filter(|it| !is_back(it)).map(member));
         if doubt.is_none() && !gone.is_empty() {
+            for Member { node, domain, .. } in &former {
+                tracing::warn!(%node, %domain, "striking an agent off the roster; commands will pass it over");
+            }
             let registry = registry.clone();
             tokio::spawn(async move { registry.strike(&gone).await });
         }
@@ -75,6 +84,7 @@ impl Fleet {
             members: among(targets, members),
             lapsed: among(targets, lapsed()),
             ended: roster.ended().into_iter().map(member).collect(),
+            former,
             rollouts: rollout::decode(&roster.rollouts),
             // It does not keep us from striking names off, which is how a roster that is too long gets shorter.
             doubt: roster.cut.clone().or(doubt),
@@ -88,6 +98,7 @@ impl Fleet {
             members: among(targets, members),
             lapsed: Vec::new(),
             ended: HashSet::new(),
+            former: Vec::new(),
             rollouts: Vec::new(),
             doubt: Some(doubt),
         }

@@ -62,7 +62,7 @@ impl Default for SpareCalls {
 
 impl Surveyor {
     pub async fn survey(&self, targets: &Targets, with_versions: bool) -> FleetStatus {
-        let Fleet { members, lapsed, ended, rollouts, doubt } =
+        let Fleet { members, lapsed, ended, rollouts, doubt, .. } =
             Fleet::find(&self.me, &self.registry, &self.relay, targets).await;
         let mut status = FleetStatus {
             asked: self.me.node.clone(),

@@ -60,6 +60,12 @@ pub fn run(args: Args, action: Action) -> anyhow::Result<()> {
             "on {fleeting} of them the pin lasts only until a reboot, for want of a lasting --state-dir"
         ));
     }
+    if !report.former.is_empty() {
+        let names = Vec::from_iter(report.former.iter().map(|it| &*it.node)).join(",");
+        output::note(format_args!(
+            "not told, after over 10 minutes away: {names}; repeat this if they return"
+        ));
+    }
     judge(&report, action, &targets)
 }
 

@@ -138,7 +138,11 @@ impl Etcd {
         reporter: Reporter,
         view: watch::Receiver<Option<View>>,
     ) {
-        tokio::join!(self.restore_after_losses(&me, &reporter, view), self.stay_registered(&me, &reporter));
+        tokio::join!(
+            self.restore_leavers(&reporter, view.clone()),
+            self.restore_after_losses(&me, &reporter, view),
+            self.stay_registered(&me, &reporter)
+        );
     }
 
     async fn stay_registered(&self, me: &Peer, reporter: &Reporter) {

@@ -7,7 +7,7 @@ use std::{
 
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use super::{
@@ -83,18 +83,50 @@ impl Etcd {
             loop {
                 sleep(RESTORE_EVERY).await;
                 let is_first = || view().members.first() == Some(me);
-                if reporter.is_current() && (!is_first() || self.vouch_for(&known).await.is_ok()) {
+                if reporter.is_current()
+                    && (!is_first() || self.vouch_for(&known, keys::RUNNING, LATELY).await.is_ok())
+                {
                     break;
                 }
             }
         }
     }
 
-    /// Puts those that the roster lacks on it, as if they had just lapsed.
-    async fn vouch_for(&self, peers: &[Peer]) -> Result<(), RegistryError> {
-        let lease: Lease = self.send(GRANT, Grant { ttl_seconds: LATELY.as_secs() as i64 }).await?;
+    /// One that left shortly before the loss is in no view by then. Whoever saw it go vouches for it, for the time that it has left.
+    pub async fn restore_leavers(&self, reporter: &Reporter, mut view: watch::Receiver<Option<View>>) {
+        let (mut losses, mut known) = (reporter.losses(), HashMap::new());
+        let (mut leavers, mut due) = (HashMap::<_, (Peer, Instant)>::new(), None);
+        loop {
+            let (View { members, seats }, now) =
+                (view.borrow_and_update().clone().unwrap_or_default(), Instant::now());
+            let by_name =
+                members.into_iter().chain(seats).map(|it| ((it.domain.clone(), it.node.clone()), it));
+            let before = std::mem::replace(&mut known, by_name.collect());
+            leavers.extend(before.into_iter().map(|(name, peer)| (name, (peer, now + LATELY))));
+            leavers.retain(|name, (_, until)| now < *until && !known.contains_key(name));
+            if due.take_if(|at| *at <= now).is_some()
+                && let Some(until) = leavers.values().map(|(_, until)| *until).max()
+            {
+                let peers = Vec::from_iter(leavers.values().map(|(peer, _)| peer.clone()));
+                if !reporter.is_current() || self.vouch_for(&peers, keys::STOPPED, until - now).await.is_err()
+                {
+                    due = Some(Instant::now() + RESTORE_EVERY);
+                }
+            }
+            tokio::select! {
+                Ok(()) = view.changed() => {}
+                Ok(()) = losses.changed() => due = Some(Instant::now() + RESTORE_EVERY),
+                () = sleep_until(due.unwrap_or(now)), if due.is_some() => {}
+                else => return,
+            }
+        }
+    }
+
+    /// Puts those that the roster lacks on it, with this mark.
+    async fn vouch_for(&self, peers: &[Peer], mark: &str, lasting: Duration) -> Result<(), RegistryError> {
+        let lease: Lease = self.send(GRANT, Grant { ttl_seconds: lasting.as_secs() as i64 }).await?;
         let vouch = |peer| {
-            let (entry, mark) = (keys::put_on_roster(peer), keys::put_mark(peer, keys::RUNNING, lease.id));
+            let (entry, mark) = (keys::put_on_roster(peer), keys::put_mark(peer, mark, lease.id));
             Step::from(Txn::only_if(Compare::modified(&entry.key, 0), vec![entry.into(), mark.into()]))
         };
         self.send_steps(peers.iter().map(vouch).collect()).await

@@ -286,6 +286,32 @@ fn an_agent_that_is_away_while_etcd_is_emptied_is_still_missed_once_the_others_a
 }
 
 #[test]
+fn so_is_one_that_had_left_before_etcd_was_emptied() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[2, 1]))?;
+    let (model, state) = (held_by(&cluster, &[0, 1, 2])?, flag(&cluster, 0, "--state-dir"));
+    let known = || {
+        let memory = std::fs::read_to_string(format!("{state}/peers")).unwrap_or_default();
+        ["node-0-1", "node-1-0"].map(|name| memory.contains(name))
+    };
+    wait_until("it knows both", || known() == [true; 2])?;
+    let _away = cluster.strike(Fault::Crash, &[1, 2])?;
+    wait_until("both have lapsed", || known() == [false; 2])?;
+    cluster.strike(Fault::EtcdEmptied, &[])?.heal()?;
+    let (code, said) = evict_everywhere(&cluster, &model)?;
+    assert!(code == 1 && said.contains("node-0-1,node-1-0"), "{said}");
+    Ok(())
+}
+
+#[test]
+fn a_command_names_an_agent_that_has_been_away_for_too_long_to_count() -> Result<()> {
+    let (cluster, model, _gate) = stopped_and_shut_out()?;
+    pass_ten_minutes(&cluster)?;
+    let (code, said) = evict_everywhere(&cluster, &model)?;
+    assert!(code == 0 && said.contains("over 10 minutes away: node-1-0"), "{said}");
+    Ok(())
+}
+
+#[test]
 fn listings_warn_while_agents_return_to_an_emptied_etcd() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1, 1]))?;
     let _late = cluster.strike(Fault::Freeze, &[1])?;
