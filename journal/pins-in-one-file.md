@@ -113,12 +113,38 @@ Four kills between the two renames lost nothing, and the opposite command then h
 Naming every list for its host would part two machines with one `--state-dir`, but would lose the pins of each renamed one, such as a container that is made anew.
 After a reboot with no disk tier, the files cannot tell a renamed node from a second one. So both losses stay, and the manual lists them.
 
-## What is left
+## A third design: entries with times
 
-- Where the spare does not last, an old list is believed, and a late mount can undo commands that were confirmed meanwhile. If `--state-dir` does not last either, a reboot ends even the pins that 0.2.0 kept on its disk.
-- With no disk tier, pins are not found after a reboot that also changes the socket, or the host's name if the state is in a home folder.
-- An agent that takes over another's socket takes over its list. Two machines that are given one `--state-dir` share one.
-- A tier that 0.2.0 used and this version has never seen is in no list. Its copies come back with it, and so do the pins that only it had, unless they were unpinned while cached. An `unpin` during a rollback does not reach the list.
-- Lists that began apart are joined, which can undo an `unpin`. Of two copies that were written apart, only the later keeps the evictions that folders have missed, and opposite commands are ordered by counter, not by time.
-- A list that comes into sight after the start removes nothing from a folder that is in use by then, since the copy may have been staged again.
-- [H20f](bugs/H20f-damaged-copy-takes-the-path-along.md).
+The manual still listed six ways to undo a confirmed command in silence. Four came from one cause: a counter cannot order two copies that were written apart. Joining had grown three rules for that,
+and each folder had its own set of missed evictions.
+
+Now each entry has a time, which is the date or else one more than the list's last. Two copies are joined entry by entry, by one rule. A folder's stamp holds the time up to which it has heard, which
+replaces the sets, and also shows when the list is older than the folder.
+
+| the loss | now |
+| --- | --- |
+| The spare does not last, and the disk comes late or old. | Late: the lists are joined. Old: any folder that is newer stops commands and evictions. |
+| Two machines share a state folder. | Files are named for the socket, the machine's id and the node. |
+| No disk, and a reboot under another name or socket. | An agent with no list takes one that differs in one of those three parts. |
+| Copies are written apart, or lists began apart (two rows). | The later command counts, and evictions are joined too. |
+| A tier of 0.2.0 has been off since the upgrade. | It has no stamp, so it hears every eviction. While there is no disk, even a command for an unknown version is kept. |
+
+| dropped on paper | why |
+| --- | --- |
+| A copy of the list in every tier folder, and no stamps. | About 300 lines fewer by estimate, since a list could not be lost without its tiers. But it takes room in tiers that are exactly full, and pins would again lie in five files. |
+| Naming lists for the machine's id alone. | Clones share one, and a machine that boots from the network gets a new one each time. |
+| Joining every list that is akin, at every start. | Two agents on one machine would trade pins at each reboot. |
+| A stamp of three files. | Built. A wipe that raced with the stamp left two of them, which read as a lost list. |
+
+Two tests changed their set-up. Two machines that share a home folder now have two machine ids, since one id under two host names is a renamed machine. And the copies that are written apart now have
+a reboot between them, since memory would show the second agent that its list is old.
+
+## What no design can know
+
+- **Every record is gone.** After a reboot, a disk and a spare that are both old look exactly like a node that was off for that time.
+- **Whether two names are one node.** Two agents that agree in two of the three parts, and never run together, leave the same files as one that was renamed. We take them for one, which keeps pins, and log it.
+  One that changes two parts at once, with no tier folder left, leaves the same files as a new machine.
+- **The order of commands that never met,** if the date was wrong. Commands that did meet need no date.
+- **What a list says while it is out of sight.** One that comes after the start removes nothing from a folder that is in use by then, since the copy may have been staged again.
+- **A disk of 0.2.0 that has never been mounted under this version,** while the folder beneath it is in use. A command for a version that only it has is answered with "not cached", and is not kept,
+  since made-up digests must leave nothing. An `unpin` during a rollback does not reach the list either.

@@ -1,7 +1,9 @@
 //! Where an agent remembers its pins and its peers through a reboot.
 
 use std::{
-    env, fs, io,
+    env,
+    ffi::OsStr,
+    fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
@@ -18,18 +20,16 @@ pub fn state_places(
     given: Option<&Path>,
     disk_dir: Option<&Path>,
     socket: &Path,
+    node: &str,
 ) -> io::Result<(PathBuf, PinFiles)> {
     let (fixed, name) = (lasting_state_dir(socket), name_for(&std::path::absolute(socket)?));
     let dir = given.map(PathBuf::from).or(disk_dir.map(|it| it.join("state"))).unwrap_or(fixed.clone());
-    // Machines may share a home folder.
-    let host = match users_place().is_some_and(|it| fixed.starts_with(it)) {
-        true => format!("-{}", rustix::system::uname().nodename().to_string_lossy()),
-        false => String::new(),
-    };
-    let list = format!("pins-{name}{}.json", if dir == fixed { &host } else { "" });
+    // Machines may share a folder. Any one part may also change, and the cache finds the list by the other two.
+    let machine = fs::read_to_string("/etc/machine-id").unwrap_or_default();
+    let list = format!("pins-{name}-{}-{}.json", name_for(&machine), name_for(&node));
     let pins = PinFiles {
-        list: std::path::absolute(dir.join(list))?,
-        spare: std::path::absolute(fixed.join(format!("spare-pins{host}.json")))?,
+        list: std::path::absolute(dir.join(&list))?,
+        spare: std::path::absolute(fixed.join(format!("spare-{list}")))?,
         old_notes: std::path::absolute(given.unwrap_or(&fixed).join(format!("unpins-{name}")))?,
     };
     Ok((dir, pins))
@@ -45,7 +45,9 @@ fn lasting_state_dir(socket: &Path) -> PathBuf {
         return beside;
     }
     let name = &name_for(&socket);
-    let places = [Some(PathBuf::from("/var/lib")), users_place()].into_iter().flatten();
+    let users = env::var_os("XDG_STATE_HOME").map(PathBuf::from);
+    let users = users.or(env::home_dir().map(|it| it.join(".local/state"))).filter(|it| it.is_absolute());
+    let places = [Some(PathBuf::from("/var/lib")), users].into_iter().flatten();
     // One that has become read-only still has the pins.
     let is_usable = |dir: &PathBuf| {
         !is_lost_in_a_reboot(dir)
@@ -56,13 +58,8 @@ fn lasting_state_dir(socket: &Path) -> PathBuf {
     places.map(|place| place.join("chainload/state").join(name)).find(is_usable).unwrap_or(beside)
 }
 
-fn users_place() -> Option<PathBuf> {
-    let given = env::var_os("XDG_STATE_HOME").map(PathBuf::from);
-    given.or(env::home_dir().map(|it| it.join(".local/state"))).filter(|it| it.is_absolute())
-}
-
-fn name_for(socket: &Path) -> String {
-    Digest::of(socket.as_os_str().as_encoded_bytes()).to_string()[..12].into()
+fn name_for(it: &impl AsRef<OsStr>) -> String {
+    Digest::of(it.as_ref().as_encoded_bytes()).short()
 }
 
 /// The folder need not exist yet. `/run` and `/tmp` are emptied at boot even where they are on a disk.

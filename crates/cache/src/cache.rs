@@ -26,7 +26,7 @@ use crate::{
     pins::Pins,
     policy::{Policy, ReuseGap},
     recovery::{
-        remount::{Commands, follow_disk},
+        remount::follow_disk,
         restart::recover,
         reverify::Verifier,
         strays::{is_unread, revive},
@@ -56,7 +56,6 @@ pub struct Cache {
     verifier: Verifier,
     admitter: Admitter,
     review: Review,
-    commands: Arc<Commands>,
     pins: Arc<Pins>,
 }
 
@@ -88,15 +87,7 @@ impl Cache {
         verifier.verify_adopted();
         backups.catch_up();
         let admitter = Admitter { ledger: ledger.clone(), copier, backups };
-        Ok(Self {
-            admitter,
-            ledger,
-            disk,
-            verifier,
-            review: Review::default(),
-            commands: Arc::default(),
-            pins,
-        })
+        Ok(Self { admitter, ledger, disk, verifier, review: Review::default(), pins })
     }
 
     /// Reserves a whole version, or joins the load or the cached copy that already has. `on_wait` hears
@@ -132,8 +123,8 @@ impl Cache {
 
     /// What an operator can see and do.
     pub fn manage(&self) -> Manager {
-        let Self { ledger, disk, pins, commands, .. } = self.clone();
-        Manager { ledger, disk, pins, commands }
+        let Self { ledger, disk, pins, .. } = self.clone();
+        Manager { ledger, disk, pins }
     }
 
     /// One round takes `period`, or longer if there is too much to check at a gentle rate.

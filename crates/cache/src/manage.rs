@@ -13,16 +13,14 @@ use crate::{
     leases::{Leases, untie},
     ledger::{backend::PendingRemoval, version::Backup},
     load::backup::lacks_disk_copy,
-    pins::{Pins, list::List},
-    recovery::remount::Commands,
+    pins::{
+        Pins,
+        list::{Here, List, Time},
+    },
+    recovery::remount::follow_disk,
     shared::{Entry, Ledger, SharedLedger, Version},
     space::Space,
-    tiers::{
-        removal::Removal,
-        replica::Replica,
-        root::{TierPath, replica_folders},
-        withdrawal::withdraw,
-    },
+    tiers::{removal::Removal, replica::Replica, root::TierPath, withdrawal::withdraw_each},
 };
 
 /// For the disk to let go of a version that is being evicted. A busy one may take seconds to sync it.
@@ -33,7 +31,6 @@ pub struct Manager {
     pub(crate) ledger: SharedLedger,
     pub(crate) disk: Disk,
     pub(crate) pins: Arc<Pins>,
-    pub(crate) commands: Arc<Commands>,
 }
 
 impl Manager {
@@ -117,7 +114,7 @@ impl Manager {
         // First, or it might be evicted while the list is written.
         let model = ledger.set_pinned(digest, true).ok_or(ManageError::NotCached)?;
         drop(ledger);
-        let written = self.change_pins(move |list| list.command(digest, Some(model.name)));
+        let written = self.change_pins(move |list, _, now| list.command(digest, Some(model.name), now));
         written.inspect_err(|_| _ = self.ledger.lock().set_pinned(digest, was_pinned))
     }
 
@@ -125,9 +122,9 @@ impl Manager {
     pub fn unpin(&self, digest: Digest) -> Result<(), ManageError> {
         self.require_pins()?;
         let is_cached = self.ledger.lock().versions.contains_key(&digest);
-        self.change_pins(move |list| {
-            if is_cached || list.pins.contains_key(&digest) {
-                list.command(digest, None);
+        self.change_pins(move |list, here, now| {
+            if is_cached || list.has_pin(digest) || list.may_have_more_than(here) {
+                list.command(digest, None, now);
             }
         })?;
         self.ledger.lock().set_pinned(digest, false).map(drop).ok_or(ManageError::NotCached)
@@ -135,31 +132,32 @@ impl Manager {
 
     /// Gives up the tier folders that are away, and the list of pins if that is lost. Blocks, but not for long.
     pub fn forget(&self) -> Result<(), ManageError> {
-        let has_disk = self.ledger.lock().tiers.root(Tier::Disk).is_some();
-        self.pins.forget(has_disk)?;
-        self.pins.hold_in(&mut self.ledger.lock());
-        self.stamp_disk();
-        Ok(())
+        if self.ledger.lock().tiers.root(Tier::Disk).is_none() {
+            self.pins.view.lock().here.remove(&Tier::Disk);
+        }
+        self.change_pins(List::forget_all_but).map(|()| self.pins.hold_in(&mut self.ledger.lock()))
     }
 
     /// Whether [`Self::evict`] could reach every folder. Blocks, but not for long.
     pub fn check_reach(&self) -> Result<(), ManageError> {
+        _ = follow_disk(self);
         self.require_pins()?;
-        let pins = self.pins.clone();
-        let here = self.with_disk(move |root| pins.folders(root))?;
-        self.pins.disk_away(&here).map_or(Ok(()), |folder| Err(ManageError::DiskAway(folder.path)))
+        self.with_disk(TierPath::require_fresh)?;
+        let view = self.pins.view.lock();
+        view.list.require_disks(&view.here).map_err(ManageError::DiskAway)
     }
 
     /// Removes a version from every tier, for good. Blocks until its files are gone, or for a while if the disk is slow.
     pub fn evict(&self, digest: Digest) -> Result<(), ManageError> {
+        _ = follow_disk(self);
         self.require_pins()?;
-        let _running = self.commands.begin();
         untie::settle(|| untie::look(&self.ledger));
         let (mut ledger, mut patience) =
             (self.ledger.lock(), Patience::in_steps(EVICT_TIMEOUT, POLL_INTERVAL));
         let mut pause = |ledger: &mut MutexGuard<Ledger>| {
             patience.next().map(|step| MutexGuard::unlocked(ledger, || thread::sleep(step))).is_some()
         };
+        let disk = ledger.tiers.root(Tier::Disk).cloned();
         let was_cached =
             ledger.versions.contains_key(&digest) || ledger.unread.iter().any(|it| it.0 == digest);
         loop {
@@ -177,11 +175,11 @@ impl Manager {
             }
         }
         ledger.give_up_unread(|it, _| it == digest);
-        let (later_ids, pins) = (ledger.next_id, self.pins.clone());
+        let later_ids = ledger.next_id;
         // Whatever the ledger knew: an earlier eviction may have failed, or not be durable yet.
-        let withdraw = move |root: Option<&TierPath>| {
-            let (now, here) = (root.map(TierPath::afresh), pins.folders(root)?);
-            Ok((now.map_or(Ok(false), |root| withdraw_all(&root, digest, later_ids))?, here))
+        let withdraw = move |root: &TierPath| {
+            let was_there = withdraw_each(root, |id, of| of == digest && id < later_ids)?;
+            root.sync_root().map(|()| was_there)
         };
         let withdrawn = MutexGuard::unlocked(&mut ledger, || self.with_disk(withdraw));
         let is_worth_waiting_for = |removal: &Removal| {
@@ -192,54 +190,42 @@ impl Manager {
             ledger.refresh();
         }
         drop(ledger);
-        let (was_on_disk, here) = withdrawn?;
-        self.pins
-            .change(move |list| list.evict(digest, &here))?
-            .map_err(|it| ManageError::DiskAway(it.path))?;
-        (was_on_disk || was_cached).then_some(()).ok_or(ManageError::NotCached)
+        let was_here = withdrawn? || was_cached;
+        self.change_pins(move |list, here, now| list.evict(digest, was_here, here, now))?
+            .map_err(ManageError::DiskAway)?;
+        // A disk that came meanwhile may have been taken up before the list had this.
+        disk.iter().try_for_each(TierPath::require_fresh)?;
+        was_here.then_some(()).ok_or(ManageError::NotCached)
     }
 
     /// The list may just have come back.
     fn require_pins(&self) -> Result<(), ManageError> {
         _ = self.pins.settle();
         self.pins.hold_in(&mut self.ledger.lock());
-        self.pins.check()
+        self.pins.trouble().filter(|it| matches!(it, ManageError::PinsUnknown(..))).map_or(Ok(()), Err)
     }
 
-    fn change_pins(&self, edit: impl FnOnce(&mut List) + Send + 'static) -> Result<(), ManageError> {
-        self.pins.change(edit).map(|()| self.stamp_disk())
-    }
-
-    fn stamp_disk(&self) {
-        let pins = self.pins.clone();
-        _ = self.with_disk(move |root| Ok(root.map(|root| pins.stamp(Tier::Disk, root))));
-    }
-
-    /// `work` is given the disk's root, unless a flag has turned that tier off.
-    fn with_disk<T: Send + 'static>(
+    fn change_pins<T: Send + 'static>(
         &self,
-        work: impl FnOnce(Option<&TierPath>) -> io::Result<T> + Send + 'static,
+        edit: impl FnOnce(&mut List, &Here, Time) -> T + Send + 'static,
     ) -> Result<T, ManageError> {
-        let ledger = self.ledger.lock();
-        let (root, trouble) = (ledger.tiers.root(Tier::Disk).cloned(), ledger.tiers.disk_trouble.clone());
-        drop(ledger);
-        if let Some(cause) = trouble {
+        let pins = self.pins.clone();
+        self.pins.change(edit).inspect(|_| _ = self.with_disk(move |_| Ok(pins.stamp(Tier::Disk))))
+    }
+
+    /// `work` is given the disk's root. It is left out if a flag has turned that tier off.
+    fn with_disk<T: Default + Send + 'static>(
+        &self,
+        work: impl FnOnce(&TierPath) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, ManageError> {
+        if let Some(cause) = self.disk_trouble() {
             return Err(ManageError::DiskFails(format!("off since the start: {cause}")));
         }
-        let Some(root) = root else { return Ok(work(None)?) };
-        let work = move || root.renew_root().and_then(|()| work(Some(&root)));
+        let Some(root) = self.ledger.lock().tiers.root(Tier::Disk).cloned() else { return Ok(T::default()) };
+        let work = move || root.renew_root().and_then(|()| work(&root));
         let done = self.disk.ask_through(&mut DiskThread::with_timeout(SYNC_TIMEOUT), work);
         done.ok_or(ManageError::DiskHangs)?.map_err(|error| ManageError::DiskFails(error.to_string()))
     }
-}
-
-/// The version's copies from before `later_ids`. Returns whether there was one.
-fn withdraw_all(root: &TierPath, digest: Digest, later_ids: u64) -> io::Result<bool> {
-    let (names, mut was_there) = (root.names()?, false);
-    for (_, dir) in replica_folders(root, &names).filter(|&((id, of), _)| of == digest && id < later_ids) {
-        was_there |= withdraw(&dir)?;
-    }
-    root.sync_root().and_then(|()| root.require_fresh()).map(|()| was_there)
 }
 
 fn absent(model: &ModelRef) -> VersionStatus {

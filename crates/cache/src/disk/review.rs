@@ -132,7 +132,7 @@ impl Retry {
 /// Blocks, perhaps for ever. The watchdog would take a busy disk for one that hangs, and nobody waits for this.
 fn look(manager: &Manager, root: &TierPath, mut last: Looked, tick: u64) -> Looked {
     _ = root.renew_root();
-    manager.pins.stamp(Tier::Disk, root);
+    manager.pins.stamp(Tier::Disk);
     if root.is_stale() {
         // Or loads would count on them, for as long as the new root cannot be taken up.
         check_copies(&manager.disk);

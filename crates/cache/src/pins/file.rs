@@ -6,29 +6,58 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
     os::unix::fs::MetadataExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use chainload_model::Digest;
 
-use super::list::List;
-use crate::tiers::root::sync_with_those_above;
+use super::{
+    list::{Here, List},
+    stamp,
+};
+use crate::{PinFiles, tiers::root::sync_with_those_above};
 
-/// It is `InvalidData` if it is damaged.
-pub(super) fn read(path: &Path) -> io::Result<Option<List>> {
+pub(super) const DAMAGED: &str = "it is damaged";
+
+/// One that is missing is blank.
+pub(super) fn read(path: &Path) -> io::Result<List> {
     let bytes = match require_own(folder_of(path)).and_then(|()| fs::read(path)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(List::default()),
         bytes => bytes?,
     };
     let json = bytes.splitn(2, |&it| it == b'\n').nth(1).filter(|json| with_checksum(json) == bytes);
-    let list = json.and_then(|json| serde_json::from_slice(json).ok());
-    list.ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "it is damaged"))
+    json.and_then(|json| serde_json::from_slice(json).ok()).ok_or_else(|| io::Error::other(DAMAGED))
 }
 
-/// The sound lists in the same folder. Each is named for an agent's socket, which may have changed since.
-pub(super) fn neighbours(path: &Path) -> impl Iterator<Item = List> {
-    let paths = fs::read_dir(folder_of(path)).into_iter().flatten().flatten().map(|it| it.path());
-    paths.filter(|it| it.extension() == path.extension()).filter_map(|it| read(&it).ok()?)
+/// Takes in what this node wrote under another name: any list that explains a folder which its own does not. With
+/// no list of its own, it also takes one that differs in only one part of its name, unless that one's memory is still
+/// there. Returns the files that must then go, or a node that got its former name back would believe them.
+pub(super) fn inherit(files: &PinFiles, list: &mut List, here: &Here) -> Vec<PathBuf> {
+    let (is_new, ahead) = (list.is_blank(), Vec::from_iter(here.values().filter(|it| !list.explains(it))));
+    let mut outdated = Vec::new();
+    if !is_new && ahead.is_empty() {
+        return outdated;
+    }
+    let spares = those_like(folder_of(&files.spare)).flat_map(|it| those_like(&it.join("*.json")));
+    for path in spares.chain(those_like(&files.list)) {
+        let (theirs, ours) = (path.to_string_lossy(), files.list.to_string_lossy());
+        let same = Vec::from_iter(theirs.rsplit('-').zip(ours.rsplit('-')).map(|(a, b)| a == b).take(3));
+        let [node, machine, socket] = same[..] else { continue };
+        let is_akin = is_new && same.iter().filter(|&&it| it).count() == 2;
+        let Some(Ok(other)) = (is_akin || !ahead.is_empty()).then(|| read(&path)) else { continue };
+        if is_akin && !stamp::is_in_memory(&other) || ahead.iter().any(|it| other.explains(it)) {
+            tracing::warn!(?path, "taking over the pins that this node seems to have had under another name");
+            list.join(other);
+            outdated.extend((socket && !(node && machine)).then_some(path));
+        }
+    }
+    outdated
+}
+
+/// What lies in the same folder, and has the same ending.
+fn those_like(path: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let (path, entries) = (path.to_owned(), fs::read_dir(folder_of(path)).into_iter().flatten().flatten());
+    entries.map(|it| it.path()).filter(move |it| it.extension() == path.extension())
 }
 
 /// Writes a draft, and returns the step that puts it in place. So neither of two files changes if one has no room.
@@ -56,7 +85,7 @@ fn with_checksum(json: &[u8]) -> Vec<u8> {
 }
 
 fn folder_of(path: &Path) -> &Path {
-    path.parent().expect("a file is in a folder")
+    path.parent().unwrap_or(path)
 }
 
 /// Or another user could undo pins.

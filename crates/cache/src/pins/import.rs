@@ -32,7 +32,7 @@ pub(super) fn read(
     root: &TierPath,
     names: &[String],
     notes: &Path,
-    memory: &[TierPath],
+    memory: &[(Tier, TierPath)],
 ) -> io::Result<BTreeMap<Digest, Option<String>>> {
     let (watchdog, mut helper) = (Watchdog::default(), DiskThread::default().thread);
     let mut noted =
@@ -60,14 +60,14 @@ pub(super) fn read(
     let undone = names.iter().filter_map(|file| Some((file.strip_prefix("unpin.")?.parse().ok()?, None)));
     let mut pins = BTreeMap::from_iter(undone);
     for (digest, (at, name)) in latest {
-        let in_memory = memory.iter().filter_map(|root| modified(&root.join(format!("unpin.{digest}"))));
+        let in_memory = memory.iter().filter_map(|(_, root)| modified(&root.join(format!("unpin.{digest}"))));
         let unpinned = in_memory.chain(noted(notes.into(), digest)).max();
         pins.insert(digest, (Some(at) > unpinned).then_some(name));
     }
     Ok(pins)
 }
 
-/// Once the list has them. What stays is never counted again.
+/// Beside a stamp, they would pass for pins that were made after a rollback.
 pub(super) fn clear(root: &TierPath, names: &[String]) {
     let in_root = names.iter().filter(|it| it.starts_with("pin.") || it.starts_with("unpin."));
     let in_copies = replica_folders(root, names).map(|(_, dir)| dir.join(IN_COPY));

@@ -1,44 +1,44 @@
-//! The list of pins, and of the tier folders that a node has used. No I/O, and no clock.
+//! The list of pins, and of the tier folders that a node has used. No I/O.
 //!
-//! Only the list says what is pinned, so no folder that comes back can undo a `pin` or an `unpin`. It could bring an
-//! evicted copy back. So `evict` fails while a listed disk is off or not mounted, and any other folder that is out of
-//! reach is told what it missed when it returns. A folder is stamped once it is listed, so a lost list is noticed.
+//! Each entry has a time, and any two copies are joined by keeping the later of each entry. A new entry is later than
+//! all that its list has, whatever the date, so the date only orders what was written apart.
+//!
+//! A folder is stamped with the time up to which it has heard. If it is behind the list, it gives up what was evicted
+//! since. If it is ahead, the list is lost or old, and nothing is confirmed until it is back.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    path::Path,
-};
+use std::{collections::BTreeMap, path::Path};
 
 use chainload_model::{Digest, Tier};
 use serde::{Deserialize, Serialize};
 
 /// Of one tier. Each wipe leaves one behind, so the one that has been away longest is forgotten.
 const MOST_FOLDERS: usize = 8;
-/// A folder that has missed so many evictions is taken to have missed every one. This keeps the list under 2 MB.
-pub(crate) const MOST_MISSED: usize = 1000;
-/// For how many revisions a `pin` or `unpin` is remembered as such.
-const RECENT: u64 = 1000;
+/// Of unpins, and of evictions. Each kind then takes under 80 kB.
+pub(crate) const MOST_KEPT: usize = 800;
+
+/// Milliseconds since 1970, or more.
+pub(crate) type Time = u64;
+/// The folders that the tiers have now.
+pub(crate) type Here = BTreeMap<Tier, Seen>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct List {
-    id: u64,
-    /// Goes up with each change, so that the later of two copies is known.
-    revision: u64,
-    /// With their names.
-    pub pins: BTreeMap<Digest, String>,
-    /// The revision at which each version was last pinned or unpinned, if that is recent.
-    commanded: BTreeMap<Digest, u64>,
-    /// The folders that the last agent had.
-    last_with: BTreeSet<u64>,
-    /// The one that was in use last comes last. With each, the evictions that it has missed.
-    folders: Vec<(Folder, BTreeSet<Digest>)>,
-    /// 0.2.0 kept each pin in every tier. It counts only the first time that it is found, or if a rollback made it again.
-    imported: BTreeSet<Digest>,
+    /// The same in all copies of one list.
+    began: Option<Time>,
+    clock: Time,
+    /// Each version's last `pin`, with its name, or `unpin`.
+    commands: BTreeMap<Digest, (Time, Option<String>)>,
+    evictions: BTreeMap<Digest, Time>,
+    /// By id, each with the latest stamp that it may have.
+    pub folders: BTreeMap<u64, (Time, Folder)>,
+    /// Entries from before these times have been dropped.
+    unpins_from: Time,
+    evictions_from: Time,
+    folders_from: Time,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Folder {
-    pub id: u64,
     pub tier: Tier,
     pub path: String,
     /// Where its file system was mounted.
@@ -47,161 +47,136 @@ pub(crate) struct Folder {
     pub boot: String,
 }
 
-/// The folder that a tier has now.
 #[derive(Clone, Debug)]
 pub(crate) struct Seen {
+    pub id: u64,
     pub folder: Folder,
-    pub is_stamped: bool,
+    /// Its stamp when it was taken up, or 0.
+    pub heard: Time,
     /// The list that stamped it had pins.
     pub has_pins: bool,
-    /// Its copies have been taken up, and may have been asked for again.
-    pub is_in_use: bool,
-    /// Those of 0.2.0, with a name unless they were undone.
-    pub old_pins: BTreeMap<Digest, Option<String>>,
 }
 
 impl List {
-    pub fn new(id: u64) -> Self {
-        Self { id, ..Self::default() }
+    pub fn is_blank(&self) -> bool {
+        self.began.is_none()
     }
 
-    /// What counts, given the list that this agent `held` and one that it has `found` in a file.
-    pub fn latest(held: Option<Self>, found: Self, seen: &[Seen]) -> Self {
-        match held {
-            Some(held) if held.id != found.id => found.joined_by(held, seen),
-            Some(held) if held.revision >= found.revision => held.with_commands_of(found),
-            held => found.joined_by(Self::default(), seen).with_commands_of(held.unwrap_or_default()),
+    pub fn pins(&self) -> impl Iterator<Item = (Digest, &String)> {
+        self.commands.iter().filter_map(|(&digest, (_, name))| Some((digest, name.as_ref()?)))
+    }
+
+    pub fn has_pin(&self, digest: Digest) -> bool {
+        self.commands.get(&digest).is_some_and(|(_, name)| name.is_some())
+    }
+
+    pub fn join(&mut self, mut other: Self) {
+        if self.unpins_from < other.unpins_from {
+            std::mem::swap(self, &mut other);
         }
-    }
-
-    /// The list in force, given the [latest](Self::latest) of all that were found. `None` if it is lost.
-    pub fn in_force(latest: Option<Self>, seen: &[Seen], new_id: u64) -> Option<Self> {
-        let mut list = latest.or(seen.iter().all(|it| !it.is_stamped).then(|| Self::new(new_id)))?;
-        let own = Vec::from_iter(seen.iter().filter(|it| !it.hides_pins(Some(&list))).cloned());
-        list.revise(|list| list.meet(&own));
-        Some(list)
-    }
-
-    /// Every change goes through this.
-    pub fn revise<T>(&mut self, edit: impl FnOnce(&mut Self) -> T) -> T {
-        let before = self.clone();
-        let answer = edit(self);
-        self.revision += u64::from(*self != before);
-        self.commanded.retain(|_, at| *at + RECENT > self.revision);
-        answer
+        // A pin so old that this copy lacks it has been undone.
+        other.commands.retain(|_, (at, _)| other.began != self.began || *at >= self.unpins_from);
+        keep_later(&mut self.commands, other.commands);
+        keep_later(&mut self.evictions, other.evictions);
+        keep_later(&mut self.folders, other.folders);
+        self.began = self.began.max(other.began);
+        self.clock = self.clock.max(other.clock);
+        self.evictions_from = self.evictions_from.max(other.evictions_from);
+        self.folders_from = self.folders_from.max(other.folders_from);
     }
 
     /// Pins a version under this name, or with none unpins it.
-    pub fn command(&mut self, digest: Digest, name: Option<String>) {
-        self.set(digest, name, self.revision + 1);
+    pub fn command(&mut self, digest: Digest, name: Option<String>, now: Time) {
+        let at = self.tick(now);
+        self.commands.insert(digest, (at, name));
     }
 
-    fn set(&mut self, digest: Digest, name: Option<String>, at: u64) {
-        self.commanded.insert(digest, at);
-        self.pins.remove(&digest);
-        self.pins.extend(name.map(|name| (digest, name)));
+    /// A command of 0.2.0's, which is older than any that the list has.
+    pub fn import(&mut self, digest: Digest, name: Option<String>) {
+        self.commands.entry(digest).or_insert((0, name));
     }
 
-    /// The earlier copy may have been written while this one was away.
-    fn with_commands_of(mut self, mut earlier: Self) -> Self {
-        self.revise(|list| {
-            for (digest, at) in earlier.commanded {
-                if at + RECENT > list.revision && Some(&at) > list.commanded.get(&digest) {
-                    list.set(digest, earlier.pins.remove(&digest), at);
-                }
-            }
-        });
-        self
-    }
-
-    /// A list that comes into sight late removes nothing from a folder that is in use by then.
-    fn joined_by(mut self, other: Self, seen: &[Seen]) -> Self {
-        let is_in_use = |id| seen.iter().any(|it| it.is_in_use && it.folder.id == id);
-        self.revise(|list| {
-            list.folders.retain(|(it, _)| !other.knows(it.id));
-            list.folders.iter_mut().filter(|(it, _)| is_in_use(it.id)).for_each(|(_, missed)| missed.clear());
-            list.folders.extend(other.folders);
-            list.pins.extend(other.pins);
-            list.imported.extend(other.imported);
-        });
-        self
-    }
-
-    fn meet(&mut self, seen: &[Seen]) {
-        for Seen { folder, .. } in seen {
-            let known = self.folders.extract_if(.., |(it, _)| it.id == folder.id).last();
-            self.folders.retain(|(it, _)| it.tier == Tier::Disk || it.boot == folder.boot);
-            self.folders.push((folder.clone(), known.map(|(_, missed)| missed).unwrap_or_default()));
-            if self.folders.iter().filter(|(it, _)| it.tier == folder.tier).count() > MOST_FOLDERS {
-                self.folders.extract_if(.., |(it, _)| it.tier == folder.tier).next();
-            }
-        }
-        self.last_with = seen.iter().map(|it| it.folder.id).collect();
-        let known = BTreeSet::from_iter(self.imported.iter().chain(self.commanded.keys()).copied());
-        for folder in seen {
-            let is_after_rollback = folder.is_stamped && !folder.is_in_use;
-            let new =
-                folder.old_pins.iter().filter(|(digest, _)| is_after_rollback || !known.contains(digest));
-            self.pins.extend(new.filter_map(|(&digest, name)| Some((digest, name.clone()?))));
-            self.imported.extend(folder.old_pins.keys());
-        }
-    }
-
-    /// A list goes on knowing a folder that another agent has taken over, so that is not enough to claim it.
-    pub fn was_last_with(&self, folder: &Folder) -> bool {
-        self.last_with.contains(&folder.id)
-    }
-
-    pub fn knows(&self, id: u64) -> bool {
-        self.folders.iter().any(|(it, _)| it.id == id)
-    }
-
-    /// A disk that the operator could bring back, by turning the tier on or by mounting it.
-    pub fn disk_away(&self, here: &[Folder]) -> Option<&Folder> {
-        let disk = here.iter().find(|it| it.tier == Tier::Disk);
-        let is_mounted = |it: &Folder, now: &Folder| Path::new(&now.mount).starts_with(&it.mount);
-        let is_away = |it: &Folder| disk.is_none_or(|now| now.id != it.id && !is_mounted(it, now));
-        self.folders.iter().map(|(it, _)| it).find(|it| it.tier == Tier::Disk && is_away(it))
-    }
-
-    /// The version has left the folders that are `here`.
-    pub fn evict(&mut self, digest: Digest, here: &[Folder]) -> Result<(), Folder> {
-        self.disk_away(here).cloned().map_or(Ok(()), Err)?;
-        for (folder, missed) in &mut self.folders {
-            if missed.len() < MOST_MISSED && here.iter().all(|it| it.id != folder.id) {
-                missed.insert(digest);
-            }
+    /// The version has left the folders that are `here`. Fails with the path of a disk that is away.
+    pub fn evict(&mut self, digest: Digest, was_here: bool, here: &Here, now: Time) -> Result<(), String> {
+        self.require_disks(here)?;
+        if was_here || self.may_have_more_than(here) {
+            let at = self.tick(now);
+            self.evictions.insert(digest, at);
         }
         Ok(())
     }
 
-    pub fn is_behind(&self, id: u64) -> bool {
-        self.folders.iter().any(|(it, missed)| it.id == id && !missed.is_empty())
+    /// From now on, these are the node's only folders, and they have heard nothing that the list lacks.
+    pub fn forget_all_but(&mut self, here: &Here, now: Time) {
+        self.folders_from = self.tick(here.values().fold(now, |now, it| now.max(it.heard)));
+        self.meet(here, now);
+    }
+
+    /// Ends each change: the folders that are here have heard it, and the oldest entries go.
+    pub fn meet(&mut self, here: &Here, now: Time) {
+        if here.values().any(|it| self.folders.get(&it.id).is_none_or(|(_, known)| *known != it.folder)) {
+            self.tick(now);
+        }
+        for Seen { id, folder, .. } in here.values() {
+            self.folders.insert(*id, (self.clock, folder.clone()));
+            let of_tier = self.folders.values().filter(|(_, it)| it.tier == folder.tier);
+            let from = start_of_last(MOST_FOLDERS, of_tier.map(|(at, _)| *at));
+            self.folders.retain(|_, (at, it)| it.tier != folder.tier || *at >= from);
+            self.folders.retain(|_, (_, it)| it.tier == Tier::Disk || it.boot == folder.boot);
+        }
+        let unpins = self.commands.values().filter(|(_, name)| name.is_none()).map(|(at, _)| *at);
+        self.unpins_from = start_of_last(MOST_KEPT, unpins).max(self.unpins_from);
+        self.evictions_from =
+            start_of_last(MOST_KEPT, self.evictions.values().copied()).max(self.evictions_from);
+        self.commands.retain(|_, (at, name)| name.is_some() || *at >= self.unpins_from);
+        self.evictions.retain(|_, at| *at >= self.evictions_from);
+        self.folders.retain(|_, (at, _)| *at >= self.folders_from);
+    }
+
+    /// Whether the list has all that this folder has heard.
+    pub fn explains(&self, seen: &Seen) -> bool {
+        seen.heard <= self.folders.get(&seen.id).map_or(0, |(at, _)| *at)
+    }
+
+    /// Whether the folder shows that the list is lost or old. Another list's folder is simply taken on if it has no pins.
+    pub fn is_behind(&self, seen: &Seen) -> bool {
+        !self.explains(seen) && (seen.has_pins || self.is_blank() || self.folders.contains_key(&seen.id))
     }
 
     /// Whether a folder that has come back must give up its copy of this version.
-    pub fn has_missed(&self, id: u64, digest: Digest) -> bool {
-        let mut missed = self.folders.iter().filter(|(it, _)| it.id == id).map(|(_, missed)| missed);
-        missed.any(|it| it.len() >= MOST_MISSED || it.contains(&digest)) && !self.pins.contains_key(&digest)
+    pub fn has_missed(&self, seen: &Seen, digest: Digest) -> bool {
+        seen.heard < *self.evictions.get(&digest).unwrap_or(&self.evictions_from) && !self.has_pin(digest)
     }
 
-    pub fn note_caught_up(&mut self, id: u64) {
-        self.folders.iter_mut().filter(|(it, _)| it.id == id).for_each(|(_, missed)| missed.clear());
+    /// If not, a command for a version that the node lacks need not be kept. A disk of 0.2.0's is in no list.
+    pub fn may_have_more_than(&self, here: &Here) -> bool {
+        !here.contains_key(&Tier::Disk) || self.folders.keys().any(|id| here.values().all(|it| it.id != *id))
     }
 
-    /// From now on, these are the node's only folders.
-    pub fn forget_all_but(&mut self, seen: &[Seen]) {
-        self.folders.clear();
-        self.meet(seen);
+    /// Fails with the path of a disk that the operator could bring back, by turning the tier on or by mounting it.
+    pub fn require_disks(&self, here: &Here) -> Result<(), String> {
+        let is_mounted =
+            |now: &Seen, id, it: &Folder| now.id == id || Path::new(&now.folder.mount).starts_with(&it.mount);
+        let is_away = |id, it| !here.get(&Tier::Disk).is_some_and(|now| is_mounted(now, id, it));
+        let away = self.folders.iter().find(|(id, (_, it))| it.tier == Tier::Disk && is_away(**id, it));
+        away.map_or(Ok(()), |(_, (_, it))| Err(it.path.clone()))
+    }
+
+    fn tick(&mut self, now: Time) -> Time {
+        self.clock = now.max(self.clock + 1);
+        self.began.get_or_insert(self.clock);
+        self.clock
     }
 }
 
-impl Seen {
-    /// Whether a list that is not at hand may pin its copies. None of them may be evicted then.
-    pub fn hides_pins(&self, list: Option<&List>) -> bool {
-        match list {
-            Some(list) => self.has_pins && !list.knows(self.folder.id),
-            None => self.has_pins || self.old_pins.values().any(Option::is_some),
-        }
-    }
+fn keep_later<K: Ord, V: Ord>(own: &mut BTreeMap<K, V>, mut other: BTreeMap<K, V>) {
+    other.retain(|key, entry| own.get(key) < Some(entry));
+    own.extend(other);
+}
+
+/// The earliest time from which on there are no more than `most`.
+fn start_of_last(most: usize, times: impl Iterator<Item = Time>) -> Time {
+    let mut times = Vec::from_iter(times);
+    times.sort();
+    times.iter().rev().nth(most).map_or(0, |at| at + 1)
 }

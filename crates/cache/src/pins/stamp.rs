@@ -1,58 +1,62 @@
-//! A tier's folder says that a list knows it by an empty file `folder.ID`, and that this list has pins by another,
-//! `has-pins`. They take no room, and cannot be half written. All of this blocks, on a disk for ever.
+//! A tier's folder is stamped with an empty file, `folder.ID.TIME.HAS_PINS`. It takes no room, and cannot be half
+//! written. All of this blocks, on a disk for ever.
 
-use std::{fs::File, io, path::Path};
+use std::{
+    fs::{self, File},
+    io,
+    path::Path,
+};
 
 use chainload_model::Tier;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags, openat, statx, unlinkat};
 
 use super::{
     import,
-    list::{Folder, Seen},
+    list::{Folder, List, Seen, Time},
 };
 use crate::tiers::{record::BOOT, root::TierPath};
 
 const PREFIX: &str = "folder.";
-const HAS_PINS: &str = "has-pins";
 
-/// `names` are those in the folder. One with no stamp is to have `new_id`.
-pub(super) fn read(tier: Tier, root: &TierPath, names: &[String], new_id: u64) -> Seen {
-    let id = names.iter().filter_map(|name| name.strip_prefix(PREFIX)?.parse().ok()).min();
+/// `names` are those in the folder.
+pub(super) fn read(tier: Tier, root: &TierPath, names: &[String]) -> Seen {
     let (path, mount) = (root.shown_root().display().to_string(), mount_of(root.shown_root()));
-    Seen {
-        folder: Folder { id: id.unwrap_or(new_id), tier, path, mount, boot: BOOT.clone() },
-        is_stamped: id.is_some(),
-        has_pins: names.iter().any(|name| name == HAS_PINS),
-        is_in_use: false,
-        old_pins: Default::default(),
-    }
+    let (heard, id, has_pins) = latest(names).unwrap_or((0, fastrand::u64(..), false));
+    Seen { id, folder: Folder { tier, path, mount, boot: BOOT.clone() }, heard, has_pins }
 }
 
-pub(super) fn write(root: &TierPath, id: u64, has_pins: bool) -> io::Result<()> {
-    let wanted =
-        Vec::from_iter([format!("{PREFIX}{id}")].into_iter().chain(has_pins.then(|| HAS_PINS.into())));
+/// It replaces 0.2.0's pins, which the list has by now. A thread that comes late takes no stamp back.
+pub(super) fn write(root: &TierPath, id: u64, heard: Time, has_pins: bool) -> io::Result<()> {
     let names = root.names()?;
-    let mut found =
-        Vec::from_iter(names.iter().filter(|&it| it.starts_with(PREFIX) || it == HAS_PINS).cloned());
-    found.sort();
-    if found == wanted {
+    if latest(&names) >= Some((heard, id, has_pins)) {
         return Ok(());
     }
     // Through a handle of its own, or a disk that is mounted just now would get this folder's id.
     let folder = File::open(root)?;
     root.require_fresh()?;
-    if found.is_empty() {
-        // Beside a stamp, they would pass for pins that were made after a rollback.
-        import::clear(root, &names);
+    import::clear(root, &names);
+    let flags = OFlags::CREATE | OFlags::CLOEXEC | root.open_flags();
+    openat(&folder, format!("{PREFIX}{id}.{heard}.{has_pins}"), flags, Mode::RUSR)?;
+    for name in names.iter().filter(|it| it.starts_with(PREFIX)) {
+        unlinkat(&folder, name, AtFlags::empty())?;
     }
-    for name in &wanted {
-        openat(&folder, name, OFlags::CREATE | OFlags::CLOEXEC | root.open_flags(), Mode::RUSR)?;
-    }
-    found
-        .iter()
-        .filter(|it| !wanted.contains(it))
-        .try_for_each(|it| unlinkat(&folder, it, AtFlags::empty()))?;
     root.sync_root()
+}
+
+/// Whether one of the list's memory tiers is still on this machine.
+pub(super) fn is_in_memory(list: &List) -> bool {
+    let folders = list.folders.values().filter(|(_, it)| it.tier != Tier::Disk);
+    let entries = folders.flat_map(|(_, it)| fs::read_dir(&it.path)).flatten().flatten();
+    entries.filter_map(|it| parse(it.file_name().to_str()?)).any(|(_, id, _)| list.folders.contains_key(&id))
+}
+
+fn latest(names: &[String]) -> Option<(Time, u64, bool)> {
+    names.iter().filter_map(|name| parse(name)).max()
+}
+
+fn parse(name: &str) -> Option<(Time, u64, bool)> {
+    let [id, heard, has_pins] = Vec::from_iter(name.strip_prefix(PREFIX)?.split('.')).try_into().ok()?;
+    Some((heard.parse().ok()?, id.parse().ok()?, has_pins.parse().ok()?))
 }
 
 /// The mount point that a path lies under, or would. Before Linux 5.8 that is always `/`.

@@ -3,10 +3,9 @@
 //! Nothing that the ledger knew of the old folder holds for the new one. Its copies are [stale](TierPath::is_stale):
 //! they are dropped, and no file goes with them. Nothing is written or removed until the new folder has been read.
 
-use std::{io, sync::Arc, thread};
+use std::{io, thread};
 
 use chainload_watchdog::Patience;
-use parking_lot::Mutex;
 
 use super::restart::{DiskFolder, Found};
 use crate::{
@@ -16,29 +15,7 @@ use crate::{
     tiers::root::{TierPath, replica_folders},
 };
 
-/// Counts the commands that remove copies. They cannot wait for a lock whose holder may hang on the disk.
-#[derive(Default)]
-pub(crate) struct Commands {
-    begun: Mutex<u64>,
-    running: Arc<()>,
-}
-
-impl Commands {
-    /// It runs until this is dropped.
-    pub fn begin(&self) -> Arc<()> {
-        let mut begun = self.begun.lock();
-        *begun += 1;
-        self.running.clone()
-    }
-
-    /// How many there have been, unless one is running.
-    fn at_rest(&self) -> Option<u64> {
-        let begun = self.begun.lock();
-        (Arc::strong_count(&self.running) == 1).then_some(*begun)
-    }
-}
-
-/// Blocks, but not for long. For a prefetch, which cannot wait for the next review. Its own calls meet a bad disk.
+/// Blocks, but not for long. For a command, which cannot wait for the next review. Its own calls meet a bad disk.
 pub(crate) fn follow_disk(manager: &Manager) -> io::Result<()> {
     let Some(root) = manager.ledger.lock().tiers.root(Tier::Disk).cloned() else { return Ok(()) };
     if manager.disk.ask(move || root.renew_root().is_ok() && root.is_stale()) != Some(true) {
@@ -58,7 +35,6 @@ pub(crate) fn follow_disk(manager: &Manager) -> io::Result<()> {
 /// Blocks, perhaps for ever. If it is `Interrupted`, try again.
 pub(crate) fn take_up_disk(manager: &Manager) -> io::Result<()> {
     let Some(root) = let_go_of_old_root(manager)? else { return Ok(()) };
-    let commands = manager.commands.at_rest();
     manager.pins.look(Tier::Disk, &root)?;
     _ = manager.pins.settle();
     manager.pins.catch_up(Tier::Disk, &root)?;
@@ -72,9 +48,7 @@ pub(crate) fn take_up_disk(manager: &Manager) -> io::Result<()> {
         // Another thread was quicker.
         return Ok(());
     }
-    // A copy may have been found just before a command removed it.
-    let has_changed = commands.is_none() || commands != manager.commands.at_rest() || root.is_stale();
-    if has_changed || ledger.versions.values().any(|it| it.on_disk().is_some()) {
+    if root.is_stale() || ledger.versions.values().any(|it| it.on_disk().is_some()) {
         return Err(io::ErrorKind::Interrupted.into());
     }
     tracing::warn!(dir = ?root, "the disk tier's folder has been deleted or replaced; using the new one");

@@ -100,7 +100,7 @@ pub(crate) fn recover(ledger: &mut Ledger, pins: &Arc<Pins>) -> io::Result<()> {
 /// Brings each tier's folder up to date with the list of pins. The inner result is the disk's.
 fn consult_list(tiers: &Tiers, pins: &Arc<Pins>) -> io::Result<io::Result<()>> {
     let memory = || Tier::MEMORY.into_iter().filter_map(|tier| Some((tier, tiers.root(tier)?)));
-    let on_disk = |step: fn(&Arc<Pins>, Tier, &TierPath) -> io::Result<()>| {
+    let on_disk = |step: fn(&Pins, Tier, &TierPath) -> io::Result<()>| {
         let (Some(root), pins) = (tiers.root(Tier::Disk).cloned(), pins.clone()) else { return Ok(()) };
         let helper = &mut DiskThread::with_timeout(SYNC_TIMEOUT).thread;
         tiers
@@ -109,7 +109,7 @@ fn consult_list(tiers: &Tiers, pins: &Arc<Pins>) -> io::Result<io::Result<()>> {
             .map_err(|_| hangs())?
     };
     memory().try_for_each(|(tier, root)| unless_shortage(pins.look(tier, root)).map(drop))?;
-    let looked = on_disk(|pins, tier, root| pins.look(tier, root));
+    let looked = on_disk(Pins::look);
     unless_shortage(pins.settle())?;
     memory().try_for_each(|(tier, root)| unless_shortage(pins.catch_up(tier, root)).map(drop))?;
     Ok(looked.and_then(|()| on_disk(Pins::catch_up)))

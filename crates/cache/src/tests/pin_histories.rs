@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use chainload_model::{Digest, Tier};
 use proptest::{collection::vec, prelude::*, sample::select};
 
-use crate::pins::list::{Folder, List, MOST_MISSED, Seen};
+use crate::pins::list::{Folder, Here, List, MOST_KEPT, Seen, Time};
 
 #[derive(Clone, Debug)]
 enum Event {
@@ -24,6 +24,8 @@ enum Event {
     /// The agent dies once it has written the list, and before it has touched a folder.
     FalseStart,
     Mount(Place),
+    /// The date is set, forwards or back.
+    Date(Time),
 }
 
 /// The folders that the disk tier's path can lead to, and memory's.
@@ -37,21 +39,22 @@ enum Place {
 
 #[derive(Default)]
 struct Contents {
-    stamp: Option<u64>,
+    stamp: Option<(u64, Time)>,
     has_pins: bool,
     copies: BTreeSet<Digest>,
     /// By default the state folder lies on the disk tier's mount.
-    list: Option<List>,
+    list: List,
 }
 
 #[derive(Default)]
 struct Node {
     places: BTreeMap<Place, Contents>,
-    spare: Option<List>,
+    spare: List,
+    now: Time,
     boots: u64,
     ids: u64,
     /// What the running agent has.
-    held: Option<List>,
+    held: List,
     seen: BTreeMap<Tier, (Place, Seen)>,
     /// What the operator has been told.
     pinned: BTreeSet<Digest>,
@@ -66,34 +69,26 @@ impl Node {
         let mount = if matches!(place, Place::Disk | Place::SpareDisk) { "/mnt" } else { "/" };
         let &mut Contents { stamp, has_pins, .. } = self.places.entry(place).or_default();
         self.ids += 1;
-        let folder = Folder {
-            id: stamp.unwrap_or(self.ids),
-            tier,
-            path: tier.to_string(),
-            mount: mount.into(),
-            boot: self.boots.to_string(),
-        };
-        let seen = Seen {
-            folder,
-            is_stamped: stamp.is_some(),
-            has_pins,
-            is_in_use: false,
-            old_pins: BTreeMap::new(),
-        };
-        self.seen.insert(tier, (place, seen));
+        let folder =
+            Folder { tier, path: tier.to_string(), mount: mount.into(), boot: self.boots.to_string() };
+        let (id, heard) = stamp.unwrap_or((self.ids, 0));
+        self.seen.insert(tier, (place, Seen { id, folder, heard, has_pins }));
+    }
+
+    fn here(&self) -> Here {
+        self.seen.iter().map(|(&tier, (_, seen))| (tier, seen.clone())).collect()
     }
 
     fn settle(&mut self) {
-        let seen = Vec::from_iter(self.seen.values().map(|(_, seen)| seen.clone()));
-        let on_disk = self.seen.get(&Tier::Disk).and_then(|(place, _)| self.places[place].list.clone());
-        for found in [self.spare.clone(), on_disk].into_iter().flatten() {
-            self.held = Some(List::latest(self.held.take(), found, &seen));
-        }
-        self.held = List::in_force(self.held.take(), &seen, self.ids);
+        let on_disk = self.seen.get(&Tier::Disk).map(|(place, _)| self.places[place].list.clone());
+        [self.spare.clone()].into_iter().chain(on_disk).for_each(|found| self.held.join(found));
         self.save();
     }
 
     fn save(&mut self) {
+        let (here, now) = (self.here(), self.now);
+        let Some(list) = self.list() else { return };
+        list.meet(&here, now);
         self.spare.clone_from(&self.held);
         if let Some((place, _)) = self.seen.get(&Tier::Disk) {
             self.places.get_mut(place).unwrap().list.clone_from(&self.held);
@@ -101,17 +96,19 @@ impl Node {
     }
 
     fn catch_up(&mut self) {
+        self.save();
+        let is_saved = self.list().is_some();
         for (place, seen) in self.seen.values_mut() {
-            let (id, contents) = (seen.folder.id, self.places.get_mut(place).unwrap());
-            seen.is_in_use = true;
-            let Some(list) = self.held.as_mut().filter(|list| list.knows(id)) else { continue };
-            for digest in contents.copies.extract_if(.., |&it| list.has_missed(id, it)) {
+            let contents = self.places.get_mut(place).unwrap();
+            for digest in contents.copies.extract_if(.., |&it| self.held.has_missed(seen, it)) {
                 assert!(!self.wanted.contains(&(*place, digest)), "a copy was removed on a guess");
             }
-            list.note_caught_up(id);
-            (contents.stamp, contents.has_pins) = (Some(id), !list.pins.is_empty());
+            if is_saved {
+                seen.heard = self.held.folders[&seen.id].0;
+                contents.stamp = Some((seen.id, seen.heard));
+                contents.has_pins = self.held.pins().next().is_some();
+            }
         }
-        self.save();
     }
 
     fn holds(&self, digest: &Digest) -> bool {
@@ -120,11 +117,11 @@ impl Node {
 
     /// Unless commands are refused.
     fn list(&mut self) -> Option<&mut List> {
-        self.held.as_mut().filter(|list| self.seen.values().all(|(_, seen)| !seen.hides_pins(Some(list))))
+        self.seen.values().all(|(_, seen)| !self.held.is_behind(seen)).then_some(&mut self.held)
     }
 
     fn handle(&mut self, event: &Event) {
-        let here = Vec::from_iter(self.seen.values().map(|(_, seen)| seen.folder.clone()));
+        let (here, now) = (self.here(), self.now);
         let places = Vec::from_iter(self.seen.values().map(|&(place, _)| place));
         match *event {
             Event::Load(digest) => {
@@ -138,19 +135,20 @@ impl Node {
                 if self.holds(&digest)
                     && let Some(list) = self.list()
                 {
-                    list.revise(|it| it.command(digest, Some("m".into())));
+                    list.command(digest, Some("m".into()), now);
                     self.pinned.insert(digest);
                 }
             }
             Event::Unpin(digest) => {
                 if let Some(list) = self.list() {
-                    list.revise(|it| it.command(digest, None));
+                    list.command(digest, None, now);
                     self.pinned.remove(&digest);
                 }
             }
             Event::Evict(digest) => {
-                let Some(list) = self.list().filter(|list| !list.pins.contains_key(&digest)) else { return };
-                if list.revise(|it| it.evict(digest, &here)).is_ok() {
+                let was_here = self.holds(&digest);
+                let Some(list) = self.list().filter(|list| !list.has_pin(digest)) else { return };
+                if list.evict(digest, was_here, &here, now).is_ok() {
                     self.evicted.insert(digest);
                     self.wanted.retain(|&(_, it)| it != digest);
                 } else {
@@ -164,18 +162,20 @@ impl Node {
                     .for_each(|place| _ = self.places.get_mut(place).unwrap().copies.remove(&digest));
             }
             Event::Pressure => {
-                for (place, _) in self.seen.values().filter(|(_, seen)| !seen.hides_pins(self.held.as_ref()))
+                for (place, _) in
+                    self.seen.values().filter(|(_, seen)| !(seen.has_pins && self.held.is_behind(seen)))
                 {
-                    let is_pinned =
-                        |it: &Digest| self.held.as_ref().is_some_and(|list| list.pins.contains_key(it));
+                    let is_pinned = |it: &Digest| self.held.has_pin(*it);
                     self.places.get_mut(place).unwrap().copies.retain(is_pinned);
                 }
             }
             Event::Restart { on, disk, reboots, loses_list } => {
                 self.boots += u64::from(reboots);
                 self.places.retain(|place, _| !(reboots && matches!(place, Place::Memory(_))));
-                self.spare.take_if(|_| loses_list);
-                self.places.values_mut().for_each(|it| _ = it.list.take_if(|_| loses_list));
+                if loses_list {
+                    self.spare = List::default();
+                    self.places.values_mut().for_each(|it| it.list = List::default());
+                }
                 let all = [Place::Memory(Tier::Accel), Place::Memory(Tier::Ram), disk];
                 self.start(all.into_iter().zip(on).filter_map(|(place, is_on)| is_on.then_some(place)));
             }
@@ -188,6 +188,7 @@ impl Node {
                 self.settle();
             }
             Event::Mount(_) => {}
+            Event::Date(now) => self.now = now,
         }
         self.catch_up();
     }
@@ -199,6 +200,8 @@ impl Node {
     }
 }
 
+/// As long in JSON as any date of this century.
+const NOW: Time = 1_800_000_000_000;
 const FIRST_START: Event =
     Event::Restart { on: [true; 3], disk: Place::Disk, reboots: true, loses_list: false };
 
@@ -214,9 +217,10 @@ fn histories() -> impl Strategy<Value = Vec<Event>> {
         digest().prop_map(Event::Evict),
         select(&[Event::Pressure, Event::FalseStart]),
         disk().prop_map(Event::Mount),
+        (0..100u64).prop_map(Event::Date),
         restart.clone(),
     ];
-    (restart, vec(event, 0..60)).prop_map(|(start, rest)| [vec![start], rest].concat())
+    (restart, vec(event, 0..70)).prop_map(|(start, rest)| [vec![start], rest].concat())
 }
 
 proptest! {
@@ -227,7 +231,7 @@ proptest! {
         let mut node = Node::default();
         for event in &history {
             node.handle(event);
-            let pins = node.list().map(|list| BTreeSet::from_iter(list.pins.keys().copied()));
+            let pins = node.list().map(|list| BTreeSet::from_iter(list.pins().map(|it| it.0)));
             prop_assert_eq!(pins.as_ref(), Some(&node.pinned));
             prop_assert!(!node.evicted.iter().any(|it| node.holds(it)), "an evicted version is back");
         }
@@ -254,7 +258,8 @@ fn the_list_stops_growing_while_a_folder_stays_away_and_still_no_eviction_is_und
     [FIRST_START, Event::Load(digest(0)), Event::Mount(Place::SpareDisk)]
         .iter()
         .for_each(|it| node.handle(it));
-    (1..=MOST_MISSED).for_each(|number| node.handle(&Event::Evict(digest(number))));
+    node.handle(&Event::Date(NOW));
+    (1..=MOST_KEPT + 1).for_each(|number| node.handle(&Event::Evict(digest(number))));
     let full = size(&node);
     node.handle(&Event::Evict(digest(0)));
     assert_eq!(size(&node), full);
@@ -264,13 +269,40 @@ fn the_list_stops_growing_while_a_folder_stays_away_and_still_no_eviction_is_und
 
 #[test]
 fn old_commands_leave_the_list_and_an_old_copy_does_not_bring_them_back() {
-    let (mut list, digest) = (List::new(1), |number: usize| Digest::of(&number.to_le_bytes()));
-    list.revise(|it| it.command(digest(0), Some("m".into())));
+    let (mut list, digest) = (List::default(), |number: usize| Digest::of(&number.to_le_bytes()));
+    list.command(digest(0), Some("m".into()), NOW);
     let old = list.clone();
     for number in 0..1500 {
-        list.revise(|it| it.command(digest(number), None));
-        assert_eq!(List::latest(Some(list.clone()), old.clone(), &[]), list);
+        list.command(digest(number), None, NOW);
+        list.meet(&Here::new(), NOW);
+        assert_eq!(joined(&list, &old), list);
     }
-    assert_eq!(List::latest(Some(old), list.clone(), &[]), list);
+    assert_eq!(joined(&old, &list), list);
     assert!(serde_json::to_vec(&list).unwrap().len() < 80_000);
+}
+
+fn joined(one: &List, other: &List) -> List {
+    let mut list = one.clone();
+    list.join(other.clone());
+    list.meet(&Here::new(), NOW);
+    list
+}
+
+proptest! {
+    #[test]
+    fn the_last_command_holds_whichever_copy_took_it_and_however_the_copies_meet(
+        steps in vec((0..3usize, 0..3usize, 0..3u8, any::<bool>()), 0..30),
+    ) {
+        let (mut copies, mut pinned) = (<[List; 3]>::default(), BTreeSet::new());
+        for (now, (copy, other, version, pins)) in (NOW..).zip(steps) {
+            let digest = Digest::of(&[version]);
+            copies[copy] = joined(&copies[copy], &copies[other]);
+            copies[copy].command(digest, pins.then(|| "m".into()), now);
+            _ = if pins { pinned.insert(digest) } else { pinned.remove(&digest) };
+        }
+        let [a, b, c] = &copies;
+        let all = joined(&joined(a, b), c);
+        prop_assert_eq!(&all, &joined(&joined(c, a), b));
+        prop_assert_eq!(BTreeSet::from_iter(all.pins().map(|it| it.0)), pinned);
+    }
 }

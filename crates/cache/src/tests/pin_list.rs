@@ -213,3 +213,17 @@ async fn a_pin_that_0_2_0_makes_again_after_a_rollback_carries_over_once() {
         assert!(!is_pinned(&cache, &model));
     }
 }
+
+#[tokio::test]
+async fn a_list_that_is_old_in_both_places_is_noticed_and_stops_evictions() {
+    let (node, cache, model) = loaded().await;
+    let PinFiles { list, spare, .. } = node.config().pins;
+    let old = fs::read(&list).unwrap();
+    cache.manage().pin(model.digest()).unwrap();
+    drop(cache);
+    [list, spare].iter().try_for_each(|file| fs::write(file, &old)).unwrap();
+    let cache = node.open();
+    assert!(matches!(cache.manage().evict(model.digest()), Err(ManageError::PinsUnknown(..))));
+    let (_, reason) = queue(&cache, Model::new("b").request(Placement::Memory)).await;
+    assert!(reason.to_string().contains("chainload forget"), "{reason}");
+}

@@ -5,7 +5,22 @@ use std::{
     io::{self, ErrorKind},
 };
 
-use crate::tiers::{record::RECORD, replica::MARKS, root::TierPath};
+use chainload_model::Digest;
+
+use crate::tiers::{
+    record::RECORD,
+    replica::MARKS,
+    root::{TierPath, replica_folders},
+};
+
+/// The copies in a tier's folder that `is_meant` picks, by id and version. Returns whether there was one.
+pub(crate) fn withdraw_each(root: &TierPath, is_meant: impl Fn(u64, Digest) -> bool) -> io::Result<bool> {
+    let (names, mut was_there) = (root.names()?, false);
+    for (_, dir) in replica_folders(root, &names).filter(|&((id, digest), _)| is_meant(id, digest)) {
+        was_there |= root.require_fresh().and_then(|()| withdraw(&dir))?;
+    }
+    Ok(was_there)
+}
 
 /// Returns whether one would have. If not, whoever withdrew it may not have synced, so this does all the same.
 /// A copy that had lost only its record would be kept.

@@ -239,7 +239,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     monitoring.start_logs();
     let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
     let disk_dir = (tiers.disk_size > 0).then_some(&*tiers.disk_dir);
-    let (state_dir, pins) = chainload_agent::state_places(args.state_dir.as_deref(), disk_dir, &args.socket)?;
+    let node = args.node.unwrap_or_else(host_name);
+    let (state_dir, pins) =
+        chainload_agent::state_places(args.state_dir.as_deref(), disk_dir, &args.socket, &node)?;
     let private_files = [
         &access.secret_file,
         &access.tls_key,
@@ -249,7 +251,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let private_files = private_files.into_iter().flatten().cloned().collect();
     let registry = args.membership.backend()?;
     chainload_agent::run(Config {
-        node: args.node.unwrap_or_else(host_name),
+        node,
         domain: args.domain,
         listen: args.listen,
         advertise: args.advertise,

@@ -16,8 +16,10 @@ fn what_each_copy_was_told_while_the_other_was_away_holds() -> Result<()> {
     models[..2].iter().try_for_each(|model| host.must(&["pin", model]).map(drop))?;
     drop(agent);
     let move_pin = |flags: &[&str], from: &str, to: &str| {
-        let _agent = host.boot(flags)?;
-        host.must(&["unpin", from]).and_then(|_| host.must(&["pin", to]))
+        let agent = host.boot(flags)?;
+        host.must(&["unpin", from]).and_then(|_| host.must(&["pin", to]))?;
+        // Or memory would show that the next agent's list is old, and that agent would refuse commands.
+        host.power_off(agent)
     };
     move_pin(&["--disk-size", "0"], &models[0], &models[2])?;
     let (spare, away) = (host.path("home/socket.state"), host.path("home/away"));
@@ -71,5 +73,74 @@ fn an_unpin_reaches_a_disk_of_0_2_0_that_comes_later() -> Result<()> {
     drop(agent);
     let _agent = host.boot(&[])?;
     assert_eq!([&kept, &undone].map(|model| is_pinned(&host, model)), [true, false]);
+    Ok(())
+}
+
+#[test]
+fn a_node_with_no_disk_keeps_its_pins_through_reboots_under_other_names_and_at_another_socket() -> Result<()>
+{
+    let host = Host::new()?;
+    let (model, mut agent) = (host.publish("m", &[CHUNK])?, host.agent(&["--node", "one"])?);
+    for (command, name) in [("pin", "two"), ("unpin", "one"), ("pin", "two")] {
+        host.load(&model)?;
+        host.must(&[command, &model])?;
+        agent = host.power_off(agent).and_then(|()| host.agent(&["--node", name]))?;
+        assert_eq!(is_pinned(&host, &model), command == "pin", "as {name}");
+    }
+    host.power_off(agent)?;
+    let flags = ["--node", "two", "--socket", "home/other", "--disk-size", "0"];
+    let _agent = host.start(host.disk_agent(&flags), "home/other")?;
+    assert!(host.must(&["ls", "--socket", "home/other"])?.contains("pinned"));
+    Ok(())
+}
+
+#[test]
+fn a_second_agent_of_the_same_name_on_a_machine_inherits_nothing() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _first) = (host.publish("m", &[CHUNK])?, host.agent(&[])?);
+    host.load(&model)?;
+    host.must(&["pin", &model])?;
+    let flags = ["--socket", "home/other", "--ram-dir", "home/other-ram", "--disk-size", "0"];
+    let _second = host.start(host.disk_agent(&flags), "home/other")?;
+    assert!(!host.must(&["ls", "--socket", "home/other"])?.contains("pinned"));
+    Ok(())
+}
+
+#[test]
+fn machines_that_share_a_state_folder_and_a_socket_path_do_not_undo_each_others_pins() -> Result<()> {
+    if !chainload_abilities::can_mount() {
+        return Ok(());
+    }
+    let host = Host::new()?;
+    let boot = |name: &str| {
+        let script = r#"echo $1 >id && mount --bind id /etc/machine-id && exec "$0" agent --node $1 --state-dir home/state"#;
+        let mut agent = host.program(None, "unshare");
+        agent.args(["--mount", "sh", "-c", script, crate::BINARY, name]);
+        host.start(agent, "home/socket")
+    };
+    let model = host.publish("m", &[CHUNK])?;
+    for (name, was_pinned, command) in
+        [("one", false, "pin"), ("two", false, "unpin"), ("one", true, "pin"), ("two", false, "pin")]
+    {
+        let agent = boot(name)?;
+        host.load(&model)?;
+        assert_eq!(is_pinned(&host, &model), was_pinned, "on {name}");
+        host.must(&[command, &model])?;
+        host.power_off(agent)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_comes_back_old_brings_no_evicted_copy() -> Result<()> {
+    let host = Host::new()?;
+    let (model, agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);
+    host.stage(&model)?;
+    assert!(host.program(None, "cp").args(["-a", "disk", "old"]).status()?.success());
+    host.must(&["evict", &model])?;
+    host.power_off(agent)?;
+    fs::remove_dir_all(host.path("disk")).and_then(|()| fs::rename(host.path("old"), host.path("disk")))?;
+    let _agent = host.boot(&[])?;
+    assert!(host.listed(&model).is_none());
     Ok(())
 }

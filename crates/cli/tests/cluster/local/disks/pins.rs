@@ -263,7 +263,8 @@ fn machines_that_share_a_home_folder_keep_their_own_pins_even_once_it_is_read_on
     symlink(host.folder("run", 0o755)?.join("trial.sock"), host.path("home/socket"))?;
     let boot = |name: &str, access: &str| {
         let script = format!(
-            r#"hostname {name} && mount --bind -o {access} "$HOME" "$HOME" && mount --bind run /run &&
+            r#"hostname {name} && echo {name} >id && mount --bind id /etc/machine-id &&
+            mount --bind -o {access} "$HOME" "$HOME" && mount --bind run /run &&
             mount --rbind /var/lib /var/lib && mount -o remount,bind,ro /var/lib && exec "$0" agent"#
         );
         let mut agent = host.program(None, "unshare");
