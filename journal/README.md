@@ -104,3 +104,4 @@ The code and its reviews were written by language models. A *separate review* is
 - [real-machines](real-machines.md): Runs on up to 400 separate machines.
 - [baseline](baseline.md): The first commit that did the whole job.
 - [earlier-benchmarks](earlier-benchmarks.md): The figures of earlier commits.
+- [names-and-copies](names-and-copies.md): A name in the path, loads by tag or URL, and copying a source into the store.

@@ -29,3 +29,19 @@ directories, and the key was `99215e6d…` on both. The text equalled that of a 
 That build cannot load the graph that it saved: it logs a load failure, and traces the model again. It does reuse the compiled kernels.
 The first token came after 202 s without the cache and 150 s with it. Those are single runs on a machine with a load average of about 40, so
 they show little more than the direction. We saw no saving from a cached graph, and ran nothing on a GPU.
+
+## Times, several caches, and a late copy
+
+An outside check ran real ninja on our copy, and it built 4 of 4 steps again, where after `cp -a` it built none. FlashInfer leaves staleness to ninja, and its cache lies outside vLLM's.
+
+| where the times come from | what goes wrong |
+| --- | --- |
+| one fixed time for every file | ninja wants an output no newer than its own record of it, and no older than the headers outside the cache. No one time is known to lie between. |
+| ninja's own logs | It serves one tool, and not make or numba. |
+| a list inside the version | The same files would give another version after `touch`. |
+| the version's record | Every head of every load would read 1,200 times that it has no use for. |
+| **a file beside the manifest, read only for a compile cache** | It needs the store, which a cached version does not. So `run` gives it half of its wait, and then warns and does without. |
+
+The copy used to begin once the model was ready, so all of it was waited for. It now begins when the cache arrives, eight files at a time. If it has ended before the model is ready, there is
+no wait and no second look at the model, which narrows [W5c](bugs/W5c-last-look-waits-for-a-slow-agent.md) to caches that are late. A copy that is late was first dropped (H39b), and then waited for (H39c).
+Since `run` stays, there is a third way: it goes on beside the command, and adds only what is not there, since the engine may be writing too.

@@ -9,7 +9,7 @@ Status: fixed
 
 **Fix.** The copy reports each name and each MiB. It is given up only after `--compile-cache-wait` without one, or at `--timeout`.
 
-**Test.** `python/tests/test_run_delays.py::test_a_slow_copy_of_a_compile_cache_goes_on_until_the_timeout`, which fails without the fix.
+**Test.** `python/tests/test_run_delays.py::test_a_slow_copy_of_a_compile_cache_is_whole_or_absent_and_holds_nothing_up`, which fails without the fix.
 
 **Cost.** A slow copy delays the command, as it did before H39. A home that hangs costs the whole of `--compile-cache-wait`, even after a late cache.
 

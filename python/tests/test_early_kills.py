@@ -80,7 +80,7 @@ class Proxy:
 def test_a_kill_costs_only_time(cluster, held, gates, victim, fatal_step):
     ref, truth = cluster.publish("llama", FILES), cluster.store / "llama"
     agent, killed = cluster.add_agent(store=held.url), threading.Event()
-    folder = agent.dir / "ram/chainload-ram" / ref.split("@")[1]
+    folder = agent.dir / "ram/chainload-ram/names/llama" / ref.split("@")[1]
 
     def on_step(step):
         if step != fatal_step or killed.is_set():

@@ -172,15 +172,35 @@ int close(int fd) {
 """
 
 
-@pytest.mark.parametrize(("count", "timeout", "is_copied"), [(40, 100, True), (400, 15, False)])
-def test_a_slow_copy_of_a_compile_cache_goes_on_until_the_timeout(cluster, count, timeout, is_copied):
-    files = {f"{it}.py": b"code" for it in range(count)} | {"large": os.urandom((2 << 20) + 1)}
-    ref, agent, place = cluster.publish("k", files), cluster.add_agent(), cluster.dir / "place"
-    agent.command("run", ref, "--", "true", check=True)
+def with_slow_writes(cluster):
     library = cluster.dir / "close.so"
     subprocess.run(
         ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=SLOW_CLOSE.encode(), check=True
     )
+    return os.environ | {"LD_PRELOAD": str(library)}
+
+
+def test_a_copy_that_is_late_follows_the_command_and_replaces_nothing(cluster):
+    files = {f"graphs/{it:02}.py": b"code" for it in range(99)}
+    ref, agent, place = cluster.publish("k", files), cluster.add_agent(), cluster.dir / "place"
+    files |= {f"more/{it:03}.py": b"code" for it in range(300)}
+    cache = cluster.publish("more", files)
+    agent.command("run", cache, "--", "true", check=True)
+    script = "cd $0 && mkdir graphs && printf own >graphs/07.py && until [ -e more ]; do sleep 0.1; done"
+    flags = [f"--compile-cache={cache}={place}", "--compile-cache-wait=5"]
+    agent.command(
+        "run", ref, *flags, "--", "sh", "-c", script, place, env=with_slow_writes(cluster), check=True
+    )
+    assert {name: (place / name).read_bytes() for name in files} == files | {"graphs/07.py": b"own"}
+
+
+@pytest.mark.parametrize(("count", "timeout", "is_copied"), [(40, 100, True), (400, 15, False)])
+def test_a_slow_copy_of_a_compile_cache_is_whole_or_absent_and_holds_nothing_up(
+    cluster, count, timeout, is_copied
+):
+    files = {f"{it}.py": b"code" for it in range(count)} | {"large": os.urandom((2 << 20) + 1)}
+    ref, agent, place = cluster.publish("k", files), cluster.add_agent(), cluster.dir / "place"
+    agent.command("run", ref, "--", "true", check=True)
     flags = [
         "--compile-cache",
         ref,
@@ -190,10 +210,9 @@ def test_a_slow_copy_of_a_compile_cache_goes_on_until_the_timeout(cluster, count
         f"--timeout={timeout}",
     ]
     began = time.monotonic()
-    agent.command("run", ref, *flags, "--", "true", env=os.environ | {"LD_PRELOAD": str(library)}, check=True)
+    agent.command("run", ref, *flags, "--", "true", env=with_slow_writes(cluster), check=True)
     assert {it.name: it.read_bytes() for it in place.iterdir() if it.is_file()} == (
         files if is_copied else {}
     )
     if is_copied:
-        with known_bug("H39c", "the model is held up"):
-            assert time.monotonic() - began < 6, "the model is held up"
+        assert time.monotonic() - began < 6, "the model is held up"

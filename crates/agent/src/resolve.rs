@@ -1,13 +1,16 @@
-//! Turns a short digest or a tag into the one exact version that it can mean.
+//! What readers ask of the store: which exact version a short digest or a tag means, and its files' times.
 
 use std::time::Duration;
 
 use chainload_cache::Cache;
 use chainload_client::{ModelRef, Refusal, RefusalKind};
-use chainload_model::ShortRef;
+use chainload_model::{Attributes, ShortRef};
 use chainload_relay::Relay;
-use chainload_store::{Store, StoreError, Tag};
-use tokio::time::{sleep, timeout};
+use chainload_store::{Store, StoreError, retrying};
+use tokio::{
+    sync::Mutex,
+    time::{sleep, timeout},
+};
 
 use crate::loads::{LoadState, LoadTable};
 
@@ -27,18 +30,33 @@ pub struct Resolver {
 
 impl Resolver {
     /// A tag moves, so only the store can answer.
-    pub async fn resolve_tag(&self, text: &str) -> Result<ModelRef, Refusal> {
-        let lookup = async { self.store.resolve(&text.parse::<Tag>()?).await };
-        let (kind, cause) = match timeout(STORE_TIMEOUT, lookup).await {
+    pub async fn resolve_tag(&self, text: &str, is_patient: bool) -> Result<ModelRef, Refusal> {
+        let outage = if is_patient { RefusalKind::Unavailable } else { RefusalKind::Failed };
+        let (kind, cause) = match timeout(STORE_TIMEOUT, self.store.resolve_movable(text)).await {
             Ok(Ok(model)) => return Ok(model),
             Ok(Err(error @ StoreError::Invalid(_))) => (RefusalKind::BadRequest, error.to_string()),
-            Ok(Err(error)) if error.is_not_found() => (RefusalKind::UnknownVersion, error.to_string()),
-            Ok(Err(error)) => (RefusalKind::Failed, error.to_string()),
-            Err(_) => {
-                (RefusalKind::Failed, "the store does not answer; name an exact version instead".into())
+            Ok(Err(error)) if error.is_not_found() || matches!(error, StoreError::NotAtSource(_)) => {
+                (RefusalKind::UnknownVersion, error.to_string())
             }
+            Ok(Err(error)) if error.is_permanent() => (RefusalKind::Failed, error.to_string()),
+            Ok(Err(error)) => (outage, error.to_string()),
+            Err(_) => (outage, "the store does not answer; name an exact version instead".into()),
         };
+        if kind == RefusalKind::Unavailable {
+            sleep(OUTAGE_PAUSE).await;
+        }
         Err(Refusal::new(kind, format_args!("{text} on {}: {cause}", self.node)))
+    }
+
+    /// One at a time, since any local user may ask, and they can take megabytes.
+    pub async fn attributes(&self, model: &ModelRef) -> Result<Attributes, Refusal> {
+        static TURN: Mutex<()> = Mutex::const_new(());
+        let lookup = async {
+            let _turn = TURN.lock().await;
+            retrying(|| self.store.attributes(model.digest)).await.map_err(|error| error.to_string())
+        };
+        let outcome = timeout(STORE_TIMEOUT, lookup).await.unwrap_or(Err("the store does not answer".into()));
+        outcome.map_err(|cause| Refusal::new(RefusalKind::Failed, cause))
     }
 
     /// Among the versions that the store lists, and those that this node holds or has the manifest of.

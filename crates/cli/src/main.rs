@@ -4,6 +4,7 @@ mod commands;
 mod config_file;
 mod exit;
 mod log_limit;
+mod no_proxy;
 mod output;
 mod progress;
 #[cfg(test)]
@@ -32,8 +33,16 @@ fn main() -> ExitCode {
     run().map_or_else(|error| exit::report(&error).into(), |()| ExitCode::SUCCESS)
 }
 
+#[expect(unsafe_code, reason = "only here is it known that no thread has been started")]
 fn run() -> anyhow::Result<()> {
     let mut cli = config_file::apply(Cli::command())?;
     let matches = cli.get_matches_mut();
-    Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.format(&mut cli).exit()).command.run()
+    let Cli { command } =
+        Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.format(&mut cli).exit());
+    // `run` makes no request, and its command gets the environment as it was.
+    if !matches!(command, commands::Command::Run(_)) {
+        // SAFETY: no thread has been started yet.
+        unsafe { no_proxy::simplify_in_the_environment() };
+    }
+    command.run()
 }

@@ -8,12 +8,11 @@ use std::{
     process::{self, Command},
     ptr,
     sync::{
-        Arc,
         atomic::{AtomicBool, Ordering},
         mpsc,
     },
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use nix::{
@@ -73,23 +72,15 @@ pub fn spawn_deaf<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) 
     started.map(drop)
 }
 
-/// For work on a mount that may hang. It reports headway through its argument. At the limit, or after `patience` without
-/// headway, it is left behind, until our exit ends it. If no thread can be had, it is done here.
+/// For work on a mount that may hang. It reports headway through its argument. After `patience` without any, it is left
+/// behind, until our exit ends it.
 pub fn deaf_within<T: Send + 'static>(
-    limit: Duration,
     patience: Duration,
-    work: impl Fn(&dyn Fn()) -> T + Send + Sync + 'static,
-) -> Option<T> {
-    let (work, (tell, news), began) = (Arc::new(work), mpsc::channel(), Instant::now());
-    let shared = work.clone();
-    if spawn_deaf(move || tell.send(Some(shared(&|| _ = tell.send(None))))).is_err() {
-        return Some(work(&|| {}));
-    }
-    loop {
-        if let Some(outcome) = news.recv_timeout(patience.min(limit.checked_sub(began.elapsed())?)).ok()? {
-            return Some(outcome);
-        }
-    }
+    work: impl FnOnce(&(dyn Fn() + Sync)) -> T + Send + 'static,
+) -> io::Result<Option<T>> {
+    let (tell, news) = mpsc::channel();
+    spawn_deaf(move || _ = tell.send(Some(work(&|| _ = tell.send(None)))))?;
+    Ok(std::iter::from_fn(|| news.recv_timeout(patience).ok()).flatten().next())
 }
 
 fn is_ignored(number: i32) -> bool {

@@ -7,7 +7,8 @@ use std::{
 };
 
 use crate::{
-    CachedVersion, Error, Lease, ModelRef, Progress, Refusal, RefusalKind, ShortRef, Stage, Tier,
+    AnyRef, Attributes, CachedVersion, Error, Lease, ModelRef, Progress, Refusal, RefusalKind, ShortRef,
+    Stage, Tier,
     command::{Action, Outcome, Report},
     connection::Connection,
     doctor::Diagnosis,
@@ -226,6 +227,29 @@ impl Client {
         resolve_by(short, |request| self.ask_retrying(&request, timeout, on_progress))
     }
 
+    /// What `name` stands for now. A tag may move at any moment, so servers that must agree are given the result.
+    pub fn resolve_any(&self, name: &AnyRef) -> Result<ModelRef, Error> {
+        resolve_any_by(name, false, |request| self.ask(request))
+    }
+
+    /// The same, through any absence of the agent or of the store.
+    pub fn resolve_any_retrying(
+        &self,
+        name: &AnyRef,
+        timeout: Option<Duration>,
+        on_progress: impl FnMut(&Progress),
+    ) -> Result<ModelRef, Error> {
+        resolve_any_by(name, true, |request| self.ask_retrying(&request, timeout, on_progress))
+    }
+
+    /// They are read from the store, and are empty if it has none.
+    pub fn attributes(&self, model: &ModelRef) -> Result<Attributes, Error> {
+        match self.ask(Request::Attributes { model: model.clone() })? {
+            Reply::Attributes(attributes) => Ok(attributes),
+            other => Err(unexpected(&other)),
+        }
+    }
+
     /// Has the agent check its node, and estimate a load of `model`. `link_speed` is in bytes a second.
     pub fn diagnose(&self, model: Option<ModelRef>, link_speed: Option<u64>) -> Result<Diagnosis, Error> {
         match self.ask(Request::Doctor { model, link_speed })? {
@@ -398,6 +422,20 @@ impl Client {
             Some(wanted) if wanted.strong_count() == 0 => Err(Error::Cancelled),
             _ => Ok(()),
         }
+    }
+}
+
+fn resolve_any_by(
+    name: &AnyRef,
+    patient: bool,
+    ask: impl FnOnce(Request) -> Result<Reply, Error>,
+) -> Result<ModelRef, Error> {
+    match name {
+        AnyRef::Version(short) => resolve_by(short, ask),
+        AnyRef::Movable(tag) => match ask(Request::ResolveTag { tag: tag.clone(), patient })? {
+            Reply::Resolved { model } => Ok(model),
+            other => Err(unexpected(&other)),
+        },
     }
 }
 

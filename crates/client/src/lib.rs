@@ -26,7 +26,7 @@ mod speedometer;
 pub mod status;
 
 pub use cached::{CachedVersion, Holder};
-pub use chainload_model::{ModelRef, ShortRef, Tier};
+pub use chainload_model::{AnyRef, Attributes, ModelRef, ShortRef, Tier};
 pub use client::{CancelOnDrop, Client, LoadOptions};
 pub use early::{ARRIVING_VARIABLE, Arriving, Files, Tensor};
 pub use error::Error;

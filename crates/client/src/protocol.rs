@@ -3,7 +3,7 @@
 
 use std::path::PathBuf;
 
-use chainload_model::{ModelRef, ShortRef, Tier};
+use chainload_model::{Attributes, ModelRef, ShortRef, Tier};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -62,9 +62,16 @@ pub enum Request {
     Resolve {
         model: ShortRef,
     },
-    /// Asks which exact version `NAME:TAG` stands for now.
+    /// Asks which exact version `NAME:TAG`, or a published `hf://` or `oci://` URL, stands for now.
     ResolveTag {
         tag: String,
+        /// The client will ask again if the store is down.
+        #[serde(default)]
+        patient: bool,
+    },
+    /// Asks for the times that a version's files had when they were published.
+    Attributes {
+        model: ModelRef,
     },
     Doctor {
         #[serde(default)]
@@ -147,6 +154,7 @@ pub enum Reply {
     Resolved {
         model: ModelRef,
     },
+    Attributes(Attributes),
     Diagnosis(Diagnosis),
     Status(FleetStatus),
     Report(Report),

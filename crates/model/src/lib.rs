@@ -1,5 +1,6 @@
 //! Versions, manifests, chunks and tiers: the vocabulary that every other crate shares. No I/O.
 
+mod attributes;
 mod chunk_set;
 mod digest;
 mod manifest;
@@ -8,10 +9,11 @@ mod tier;
 mod verified;
 mod weights;
 
+pub use attributes::Attributes;
 pub use chunk_set::ChunkSet;
 pub use digest::{BadDigest, Digest};
 pub use manifest::{Chunk, FileEntry, Manifest, ManifestError};
-pub use reference::{BadReference, ModelRef, ShortRef, check_name};
+pub use reference::{AnyRef, BadReference, ModelRef, ShortRef, check_name};
 pub use tier::Tier;
 pub use verified::{Mismatch, VerifiedChunk};
 

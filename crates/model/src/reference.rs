@@ -20,6 +20,14 @@ pub struct ShortRef {
     digits: String,
 }
 
+/// Whatever a person may call a version by.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AnyRef {
+    Version(ShortRef),
+    /// `NAME:TAG`, or the `hf://` or `oci://` URL that it was published from. Only the store knows where that leads now.
+    Movable(String),
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum BadReference {
     #[error("`{0}` names no exact version; use NAME@DIGEST, as `chainload publish` or `resolve` prints it")]
@@ -148,6 +156,27 @@ impl TryFrom<String> for ShortRef {
 impl From<ShortRef> for String {
     fn from(short: ShortRef) -> Self {
         short.to_string()
+    }
+}
+
+impl AnyRef {
+    /// For logs.
+    pub fn short(&self) -> String {
+        match self {
+            Self::Version(version) => version.short(),
+            Self::Movable(text) => text.clone(),
+        }
+    }
+}
+
+impl FromStr for AnyRef {
+    type Err = BadReference;
+
+    fn from_str(text: &str) -> Result<Self, BadReference> {
+        match text.split('@').next().is_some_and(|start| start.contains(':')) {
+            true => Ok(Self::Movable(text.to_owned())),
+            false => text.parse().map(Self::Version),
+        }
     }
 }
 

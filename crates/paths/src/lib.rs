@@ -28,6 +28,23 @@ pub use self::{handles::open_dirs, users::is_unmapped};
 /// The modification time of a version's finished files, which a write replaces however coarse the kernel's clock is.
 /// It is the start of 2000: some archive formats cannot hold a time before 1980.
 pub const FINISHED_TIME: i64 = 946_684_800;
+/// The folder in a tier's root that has the paths which readers are given.
+pub const NAMES: &str = "names";
+
+/// The link `ROOT/DIGEST`, to which a reader's `ROOT/names/NAME/DIGEST` leads.
+pub fn without_name(path: &Path) -> PathBuf {
+    match (path.ancestors().nth(2), path.file_name()) {
+        (Some(names), Some(digest)) if names.ends_with(NAMES) && is_a_root(names.parent()) => {
+            names.with_file_name(digest)
+        }
+        _ => path.into(),
+    }
+}
+
+fn is_a_root(folder: Option<&Path>) -> bool {
+    folder.and_then(Path::file_name).is_some_and(|name| name.as_encoded_bytes().starts_with(b"chainload-"))
+}
+
 /// As in the kernel.
 const MAX_LINKS: u32 = 40;
 const STICKY: u32 = 0o1000;

@@ -9,16 +9,20 @@
 //! .chainload/trails/NAME@DIGEST.tDIGITS  markers that lead to the notes without a listing
 //! .chainload/tags/NAME@TAG               the digest that a tag points to
 //! .chainload/tags/NAME@TAG@...           its numbered moves
+//! .chainload/attributes/DIGEST           the times of the version's files
+//! .chainload/origins/HASH                what was published from a hub's or a registry's URL
 //! ```
 //!
 //! Nothing here is trusted: manifests are checked against their digest, and chunks by the caller.
 
+mod attributes;
 mod backend;
 mod buffer;
 mod catalog;
 mod checkpoint;
 mod error;
 mod lookup;
+mod origins;
 mod publish;
 mod record;
 mod retry;

@@ -1,11 +1,15 @@
 //! Which of a checkpoint's files belong to the version.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use glob::Pattern;
+use parking_lot::Mutex;
 
 use crate::{StoreError, backend::OWN_FOLDER};
 
@@ -23,6 +27,7 @@ pub struct Selection {
     exclude: Vec<(Pattern, Arc<AtomicBool>)>,
     /// Whether each of the `LEFTOVERS` has been met and left out.
     left_out: Arc<[AtomicBool; LEFTOVERS.len()]>,
+    empty_folders: Arc<Mutex<BTreeSet<String>>>,
 }
 
 impl Selection {
@@ -38,7 +43,7 @@ impl Selection {
                 .iter()
                 .map(|text| parse(text).map(|it| (it, Arc::default())))
                 .collect::<Result<_, _>>()?,
-            left_out: Arc::default(),
+            ..Self::default()
         })
     }
 
@@ -66,6 +71,18 @@ impl Selection {
         marks
             .filter(|(_, was_met)| was_met.load(Ordering::Relaxed))
             .map(|(name, _)| (name, name != OWN_FOLDER))
+    }
+
+    /// A version is only its files, so such a folder is lost, and the publisher must hear of that.
+    pub(crate) fn note_empty_folder(&self, folder: &str) {
+        if !matches!(folder, "" | ".") && self.takes(folder) {
+            self.empty_folders.lock().insert(folder.to_owned());
+        }
+    }
+
+    /// Those that have been met so far, and would have been taken.
+    pub fn empty_folders(&self) -> Vec<String> {
+        self.empty_folders.lock().iter().cloned().collect()
     }
 
     /// Those that have matched nothing so far. That is no error, since one list may serve many checkpoints.

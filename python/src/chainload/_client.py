@@ -77,7 +77,7 @@ def open(
 
 
 def resolve(ref: str, *, socket: str | os.PathLike[str] | None = None, timeout: float | None = None) -> str:
-    """The exact `NAME@DIGEST` that `NAME:TAG` or a short digest stands for, in the agent's store.
+    """The exact `NAME@DIGEST` that `NAME:TAG`, a short digest or a published `hf://` URL stands for.
 
     A tag can move at any moment. So resolve it once, and give the result to every server that must agree.
     """
@@ -89,7 +89,9 @@ def _resolve(
 ) -> str:
     return ask(
         socket,
-        {"op": "resolve", "model": ref} if "@" in ref else {"op": "resolve_tag", "tag": ref},
+        {"op": "resolve", "model": ref}
+        if "@" in ref and "://" not in ref
+        else {"op": "resolve_tag", "tag": ref},
         "resolved",
         lambda _, reply: str(reply["model"]),
         subject=ref,

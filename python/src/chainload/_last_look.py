@@ -3,7 +3,6 @@
 import os
 from collections.abc import Callable
 from contextlib import suppress
-from pathlib import Path
 
 from ._errors import Error, Spoilt
 from ._version import Version
@@ -41,7 +40,10 @@ class LastLook:
     def _has_true_times(self) -> bool:
         """A gate's never change."""
         with suppress(OSError):
-            return "gates" not in Path(os.readlink(self._version.path)).parts and self._version.path.exists()
+            link = self._version.path
+            while (target := link.readlink()).name == link.name:
+                link = link.parent / target
+            return "gates" not in target.parts and link.exists()
         return False
 
     def _list(self) -> list[str]:

@@ -1,6 +1,6 @@
 //! One reader's versions, from its request until each is on offer.
 
-use std::sync::Arc;
+use std::{path::PathBuf, sync::Arc};
 
 use chainload_cache::{Fill, Offer, Placement, Priority, View};
 use chainload_client::{ModelRef, Progress, Refusal, RefusalKind, protocol};
@@ -23,6 +23,7 @@ pub struct Reader {
 pub struct Offered {
     pub fill: Arc<Fill>,
     offer: Offer,
+    path: PathBuf,
 }
 
 impl Reader {
@@ -146,7 +147,7 @@ impl Offered {
             gate: it.gate.ok(),
         });
         protocol::Offer {
-            path: self.fill.stable_path(),
+            path: self.path.clone(),
             lease: self.offer.path.clone(),
             showing: showing.unwrap_or_default(),
         }
@@ -170,8 +171,9 @@ async fn make_offer(
     }
     // With no await since the stable path was set, so that it cannot move on without inheriting this lease.
     let offer = fill.offer_lease(pid).map_err(|error| load.tier_failed(&error))?;
+    let path = fill.named_path(&load.model).map_err(|error| load.tier_failed(&error))?;
     if let Some((arrival, early_loads)) = arrival.zip(early) {
         arrival.carry_on(early_loads);
     }
-    Ok(Offered { fill, offer })
+    Ok(Offered { fill, offer, path })
 }

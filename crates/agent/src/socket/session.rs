@@ -100,7 +100,11 @@ impl Session<'_> {
         if !is_for_a_reader
             && !matches!(
                 request,
-                Request::List | Request::Resolve { .. } | Request::ResolveTag { .. } | Request::Status { .. }
+                Request::List
+                    | Request::Resolve { .. }
+                    | Request::ResolveTag { .. }
+                    | Request::Attributes { .. }
+                    | Request::Status { .. }
             )
         {
             agent.access.require_admin(self.client).await?;
@@ -120,8 +124,11 @@ impl Session<'_> {
             Request::Resolve { model } => {
                 return Ok(Some(Reply::Resolved { model: agent.resolver.resolve(&model).await? }));
             }
-            Request::ResolveTag { tag } => {
-                return Ok(Some(Reply::Resolved { model: agent.resolver.resolve_tag(&tag).await? }));
+            Request::ResolveTag { tag, patient } => {
+                return Ok(Some(Reply::Resolved { model: agent.resolver.resolve_tag(&tag, patient).await? }));
+            }
+            Request::Attributes { model } => {
+                return Ok(Some(Reply::Attributes(agent.resolver.attributes(&model).await?)));
             }
             Request::Doctor { model, link_speed } => {
                 return Ok(Some(Reply::Diagnosis(agent.doctor.diagnose(model.as_ref(), link_speed).await)));

@@ -248,7 +248,12 @@ impl Fill {
         }
     }
 
-    /// What readers are given. [`Self::show`] makes it lead to this fill's files.
+    /// What readers are given: a way to the stable path that has `model`'s name in it. It is due after [`Self::show`].
+    pub fn named_path(&self, model: &chainload_model::ModelRef) -> std::io::Result<PathBuf> {
+        crate::tiers::named_path::make(self.replica().stable_path().links, model).map(|it| it.shown())
+    }
+
+    /// [`Self::show`] makes it lead to this fill's files.
     pub fn stable_path(&self) -> PathBuf {
         self.replica().stable_path().link().shown()
     }

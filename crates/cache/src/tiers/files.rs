@@ -154,6 +154,15 @@ pub(crate) fn remove_in_tier(path: &TierPath) -> io::Result<()> {
     if is_behind_link(path) { Ok(()) } else { remove(path) }
 }
 
+/// Root's can always be moved aside, if not always removed.
+pub(super) fn clear_away_any_folder(place: &Path) -> io::Result<()> {
+    if fs::symlink_metadata(place).is_ok_and(|found| found.is_dir()) {
+        let aside = place.with_file_name(chainload_paths::unguessable()?);
+        fs::rename(place, &aside).map(|()| _ = remove_tree(&aside))?;
+    }
+    Ok(())
+}
+
 pub(crate) fn set_mode(path: &Path, mode: u32) -> io::Result<()> {
     fs::set_permissions(path, Permissions::from_mode(mode))
 }

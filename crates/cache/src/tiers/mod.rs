@@ -14,6 +14,7 @@ pub(crate) mod immutable;
 mod mapping;
 pub(crate) mod model_dir;
 mod model_tree;
+pub(crate) mod named_path;
 pub(crate) mod names;
 pub(crate) mod open;
 pub(crate) mod orphans;

@@ -1,10 +1,11 @@
-//! The path that readers are given: a link named for the version, in the root of the first memory tier.
+//! The path that every reader's leads through: a link named for the version, in the root of the first memory tier.
 //!
 //! It is the same wherever the version lies and however often it is loaded, and it leads only to that version.
 //! It moves to whichever replica was handed out last. The readers of the one before follow it there, so that
 //! replica inherits their leases. Links are moved and removed under the ledger's lock.
 
 use std::{
+    collections::HashSet,
     fs, io,
     os::unix::fs::symlink,
     path::{Path, PathBuf},
@@ -15,7 +16,7 @@ use chainload_model::Digest;
 use chainload_paths::gate::GATES;
 
 use super::{
-    files::{remove_tree, unless_shortage},
+    files::{clear_away_any_folder, unless_shortage},
     root::TierPath,
 };
 use crate::{crash, leases::Leases};
@@ -93,12 +94,7 @@ impl StablePath<'_> {
         let _ = fs::remove_file(&draft);
         symlink(target, &draft)?;
         crash::point("link drafted");
-        if fs::symlink_metadata(link).is_ok_and(|found| found.is_dir()) {
-            // It can always be moved aside, if not always removed.
-            let aside = self.links.join(chainload_paths::unguessable()?);
-            fs::rename(link, &aside).map(|()| _ = remove_tree(&aside))?;
-        }
-        fs::rename(draft, link)
+        clear_away_any_folder(link).and_then(|()| fs::rename(draft, link))
     }
 
     /// A short path, because a tmpfs charges a page for a long link.
@@ -135,15 +131,17 @@ fn remove_links(links: &Path, is_gone: impl Fn(&Path) -> bool) {
     };
     let (aliases, others): (Vec<_>, Vec<_>) =
         names.iter().partition(|name| name.to_string_lossy().starts_with(ALIAS_PREFIX));
-    let mut targets = Vec::new();
+    let (mut targets, mut kept) = (Vec::new(), HashSet::new());
     for name in others {
         let Ok(target) = fs::read_link(links.join(name)) else { continue };
         if name == DRAFT || target.parent().is_some_and(&is_gone) {
             let _ = fs::remove_file(links.join(name));
         } else {
             targets.push(target);
+            kept.insert(name);
         }
     }
+    super::named_path::remove_all_but(links, &kept);
     for alias in aliases.into_iter().filter(|alias| !targets.iter().any(|target| target.starts_with(alias))) {
         let _ = fs::remove_file(links.join(alias));
     }

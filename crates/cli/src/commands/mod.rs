@@ -18,7 +18,7 @@ mod versions;
 use std::path::PathBuf;
 
 use chainload_client::{
-    Client, DEFAULT_SOCKET, ModelRef, ShortRef,
+    AnyRef, Client, DEFAULT_SOCKET, ModelRef, ShortRef,
     command::Action,
     status::{Member, Targets},
 };
@@ -119,6 +119,22 @@ pub struct VersionOnNode {
     model: ShortRef,
     #[command(flatten)]
     socket: Socket,
+}
+
+#[derive(clap::Args)]
+pub struct AnyVersionOnNode {
+    /// The version, of whose digest 12 digits will do; or NAME:TAG, or a published hf:// or oci:// URL, which is looked up once
+    #[arg(value_name = "NAME@DIGEST")]
+    model: AnyRef,
+    #[command(flatten)]
+    socket: Socket,
+}
+
+/// Leaves a record of what a movable name stood for.
+fn note_choice(name: &AnyRef, model: &ModelRef) {
+    if let AnyRef::Movable(name) = name {
+        crate::output::note(format_args!("{name} is {model}"));
+    }
 }
 
 /// The targets that match none of `members`, in words.

@@ -15,13 +15,13 @@ use chainload_client::{
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
 use self::attendance::Attendance;
-use super::{TargetFlags, VersionOnNode, absent, status};
+use super::{AnyVersionOnNode, TargetFlags, absent, note_choice, status};
 use crate::{output, progress::Meter, units::parse_duration};
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    version: VersionOnNode,
+    version: AnyVersionOnNode,
     #[command(flatten)]
     targets: TargetFlags,
     /// Where to stage it [default: the best memory tier with room]
@@ -62,7 +62,8 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
         let cause = "--cancel ends every rollout of the version, so it takes no --domains or --nodes";
         return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
     }
-    let model = client.resolve(&args.version.model).map_err(explain)?;
+    let model = client.resolve_any(&args.version.model).map_err(explain)?;
+    note_choice(&args.version.model, &model);
     if args.cancel {
         client.cancel_prefetch(&model)?;
         return Ok(output::line(format_args!("{label}: cancelled; what was staged stays as cache"))?);

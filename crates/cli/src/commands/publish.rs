@@ -2,7 +2,7 @@ use std::time::Instant;
 
 use chainload_client::Speedometer;
 use chainload_model::Manifest;
-use chainload_store::{DEFAULT_CHUNK_BYTES, Selection, Store};
+use chainload_store::{DEFAULT_CHUNK_BYTES, Selection, Store, is_source};
 use clap::builder::BoolishValueParser;
 
 use super::StoreLocation;
@@ -31,9 +31,9 @@ pub struct Args {
     #[arg(long, env = "CHAINLOAD_CHUNK_SIZE", value_name = "SIZE", value_parser = parse_chunk_size)]
     chunk_size: Option<u32>,
     // Saves copying a folder into the store by hand; there is no gain to measure. Off, since models are published
-    // where they lie, with no second copy. Turn it on for files that are only local, such as a compile cache. See
-    // journal/compile-caches.md, and journal/local-users.md for its risks.
-    /// PATH is a local folder, such as a compile cache: copy it into the store first
+    // where they lie, with no second copy. Turn it on for files that are only local, such as a compile cache,
+    // and for a source that production should not depend on. See journal/compile-caches.md, and journal/local-users.md for its risks.
+    /// Copy PATH into the store first: a local folder, or a model at a hub or a registry, whose layers are unpacked
     #[arg(long, env = "CHAINLOAD_UPLOAD", value_parser = BoolishValueParser::new())]
     upload: bool,
     // Lets a part of a checkpoint be a version. Off, since a fleet would stage it and then fail to start. Turn it on if
@@ -47,25 +47,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let selection = Selection::new(&args.include, &args.exclude)?;
     let chunk_bytes = args.chunk_size.unwrap_or(DEFAULT_CHUNK_BYTES);
     let upload = async |store: Store| {
-        store
-            .with_incomplete_allowed(args.allow_incomplete)
-            .upload(args.path.as_ref(), &args.name, &selection, chunk_bytes)
-            .await
+        let store = store.with_incomplete_allowed(args.allow_incomplete);
+        if !is_source(&args.path) {
+            return store.upload(args.path.as_ref(), &args.name, &selection, chunk_bytes).await;
+        }
+        let mut meter = Meter::new(&args.name);
+        let progress = paced(&mut meter, "copying");
+        let upload = store.download(&args.path, &args.name, &selection, chunk_bytes, progress).await;
+        upload.inspect(|_| meter.finish("copied"))
     };
     let upload = args.upload.then(|| args.store.with(upload)).transpose()?;
-    let (mut meter, mut speed) = (Meter::new(&args.name), Speedometer::default());
-    let progress = |done: u64, total: u64| {
-        speed.record(done, Instant::now());
-        let detail = match speed.bytes_per_second(Instant::now()) {
-            0 => "hashing".into(),
-            rate => format!(
-                "hashing at {}/s, {}",
-                size(rate),
-                time_left(total.saturating_sub(done).div_ceil(rate))
-            ),
-        };
-        meter.show(done, total, &detail);
-    };
+    let mut meter = Meter::new(&args.name);
+    let progress = paced(&mut meter, "hashing");
     let model = args.store.with(async |store| match &upload {
         Some(upload) => store.publish_upload(upload, &args.name, &selection, progress).await,
         None => {
@@ -84,7 +77,29 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             if can_be_taken { "an --include that names it would take it" } else { "that name is ours" };
         output::note(format_args!("left out {name}; {advice}"));
     }
+    if let empty @ [_, ..] = &selection.empty_folders()[..] {
+        output::note(format_args!(
+            "warning: left out {}, since a version has no empty folders; if an engine needs one, put a file in it",
+            super::status::some_of(empty)
+        ));
+    }
     Ok(output::line(model)?)
+}
+
+fn paced(meter: &mut Meter, doing: &str) -> impl FnMut(u64, u64) {
+    let mut speed = Speedometer::default();
+    move |done, total| {
+        speed.record(done, Instant::now());
+        let detail = match speed.bytes_per_second(Instant::now()) {
+            0 => doing.into(),
+            rate => format!(
+                "{doing} at {}/s, {}",
+                size(rate),
+                time_left(total.saturating_sub(done).div_ceil(rate))
+            ),
+        };
+        meter.show(done, total, &detail);
+    }
 }
 
 fn parse_chunk_size(text: &str) -> Result<u32, &'static str> {

@@ -1,11 +1,11 @@
-use chainload_store::Tag;
+use chainload_client::AnyRef;
 
 use super::StoreLocation;
 use crate::output;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A tag, such as llama:prod, or a short digest, such as llama@9f2c41d07a3b
+    /// A tag, such as llama:prod, a short digest, such as llama@9f2c41d07a3b, or a published hf:// or oci:// URL
     #[arg(value_name = "NAME:TAG")]
     tag: String,
     #[command(flatten)]
@@ -13,9 +13,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    if args.tag.contains('@') {
-        return Ok(output::line(args.store.lengthen(&args.tag.parse()?)?)?);
-    }
-    let tag: Tag = args.tag.parse()?;
-    Ok(output::line(args.store.with(async |store| store.resolve(&tag).await)?)?)
+    let model = match args.tag.parse() {
+        Ok(AnyRef::Version(short)) => args.store.lengthen(&short)?,
+        Err(bad) if args.tag.contains('@') => return Err(bad.into()),
+        _ => args.store.with(async |store| store.resolve_movable(&args.tag).await)?,
+    };
+    Ok(output::line(model)?)
 }

@@ -19,16 +19,16 @@ use chainload_client::{Arriving, Error, Lease, LoadOptions, Progress, Refusal, R
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
 use self::{
-    compile_cache::CompileCache,
+    compile_cache::CompileCaches,
     held::Held,
     words::{Labelled, substitute},
 };
-use super::VersionOnNode;
+use super::{AnyVersionOnNode, note_choice};
 use crate::{output, progress::Meter, signals, units};
 
 /// How far beyond `--timeout` the last look at the leased versions may go, if a compile cache took all the time.
 const OVERTIME: Duration = Duration::from_secs(4);
-/// The last look at that cache, its copy and that look at the versions each have this long at least.
+/// That look has this long at least.
 const LEAST_FOR_A_LOOK: Duration = Duration::from_secs(2);
 /// A log whose reader has stalled must hold up neither the command nor our exit.
 const FOR_A_NOTE: Duration = Duration::from_secs(1);
@@ -36,7 +36,7 @@ const FOR_A_NOTE: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    version: VersionOnNode,
+    version: AnyVersionOnNode,
     // Hides the transfer behind the engine's start: vLLM's first token came after 50 to 52 s instead of 79 to 84.
     // Off, since a command is then started, and must be ended, if the load fails. Turn it on for any engine that takes
     // seconds to boot. See journal/early-start.md and journal/gate.md.
@@ -88,7 +88,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let label = versions[0].model.short();
     let mut meter = Meter::new(&label);
     let models = versions.iter().map(|version| {
-        client.resolve_retrying(&version.model, time_left(), |progress| meter.show(0, 0, &detail(progress)))
+        let on_progress = |progress: &Progress| meter.show(0, 0, &detail(progress));
+        client
+            .resolve_any_retrying(&version.model, time_left(), on_progress)
+            .inspect(|it| note_choice(&version.model, it))
     });
     let models = models.collect::<Result<Vec<_>, _>>().map_err(|error| explain(error, &label))?;
     let options = LoadOptions {
@@ -99,17 +102,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         whole_process: false,
         early: args.early,
     };
-    let mut cache = CompileCache::new(args.compile_cache, client.clone());
+    let mut caches = CompileCaches::new(args.compile_cache, client.clone());
     let on_progress = |progress: &Progress| {
         meter.show(progress.held_bytes, progress.total_bytes, &detail(progress));
-        cache.follow_model(progress.stage);
+        caches.follow_model(progress.stage);
     };
     let leases =
         client.load_for_any_program(&models[0], &models[1..], &options, on_progress, early::say_why_not);
     let mut leases = leases.map_err(|error| explain(error, &label))?;
     meter.finish(if args.early { "ready to start" } else { "ready" });
-    let (is_delayed, cache_variable) = (cache.is_wanted(), cache.install(time_left()));
-    if is_delayed {
+    if caches.wait(time_left()) {
         // Root may have changed the files meanwhile, and the agent looks at them whenever it is asked.
         let left = |timeout: Duration| timeout.saturating_add(OVERTIME).saturating_sub(began.elapsed());
         let timeout = args.timeout.map(|timeout| left(timeout).max(LEAST_FOR_A_LOOK));
@@ -124,7 +126,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let words: Vec<_> = args.command.iter().map(|word| substitute(word, &directories)).collect();
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).envs(held().map(|(version, lease)| (version.variable(), lease.path())));
-    command.envs(cache_variable);
+    command.envs(caches.variable());
     signals::pass_on_sigpipe(&mut command);
     leases.iter().try_for_each(hand_down)?;
     let mut awaited = Vec::new();

@@ -41,9 +41,8 @@ fn an_unknown_version_is_refused() -> Result<()> {
 #[test]
 fn a_name_without_a_version_is_refused() -> Result<()> {
     let (cluster, _) = one_node()?;
-    for name in ["llama", "llama:prod"] {
-        assert_fails(&try_run(&cluster, 0, name, &[])?, 2, "names no exact version");
-    }
+    assert_fails(&try_run(&cluster, 0, "llama", &[])?, 2, "names no exact version");
+    assert_fails(&try_run(&cluster, 0, "llama:prod", &[])?, 66, "llama:prod");
     Ok(())
 }
 

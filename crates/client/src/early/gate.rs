@@ -12,6 +12,7 @@ use std::{
 use chainload_paths::gate::{
     BYPASSED, GATED, GATES, LATE_ATTRIBUTE, UNUSED, VERDICT_ATTRIBUTE, device_of_folder, was_given, works_in,
 };
+use chainload_paths::without_name;
 use nix::sys::signal::SigSet;
 use rustix::{
     fs::{Mode, OFlags, getxattr},
@@ -142,14 +143,17 @@ pub(crate) fn look_at<T: Default + Send + 'static>(
         return look(path);
     };
     if is_in_one_tier {
-        return look(&path.with_file_name(PathBuf::from_iter(target.iter().filter(|&name| name != GATES))));
+        return look(
+            &without_name(path)
+                .with_file_name(PathBuf::from_iter(target.iter().filter(|&name| name != GATES))),
+        );
     }
     let path = path.to_owned();
     ask(move || look(&path)).unwrap_or_default()
 }
 
 pub(crate) fn target_in_a_gate(path: &Path) -> Option<PathBuf> {
-    fs::read_link(path).ok().filter(|it| it.iter().any(|name| name == GATES))
+    fs::read_link(without_name(path)).ok().filter(|it| it.iter().any(|name| name == GATES))
 }
 
 fn ask<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'static) -> Option<T> {

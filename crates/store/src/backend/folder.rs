@@ -94,6 +94,8 @@ impl Directory {
                 let entry = entry.map_err(|error| StoreError::Invalid(format!("cannot index: {error}")))?;
                 if !entry.file_type().is_dir() && below(entry.path()).is_none_or(|it| selection.takes(&it)) {
                     files.push(describe(&root, entry.path())?);
+                } else if is_empty_folder(&entry) {
+                    selection.note_empty_folder(&below(entry.path()).unwrap_or_default());
                 }
             }
             Ok(files)
@@ -140,6 +142,10 @@ impl Directory {
     fn real_root(&self) -> Result<PathBuf, StoreError> {
         self.root().canonicalize().map_err(|error| StoreError::from_io(self.root().display(), error))
     }
+}
+
+pub fn is_empty_folder(entry: &walkdir::DirEntry) -> bool {
+    entry.file_type().is_dir() && entry.path().read_dir().is_ok_and(|mut it| it.next().is_none())
 }
 
 /// Unlike the time of the last write, ctime cannot be set back.

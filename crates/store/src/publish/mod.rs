@@ -1,5 +1,6 @@
 //! Indexes a checkpoint where it lies. Nothing is written until every byte has been hashed.
 
+mod download;
 mod enter;
 mod headers;
 mod modes;
@@ -64,12 +65,15 @@ impl Store {
         progress: impl FnMut(u64, u64),
     ) -> Result<ModelRef, StoreError> {
         let original = &upload.manifest;
-        let index =
-            self.index(&upload.path, name, selection, original.chunk_bytes(), progress, Some(original));
-        Job::of(original.total_bytes()).run(index).await
+        let index = self.index(&upload.path, name, selection, original.chunk_bytes(), progress, Some(upload));
+        let model = Job::of(original.total_bytes()).run(index).await?;
+        for url in &upload.origins {
+            self.note_origin(url, &model).await?;
+        }
+        Ok(model)
     }
 
-    /// `original` is that of an upload, which has been vouched for, and which its copy must equal.
+    /// `original` has been vouched for, and its copy must equal it.
     async fn index(
         &self,
         path: &str,
@@ -77,7 +81,7 @@ impl Store {
         selection: &Selection,
         chunk_bytes: u32,
         progress: impl FnMut(u64, u64),
-        original: Option<&Manifest>,
+        original: Option<&Upload>,
     ) -> Result<ModelRef, StoreError> {
         check_name(name).map_err(|cause| StoreError::Invalid(cause.to_string()))?;
         // Fail now, not after the hashing, if the store cannot be written at all.
@@ -139,7 +143,7 @@ impl Store {
 
         let manifest = Manifest::new(chunk_bytes, files, hashes)
             .map_err(|cause| StoreError::Invalid(format!("cannot index {path}: {cause}")))?;
-        if original.is_some_and(|original| original.digest() != manifest.digest()) {
+        if original.is_some_and(|original| original.manifest.digest() != manifest.digest()) {
             let cause = "it does not read back as it was written, so nothing was published; try again".into();
             return Err(StoreError::Unavailable { path: path.into(), cause });
         }
@@ -150,6 +154,15 @@ impl Store {
         }
         let by_links = by_links.into_iter().map(|folder| Location { folder, ..Location::default() });
         let manifest = job.run(self.add_headers(manifest, &location)).await?;
+        let attributes = match (original, &*self.backend) {
+            (Some(original), _) => original.attributes.clone(),
+            (None, Backend::Directory(directory)) => {
+                let (folder, files) = (directory.root().join(folder), manifest.files().to_vec());
+                blocking(move || crate::attributes::of(&folder, &files)).await
+            }
+            (None, Backend::Remote(_)) => Default::default(),
+        };
+        job.run(self.keep_attributes(manifest.digest(), &attributes)).await?;
         job.run(self.enter(name, &manifest, location, by_links.collect())).await
     }
 
@@ -176,7 +189,11 @@ impl Store {
         let manifest = Manifest::new(chunk_bytes, files, hashes)
             .map_err(|cause| StoreError::Invalid(format!("cannot index {url}: {cause}")))?;
         let manifest = job.run(self.add_headers(manifest, &location)).await?;
-        job.run(self.enter(name, &manifest, location, Vec::new())).await
+        let model = job.run(self.enter(name, &manifest, location, Vec::new())).await?;
+        for url in [url, &listing.folder] {
+            job.run(self.note_origin(url, &model)).await?;
+        }
+        Ok(model)
     }
 
     /// Due before a long job, whose work is lost if the store then takes no write.

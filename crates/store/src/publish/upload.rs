@@ -2,7 +2,7 @@
 
 use std::{os::fd::OwnedFd, path::Path, time::SystemTime};
 
-use chainload_model::{Digest, FileEntry, Manifest, check_name};
+use chainload_model::{Attributes, Digest, FileEntry, Manifest, check_name};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStoreExt, buffered::BufWriter};
 use tokio::{
@@ -12,11 +12,11 @@ use tokio::{
 
 use super::{changed, check, check_unchanged, job_for, modes::Access};
 use crate::{
-    Location, Selection, Store, StoreError,
+    Location, Selection, Store, StoreError, attributes,
     backend::{
         Backend, ListedFile,
         directory::Directory,
-        folder::stamp,
+        folder::{is_empty_folder, stamp},
         inside::{open_beneath, open_folder},
         parse_path,
     },
@@ -36,6 +36,9 @@ pub struct Upload {
     pub path: String,
     /// What the folder held. The copy is published only if it reads back the same.
     pub(super) manifest: Manifest,
+    pub(super) attributes: Attributes,
+    /// The URLs of the source that it came from, if any.
+    pub(super) origins: Vec<String>,
 }
 
 impl Store {
@@ -46,9 +49,7 @@ impl Store {
         selection: &Selection,
         chunk_bytes: u32,
     ) -> Result<Upload, StoreError> {
-        check_name(name).map_err(|cause| StoreError::Invalid(cause.to_string()))?;
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let copy = format!("{UPLOADS}/{name}/{}-{}", now.as_nanos(), std::process::id());
+        let copy = new_folder_for(name)?;
         let folder = &folder.canonicalize().map_err(|cause| unreadable(folder, cause))?;
         let top = open_folder(folder).map_err(|cause| unreadable(folder, cause))?;
         let files = files_under(folder, selection)?;
@@ -70,7 +71,7 @@ impl Store {
             };
             tracing::warn!("not everyone may read some files, such as {}; {fate}", file.path);
         }
-        let job = job_for(&entries);
+        let (job, attributes) = (job_for(&entries), attributes::of(folder, &entries));
         self.try_a_write(&job).await?;
         let (top, copy) = (&top, copy.as_str());
         let upload = async {
@@ -89,11 +90,20 @@ impl Store {
         };
         let outcome = upload.await;
         if outcome.as_ref().is_err_and(StoreError::is_permanent) {
-            for path in files.iter().flat_map(|file| parse_path(&format!("{copy}/{}", file.path))) {
-                _ = self.objects()?.delete(&path).await;
-            }
+            self.discard(copy, files.iter().map(|file| &file.path)).await?;
         }
-        outcome.map(|manifest| Upload { path: copy.to_owned(), manifest })
+        outcome.map(|manifest| Upload { path: copy.to_owned(), manifest, attributes, origins: Vec::new() })
+    }
+
+    pub(super) async fn discard(
+        &self,
+        copy: &str,
+        files: impl Iterator<Item = &String>,
+    ) -> Result<(), StoreError> {
+        for path in files.flat_map(|file| parse_path(&format!("{copy}/{file}"))) {
+            _ = self.objects()?.delete(&path).await;
+        }
+        Ok(())
     }
 
     async fn upload_file(
@@ -114,6 +124,12 @@ impl Store {
         copy_file(top, file, chunk_bytes, File::from_std(target.map_err(|it| StoreError::from_io(path, it))?))
             .await
     }
+}
+
+pub(super) fn new_folder_for(name: &str) -> Result<String, StoreError> {
+    check_name(name).map_err(|cause| StoreError::Invalid(cause.to_string()))?;
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Ok(format!("{UPLOADS}/{name}/{}-{}", now.as_nanos(), std::process::id()))
 }
 
 /// Returns the hash of each chunk that it copied.
@@ -149,6 +165,9 @@ fn files_under(folder: &Path, selection: &Selection) -> Result<Vec<ListedFile>, 
     for entry in walk.filter_entry(|entry| !selection.rules_out(&below(entry.path()).to_string_lossy())) {
         let entry = entry.map_err(|cause| unreadable(folder, cause))?;
         let (path, kind) = (below(entry.path()), entry.file_type());
+        if is_empty_folder(&entry) {
+            selection.note_empty_folder(&path.to_string_lossy());
+        }
         let may_hide_files = kind.is_symlink() && entry.path().is_dir();
         if kind.is_dir() || !(may_hide_files || selection.takes(&path.to_string_lossy())) {
             continue;

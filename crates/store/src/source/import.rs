@@ -3,14 +3,14 @@
 
 use std::collections::BTreeMap;
 
-use aws_lc_rs::digest::{Context, SHA1_FOR_LEGACY_USE_ONLY, SHA256};
+use aws_lc_rs::digest::Context;
 use chainload_model::Digest;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
-    Sources, hex,
+    Sources,
     hub::Revision,
-    listing::{Blob, Checksum, Listing},
+    listing::{Blob, Listing},
     oci::artifact::Artifact,
 };
 use crate::{Selection, StoreError, blocking, retry::retrying};
@@ -84,14 +84,7 @@ struct FileHasher {
 
 impl BlobHasher {
     fn new(blob: &Blob, chunk_bytes: u32) -> Self {
-        let whole = match blob.checksum {
-            Checksum::Sha256(_) => Context::new(&SHA256),
-            Checksum::Git(_) => {
-                let mut whole = Context::new(&SHA1_FOR_LEGACY_USE_ONLY);
-                whole.update(format!("blob {}\0", blob.size).as_bytes());
-                whole
-            }
-        };
+        let whole = blob.checksum.begin(blob.size);
         let hasher = |rest, chunk_bytes| FileHasher {
             rest,
             chunk_bytes,
@@ -122,10 +115,7 @@ impl BlobHasher {
     }
 
     fn finish(self, blob: &Blob) -> Result<impl Iterator<Item = Vec<Digest>> + use<>, StoreError> {
-        let (Checksum::Sha256(expected) | Checksum::Git(expected)) = &blob.checksum;
-        if hex(self.whole.finish().as_ref()) != *expected {
-            return Err(StoreError::damaged(&blob.path, "its bytes do not match the source's own checksum"));
-        }
+        blob.checksum.verify(&blob.path, self.whole)?;
         if self
             .glimpses
             .iter()

@@ -1,8 +1,9 @@
 //! Which files a source has, and where in its blobs they lie.
 
+use aws_lc_rs::digest::{Context, SHA1_FOR_LEGACY_USE_ONLY, SHA256};
 use chainload_model::{Digest, FileEntry};
 
-use crate::Location;
+use crate::{Location, StoreError};
 
 /// What one commit or digest holds.
 pub struct Listing {
@@ -60,6 +61,28 @@ impl Listing {
         });
         let elsewhere = places.filter(|(name, place)| *place != format!("{}/{name}", self.folder));
         Location { folder: self.folder.clone(), elsewhere: elsewhere.collect(), ..Location::default() }
+    }
+}
+
+impl Checksum {
+    /// To be given all of a blob's bytes, in order.
+    pub fn begin(&self, size: u64) -> Context {
+        match self {
+            Self::Sha256(_) => Context::new(&SHA256),
+            Self::Git(_) => {
+                let mut whole = Context::new(&SHA1_FOR_LEGACY_USE_ONLY);
+                whole.update(format!("blob {size}\0").as_bytes());
+                whole
+            }
+        }
+    }
+
+    pub fn verify(&self, path: &str, whole: Context) -> Result<(), StoreError> {
+        let (Self::Sha256(expected) | Self::Git(expected)) = self;
+        match super::hex(whole.finish().as_ref()) == *expected {
+            true => Ok(()),
+            false => Err(StoreError::damaged(path, "its bytes do not match the source's own checksum")),
+        }
     }
 }
 

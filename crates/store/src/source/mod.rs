@@ -3,6 +3,7 @@
 //! We cannot write there, so the manifest goes into the fleet's own store, with a record that names one
 //! commit or digest at the source. Agents then read ranges from the source as they would from the store.
 
+pub mod download;
 mod hub;
 mod import;
 mod listing;
@@ -10,6 +11,7 @@ mod oci;
 mod pages;
 mod renewable;
 mod token;
+pub mod unpack;
 mod web;
 
 use std::{sync::Arc, time::Duration};
@@ -31,6 +33,14 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub fn is_source(path: &str) -> bool {
     SCHEMES.iter().any(|scheme| path.starts_with(scheme))
+}
+
+/// With the branch or the tag that it implies.
+pub fn canonical(url: &str) -> Result<String, StoreError> {
+    match url.starts_with("hf://") {
+        true => Ok(url.parse::<hub::Revision>()?.to_string()),
+        false => Ok(url.parse::<oci::artifact::Artifact>()?.to_string()),
+    }
 }
 
 /// Holds no connection, certificate or thread until it is first used.
@@ -77,14 +87,11 @@ impl Sources {
         let first = offset.saturating_add(place.start());
         let last = first.saturating_add(u64::from(len) - 1);
         let range = format!("bytes={first}-{last}");
-        let limit = ANSWER_TIMEOUT + self.web.slowest() * 4;
-        let answer = tokio::time::timeout(limit, self.open(&place, &range)).await;
-        let mut answer =
-            answer.map_err(|_| web::unavailable(path, format_args!("no answer came in {limit:.0?}")))??;
+        let mut answer = self.open_in_time(path, &place, &range).await?;
         let is_whole_file = first == 0 && answer.content_length() == Some(len.into());
         if answer.status() != StatusCode::PARTIAL_CONTENT && !is_whole_file {
             return Err(StoreError::Invalid(format!(
-                "the server of {path} does not support `Range`; download the model into the store, and publish that copy"
+                "the server of {path} does not support `Range`; `publish --upload` downloads the model into the store"
             )));
         }
         // With no length, an answer that was cut short ends like any other.
@@ -108,6 +115,17 @@ impl Sources {
         // `len` may be a peer's word.
         let mut bytes = Vec::with_capacity(len.min(crate::DEFAULT_CHUNK_BYTES) as usize);
         self.read(path, offset, len, |piece| bytes.extend_from_slice(piece)).await.map(|()| bytes)
+    }
+
+    async fn open_in_time(
+        &self,
+        path: &str,
+        place: &SourceFile,
+        range: &str,
+    ) -> Result<Response, StoreError> {
+        let limit = ANSWER_TIMEOUT + self.web.slowest() * 4;
+        let answer = tokio::time::timeout(limit, self.open(place, range)).await;
+        answer.map_err(|_| web::unavailable(path, format_args!("no answer came in {limit:.0?}")))?
     }
 
     async fn open(&self, place: &SourceFile, range: &str) -> Result<Response, StoreError> {

@@ -53,7 +53,11 @@ def _as_a_cache_sees(config: Any, version: Version | None) -> Any:
     settings = vars(config.model_config)
     if (settings.get("revision") or "").startswith(PREFIX):
         settings["revision"] = None
-    if version and settings["model"] == str(version.path) and not may_freeze_weights(config):
+    if (
+        version
+        and os.path.basename(settings["model"].rstrip("/")) == version.path.name
+        and not may_freeze_weights(config)
+    ):
         settings["model"] = architecture(version) or settings["model"]
     return config
 

@@ -3,6 +3,7 @@
 use std::{io::ErrorKind, path::Path};
 
 use chainload_client::{Error, Lease};
+use chainload_paths::without_name;
 use rustix::{fs::statfs, io::Errno};
 
 pub struct Held(pub Vec<Lease>);
@@ -11,10 +12,9 @@ impl Held {
     /// Never blocks.
     pub fn check(&self) -> Result<(), Error> {
         self.0.iter().try_for_each(Lease::check)?;
-        // The path itself is a link, which nothing can protect from root.
-        let is_gone =
-            |path: &&Path| path.symlink_metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound);
-        let gone = self.0.iter().map(Lease::path).find(is_gone);
+        // The path is a link to a link, which nothing can protect from root.
+        let is_gone = |path: &Path| path.symlink_metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound);
+        let gone = self.0.iter().map(Lease::path).find(|it| is_gone(it) || is_gone(&without_name(it)));
         gone.map_or(Ok(()), |path| Err(Error::Spoilt { path: path.into(), cause: "it was deleted".into() }))
     }
 

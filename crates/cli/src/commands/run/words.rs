@@ -7,13 +7,13 @@ use std::{
     str::FromStr,
 };
 
-use chainload_client::ShortRef;
+use chainload_client::AnyRef;
 
 /// `LABEL=NAME@DIGEST`. The main version has the empty label.
 #[derive(Clone)]
 pub struct Labelled {
     pub label: String,
-    pub model: ShortRef,
+    pub model: AnyRef,
 }
 
 impl Labelled {

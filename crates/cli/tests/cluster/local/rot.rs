@@ -130,6 +130,9 @@ fn nothing_that_root_puts_on_the_way_to_a_version_misleads_a_reader_or_hangs_the
         format!("{forge}; mv $ram $ram.old; mv $ram.copy $ram"),
         "rm $0; ln -s $0 $0".into(),
         "mkdir -p $1/x; touch $1/lease.txt; ln -sfn $1/x $0".into(),
+        "ln -sfn $1 $2".into(),
+        "rm -r ${2%/*}; ln -s $1 ${2%/*}".into(),
+        "rm -r ${2%/*/*}; ln -s $1/.. ${2%/*/*}".into(),
         "mkfifo lease-x".into(),
         "rm marks; mkfifo marks; touch model/1".into(),
         "rm record; mkfifo record".into(),
@@ -141,7 +144,7 @@ fn nothing_that_root_puts_on_the_way_to_a_version_misleads_a_reader_or_hangs_the
         let _agent = host.agent(&flags)?;
         let (dir, mut root) = (host.load(&model)?, host.program(None, "sh"));
         let script = format!("cd -P $0/..; rm -rf ${{PWD%/*}}.copy; {accident}");
-        root.args(["-ec", &script]).arg(&dir).arg(&theirs);
+        root.args(["-ec", &script]).arg(chainload_paths::without_name(&dir)).arg(&theirs).arg(&dir);
         succeeds(root)?;
         host.load(&model)?;
     }

@@ -139,7 +139,12 @@ fn it_does_even_if_the_next_reader_comes_before_the_agent_has_noticed() -> Resul
 fn so_does_a_write_through_a_mapping_that_stays_and_the_deleting_of_its_path_or_its_tier() -> Result<()> {
     let mapper =
         "import mmap, sys; f = open(sys.argv[1], 'r+b'); m = mmap.mmap(f.fileno(), 0); m[5] ^= 1; input()";
-    for harm in [&format!("exec python3 -c \"{mapper}\" $0/0"), "rm $0", "rm -r $0.*"] {
+    for harm in [
+        &format!("exec python3 -c \"{mapper}\" $0/0"),
+        "rm $0",
+        "rm ${0%/*/*/*}/${0##*/}",
+        "rm -r ${0%/*/*/*}/${0##*/}.*",
+    ] {
         let Some(host) = Host::for_root()? else { return Ok(()) };
         let host = host.unprivileged()?;
         let (model, _agent) = (host.publish("a", &[2 * CHUNK])?, host.agent(&["--scrub-every", "0"])?);

@@ -1,6 +1,10 @@
 //! Finds the files in an uncompressed tar by reading its headers, so that each can then be read in place.
 
-use std::io::{self, Read, Seek, SeekFrom};
+use std::{
+    collections::HashSet,
+    fmt::Display,
+    io::{self, Read, Seek, SeekFrom},
+};
 
 use tar::EntryType;
 use tokio::runtime::Handle;
@@ -23,6 +27,8 @@ const MAX_PADDING_BYTES: u64 = 4 << 20;
 pub struct Members {
     pub files: Vec<BlobFile>,
     pub folders: Vec<String>,
+    /// The folders that have anything in them, taken or not.
+    filled: HashSet<String>,
 }
 
 /// Also returns all that it read, which has yet to be verified.
@@ -49,36 +55,63 @@ pub async fn list(
 fn members(blob: &mut RemoteFile, selection: &Selection) -> io::Result<Members> {
     let (blob_size, mut members) = (blob.size, Members::default());
     for entry in tar::Archive::new(&mut *blob).entries_with_seek()? {
-        let mut entry = entry?;
+        let file = members.add(&mut entry?, selection)?;
+        if file.is_some_and(|file| file.start.saturating_add(file.size) > blob_size) {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    members.note_empty_folders(selection);
+    let end = format!("byte {}", blob.position);
+    check_is_padding(blob, end).map(|()| members)
+}
+
+impl Members {
+    /// Returns the entry if it is a file to take.
+    pub fn add(
+        &mut self,
+        entry: &mut tar::Entry<impl Read>,
+        selection: &Selection,
+    ) -> io::Result<Option<&BlobFile>> {
         let name = String::from_utf8(entry.path_bytes().into_owned()).map_err(io::Error::other)?;
         let (name, start, size) = (name.trim_start_matches("./"), entry.raw_file_position(), entry.size());
-        check_is_plain(&mut entry).map_err(|cause| io::Error::other(format!("{name} {cause}")))?;
+        check_is_plain(entry).map_err(|cause| io::Error::other(format!("{name} {cause}")))?;
+        self.filled
+            .extend(name.trim_end_matches('/').match_indices('/').map(|(at, _)| name[..at].to_owned()));
         match entry.header().entry_type() {
             EntryType::Directory if size > 0 => {
                 return Err(io::Error::other(format!("{name} is a folder that has a size")));
             }
-            EntryType::Directory => members.folders.push(name.trim_end_matches('/').to_owned()),
+            EntryType::Directory => self.folders.push(name.trim_end_matches('/').to_owned()),
             EntryType::XGlobalHeader => {}
             _ if !selection.takes(name) => {}
-            _ if start.saturating_add(size) > blob_size => return Err(io::ErrorKind::UnexpectedEof.into()),
-            EntryType::Regular => members.files.push(BlobFile { name: name.to_owned(), start, size }),
-            _ => return Err(io::Error::other(format!("{name} is not a regular file; --exclude it"))),
+            EntryType::Regular => {
+                self.files.push(BlobFile { name: name.to_owned(), start, size });
+                return Ok(self.files.last());
+            }
+            _ => {
+                let advice = "--exclude it, or --include only the model's folder";
+                return Err(io::Error::other(format!("{name} is not a regular file; {advice}")));
+            }
         }
+        Ok(None)
     }
-    check_is_padding(blob)?;
-    Ok(members)
+
+    pub fn note_empty_folders(&self, selection: &Selection) {
+        self.folders
+            .iter()
+            .filter(|it| !self.filled.contains(*it))
+            .for_each(|it| selection.note_empty_folder(it));
+    }
 }
 
 /// A block of zeros ends an archive. It may be a damaged header, or another archive may follow.
-fn check_is_padding(rest: &mut RemoteFile) -> io::Result<()> {
-    let (end, left) = (rest.position, rest.size.saturating_sub(rest.position));
-    let mut padding = Vec::new();
-    if left > MAX_PADDING_BYTES
-        || rest.take(left).read_to_end(&mut padding).map(|_| padding.iter().any(|&byte| byte != 0))?
-    {
-        return Err(io::Error::other(format!(
-            "it ends at byte {end}, but more follows; pack it again, as one tar"
-        )));
+pub fn check_is_padding(rest: impl Read, end: impl Display) -> io::Result<()> {
+    for (at, byte) in io::BufReader::new(rest).bytes().enumerate() {
+        if byte? != 0 || at as u64 == MAX_PADDING_BYTES {
+            return Err(io::Error::other(format!(
+                "it ends at {end}, but more follows; pack it again, as one tar"
+            )));
+        }
     }
     Ok(())
 }

@@ -16,7 +16,9 @@ use crate::{
     Selection, StoreError,
     retry::retrying,
     source::{
-        Sources, hex, is_plain,
+        Sources,
+        download::{Content, Download},
+        hex, is_plain,
         listing::{Blob, Checksum, Glimpse, Listing},
         web::{self, Request},
     },
@@ -46,18 +48,46 @@ struct ImageManifest {
 
 impl Artifact {
     pub async fn list(&self, sources: &Sources, selection: &Selection) -> Result<Listing, StoreError> {
-        let (found, ImageManifest { config, mut layers, .. }) = self.image(sources).await?;
-        // `oras pull` writes out a config that has a title.
-        let config = config.and_then(|config| Descriptor::deserialize(config).ok());
-        layers.extend(config.filter(|config| config.name().is_some()));
+        let (folder, layers) = self.layers(sources, selection).await?;
         let blobs = stream::iter(layers).map(|layer| self.unpack(layer, sources, selection));
-        let blobs: Vec<Blob> =
-            blobs.buffered(LAYERS_IN_FLIGHT).try_filter_map(async |it| Ok(it)).try_collect().await?;
+        let blobs: Vec<Blob> = blobs.buffered(LAYERS_IN_FLIGHT).try_collect().await?;
         let folders: HashSet<_> = blobs.iter().flat_map(|blob| &blob.folders).collect();
         if let Some(file) = blobs.iter().flat_map(|blob| &blob.files).find(|it| folders.contains(&it.name)) {
             return Err(StoreError::Invalid(format!("{} is both a file and a folder in {self}", file.name)));
         }
-        Ok(Listing { folder: format!("{}@{found}", self.repository.shown), blobs })
+        Ok(Listing { folder, blobs })
+    }
+
+    pub async fn downloads(
+        &self,
+        sources: &Sources,
+        selection: &Selection,
+    ) -> Result<(String, Vec<Download>), StoreError> {
+        let (exact, layers) = self.layers(sources, selection).await?;
+        let download = |layer: Descriptor| {
+            let (path, checksum) = self.locate(&layer);
+            Download { path, size: layer.size, checksum, content: Content::Layer(layer) }
+        };
+        Ok((exact, layers.into_iter().map(download).collect()))
+    }
+
+    /// The image's URL by digest, and the layers that may have something for us.
+    async fn layers(
+        &self,
+        sources: &Sources,
+        selection: &Selection,
+    ) -> Result<(String, Vec<Descriptor>), StoreError> {
+        let (found, ImageManifest { config, mut layers, .. }) = self.image(sources).await?;
+        // `oras pull` writes out a config that has a title.
+        let config = config.and_then(|config| Descriptor::deserialize(config).ok());
+        layers.extend(config.filter(|config| config.name().is_some()));
+        layers.retain(|layer| layer.name().is_none() || !layer.names().all(|name| selection.rules_out(name)));
+        Ok((format!("{}@{found}", self.repository.shown), layers))
+    }
+
+    fn locate(&self, layer: &Descriptor) -> (String, Checksum) {
+        let checksum = Checksum::Sha256(layer.digest.trim_start_matches("sha256:").to_owned());
+        (format!("{}@{}", self.repository.shown, layer.digest), checksum)
     }
 
     /// With its digest. An index stands for its image, if it has only one.
@@ -97,25 +127,27 @@ impl Artifact {
         layer: Descriptor,
         sources: &Sources,
         selection: &Selection,
-    ) -> Result<Option<Blob>, StoreError> {
-        if layer.name().is_some() && layer.names().all(|name| selection.rules_out(name)) {
-            return Ok(None);
-        }
-        let (path, size) = (format!("{}@{}", self.repository.shown, layer.digest), layer.size);
-        let checksum = Checksum::Sha256(layer.digest.trim_start_matches("sha256:").to_owned());
+    ) -> Result<Blob, StoreError> {
+        let ((path, checksum), size) = (self.locate(&layer), layer.size);
         let start = retrying(|| sources.read_to_vec(&path, 0, size.min(SNIFF_BYTES) as u32)).await?;
         let glimpse = Glimpse::of(0, &start);
         match layer.packing(&start) {
-            Ok(Packing::File { name }) => Ok(Some(Blob {
+            Ok(Packing::File { name }) => Ok(Blob {
                 glimpses: vec![glimpse],
                 ..Blob::of_one_file(path, name.to_owned(), size, checksum)
-            })),
+            }),
             Ok(Packing::Tar) => {
-                let (Members { files, folders }, mut glimpses) =
+                let (Members { files, folders, .. }, mut glimpses) =
                     archive::list(sources, &path, size, selection).await?;
                 glimpses.push(glimpse);
-                Ok(Some(Blob { path, size, checksum, files, folders, glimpses, is_archive: true }))
+                Ok(Blob { path, size, checksum, files, folders, glimpses, is_archive: true })
             }
+            Ok(Packing::CompressedTar(_)) => Err(StoreError::Invalid(format!(
+                "layer {} of {self} is compressed, so it cannot be read in ranges ({}); give --upload to unpack it \
+                 into the store, or push each file as a layer of its own, as `oras push REF FILE...` does",
+                layer.name().unwrap_or(&layer.digest),
+                layer.media_type
+            ))),
             Err(trouble) => Err(StoreError::Invalid(format!(
                 "layer {} of {self} {trouble} ({}); push each file as a layer of its own, as `oras push REF \
                  FILE...` does, or as an uncompressed tar; a media type that ends in `.raw` keeps it as it is",

@@ -33,8 +33,18 @@ pub struct Descriptor {
 
 #[derive(Debug, PartialEq)]
 pub enum Packing<'a> {
-    File { name: &'a str },
+    File {
+        name: &'a str,
+    },
     Tar,
+    /// Or else nothing that we can take.
+    CompressedTar(Compression),
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Compression {
+    Gzip,
+    Zstd,
 }
 
 impl Descriptor {
@@ -50,6 +60,18 @@ impl Descriptor {
         [TITLE, FILE_PATH]
             .into_iter()
             .filter_map(|key| Some(self.annotations.get(key)?.trim_start_matches("./")))
+            .chain(self.ollamas_name())
+    }
+
+    /// Ollama tells a model's parts apart only by their media types.
+    fn ollamas_name(&self) -> Option<&str> {
+        let is_named = [TITLE, FILE_PATH].iter().any(|key| self.annotations.contains_key(*key));
+        match self.media_type.strip_prefix("application/vnd.ollama.image.").filter(|_| !is_named)? {
+            "model" => Some("model.gguf"),
+            "projector" => Some("projector.gguf"),
+            "adapter" => Some("adapter.gguf"),
+            other => Some(other),
+        }
     }
 
     /// Or why we cannot take it. `start` is the layer's first [`SNIFF_BYTES`].
@@ -69,7 +91,14 @@ impl Descriptor {
             // Such as a vocabulary that the engine itself unpacks. We can look inside no other kind.
             let is_a_file = name.ends_with(".gz") && gunzip_start(start).is_some_and(|it| !is_tar(&it));
             let is_a_file = is_a_file && !is_wrapped_tar && !is_folder;
-            return if is_a_file { file } else { Err("is compressed, so it cannot be read in ranges") };
+            return match start {
+                _ if is_a_file => file,
+                [0x1f, 0x8b, ..] => Ok(Packing::CompressedTar(Compression::Gzip)),
+                [0x28, 0xb5, 0x2f, 0xfd, ..] => Ok(Packing::CompressedTar(Compression::Zstd)),
+                _ => Err(
+                    "is compressed, so it cannot be read in ranges, and --upload unpacks only gzip and zstd",
+                ),
+            };
         }
         if is_wrapped_tar {
             return Err("is packed in a way that cannot be read in ranges");
@@ -153,6 +182,11 @@ fn no_archive_passes_for_a_file_unless_it_is_called_raw() {
         let annotations = annotations.iter().map(|&(key, value)| (key.into(), value.into())).collect();
         let layer = Descriptor { media_type: kind.into(), digest: String::new(), size: 0, annotations };
         let found = format!("{:?}", layer.packing(start));
-        assert!(found.contains(expected), "{kind} {:?}: {found}", layer.annotations);
+        assert!(
+            found.to_lowercase().contains(&expected.to_lowercase())
+                && (expected != "Tar" || found == "Ok(Tar)"),
+            "{kind} {:?}: {found}",
+            layer.annotations
+        );
     }
 }

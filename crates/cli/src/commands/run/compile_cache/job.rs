@@ -1,0 +1,154 @@
+//! One compile cache on its way: loaded, copied, and let go of.
+
+use std::{
+    io,
+    path::PathBuf,
+    sync::{Arc, Weak, mpsc},
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+use chainload_client::{AnyRef, CancelOnDrop, Client, Lease, LoadOptions};
+use parking_lot::{Condvar, Mutex};
+
+use super::copy::Copy;
+use crate::{commands::note_choice, output, signals};
+
+/// For a copy that makes no headway, however little the command waits.
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Dropping it cancels the load or the copy, and ends the lease.
+pub struct Job {
+    name: String,
+    shared: Arc<Shared>,
+    _wanted: CancelOnDrop,
+}
+
+struct Shared {
+    state: Mutex<State>,
+    has_ended: Condvar,
+    /// Here, so that a copy which hangs does not keep it.
+    lease: Mutex<Option<Arc<Lease>>>,
+}
+
+enum State {
+    Loading,
+    Copying,
+    /// The command has started, and may be writing there too.
+    CopyingBeside,
+    Ended(anyhow::Result<()>),
+}
+
+impl Job {
+    /// `wait` is how long a model that is ready would wait for it.
+    pub fn begin(client: &Client, cache: AnyRef, place: Option<PathBuf>, wait: Duration) -> Self {
+        let ((client, _wanted), name) = (client.clone().cancellable(), cache.short());
+        let shared = Arc::new(Shared {
+            state: Mutex::new(State::Loading),
+            has_ended: Condvar::new(),
+            lease: Mutex::default(),
+        });
+        let job = Arc::downgrade(&shared);
+        let started = signals::spawn_deaf(move || {
+            let attempt = || work(&client, &cache, place.clone(), wait, job.clone());
+            // The agent mends a cache that was spoilt while we read it.
+            let is_spoilt = || lease_of(&job).is_ok_and(|lease| lease.check().is_err());
+            let outcome = attempt().or_else(|error| if is_spoilt() { attempt() } else { Err(error) });
+            job.upgrade().map(|job| job.end(&cache.short(), outcome))
+        });
+        started.unwrap_or_else(|error| shared.end(&name, Err(error.into())));
+        Self { name, shared, _wanted }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        matches!(*self.shared.state.lock(), State::Ended(_))
+    }
+
+    pub fn wait(&self, limit: Duration) {
+        let is_under_way = |state: &mut State| !matches!(state, State::Ended(_));
+        self.shared.has_ended.wait_while_for(&mut self.shared.state.lock(), is_under_way, limit);
+    }
+
+    /// Says what the command must start without. Returns whether the job is worth going on with.
+    pub fn leave_behind(&self) -> bool {
+        let mut state = self.shared.state.lock();
+        let cause = match &*state {
+            State::Ended(Ok(())) => return false,
+            State::Ended(Err(error)) => format!("{error:#}"),
+            State::Loading => "it did not arrive in time (--compile-cache-wait)".into(),
+            State::Copying | State::CopyingBeside => {
+                *state = State::CopyingBeside;
+                "it was not copied in time (--compile-cache-wait), and will follow".into()
+            }
+        };
+        output::note(format_args!("warning: starting without the compile cache {}: {cause}", self.name));
+        matches!(*state, State::CopyingBeside)
+    }
+}
+
+impl Shared {
+    fn begin_to_copy(&self, lease: Lease) {
+        let mut state = self.state.lock();
+        if let State::Loading = *state {
+            *state = State::Copying;
+        }
+        *self.lease.lock() = Some(lease.into());
+    }
+
+    fn end(&self, name: &str, outcome: anyhow::Result<()>) {
+        let mut state = self.state.lock();
+        if let State::CopyingBeside = *state {
+            *self.lease.lock() = None;
+            if let Err(error) = &outcome {
+                output::note(format_args!("warning: giving up the compile cache {name}: {error:#}"));
+            }
+        }
+        *state = State::Ended(outcome);
+        self.has_ended.notify_all();
+    }
+}
+
+fn lease_of(job: &Weak<Shared>) -> io::Result<Arc<Lease>> {
+    job.upgrade().and_then(|job| job.lease.lock().clone()).ok_or_else(|| io::Error::other("it was given up"))
+}
+
+fn work(
+    client: &Client,
+    cache: &AnyRef,
+    place: Option<PathBuf>,
+    wait: Duration,
+    job: Weak<Shared>,
+) -> anyhow::Result<()> {
+    let place = place.context("there is no home directory; give --compile-cache-dir")?;
+    let exact = client.resolve_any_retrying(cache, None, |_| {})?;
+    note_choice(cache, &exact);
+    // A cache that peers or this node have must be of use while the store is down, so this gets only part of the time.
+    let ((tell, answer), began, asker, subject) =
+        (mpsc::channel(), Instant::now(), client.clone(), exact.clone());
+    signals::spawn_deaf(move || _ = tell.send(asker.attributes(&subject)))?;
+    let lease = client.load(&exact, &LoadOptions { no_wait: true, ..LoadOptions::default() }, |_| {})?;
+    let source = lease.path().to_owned();
+    job.upgrade().context("it is no longer wanted")?.begin_to_copy(lease);
+    let attributes = answer.recv_timeout((wait / 2).saturating_sub(began.elapsed()));
+    let attributes =
+        attributes.ok().context("the store does not answer").and_then(|it| Ok(it?)).unwrap_or_else(|error| {
+            output::note(format_args!(
+                "warning: the files of the compile cache {} get new times: {error}",
+                exact.short()
+            ));
+            Default::default()
+        });
+
+    let failure = format!("cannot copy it to {}", place.display());
+    let copied = signals::deaf_within(wait.max(LEAST_PATIENCE), move |headway| {
+        let copy = Copy {
+            cache: &source,
+            attributes: &attributes,
+            step: &|| lease_of(&job).map(|_| headway()),
+            vouch: &|| lease_of(&job)?.look_last().map_err(io::Error::other),
+            may_replace: &|| job.upgrade().is_some_and(|it| matches!(*it.state.lock(), State::Copying)),
+        };
+        copy.install(&place)
+    });
+    copied?.with_context(|| format!("{failure} in time (--compile-cache-wait)"))?.context(failure)
+}

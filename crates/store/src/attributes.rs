@@ -1,0 +1,52 @@
+//! The times and modes of a version's files, which a compile cache needs. They lie beside the version, as JSON, so that
+//! they never change its digest.
+
+use std::{os::unix::fs::MetadataExt, path::Path, time::SystemTime};
+
+use chainload_model::{Attributes, Digest, FileEntry, Manifest};
+
+use crate::{Store, StoreError, backend::OWN_FOLDER};
+
+const MAX_BYTES: usize = 3 * Manifest::MAX_PATH_BYTES;
+
+impl Store {
+    /// One attempt. A version from a bucket, a source or an earlier release has none.
+    pub async fn attributes(&self, version: Digest) -> Result<Attributes, StoreError> {
+        let path = attributes_path(version);
+        let decode =
+            |bytes: &[u8]| serde_json::from_slice(bytes).map_err(|cause| StoreError::damaged(&path, cause));
+        match self.read_decoded(&path, MAX_BYTES, decode).await {
+            Err(error) if error.is_not_found() => Ok(Attributes::default()),
+            found => found,
+        }
+    }
+
+    pub(crate) async fn keep_attributes(
+        &self,
+        version: Digest,
+        attributes: &Attributes,
+    ) -> Result<(), StoreError> {
+        if *attributes == Attributes::default() {
+            return Ok(());
+        }
+        self.write(&attributes_path(version), serde_json::to_vec(attributes).expect("its keys are text"))
+            .await
+    }
+}
+
+/// Blocks. A file that has gone is for the hashing to report.
+pub fn of(folder: &Path, files: &[FileEntry]) -> Attributes {
+    let mut found = Attributes::default();
+    for FileEntry { path, .. } in files {
+        let Ok(meta) = folder.join(path).metadata() else { continue };
+        let age = meta.modified().ok().and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok());
+        let nanos = age.and_then(|it| u64::try_from(it.as_nanos()).ok());
+        found.modified_unix_nanos.extend(nanos.map(|nanos| (path.clone(), nanos)));
+        found.executable.extend((meta.mode() & 0o100 != 0).then(|| path.clone()));
+    }
+    found
+}
+
+fn attributes_path(version: Digest) -> String {
+    format!("{OWN_FOLDER}/attributes/{version}")
+}

@@ -1,0 +1,238 @@
+//! Copies a model from a hub or a registry into the store. Nothing is kept on a local disk on the way.
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, Read, Write},
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use chainload_model::{Attributes, Digest, FileEntry, MAX_CHUNKS, Manifest};
+use futures::{StreamExt, stream};
+use object_store::buffered::BufWriter;
+use parking_lot::Mutex;
+use tokio::{runtime::Handle, sync::mpsc};
+use tokio_util::{io::SyncIoBridge, sync::CancellationToken};
+
+use super::{
+    CHECK_THE_CHOICE, check,
+    upload::{Upload, new_folder_for},
+};
+use crate::{
+    Location, Selection, Store, StoreError,
+    backend::{Backend, parse_path},
+    blocking,
+    retry::Job,
+    source::download::Download,
+};
+
+/// Each has a thread, which checks about 1 GB/s, and less if it must also inflate.
+const BLOBS_IN_FLIGHT: usize = 8;
+/// In all. A CDN gives about 90 MB/s to each, and together they hold 256 MiB.
+const SPANS_IN_FLIGHT: usize = 32;
+/// A bucket takes a file in at most 10,000 parts.
+const MOST_PARTS: u64 = 9_000;
+const LEAST_PART_BYTES: u64 = 10 << 20;
+const PIECE_BYTES: usize = 256 << 10;
+const BETWEEN_REPORTS: Duration = Duration::from_millis(200);
+
+/// The folder that is being filled.
+struct Copy {
+    store: Store,
+    folder: String,
+    selection: Selection,
+    chunk_bytes: u32,
+    /// Each that has been begun.
+    files: Mutex<BTreeMap<String, CopiedFile>>,
+    chunks: AtomicU64,
+    written_bytes: AtomicU64,
+}
+
+struct CopiedFile {
+    /// Of its blob.
+    position: usize,
+    size: u64,
+    hashes: Vec<Digest>,
+}
+
+impl Store {
+    /// `progress` is told the bytes written so far, and about how many there will be. A failure leaves no file behind.
+    pub async fn download(
+        &self,
+        url: &str,
+        name: &str,
+        selection: &Selection,
+        chunk_bytes: u32,
+        mut progress: impl FnMut(u64, u64),
+    ) -> Result<Upload, StoreError> {
+        check(&[], &Selection::default(), chunk_bytes)?;
+        let copy = Arc::new(Copy {
+            store: self.clone(),
+            folder: new_folder_for(name)?,
+            selection: selection.clone(),
+            chunk_bytes,
+            files: Mutex::default(),
+            chunks: AtomicU64::new(0),
+            written_bytes: AtomicU64::new(0),
+        });
+        self.objects()?;
+        let (exact, blobs) = self.sources.downloads(url, selection).await?;
+        let total = blobs.iter().fold(0, |sum: u64, blob| sum.saturating_add(blob.size));
+        let job = Job::of(total);
+        self.try_a_write(&job).await?;
+        let filling = job.run(async {
+            let manifest = copy.manifest(url, &copy.fill(blobs).await?)?;
+            let location = Location { folder: copy.folder.clone(), ..Location::default() };
+            self.vouch_for_files(manifest.files(), &location, selection).await.map(|()| manifest)
+        });
+        let mut filling = std::pin::pin!(filling);
+        let outcome = loop {
+            match tokio::time::timeout(BETWEEN_REPORTS, &mut filling).await {
+                Ok(outcome) => break outcome,
+                Err(_) => progress(copy.written_bytes.load(Relaxed).min(total), total),
+            }
+        };
+        if outcome.is_err() {
+            let begun = std::mem::take(&mut *copy.files.lock());
+            self.discard(&copy.folder, begun.keys()).await?;
+        }
+        let (path, origins) = (copy.folder.clone(), vec![url.to_owned(), exact]);
+        Ok(Upload { path, manifest: outcome?, attributes: Attributes::default(), origins })
+    }
+}
+
+impl Copy {
+    /// Returns what each blob deletes from those before it. After a failure it still waits for every writer to end.
+    async fn fill(self: &Arc<Self>, blobs: Vec<Download>) -> Result<Vec<(usize, String)>, StoreError> {
+        let largest = blobs.iter().map(|blob| blob.size).max().unwrap_or_default();
+        let width = SPANS_IN_FLIGHT
+            / blobs.iter().filter(|it| it.size > largest / 8).count().clamp(1, BLOBS_IN_FLIGHT);
+        let (outcome, failure) = (&RefCell::new(Ok(Vec::new())), &CancellationToken::new());
+        let take = async |(position, blob): (usize, Download)| {
+            let (blob, (pieces, arriving)) = (Arc::new(blob), mpsc::channel(2));
+            let (copy, same, runtime) = (self.clone(), blob.clone(), Handle::current());
+            let unpacking = blocking(move || {
+                same.unpack(arriving, &copy.selection, &mut |name, size, bytes| {
+                    copy.keep(&runtime, position, name, size, bytes)
+                })
+            });
+            let fetching = failure.run_until_cancelled(self.store.sources.fetch(&blob, width, pieces));
+            let (fetched, unpacked) = tokio::join!(fetching, unpacking);
+            match (&mut *outcome.borrow_mut(), fetched.transpose().and(unpacked)) {
+                (Ok(all), Ok(deleted)) => all.extend(deleted.into_iter().map(|path| (position, path))),
+                (first @ Ok(_), Err(error)) => *first = Err(error).inspect_err(|_| failure.cancel()),
+                (Err(_), _) => {}
+            }
+        };
+        let blobs = stream::iter(blobs.into_iter().enumerate()).take_until(failure.cancelled());
+        blobs.for_each_concurrent(BLOBS_IN_FLIGHT, take).await;
+        outcome.replace(Ok(Vec::new()))
+    }
+
+    /// Blocks.
+    fn keep(
+        &self,
+        runtime: &Handle,
+        position: usize,
+        name: &str,
+        size: u64,
+        bytes: &mut dyn Read,
+    ) -> io::Result<()> {
+        let path = parse_path(&format!("{}/{name}", self.folder)).map_err(io::Error::other)?;
+        let (mut files, chunks) =
+            (self.files.lock(), size.div_ceil(self.chunk_bytes.into()).min(u32::MAX.into()));
+        if files.len() == Manifest::MAX_FILES
+            || self.chunks.fetch_add(chunks, Relaxed) + chunks > MAX_CHUNKS.into()
+        {
+            return Err(io::Error::other(
+                "a version cannot hold so many files or chunks; see --include and --chunk-size",
+            ));
+        }
+        if files.insert(name.to_owned(), CopiedFile { position, size, hashes: Vec::new() }).is_some() {
+            return Err(io::Error::other(format!(
+                "{name} is there twice; --exclude it, or push each file once"
+            )));
+        }
+        drop(files);
+        let hashes = match &*self.store.backend {
+            Backend::Directory(directory) => {
+                let place = directory.root().join(path.as_ref());
+                let file = fs::create_dir_all(place.parent().expect("it is in the store"))
+                    .and_then(|()| File::create_new(place));
+                self.pour(name, size, bytes, &mut file.map_err(unwritten(name))?)?
+            }
+            Backend::Remote(_) => {
+                let (objects, part_bytes) = (
+                    self.store.objects().map_err(io::Error::other)?,
+                    LEAST_PART_BYTES.max(size / MOST_PARTS),
+                );
+                let writer = BufWriter::with_capacity(objects, path, part_bytes as usize);
+                let mut object = SyncIoBridge::new_with_handle(writer, runtime.clone());
+                match self.pour(name, size, bytes, &mut object) {
+                    Ok(hashes) => object.shutdown().map(|()| hashes).map_err(unwritten(name))?,
+                    // A bucket charges for the parts of an upload that was never ended.
+                    failed => failed.inspect_err(|_| _ = runtime.block_on(object.into_inner().abort()))?,
+                }
+            }
+        };
+        self.files.lock().insert(name.to_owned(), CopiedFile { position, size, hashes });
+        Ok(())
+    }
+
+    /// Returns the hash of each chunk.
+    fn pour(
+        &self,
+        name: &str,
+        size: u64,
+        bytes: &mut dyn Read,
+        target: &mut dyn Write,
+    ) -> io::Result<Vec<Digest>> {
+        let mut piece = vec![0; PIECE_BYTES];
+        let mut pour_chunk = |len: u64| {
+            let mut hasher = blake3::Hasher::new();
+            while hasher.count() < len {
+                let piece = &mut piece[..PIECE_BYTES.min((len - hasher.count()) as usize)];
+                bytes.read_exact(piece)?;
+                target.write_all(piece).map_err(unwritten(name))?;
+                self.written_bytes.fetch_add(piece.len() as u64, Relaxed);
+                hasher.update(piece);
+            }
+            Ok(hasher.finalize().into())
+        };
+        (0..size)
+            .step_by(self.chunk_bytes as usize)
+            .map(|at| pour_chunk((size - at).min(self.chunk_bytes.into())))
+            .collect()
+    }
+
+    fn manifest(&self, url: &str, deleted: &[(usize, String)]) -> Result<Manifest, StoreError> {
+        let (files, invalid) = (self.files.lock(), |cause| Err(StoreError::Invalid(cause)));
+        for (position, gone) in deleted {
+            let mut near = files.range(gone.clone()..).take_while(|(name, _)| name.starts_with(gone));
+            if let Some((name, _)) =
+                near.find(|(name, file)| file.position < *position && Path::new(name).starts_with(gone))
+            {
+                return invalid(format!("a later layer of {url} deletes {name}; --exclude it"));
+            }
+        }
+        if files.is_empty() {
+            return invalid(format!("there are no files to take in {url}; {CHECK_THE_CHOICE}"));
+        }
+        let entries =
+            Vec::from_iter(files.iter().map(|(path, it)| FileEntry { path: path.clone(), size: it.size }));
+        check(&entries, &self.selection, self.chunk_bytes)?;
+        let hashes = files.values().flat_map(|it| it.hashes.iter().copied()).collect();
+        Manifest::new(self.chunk_bytes, entries, hashes)
+            .or_else(|cause| invalid(format!("cannot index {url}: {cause}")))
+    }
+}
+
+fn unwritten(name: &str) -> impl Fn(io::Error) -> io::Error {
+    move |cause| io::Error::other(StoreError::from_io(format_args!("the copy of {name}"), cause))
+}

@@ -1,0 +1,91 @@
+//! Reads a source's blobs from end to end, for a copy in the store. That needs no `Range`, and allows any compression.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use reqwest::StatusCode;
+use tokio::sync::mpsc::Sender;
+
+use super::{
+    Sources,
+    hub::Revision,
+    listing::Checksum,
+    oci::{artifact::Artifact, descriptor::Descriptor},
+    web,
+};
+use crate::{Selection, StoreError, retry::retrying};
+
+const SPAN_BYTES: u64 = 8 << 20;
+
+/// What a source has one checksum for.
+pub struct Download {
+    pub path: String,
+    pub size: u64,
+    pub(super) checksum: Checksum,
+    pub(super) content: Content,
+}
+
+pub(super) enum Content {
+    File(String),
+    /// Only its first bytes can tell whether it is a file or an archive.
+    Layer(Descriptor),
+}
+
+impl Sources {
+    /// With the URL of the one commit or digest that they belong to. Layers come in their image's order.
+    pub async fn downloads(
+        &self,
+        url: &str,
+        selection: &Selection,
+    ) -> Result<(String, Vec<Download>), StoreError> {
+        if !url.starts_with("hf://") {
+            return url.parse::<Artifact>()?.downloads(self, selection).await;
+        }
+        let listing = url.parse::<Revision>()?.list(&self.web).await?;
+        let downloads = listing.blobs.into_iter().filter_map(|mut blob| {
+            let content = Content::File(blob.files.pop().filter(|it| selection.takes(&it.name))?.name);
+            Some(Download { path: blob.path, size: blob.size, checksum: blob.checksum, content })
+        });
+        Ok((listing.folder, downloads.collect()))
+    }
+
+    /// Sends all its bytes in order, with this many requests under way. It stops if nobody listens.
+    pub async fn fetch(
+        &self,
+        blob: &Download,
+        width: usize,
+        pieces: Sender<Vec<u8>>,
+    ) -> Result<(), StoreError> {
+        let Download { path, size, .. } = blob;
+        let (place, sent) = (self.place(path)?, std::cell::Cell::new(0));
+        // A server that ignores `Range` sends everything, and does so again after each failure.
+        let take_if_whole = || async {
+            let mut answer = self.open_in_time(path, &place, "bytes=0-0").await?;
+            let (is_whole, mut seen) = (answer.status() != StatusCode::PARTIAL_CONTENT, 0);
+            while is_whole && let Some(piece) = web::next_piece(path, &mut answer).await? {
+                let new = &piece[(sent.get() - seen).min(piece.len() as u64) as usize..];
+                seen += piece.len() as u64;
+                if seen > *size {
+                    return Err(StoreError::damaged(path, "it is longer than the source says"));
+                }
+                sent.set(sent.get().max(seen));
+                if pieces.send(new.to_vec()).await.is_err() {
+                    return Ok(true);
+                }
+            }
+            if is_whole && seen < *size {
+                Err(web::unavailable(path, "the answer ended early"))
+            } else {
+                Ok(is_whole)
+            }
+        };
+        if *size == 0 || retrying(take_if_whole).await? {
+            return Ok(());
+        }
+        let read =
+            |start| retrying(move || self.read_to_vec(path, start, SPAN_BYTES.min(size - start) as u32));
+        let mut spans = stream::iter((0..*size).step_by(SPAN_BYTES as usize)).map(read).buffered(width);
+        while let Some(span) = spans.try_next().await?
+            && pieces.send(span).await.is_ok()
+        {}
+        Ok(())
+    }
+}
