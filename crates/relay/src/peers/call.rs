@@ -7,6 +7,7 @@ use std::{future::pending, io, net::SocketAddr, time::Duration};
 
 use chainload_chain::Node;
 use chainload_wire::{Connection, WireError, frame};
+use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
     net::TcpStream,
     time::{Instant, sleep, timeout},
@@ -24,6 +25,8 @@ use crate::{
 const STOPPED: Duration = Duration::from_secs(1);
 /// A first packet is late when it is lost, which seldom happens three times in a row.
 const REDIALS: u32 = 2;
+/// Between the tries of one call. Where one link in eight is dead, four tries in ten hear nothing, and all of these once in a thousand.
+const GAPS_MS: [u64; 7] = [100, 100, 100, 200, 200, 400, 800];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Sign {
@@ -49,7 +52,7 @@ impl Shared {
         tell: impl Fn(Sign),
     ) -> io::Result<Connection> {
         let began = Instant::now();
-        let tcp = step(self.dialer.connect(peer)).await.inspect_err(|error| {
+        let tcp = step(self.reach(peer)).await.inspect_err(|error| {
             if error.kind() == io::ErrorKind::ConnectionRefused {
                 tell(Sign::Stopped);
             }
@@ -85,11 +88,15 @@ impl Shared {
         Ok(connection)
     }
 
+    async fn reach(&self, peer: SocketAddr) -> io::Result<TcpStream> {
+        race(|| self.dialer.connect(peer), || self.room_for_stream(1).ok()).await
+    }
+
     /// Until our first packet comes, a listener cannot tell us from a flood, and may drop us. That says nothing of its health.
     async fn introduce(&self, mut tcp: TcpStream, peer: SocketAddr) -> Result<Connection, WireError> {
         for _ in 0..REDIALS {
             match self.dialer.introduce(tcp).await {
-                Err(WireError::Io(_)) => tcp = self.dialer.connect(peer).await?,
+                Err(WireError::Io(_)) => tcp = self.reach(peer).await?,
                 outcome => return outcome,
             }
         }
@@ -97,9 +104,50 @@ impl Shared {
     }
 }
 
+/// A network spreads connections over its links by their ports, so where one try hears nothing, the next may get through.
+/// The first to end decides. The rest are dropped before their handshakes are over, so the peer's agent seldom sees them.
+async fn race<F: Future, R>(connect: impl Fn() -> F, find_room: impl Fn() -> Option<R>) -> F::Output {
+    let (mut tries, mut rooms) = (FuturesUnordered::from_iter([connect()]), Vec::new());
+    for gap in GAPS_MS.map(Duration::from_millis) {
+        if let Ok(Some(outcome)) = timeout(gap, tries.next()).await {
+            return outcome;
+        }
+        rooms.extend(find_room().inspect(|_| tries.push(connect())));
+    }
+    tries.next().await.expect("none has ended")
+}
+
 /// Sleeps in steps, so that a stall of our own, or of a machine that we share, counts for little.
 async fn run_for(time: Duration) {
     for _ in 0..time.div_duration_f32(Node::TICK).ceil() as u32 {
         sleep(Node::TICK).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// Each try is answered after so many milliseconds. Returns the winner, the number of tries, and when it ended.
+    async fn play(answers: &[u64], has_room: bool) -> (usize, usize, u128) {
+        let (tries, began) = (Cell::new(0), Instant::now());
+        let connect = || {
+            let number = tries.replace(tries.get() + 1);
+            async move {
+                sleep(Duration::from_millis(answers[number.min(answers.len() - 1)])).await;
+                number
+            }
+        };
+        (race(connect, || has_room.then_some(())).await, tries.get(), began.elapsed().as_millis())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_is_tried_from_other_ports_only_while_it_hears_nothing_and_has_room() {
+        assert_eq!(play(&[80], true).await, (0, 1, 80));
+        assert_eq!(play(&[9000, 9000, 1], true).await, (2, 3, 201));
+        assert_eq!(play(&[2500], true).await, (0, 8, 2500));
+        assert_eq!(play(&[9000, 1], false).await, (0, 1, 9000));
     }
 }
