@@ -3,7 +3,7 @@
 use chainload_abilities::known_bug;
 use chainload_sim::{Cut, Fault, Fleet, Model, Scenario, Step, Time, Who};
 
-use crate::{for_good, for_seconds, load, play};
+use crate::{for_good, for_seconds, load, orders::known_bug_in_some_round, play};
 
 /// A load takes under a second, and two minutes on the collapsed link.
 fn fleet(racks: &[usize], chunk_kib: u32, small_first: bool) -> Scenario {
@@ -157,7 +157,11 @@ fn a_first_load_waits_for_no_holder_however_it_has_fallen_and_whatever_else_has_
 
 #[test]
 fn a_collapsed_loader_or_lender_is_never_waited_for() {
-    known_bug("P6", "held up for", || assert_prompt(&[(4096, true)], Who::Host(0), fellow_loader));
-    known_bug("P6", "held up for", || assert_prompt(&[(1024, false)], Who::All, fellow_loader));
-    known_bug("P6", "held up for", || assert_prompt(&[(4096, false)], Who::All, |it| it.at(10.5, load(1))));
+    known_bug_in_some_round("P6", "held up for", || {
+        assert_prompt(&[(4096, true)], Who::Host(0), fellow_loader)
+    });
+    known_bug_in_some_round("P6", "held up for", || assert_prompt(&[(1024, false)], Who::All, fellow_loader));
+    known_bug_in_some_round("P6", "held up for", || {
+        assert_prompt(&[(4096, false)], Who::All, |it| it.at(10.5, load(1)))
+    });
 }

@@ -3,7 +3,7 @@
 use chainload_abilities::known_bug;
 use chainload_sim::{Fault, Fleet, Model, Scenario, Step, Time, Who, ms};
 
-use crate::{for_seconds, load, play};
+use crate::{for_seconds, load, orders::known_bug_in_some_round, play};
 
 const LIMIT_SECONDS: f64 = 10.0;
 /// When the link falls, and the role begins.
@@ -109,5 +109,5 @@ fn a_link_that_has_healed_is_not_taken_for_fallen_in_its_next_load() {
 /// Its chunks are small enough to keep coming, so nothing proves its fall.
 #[test]
 fn a_fellow_loader_that_is_only_judged_slow_holds_up_nobody() {
-    known_bug("P6", "held up", || assert_prompt_once_healed(3.0, ms(500)));
+    known_bug_in_some_round("P6", "held up", || assert_prompt_once_healed(3.0, ms(500)));
 }

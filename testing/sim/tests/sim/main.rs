@@ -12,6 +12,7 @@ mod lenders;
 mod line_rate;
 mod many_versions;
 mod model;
+mod orders;
 mod rereads;
 mod seeds;
 mod sites;
@@ -49,7 +50,8 @@ fn for_seconds(seconds: f64, who: Who, fault: Fault) -> Step {
 fn play(scenario: Scenario) -> Vec<Report> {
     let play =
         |seed| run(&Scenario { seed, ..scenario.clone() }, false).map_err(|v| format!("seed {seed}: {v}"));
-    (0..6).map(play).collect::<Result<_, _>>().unwrap()
+    let first = orders::round() * 6;
+    (first..first + 6).map(play).collect::<Result<_, _>>().unwrap()
 }
 
 #[track_caller]

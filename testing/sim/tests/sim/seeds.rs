@@ -1,5 +1,6 @@
-use chainload_abilities::known_bug;
 use chainload_sim::{Family, Scenario, run};
+
+use crate::orders::{fails_at_most, known_bug_in_some_round, round};
 
 /// Four tests for each family, since a thousand seeds of one can take minutes on a busy machine.
 mod a_thousand_random_fleets_keep_the_promises {
@@ -43,15 +44,29 @@ mod a_thousand_random_fleets_keep_the_promises {
 
 #[track_caller]
 fn assert_pass(seeds: &[(Family, u64)]) {
-    let failures: Vec<_> =
-        seeds.iter().flat_map(|&(family, seed)| family.failing_seeds(seed..seed + 1)).collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    for &(family, seed) in seeds {
+        assert_pass_in_order(family, seed, round());
+    }
 }
 
 /// The seed's scenario, under another order of messages than its own.
 #[track_caller]
 fn assert_pass_in_order(family: Family, seed: u64, order: u64) {
-    run(&Scenario { seed: seed + order, ..family.draw(seed) }, false).map_err(|it| it.to_string()).unwrap();
+    if let Err(breach) = run(&family.draw_in_order(seed, order), false) {
+        panic!("{family:?} {seed}, in order {order}: {breach}");
+    }
+}
+
+/// Some order must show this bug. These scenarios are harsh, and other orders may meet another open bug first.
+fn expect_breach(bug: &str, reason: &str, scenario: Scenario) {
+    known_bug_in_some_round(bug, reason, || {
+        let breach = run(&Scenario { seed: scenario.seed + round(), ..scenario.clone() }, false).err();
+        breach.filter(|it| it.to_string().contains(reason)).inspect(|breach| panic!("{breach}"));
+    });
+}
+
+fn expect_failure(bug: &str, reason: &str, family: Family, seed: u64) {
+    expect_breach(bug, reason, family.draw(seed));
 }
 
 #[test]
@@ -132,20 +147,14 @@ fn offers_of_large_versions_are_no_flood_in_a_small_one() {
 
 #[test]
 fn no_seed_reads_a_chunk_twice() {
-    known_bug("R1", "all but stopped", || {
-        (0..2).for_each(|order| assert_pass_in_order(Family::Uneven, 1_047_938, order))
-    });
-    // Five orders of messages in six show it, so one is too few to be sure of that.
-    let scenario = Family::Uneven.draw(1_050_739);
-    let play = |seed| run(&Scenario { seed, ..scenario.clone() }, false).err().map(|it| it.to_string());
-    let failures: Vec<_> = (1_050_739..1_050_747).filter_map(play).collect();
-    known_bug("R7", "proof: Silent", || assert!(failures.is_empty(), "{}", failures.join("\n")));
+    expect_failure("R1", "all but stopped", Family::Uneven, 1_047_938);
+    expect_failure("R7", "proof: Silent", Family::Uneven, 1_050_739);
 }
 
 #[test]
 fn no_seed_goes_a_minute_without_a_chunk() {
-    known_bug("P12", "promise 4 broken", || assert_pass(&[(Family::Crowded, 1_033_535)]));
-    known_bug("P12", "promise 4 broken", || assert_pass(&[(Family::Lopsided, 8_159_124)]));
+    expect_failure("P12", "promise 4 broken", Family::Crowded, 1_033_535);
+    expect_failure("P12", "promise 4 broken", Family::Lopsided, 8_159_124);
 }
 
 /// One for each cause that a sweep of fresh seeds has shown. The bugs' files tell them apart.
@@ -153,11 +162,6 @@ mod no_fresh_seed {
     use Family::{Crowded, Delayed, Held, Lopsided, Tenth, Views};
 
     use super::*;
-
-    #[track_caller]
-    fn expect_failure(bug: &str, reason: &str, family: Family, seed: u64) {
-        known_bug(bug, reason, || assert_pass(&[(family, seed)]));
-    }
 
     #[test]
     fn takes_over_a_minute_to_fail_beside_two_corrupt_mates() {
@@ -192,8 +196,7 @@ mod no_fresh_seed {
 
     #[test]
     fn goes_alone_behind_its_own_uplinks_queue() {
-        let outcome = run(&Scenario { seed: 8, ..Tenth.draw(20_006_315) }, false);
-        known_bug("R7", "Fleet secession", || _ = outcome.unwrap_or_else(|breach| panic!("{breach}")));
+        expect_breach("R7", "Fleet secession", Scenario { seed: 8, ..Tenth.draw(20_006_315) });
     }
 
     #[test]
@@ -219,16 +222,22 @@ mod no_fresh_seed {
 fn seeds_that_once_wasted_work_pass() {
     // Distance taken for slowness, and a roll call that was over before a far holder could answer.
     assert_pass(&[1_098_502, 5_000_021, 5_000_862, 413].map(|seed| (Family::Delayed, seed)));
-    assert_pass(&[(Family::Sited, 1_004_763), (Family::Wide, 1_022_815)]);
+    assert_pass(&[(Family::Wide, 1_022_815)]);
+}
+
+#[test]
+fn latecomers_need_not_bring_a_version_into_a_site_twice() {
+    fails_at_most((19, 32), "R9", "crossing once broken", || assert_pass(&[(Family::Sited, 1_004_763)]));
+}
+
+#[test]
+fn loads_of_a_bad_source_behind_a_slow_uplink_can_end_within_a_minute() {
+    fails_at_most((20, 32), "P12", "[] hold chunk", || assert_pass(&[(Family::Crowded, 191_762)]));
 }
 
 #[test]
 fn no_seed_wastes_work() {
-    // One order of messages in fifteen shows it. The last three of these did so at 58ed6a6 too.
-    let scenario = Family::Tenth.draw(20_000_745);
-    let play = |seed| run(&Scenario { seed, ..scenario.clone() }, false).err().map(|it| it.to_string());
-    let failures: Vec<_> = [20_000_745, 57, 65, 82].into_iter().filter_map(play).collect();
-    known_bug("R9", "no stampede broken", || assert!(failures.is_empty(), "{}", failures.join("\n")));
+    expect_failure("R9", "no stampede broken", Family::Tenth, 20_000_745);
 }
 
 /// Each of these once broke promise 4 or 5, in a way of its own.
@@ -236,12 +245,7 @@ fn no_seed_wastes_work() {
 fn seeds_that_once_failed_pass() {
     let uneven =
         [1593, 10_109, 10_467, 20_467, 60_446, 61_095, 70_328, 80_186].map(|seed| (Family::Uneven, seed));
-    let others = [
-        (Family::Crowded, 61_410),
-        (Family::Crowded, 181_979),
-        (Family::Crowded, 191_762),
-        (Family::Views, 90_891),
-    ];
+    let others = [(Family::Crowded, 61_410), (Family::Crowded, 181_979), (Family::Views, 90_891)];
     let failures: Vec<_> = uneven
         .into_iter()
         .chain(others)

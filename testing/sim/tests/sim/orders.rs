@@ -1,0 +1,60 @@
+//! Some bugs show in only some orders of messages, and any new message changes every order. A test of one plays many rounds.
+//!
+//! Each round has the same scenario and limits, and orders of its own. Round 0 is what a test plays outside this module.
+
+use std::{
+    cell::Cell,
+    panic::{AssertUnwindSafe, catch_unwind},
+};
+
+use chainload_abilities::known_bug;
+use rayon::prelude::*;
+
+/// The rarest of our bugs shows in about one round of fifty.
+const MOST_ROUNDS: u64 = 400;
+const ROUNDS_AT_ONCE: u64 = 4;
+
+thread_local!(static ROUND: Cell<u64> = const { Cell::new(0) });
+
+pub fn round() -> u64 {
+    ROUND.get()
+}
+
+/// Like [`known_bug`], but plays on until a round fails. That must be for the stated reason.
+pub fn known_bug_in_some_round(bug: &str, reason: &str, test: impl Fn() + Sync) {
+    let batch = |number| number * ROUNDS_AT_ONCE..(number + 1) * ROUNDS_AT_ONCE;
+    let first = (0..MOST_ROUNDS / ROUNDS_AT_ONCE)
+        .find_map(|number| batch(number).into_par_iter().find_map_first(|round| failure(round, &test)));
+    known_bug(bug, reason, || assert!(first.is_none(), "{}", first.unwrap_or_default()));
+}
+
+/// An open bug may fail `most` of so many `rounds`, for the stated reason. Nothing else may fail any.
+#[track_caller]
+pub fn fails_at_most((most, rounds): (usize, u64), bug: &str, reason: &str, test: impl Fn() + Sync) {
+    let failures: Vec<_> = (0..rounds).into_par_iter().filter_map(|round| failure(round, &test)).collect();
+    let (count, said) = (failures.len(), failures.join("\n"));
+    println!("{count} of {rounds} rounds failed at {}", std::panic::Location::caller());
+    assert!(failures.iter().all(|it| it.contains(reason)), "not all of these are {bug}:\n{said}");
+    assert!(count <= most, "{bug} has got worse, from {most} to {count} of {rounds} rounds:\n{said}");
+}
+
+fn failure(round: u64, test: impl Fn()) -> Option<String> {
+    let outer = ROUND.replace(round);
+    let outcome = catch_unwind(AssertUnwindSafe(test));
+    ROUND.set(outer);
+    let panic = outcome.err()?;
+    let said = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+    Some(format!("round {round}: {}", said.unwrap_or("a panic")))
+}
+
+#[test]
+#[should_panic = "from 1 to 2 of 4"]
+fn one_failure_too_many_fails_the_test() {
+    fails_at_most((1, 4), "X1", "odd", || assert!(round().is_multiple_of(2), "odd"));
+}
+
+#[test]
+#[should_panic = "not all of these are X1"]
+fn a_bug_excuses_no_other_failure() {
+    fails_at_most((4, 4), "X1", "held up", || assert!(round() < 3, "wrong bytes"));
+}
