@@ -90,7 +90,10 @@ pub enum ManageError {
 
 impl fmt::Display for Holder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "pid {} ({})", self.pid, self.command)
+        match self.pid {
+            0 => f.write_str(&self.command),
+            pid => write!(f, "pid {pid} ({})", self.command),
+        }
     }
 }
 

@@ -21,6 +21,7 @@ pub struct CachedVersion {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holder {
+    /// Zero for a lease that no process holds. `command` then names its holder, such as a pod.
     pub pid: u32,
     pub command: String,
 }
@@ -34,6 +35,9 @@ impl CachedVersion {
 
 impl fmt::Display for Holder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "pid {} ({})", self.pid, self.command)
+        match self.pid {
+            0 => f.write_str(&self.command),
+            pid => write!(f, "pid {pid} ({})", self.command),
+        }
     }
 }

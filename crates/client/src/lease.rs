@@ -33,7 +33,7 @@ const MOST_CAUSE_BYTES: usize = 4096;
 pub struct Lease {
     path: PathBuf,
     lock: File,
-    lock_path: PathBuf,
+    pub(crate) lock_path: PathBuf,
     is_tied: bool,
     /// Its end is that of the thread that checks.
     guarded: Option<mpsc::Sender<()>>,

@@ -19,6 +19,7 @@ mod early;
 mod error;
 mod last_look;
 mod lease;
+mod named;
 mod progress;
 pub mod protocol;
 mod refusal;

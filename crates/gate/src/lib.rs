@@ -9,11 +9,13 @@
 //! for an agent that has no privileges.
 
 mod agent;
+mod bind;
 mod mount;
 mod order;
 mod service;
 
 pub use agent::{Gate, Hold};
+pub use bind::Bind;
 pub use mount::serve_if_started_as_a_gate;
 pub use order::{MODEL, Place, Plan, PlannedFile};
 pub use service::serve;

@@ -6,6 +6,7 @@
 
 pub mod gate;
 mod handles;
+pub mod named_lease;
 mod users;
 
 use std::{

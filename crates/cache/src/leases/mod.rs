@@ -23,6 +23,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use chainload_paths::named_lease;
 pub use daemons::Daemons;
 use mark::Mark;
 pub use mark::{drop_mark, mark_descendants};
@@ -184,7 +185,9 @@ impl Leases<'_> {
 
     /// It needs no lock.
     pub fn holders(self) -> Vec<Holder> {
-        let entries: Vec<_> = fs::read_dir(self.0).into_iter().flatten().flatten().collect();
+        let mut entries: Vec<_> = fs::read_dir(self.0).into_iter().flatten().flatten().collect();
+        let mut named = BTreeSet::new();
+        entries.retain(|entry| named_lease::holder(&entry.path()).map(|it| named.insert(it)).is_err());
         let tied = entries.iter().filter_map(|entry| tied_process(entry).filter(|it| may_be_tied(entry, it)));
         let (unseen, seen): (Vec<_>, Vec<_>) = tied.partition(Process::is_in_another_namespace);
         let seen = seen.iter().map(|it| it.mark.and_then(Mark::bearer).unwrap_or(it.pid));
@@ -217,7 +220,8 @@ impl Leases<'_> {
                 "out of the agent's sight; if it has ended, delete {TIE_PREFIX}{it}* in the tier"
             ),
         };
-        let seen = holders.into_iter().map(|(pid, command)| Holder { pid, command });
+        let named = named.into_iter().map(|name| (0, name));
+        let seen = named.chain(holders).map(|(pid, command)| Holder { pid, command });
         seen.chain(unseen.into_iter().map(advise)).collect()
     }
 
@@ -307,7 +311,9 @@ fn is_lock(entry: &fs::DirEntry) -> bool {
 
 fn may_be_held(lease: &Path) -> bool {
     let on_offer = ON_OFFER.lock();
-    lease.file_name().is_some_and(|name| on_offer.contains(name)) || may_be_locked(lease)
+    lease.file_name().is_some_and(|name| on_offer.contains(name))
+        || may_be_locked(lease)
+        || named_lease::may_exist(lease)
 }
 
 fn may_be_locked(path: &Path) -> bool {

@@ -2,6 +2,7 @@
 
 mod agent;
 mod completions;
+mod csi;
 mod doctor;
 mod gate;
 mod ls;
@@ -36,6 +37,8 @@ pub enum Command {
     Agent(Box<agent::Args>),
     /// Mount versions that are still arriving, for an agent that has no privileges
     Gate(gate::Args),
+    /// Give Kubernetes pods their models as read-only volumes
+    Csi(csi::Args),
     /// Index a checkpoint where it lies in the store, and print its exact version
     Publish(publish::Args),
     /// List the versions published in a store
@@ -82,6 +85,7 @@ impl Command {
             Self::Run(args) => run::run(args),
             Self::Agent(args) => agent::run(*args),
             Self::Gate(args) => gate::run(args),
+            Self::Csi(args) => csi::run(args),
             Self::Publish(args) => publish::run(args),
             Self::Versions(args) => versions::run(args),
             Self::Tag(args) => tag::run(args),

@@ -24,7 +24,7 @@ use super::{
     server::Inheritance,
     waiting::Open,
 };
-use crate::MODEL;
+use crate::{Bind, MODEL};
 
 /// A namespace may have 100,000 mounts, and whatever lists them slows down long before that.
 pub(super) const MOST_FILES: usize = 8192;
@@ -113,5 +113,11 @@ pub(super) fn set_covered(copy: &TierCopy, is_covered: bool) -> io::Result<()> {
 }
 
 fn bind(copy: &TierCopy, real: &File, name: File) -> io::Result<()> {
-    Ok(mount_bind(path_of(real), path_of(&owned(name, copy.point.user)?))?)
+    let place = owned(name, copy.point.user)?;
+    match Bind::of(&path_of(real)) {
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => {
+            Ok(mount_bind(path_of(real), path_of(&place))?)
+        }
+        read_only => read_only?.attach(place),
+    }
 }

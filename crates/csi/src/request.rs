@@ -1,0 +1,150 @@
+//! What a pod asks for, and whether it may. No I/O.
+
+use std::{fmt, path::PathBuf};
+
+use chainload_model::ShortRef;
+use serde::{Deserialize, Serialize};
+use tonic::Status;
+
+use crate::grpc::messages::Publish;
+
+/// Begins the attributes that the kubelet adds. It overwrites any that a pod has given.
+const KUBELETS: &str = "csi.storage.k8s.io/";
+/// More than a name and a digest take.
+const MOST_MODEL_BYTES: usize = 512;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    pub target: PathBuf,
+    pub pod: Pod,
+    pub wanted: Wanted,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pod {
+    pub namespace: String,
+    pub name: String,
+    pub uid: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Wanted {
+    Version(ShortRef),
+    Tag(String),
+}
+
+impl Request {
+    /// Only an administrator can make the volume behind a claim, so `namespaces` limits just the inline ones.
+    pub fn check(asked: Publish, namespaces: &[String]) -> Result<Self, Status> {
+        let attributes = &asked.volume_context;
+        let kubelets = |key: &str| {
+            let value = attributes.get(&format!("{KUBELETS}{key}")).filter(|it| !it.is_empty());
+            value
+                .cloned()
+                .ok_or_else(|| Status::invalid_argument("the CSIDriver needs `podInfoOnMount: true`"))
+        };
+        let pod = Pod {
+            namespace: kubelets("pod.namespace")?,
+            name: kubelets("pod.name")?,
+            uid: kubelets("pod.uid")?,
+        };
+        if kubelets("ephemeral")? != "false" && !namespaces.iter().any(|it| it == "*" || *it == pod.namespace)
+        {
+            return Err(Status::permission_denied(format!(
+                "pods of the namespace {} may not name a model inline; add it to the chart's volumes.namespaces, \
+                 or use a claim",
+                pod.namespace
+            )));
+        }
+        let wanted = Wanted::by(&asked).map_err(Status::invalid_argument)?;
+        Ok(Self { target: asked.target_path.into(), pod, wanted })
+    }
+}
+
+impl Wanted {
+    fn by(asked: &Publish) -> Result<Self, String> {
+        let attributes = &asked.volume_context;
+        if let Some(key) = attributes.keys().find(|&key| key != "model" && !key.starts_with(KUBELETS)) {
+            return Err(format!(
+                "unknown attribute `{key:.64}`; a volume takes only `model`, and shows that whole version"
+            ));
+        }
+        let mount = asked.volume_capability.as_ref().and_then(|it| it.mount.as_ref());
+        if !mount.is_some_and(|it| it.mount_flags.is_empty()) {
+            return Err(
+                "a model is a folder, and takes neither `volumeMode: Block` nor `mountOptions`".into()
+            );
+        }
+        // The container's runtime would make it writable again.
+        if !asked.readonly {
+            return Err("set `readOnly: true` in the pod's `csi` or `persistentVolumeClaim`".into());
+        }
+        if !asked.target_path.starts_with('/') {
+            return Err("the target's path must be absolute".into());
+        }
+        match attributes.get("model").filter(|it| it.len() <= MOST_MODEL_BYTES) {
+            Some(model) if model.contains('@') => {
+                model.parse().map(Self::Version).map_err(|cause| cause.to_string())
+            }
+            Some(tag) if tag.contains(':') => Ok(Self::Tag(tag.clone())),
+            _ => Err("set the attribute `model` to a published NAME@DIGEST or NAME:TAG".into()),
+        }
+    }
+}
+
+impl fmt::Display for Pod {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.namespace, self.name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::grpc::messages::{Capability, MountVolume};
+
+    fn inline(attributes: &[(&str, &str)]) -> Publish {
+        let kubelets =
+            [("pod.namespace", "team"), ("pod.name", "a"), ("pod.uid", "1"), ("ephemeral", "true")];
+        let kubelets = kubelets.map(|(key, value)| (format!("{KUBELETS}{key}"), value.to_owned()));
+        let given = attributes.iter().map(|&(key, value)| (key.into(), value.into()));
+        Publish {
+            target_path: "/target".into(),
+            volume_capability: Some(Capability { mount: Some(MountVolume::default()) }),
+            readonly: true,
+            volume_context: kubelets.into_iter().chain(given).collect(),
+        }
+    }
+
+    #[test]
+    fn each_mistake_is_named() {
+        let (tag, long) = (("model", "m:prod"), format!("m:{}", "x".repeat(9999)));
+        let options = MountVolume { mount_flags: vec!["rw".into()] };
+        let with = |mount| Publish { volume_capability: Some(Capability { mount }), ..inline(&[tag]) };
+        for (asked, words) in [
+            (inline(&[tag, ("only", "*.json")]), "unknown attribute `only`"),
+            (inline(&[]), "NAME@DIGEST or NAME:TAG"),
+            (inline(&[("model", "m")]), "NAME@DIGEST or NAME:TAG"),
+            (inline(&[("model", &long)]), "NAME@DIGEST or NAME:TAG"),
+            (inline(&[("model", "m@12")]), "digest"),
+            (inline(&[tag, ("csi.storage.k8s.io/pod.uid", "")]), "podInfoOnMount"),
+            (Publish { readonly: false, ..inline(&[tag]) }, "readOnly"),
+            (Publish { target_path: String::new(), ..inline(&[tag]) }, "absolute"),
+            (with(None), "Block"),
+            (with(Some(options)), "mountOptions"),
+        ] {
+            let refusal = Request::check(asked, &["*".into()]).unwrap_err();
+            assert!(refusal.message().contains(words), "{refusal} lacks {words}");
+        }
+    }
+
+    #[test]
+    fn a_namespace_that_is_not_listed_needs_a_claim() {
+        let (tag, claimed) = (("model", "m:prod"), ("csi.storage.k8s.io/ephemeral", "false"));
+        let may = |attributes, listed: &str| Request::check(inline(attributes), &[listed.into()]).is_ok();
+        let (own, claim) = ([tag], [tag, claimed]);
+        assert!(may(&own, "team") && may(&own, "*") && may(&claim, "other"));
+        assert!(!may(&own, "other") && !may(&own, ""));
+    }
+}

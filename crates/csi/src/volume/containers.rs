@@ -1,0 +1,87 @@
+//! The running containers that have a volume. Each got a copy of its mount, which later mounts need not reach.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::fd::AsRawFd,
+    path::{Path, PathBuf},
+    thread,
+};
+
+use chainload_gate::Bind;
+use chainload_model::Digest;
+use nix::sched::{CloneFlags, setns, unshare};
+use rustix::{
+    fs::{AtFlags, StatxFlags, statx},
+    process::{Signal, pidfd_send_signal},
+};
+
+use super::{
+    mounts::{Mount, Mounts},
+    target::name,
+};
+use crate::request::Pod;
+
+pub struct Containers<'a> {
+    pub pod: &'a Pod,
+    pub version: Digest,
+}
+
+/// Its open folder in `/proc`, which never comes to mean another process.
+struct Process(File);
+
+impl Containers<'_> {
+    pub fn kill(&self) {
+        self.processes().for_each(|(process, _)| _ = pidfd_send_signal(&process.0, Signal::KILL));
+    }
+
+    /// Puts the version's real folder over the gate in each, so that they outlive the gate.
+    pub fn cover(&self, real: &Path) {
+        for (process, mounts) in self.processes() {
+            for (mount, part) in mounts.to_cover() {
+                let source = PathBuf::from_iter(real.iter().chain(&part));
+                if let Err(cause) = process.cover(mount, &source) {
+                    tracing::warn!(pod = %self.pod, %cause, "a container still depends on the gate");
+                }
+            }
+        }
+    }
+
+    fn processes(&self) -> impl Iterator<Item = (Process, Mounts)> {
+        let cgroup = format!("pod{}", self.pod.uid);
+        fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(move |entry| {
+            entry.file_name().to_str()?.parse::<u32>().ok()?;
+            let process = Process(File::open(entry.path()).ok()?);
+            // With systemd's driver, the name has underscores for dashes.
+            process.read("cgroup")?.replace('_', "-").contains(&cgroup).then_some(())?;
+            let mounts = Mounts::parse(&process.read("mountinfo")?, self.version);
+            mounts.have_the_version().then_some((process, mounts))
+        })
+    }
+}
+
+impl Process {
+    fn path(&self, name: &str) -> PathBuf {
+        format!("/proc/self/fd/{}/{name}", self.0.as_raw_fd()).into()
+    }
+
+    fn read(&self, name: &str) -> Option<String> {
+        Some(String::from_utf8_lossy(&fs::read(self.path(name)).ok()?).into_owned())
+    }
+
+    fn cover(&self, mount: &Mount, source: &Path) -> io::Result<()> {
+        // The container decides where its paths lead, so the handle is checked, and then only that is used.
+        let place = name(&self.path(&format!("root{}", mount.point.display())))?;
+        let found = statx(&place, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID)?;
+        if found.stx_mnt_id != mount.id {
+            return Err(io::Error::other("its volume is hidden"));
+        }
+        let (bind, namespace) = (Bind::of(source)?, File::open(self.path("ns/mnt"))?);
+        let visitor = thread::Builder::new().spawn(move || {
+            unshare(CloneFlags::CLONE_FS)?;
+            setns(namespace, CloneFlags::CLONE_NEWNS)?;
+            bind.attach(place)
+        });
+        visitor?.join().expect("it only makes system calls")
+    }
+}

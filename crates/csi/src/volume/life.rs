@@ -1,0 +1,223 @@
+//! A volume's steps.
+//!
+//! It is shown through the gate as soon as the small files are there, and by the real folder once that is whole. If the
+//! load fails, the gate dies or a file is spoilt, its containers are killed, and none can start until the same version
+//! is whole again. The kubelet asks for a volume only once, so all that is up to us.
+
+use std::{
+    convert::Infallible,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, anyhow};
+use chainload_client::{Client, Lease, LoadOptions};
+use chainload_gate::Bind;
+use chainload_model::ModelRef;
+use chainload_paths::{gate::device_of_folder, named_lease};
+use rustix::fs::fstatfs;
+use tonic::Status;
+
+use super::{
+    calls::{Calls, Halt},
+    containers::Containers,
+    record::{Record, Shown},
+    target::Target,
+    watch::{Watch, identify_gate},
+};
+use crate::{
+    cluster::{PodEvents, Reason},
+    request::Wanted,
+};
+
+/// The pause before a failed load is tried again doubles between these.
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// A container that was being made may have copied the gate's mount unseen. So we look again, ever less often.
+const FIRST_SEARCH: Duration = Duration::from_millis(250);
+const LAST_SEARCH: Duration = Duration::from_secs(30);
+const FUSE_MAGIC: u64 = 0x6573_5546;
+
+pub struct Volume {
+    pub record: Record,
+    pub calls: Calls,
+    pub events: PodEvents,
+    pub agent: Client,
+}
+
+impl Volume {
+    /// Returns once nothing is left of it.
+    pub fn live(mut self) {
+        loop {
+            let Err(halt) = self.serve();
+            match halt {
+                Halt::Failed(cause) => {
+                    tracing::warn!(pod = %self.record.request.pod, "cannot mount a volume: {cause:#}");
+                    self.calls.answer(Err(Status::failed_precondition(format!("{cause:#}"))));
+                }
+                Halt::Unpublished(caller) => match self.remove() {
+                    Ok(()) => return drop(caller.send(Ok(()))),
+                    Err(cause) => _ = caller.send(Err(Status::internal(format!("{cause:#}")))),
+                },
+            }
+        }
+    }
+
+    /// It fails only while nothing is mounted, which the kubelet reports and retries by itself.
+    fn serve(&mut self) -> Result<Infallible, Halt> {
+        if !self.target().is_mounted() {
+            _ = self.release();
+            self.calls.await_publish()?;
+            self.resolve()?;
+            let lease = self.load(true)?;
+            self.show(&lease)?;
+        }
+        loop {
+            let Err(halt) = self.watch();
+            let Halt::Failed(cause) = halt else { return Err(halt) };
+            self.recover(cause)?;
+        }
+    }
+
+    fn resolve(&mut self) -> Result<(), Halt> {
+        if self.record.model.is_none() {
+            let (wanted, on_progress) = (self.record.request.wanted.clone(), self.events.of_waits());
+            let question = move |agent: Client| match wanted {
+                Wanted::Version(short) => agent.resolve_retrying(&short, None, on_progress),
+                Wanted::Tag(tag) => agent.resolve_tag(&tag, on_progress),
+            };
+            self.record.model = Some(self.calls.ask(&self.agent, question, || Ok(()))?);
+        }
+        Ok(())
+    }
+
+    /// A load that is not the first is of the whole version, and no container may run meanwhile.
+    fn load(&mut self, is_first: bool) -> Result<Lease, Halt> {
+        let (model, events) = (self.model(), self.events.clone());
+        let containers = Containers { pod: &self.record.request.pod, version: model.digest };
+        let question = move |agent: Client| {
+            let options = LoadOptions { early: is_first, ..LoadOptions::default() };
+            let on_no_gate =
+                |cause: &str| events.post(Reason::Waiting, format!("waiting for the whole model: {cause}"));
+            Ok(agent.load_for_any_program(&model, &[], &options, events.of_waits(), on_no_gate)?.remove(0))
+        };
+        self.calls.ask(&self.agent, question, || {
+            if !is_first && !Target(&self.record.request.target).is_barred() {
+                containers.kill();
+            }
+            Ok(())
+        })
+    }
+
+    fn show(&mut self, lease: &Lease) -> anyhow::Result<()> {
+        let folder =
+            Bind::of(lease.path()).context("cannot mount the model, which needs root and Linux 5.12")?;
+        let is_gated = fstatfs(&folder)?.f_type as u64 == FUSE_MAGIC;
+        let gate = is_gated.then(|| identify_gate(lease.file())).transpose()?;
+        // Beneath a gate that has just died lies a folder with only some of the files.
+        lease.check()?;
+        self.record.lease = Some(lease.file().into());
+        self.record.shown = Some(Shown { path: lease.path().into(), gate });
+        self.record.save().context("cannot record the volume")?;
+        let holder = format!("pod {}", self.record.request.pod);
+        named_lease::begin(lease.file(), &holder).context("cannot keep the lease")?;
+        self.target().show(folder).context("cannot mount the model")?;
+        self.events.post(Reason::Mounted, format!("mounted {}", self.model()));
+        Ok(())
+    }
+
+    fn watch(&mut self) -> Result<Infallible, Halt> {
+        let (Some(lease), Some(shown), false) =
+            (self.record.lease.clone(), self.record.shown.clone(), self.target().is_barred())
+        else {
+            return Err(anyhow!("the model had failed before this plug-in started").into());
+        };
+        let watch = Watch::open(&lease, shown.gate)?;
+        self.calls.answer(Ok(()));
+        if shown.gate.is_some() {
+            self.await_whole(&watch)?;
+            self.leave_the_gate(shown)?;
+        }
+        let (watch, version) = (Watch::open(&lease, None)?, self.model().digest);
+        let containers = Containers { pod: &self.record.request.pod, version };
+        let (began, mut next_search) = (Instant::now(), Duration::ZERO);
+        self.calls.until(|| {
+            watch.check()?;
+            if next_search <= began.elapsed().min(LAST_SEARCH) {
+                containers.cover(&self.record.request.target);
+                next_search = (began.elapsed() * 2).max(FIRST_SEARCH);
+            }
+            Ok(None)
+        })
+    }
+
+    fn await_whole(&mut self, watch: &Watch) -> Result<(), Halt> {
+        if !watch.is_bypassed() {
+            let (model, on_progress) = (self.model(), self.events.of_waits());
+            self.calls.ask(
+                &self.agent,
+                move |agent| agent.await_whole(&model, on_progress),
+                || watch.check(),
+            )?;
+        }
+        self.calls.until(|| watch.check().map(|()| watch.is_bypassed().then_some(())))
+    }
+
+    fn leave_the_gate(&mut self, shown: Shown) -> anyhow::Result<()> {
+        // The gate's own cover has arrived here, if the tier's mount is shared.
+        if device_of_folder(self.target().0) != device_of_folder(&shown.path) {
+            self.target().show(Bind::of(&shown.path)?)?;
+        }
+        self.record.shown = Some(Shown { gate: None, ..shown });
+        // A successor can find this out again, so a full disk is no reason to end a server.
+        _ = self.record.save();
+        Ok(())
+    }
+
+    fn recover(&mut self, mut cause: anyhow::Error) -> Result<(), Halt> {
+        let (pod, mut pause) = (self.record.request.pod.clone(), FIRST_PAUSE);
+        let containers = Containers { pod: &pod, version: self.model().digest };
+        loop {
+            // First, since the bar may reach them, and they would take every file for absent.
+            containers.kill();
+            let barred = if self.target().is_barred() { Ok(()) } else { self.target().bar() };
+            if let Err(cause) = self.release().and(barred) {
+                tracing::warn!(%pod, %cause, "cannot close a volume that has failed");
+            }
+            let words = format!("{cause:#}; the containers that use it are stopped until it is whole");
+            self.calls.answer(Err(Status::unavailable(&words)));
+            self.events.post(Reason::Failed, words);
+            let began = Instant::now();
+            self.calls.until(|| {
+                if began.elapsed() <= FIRST_PAUSE || !Target(&self.record.request.target).is_barred() {
+                    containers.kill();
+                }
+                Ok((began.elapsed() >= pause).then_some(()))
+            })?;
+            match self.load(false).inspect(|_| containers.kill()).and_then(|lease| Ok(self.show(&lease)?)) {
+                Err(Halt::Failed(next)) => (cause, pause) = (next, (pause * 2).min(LONGEST_PAUSE)),
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// The record says first that nothing is shown, so no successor takes a volume with no lease for sound.
+    fn release(&mut self) -> std::io::Result<()> {
+        let saved = self.record.shown.take().map_or(Ok(()), |_| self.record.save());
+        self.record.lease.as_deref().map_or(Ok(()), named_lease::end).and(saved)
+    }
+
+    fn remove(&mut self) -> anyhow::Result<()> {
+        self.calls.answer(Err(Status::aborted("the pod has gone")));
+        self.target().remove().context("cannot unmount the model")?;
+        self.record.lease.as_deref().map_or(Ok(()), named_lease::end).context("cannot end the lease")?;
+        Ok(self.record.remove()?)
+    }
+
+    fn model(&self) -> ModelRef {
+        self.record.model.clone().expect("it is resolved before anything is loaded or saved")
+    }
+
+    fn target(&self) -> Target<'_> {
+        Target(&self.record.request.target)
+    }
+}

@@ -1,0 +1,61 @@
+//! One volume of one pod. It has a thread, which alone touches its record, its lease and its mounts.
+
+mod calls;
+mod containers;
+mod life;
+mod mounts;
+mod record;
+mod target;
+mod watch;
+
+use std::{
+    io,
+    sync::{Arc, mpsc},
+    thread::{self, JoinHandle},
+};
+
+use chainload_client::Client;
+pub use record::Record;
+use tokio::sync::oneshot;
+use tonic::Status;
+
+use self::{
+    calls::{Call, Caller, Calls},
+    life::Volume,
+};
+use crate::cluster::Events;
+
+#[derive(Clone)]
+pub struct Handle {
+    calls: mpsc::Sender<Call>,
+    thread: Arc<JoinHandle<()>>,
+}
+
+impl Handle {
+    pub fn start(record: Record, agent: &Client, events: &Events) -> io::Result<Self> {
+        let ((sender, calls), events) = (Calls::new(), events.of(&record.request.pod));
+        let volume = Volume { record, calls, events, agent: agent.clone() };
+        let thread = thread::Builder::new().name("volume".into()).spawn(|| volume.live())?;
+        Ok(Self { calls: sender, thread: thread.into() })
+    }
+
+    pub async fn publish(&self) -> Result<(), Status> {
+        self.call(Call::Publish).await.unwrap_or_else(|| Err(Status::aborted("it was being unmounted")))
+    }
+
+    pub async fn unpublish(&self) -> Result<(), Status> {
+        self.call(Call::Unpublish).await.unwrap_or(Ok(()))
+    }
+
+    /// Whether nothing is left of the volume.
+    pub fn has_gone(&self) -> bool {
+        self.thread.is_finished()
+    }
+
+    /// `None` if it has gone.
+    async fn call(&self, kind: fn(Caller) -> Call) -> Option<Result<(), Status>> {
+        let (caller, answer) = oneshot::channel();
+        self.calls.send(kind(caller)).ok()?;
+        answer.await.ok()
+    }
+}

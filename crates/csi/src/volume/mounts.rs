@@ -1,0 +1,83 @@
+//! What a process's `mountinfo` says of one version. No I/O.
+
+use std::path::PathBuf;
+
+use chainload_model::Digest;
+
+pub struct Mounts(Vec<Mount>);
+
+pub struct Mount {
+    pub id: u64,
+    parent: u64,
+    /// What it shows of its file system.
+    root: PathBuf,
+    pub point: PathBuf,
+    is_the_versions: bool,
+    is_a_gate: bool,
+}
+
+impl Mounts {
+    /// A copy's folder and its gate are both named for the version's digest.
+    pub fn parse(mountinfo: &str, version: Digest) -> Self {
+        let copy = format!("{version}.");
+        let parse = |line: &str| {
+            let (own, shared) = line.split_once(" - ")?;
+            let [id, parent, _, root, point, ..] = Vec::from_iter(own.split(' '))[..] else { return None };
+            let is_a_gate = shared.strip_prefix("fuse.chainload ").is_some_and(|it| it.starts_with(&copy));
+            Some(Mount {
+                id: id.parse().ok()?,
+                parent: parent.parse().ok()?,
+                root: unescape(root),
+                point: unescape(point),
+                is_the_versions: is_a_gate || root.contains(&copy),
+                is_a_gate,
+            })
+        };
+        Self(mountinfo.lines().filter_map(parse).collect())
+    }
+
+    pub fn have_the_version(&self) -> bool {
+        self.0.iter().any(|it| it.is_the_versions)
+    }
+
+    /// The volumes that still lead into a gate, each with its path in the version. One is left out if anything is
+    /// mounted on it or inside it, which a cover would hide, but for the version's own files.
+    pub fn to_cover(&self) -> impl Iterator<Item = (&Mount, PathBuf)> {
+        let is_bare = |mount: &Mount| {
+            let mut inside = self.0.iter().filter(|it| it.parent == mount.id);
+            inside.all(|it| it.is_the_versions && it.point != mount.point)
+        };
+        let gated = self.0.iter().filter(move |it| it.is_a_gate && it.root.parent().is_some() && is_bare(it));
+        gated.map(|mount| (mount, mount.root.iter().skip(2).collect()))
+    }
+}
+
+fn unescape(path: &str) -> PathBuf {
+    path.replace(r"\040", " ").replace(r"\011", "\t").replace(r"\012", "\n").replace(r"\134", r"\").into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cover_goes_only_where_it_hides_nothing_but_the_gate() {
+        let (ours, other) = (Digest::of(b"a"), Digest::of(b"b"));
+        let (gate, real) = (format!("ro - fuse.chainload {ours}.1 ro"), format!("/t/{ours}.1/model"));
+        let text = format!(
+            "10 1 0:5 /model /with\\040space {gate}\n\
+             11 10 0:4 {real}/a.bin /with\\040space/a.bin ro - tmpfs t rw\n\
+             20 1 0:5 /model/sub/b.bin /part {gate}\n\
+             30 1 0:5 /model /covered {gate}\n\
+             31 30 0:4 {real} /covered ro - tmpfs t rw\n\
+             40 1 0:5 /model /overridden {gate}\n\
+             41 40 8:1 /configmap/config.json /overridden/config.json ro - ext4 /dev/sda rw\n\
+             50 1 0:5 / /tier/gates/copy {gate}\n\
+             60 1 0:6 /model /other ro - fuse.chainload {other}.1 ro\n"
+        );
+        let mounts = Mounts::parse(&text, ours);
+        let found = Vec::from_iter(mounts.to_cover().map(|(mount, part)| (mount.point.clone(), part)));
+        assert_eq!(found, [("/with space".into(), "".into()), ("/part".into(), "sub/b.bin".into())]);
+        assert!(mounts.have_the_version() && !Mounts::parse(&text, Digest::of(b"c")).have_the_version());
+    }
+}

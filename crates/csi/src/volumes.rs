@@ -1,0 +1,78 @@
+//! This node's volumes, by their targets.
+
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::Context;
+use chainload_client::Client;
+use parking_lot::Mutex;
+use tonic::Status;
+
+use crate::{
+    cluster::Events,
+    request::Request,
+    volume::{Handle, Record},
+};
+
+const BETWEEN_SWEEPS: Duration = Duration::from_secs(2);
+
+pub struct Volumes {
+    records: PathBuf,
+    /// Keeps a second plug-in away from the records.
+    _lock: File,
+    agent: Client,
+    events: Events,
+    handles: Mutex<HashMap<PathBuf, Handle>>,
+}
+
+impl Volumes {
+    /// Takes up those that an earlier plug-in has left.
+    pub fn resume(records: &Path, agent: Client, events: Events) -> anyhow::Result<Self> {
+        let lock = fs::create_dir_all(records).and_then(|()| File::open(records))?;
+        lock.try_lock().context("another `chainload csi` with this --driver is running")?;
+        let mut handles = HashMap::new();
+        for record in Record::all_in(records)? {
+            handles.insert(record.request.target.clone(), Handle::start(record, &agent, &events)?);
+        }
+        Ok(Self { records: records.into(), _lock: lock, agent, events, handles: handles.into() })
+    }
+
+    /// It waits until the kubelet gives up, since that calls again at once, but pauses for up to two minutes after an
+    /// error. The load goes on in between.
+    pub async fn publish(&self, request: Request) -> Result<(), Status> {
+        self.find_or_start(request)?.publish().await
+    }
+
+    pub async fn unpublish(&self, target: &Path) -> Result<(), Status> {
+        let Some(handle) = self.handles.lock().get(target).cloned() else { return Ok(()) };
+        handle.unpublish().await
+    }
+
+    /// The kubelet forgets a pod that is deleted while its volume waits, or while the node is down.
+    pub async fn sweep(self: Arc<Self>) {
+        let is_forgotten =
+            |target: &&PathBuf| matches!(target.parent().map(Path::try_exists), Some(Ok(false)));
+        loop {
+            self.handles.lock().retain(|_, handle| !handle.has_gone());
+            let forgotten = Vec::from_iter(self.handles.lock().keys().filter(is_forgotten).cloned());
+            for target in forgotten {
+                _ = self.unpublish(&target).await;
+            }
+            tokio::time::sleep(BETWEEN_SWEEPS).await;
+        }
+    }
+
+    fn find_or_start(&self, request: Request) -> Result<Handle, Status> {
+        let (mut handles, target) = (self.handles.lock(), request.target.clone());
+        if handles.get(&target).is_none_or(Handle::has_gone) {
+            let record = Record::new(&self.records, request);
+            handles.insert(target.clone(), Handle::start(record, &self.agent, &self.events)?);
+        }
+        Ok(handles[&target].clone())
+    }
+}
