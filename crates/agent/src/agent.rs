@@ -19,7 +19,7 @@ use tracing::warn;
 use crate::{
     Config, TieKeeper,
     access::{Access, find_group},
-    doctor::Doctor,
+    doctor::{Doctor, within_the_cgroup},
     fleet::{Commander, Surveyor},
     loads::{Loader, SlowDisk, early::EarlyLoads},
     manage::Manager,
@@ -59,7 +59,7 @@ impl Agent {
         if let Some(prefixes) = &config.sources {
             store = store.with_only_sources(prefixes);
         }
-        let cache = Cache::open(config.tiers.clone())?;
+        let cache = Cache::open(within_the_cgroup(config.tiers.clone()))?;
         cache.admit_readers(readers(config)?).context("cannot open the tiers to the --socket-group")?;
         let (addr, listener) = ports::listen(config, has_dead_holder)?;
         let source = Some(config.listen.ip()).filter(|ip| !ip.is_unspecified());

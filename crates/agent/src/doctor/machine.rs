@@ -10,8 +10,6 @@ use super::{
     size,
 };
 
-/// Beside the tiers: buffers, page tables and the disk's write-back. Small tiers need less.
-const OWN_BYTES: u64 = 2 << 30;
 /// A load at 100 Gb/s keeps about this many busy.
 const BUSY_CORES: f64 = 8.0;
 
@@ -46,8 +44,7 @@ pub fn judge(machine: &Machine, tiers: &[TierUsage]) -> Vec<Finding> {
     if machine.memory_tiers.is_empty() {
         findings.push(Finding::fail("ram tier", "no memory tier is on", "give --ram-size"));
     }
-    let caps = tiers.iter().filter(|usage| usage.tier != Tier::Disk).map(|usage| usage.cap_bytes).sum();
-    findings.extend([huge_pages(machine, mounts().map(|(_, mount)| mount)), memory(machine, caps)]);
+    findings.extend([huge_pages(machine, mounts().map(|(_, mount)| mount)), super::memory::judge(machine)]);
     findings.extend(machine.cpu_limit.filter(|&cores| cores < BUSY_CORES).map(|cores| {
         Finding::warn("cpu limit", format!("{cores:.1} cores"), "remove it; it throttles a fast load")
     }));
@@ -71,19 +68,6 @@ fn huge_pages<'a>(machine: &Machine, mut mounts: impl Iterator<Item = &'a Mount>
         }
         Some(_) => warn("a memory tier is mounted without them", "remount it with huge=within_size"),
     }
-}
-
-fn memory(machine: &Machine, caps: u64) -> Finding {
-    let needed = caps + OWN_BYTES.min(caps / 4);
-    let (room, what, remedy) = match machine.memory_limit.filter(|&limit| limit < machine.memory_bytes) {
-        Some(limit) => (limit, "the agent's cgroup allows", "raise that limit, or lower the caps"),
-        None => (machine.memory_bytes, "the machine has", "lower the caps"),
-    };
-    let found = format!("{what} {}, and the tiers and the agent need {}", size(room), size(needed));
-    if room < needed {
-        return Finding::fail("memory", found, format!("{remedy}; or else the agent is killed in mid-load"));
-    }
-    Finding::ok("memory", found)
 }
 
 pub fn judge_link(speed: Option<u64>, send_cap: Option<u64>) -> Finding {
@@ -150,6 +134,7 @@ mod tests {
     fn complaints(spoil: impl FnOnce(&mut Machine)) -> String {
         let mut machine = Machine {
             memory_tiers: vec![(Tier::Ram, "/ram".into(), Ok(mount("tmpfs", "huge=within_size", 101)))],
+            asked_bytes: 700 * GB,
             memory_bytes: 1000 * GB,
             has_swap: false,
             huge_pages: Some("never".into()),

@@ -5,6 +5,7 @@ mod cpu;
 mod estimate;
 mod fleet;
 mod machine;
+mod memory;
 mod probe;
 mod setup;
 mod storage;
@@ -23,8 +24,8 @@ use chainload_store::Store;
 use chainload_wire::Dialer;
 use tokio::{sync::oneshot, time::timeout};
 
-pub use self::setup::warn_of_setup;
 use self::{cpu::Capacity, estimate::Speeds, probe::Machine};
+pub use self::{memory::within_the_cgroup, setup::warn_of_setup};
 use crate::{Config, manage::Manager};
 
 /// For each thing that may hang: a disk, storage, etcd or a peer.

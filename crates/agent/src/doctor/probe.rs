@@ -21,6 +21,8 @@ const MAX_TRIAL_TIME: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct Machine {
     pub memory_tiers: Vec<(Tier, PathBuf, Result<Mount, String>)>,
+    /// Their caps together, as the operator gave them.
+    pub asked_bytes: u64,
     pub memory_bytes: u64,
     pub has_swap: bool,
     /// The word chosen in `transparent_hugepage/shmem_enabled`. `None` if the kernel has no huge pages.
@@ -52,11 +54,16 @@ impl Machine {
             let dir = &config.as_ref().filter(|config| config.cap_bytes > 0)?.dir;
             Some((tier, dir.clone(), Mount::of(dir).map_err(|error| error.to_string())))
         });
-        let (system, groups) = (rustix::system::sysinfo(), text("/proc/self/cgroup").unwrap_or_default());
+        let system = rustix::system::sysinfo();
         let huge_pages = text("/sys/kernel/mm/transparent_hugepage/shmem_enabled");
-        let (memory_limit, cpu_limit) = limits(Path::new("/sys/fs/cgroup"), &groups);
+        let (memory_limit, cpu_limit) = own_limits();
         Self {
             memory_tiers: memory_tiers.collect(),
+            asked_bytes: tiers
+                .accel
+                .iter()
+                .chain(&tiers.ram)
+                .fold(0, |sum, it| it.cap_bytes.saturating_add(sum)),
             memory_bytes: system.totalram * u64::from(system.mem_unit),
             has_swap: system.totalswap > 0,
             huge_pages: huge_pages.and_then(|all| Some(all.split_once('[')?.1.split_once(']')?.0.to_owned())),
@@ -111,6 +118,10 @@ fn repeat(max_bytes: u64, mut step: impl FnMut(u64) -> io::Result<()>) -> io::Re
         bytes += BLOCK_BYTES as u64;
     }
     Ok((bytes, began.elapsed()))
+}
+
+pub fn own_limits() -> (Option<u64>, Option<f64>) {
+    limits(Path::new("/sys/fs/cgroup"), &text("/proc/self/cgroup").unwrap_or_default())
 }
 
 /// Bytes of memory and cores, from either version of cgroups. `groups` is `/proc/self/cgroup`.

@@ -1,0 +1,67 @@
+//! The memory tiers are charged to the agent's cgroup. A load beyond its limit would get the agent killed, so the caps
+//! are lowered to fit, and such a load is refused or queued like any other.
+
+use chainload_cache::Config;
+use chainload_client::doctor::Finding;
+
+use super::{
+    probe::{Machine, own_limits},
+    size,
+};
+
+/// Beside the tiers: buffers, page tables and the disk's write-back. Small tiers need only a quarter of their size.
+const OWN_BYTES: u64 = 2 << 30;
+
+pub fn within_the_cgroup(mut tiers: Config) -> Config {
+    let (Some(limit), _) = own_limits() else { return tiers };
+    let mut room = room_for_tiers(limit);
+    for tier in [&mut tiers.accel, &mut tiers.ram].into_iter().flatten() {
+        if tier.cap_bytes > room {
+            let (limit, dir, asked, left) =
+                (size(limit), tier.dir.display(), size(tier.cap_bytes), size(room));
+            tracing::warn!(
+                "the agent's cgroup allows {limit}, so {dir} gets {left}, not {asked}; raise that limit"
+            );
+            tier.cap_bytes = room;
+        }
+        room -= tier.cap_bytes;
+    }
+    tiers
+}
+
+pub fn judge(machine: &Machine) -> Finding {
+    let (all, what, remedy) = match machine.memory_limit.filter(|&limit| limit < machine.memory_bytes) {
+        Some(limit) => (
+            limit,
+            "the agent's cgroup allows",
+            "raise that limit and restart it; until then its tiers are smaller",
+        ),
+        None => {
+            (machine.memory_bytes, "the machine has", "lower the caps, or the agent is killed in mid-load")
+        }
+    };
+    let needed = needed_for(machine.asked_bytes);
+    let found = format!("{what} {}, and the tiers and the agent need {}", size(all), size(needed));
+    if all < needed { Finding::fail("memory", found, remedy) } else { Finding::ok("memory", found) }
+}
+
+fn needed_for(caps: u64) -> u64 {
+    caps.saturating_add(OWN_BYTES.min(caps / 4))
+}
+
+fn room_for_tiers(limit: u64) -> u64 {
+    limit - OWN_BYTES.min((limit + 1) / 5)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_tiers_get_the_most_that_the_doctor_would_pass() {
+        for limit in (0..60).flat_map(|shift| (0..10).map(move |more| (1u64 << shift) + more)) {
+            let room = room_for_tiers(limit);
+            assert!(needed_for(room) <= limit && limit < needed_for(room + 1), "{limit}");
+        }
+    }
+}
