@@ -1,5 +1,6 @@
 //! The kubelet's calls. One socket serves both its registration and CSI, so no sidecar is needed.
 
+mod authority;
 pub mod messages;
 
 use std::{
@@ -13,7 +14,7 @@ use std::{
 
 use prost::Message;
 use tokio::net::UnixListener;
-use tokio_stream::wrappers::UnixListenerStream;
+use tokio_stream::{StreamExt, wrappers::UnixListenerStream};
 use tonic::{Status, body::Body, server::Grpc, transport::Server};
 use tonic_prost::ProstCodec;
 use tower::service_fn;
@@ -33,7 +34,8 @@ impl Plugin {
         // The kubelet passes over a name that begins with a dot, and registers us anew whenever the other is made.
         let draft = socket.with_file_name(format!(".{}", self.driver));
         [&draft, socket].into_iter().for_each(|stale| _ = fs::remove_file(stale));
-        let callers = UnixListenerStream::new(UnixListener::bind(&draft)?);
+        let callers = UnixListenerStream::new(UnixListener::bind(&draft)?)
+            .map(|it| it.map(authority::without_authority));
         fs::set_permissions(&draft, Permissions::from_mode(0o600))?;
         fs::rename(draft, socket)?;
         let plugin = Arc::new(self);

@@ -4,6 +4,7 @@ mod deaths;
 mod programs;
 mod rot;
 mod users;
+mod volumes;
 
 use std::{
     fs,

@@ -1,0 +1,150 @@
+//! Stands in for a kubelet, its containers and its API server, in namespaces of the test's own.
+
+use std::{
+    fs::{self, File},
+    io::{BufRead, BufReader, Read, Write},
+    net::{TcpListener, TcpStream},
+    os::unix::net::UnixStream,
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
+
+use anyhow::Result;
+use chainload_csi::grpc::messages::{Capability, MountVolume, Publish, Unpublish};
+use chainload_lab::wait_until;
+use nix::sched::{CloneFlags, unshare};
+use rustix::mount::{
+    MountFlags, MountPropagationFlags, UnmountFlags, mount, mount_bind, mount_change, unmount,
+};
+use tonic::{Request, client::Grpc, transport::Endpoint};
+use tonic_prost::ProstCodec;
+
+use super::super::{Background, Host, Rig, Shell};
+
+pub struct Kubelet {
+    pub plugin: Option<Background>,
+    pub rig: Rig,
+    api_server: String,
+    /// Of its one pod, `team/server`.
+    uid: String,
+}
+
+impl Kubelet {
+    pub fn new(flags: &[&str]) -> Result<Option<Self>> {
+        if !chainload_abilities::has_fuse() {
+            return Ok(None);
+        }
+        unshare(CloneFlags::CLONE_NEWNS | CloneFlags::CLONE_NEWCGROUP)?;
+        mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
+        let (host, uid) = (Host::new()?, fastrand::u64(..).to_string());
+        mount_bind(host.path(""), host.path(""))?;
+        mount_change(host.path(""), MountPropagationFlags::SHARED)?;
+        mount("none", host.folder("cgroups", 0o755)?, "cgroup2", MountFlags::empty(), None)?;
+        host.folder("kubelet/plugins_registry", 0o755)?;
+        host.folder("kubelet/pod", 0o755)?;
+        host.folder("volume", 0o755)?;
+        ["ca.crt", "token"].iter().try_for_each(|name| fs::write(host.path(name), ""))?;
+        let (listener, log) = (TcpListener::bind("127.0.0.1:0")?, host.path("api"));
+        let api_server = format!("--api-server=http://{}", listener.local_addr()?);
+        thread::spawn(move || listener.incoming().flatten().for_each(|client| _ = note(client, &log)));
+        let mut kubelet = Self { plugin: None, rig: Rig::on(host, flags)?, api_server, uid };
+        fs::create_dir(kubelet.cgroup())?;
+        kubelet.replace_plugin().map(|()| Some(kubelet))
+    }
+
+    pub fn replace_plugin(&mut self) -> Result<()> {
+        self.plugin = None;
+        wait_until("the last has gone", || UnixStream::connect(self.socket()).is_err())?;
+        let mut plugin = self.rig.host.command(&["csi", "--node=n", "--namespaces=team", &self.api_server]);
+        plugin.args(["--service-account=.", "--kubelet-dir=kubelet"]);
+        self.plugin = Some(self.rig.host.start(plugin, &self.socket().to_string_lossy())?);
+        Ok(())
+    }
+
+    pub fn publish(&self, model: &str) -> Result<()> {
+        self.publish_within(model, Duration::from_secs(60))
+    }
+
+    pub fn publish_within(&self, model: &str, deadline: Duration) -> Result<()> {
+        let ours = [
+            ("pod.namespace", "team"),
+            ("pod.name", "server"),
+            ("pod.uid", &self.uid),
+            ("ephemeral", "true"),
+        ];
+        let ours = ours.map(|(key, value)| (format!("csi.storage.k8s.io/{key}"), value.to_owned()));
+        let asked = Publish {
+            target_path: self.target().display().to_string(),
+            volume_capability: Some(Capability { mount: Some(MountVolume::default()) }),
+            readonly: true,
+            volume_context: ours.into_iter().chain([("model".into(), model.into())]).collect(),
+        };
+        self.call("NodePublishVolume", asked, deadline)
+    }
+
+    pub fn unpublish(&self) -> Result<()> {
+        let asked = Unpublish { target_path: self.target().display().to_string() };
+        self.call("NodeUnpublishVolume", asked, Duration::from_secs(60))
+    }
+
+    /// Root's shell in the pod, with the volume in `$M`. `propagation` is `private` or `slave`.
+    pub fn container(&self, propagation: &str) -> Result<Shell> {
+        let (host, script) =
+            (&self.rig.host, "echo $$ >$0/cgroup.procs; test -d $1; mount --rbind $1 $M; exec sh");
+        let mut container = host.program(None, "unshare");
+        container.args(["--mount", "--propagation", propagation, "sh", "-ec", script]);
+        container
+            .args([self.cgroup(), self.target()])
+            .env("M", host.path("volume"))
+            .env("TRUTH", host.path("store/m"));
+        let mut shell = Shell::start(container)?;
+        shell.ask("echo").map(|_| shell)
+    }
+
+    /// All that the API server has been sent.
+    pub fn told(&self) -> String {
+        fs::read_to_string(self.rig.host.path("api")).unwrap_or_default()
+    }
+
+    pub fn target(&self) -> PathBuf {
+        self.rig.host.path("kubelet/pod/mount")
+    }
+
+    fn cgroup(&self) -> PathBuf {
+        self.rig.host.path(&format!("cgroups/pod{}", self.uid))
+    }
+
+    fn socket(&self) -> PathBuf {
+        self.rig.host.path("kubelet/plugins_registry/chainload.sock")
+    }
+
+    fn call(&self, method: &str, asked: impl prost::Message + 'static, deadline: Duration) -> Result<()> {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let endpoint = Endpoint::from_shared(format!("unix://{}", self.socket().display()))?;
+            let mut plugin = Grpc::new(endpoint.timeout(deadline).connect().await?);
+            plugin.ready().await?;
+            let path = format!("/csi.v1.Node/{method}").parse()?;
+            Ok(plugin.unary(Request::new(asked), path, ProstCodec::default()).await?.into_inner())
+        })
+    }
+}
+
+impl Drop for Kubelet {
+    fn drop(&mut self) {
+        (self.plugin, self.rig.agent) = (None, None);
+        _ = fs::write(self.cgroup().join("cgroup.kill"), "1");
+        _ = wait_until("the pod has ended", || {
+            fs::remove_dir(self.cgroup()).is_ok() || !self.cgroup().exists()
+        });
+        _ = unmount(self.rig.host.path(""), UnmountFlags::DETACH);
+    }
+}
+
+fn note(mut client: TcpStream, log: &Path) -> Result<()> {
+    let mut request = BufReader::new(&client);
+    let head = Vec::from_iter((&mut request).lines().map_while(Result::ok).take_while(|it| !it.is_empty()));
+    let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")).unwrap_or("0").parse()?;
+    std::io::copy(&mut request.take(length), &mut File::options().create(true).append(true).open(log)?)?;
+    Ok(client.write_all(b"HTTP/1.1 200 \r\ncontent-length: 2\r\nconnection: close\r\n\r\n{}")?)
+}

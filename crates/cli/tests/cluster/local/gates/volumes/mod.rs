@@ -1,0 +1,152 @@
+//! `chainload csi`, with a real agent and real mounts. `scripts/test-kubernetes` tries it on a real kubelet.
+
+mod kubelet;
+
+use std::{fs, time::Duration};
+
+use anyhow::Result;
+use chainload_lab::wait_until;
+use rustix::mount::{UnmountFlags, unmount};
+
+use self::kubelet::Kubelet;
+use super::{
+    super::{succeeds, while_paused},
+    KINDS, SAME, SPREAD, Shell, kill,
+};
+
+fn evict(node: &Kubelet) -> Result<String> {
+    succeeds(node.rig.host.command(&["evict", &node.rig.model]))
+}
+
+fn await_death(mut container: Shell) -> Result<()> {
+    wait_until("the container is killed", || container.run.0.try_wait().is_ok_and(|it| it.is_some()))
+}
+
+fn assert_recovers(node: &Kubelet) -> Result<()> {
+    wait_until("it is mounted again", || node.told().matches("ModelMounted").count() == 2)?;
+    assert_eq!(node.container("private")?.ask(SAME)?, "same");
+    node.unpublish().and_then(|()| evict(node)).map(drop)
+}
+
+#[test]
+fn a_volume_outlives_the_plugin_and_the_agent_in_mid_load_and_then_its_gate() -> Result<()> {
+    for (kind, propagation) in KINDS.into_iter().flat_map(|kind| [(kind, "private"), (kind, "slave")]) {
+        let Some(mut node) = Kubelet::new(&[kind])? else { return Ok(()) };
+        node.publish(&node.rig.model)?;
+        let mut container = node.container(propagation)?;
+        let waiter = container.begin("cmp $M/late.bin $TRUTH/late.bin")?;
+        node.rig.agent = None;
+        node.replace_plugin()?;
+        node.publish(&node.rig.model)?;
+        node.rig.start_agent()?;
+        node.rig.let_the_weights_go()?;
+        assert_eq!(container.ask(&format!("wait {waiter} && {SAME}"))?, "same", "{kind} {propagation}");
+        wait_until("it has the real folder", || {
+            container.ask("stat -fc %T $M").is_ok_and(|it| it == "tmpfs")
+        })?;
+        assert_eq!(container.ask("findmnt -Rlno VFS-OPTIONS $M | cut -c-2 | sort -u | xargs")?, "ro");
+        wait_until("the node is labelled", || node.told().contains(r#""model.chainload/m":"memory""#))?;
+
+        node.plugin = None;
+        assert!(evict(&node).unwrap_err().to_string().contains("pod team/server"));
+        node.replace_plugin()?;
+        node.unpublish().and_then(|()| node.unpublish())?;
+        evict(&node)?;
+        assert!(!node.target().exists() && !node.told().contains("ModelFailed"));
+        assert_eq!(fs::read_dir(node.rig.host.path("kubelet/plugins/chainload"))?.count(), 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn no_container_runs_from_a_failed_load_until_the_version_is_whole() -> Result<()> {
+    let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
+    let weights = node.rig.host.path("store/m/late.bin");
+    let right = fs::read(&weights)?;
+    node.publish(&node.rig.model)?;
+    let container = node.container("private")?;
+    fs::remove_file(&weights)?;
+    node.rig.let_the_weights_go()?;
+    await_death(container)?;
+    wait_until("an event says why", || {
+        node.told().contains("ModelFailed") && node.told().contains("late.bin")
+    })?;
+    node.replace_plugin()?;
+    assert!(node.container("private").is_err() && node.publish(&node.rig.model).is_err());
+    fs::write(weights, right)?;
+    assert_recovers(&node)
+}
+
+#[test]
+fn the_death_of_a_gate_that_is_needed_ends_its_containers_even_if_the_plugin_was_away() -> Result<()> {
+    for is_spread in [false, true] {
+        let Some(mut node) = Kubelet::new(if is_spread { &SPREAD } else { &[] })? else { return Ok(()) };
+        node.publish(&node.rig.model)?;
+        let mut container = node.container("private")?;
+        wait_until("it has told of the mount", || node.told().contains("ModelMounted"))?;
+        if is_spread {
+            node.rig.let_the_weights_go()?;
+            assert_eq!(container.ask(SAME)?, "same");
+        }
+        node.plugin = None;
+        kill(&node.rig.gate()?)?;
+        node.replace_plugin()?;
+        await_death(container)?;
+        node.rig.let_the_weights_go()?;
+        assert_recovers(&node)?;
+        assert!(node.told().contains("gate has died"));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_file_that_is_spoilt_under_a_container_ends_it() -> Result<()> {
+    let Some(node) = Kubelet::new(&[])? else { return Ok(()) };
+    node.rig.let_the_weights_go()?;
+    let (folder, agent) = (node.rig.host.load(&node.rig.model)?, node.rig.agent.as_ref().unwrap());
+    node.publish(&node.rig.model)?;
+    let container = node.container("private")?;
+    while_paused(agent, &folder, || Ok(fs::write(folder.join("config.json"), "123456789")?))?;
+    await_death(container)?;
+    assert_recovers(&node)
+}
+
+#[test]
+fn with_no_gate_the_load_outlives_the_call_and_the_volume_waits_for_all_of_it() -> Result<()> {
+    let Some(node) = Kubelet::new(&["--gate=off"])? else { return Ok(()) };
+    wait_until("it says why it waits", || {
+        assert!(node.publish_within(&node.rig.model, Duration::from_millis(300)).is_err());
+        node.told().contains("--gate off")
+    })?;
+    assert!(!node.target().exists());
+    node.rig.let_the_weights_go()?;
+    wait_until("it is mounted", || node.told().contains("ModelMounted"))?;
+    node.publish(&node.rig.model)?;
+    assert_eq!(node.container("private")?.ask(SAME)?, "same");
+    Ok(())
+}
+
+#[test]
+fn a_tag_is_resolved_once_for_a_pod_and_a_forgotten_pod_loses_its_lease() -> Result<()> {
+    let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
+    let lose_the_mounts = |node: &Kubelet| while unmount(node.target(), UnmountFlags::DETACH).is_ok() {};
+    node.rig.let_the_weights_go()?;
+    assert!(node.publish("m:prod").unwrap_err().to_string().contains("m:prod"));
+    succeeds(node.rig.host.command(&["tag", &node.rig.model, "prod"]))?;
+    node.publish("m:prod")?;
+
+    fs::write(node.rig.host.folder("store/next", 0o755)?.join("file"), "other")?;
+    let next = succeeds(node.rig.host.command(&["publish", "next", "--name=m"]))?;
+    succeeds(node.rig.host.command(&["tag", &next, "prod"]))?;
+    node.plugin = None;
+    lose_the_mounts(&node);
+    node.replace_plugin()?;
+    node.publish("m:prod")?;
+    assert_eq!(node.container("private")?.ask(SAME)?, "same");
+
+    node.plugin = None;
+    lose_the_mounts(&node);
+    fs::remove_dir_all(node.rig.host.path("kubelet/pod"))?;
+    node.replace_plugin()?;
+    wait_until("its lease has ended", || evict(&node).is_ok())
+}
