@@ -6,14 +6,16 @@ COPY .cargo .cargo
 COPY crates crates
 # Cargo reads every member of the workspace, though it builds none of these.
 COPY testing testing
-RUN cargo build --locked --profile dist --package chainload
+COPY scripts/build-static scripts/
+# Static, so that it can be copied into any other image.
+RUN cp "$(scripts/build-static)" /chainload
 
 FROM debian:bookworm-slim
 # curl and jq are for node-domain.
 RUN apt-get update \
     && apt-get install -y --no-install-recommends ca-certificates curl jq \
     && rm -rf /var/lib/apt/lists/*
-COPY --from=build /src/target/dist/chainload /usr/local/bin/
+COPY --from=build /chainload /usr/local/bin/
 COPY deploy/helm/node-domain /usr/local/bin/
 ENTRYPOINT ["chainload"]
 CMD ["agent"]

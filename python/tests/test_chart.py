@@ -47,7 +47,11 @@ def render(values):
     with helm.Chart.load(str(CHART)) as chart:
         texts = chart.render(values, name="chainload", namespace="chainload").values()
     resources = [it for text in texts for it in yaml.safe_load_all(text) if it]
-    return {"gate" if it["metadata"]["name"].endswith("-gate") else it["kind"]: it for it in resources}
+    return {key(it["kind"], it["metadata"]["name"].split("-")[-1]): it for it in resources}
+
+
+def key(kind, part):
+    return {"gate": "gate", "csi": f"csi {kind}"}.get(part, kind)
 
 
 def pod(workload):
@@ -196,6 +200,21 @@ def test_the_gate_starts_as_rendered_where_the_agent_looks_and_its_mounts_reach_
         assert process.poll() is None
         process.kill()
     assert "gate" not in json.dumps(render(LEAST | {"gate": {"enabled": False}}))
+
+
+def test_every_container_names_its_requests_and_leaves_its_last_words():
+    rendered = render(LEAST)
+    for spec in (pod(rendered[it]) for it in ["DaemonSet", "gate", "csi DaemonSet", "Job"]):
+        for container in spec.get("initContainers", []) + spec["containers"]:
+            assert container["resources"]["requests"].keys() == {"cpu", "memory"}
+            assert container["terminationMessagePolicy"] == "FallbackToLogsOnError"
+
+
+def test_the_plugin_accepts_its_rendered_flags():
+    [plugin] = pod(render(LEAST | {"volumes": {"namespaces": ["*", "a"]}})["csi DaemonSet"])["containers"]
+    ran = subprocess.run([BINARY, *plugin["args"]], env={}, capture_output=True, text=True)
+    assert "this is not a pod" in ran.stderr and "--namespaces=*" in plugin["args"]
+    assert "csi" not in json.dumps(render(LEAST | {"volumes": {"enabled": False}}))
 
 
 def test_the_example_does_not_run_as_an_admin_of_the_fleet():

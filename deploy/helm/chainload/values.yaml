@@ -36,6 +36,7 @@ secrets:
 
 tiers:
   ram:
+    # Raising this on a full node preempts a server: see resources.mayPreempt.
     gibibytes: 700
     # A privileged init container mounts a tmpfs here, on the host, whenever there is none.
     # Set mount to false if the node does that itself. A spare copy of the pins goes in `state`, beside this folder.
@@ -54,10 +55,19 @@ socket:
   group: 7400
 
 gate:
-  # A small privileged pod on each node. Without it, `run --early` waits for all the weights.
+  # A small privileged pod on each node. Without it, volumes and `run --early` wait for all the weights.
   enabled: true
+  # When that pod is deleted, it first waits this long at most for the loads that servers have started on.
+  drainSeconds: 600
   # Only the agent may be given this. A pod that is root could otherwise make the models' files writable.
   hostPath: /run/chainload-gate
+
+volumes:
+  # Another small privileged pod on each node, which gives pods their models. Its `driver` is the release's name.
+  enabled: true
+  # Pods of these namespaces may name any model in the store, and ["*"] means all. Others need a claim.
+  namespaces: []
+  kubeletDir: /var/lib/kubelet
 
 ports:
   peers: 7400
@@ -67,7 +77,11 @@ resources:
   # All that the agent is sure of on a busy node, at about 0.45 GB/s a core. See docs/sizing.md.
   cpu: "8"
   # The RAM tier is charged to the agent, so its request and limit are the tier's size and this much more.
+  # Only that request reserves the tier, and a restarted agent's usage does not show it. Let no autoscaler lower it.
   extraGibibytes: 4
+  # Lets an upgrade raise the agents' requests. Off, since on a full node that preempts a running server. Turn it on for
+  # that upgrade, once the nodes have the room or the servers can move (journal/kubernetes.md).
+  mayPreempt: false
 
 priorityClass:
   # An agent must be scheduled before the servers that wait for it, and evicted after them.
@@ -78,6 +92,9 @@ priorityClass:
 
 # Caches and leases outlive an agent, so a restart disturbs no running server.
 maxUnavailable: 10%
+
+# `helm uninstall` first evicts every version that is neither leased nor pinned, since nothing would reserve its memory.
+evictOnUninstall: true
 
 # Where agents and the example run, among the nodes that have the domainLabels.
 nodeSelector: {}

@@ -7,6 +7,17 @@ app.kubernetes.io/instance: {{ .Release.Name }}
 {{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}
 {{- end }}
 
+{{- define "chainload.container" -}}
+image: {{ include "chainload.image" . }}
+terminationMessagePolicy: FallbackToLogsOnError
+{{- end }}
+
+{{/* A ResourceQuota refuses a pod if any of its containers has no requests. */}}
+{{- define "chainload.smallResources" -}}
+resources:
+  requests: { cpu: 100m, memory: 64Mi }
+{{- end }}
+
 {{- define "chainload.priorityClass" -}}
 {{ .Values.priorityClass.name | default .Release.Name }}
 {{- end }}

@@ -1,6 +1,8 @@
 {{- $ram := .Values.tiers.ram }}
 {{- $disk := .Values.tiers.disk }}
-{{- $memory := printf "%dGi" (add $ram.gibibytes .Values.resources.extraGibibytes) }}
+{{- $gibibytes := add $ram.gibibytes .Values.resources.extraGibibytes }}
+{{- $memory := printf "%dGi" $gibibytes }}
+{{- include "chainload.checkUpgrade" (merge (dict "gibibytes" $gibibytes) .) }}
 {{- $secrets := dict "cluster" .Values.secrets.cluster "tls" .Values.secrets.tls "registries" .Values.secrets.registries "etcd" .Values.etcd.tlsSecret }}
 apiVersion: apps/v1
 kind: DaemonSet
@@ -33,7 +35,7 @@ spec:
       initContainers:
         {{- if $ram.mount }}
         - name: mount-tier
-          image: {{ include "chainload.image" . }}
+          {{- include "chainload.container" . | nindent 10 }}
           command:
             - sh
             - -c
@@ -42,12 +44,13 @@ spec:
             - {{ $ram.hostPath }}
             # The size is only a backstop: the agent keeps to its own cap.
             - size={{ add1 $ram.gibibytes }}g{{ with $ram.mountOptions }},{{ . }}{{ end }}
+          {{- include "chainload.smallResources" . | nindent 10 }}
           securityContext: { privileged: true }
           volumeMounts:
             - { name: above-ram, mountPath: {{ dir $ram.hostPath }}, mountPropagation: Bidirectional }
         {{- end }}
         - name: domain
-          image: {{ include "chainload.image" . }}
+          {{- include "chainload.container" . | nindent 10 }}
           command:
             - sh
             - -ec
@@ -62,6 +65,7 @@ spec:
           env:
             - { name: NODE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
             - { name: NODE_IP, valueFrom: { fieldRef: { fieldPath: status.hostIP } } }
+          {{- include "chainload.smallResources" . | nindent 10 }}
           securityContext:
             allowPrivilegeEscalation: false
             capabilities: { drop: [ALL] }
@@ -69,7 +73,7 @@ spec:
             - { name: config, mountPath: /config }
       containers:
         - name: agent
-          image: {{ include "chainload.image" . }}
+          {{- include "chainload.container" . | nindent 10 }}
           args:
             - agent
             - --config=/config/agent.toml

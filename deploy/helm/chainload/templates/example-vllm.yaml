@@ -8,6 +8,9 @@ metadata: { name: {{ .Release.Name }}-vllm, namespace: {{ .Release.Namespace }} 
 spec:
   replicas: {{ $example.replicas }}
   progressDeadlineSeconds: {{ add $startupSeconds 60 }}
+  # A new pod beside an old one would wait for its room in the tier, while the old one waits for it to be ready.
+  strategy:
+    rollingUpdate: { maxSurge: 0, maxUnavailable: 1 }
   selector:
     matchLabels: { app.kubernetes.io/name: vllm, app.kubernetes.io/instance: {{ .Release.Name }} }
   template:
@@ -24,6 +27,7 @@ spec:
       containers:
         - name: vllm
           image: {{ required "set example.image" $example.image }}
+          terminationMessagePolicy: FallbackToLogsOnError
           # The lease is taken by the server's own process, so that it ends with it.
           command:
             - chainload

@@ -7,7 +7,7 @@ metadata: { name: {{ .Release.Name }}-gate, namespace: {{ .Release.Namespace }} 
 spec:
   selector:
     matchLabels: { app.kubernetes.io/name: chainload-gate, app.kubernetes.io/instance: {{ .Release.Name }} }
-  # Replacing this pod ends the servers that are starting on its node, so the operator chooses the moment.
+  # Replacing this pod ends the servers that are still inside a gate, so the operator chooses the moment.
   updateStrategy: { type: OnDelete }
   template:
     metadata:
@@ -20,12 +20,14 @@ spec:
       hostNetwork: true
       # It must see whether a reader that waits has been killed.
       hostPID: true
+      terminationGracePeriodSeconds: {{ int .Values.gate.drainSeconds }}
       containers:
         - name: gate
-          image: {{ include "chainload.image" . }}
+          {{- include "chainload.container" . | nindent 10 }}
           args: [gate, --user=0, --gate-socket=/run/chainload-gate/gate.sock]
-          resources:
-            requests: { cpu: 100m, memory: 64Mi }
+          {{- include "chainload.smallResources" . | nindent 10 }}
+          lifecycle:
+            preStop: { exec: { command: [sh, -c, {{ .Files.Get "files/drain-gates.sh" | quote }}] } }
           # Kubernetes lets only a privileged container mount for the host.
           securityContext: { privileged: true, runAsUser: 0, readOnlyRootFilesystem: true }
           volumeMounts:

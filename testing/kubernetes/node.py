@@ -1,0 +1,148 @@
+"""What the tests do with `cluster`: they install the chart, publish models, and start the examples' pods."""
+
+import hashlib
+import json
+import os
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+import yaml
+
+HERE = Path(__file__).parent
+DEPLOY = HERE.parents[1] / "deploy"
+STORE = Path(os.environ["WORK"]) / "store"
+# Storage gives this many bytes a second, so a model's size sets how long its load takes.
+RATE = 4 << 20
+VALUES = {
+    "image": {"repository": "localhost/chainload", "tag": "test"},
+    "store": "/store",
+    "extraArgs": [f"--max-storage-rate={RATE}"],
+    "extraVolumes": [{"name": "store", "hostPath": {"path": str(STORE)}}],
+    "extraVolumeMounts": [{"name": "store", "mountPath": "/store", "readOnly": True}],
+    "etcd": {"trial": True, "trialImage": "localhost/etcd:1"},
+    "domainLabels": ["example.com/rack"],
+    "tiers": {"ram": {"gibibytes": 1}, "disk": {"gibibytes": 1}},
+    "resources": {"cpu": "1", "extraGibibytes": 1},
+    "volumes": {"namespaces": ["tenant"]},
+    "example": {"image": "localhost/engine:chainload", "gpus": 0},
+}
+T = TypeVar("T")
+Object = dict[str, Any]
+
+
+def run(*command: object, given: object = None) -> str:
+    words = [str(it) for it in command]
+    ran = subprocess.run(words, input=json.dumps(given), capture_output=True, text=True)
+    if ran.returncode:
+        raise RuntimeError(f"{words} failed: {ran.stdout}{ran.stderr}")
+    return ran.stdout.strip()
+
+
+def on_node(*command: object, given: object = None) -> str:
+    return run(HERE / "cluster", "in", *command, given=given)
+
+
+def kubectl(words: str, *more: str, given: object = None) -> str:
+    return on_node("kubectl", *words.split(), *more, given=given)
+
+
+def chainload(words: str) -> str:
+    return on_node(os.environ["CHAINLOAD"], *words.split())
+
+
+def helm(verb: str, *flags: str) -> str:
+    chart = ["chainload", DEPLOY / "helm/chainload", "--namespace=chainload", "--values=-"]
+    return on_node("helm", *verb.split(), *chart, *flags, given=VALUES)
+
+
+def install(*settings: str) -> None:
+    helm("upgrade --install --force-conflicts", *(f"--set={it}" for it in settings))
+    await_daemons()
+
+
+def await_daemons() -> None:
+    for name in ["chainload", "chainload-csi"]:
+        kubectl(f"-n chainload rollout status daemonset/{name} --timeout=120s")
+    until(lambda: kubectl("-n chainload wait pod -l app.kubernetes.io/name=chainload-gate --for=condition=Ready"))
+
+
+def replace(*daemons: str) -> None:
+    kubectl("-n chainload delete pod -l", f"app.kubernetes.io/name in ({','.join(daemons)})")
+    await_daemons()
+
+
+def until(look: Callable[[], T], seconds: float = 120) -> T:
+    end, last = time.monotonic() + seconds, None
+    while time.monotonic() < end:
+        try:
+            if found := look():
+                return found
+        except RuntimeError as error:
+            last = error
+        time.sleep(0.25)
+    raise TimeoutError(f"{last}\n{kubectl('get pods -A')}\n{kubectl('events -A --types=Warning')}")
+
+
+class Model:
+    def __init__(self, name: str, seconds: int) -> None:
+        self.folder = STORE / os.urandom(4).hex()
+        self.folder.mkdir(parents=True)
+        files = {"config.json": b"{}"} | {f"w{at:02}.bin": os.urandom(RATE) for at in range(seconds)}
+        for file, data in files.items():
+            (self.folder / file).write_bytes(data)
+        self.hash = hashlib.sha256(b"".join(files.values())).hexdigest()
+        self.version = chainload(f"publish {self.folder.name} --name={name} --store={STORE}")
+        self.digits = self.version.split("@")[1][:12]
+
+    def tag(self) -> str:
+        chainload(f"tag {self.version} prod --store={STORE}")
+        return self.version.split("@")[0] + ":prod"
+
+    def cached(self) -> Object:
+        return next((it for it in json.loads(chainload("ls --json")) if it["model"] == self.version), {})
+
+
+def example(name: str, model: str) -> list[Object]:
+    """A file of deploy/kubernetes, with this model, the stand-in engine and no GPU."""
+    text = (DEPLOY / f"kubernetes/{name}.yaml").read_text().replace("llama@9f2c41d07a3b", f'"{model}"')
+    text = text.replace("9f2c41d07a3b", model.partition("@")[2][:12] or "none")
+    text = text.replace("vllm/vllm-openai", "localhost/engine:stock")
+    return list(yaml.safe_load_all(text.replace("gpu: 1", "gpu: 0").replace("gpu: 8", "gpu: 0")))
+
+
+def server(model: str, propagation: str = "HostToContainer") -> Object:
+    spec: Object = example("deployment", model)[0]["spec"]["template"]["spec"]
+    spec["containers"][0]["volumeMounts"][0]["mountPropagation"] = propagation
+    return spec
+
+
+class Pod:
+    def __init__(self, name: str, spec: Object | None = None, namespace: str = "tenant", **env: str) -> None:
+        self.name, self.namespace, self.born = name, namespace, time.time()
+        if spec:
+            spec["containers"][0]["env"] += [{"name": key, "value": value} for key, value in env.items()]
+            metadata = {"name": name, "namespace": namespace, "labels": {"test": "yes"}}
+            kubectl("create -f -", given={"apiVersion": "v1", "kind": "Pod", "metadata": metadata, "spec": spec})
+
+    def kubectl(self, verb: str, *more: str) -> str:
+        return kubectl(f"-n {self.namespace} {verb} pod/{self.name}", *more)
+
+    def status(self) -> Object:
+        status: Object = json.loads(self.kubectl("get -o json"))["status"]
+        return {**status, **status.get("containerStatuses", [{"state": {}}])[0]}
+
+    def is_running(self) -> bool:
+        return "running" in self.status()["state"]
+
+    def events(self) -> str:
+        return self.kubectl("events --for")
+
+    def await_serving(self, model: Model) -> float:
+        """Checks what it first read, has mapped, and opens now. Returns the seconds that it took."""
+        _, at, first = until(lambda: self.kubectl("logs")).split()
+        answer = until(lambda: on_node("curl", "-sS", f"http://{self.status()['podIP']}:8000/"))
+        assert [first, *answer.split()] == [model.hash] * 3
+        return float(at) - self.born

@@ -1,0 +1,129 @@
+"""The volume, in `restricted` pods whose image knows nothing of Chainload."""
+
+import json
+from statistics import median
+
+import pytest
+import yaml
+from node import HERE, Model, Object, Pod, await_daemons, chainload, example, helm, install, kubectl, on_node, replace, run, server, until
+
+
+def start_both_kinds(model: Model) -> list[Pod]:
+    pods = [Pod(f"{kind.lower()}-{model.digits}", server(model.version, kind)) for kind in ["None", "HostToContainer"]]
+    until(lambda: all(pod.is_running() for pod in pods))
+    return pods
+
+
+def assert_unharmed(pods: list[Pod], model: Model) -> None:
+    for pod in pods:
+        pod.await_serving(model)
+        assert pod.status()["restartCount"] == 0 and "ModelFailed" not in pod.events()
+        with pytest.raises(RuntimeError, match=f"pod {pod.namespace}/{pod.name}"):
+            chainload(f"evict {model.version}")
+        with pytest.raises(RuntimeError, match="Read-only file system"):
+            pod.kubectl("exec", "--", "touch", "/models/llama/new")
+
+
+def labels() -> Object:
+    return dict(json.loads(kubectl("get node node1 -o json"))["metadata"]["labels"])
+
+
+def test_a_model_comes_inline_by_a_claim_and_to_a_replica_and_labels_its_node() -> None:
+    model = Model("org/llama", 3)
+    pods = [Pod("by-tag", server(model.tag()))]
+    for resource in example("claim", f"org/llama@{model.digits}"):
+        kubectl("create -f -", given=resource)
+    claimant = server("none")
+    claimant["volumes"][0] = {"name": "model", "persistentVolumeClaim": {"claimName": "llama", "readOnly": True}}
+    pods.append(Pod("by-claim", claimant, "team"))
+    for rank in "01":
+        spec = example("replica", model.version)[0]["spec"]["leaderWorkerTemplate"]["workerTemplate"]["spec"]
+        pods.append(Pod(f"rank-{rank}", spec, LWS_WORKER_INDEX=rank))
+    assert_unharmed(pods, model)
+    until(lambda: all(pod.status()["ready"] and model.version in pod.events() for pod in pods))
+    keys = ["model.chainload/org_llama", f"version.chainload/{model.digits}"]
+    until(lambda: [labels().get(key) for key in keys] == ["memory"] * 2)
+    kubectl("delete pods --all-namespaces -l test")
+    until(lambda: not model.cached()["leased"])
+    chainload(f"evict {model.version}")
+    until(lambda: not labels().keys() & keys)
+    assert "kubernetes.io~csi" not in on_node("cat", "/proc/mounts")
+
+
+def test_a_mistake_is_an_event_on_the_pod() -> None:
+    part = server("llama:prod")
+    part["volumes"][0]["csi"]["volumeAttributes"]["only"] = "*.json"
+    pods = {
+        "unknown attribute `only`": Pod("part", part),
+        "llama:absent on node1": Pod("absent", server("llama:absent")),
+        "volumes.namespaces": Pod("unlisted", server("llama:prod"), "team"),
+    }
+    until(lambda: all(words in pod.events() for words, pod in pods.items()))
+    assert not any(pod.is_running() for pod in pods.values())
+
+
+def test_a_server_starts_within_two_seconds_of_one_under_run_early() -> None:
+    seconds: dict[str, list[float]] = {"run": [], "volume": []}
+    for kind in [*seconds] * 3:
+        model = Model("llama", 16)
+        spec, namespace = server(model.version), "tenant"
+        if kind == "run":
+            flags = [f"--set=example.enabled=true,example.model={model.version}", "-s=templates/example-vllm.yaml"]
+            spec, namespace = yaml.safe_load(helm("template", *flags))["spec"]["template"]["spec"], "default"
+        pod = Pod(f"{kind}-{model.digits}", spec, namespace, BOOT_SECONDS="12")
+        seconds[kind].append(round(pod.await_serving(model), 1))
+    print("seconds until serving:", seconds)
+    assert median(seconds["volume"]) <= median(seconds["run"]) + 2
+    assert max(seconds["volume"]) < 16 + 12, "the engine did not boot while its weights arrived"
+
+
+def test_replacements_and_an_upgrade_harm_no_server_in_mid_load_or_later() -> None:
+    model = Model("llama", 60)
+    pods = start_both_kinds(model)
+    replace("chainload-csi")
+    replace("chainload")
+    on_node("ctr", "--namespace=k8s.io", "images", "tag", "localhost/chainload:test", "localhost/chainload:next")
+    install("image.tag=next")
+    assert not model.cached()["ready"], "the load was over too soon to show anything"
+    replace("chainload-gate")
+    assert_unharmed(pods, model)
+    replace("chainload", "chainload-csi", "chainload-gate")
+    assert_unharmed(pods, model)
+
+
+def test_a_failed_load_stops_its_servers_until_the_model_is_whole() -> None:
+    model = Model("llama", 15)
+    last = max(model.folder.iterdir())
+    right = last.read_bytes()
+    last.write_bytes(right[::-1])
+    pods = start_both_kinds(model)
+    until(lambda: all("ModelFailed" in pod.events() and last.name in pod.events() for pod in pods))
+    replace("chainload-csi")
+    until(lambda: all("CreateContainerError" in str(pod.status()["state"]) for pod in pods))
+    last.write_bytes(right)
+    for pod in pods:
+        pod.await_serving(model)
+
+
+def test_a_gate_that_is_killed_in_mid_load_costs_a_restart() -> None:
+    model = Model("llama", 20)
+    pods = start_both_kinds(model)
+    gate = kubectl("-n chainload get pod -l app.kubernetes.io/name=chainload-gate -o name").split("/")[1]
+    container = Pod(gate, namespace="chainload").status()["containerID"].split("//")[1]
+    on_node("ctr", "--namespace=k8s.io", "tasks", "kill", "--all", "--signal=KILL", container)
+    for pod in pods:
+        until(lambda it=pod: "the gate has died" in it.events() and it.status()["restartCount"] and it.is_running())  # type: ignore[misc]
+        pod.await_serving(model)
+
+
+def test_a_pod_keeps_its_version_through_a_reboot_though_its_tag_has_moved() -> None:
+    old, new = Model("llama", 2), Model("llama", 2)
+    pod = Pod("rebooted", server(old.tag()))
+    pod.await_serving(old)
+    tag = new.tag()
+    run(HERE / "cluster", "reboot")
+    until(lambda: pod.status()["restartCount"] and pod.is_running())
+    await_daemons()
+    pod.await_serving(old)
+    assert old.cached()["leased"]
+    Pod("later", server(tag)).await_serving(new)
