@@ -77,6 +77,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [long-publishes](long-publishes.md): A long `publish` waits out an outage, and stops for what will not pass.
 - [sources](sources.md): Models may stay on a hub or in an OCI registry.
 - [installing](installing.md): The wheel, the Helm chart and `doctor`.
+- [kubernetes](kubernetes.md): A model as a volume that outlives every pod of ours, and what a real kubelet found in the chart.
 
 ## Testing and measuring
 
