@@ -2,6 +2,7 @@ import json
 from collections.abc import Iterator
 
 import pytest
+
 from node import HERE, STORE, chainload, install, kubectl, run, until
 
 
@@ -10,7 +11,11 @@ def cluster() -> Iterator[None]:
     STORE.mkdir(exist_ok=True)
     try:
         run(HERE / "cluster", "up")
-        for namespace, level in {"chainload": "privileged", "tenant": "restricted", "team": "restricted"}.items():
+        for namespace, level in {
+            "chainload": "privileged",
+            "tenant": "restricted",
+            "team": "restricted",
+        }.items():
             kubectl(f"create namespace {namespace}")
             kubectl(f"label namespace {namespace} pod-security.kubernetes.io/enforce={level}")
         kubectl(f"-n chainload create secret generic chainload --from-literal=secret={'secret' * 8}")
@@ -30,6 +35,7 @@ def chart(cluster: None) -> Iterator[None]:
     kubectl("-n tenant delete deployments --all --cascade=foreground")
     kubectl("delete pods --all-namespaces -l test")
     install()
+    until(lambda: not any(it["leased"] for it in json.loads(chainload("ls --json"))), seconds=10)
     for version in json.loads(chainload("ls --json")):
-        until(lambda it=version["model"]: chainload(f"evict {it}") is not None, seconds=10)  # type: ignore[misc]
+        chainload(f"evict {version['model']}")
     run("find", STORE, "-name", "*.bin", "-delete")

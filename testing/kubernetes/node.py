@@ -66,7 +66,11 @@ def install(*settings: str) -> None:
 def await_daemons() -> None:
     for name in ["chainload", "chainload-csi"]:
         kubectl(f"-n chainload rollout status daemonset/{name} --timeout=120s")
-    until(lambda: kubectl("-n chainload wait pod -l app.kubernetes.io/name=chainload-gate --for=condition=Ready"))
+    until(
+        lambda: kubectl(
+            "-n chainload wait pod -l app.kubernetes.io/name=chainload-gate --for=condition=Ready"
+        )
+    )
 
 
 def replace(*daemons: str) -> None:
@@ -125,7 +129,9 @@ class Pod:
         if spec:
             spec["containers"][0]["env"] += [{"name": key, "value": value} for key, value in env.items()]
             metadata = {"name": name, "namespace": namespace, "labels": {"test": "yes"}}
-            kubectl("create -f -", given={"apiVersion": "v1", "kind": "Pod", "metadata": metadata, "spec": spec})
+            kubectl(
+                "create -f -", given={"apiVersion": "v1", "kind": "Pod", "metadata": metadata, "spec": spec}
+            )
 
     def kubectl(self, verb: str, *more: str) -> str:
         return kubectl(f"-n {self.namespace} {verb} pod/{self.name}", *more)
@@ -137,6 +143,10 @@ class Pod:
     def is_running(self) -> bool:
         return "running" in self.status()["state"]
 
+    def kill(self) -> None:
+        container = self.status()["containerID"].split("//")[1]
+        on_node("ctr", "--namespace=k8s.io", "tasks", "kill", "--all", "--signal=KILL", container)
+
     def events(self) -> str:
         return self.kubectl("events --for")
 
@@ -146,3 +156,8 @@ class Pod:
         answer = until(lambda: on_node("curl", "-sS", f"http://{self.status()['podIP']}:8000/"))
         assert [first, *answer.split()] == [model.hash] * 3
         return float(at) - self.born
+
+
+def daemon(name: str) -> Pod:
+    found = kubectl(f"-n chainload get pod -l app.kubernetes.io/name={name} -o name")
+    return Pod(found.removeprefix("pod/"), namespace="chainload")

@@ -3,12 +3,8 @@
 import json
 
 import pytest
-from node import RATE, Model, Pod, chainload, example, install, kubectl, on_node, server, until
 
-
-def agent() -> Pod:
-    name = kubectl("-n chainload get pod -l app.kubernetes.io/name=chainload -o name")
-    return Pod(name.split("/")[1], namespace="chainload")
+from node import RATE, Model, Pod, chainload, daemon, example, install, kubectl, on_node, server, until
 
 
 def test_the_example_changes_its_model_in_a_tier_that_holds_one_version() -> None:
@@ -18,7 +14,9 @@ def test_the_example_changes_its_model_in_a_tier_that_holds_one_version() -> Non
     for model in [first, second]:
         kubectl("-n tenant apply -f -", given=example("deployment", model.version)[0])
         kubectl("-n tenant rollout status deployment/llama --timeout=120s")
-        name = kubectl("-n tenant get pod -l app=llama --sort-by=.metadata.creationTimestamp -o name").split("/")[-1]
+        name = kubectl("-n tenant get pod -l app=llama --sort-by=.metadata.creationTimestamp -o name").split(
+            "/"
+        )[-1]
         Pod(name).await_serving(model)
     queued = Pod("queued", server(first.version))
     until(lambda: "ModelWaiting" in queued.events() and second.digits in queued.events())
@@ -32,12 +30,12 @@ def patch_agent(change: dict[str, object]) -> None:
 
 def test_a_load_that_the_agents_limit_cannot_hold_is_refused() -> None:
     patch_agent({"resources": {kind: {"memory": "200Mi"} for kind in ["requests", "limits"]}})
-    assert "cgroup" in agent().kubectl("logs")
+    assert "cgroup" in daemon("chainload").kubectl("logs")
     large, small = Model("large", 60), Model("small", 2)
     pod = Pod("large", server(large.version))
     until(lambda: "FailedMount" in pod.events() and large.digits in pod.events())
     Pod("small", server(small.version)).await_serving(small)
-    assert agent().status()["restartCount"] == 0
+    assert daemon("chainload").status()["restartCount"] == 0
 
 
 @pytest.mark.parametrize(
@@ -49,19 +47,22 @@ def test_a_load_that_the_agents_limit_cannot_hold_is_refused() -> None:
     ],
 )
 def test_an_upgrade_that_would_do_harm_is_refused(setting: str, words: str) -> None:
-    before = agent().name
+    before = daemon("chainload").name
     with pytest.raises(RuntimeError, match=words):
         install(setting)
-    assert agent().name == before
+    assert daemon("chainload").name == before
 
 
 def test_the_tier_grows_once_that_is_allowed() -> None:
     install("tiers.ram.gibibytes=2", "resources.mayPreempt=true")
-    assert agent().kubectl("get -o jsonpath={.spec.containers[0].resources.requests.memory}") == "3Gi"
+    assert (
+        daemon("chainload").kubectl("get -o jsonpath={.spec.containers[0].resources.requests.memory}")
+        == "3Gi"
+    )
 
 
 def test_the_plug_ins_account_may_change_only_its_own_labels_on_its_own_node() -> None:
-    plugin = kubectl("-n chainload get pod -l app.kubernetes.io/name=chainload-csi -o name").split("/")[1]
+    plugin = daemon("chainload-csi").name
     api = kubectl("config view -o jsonpath={..server}")
     own = f"--bound-object-kind=Pod --bound-object-name={plugin}"
 
@@ -72,7 +73,11 @@ def test_the_plug_ins_account_may_change_only_its_own_labels_on_its_own_node() -
 
     ours = "label node node1 model.chainload/m=disk"
     change(ours, own)
-    for words, binding in [(ours, ""), ("label node node1 example.com/rack-", own), ("taint node node1 a:NoSchedule", own)]:
+    for words, binding in [
+        (ours, ""),
+        ("label node node1 example.com/rack-", own),
+        ("taint node node1 a:NoSchedule", own),
+    ]:
         with pytest.raises(RuntimeError, match="may change only its own"):
             change(words, binding)
 

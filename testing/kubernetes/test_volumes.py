@@ -5,11 +5,32 @@ from statistics import median
 
 import pytest
 import yaml
-from node import HERE, Model, Object, Pod, await_daemons, chainload, example, helm, install, kubectl, on_node, replace, run, server, until
+
+from node import (
+    HERE,
+    Model,
+    Object,
+    Pod,
+    await_daemons,
+    chainload,
+    daemon,
+    example,
+    helm,
+    install,
+    kubectl,
+    on_node,
+    replace,
+    run,
+    server,
+    until,
+)
 
 
 def start_both_kinds(model: Model) -> list[Pod]:
-    pods = [Pod(f"{kind.lower()}-{model.digits}", server(model.version, kind)) for kind in ["None", "HostToContainer"]]
+    pods = [
+        Pod(f"{kind.lower()}-{model.digits}", server(model.version, kind))
+        for kind in ["None", "HostToContainer"]
+    ]
     until(lambda: all(pod.is_running() for pod in pods))
     return pods
 
@@ -24,6 +45,12 @@ def assert_unharmed(pods: list[Pod], model: Model) -> None:
             pod.kubectl("exec", "--", "touch", "/models/llama/new")
 
 
+def assert_restarted(pods: list[Pod], model: Model) -> None:
+    until(lambda: all(pod.status()["restartCount"] and pod.is_running() for pod in pods))
+    for pod in pods:
+        pod.await_serving(model)
+
+
 def labels() -> Object:
     return dict(json.loads(kubectl("get node node1 -o json"))["metadata"]["labels"])
 
@@ -34,7 +61,10 @@ def test_a_model_comes_inline_by_a_claim_and_to_a_replica_and_labels_its_node() 
     for resource in example("claim", f"org/llama@{model.digits}"):
         kubectl("create -f -", given=resource)
     claimant = server("none")
-    claimant["volumes"][0] = {"name": "model", "persistentVolumeClaim": {"claimName": "llama", "readOnly": True}}
+    claimant["volumes"][0] = {
+        "name": "model",
+        "persistentVolumeClaim": {"claimName": "llama", "readOnly": True},
+    }
     pods.append(Pod("by-claim", claimant, "team"))
     for rank in "01":
         spec = example("replica", model.version)[0]["spec"]["leaderWorkerTemplate"]["workerTemplate"]["spec"]
@@ -68,7 +98,10 @@ def test_a_server_starts_within_two_seconds_of_one_under_run_early() -> None:
         model = Model("llama", 16)
         spec, namespace = server(model.version), "tenant"
         if kind == "run":
-            flags = [f"--set=example.enabled=true,example.model={model.version}", "-s=templates/example-vllm.yaml"]
+            flags = [
+                f"--set=example.enabled=true,example.model={model.version}",
+                "-s=templates/example-vllm.yaml",
+            ]
             spec, namespace = yaml.safe_load(helm("template", *flags))["spec"]["template"]["spec"], "default"
         pod = Pod(f"{kind}-{model.digits}", spec, namespace, BOOT_SECONDS="12")
         seconds[kind].append(round(pod.await_serving(model), 1))
@@ -82,13 +115,18 @@ def test_replacements_and_an_upgrade_harm_no_server_in_mid_load_or_later() -> No
     pods = start_both_kinds(model)
     replace("chainload-csi")
     replace("chainload")
-    on_node("ctr", "--namespace=k8s.io", "images", "tag", "localhost/chainload:test", "localhost/chainload:next")
+    on_node(
+        "ctr", "--namespace=k8s.io", "images", "tag", "localhost/chainload:test", "localhost/chainload:next"
+    )
     install("image.tag=next")
     assert not model.cached()["ready"], "the load was over too soon to show anything"
     replace("chainload-gate")
     assert_unharmed(pods, model)
     replace("chainload", "chainload-csi", "chainload-gate")
     assert_unharmed(pods, model)
+    for pod in pods:
+        pod.kill()
+    assert_restarted(pods, model)
 
 
 def test_a_failed_load_stops_its_servers_until_the_model_is_whole() -> None:
@@ -108,12 +146,9 @@ def test_a_failed_load_stops_its_servers_until_the_model_is_whole() -> None:
 def test_a_gate_that_is_killed_in_mid_load_costs_a_restart() -> None:
     model = Model("llama", 20)
     pods = start_both_kinds(model)
-    gate = kubectl("-n chainload get pod -l app.kubernetes.io/name=chainload-gate -o name").split("/")[1]
-    container = Pod(gate, namespace="chainload").status()["containerID"].split("//")[1]
-    on_node("ctr", "--namespace=k8s.io", "tasks", "kill", "--all", "--signal=KILL", container)
-    for pod in pods:
-        until(lambda it=pod: "the gate has died" in it.events() and it.status()["restartCount"] and it.is_running())  # type: ignore[misc]
-        pod.await_serving(model)
+    daemon("chainload-gate").kill()
+    until(lambda: all("the gate has died" in pod.events() for pod in pods))
+    assert_restarted(pods, model)
 
 
 def test_a_pod_keeps_its_version_through_a_reboot_though_its_tag_has_moved() -> None:

@@ -1,6 +1,9 @@
 //! What a pod asks for, and whether it may. No I/O.
 
-use std::{fmt, path::PathBuf};
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+};
 
 use chainload_model::ShortRef;
 use serde::{Deserialize, Serialize};
@@ -59,6 +62,11 @@ impl Request {
         }
         let wanted = Wanted::by(&asked).map_err(Status::invalid_argument)?;
         Ok(Self { target: asked.target_path.into(), pod, wanted })
+    }
+
+    /// The kubelet keeps it for as long as the pod, though it removes the target's own after each failure.
+    pub fn pods_folder(&self) -> Option<&Path> {
+        self.target.ancestors().find(|it| it.ends_with(&self.pod.uid))
     }
 }
 

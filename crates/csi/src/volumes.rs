@@ -55,13 +55,11 @@ impl Volumes {
 
     /// The kubelet forgets a pod that is deleted while its volume waits, or while the node is down.
     pub async fn sweep(self: Arc<Self>) {
-        let is_forgotten =
-            |target: &&PathBuf| matches!(target.parent().map(Path::try_exists), Some(Ok(false)));
         loop {
             self.handles.lock().retain(|_, handle| !handle.has_gone());
-            let forgotten = Vec::from_iter(self.handles.lock().keys().filter(is_forgotten).cloned());
-            for target in forgotten {
-                _ = self.unpublish(&target).await;
+            let handles = Vec::from_iter(self.handles.lock().values().cloned());
+            for handle in handles.into_iter().filter(Handle::is_forgotten) {
+                _ = handle.unpublish().await;
             }
             tokio::time::sleep(BETWEEN_SWEEPS).await;
         }

@@ -13,7 +13,7 @@ use anyhow::{Context, anyhow};
 use chainload_client::{Client, Lease, LoadOptions};
 use chainload_gate::Bind;
 use chainload_model::ModelRef;
-use chainload_paths::{gate::device_of_folder, named_lease};
+use chainload_paths::named_lease;
 use rustix::fs::fstatfs;
 use tonic::Status;
 
@@ -163,10 +163,7 @@ impl Volume {
     }
 
     fn leave_the_gate(&mut self, shown: Shown) -> anyhow::Result<()> {
-        // The gate's own cover has arrived here, if the tier's mount is shared.
-        if device_of_folder(self.target().0) != device_of_folder(&shown.path) {
-            self.target().show(Bind::of(&shown.path)?)?;
-        }
+        self.target().show(Bind::of(&shown.path)?)?;
         self.record.shown = Some(Shown { gate: None, ..shown });
         // A successor can find this out again, so a full disk is no reason to end a server.
         _ = self.record.save();

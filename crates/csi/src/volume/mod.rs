@@ -10,6 +10,7 @@ mod watch;
 
 use std::{
     io,
+    path::PathBuf,
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
 };
@@ -29,14 +30,16 @@ use crate::cluster::Events;
 pub struct Handle {
     calls: mpsc::Sender<Call>,
     thread: Arc<JoinHandle<()>>,
+    pods_folder: Option<PathBuf>,
 }
 
 impl Handle {
     pub fn start(record: Record, agent: &Client, events: &Events) -> io::Result<Self> {
         let ((sender, calls), events) = (Calls::new(), events.of(&record.request.pod));
+        let pods_folder = record.request.pods_folder().map(PathBuf::from);
         let volume = Volume { record, calls, events, agent: agent.clone() };
         let thread = thread::Builder::new().name("volume".into()).spawn(|| volume.live())?;
-        Ok(Self { calls: sender, thread: thread.into() })
+        Ok(Self { calls: sender, thread: thread.into(), pods_folder })
     }
 
     pub async fn publish(&self) -> Result<(), Status> {
@@ -45,6 +48,10 @@ impl Handle {
 
     pub async fn unpublish(&self) -> Result<(), Status> {
         self.call(Call::Unpublish).await.unwrap_or(Ok(()))
+    }
+
+    pub fn is_forgotten(&self) -> bool {
+        self.pods_folder.as_ref().is_some_and(|it| matches!(it.try_exists(), Ok(false)))
     }
 
     /// Whether nothing is left of the volume.

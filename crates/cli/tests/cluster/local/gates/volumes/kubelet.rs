@@ -42,7 +42,7 @@ impl Kubelet {
         mount_change(host.path(""), MountPropagationFlags::SHARED)?;
         mount("none", host.folder("cgroups", 0o755)?, "cgroup2", MountFlags::empty(), None)?;
         host.folder("kubelet/plugins_registry", 0o755)?;
-        host.folder("kubelet/pod", 0o755)?;
+        host.folder(&format!("kubelet/pods/{uid}"), 0o755)?;
         host.folder("volume", 0o755)?;
         ["ca.crt", "token"].iter().try_for_each(|name| fs::write(host.path(name), ""))?;
         let (listener, log) = (TcpListener::bind("127.0.0.1:0")?, host.path("api"));
@@ -108,7 +108,7 @@ impl Kubelet {
     }
 
     pub fn target(&self) -> PathBuf {
-        self.rig.host.path("kubelet/pod/mount")
+        self.rig.host.path(&format!("kubelet/pods/{}/mount", self.uid))
     }
 
     fn cgroup(&self) -> PathBuf {
@@ -125,7 +125,8 @@ impl Kubelet {
             let mut plugin = Grpc::new(endpoint.timeout(deadline).connect().await?);
             plugin.ready().await?;
             let path = format!("/csi.v1.Node/{method}").parse()?;
-            Ok(plugin.unary(Request::new(asked), path, ProstCodec::default()).await?.into_inner())
+            plugin.unary(Request::new(asked), path, ProstCodec::<_, ()>::default()).await?;
+            Ok(())
         })
     }
 }

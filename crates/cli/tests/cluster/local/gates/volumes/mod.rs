@@ -146,7 +146,7 @@ fn a_tag_is_resolved_once_for_a_pod_and_a_forgotten_pod_loses_its_lease() -> Res
 
     node.plugin = None;
     lose_the_mounts(&node);
-    fs::remove_dir_all(node.rig.host.path("kubelet/pod"))?;
+    fs::remove_dir_all(node.rig.host.path("kubelet/pods"))?;
     node.replace_plugin()?;
     wait_until("its lease has ended", || evict(&node).is_ok())
 }
