@@ -34,7 +34,7 @@ def chart(cluster: None) -> Iterator[None]:
     yield
     kubectl("-n tenant delete deployments --all --cascade=foreground")
     kubectl("delete pods --all-namespaces -l test")
-    install()
+    install("resources.mayPreempt=true")
     until(lambda: not any(it["leased"] for it in json.loads(chainload("ls --json"))), seconds=10)
     for version in json.loads(chainload("ls --json")):
         chainload(f"evict {version['model']}")

@@ -25,5 +25,5 @@
 {{/* A quantity, as the API server writes those that we give it. */}}
 {{- define "chainload.number" -}}
 {{- $unit := regexFind "[A-Za-z]+" . -}}
-{{ mulf (trimSuffix $unit .) (get (dict "" 1 "m" 0.001 "Gi" 1 "Ti" 1024) $unit) }}
+{{ mulf (trimSuffix $unit .) (get (dict "" 1 "m" 0.001 "Mi" 1 "Gi" 1024 "Ti" 1048576) $unit) }}
 {{- end }}

@@ -1,8 +1,26 @@
 {{- if .Values.evictOnUninstall }}
+{{- $name := printf "%s-uninstall" .Release.Name }}
+apiVersion: v1
+kind: ServiceAccount
+metadata: { name: {{ $name }}, namespace: {{ .Release.Namespace }} }
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata: { name: {{ $name }}, namespace: {{ .Release.Namespace }} }
+rules:
+  - { apiGroups: [""], resources: [pods], verbs: [list] }
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata: { name: {{ $name }}, namespace: {{ .Release.Namespace }} }
+roleRef: { apiGroup: rbac.authorization.k8s.io, kind: Role, name: {{ $name }} }
+subjects:
+  - { kind: ServiceAccount, name: {{ $name }}, namespace: {{ .Release.Namespace }} }
+---
 apiVersion: batch/v1
 kind: Job
 metadata:
-  name: {{ .Release.Name }}-uninstall
+  name: {{ $name }}
   namespace: {{ .Release.Namespace }}
   annotations:
     helm.sh/hook: pre-delete
@@ -12,12 +30,13 @@ spec:
   template:
     spec:
       restartPolicy: Never
-      automountServiceAccountToken: false
+      serviceAccountName: {{ $name }}
       {{- include "chainload.placement" . | nindent 6 }}
       containers:
         - name: evict
           {{- include "chainload.container" . | nindent 10 }}
-          command: [sh, -c, {{ .Files.Get "files/evict-all.sh" | quote }}]
+          command: [bash, -c, {{ .Files.Get "files/evict-all.sh" | quote }}, evict-all.sh]
+          args: [{{ quote .Release.Namespace }}, {{ quote .Release.Name }}]
           {{- include "chainload.smallResources" . | nindent 10 }}
           # Root is an admin of the fleet.
           securityContext:
