@@ -4,19 +4,10 @@ use std::path::Path;
 
 use crate::{
     Client, Error, Lease, ModelRef, Progress,
-    client::unexpected,
-    protocol::{Reply, Request, Until},
+    protocol::{Request, Until},
 };
 
 impl Client {
-    /// The version that `NAME:TAG` stands for now. Like a load, this outlasts any absence of the agent.
-    pub fn resolve_tag(&self, tag: &str, on_progress: impl FnMut(&Progress)) -> Result<ModelRef, Error> {
-        match self.ask_retrying(&Request::ResolveTag { tag: tag.into() }, None, on_progress)? {
-            Reply::Resolved { model } => Ok(model),
-            other => Err(unexpected(&other)),
-        }
-    }
-
     /// Waits for the rest of a version that was leased early, perhaps by another process.
     pub fn await_whole(&self, model: &ModelRef, on_progress: impl FnMut(&Progress)) -> Result<(), Error> {
         let request = Request::Wait { model: model.clone(), until: Until::Whole };

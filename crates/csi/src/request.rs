@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use chainload_model::ShortRef;
+use chainload_model::AnyRef;
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
@@ -20,7 +20,8 @@ const MOST_MODEL_BYTES: usize = 512;
 pub struct Request {
     pub target: PathBuf,
     pub pod: Pod,
-    pub wanted: Wanted,
+    /// It parses as an [`AnyRef`].
+    pub wanted: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,13 +29,6 @@ pub struct Pod {
     pub namespace: String,
     pub name: String,
     pub uid: String,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Wanted {
-    Version(ShortRef),
-    Tag(String),
 }
 
 impl Request {
@@ -60,7 +54,7 @@ impl Request {
                 pod.namespace
             )));
         }
-        let wanted = Wanted::by(&asked).map_err(Status::invalid_argument)?;
+        let wanted = model_of(&asked).map_err(Status::invalid_argument)?;
         Ok(Self { target: asked.target_path.into(), pod, wanted })
     }
 
@@ -70,35 +64,27 @@ impl Request {
     }
 }
 
-impl Wanted {
-    fn by(asked: &Publish) -> Result<Self, String> {
-        let attributes = &asked.volume_context;
-        if let Some(key) = attributes.keys().find(|&key| key != "model" && !key.starts_with(KUBELETS)) {
-            return Err(format!(
-                "unknown attribute `{key:.64}`; a volume takes only `model`, and shows that whole version"
-            ));
-        }
-        let mount = asked.volume_capability.as_ref().and_then(|it| it.mount.as_ref());
-        if !mount.is_some_and(|it| it.mount_flags.is_empty()) {
-            return Err(
-                "a model is a folder, and takes neither `volumeMode: Block` nor `mountOptions`".into()
-            );
-        }
-        // The container's runtime would make it writable again.
-        if !asked.readonly {
-            return Err("set `readOnly: true` in the pod's `csi` or `persistentVolumeClaim`".into());
-        }
-        if !asked.target_path.starts_with('/') {
-            return Err("the target's path must be absolute".into());
-        }
-        match attributes.get("model").filter(|it| it.len() <= MOST_MODEL_BYTES) {
-            Some(model) if model.contains('@') => {
-                model.parse().map(Self::Version).map_err(|cause| cause.to_string())
-            }
-            Some(tag) if tag.contains(':') => Ok(Self::Tag(tag.clone())),
-            _ => Err("set the attribute `model` to a published NAME@DIGEST or NAME:TAG".into()),
-        }
+fn model_of(asked: &Publish) -> Result<String, String> {
+    let attributes = &asked.volume_context;
+    if let Some(key) = attributes.keys().find(|&key| key != "model" && !key.starts_with(KUBELETS)) {
+        return Err(format!(
+            "unknown attribute `{key:.64}`; a volume takes only `model`, and shows that whole version"
+        ));
     }
+    let mount = asked.volume_capability.as_ref().and_then(|it| it.mount.as_ref());
+    if !mount.is_some_and(|it| it.mount_flags.is_empty()) {
+        return Err("a model is a folder, and takes neither `volumeMode: Block` nor `mountOptions`".into());
+    }
+    // The container's runtime would make it writable again.
+    if !asked.readonly {
+        return Err("set `readOnly: true` in the pod's `csi` or `persistentVolumeClaim`".into());
+    }
+    if !asked.target_path.starts_with('/') {
+        return Err("the target's path must be absolute".into());
+    }
+    let advice = "set the attribute `model` to a published NAME@DIGEST or NAME:TAG";
+    let model = attributes.get("model").filter(|it| it.len() <= MOST_MODEL_BYTES).ok_or(advice)?;
+    model.parse::<AnyRef>().map(|_| model.clone()).map_err(|cause| format!("{advice}: {cause}"))
 }
 
 impl fmt::Display for Pod {

@@ -24,10 +24,7 @@ use super::{
     target::Target,
     watch::{Watch, identify_gate},
 };
-use crate::{
-    cluster::{PodEvents, Reason},
-    request::Wanted,
-};
+use crate::cluster::{PodEvents, Reason};
 
 /// The pause before a failed load is tried again doubles between these.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
@@ -80,11 +77,8 @@ impl Volume {
 
     fn resolve(&mut self) -> Result<(), Halt> {
         if self.record.model.is_none() {
-            let (wanted, on_progress) = (self.record.request.wanted.clone(), self.events.of_waits());
-            let question = move |agent: Client| match wanted {
-                Wanted::Version(short) => agent.resolve_retrying(&short, None, on_progress),
-                Wanted::Tag(tag) => agent.resolve_tag(&tag, on_progress),
-            };
+            let (wanted, on_progress) = (self.record.request.wanted.parse()?, self.events.of_waits());
+            let question = move |agent: Client| agent.resolve_any_retrying(&wanted, None, on_progress);
             self.record.model = Some(self.calls.ask(&self.agent, question, || Ok(()))?);
         }
         Ok(())
