@@ -3,6 +3,7 @@
 import hashlib
 import json
 import os
+import re
 import subprocess
 import time
 from collections.abc import Callable
@@ -91,10 +92,11 @@ def until(look: Callable[[], T], seconds: float = 120) -> T:
 
 
 class Model:
-    def __init__(self, name: str, seconds: int) -> None:
+    def __init__(self, name: str, seconds: int, files_a_second: int = 1) -> None:
         self.folder = STORE / os.urandom(4).hex()
         self.folder.mkdir(parents=True)
-        files = {"config.json": b"{}"} | {f"w{at:02}.bin": os.urandom(RATE) for at in range(seconds)}
+        names = (f"w{at:04}.bin" for at in range(seconds * files_a_second))
+        files = {"config.json": b"{}"} | {it: os.urandom(RATE // files_a_second) for it in names}
         for file, data in files.items():
             (self.folder / file).write_bytes(data)
         self.hash = hashlib.sha256(b"".join(files.values())).hexdigest()
@@ -152,7 +154,7 @@ class Pod:
 
     def await_serving(self, model: Model) -> float:
         """Checks what it first read, has mapped, and opens now. Returns the seconds that it took."""
-        _, at, first = until(lambda: self.kubectl("logs")).split()
+        [(at, first)] = until(lambda: re.findall(r"^serving (\S+) (\S+)", self.kubectl("logs"), re.M))
         answer = until(lambda: on_node("curl", "-sS", f"http://{self.status()['podIP']}:8000/"))
         assert [first, *answer.split()] == [model.hash] * 3
         return float(at) - self.born

@@ -8,6 +8,7 @@ import yaml
 
 from node import (
     HERE,
+    RATE,
     Model,
     Object,
     Pod,
@@ -127,6 +128,22 @@ def test_replacements_and_an_upgrade_harm_no_server_in_mid_load_or_later() -> No
     for pod in pods:
         pod.kill()
     assert_restarted(pods, model)
+
+
+@pytest.mark.parametrize("gate", ["auto", "binds"])
+def test_a_dozen_pods_share_hundreds_of_files_with_either_kind_of_gate(gate: str) -> None:
+    install(f"extraArgs={{--gate={gate},--max-storage-rate={RATE}}}")
+    model, pods = Model("llama", 15, files_a_second=60), []
+    for at, kind in enumerate(["None", "HostToContainer"] * 6):
+        spec = server(model.version, kind)
+        spec["containers"][0]["volumeMounts"].append(
+            {"name": "model", "mountPath": "/one", "subPath": "w0899.bin"}
+        )
+        pods.append(Pod(f"server-{at}", spec))
+    assert_unharmed(pods, model)
+    for pod in pods:
+        pod.kubectl("exec", "--", "cmp", "/one", "/models/llama/w0899.bin")
+        assert pod.kubectl("exec", "--", "stat", "-fc%T", "/one", "/models/llama") == "tmpfs\ntmpfs"
 
 
 def test_a_failed_load_stops_its_servers_until_the_model_is_whole() -> None:

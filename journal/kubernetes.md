@@ -1,0 +1,58 @@
+# A model as a Kubernetes volume
+
+## The problem
+
+On its first real kubelet, the chart worked only for a server in a `privileged` namespace, with a rebuilt image and a changed command.
+A throwaway CSI plug-in removed all three needs. With 31 s of transfer and 25 s of boot, a volume that waited for the whole version served after 58 s,
+and one that mounted a gate at once after 32 s, as `run --early` did. But replacing that plug-in's pod in mid-load broke its servers for good.
+
+## What was decided
+
+The rule is that nothing a server needs lives in the plug-in's process.
+
+| question | built | weighed, and not built |
+| --- | --- | --- |
+| Who serves the gate? | The gate's own pod, which an upgrade leaves alone. A volume is a bind of its folder. | The plug-in, as in the prototype: every upgrade then ends gates. |
+| Who holds the lease? | A link beside the lock's file, in the tier. It names the pod, and ends with a reboot. | A lock in the plug-in dies with it. One in a FUSE mount needs Linux 6.9. A renamed lock's file could be missed by an agent that is listing the folder. |
+| How does a container without `HostToContainer` leave the gate? | The plug-in enters its namespace, and binds the real folder there. | To require that setting, which the plug-in cannot see. |
+| What follows a failed load? The kubelet restarts a container without asking us. | Kill the pod's processes that have the mount, and put a FUSE mount with no server on the target. The runtime then cannot make a container. | To unmount: a server would start on an empty folder. To kill each restart: it would run until we noticed. |
+| Whose processes are those? | Those in the pod's cgroup. | All that have the mount: so does the host, and any pod that mounts the kubelet's folder. |
+| Who may mount a model? | Listed namespaces, or a claim. | Everybody: an upgrade would open all the weights to every tenant. |
+| How do a replica's pods agree? | One template with an exact version. | To resolve a tag once for a claim or a group, for which every node would need to write shared objects. |
+
+## What went wrong
+
+- We took the kubelet's bad `:authority` for fixed since 1.26. That is so for CSI calls, but 1.34 still sends the socket's path when it registers a plug-in, and `h2` resets
+  the stream. The usual sidecar would be a second image to pull on every node, so a filter drops that header instead. No test without a kubelet would have shown this.
+- The gate's binds were writable, and a remount does not propagate. They are now read-only before they are attached, which takes Linux 5.12.
+- The first hook for `helm uninstall` evicted from the whole fleet. Two releases can share an etcd, so it now names its own nodes.
+- `preemptionPolicy: Never` would keep a larger tier from preempting a server, but would leave that node with no agent. The chart refuses such an upgrade instead.
+
+## Measured
+
+All on one machine of 32 cores, with a load of 35 to 140. The two kinds took turns.
+
+| seconds from `kubectl create` to serving, with 16 s of transfer and 12 s of boot | all runs |
+| --- | --- |
+| `run --early` | 15.9, 16.1, 16.1 |
+| the volume | 15.6, 15.5, 15.5 |
+
+The static binary links glibc, and so has the same allocator and `memcpy`. musl was not tried. These are release builds and a version of 1.6 GB, as the median and range of nine runs.
+They show no loss, but are too noisy to rule out a small one.
+
+| | static | dynamic |
+| --- | --- | --- |
+| a load from a directory (s) | 0.77 (0.49 to 1.11) | 0.88 (0.59 to 1.24) |
+| from an encrypted peer (s) | 1.05 (0.52 to 2.15) | 1.12 (0.73 to 3.84) |
+| CPU of both agents (s) | 8.7 (4.4 to 13.1) | 10.8 (4.8 to 12.7) |
+| a warm `run -- true` (ms) | 12 (9 to 14) | 16 (13 to 22) |
+
+The plug-in uses the `tonic` and `reqwest` that we had, with its few messages written out. It and `loona-hpack` took 20 of the 1,324 s that a release build's crates add up to,
+and were done half a minute before the relay began. `kube` was not tried, for three calls.
+
+## What is left
+
+- A volume is nobody's parent. After a gate is killed in mid-load, its containers see files fail for up to 0.1 s, or until the plug-in is back. A Job could exit with 0 in that time.
+- While an agent's pod is replaced, its memory request is free. A pending pod can take that room, and is then preempted. To put the request on the gate's pod would close the gap,
+  but would make the agent the first to be evicted.
+- Under `run`, `ls` still names a process, and not its pod.
