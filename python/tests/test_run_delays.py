@@ -11,7 +11,7 @@ import time
 from contextlib import suppress
 
 import pytest
-from conftest import BINARY, known_bug, require, wait_until
+from conftest import BINARY, known_bug, make_mutable, require, wait_until
 
 # Runs a command as another user, whose home is a FUSE mount that never answers. If it is told to, the
 # mount's server first takes a request, which the kernel then lets no signal withdraw.
@@ -115,6 +115,7 @@ def test_it_waits_for_the_agent_if_a_file_has_been_written_meanwhile(waiting, is
     require("root", not is_mapped or os.geteuid() == 0)
     agent, run, file = waiting
     agent.kill()
+    make_mutable(file)
     if is_mapped:
         # In tmpfs, a write to a page that has been read changes none of the file's times.
         with open(file, "r+b") as spoilt, mmap.mmap(spoilt.fileno(), 0) as mapping:
@@ -186,7 +187,8 @@ def test_a_copy_that_is_late_follows_the_command_and_replaces_nothing(cluster):
     files |= {f"more/{it:03}.py": b"code" for it in range(300)}
     cache = cluster.publish("more", files)
     agent.command("run", cache, "--", "true", check=True)
-    script = "cd $0 && mkdir graphs && printf own >graphs/07.py && until [ -e more ]; do sleep 0.1; done"
+    script = "cd $0 && mkdir graphs && printf own >graphs/07.py && "
+    script += "until [ -e more ] && [ ! -e .chainload-* ]; do sleep 0.1; done"
     flags = [f"--compile-cache={cache}={place}", "--compile-cache-wait=5"]
     agent.command(
         "run", ref, *flags, "--", "sh", "-c", script, place, env=with_slow_writes(cluster), check=True
