@@ -11,6 +11,7 @@ use std::ops::Range;
 
 use crate::{
     BLOCK_BYTES, Malformed,
+    ahead::Ahead,
     cascade::{self, Symbols},
     grow,
     layout::Layout,
@@ -28,8 +29,9 @@ impl Scratch {
     }
 }
 
+/// `next` is to be coded after `raw`.
 #[inline(always)]
-pub fn encode(simd: impl Simd, raw: &[u8], scratch: &mut Scratch, coded: &mut Vec<u8>) {
+pub fn encode(simd: impl Simd, raw: &[u8], next: &[u8], scratch: &mut Scratch, coded: &mut Vec<u8>) {
     let start = coded.len();
     if let Some(layout) = Layout::guess(raw) {
         let floats = floats_in(raw.len(), layout);
@@ -40,7 +42,7 @@ pub fn encode(simd: impl Simd, raw: &[u8], scratch: &mut Scratch, coded: &mut Ve
         let symbols = &mut scratch.0.0[..count];
         layout.split(&raw[floats.clone()], symbols, grow(coded, floats.len() - count));
         remove_noise(simd, layout.noise_bits, symbols, grow(coded, count / 8 * layout.noise_bits));
-        cascade::encode(simd, &mut scratch.0, &mut scratch.1, count, coded);
+        cascade::encode(simd, &mut scratch.0, &mut scratch.1, count, coded, Ahead::new(next));
         if coded.len() - start < raw.len() {
             return;
         }
@@ -69,7 +71,8 @@ pub fn decode(
     raw[floats.end..].copy_from_slice(take(coded, len - floats.end)?);
     let rest = take(coded, floats.len() - count)?;
     let noise = take(coded, count / 8 * layout.noise_bits)?;
-    let symbols = &mut cascade::decode(simd, coded, count, &mut scratch.0, &mut scratch.1)?.0[..count];
+    let symbols =
+        &mut cascade::decode(simd, coded, count, &mut scratch.0, &mut scratch.1, Ahead::new(raw))?.0[..count];
     restore_noise(simd, layout.noise_bits, noise, symbols);
     layout.join(symbols, rest, &mut raw[floats]);
     Ok(())

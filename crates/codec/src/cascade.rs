@@ -11,7 +11,9 @@
 use std::{cmp::Reverse, mem};
 
 use crate::{
-    BLOCK_BYTES, Malformed, grow,
+    BLOCK_BYTES, Malformed,
+    ahead::Ahead,
+    grow,
     simd::{GROUP, Simd},
     take,
 };
@@ -37,6 +39,7 @@ pub fn encode<'a>(
     mut escapes: &'a mut Symbols,
     mut count: usize,
     coded: &mut Vec<u8>,
+    mut ahead: Ahead,
 ) {
     let ranking = rank(&symbols.0[..count]);
     let header = coded.len();
@@ -47,7 +50,7 @@ pub fn encode<'a>(
         symbols.0[count..padded].fill(first);
         coded.extend(common);
         let codes = grow(coded, padded / 4).as_chunks_mut().0.as_chunks_mut().0;
-        let escaped = encode_level(simd, common, &symbols.0[..padded], codes, escapes);
+        let escaped = encode_level(simd, common, &symbols.0[..padded], codes, escapes, &mut ahead);
         if coded.len() - start + escaped >= count {
             coded.truncate(start);
             break;
@@ -67,6 +70,7 @@ pub fn decode<'a>(
     mut count: usize,
     mut symbols: &'a mut Symbols,
     mut escapes: &'a mut Symbols,
+    mut ahead: Ahead,
 ) -> Result<&'a mut Symbols, Malformed> {
     let mut levels: [([u8; 3], &[Codes]); MAX_LEVELS] = Default::default();
     let levels = levels.get_mut(..usize::from(take(coded, 1)?[0])).ok_or(Malformed)?;
@@ -81,7 +85,7 @@ pub fn decode<'a>(
     symbols.0[..count].copy_from_slice(take(coded, count)?);
     for &(common, codes) in levels.iter().rev() {
         mem::swap(&mut symbols, &mut escapes);
-        decode_level(simd, common, codes, escapes, symbols);
+        decode_level(simd, common, codes, escapes, symbols, &mut ahead);
     }
     Ok(symbols)
 }
@@ -94,6 +98,7 @@ fn encode_level(
     symbols: &[u8],
     codes: &mut [Codes],
     escapes: &mut Symbols,
+    ahead: &mut Ahead,
 ) -> usize {
     let (first, second, third) = (simd.splat(first), simd.splat(second), simd.splat(third));
     let mut escaped = 0;
@@ -104,6 +109,7 @@ fn encode_level(
         *codes = [low.to_le_bytes(), high.to_le_bytes()];
         simd.compress(group, low & high, escapes.0[escaped..].first_chunk_mut().expect("a group to spare"));
         escaped += (low & high).count_ones() as usize;
+        ahead.step();
     }
     escaped
 }
@@ -115,6 +121,7 @@ fn decode_level(
     codes: &[Codes],
     escapes: &Symbols,
     symbols: &mut Symbols,
+    ahead: &mut Ahead,
 ) {
     let (first, second, third) = (simd.splat(first), simd.splat(second), simd.splat(third));
     let mut escaped = 0;
@@ -123,6 +130,7 @@ fn decode_level(
         let rare = simd.expand(escapes.0[escaped..].first_chunk().expect("a group to spare"), [low, high]);
         simd.store(simd.select(high, simd.select(low, rare, third), simd.select(low, second, first)), group);
         escaped += (low & high).count_ones() as usize;
+        ahead.step();
     }
 }
 

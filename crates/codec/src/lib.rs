@@ -6,6 +6,7 @@
 //!
 //! A coding has no checksum. Whoever decodes one must verify the result.
 
+mod ahead;
 mod block;
 mod cascade;
 mod layout;

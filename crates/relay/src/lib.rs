@@ -4,20 +4,18 @@
 //! says. A crash loses only sessions, which peers rebuild; verified chunks are in the cache.
 
 mod background;
-mod coding;
 mod origin;
 mod peers;
 mod session;
 mod stats;
 #[cfg(test)]
 mod tests;
-mod threads;
 
 use std::{
     collections::HashMap,
     io,
     net::SocketAddr,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, Weak},
     time::Instant,
 };
 
@@ -25,6 +23,7 @@ pub use background::Awaited;
 use chainload_cache::{Cache, Fill};
 use chainload_chain::Status;
 pub use chainload_chain::UpstreamStatus;
+use chainload_hop::{Kept, Sender, threads};
 use chainload_model::{Digest, Manifest, ModelRef};
 use chainload_registry::{Refresher, View};
 use chainload_store::Store;
@@ -41,7 +40,6 @@ use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::{
     background::Background,
-    coding::Sender,
     origin::{
         lending,
         lent_manifests::LentManifests,
@@ -116,6 +114,8 @@ struct Shared {
     /// One entry for each [`InOrder`].
     in_order: Mutex<Vec<Digest>>,
     sender: Sender,
+    /// It lives for as long as any bulk stream is fetching.
+    kept: Mutex<Weak<Kept>>,
     background: Arc<Background>,
     allowances: Allowances,
     debts: Debts,
@@ -144,8 +144,14 @@ impl Relay {
     ) -> Self {
         let link = Link::new(config.max_send_rate);
         let counters = Arc::<Counters>::default();
+        let sent = counters.clone();
+        let count_sent = move |wire_bytes, raw_bytes| {
+            sent.add(Count::WireSentBytes, wire_bytes);
+            sent.add(Count::SentBytes, raw_bytes);
+        };
         let shared = Arc::new(Shared {
-            sender: Sender::new(config.max_send_rate, config.coding, counters.clone()),
+            sender: Sender::new(config.max_send_rate, config.coding, count_sent),
+            kept: Mutex::default(),
             background: Background::new(cache.clone(), counters.clone()).into(),
             troubles: Troubles::new(store.to_string(), counters.clone()),
             me,

@@ -1,260 +1,168 @@
 use std::fs::File;
-use std::io::{self, IoSlice, Write};
-use std::ops::DerefMut;
-use std::os::unix::fs::FileExt;
-use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 use std::time::Instant;
+use std::{fmt, io};
 
 use rustix::net::SendFlags;
-use rustls::ConnectionCommon;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsStream;
 
-use crate::read_ahead::ReadAhead;
-use crate::tls::Encrypted;
-
-/// Four TLS records, which is what rustls buffers, and few enough bytes to stay in the CPU's cache.
-const ENCRYPT_BYTES: usize = 64 * 1024;
+use crate::halves::{ReadHalf, WriteHalf};
+use crate::records::{Opener, Sealer, Stride};
+use crate::tls::{self, Encrypted};
 
 /// A byte stream to an authenticated agent.
 ///
-/// **Flush after writing.** That costs nothing on plain TCP, but TLS keeps what a full socket did not take.
-/// [`Self::send_file`] and [`crate::frame::write`] flush by themselves.
+/// **Flush after writing.** That costs nothing in the clear, but an encrypted one keeps what a full socket did not take.
+/// [`crate::frame::write`] flushes by itself.
 #[derive(Debug)]
 pub struct Connection {
-    stream: Stream,
-    protocol: u16,
-    picked_up: Instant,
-}
-
-#[derive(Debug)]
-enum Stream {
-    Plain(Socket),
-    Encrypted(Encrypted),
+    tcp: TcpStream,
+    session: Session,
 }
 
 /// A connection on its way to another thread's runtime.
 #[derive(Debug)]
 pub struct Detached {
-    shell: Connection,
     tcp: std::net::TcpStream,
+    session: Session,
+}
+
+struct Session {
+    records: Option<Box<(Opener, Sealer)>>,
+    has_long_stride: bool,
+    protocol: u16,
+    picked_up: Instant,
 }
 
 impl Connection {
     pub(crate) fn plain(tcp: TcpStream, protocol: u16) -> Self {
-        Self { stream: Stream::Plain(Socket::new(tcp)), protocol, picked_up: Instant::now() }
+        Self {
+            tcp,
+            session: Session { records: None, has_long_stride: false, protocol, picked_up: Instant::now() },
+        }
     }
 
-    pub(crate) fn encrypted(stream: Encrypted, protocol: u16) -> Self {
-        Self { stream: Stream::Encrypted(stream), protocol, picked_up: Instant::now() }
+    /// TLS ends here, so all that was sent under it must have been flushed and read.
+    pub(crate) fn encrypted(stream: Encrypted, protocol: u16) -> io::Result<Self> {
+        let (tcp, opener, sealer) = tls::hand_over(stream)?;
+        let mut connection = Self::plain(tcp, protocol);
+        connection.session.records = Some(Box::new((opener, sealer)));
+        Ok(connection)
     }
 
-    pub(crate) fn picked_up_at(self, picked_up: Instant) -> Self {
-        Self { picked_up, ..self }
+    pub(crate) fn picked_up_at(mut self, picked_up: Instant) -> Self {
+        self.session.picked_up = picked_up;
+        self
     }
 
     /// The version that both ends speak here: [`crate::PROTOCOL_VERSION`], or the one before it.
     pub fn protocol(&self) -> u16 {
-        self.protocol
+        self.session.protocol
     }
 
     /// For a call that we accepted, a time before the caller could send anything but its greeting.
     pub fn picked_up(&self) -> Instant {
-        self.picked_up
+        self.session.picked_up
     }
 
     pub fn is_encrypted(&self) -> bool {
-        matches!(self.stream, Stream::Encrypted(_))
+        self.session.records.is_some()
     }
 
-    /// Under TLS, counts the bytes that have come. They can be read only as whole records, which on a poor link take long.
-    pub fn encrypted_bytes(&self) -> Option<Arc<AtomicU64>> {
-        match &self.stream {
-            Stream::Plain(_) => None,
-            Stream::Encrypted(stream) => Some(stream.get_ref().0.read_bytes.clone()),
-        }
-    }
-
-    /// For addresses and socket options. Reading or writing it would bypass TLS.
+    /// For addresses and socket options. Reading or writing it would bypass encryption.
     pub fn tcp(&self) -> &TcpStream {
-        match &self.stream {
-            Stream::Plain(socket) => socket.tcp(),
-            Stream::Encrypted(stream) => stream.get_ref().0.socket.tcp(),
+        &self.tcp
+    }
+
+    /// Spends memory to save CPU. For a fast stream with a thread of its own, of which there are few.
+    pub fn lengthen_stride(&mut self) {
+        self.session.has_long_stride = true;
+        if let Some((opener, sealer)) = self.session.records.as_deref_mut() {
+            (opener.stride, sealer.stride) = (Stride::LONG, Stride::LONG);
         }
+    }
+
+    pub fn has_long_stride(&self) -> bool {
+        self.session.has_long_stride
+    }
+
+    pub fn split(&mut self) -> (ReadHalf<'_>, WriteHalf<'_>) {
+        let (opener, sealer) =
+            self.session.records.as_deref_mut().map(|(opener, sealer)| (opener, sealer)).unzip();
+        let (reading, writing) = self.tcp.split();
+        (ReadHalf { tcp: reading, opener }, WriteHalf { tcp: writing, sealer })
     }
 
     /// Writes a few bytes that should share a packet with those that are written next.
     /// Alone, they could overtake earlier bytes in a queue that favours small packets, which TCP takes for a loss.
     pub async fn write_ahead(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let taken = match &mut self.stream {
-            Stream::Plain(socket) => {
-                socket.tcp().async_io(Interest::WRITABLE, || Ahead(socket.tcp()).write(bytes)).await?
-            }
-            Stream::Encrypted(stream) => match &mut **stream {
-                TlsStream::Client(stream) => encrypt_ahead(stream.get_mut(), bytes)?,
-                TlsStream::Server(stream) => encrypt_ahead(stream.get_mut(), bytes)?,
-            },
-        };
+        if self.is_encrypted() {
+            return self.seal_ahead(bytes);
+        }
+        let send = || Ok(rustix::net::send(&self.tcp, bytes, SendFlags::MORE | SendFlags::NOSIGNAL)?);
+        let taken = self.tcp.async_io(Interest::WRITABLE, send).await?;
         self.write_all(&bytes[taken..]).await
     }
 
-    /// Sends part of a file that is in memory, without copying it unless it has to be encrypted.
+    /// Encrypts the bytes now, and keeps them all for the next write or flush. Fails on a connection in the clear.
+    pub fn seal_ahead(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.session.records.as_mut().ok_or(io::ErrorKind::Unsupported)?.1.write_ahead(bytes);
+        Ok(())
+    }
+
+    /// Sends part of a file that is in memory, without copying it. Fails on an encrypted connection.
     pub async fn send_file(&mut self, file: &File, mut offset: u64, len: usize) -> io::Result<()> {
+        if self.is_encrypted() {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
         let end = offset + len as u64;
-        match &mut self.stream {
-            Stream::Plain(socket) => {
-                let tcp = socket.tcp();
-                while offset < end {
-                    let left = (end - offset) as usize;
-                    let send = || Ok(rustix::fs::sendfile(tcp, file, Some(&mut offset), left)?);
-                    if tcp.async_io(Interest::WRITABLE, send).await? == 0 {
-                        return Err(io::ErrorKind::UnexpectedEof.into());
-                    }
-                }
-                Ok(())
-            }
-            Stream::Encrypted(stream) => {
-                let mut buffer = vec![0; len.min(ENCRYPT_BYTES)];
-                while offset < end {
-                    let piece = &mut buffer[..ENCRYPT_BYTES.min((end - offset) as usize)];
-                    file.read_exact_at(piece, offset)?;
-                    stream.write_all(piece).await?;
-                    offset += piece.len() as u64;
-                }
-                stream.flush().await
+        while offset < end {
+            let left = (end - offset) as usize;
+            let send = || Ok(rustix::fs::sendfile(&self.tcp, file, Some(&mut offset), left)?);
+            if self.tcp.async_io(Interest::WRITABLE, send).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
             }
         }
+        Ok(())
     }
 
     /// Takes the connection out of its runtime. Bytes in flight are kept.
-    pub fn detach(mut self) -> io::Result<Detached> {
-        let tcp = self.socket().0.take().expect(ATTACHED).into_std()?;
-        Ok(Detached { shell: self, tcp })
-    }
-
-    fn socket(&mut self) -> &mut Socket {
-        match &mut self.stream {
-            Stream::Plain(socket) => socket,
-            Stream::Encrypted(stream) => &mut stream.get_mut().0.socket,
-        }
-    }
-
-    fn stream(&mut self) -> Pin<&mut dyn Duplex> {
-        match &mut self.stream {
-            Stream::Plain(socket) => Pin::new(socket),
-            Stream::Encrypted(stream) => Pin::new(stream.as_mut()),
-        }
-    }
-}
-
-fn encrypt_ahead<Side>(
-    (beneath, session): (&mut ReadAhead, &mut impl DerefMut<Target = ConnectionCommon<Side>>),
-    bytes: &[u8],
-) -> io::Result<usize> {
-    let taken = session.writer().write(bytes)?;
-    match session.write_tls(&mut Ahead(beneath.socket.tcp())) {
-        // What a full socket does not take, the session sends with the next record.
-        Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
-        _ => Ok(taken),
-    }
-}
-
-/// The kernel keeps what is written here until more follows.
-struct Ahead<'a>(&'a TcpStream);
-
-impl Write for Ahead<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        Ok(rustix::net::send(self.0, bytes, SendFlags::MORE | SendFlags::NOSIGNAL)?)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+    pub fn detach(self) -> io::Result<Detached> {
+        Ok(Detached { tcp: self.tcp.into_std()?, session: self.session })
     }
 }
 
 impl Detached {
     /// Joins the runtime of the calling thread.
-    pub fn attach(mut self) -> io::Result<Connection> {
-        self.shell.socket().0 = Some(TcpStream::from_std(self.tcp)?);
-        Ok(self.shell)
+    pub fn attach(self) -> io::Result<Connection> {
+        Ok(Connection { tcp: TcpStream::from_std(self.tcp)?, session: self.session })
     }
 }
 
-/// A TCP stream that can be lifted out from under a TLS session. It is empty only inside a [`Detached`].
-#[derive(Debug)]
-pub(crate) struct Socket(Option<TcpStream>);
-
-const ATTACHED: &str = "only a detached connection lacks its socket";
-
-impl Socket {
-    pub fn new(tcp: TcpStream) -> Self {
-        Self(Some(tcp))
-    }
-
-    pub fn tcp(&self) -> &TcpStream {
-        self.0.as_ref().expect(ATTACHED)
-    }
-
-    pub fn stream(&mut self) -> Pin<&mut TcpStream> {
-        Pin::new(self.0.as_mut().expect(ATTACHED))
+impl fmt::Debug for Session {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(if self.records.is_some() { "encrypted" } else { "in the clear" })
     }
 }
-
-trait Duplex: AsyncRead + AsyncWrite + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Unpin> Duplex for T {}
 
 impl AsyncRead for Connection {
-    /// A hang-up looks the same with TLS as without. Whatever agents send has a known length, so none passes for its end.
-    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Poll<io::Result<()>> {
-        match self.get_mut().stream().poll_read(cx, buf) {
-            Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::UnexpectedEof => Poll::Ready(Ok(())),
-            read => read,
-        }
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
+        pin!(self.split().0).poll_read(cx, out)
     }
 }
 
-impl AsyncRead for Socket {
-    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Poll<io::Result<()>> {
-        self.get_mut().stream().poll_read(cx, buf)
+impl AsyncWrite for Connection {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        pin!(self.split().1).poll_write(cx, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        pin!(self.split().1).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        pin!(self.split().1).poll_shutdown(cx)
     }
 }
-
-/// Implements writing by way of the type's `stream` method.
-macro_rules! forward_writes {
-    ($wrapper:ty) => {
-        impl AsyncWrite for $wrapper {
-            fn poll_write(self: Pin<&mut Self>, cx: &mut Context, buf: &[u8]) -> Poll<io::Result<usize>> {
-                self.get_mut().stream().poll_write(cx, buf)
-            }
-
-            fn poll_write_vectored(
-                self: Pin<&mut Self>,
-                cx: &mut Context,
-                bufs: &[IoSlice],
-            ) -> Poll<io::Result<usize>> {
-                self.get_mut().stream().poll_write_vectored(cx, bufs)
-            }
-
-            fn is_write_vectored(&self) -> bool {
-                true
-            }
-
-            fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-                self.get_mut().stream().poll_flush(cx)
-            }
-
-            fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-                self.get_mut().stream().poll_shutdown(cx)
-            }
-        }
-    };
-}
-
-pub(crate) use forward_writes;
-
-forward_writes!(Connection);
-forward_writes!(Socket);

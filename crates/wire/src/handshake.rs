@@ -23,6 +23,8 @@
 //! The listener vouches for its TLS key, and the dialer for the session (RFC 9266). So each knows that the other end
 //! of this very session has the secret. With certificates, the listener vouches for the session too, a round trip later.
 //!
+//! Those proofs are all that TLS itself carries. The rest goes in [records](crate::records), under keys that it exports.
+//!
 //! TLS is left out only if both agents trust the network, and the route, which is the connection's two addresses,
 //! shows that [the call was not passed on](crate::route). A dialer that trusts it begins TLS only when told to.
 
@@ -82,7 +84,7 @@ pub(crate) async fn introduce(
         let proof = read_array(&mut stream).await.map_err(blame_tls)?;
         check(proof, key.prove("listener", &[&greetings, &session]))?;
     }
-    Ok(Connection::encrypted(stream, protocol))
+    Ok(Connection::encrypted(stream, protocol)?)
 }
 
 /// What a dialer has heard from a listener that knows the secret.
@@ -208,7 +210,7 @@ impl Caller {
             stream.write_all(key.prove("listener", &[&greetings, &session]).as_bytes()).await?;
             stream.flush().await?;
         }
-        Ok(Connection::encrypted(stream, protocol).picked_up_at(picked_up))
+        Ok(Connection::encrypted(stream, protocol)?.picked_up_at(picked_up))
     }
 }
 

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use aws_lc_rs::aead::{AES_128_GCM, AES_256_GCM};
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::pki_types::pem::PemObject;
@@ -13,19 +14,19 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::version::TLS13;
-use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
+use rustls::{CipherSuite, ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
 use tokio::net::TcpStream;
 use tokio_rustls::{Connect, TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::SecurityError;
-use crate::connection::Socket;
-use crate::read_ahead::ReadAhead;
+use crate::records::{Cipher, Opener, Sealer};
+use crate::tls_feed::TlsFeed;
 
 /// The DNS name in every agent's certificate. Agents are equals that dial whatever address the registry
 /// gives, so a certificate vouches for membership and not for an address.
 const AGENT_NAME: &str = "chainload";
 
-pub(crate) type Encrypted = Box<TlsStream<ReadAhead>>;
+pub(crate) type Encrypted = Box<TlsStream<TlsFeed>>;
 
 /// PEM files. The certificate must carry the DNS name `chainload` and suit both clients and servers.
 #[derive(Clone, Debug)]
@@ -50,7 +51,7 @@ pub(crate) struct Ends {
 }
 
 /// A dialer's handshake, whose first flight has been taken out of it.
-pub(crate) struct Begun(Box<Connect<ReadAhead>>);
+pub(crate) struct Begun(Box<Connect<TlsFeed>>);
 
 impl Tls {
     /// Refuses a certificate that an agent with these same files would not admit, or not call: it would cut us off.
@@ -126,22 +127,22 @@ impl Ends {
     pub fn begin(&self, tcp: TcpStream) -> io::Result<(Begun, Vec<u8>)> {
         let (mut flight, mut written) = (Vec::new(), Err(io::Error::other("cannot begin a TLS session")));
         let take = |session: &mut ClientConnection| written = session.write_tls(&mut flight);
-        let begun = Begun(self.connector.connect_with(agent_name(), buffered(tcp), take).into());
+        let begun = Begun(self.connector.connect_with(agent_name(), TlsFeed::new(tcp), take).into());
         written.map(|_| (begun, flight))
     }
 
     pub async fn connect(&self, tcp: TcpStream) -> io::Result<Encrypted> {
-        Begun(self.connector.connect(agent_name(), buffered(tcp)).into()).finish().await
+        Begun(self.connector.connect(agent_name(), TlsFeed::new(tcp)).into()).finish().await
     }
 
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<Encrypted> {
-        Ok(Box::new(self.acceptor.accept(buffered(tcp)).await?.into()))
+        Ok(Box::new(self.acceptor.accept(TlsFeed::new(tcp)).await?.into()))
     }
 }
 
 impl Begun {
     pub fn tcp(&mut self) -> &mut TcpStream {
-        Connect::get_mut(&mut self.0).expect("it has not ended").socket.stream().get_mut()
+        Connect::get_mut(&mut self.0).expect("it has not ended").tcp()
     }
 
     pub async fn finish(self) -> io::Result<Encrypted> {
@@ -170,10 +171,6 @@ fn agent_name() -> ServerName<'static> {
     ServerName::try_from(AGENT_NAME).expect("a valid DNS name")
 }
 
-fn buffered(tcp: TcpStream) -> ReadAhead {
-    ReadAhead::new(Socket::new(tcp))
-}
-
 /// The key with which the other end has signed this session.
 pub(crate) fn shown_key(stream: &Encrypted) -> &[u8] {
     stream.get_ref().1.peer_certificates().and_then(<[_]>::first).map_or(&[], |key| key)
@@ -181,10 +178,32 @@ pub(crate) fn shown_key(stream: &Encrypted) -> &[u8] {
 
 /// A value that only the two ends of this very session can compute (RFC 9266).
 pub(crate) fn channel_binding(stream: &Encrypted) -> io::Result<[u8; 32]> {
-    const LABEL: &[u8] = b"EXPORTER-Channel-Binding";
+    export(stream, "EXPORTER-Channel-Binding")
+}
+
+/// Ends the session, and goes on with keys of the same strength that it exports, one for each direction.
+pub(crate) fn hand_over(stream: Encrypted) -> io::Result<(TcpStream, Opener, Sealer)> {
+    let algorithm = match stream.get_ref().1.negotiated_cipher_suite().map(|it| it.suite()) {
+        Some(CipherSuite::TLS13_AES_128_GCM_SHA256) => &AES_128_GCM,
+        _ => &AES_256_GCM,
+    };
+    let dialers = Cipher::new(algorithm, &export(&stream, "EXPORTER-chainload-dialer")?);
+    let listeners = Cipher::new(algorithm, &export(&stream, "EXPORTER-chainload-listener")?);
+    let ((tcp, unread), ours, theirs) = match *stream {
+        TlsStream::Client(stream) => (stream.into_inner().0.into_parts(), dialers, listeners),
+        TlsStream::Server(stream) => (stream.into_inner().0.into_parts(), listeners, dialers),
+    };
+    Ok((tcp, Opener::new(theirs, unread), Sealer::new(ours)))
+}
+
+fn export(stream: &Encrypted, label: &str) -> io::Result<[u8; 32]> {
     match &**stream {
-        TlsStream::Client(stream) => stream.get_ref().1.export_keying_material([0; 32], LABEL, None),
-        TlsStream::Server(stream) => stream.get_ref().1.export_keying_material([0; 32], LABEL, None),
+        TlsStream::Client(stream) => {
+            stream.get_ref().1.export_keying_material([0; 32], label.as_bytes(), None)
+        }
+        TlsStream::Server(stream) => {
+            stream.get_ref().1.export_keying_material([0; 32], label.as_bytes(), None)
+        }
     }
     .map_err(io::Error::other)
 }

@@ -8,6 +8,7 @@ mod bounds;
 mod codec;
 mod decoders;
 mod fleet;
+mod hop;
 mod loops;
 mod questions;
 mod sample;
@@ -30,7 +31,7 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 13] = [
+pub const TARGETS: [Target; 15] = [
     codec::CODEC,
     decoders::MANIFEST,
     decoders::FRAMES,
@@ -38,6 +39,8 @@ pub const TARGETS: [Target; 13] = [
     decoders::STATUS,
     decoders::CATALOG,
     decoders::PEERS,
+    hop::PIECES,
+    hop::RECORDS,
     sockets::HANDSHAKE,
     sockets::RELAY,
     questions::QUESTIONS,

@@ -25,7 +25,7 @@ use crate::{
     Tier,
     shared::SharedLedger,
     tiers::{
-        coded::{Unpacked, Unpacker, read_place},
+        coded::{Unpacked, Unpacker, read_stored},
         files::{is_shortage, open_for_writing},
         open::probe_granule,
         replica::{PREFETCHED, Replica},
@@ -146,7 +146,7 @@ impl Disk {
             piece.resize(PIECE_BYTES.min(len - start), 0);
             let read = move || {
                 let extent = source.extent(id)?;
-                let mut read = || read_place(&extent.file, extent.offset + start as u64, &mut piece);
+                let mut read = || read_stored(&extent.file, extent.offset + start as u64, chunk, &mut piece);
                 // An error may be a passing one, and is about to cost the chunk.
                 read().or_else(|_| read()).map(|()| piece)
             };

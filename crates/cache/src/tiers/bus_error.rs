@@ -19,24 +19,30 @@ use std::{
 /// Each load keeps up to 128 files mapped.
 const MOST_MAPPINGS: usize = 4096;
 
-/// Start and end. A place is free while its start is 0, and guards nothing while its end is.
-static GUARDED: [[AtomicUsize; 2]; MOST_MAPPINGS] =
-    [const { [const { AtomicUsize::new(0) }; 2] }; MOST_MAPPINGS];
+/// Start, end, and how many pages have been replaced. A place is free while its start is 0, and guards nothing while its end is.
+static GUARDED: [[AtomicUsize; 3]; MOST_MAPPINGS] =
+    [const { [const { AtomicUsize::new(0) }; 3] }; MOST_MAPPINGS];
 /// The handler before ours, and the size of a page.
 static INSTALLED: OnceLock<(libc::sigaction, usize)> = OnceLock::new();
 
 /// Must be dropped before its addresses are unmapped.
-pub(super) struct Guard(&'static [AtomicUsize; 2]);
+#[derive(Debug)]
+pub(super) struct Guard(&'static [AtomicUsize; 3]);
 
 impl Guard {
     pub fn new(addresses: Range<usize>) -> io::Result<Self> {
         INSTALLED.get_or_init(install);
-        let is_taken = |[start, _]: &&[AtomicUsize; 2]| {
+        let is_taken = |[start, ..]: &&[AtomicUsize; 3]| {
             start.load(SeqCst) == 0 && start.compare_exchange(0, addresses.start, SeqCst, SeqCst).is_ok()
         };
         let place = GUARDED.iter().find(is_taken).ok_or(io::ErrorKind::WouldBlock)?;
         place[1].store(addresses.end, SeqCst);
         Ok(Self(place))
+    }
+
+    /// Whether some of its addresses no longer show the file.
+    pub fn has_fired(&self) -> bool {
+        self.0[2].load(SeqCst) > 0
     }
 }
 
@@ -64,11 +70,12 @@ extern "C" fn handle(_: libc::c_int, info: *mut libc::siginfo_t, _: *mut c_void)
     unsafe {
         let at = (*info).si_addr().addr();
         let holds_it =
-            |[start, end]: &[AtomicUsize; 2]| (start.load(SeqCst).max(1)..end.load(SeqCst)).contains(&at);
+            |[start, end, _]: &&[AtomicUsize; 3]| (start.load(SeqCst).max(1)..end.load(SeqCst)).contains(&at);
         let (access, kind) =
             (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED);
         let page = ptr::without_provenance_mut(at - at % page_bytes);
-        let is_cut = (*info).si_code == libc::BUS_ADRERR && GUARDED.iter().any(holds_it);
+        let is_cut = (*info).si_code == libc::BUS_ADRERR
+            && GUARDED.iter().find(holds_it).map(|[.., replaced]| replaced.fetch_add(1, SeqCst)).is_some();
         if !is_cut || libc::mmap(page, *page_bytes, access, kind, -1, 0) == libc::MAP_FAILED {
             // The fault comes again, and is then that one's.
             libc::sigaction(libc::SIGBUS, earlier, ptr::null_mut());

@@ -73,8 +73,21 @@ pub(crate) fn read_place(file: &File, mut offset: u64, mut place: &mut [u8]) -> 
 pub(crate) fn stored_len(file: &File, offset: u64, chunk: Chunk) -> io::Result<u64> {
     let mut header = [0; HEADER_BYTES];
     read_place(file, offset, &mut header)?;
-    let coded_len = header.strip_prefix(&chunk.hash.0[..TAG_BYTES]).and_then(<[u8]>::first_chunk);
-    Ok(coded_len.map_or(chunk.len.into(), |&len| HEADER_BYTES as u64 + u64::from(u32::from_le_bytes(len))))
+    Ok(len_by_header(&header, chunk))
+}
+
+/// Like [`read_place`], but leaves alone the part of `place` that stands for the hole after a coding.
+pub(crate) fn read_stored(file: &File, offset: u64, chunk: Chunk, place: &mut [u8]) -> io::Result<()> {
+    // A small chunk is not worth a second call.
+    let (first, rest) = place.split_at_mut((place.len() / 2).max(PIECE_BYTES).min(place.len()));
+    read_place(file, offset, first)?;
+    let more = (len_by_header(first, chunk) as usize).saturating_sub(first.len()).min(rest.len());
+    read_place(file, offset + first.len() as u64, &mut rest[..more])
+}
+
+fn len_by_header(start: &[u8], chunk: Chunk) -> u64 {
+    let coded_len = start.strip_prefix(&chunk.hash.0[..TAG_BYTES]).and_then(<[u8]>::first_chunk);
+    coded_len.map_or(chunk.len.into(), |&len| HEADER_BYTES as u64 + u64::from(u32::from_le_bytes(len)))
 }
 
 fn pack(raw: &[u8], hash: Digest) -> Option<Vec<u8>> {

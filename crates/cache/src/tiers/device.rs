@@ -140,11 +140,13 @@ impl Device for SharedMemory {
             // Before Linux 5.14, pages cannot be readied.
             map => map?.filter(|map| map.populate(&(0..0)).is_ok()),
         };
+        // Asked only now, since `huge=within_size` has none for an empty file. Each collapse takes a lock of the whole machine's.
+        let has_small_pages = map.is_some() && file.metadata()?.blksize() < HUGE_PAGE_BYTES as u64;
         Ok(Arc::new(SharedFile {
             file,
             size: size as usize,
             was_empty,
-            should_collapse: (found.blksize() < HUGE_PAGE_BYTES as u64).into(),
+            should_collapse: has_small_pages.into(),
             map: map.map(Arc::new),
             lent: Mutex::default(),
             witness: Mutex::default(),

@@ -7,7 +7,7 @@ use std::{
     io,
     os::unix::fs::MetadataExt,
     path::PathBuf,
-    sync::{Arc, Weak},
+    sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
 
@@ -19,6 +19,7 @@ use crate::{
     space::Space,
     tiers::{
         files::{occupied, open_for_reading},
+        mapping::ReadMapping,
         root::TierPath,
         unsynced::UnsyncedFile,
     },
@@ -30,11 +31,15 @@ pub(crate) const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Where a verified chunk lies.
 #[derive(Clone, Debug)]
 pub struct Extent {
+    /// Dropped first, since a mapping keeps the file's space too.
+    mapping: Arc<LazyMapping>,
     pub file: Arc<File>,
     pub offset: u64,
     pub len: u32,
     evicted: watch::Receiver<bool>,
 }
+
+type LazyMapping = OnceLock<Option<ReadMapping>>;
 
 /// Those of one replica.
 #[derive(Default)]
@@ -48,12 +53,19 @@ pub(crate) struct OpenFiles {
 
 struct OpenFile {
     file: Weak<File>,
+    mapping: Weak<LazyMapping>,
     /// It may be open under the name that it was filled by, too.
     identity: (u64, u64),
     space: Space,
 }
 
 impl Extent {
+    /// Its bytes, unless its file cannot be mapped. Only for a memory tier: a disk may fail or hang.
+    pub fn mapped(&self) -> Option<&[u8]> {
+        let mapping = self.mapping.get_or_init(|| ReadMapping::new(&self.file).ok()).as_ref()?;
+        mapping.get(self.offset as usize..self.offset as usize + self.len as usize)
+    }
+
     /// Ends when the file is evicted.
     pub async fn evicted(&self) {
         let _ = self.evicted.clone().wait_for(|&evicted| evicted).await;
@@ -69,7 +81,8 @@ impl Extent {
 
 impl OpenFiles {
     pub fn extent(&self, path: &TierPath, tier: Tier, offset: u64, len: u32) -> io::Result<Extent> {
-        Ok(Extent { file: self.open(path, tier)?, offset, len, evicted: self.evicted.subscribe() })
+        let (mapping, file) = self.open(path, tier)?;
+        Ok(Extent { mapping, file, offset, len, evicted: self.evicted.subscribe() })
     }
 
     pub fn announce_eviction(&self) {
@@ -96,25 +109,31 @@ impl OpenFiles {
         Some(open.map(|it| (it.identity, it.space)).collect::<HashMap<_, _>>().into_values().sum())
     }
 
-    fn open(&self, path: &TierPath, tier: Tier) -> io::Result<Arc<File>> {
+    fn open(&self, path: &TierPath, tier: Tier) -> io::Result<(Arc<LazyMapping>, Arc<File>)> {
         // Under the lock, so that a file opened just before its unlinking is never missed.
         let mut files = self.files.lock();
-        if let Some(file) = files.get(&**path).and_then(|open| open.file.upgrade()) {
-            return Ok(file);
+        if let Some(open) = files.get_mut(&**path)
+            && let Some(file) = open.file.upgrade()
+        {
+            let mapping = open.mapping.upgrade().unwrap_or_default();
+            open.mapping = Arc::downgrade(&mapping);
+            return Ok((mapping, file));
         }
         files.retain(|_, open| open.file.strong_count() > 0);
         let file = Arc::new(if tier == Tier::Disk { File::open(path)? } else { open_for_reading(path)? });
         // Its size too, because it may still be filling.
         let metadata = file.metadata()?;
         let bytes = metadata.len().next_multiple_of(4096).max(occupied(&metadata));
+        let mapping = Arc::default();
         files.insert(
             path.to_path_buf(),
             OpenFile {
                 file: Arc::downgrade(&file),
+                mapping: Arc::downgrade(&mapping),
                 identity: (metadata.dev(), metadata.ino()),
                 space: Space::only(tier, bytes),
             },
         );
-        Ok(file)
+        Ok((mapping, file))
     }
 }

@@ -1,4 +1,4 @@
-//! A writable mapping of a file in memory, and the readying of its pages.
+//! A mapping of a file in memory, and the readying of its pages.
 
 #![allow(unsafe_code, reason = "no library maps a file at a huge page's boundary, or collapses its pages")]
 
@@ -13,6 +13,7 @@ pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
 const MADV_COLLAPSE: libc::c_int = 25;
 
 /// Starts at a huge page's boundary, which the kernel sees to only on a mount that has huge pages.
+#[derive(Debug)]
 pub(super) struct Mapping {
     /// A huge page longer than the file, which is mapped inside it.
     reserved: *mut c_void,
@@ -28,11 +29,15 @@ unsafe impl Sync for Mapping {}
 impl Mapping {
     /// Fails with `WouldBlock` if the agent has too many.
     pub fn new(file: &File, len: usize) -> io::Result<Self> {
+        Self::with_access(file, len, ProtFlags::READ | ProtFlags::WRITE)
+    }
+
+    fn with_access(file: &File, len: usize, access: ProtFlags) -> io::Result<Self> {
         // SAFETY: the kernel chooses addresses that nothing else uses.
         let reserved = unsafe {
             mmap_anonymous(ptr::null_mut(), len + HUGE_PAGE_BYTES, ProtFlags::empty(), MapFlags::PRIVATE)
         }?;
-        let (mut mapping, access) = (Self { reserved, len, guard: None }, ProtFlags::READ | ProtFlags::WRITE);
+        let mut mapping = Self { reserved, len, guard: None };
         // SAFETY: this replaces only a part of what has just been reserved.
         unsafe {
             mmap(mapping.at(&(0..len)).cast(), len, access, MapFlags::SHARED | MapFlags::FIXED, file, 0)
@@ -68,6 +73,24 @@ impl Mapping {
     }
 }
 
+/// A whole file, for sending its verified chunks without copying them.
+#[derive(Debug)]
+pub(super) struct ReadMapping(Mapping);
+
+impl ReadMapping {
+    pub fn new(file: &File) -> io::Result<Self> {
+        Mapping::with_access(file, file.metadata()?.len() as usize, ProtFlags::READ).map(Self)
+    }
+
+    /// `None` once root is known to have cut the file.
+    pub fn get(&self, range: Range<usize>) -> Option<&[u8]> {
+        let is_sound = range.end <= self.0.len && !self.0.guard.as_ref()?.has_fired();
+        // SAFETY: the range is mapped for as long as `self` lives, and if the file is cut, `bus_error` puts other pages there.
+        // A held chunk is written only by root, or to mend it. Whoever is sent it then finds that it fails its checksum.
+        is_sound.then(|| unsafe { std::slice::from_raw_parts(self.0.at(&range), range.len()) })
+    }
+}
+
 impl Drop for Mapping {
     fn drop(&mut self) {
         self.guard = None;
@@ -100,6 +123,18 @@ mod tests {
         assert_eq!(&found, b"kept");
         let occupied = file.metadata().unwrap().blocks() as usize * 512;
         assert!(occupied <= HUGE_PAGE_BYTES && (!is_huge || occupied == HUGE_PAGE_BYTES));
+    }
+
+    #[test]
+    fn a_mapping_that_has_met_a_cut_is_not_read_again_though_the_file_is_mended() {
+        let (file, _) = mapped(8192);
+        file.write_all_at(b"kept", 5000).unwrap();
+        let mapping = ReadMapping::new(&file).unwrap();
+        assert_eq!((mapping.get(5000..5004), mapping.get(0..8193)), (Some(&b"kept"[..]), None));
+        file.set_len(0).unwrap();
+        assert_eq!(mapping.get(5000..5004), Some(&[0; 4][..]));
+        file.write_all_at(b"kept", 5000).unwrap();
+        assert_eq!(mapping.get(5000..5004), None);
     }
 
     #[test]

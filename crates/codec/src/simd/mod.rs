@@ -105,10 +105,12 @@ impl<S: Simd + Send + Sync> Codec for S {
 
     fn encode(&self, raw: &[u8], coded: &mut Vec<u8>) {
         SCRATCH.with_borrow_mut(|scratch| {
-            for raw in raw.chunks(BLOCK_BYTES) {
+            let mut blocks = raw.chunks(BLOCK_BYTES).peekable();
+            while let Some(raw) = blocks.next() {
+                let next = blocks.peek().copied().unwrap_or_default();
                 self.enter(
                     #[inline(always)]
-                    || block::encode(*self, raw, scratch, coded),
+                    || block::encode(*self, raw, next, scratch, coded),
                 );
             }
         });

@@ -12,6 +12,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use chainload_cache::Cache;
 use chainload_chain::Node;
+use chainload_hop::socket_option;
 use chainload_model::Digest;
 use chainload_wire::Connection;
 use parking_lot::Mutex;
@@ -22,10 +23,7 @@ use self::{
     link_rate::LinkRate,
     schedule::{MAX_WAIT, Schedule},
 };
-use crate::{
-    peers::socket_option,
-    stats::counters::{Count, Counters, Supplier},
-};
+use crate::stats::counters::{Count, Counters, Supplier};
 
 /// Chunks from two peers overlap now and then, and at this share both still fit the link.
 const SHARE: f64 = 0.5;

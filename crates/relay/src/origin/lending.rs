@@ -12,6 +12,7 @@ use std::{
 };
 
 use chainload_chain::{Event, Failure, Node};
+use chainload_hop::{Content, Decoder};
 use chainload_model::{Chunk, ChunkId, MAX_CHUNKS, Manifest, ModelRef, VerifiedChunk};
 use chainload_store::{Location, StoreError};
 use chainload_wire::{Connection, frame};
@@ -22,10 +23,8 @@ use tokio::time::timeout;
 use crate::{
     Count, Shared,
     background::Pacer,
-    coding::{self, Content, Decoder},
     origin::{names, precheck::PATIENCE, storage::Attempt},
     peers::{
-        alarm::Alarm,
         allowance::{Share, Use},
         protocol::{Hello, patience, step},
     },
@@ -87,7 +86,7 @@ impl Lenders {
             Some(idle) => idle,
             None => (shared.room_for_stream(1)?, shared.call(lender, &Hello::Lend).await?),
         };
-        let takes_coding = shared.config.coding && coding::may_decode(job.chunk.len as usize);
+        let takes_coding = shared.config.coding;
         let is_background = shared.background.contains(model.digest);
         let is_patient = shared.troubles.storage_for(model.digest).is_some();
         let errand = Errand {
@@ -141,9 +140,9 @@ async fn receive(
     (mut began, is_coded): (Instant, bool),
     shared: &Shared,
 ) -> io::Result<()> {
-    let (mut decoder, mut stalls) = (Decoder::new(Alarm::new(connection)?), 0);
+    let (mut reader, mut decoder, mut stalls) = (connection.split().0, Decoder::default(), 0);
     decoder.expect(job.chunk.len, is_coded);
-    while let Err(error) = job.receive_patiently(began, connection, &mut decoder).await {
+    while let Err(error) = job.receive_patiently(began, &mut reader, &mut decoder).await {
         stalls += 1;
         if error.kind() != io::ErrorKind::TimedOut || stalls > MAX_STALLS {
             return Err(error);
@@ -153,7 +152,7 @@ async fn receive(
         began = Instant::now();
     }
     shared.counters.add(Count::WireReceivedBytes, decoder.take_wire_bytes());
-    decoder.alarm.set(1)
+    decoder.finish(&reader)
 }
 
 /// An errand for a chunk that no version has. The lender learns the name, reads nothing, and hangs up.

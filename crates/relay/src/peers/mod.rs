@@ -1,14 +1,11 @@
 //! Chunks and manifests, to and from other agents.
 
-pub mod alarm;
 pub mod allowance;
 pub mod call;
 pub mod claims;
-mod congestion;
 pub mod loose;
 pub mod manifests;
 pub mod pipe;
 pub mod protocol;
 pub mod server;
 pub mod serving;
-pub mod socket_option;

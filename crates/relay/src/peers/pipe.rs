@@ -1,20 +1,21 @@
 //! Fetching chunks from one peer. One stream on the agent's own thread carries a slow link, or several if others flood it.
-//! As more is kept in flight, streams with threads of their own are added. Those that one stream could do without
-//! are left idle, since streams that share a full link overflow its queue and crowd out other sources.
+//! As more is kept in flight, streams with threads of their own are added.
 
 use std::{
     io,
     net::SocketAddr,
-    ops::RangeInclusive,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use chainload_chain::{Outcome, WINDOW_SLACK};
+use chainload_hop::{
+    Decoder, Headroom, Kept, congestion,
+    streams::{self, Queue, STREAM_BYTES},
+    threads,
+};
 use chainload_model::Digest;
+use parking_lot::Mutex;
 use tokio::{
     io::AsyncWriteExt,
     sync::{mpsc, oneshot},
@@ -22,26 +23,13 @@ use tokio::{
 
 use crate::{
     Count, Shared,
-    coding::{self, Decoder},
     peers::{
-        alarm::Alarm,
         allowance::Use,
-        congestion,
         protocol::{Hello, Request},
     },
     session::job::Job,
-    threads,
 };
 
-/// With this much queued on every stream, the link is fast enough to need another core.
-const STREAM_BYTES: u64 = 8 << 20;
-/// Once it has needed this many, half as much will do. A window is 30 ms of whatever the streams deliver,
-/// so streams that are slow, on memory that is slow to come by, would otherwise never earn any help.
-const PROVEN_STREAMS: usize = 2;
-/// A stream decodes and verifies about 0.9 GB/s, and passing that on takes most of another core.
-const STREAMS_A_CORE: f64 = 0.625;
-/// Where the network limits each connection, even a few cores can use ten. Forty should fill 200 Gb/s.
-const MAX_STREAMS: RangeInclusive<usize> = 10..=40;
 /// A connection that begins in a full queue loses its first packets, and takes minutes to get its share.
 const CONTESTED_STREAMS: usize = 8;
 /// The most that a chunk's buffer counts for, so that huge chunks still come side by side.
@@ -70,29 +58,15 @@ impl Stream {
     }
 }
 
-#[derive(Default)]
-struct Queue {
-    bytes: AtomicU64,
-    /// How much the stream has shown that it can take with no help from another.
-    room: AtomicU64,
-}
-
-impl Queue {
-    fn has_room(&self) -> bool {
-        self.bytes.load(Relaxed) < self.room.load(Relaxed)
-    }
-
-    /// `best_speed` is in bytes a second. Room for only half a window at that speed means that another stream is
-    /// always tried, in case the network limits each connection.
-    fn set_room(&self, best_speed: f64, is_waiting: bool) {
-        let room = if is_waiting { best_speed * (WINDOW_SLACK / 2).as_secs_f64() } else { 0.0 };
-        self.room.store(room as u64, Relaxed);
-    }
-}
-
 impl Pipe {
     pub fn new(peer: SocketAddr, version: Digest) -> Self {
         Self { peer, version, streams: Vec::new() }
+    }
+
+    #[cfg(test)]
+    pub fn bulk(peer: SocketAddr, version: Digest, shared: &Arc<Shared>) -> Self {
+        let pipe = Self::new(peer, version);
+        Self { streams: vec![pipe.open(true, shared.clone())], ..pipe }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -103,7 +77,7 @@ impl Pipe {
         self.streams.retain(|stream| !stream.jobs.is_closed());
         let is_bulk = self.streams.iter().any(|stream| stream.is_bulk)
             || self.streams.iter().map(Stream::queued).sum::<u64>() >= STREAM_BYTES;
-        let chosen = if is_bulk { self.choose(threads::cores()) } else { self.choose_light(is_contested) };
+        let chosen = if is_bulk { self.choose_bulk() } else { self.choose_light(is_contested) };
         let place = chosen.unwrap_or_else(|| {
             self.streams.push(self.open(is_bulk, shared.clone()));
             self.streams.len() - 1
@@ -121,16 +95,10 @@ impl Pipe {
     }
 
     /// The bulk stream for the next chunk, or `None` if it should have a new one.
-    fn choose(&self, cores: usize) -> Option<usize> {
+    fn choose_bulk(&self) -> Option<usize> {
         // Once there are bulk streams, the agent's own thread is left to plan.
-        let bulk = self.streams.iter().filter(|stream| stream.is_bulk).count();
-        let most = ((cores as f64 * STREAMS_A_CORE) as usize).clamp(*MAX_STREAMS.start(), *MAX_STREAMS.end());
-        let in_use = self.streams.iter().enumerate().filter(|(_, stream)| stream.is_bulk).take(most);
-        let full_bytes = if bulk < PROVEN_STREAMS { STREAM_BYTES } else { STREAM_BYTES / 2 };
-        let least_busy = in_use.clone().min_by_key(|(_, stream)| stream.queued());
-        let chosen = in_use.clone().find(|(_, stream)| stream.queue.has_room());
-        let chosen = chosen.or(least_busy.filter(|(_, stream)| stream.queued() < full_bytes || bulk >= most));
-        chosen.map(|(place, _)| place)
+        let bulk = self.streams.iter().enumerate().filter(|(_, stream)| stream.is_bulk);
+        streams::choose(bulk.map(|(place, stream)| (place, &*stream.queue)), threads::cores())
     }
 
     fn open(&self, is_bulk: bool, shared: Arc<Shared>) -> Stream {
@@ -159,6 +127,15 @@ impl Pipe {
     }
 }
 
+impl Shared {
+    pub(crate) fn keep_codings(&self) -> Arc<Kept> {
+        let mut current = self.kept.lock();
+        let kept = current.upgrade().unwrap_or_default();
+        *current = Arc::downgrade(&kept);
+        kept
+    }
+}
+
 async fn stream(
     peer: SocketAddr,
     (version, is_bulk): (Digest, bool),
@@ -166,12 +143,14 @@ async fn stream(
     queue: &Queue,
     shared: &Shared,
 ) -> io::Result<()> {
-    let connection = shared.call(peer, &Hello::Chunks { version, by: shared.me, is_bulk }).await?;
+    let mut connection = shared.call(peer, &Hello::Chunks { version, by: shared.me, is_bulk }).await?;
     if is_bulk {
         congestion::recover_quickly(&connection);
+        connection.lengthen_stride();
     }
-    let mut decoder = Decoder::new(Alarm::new(&connection)?);
-    let (mut reader, mut writer) = tokio::io::split(connection);
+    let headroom = is_bulk.then(|| Mutex::new(Headroom::new(connection.is_encrypted())));
+    let (mut decoder, kept) = (Decoder::default(), is_bulk.then(|| shared.keep_codings()));
+    let (mut reader, mut writer) = connection.split();
     let (asked, mut awaited) = mpsc::unbounded_channel();
     let ask = async {
         let mut batch = Vec::new();
@@ -181,8 +160,8 @@ async fn stream(
                 shared.background.pace_fetch(version, job.chunk.len).await;
             }
             let urgency = shared.background.urgency(version);
-            let takes_coding = shared.config.coding
-                && coding::may_decode(batch.iter().map(|job| job.chunk.len as usize).sum());
+            let takes_coding =
+                shared.config.coding && headroom.as_ref().is_none_or(|it| it.lock().takes_coding());
             let request = |job: &Job| Request { chunk: job.id, takes_coding, urgency }.to_bytes();
             let requests: Vec<u8> = batch.iter().flat_map(request).collect();
             batch.drain(..).for_each(|job| _ = asked.send((job, takes_coding, Instant::now())));
@@ -206,8 +185,13 @@ async fn stream(
                 false => None,
             };
             decoder.expect(job.chunk.len, takes_coding);
+            kept.iter().for_each(|kept| decoder.keep_for(kept));
             let received = job.receive_patiently(Instant::now(), &mut reader, &mut decoder).await;
-            shared.counters.add(Count::WireReceivedBytes, decoder.take_wire_bytes());
+            let (wire_bytes, coding) = (decoder.take_wire_bytes(), decoder.take_coding());
+            shared.counters.add(Count::WireReceivedBytes, wire_bytes);
+            if let Some(kept) = kept.as_ref().filter(|_| job.outcome == Outcome::Landed) {
+                kept.handle_verified((version, job.id), coding);
+            }
             if received.is_ok() && job.wants_second_try() {
                 tracing::warn!(%peer, chunk = job.id, "a chunk was spoilt at a peer, on its way or in its tier, so it is asked for again");
                 shared.counters.add(Count::CorruptChunks, 1);
@@ -222,9 +206,11 @@ async fn stream(
                 shared.counters.add(Count::CorruptChunks, 1);
             }
             received?;
-            if is_bulk {
+            if let Some(headroom) = &headroom {
+                headroom.lock().handle_chunk(wire_bytes as f64 / f64::from(job.chunk.len));
                 best_speed = best_speed.max(f64::from(job.chunk.len) / asked_at.elapsed().as_secs_f64());
-                queue.set_room(best_speed, coding::is_waiting());
+                queue.set_room(best_speed, WINDOW_SLACK, headroom.lock().is_waiting());
+                drop(job);
                 // A stream that always has bytes to read would not ask for more until it had run dry.
                 tokio::task::yield_now().await;
             }
@@ -240,21 +226,13 @@ async fn stream(
 mod tests {
     use super::*;
 
-    /// The choice among bulk streams with so many MB queued, which have each carried so many MB/s at best.
-    fn chosen(queued: &[u64], best_speed: f64, is_waiting: bool) -> Option<usize> {
-        chosen_with(8, queued, best_speed, is_waiting)
-    }
-
-    fn chosen_with(cores: usize, queued: &[u64], best_speed: f64, is_waiting: bool) -> Option<usize> {
-        pipe(queued, best_speed, is_waiting).choose(cores)
-    }
-
-    fn pipe(queued: &[u64], best_speed: f64, is_waiting: bool) -> Pipe {
+    /// With so many MB queued on each stream.
+    fn pipe(queued: &[u64]) -> Pipe {
         let stream = |&megabytes: &u64| {
-            let queue = Queue { bytes: (megabytes * 1_000_000).into(), ..Queue::default() };
-            queue.set_room(best_speed * 1e6, is_waiting);
+            let queue = Arc::<Queue>::default();
+            queue.bytes.store(megabytes * 1_000_000, Relaxed);
             let (jobs, _open) = (mpsc::unbounded_channel().0, oneshot::channel().0);
-            Stream { jobs, queue: queue.into(), is_bulk: true, _open }
+            Stream { jobs, queue, is_bulk: false, _open }
         };
         let mut pipe = Pipe::new(([127, 0, 0, 1], 1).into(), Digest::of(b""));
         pipe.streams = queued.iter().map(stream).collect();
@@ -263,30 +241,8 @@ mod tests {
 
     #[test]
     fn a_slow_link_gets_more_streams_only_while_it_is_contested_and_all_are_busy() {
-        let chosen = |queued: &[u64], is_contested| pipe(queued, 0.0, false).choose_light(is_contested);
+        let chosen = |queued: &[u64], is_contested| pipe(queued).choose_light(is_contested);
         assert_eq!([false, true].map(|is_contested| chosen(&[1], is_contested)), [Some(0), None]);
         assert_eq!([chosen(&[1, 0], true), chosen(&[1; CONTESTED_STREAMS], true)], [Some(1), Some(0)]);
-    }
-
-    #[test]
-    fn a_quick_stream_that_waits_for_the_link_is_filled_before_the_next() {
-        assert_eq!(chosen(&[12, 0, 0], 1000.0, true), Some(0));
-        assert_eq!(chosen(&[16, 12, 0], 1000.0, true), Some(1));
-    }
-
-    #[test]
-    fn busy_streams_get_as_much_help_as_there_are_cores_for() {
-        for (cores, most) in [(2, 10), (32, 20), (192, 40)] {
-            assert_eq!(chosen_with(cores, &vec![5; most - 1], 1000.0, false), None);
-            assert_eq!(chosen_with(cores, &vec![5; most], 1000.0, false), Some(0));
-        }
-    }
-
-    #[test]
-    fn a_stream_gets_help_if_its_core_or_its_path_holds_it_back() {
-        for (best_speed, is_waiting) in [(1000.0, false), (50.0, true)] {
-            assert_eq!(chosen(&[12, 0], best_speed, is_waiting), Some(1));
-            assert_eq!(chosen(&[12, 12], best_speed, is_waiting), None);
-        }
     }
 }

@@ -75,6 +75,8 @@ impl Shared {
     }
 }
 
+const _: () = assert!(chainload_hop::STALL.as_millis() == Node::STALL.as_millis());
+
 /// One step of a transfer, which fails if it stalls. A whole transfer may take as long as it needs.
 pub async fn step<T>(work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     tokio::time::timeout(Node::STALL, work).await?

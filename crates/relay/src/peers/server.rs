@@ -4,6 +4,7 @@
 use std::{io, net::SocketAddr, sync::Arc};
 
 use chainload_cache::Extent;
+use chainload_hop::{Content, congestion, threads};
 use chainload_model::{Digest, Manifest};
 use chainload_wire::{Connection, Listener, frame, reserve::check_room};
 use tokio::io::{AsyncReadExt, BufReader};
@@ -11,16 +12,14 @@ use tokio::io::{AsyncReadExt, BufReader};
 use crate::{
     Shared,
     background::Pacer,
-    coding::Content,
     origin::{lending, names},
     peers::{
         allowance::{MAX_DISK_BYTES, MAX_MANIFEST_BYTES, Share, Use, give_back_after},
-        congestion,
         manifests::manifest_from_storage,
         protocol::{Hello, Request, step},
         serving::Payer,
     },
-    session, threads,
+    session,
 };
 
 /// Frees what a peer that vanished without a word would hold for ever.
@@ -49,6 +48,7 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
                 return payer.pay_for(serve_chunks(connection, version, by, Some(payer), &shared)).await;
             };
             congestion::recover_quickly(&connection);
+            connection.lengthen_stride();
             let detached = connection.detach()?;
             threads::spawn("send", move || async move {
                 let _held = (open, thread);
@@ -146,7 +146,7 @@ async fn serve_chunks(
             match &last {
                 Some(extent) => {
                     shared.link.serve(version, by, extent.len);
-                    send_extent(connection.get_mut(), extent, request, shared).await
+                    send_extent(connection.get_mut(), version, extent, request, shared).await
                 }
                 None => {
                     let allowance = shared.allowances.of(connection.get_ref(), Use::DiskBytes)?;
@@ -187,13 +187,22 @@ async fn send_from_disk(
 
 async fn send_extent(
     connection: &mut Connection,
+    version: Digest,
     extent: &Extent,
     request: Request,
     shared: &Shared,
 ) -> io::Result<()> {
+    let kept = shared.kept.lock().upgrade().filter(|_| request.takes_coding);
+    let coding = kept.and_then(|kept| kept.take((version, request.chunk)));
+    let send = async {
+        match &coding {
+            Some(coding) => shared.sender.send_coding(connection, coding).await,
+            None => shared.sender.send_chunk(connection, Content::Cached(extent), request.takes_coding).await,
+        }
+    };
     tokio::select! {
         biased;
-        sent = shared.sender.send_chunk(connection, Content::Cached(extent), request.takes_coding) => sent,
+        sent = send => sent,
         () = extent.overdue() => Err(io::ErrorKind::TimedOut.into()),
     }
 }

@@ -91,7 +91,7 @@ impl Control {
 
 async fn converse(
     (version, id, from): (Digest, ConnId, IpAddr),
-    connection: Connection,
+    mut connection: Connection,
     mut queued: mpsc::UnboundedReceiver<Unsent>,
     backlog: &Backlog,
     inbox: &Inbox,
@@ -99,7 +99,7 @@ async fn converse(
 ) -> io::Result<()> {
     let heard = shared.allowances.messages(&connection)?;
     let mut claims = Claims::new(&connection, version, shared)?;
-    let (reader, mut writer) = tokio::io::split(connection);
+    let (reader, mut writer) = connection.split();
     // It owns the queue, so that a failed write clears the backlog.
     let speak = async move {
         let mut messages = Vec::new();

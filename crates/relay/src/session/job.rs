@@ -13,13 +13,13 @@ use std::{
 use chainload_cache::{CommitError, Slot};
 use chainload_chain::{Event, Node, Outcome, Source};
 use chainload_codec::Malformed;
+use chainload_hop::Decoder;
 use chainload_model::{Chunk, ChunkId};
 use chainload_store::{Store, StoreError};
-use tokio::io::AsyncRead;
+use chainload_wire::ReadHalf;
 
 use crate::{
     RelayError,
-    coding::Decoder,
     peers::protocol::patience,
     session::input::{Inbox, Input},
 };
@@ -55,11 +55,7 @@ impl Job {
 
     /// Reads the chunk straight into its place in the cache, and verifies it there.
     /// After a stall, it can be called again for the rest.
-    pub async fn receive(
-        &mut self,
-        from: &mut (impl AsyncRead + Unpin),
-        decoder: &mut Decoder,
-    ) -> io::Result<()> {
+    pub async fn receive(&mut self, from: &mut ReadHalf<'_>, decoder: &mut Decoder) -> io::Result<()> {
         let Some(mut slot) = self.slot.take() else { return Ok(()) };
         decoder.arrived = Some(self.arrived.clone());
         while let spare @ [_, ..] = slot.spare().inspect_err(|error| self.fail_cache(error))? {
@@ -83,7 +79,7 @@ impl Job {
     pub async fn receive_patiently(
         &mut self,
         began: Instant,
-        from: &mut (impl AsyncRead + Unpin),
+        from: &mut ReadHalf<'_>,
         decoder: &mut Decoder,
     ) -> io::Result<()> {
         let (mut bytes, mut lasted) = (decoder.wire_bytes(), began.elapsed());

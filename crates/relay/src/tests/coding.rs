@@ -1,6 +1,6 @@
 //! Peers that send odd codings, and what a relay sends on.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use chainload_cache::{Fill, Placement, Priority};
 use chainload_chain::{Outcome, Source};
@@ -8,21 +8,16 @@ use chainload_codec::{
     best, max_coded_len,
     synthetic::{Format, Weights},
 };
+use chainload_hop::{Decoder, PIECE_BYTES};
 use chainload_model::{Digest, FileEntry, Manifest};
 use tempfile::TempDir;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     sync::mpsc,
-    time::sleep,
 };
 
 use super::{listener, relay};
-use crate::{
-    Hello, Shared,
-    coding::{Decoder, PIECE_BYTES},
-    peers::{alarm::Alarm, protocol::Request},
-    session::job::Job,
-};
+use crate::{Hello, Shared, peers::protocol::Request, session::job::Job};
 
 /// A relay that is loading a version of one chunk.
 pub struct Loader {
@@ -58,34 +53,16 @@ impl Loader {
         let mut job = Job::new(Source::Peer(addr), 0, chunk, slot, mpsc::unbounded_channel().0);
         let receive = async {
             let mut connection = dialed.unwrap();
-            let mut decoder = Decoder::new(Alarm::new(&connection)?);
+            let mut decoder = Decoder::default();
             decoder.expect(chunk.len, true);
-            job.receive(&mut connection, &mut decoder).await
+            job.receive(&mut connection.split().0, &mut decoder).await
         };
         _ = tokio::join!(receive, async move { accepted.write_all(answer).await });
         job.outcome.clone()
     }
 
-    /// The relay runs on the test's thread.
-    async fn until_it_may_code(&self) {
-        while !self.relay.sender.may_code(0) {
-            sleep(Duration::from_millis(200)).await;
-        }
-    }
-
-    /// Its first answer that is not bare. It codes only once it has found that it has CPU to spare.
-    async fn coded_answer(&self) -> Vec<u8> {
-        for _ in 0..100 {
-            match self.answer(true).await {
-                answer if answer.starts_with(&[0; 4]) => self.until_it_may_code().await,
-                answer => return answer,
-            }
-        }
-        panic!("it never codes");
-    }
-
     /// All that it sends for the chunk.
-    async fn answer(&self, takes_coding: bool) -> Vec<u8> {
+    pub async fn answer(&self, takes_coding: bool) -> Vec<u8> {
         let hello = Hello::Chunks {
             version: self.fill.manifest().digest(),
             by: ([127, 0, 0, 1], 1).into(),
@@ -100,21 +77,21 @@ impl Loader {
     }
 }
 
-fn weights(len: usize) -> Vec<u8> {
+pub fn weights(len: usize) -> Vec<u8> {
     Weights::new(Format::Bf16).draw(len, 1)
 }
 
-fn framed(coded: &[u8]) -> Vec<u8> {
+pub fn framed(coded: &[u8]) -> Vec<u8> {
     [&(coded.len() as u32).to_le_bytes(), coded].concat()
 }
 
-fn coded(raw: &[u8]) -> Vec<u8> {
+pub fn coded(raw: &[u8]) -> Vec<u8> {
     let mut coded = Vec::new();
     best().encode(raw, &mut coded);
     coded
 }
 
-fn bare(raw: &[u8]) -> Vec<u8> {
+pub fn bare(raw: &[u8]) -> Vec<u8> {
     [&[0; 4], raw].concat()
 }
 
@@ -135,7 +112,7 @@ async fn a_bloated_coding_does_not_travel_on() {
     let raw = weights(50_000);
     let (loader, stored) = (Loader::new(&raw).await, [&[0], &raw[..]].concat());
     assert_eq!(loader.receive(&framed(&stored)).await, Outcome::Landed);
-    assert!(loader.coded_answer().await == framed(&coded(&raw)));
+    assert!(loader.answer(true).await == framed(&coded(&raw)));
     assert!(loader.answer(false).await == raw);
 }
 
@@ -165,7 +142,6 @@ async fn random_bytes_go_as_they_are() {
     fastrand::Rng::with_seed(1).fill(&mut raw);
     let loader = Loader::new(&raw).await;
     assert_eq!(loader.receive(&bare(&raw)).await, Outcome::Landed);
-    loader.until_it_may_code().await;
     assert!(loader.answer(true).await == bare(&raw));
 }
 
@@ -175,8 +151,7 @@ async fn chunks_go_bare_while_every_buffer_is_in_use() {
     let loader = Loader::new(&raw).await;
     assert_eq!(loader.receive(&bare(&raw)).await, Outcome::Landed);
     let taken: Vec<_> = std::iter::from_fn(|| loader.relay.sender.buffers.take()).take(1000).collect();
-    loader.until_it_may_code().await;
     assert!(loader.answer(true).await == bare(&raw));
     drop(taken);
-    assert!(loader.coded_answer().await == framed(&coded(&raw)));
+    assert!(loader.answer(true).await == framed(&coded(&raw)));
 }

@@ -3,6 +3,7 @@
 mod background;
 mod coding;
 mod floods;
+mod forwarding;
 mod late_calls;
 mod lenders;
 mod scribbles;

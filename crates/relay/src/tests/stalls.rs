@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use chainload_cache::{Placement, Priority, Request};
 use chainload_chain::{Event, Outcome, Source};
+use chainload_hop::Decoder;
 use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
 use chainload_wire::{Advertised, Dialer, Security, frame};
 use tempfile::TempDir;
@@ -16,9 +17,8 @@ use tokio::{
 
 use super::{listener, relay};
 use crate::{
-    coding::Decoder,
     origin::lending::{Lenders, Reply},
-    peers::{alarm::Alarm, manifests::fetch_manifest, pipe::Pipe},
+    peers::{manifests::fetch_manifest, pipe::Pipe},
     session::{input::Input, job::Job},
 };
 
@@ -52,7 +52,9 @@ async fn fetch(slow: Slow, goes_on: bool) -> Outcome {
         let mut stream = source.accept().await;
         match slow {
             Slow::LenderSending => frame::write(&mut stream, &Reply::Read).await?,
-            Slow::Peer | Slow::LenderReading => {}
+            // The chunk follows bare.
+            Slow::Peer => stream.write_u32_le(0).await?,
+            Slow::LenderReading => {}
         }
         for step in 0..STEPS {
             sleep(STEP).await;
@@ -122,7 +124,7 @@ async fn a_lender_may_take_longer_than_a_stall_to_read_a_manifest() {
     }
 }
 
-/// The chunk is one TLS record, of which nothing can be read until the end.
+/// The chunk is one encrypted record, of which nothing can be read until the end.
 #[tokio::test]
 async fn a_record_that_trickles_in_is_no_stall_and_its_bytes_count_as_they_come() {
     const CHUNK: [u8; 6000] = [7; 6000];
@@ -141,7 +143,8 @@ async fn a_record_that_trickles_in_is_no_stall_and_its_bytes_count_as_they_come(
     let dialer = Dialer::new(Security::default(), None);
     let (near, mut far) = tokio::join!(dialer.dial(addr), source.accept());
     let mut near = near.unwrap();
-    let (mut decoder, mut got) = (Decoder::new(Alarm::new(&near).unwrap()), [0; CHUNK.len()]);
+    let mut near = near.split().0;
+    let (mut decoder, mut got) = (Decoder::default(), [0; CHUNK.len()]);
     let arrived = decoder.arrived.insert(Arc::default()).clone();
     decoder.expect(CHUNK.len() as u32, false);
     far.write_all(&CHUNK).await.unwrap();

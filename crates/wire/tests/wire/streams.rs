@@ -3,10 +3,10 @@ use std::io::{ErrorKind, Write};
 use chainload_wire::{Security, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::{Authority, Server, secret};
+use crate::{Authority, Server, secret, trusting};
 
-fn plain_and_encrypted() -> [Security; 2] {
-    [secret("s"), Authority::new("ours").member(Some("s"))]
+fn plain_and_encrypted() -> [Security; 3] {
+    [trusting("s"), secret("s"), Authority::new("ours").member(Some("s"))]
 }
 
 #[tokio::test]
@@ -22,7 +22,10 @@ async fn part_of_a_file_arrives_intact_between_two_frames() {
         let (mut near, mut far) = Server::start(security.clone()).connect(security).await.unwrap();
         let send = async {
             frame::write(&mut far, "before").await.unwrap();
-            far.send_file(&file, 7, part.len()).await.unwrap();
+            match far.is_encrypted() {
+                true => far.write_all(part).await.unwrap(),
+                false => far.send_file(&file, 7, part.len()).await.unwrap(),
+            }
             frame::write(&mut far, "after").await.unwrap();
         };
         let receive = async {
@@ -35,7 +38,8 @@ async fn part_of_a_file_arrives_intact_between_two_frames() {
         tokio::join!(send, receive);
 
         let past_the_end = far.send_file(&file, content.len() as u64 - 1, 2).await;
-        assert_eq!(past_the_end.unwrap_err().kind(), ErrorKind::UnexpectedEof);
+        let refusal = if far.is_encrypted() { ErrorKind::Unsupported } else { ErrorKind::UnexpectedEof };
+        assert_eq!(past_the_end.unwrap_err().kind(), refusal);
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use chainload_wire::{Connection, Listener};
 use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
 
-use crate::peers::socket_option::set_least_timeout;
+use crate::socket_option::set_least_timeout;
 
 const PACED: &str = "bbr";
 /// In order of preference. Linux allows the last to every user.

@@ -9,22 +9,23 @@ use std::{
 };
 
 use chainload_codec::{Malformed, max_coded_len};
-use futures::FutureExt;
-use tokio::io::{AsyncRead, AsyncReadExt};
+use chainload_wire::ReadHalf;
 
-use super::{HEADER_BYTES, PIECE_BYTES};
-use crate::peers::alarm::{Alarm, Arrival};
+use crate::{
+    Coding, HEADER_BYTES, Kept, PIECE_BYTES,
+    alarm::{Alarm, Arrival},
+};
 
 /// One connection's. A read that stalls can be tried again; any other error ends the stream.
 pub struct Decoder {
-    pub alarm: Alarm,
+    alarm: Alarm,
     /// Is told of bytes as they come off the wire.
     pub arrived: Option<Arc<AtomicU64>>,
     next: Next,
     /// Raw bytes of the chunk that have yet to be handed out.
     left: usize,
-    /// Its first `filled` bytes are what has come of `next`.
-    coded: Vec<u8>,
+    coded: Coded,
+    /// How much has come of `next`.
     filled: usize,
     /// A piece that did not fit where it was wanted, and how much of it has been handed out since.
     spilled: (Vec<u8>, usize),
@@ -41,25 +42,49 @@ enum Next {
     Bare,
 }
 
-impl Decoder {
-    pub fn new(alarm: Alarm) -> Self {
-        let (coded, spilled) = Default::default();
+/// Where headers and coded pieces arrive: one after another if the whole is to be kept, and otherwise each over the last.
+#[derive(Default)]
+struct Coded {
+    whole: Option<Coding>,
+    piece: Vec<u8>,
+}
+
+impl Default for Decoder {
+    fn default() -> Self {
         Self {
-            alarm,
+            alarm: Alarm::OFF,
             arrived: None,
             next: Next::Bare,
             left: 0,
-            coded,
+            coded: Coded::default(),
             filled: 0,
-            spilled,
+            spilled: (Vec::new(), 0),
             wire_bytes: 0,
             sealed: 0,
         }
     }
+}
 
+impl Decoder {
     /// Begins the next chunk.
     pub fn expect(&mut self, len: u32, takes_coding: bool) {
         (self.left, self.next) = (len as usize, if takes_coding { Next::Header } else { Next::Bare });
+    }
+
+    /// Has the expected chunk's coding arrive where it can be kept, if that is worth it.
+    pub fn keep_for(&mut self, kept: &Kept) {
+        self.coded.whole =
+            matches!(self.next, Next::Header).then(|| kept.room_for(self.left as u32)).flatten();
+    }
+
+    /// Due after each chunk that it was to keep. That is `None` if any of it came bare.
+    pub fn take_coding(&mut self) -> Option<Coding> {
+        self.coded.whole.take().filter(|_| self.left == 0 && matches!(self.next, Next::Piece(_)))
+    }
+
+    /// Due before anything else reads the connection.
+    pub fn finish(mut self, from: &ReadHalf) -> io::Result<()> {
+        self.alarm.set(from, 1)
     }
 
     /// Those read since they were last taken.
@@ -73,7 +98,7 @@ impl Decoder {
 
     /// Writes the chunk's next bytes, still unverified, at the start of `raw`, and returns how many. `raw`
     /// must be neither empty nor longer than the rest of the chunk. A malformed coding is `InvalidData`.
-    pub async fn read(&mut self, from: &mut (impl AsyncRead + Unpin), raw: &mut [u8]) -> io::Result<usize> {
+    pub async fn read(&mut self, from: &mut ReadHalf<'_>, raw: &mut [u8]) -> io::Result<usize> {
         let count = loop {
             let (spilled, handed) = &mut self.spilled;
             if *handed < spilled.len() {
@@ -84,7 +109,7 @@ impl Decoder {
             match self.next {
                 Next::Header => {
                     self.fill(from, HEADER_BYTES).await?;
-                    self.read_header(0, self.left)?;
+                    self.next = read_header(self.coded.accept(HEADER_BYTES), self.left)?;
                 }
                 Next::Piece(len) => {
                     if let count @ 1.. = self.read_piece(from, len, raw).await? {
@@ -104,15 +129,12 @@ impl Decoder {
     }
 
     /// Returns 0 if the piece was spilled. The next header is read with it, which saves a wake-up.
-    async fn read_piece(
-        &mut self,
-        from: &mut (impl AsyncRead + Unpin),
-        len: usize,
-        raw: &mut [u8],
-    ) -> io::Result<usize> {
+    async fn read_piece(&mut self, from: &mut ReadHalf<'_>, len: usize, raw: &mut [u8]) -> io::Result<usize> {
         let raw_len = self.left.min(PIECE_BYTES);
         let is_last = raw_len == self.left;
-        self.fill(from, if is_last { len } else { len + HEADER_BYTES }).await?;
+        let due = if is_last { len } else { len + HEADER_BYTES };
+        self.fill(from, due).await?;
+        let (coded, header) = self.coded.accept(due).split_at(len);
         let (place, count) = match raw.get_mut(..raw_len) {
             Some(place) => (place, raw_len),
             None => {
@@ -121,34 +143,18 @@ impl Decoder {
                 (&mut self.spilled.0[..], 0)
             }
         };
-        if chainload_codec::best().decode(&self.coded[..len], place) != Ok(&[]) {
+        if chainload_codec::best().decode(coded, place) != Ok(&[]) {
             return Err(malformed());
         }
         if !is_last {
-            self.read_header(len, self.left - raw_len)?;
+            self.next = read_header(header, self.left - raw_len)?;
         }
         Ok(count)
     }
 
-    fn read_header(&mut self, at: usize, left: usize) -> io::Result<()> {
-        self.next = match u32::from_le_bytes(*self.coded[at..].first_chunk().expect("filled")) as usize {
-            0 => Next::Bare,
-            len if len <= max_coded_len(left.min(PIECE_BYTES)) => Next::Piece(len),
-            _ => return Err(malformed()),
-        };
-        Ok(())
-    }
-
-    async fn fill(&mut self, from: &mut (impl AsyncRead + Unpin), len: usize) -> io::Result<()> {
-        self.coded.resize(self.coded.len().max(len), 0);
+    async fn fill(&mut self, from: &mut ReadHalf<'_>, len: usize) -> io::Result<()> {
         while self.filled < len {
-            let room = &mut self.coded[self.filled..len];
-            // A header usually comes with the end of the chunk before it, and then needs no alarm.
-            let at_once = (len == HEADER_BYTES).then(|| from.read(room).now_or_never()).flatten();
-            let arrival = match at_once {
-                Some(count) => Arrival::Read(count?),
-                None => self.alarm.read(from, room).await?,
-            };
+            let arrival = self.alarm.read(from, &mut self.coded.room(len)[self.filled..]).await?;
             self.filled += self.count(arrival)?;
         }
         self.filled = 0;
@@ -166,6 +172,34 @@ impl Decoder {
         self.wire_bytes += new;
         self.arrived.iter().for_each(|arrived| _ = arrived.fetch_add(new, Relaxed));
         Ok(read)
+    }
+}
+
+impl Coded {
+    fn room(&mut self, len: usize) -> &mut [u8] {
+        match &mut self.whole {
+            Some(whole) => &mut whole.buffer[whole.len..][..len],
+            None => {
+                self.piece.resize(self.piece.len().max(len), 0);
+                &mut self.piece[..len]
+            }
+        }
+    }
+
+    /// Its room has been filled.
+    fn accept(&mut self, len: usize) -> &[u8] {
+        let Some(whole) = &mut self.whole else { return &self.piece[..len] };
+        whole.len += len;
+        &whole[whole.len - len..]
+    }
+}
+
+/// `left` is the raw bytes that the chunk has from there on.
+fn read_header(header: &[u8], left: usize) -> io::Result<Next> {
+    match u32::from_le_bytes(header.try_into().expect("a whole header")) as usize {
+        0 => Ok(Next::Bare),
+        len if len <= max_coded_len(left.min(PIECE_BYTES)) => Ok(Next::Piece(len)),
+        _ => Err(malformed()),
     }
 }
 

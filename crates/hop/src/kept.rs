@@ -1,0 +1,147 @@
+//! The codings in which the latest chunks came, for a follower that is about to ask for them.
+//!
+//! A coding is given out once, and its buffer is the next to be filled. So behind a follower that keeps up, a few buffers go
+//! round, and stay in the CPU's caches. With no such follower, only the chunks' names are noted, which shows when one appears.
+
+use std::{collections::VecDeque, ops::Deref, sync::Arc};
+
+use chainload_model::{ChunkId, Digest};
+use parking_lot::Mutex;
+
+use crate::{HEADER_BYTES, PIECE_BYTES};
+
+/// Of the default size, this many take 20 ms to come at 100 Gb/s.
+const MAX_CHUNKS: usize = 64;
+/// For all buffers, in use or not.
+const MAX_BYTES: usize = 256 << 20;
+/// A coding that leaves more of its chunk's size is made afresh, so that a bloated one goes no further. FP16 leaves 0.86.
+const MAX_SIZE: f64 = 0.9;
+
+type Name = (Digest, ChunkId);
+
+/// An agent's. Dropping it frees the buffers.
+#[derive(Default)]
+pub struct Kept {
+    recent: Mutex<Recent>,
+    pool: Arc<Mutex<Pool>>,
+}
+
+#[derive(Default)]
+struct Recent {
+    /// The oldest comes first.
+    chunks: VecDeque<(Name, Option<Coding>)>,
+    /// How many more chunks are worth keeping, unless one of the recent ones is asked for.
+    credit: usize,
+}
+
+#[derive(Default)]
+struct Pool {
+    idle: Vec<Vec<u8>>,
+    total_bytes: usize,
+}
+
+/// A whole chunk's pieces with their headers, as they were on the wire.
+pub struct Coding {
+    pub(crate) buffer: Vec<u8>,
+    pub(crate) len: usize,
+    pub(crate) raw_len: usize,
+    home: Arc<Mutex<Pool>>,
+}
+
+impl Kept {
+    /// Room for the coding of a chunk of this length, if anyone is likely to ask for it.
+    pub fn room_for(&self, raw_len: u32) -> Option<Coding> {
+        let raw_len = raw_len as usize;
+        let needed = chainload_codec::max_coded_len(raw_len) + raw_len.div_ceil(PIECE_BYTES) * HEADER_BYTES;
+        let mut recent = self.recent.lock();
+        recent.credit = recent.credit.checked_sub(1)?;
+        loop {
+            if let Some(buffer) = self.pool.lock().take(needed) {
+                return Some(Coding { buffer, len: 0, raw_len, home: self.pool.clone() });
+            }
+            recent.chunks.iter_mut().find_map(|(_, oldest)| oldest.take())?;
+        }
+    }
+
+    /// Due only once what the coding gave has matched the chunk's digest.
+    pub fn handle_verified(&self, name: Name, coding: Option<Coding>) {
+        let coding = coding.filter(|it| it.len as f64 <= it.raw_len as f64 * MAX_SIZE);
+        let chunks = &mut self.recent.lock().chunks;
+        if chunks.len() == MAX_CHUNKS {
+            chunks.pop_front();
+        }
+        chunks.push_back((name, coding));
+    }
+
+    pub fn take(&self, name: Name) -> Option<Coding> {
+        let mut recent = self.recent.lock();
+        let place = recent.chunks.iter().rposition(|(other, _)| *other == name)?;
+        // Keeping one in vain costs about a quarter of what using one saves.
+        recent.credit = MAX_CHUNKS.min(recent.credit + 4);
+        recent.chunks.remove(place)?.1
+    }
+}
+
+impl Pool {
+    fn take(&mut self, needed: usize) -> Option<Vec<u8>> {
+        while let Some(buffer) = self.idle.pop() {
+            if buffer.len() >= needed {
+                return Some(buffer);
+            }
+            self.total_bytes -= buffer.len();
+        }
+        self.total_bytes = Some(self.total_bytes + needed).filter(|&total| total <= MAX_BYTES)?;
+        Some(vec![0; needed])
+    }
+}
+
+impl Deref for Coding {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.buffer[..self.len]
+    }
+}
+
+impl Drop for Coding {
+    fn drop(&mut self) {
+        self.home.lock().idle.push(std::mem::take(&mut self.buffer));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CHUNK_BYTES: u32 = 4 << 20;
+
+    fn name(chunk: ChunkId) -> Name {
+        (Digest([0; 32]), chunk)
+    }
+
+    /// Returns whether it was given room.
+    fn land(kept: &Kept, chunk: ChunkId) -> bool {
+        let coding = kept.room_for(CHUNK_BYTES);
+        let had_room = coding.is_some();
+        kept.handle_verified(name(chunk), coding);
+        had_room
+    }
+
+    #[test]
+    fn one_buffer_serves_a_follower_that_keeps_up_and_none_is_filled_once_it_has_gone() {
+        let kept = Kept::default();
+        for chunk in 0..1000 {
+            assert_eq!((land(&kept, chunk), kept.take(name(chunk)).is_some()), (chunk > 0, chunk > 0));
+        }
+        assert_eq!(kept.pool.lock().total_bytes / CHUNK_BYTES as usize, 1);
+        assert_eq!((1000..2000).filter(|&chunk| land(&kept, chunk)).count(), MAX_CHUNKS);
+    }
+
+    #[test]
+    fn followers_that_never_read_hold_no_more_than_the_budget() {
+        let kept = Kept::default();
+        let stuck =
+            Vec::from_iter((0..1000).filter_map(|chunk| (land(&kept, chunk), kept.take(name(chunk))).1));
+        assert!((MAX_BYTES / 2..=MAX_BYTES).contains(&stuck.iter().map(|it| it.buffer.len()).sum()));
+    }
+}

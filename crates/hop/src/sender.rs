@@ -1,0 +1,162 @@
+//! Sending one verified chunk, coded or bare.
+
+use std::io;
+
+use chainload_cache::Extent;
+use chainload_codec::BLOCK_BYTES;
+use chainload_wire::{Connection, Throttle};
+use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
+
+use crate::{
+    Coding, Content, HEADER_BYTES, PIECE_BYTES,
+    content::{Raw, parts},
+};
+
+/// Chunks that are being sent coded at once; any more go bare. That bounds their buffers at 24 MiB.
+const MAX_BUFFERS: usize = 64;
+/// A block that turns out not to shrink overruns its place for a moment.
+const BUFFER_BYTES: usize = PIECE_BYTES + 2 * BLOCK_BYTES;
+/// Under a rate cap, small enough that every stream keeps hearing from us.
+const CAPPED_WRITE_BYTES: usize = 32 << 10;
+
+/// All that an agent sends to peers but control messages goes through its one sender.
+pub struct Sender {
+    codes: bool,
+    throttle: Throttle,
+    write_bytes: usize,
+    pub buffers: Buffers,
+    count: Box<dyn Fn(u64, u64) + Send + Sync>,
+}
+
+/// The idle buffers for coded pieces. Each takes memory from its first use on.
+pub struct Buffers(Mutex<Vec<Vec<u8>>>);
+
+pub struct Buffer<'a> {
+    bytes: Vec<u8>,
+    home: &'a Buffers,
+}
+
+impl Sender {
+    /// `max_rate` is in bytes a second on the wire. `count` is told of the bytes sent there, and of the raw ones that they stand for.
+    pub fn new(max_rate: Option<u64>, codes: bool, count: impl Fn(u64, u64) + Send + Sync + 'static) -> Self {
+        let write_bytes = if max_rate.is_some() { CAPPED_WRITE_BYTES } else { u32::MAX as usize };
+        let (throttle, count) = (Throttle::new(max_rate), Box::new(count));
+        Self { codes, throttle, write_bytes, buffers: Buffers::default(), count }
+    }
+
+    pub async fn send_chunk(
+        &self,
+        connection: &mut Connection,
+        content: Content<'_>,
+        takes_coding: bool,
+    ) -> io::Result<()> {
+        let raw = Raw::new(content, connection.has_long_stride());
+        if takes_coding {
+            if self.codes
+                && raw.is_promising()?
+                && let Some(mut buffer) = self.buffers.take()
+            {
+                return self.send_afresh(connection, raw, &mut buffer.bytes).await;
+            }
+            self.pay(HEADER_BYTES, 0).await;
+            connection.write_ahead(&[0; HEADER_BYTES]).await?;
+        }
+        match content {
+            Content::Cached(Extent { file, offset, .. }) if !connection.is_encrypted() => {
+                for part in parts(0..raw.len(), self.write_bytes) {
+                    self.pay(part.len(), part.len()).await;
+                    connection.send_file(file, offset + part.start as u64, part.len()).await?;
+                }
+            }
+            _ => {
+                let batch_bytes = if connection.has_long_stride() { PIECE_BYTES } else { BLOCK_BYTES };
+                for part in parts(0..raw.len(), batch_bytes.min(self.write_bytes)) {
+                    self.pay(part.len(), part.len()).await;
+                    raw.inspect(part, |bytes| connection.seal_ahead(bytes))??;
+                    connection.flush().await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// For a receiver that takes a coding.
+    pub async fn send_coding(&self, connection: &mut Connection, coding: &Coding) -> io::Result<()> {
+        let mut rest = &coding[..];
+        for piece in parts(0..coding.raw_len, PIECE_BYTES) {
+            let len = u32::from_le_bytes(*rest.first_chunk().expect("it has been decoded")) as usize;
+            let framed = rest.split_off(..HEADER_BYTES + len).expect("it has been decoded");
+            self.send_piece(connection, framed, piece.len()).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn send_bytes(&self, connection: &mut Connection, bytes: &[u8]) -> io::Result<()> {
+        self.send_for(connection, bytes, bytes.len()).await
+    }
+
+    async fn send_afresh(
+        &self,
+        connection: &mut Connection,
+        raw: Raw<'_>,
+        framed: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        for piece in parts(0..raw.len(), PIECE_BYTES) {
+            framed.resize(HEADER_BYTES, 0);
+            raw.inspect(piece.clone(), |raw| chainload_codec::best().encode(raw, framed))?;
+            let header = ((framed.len() - HEADER_BYTES) as u32).to_le_bytes();
+            framed[..HEADER_BYTES].copy_from_slice(&header);
+            self.send_piece(connection, framed, piece.len()).await?;
+        }
+        Ok(())
+    }
+
+    async fn send_piece(&self, connection: &mut Connection, framed: &[u8], raw_len: usize) -> io::Result<()> {
+        if !connection.is_encrypted() {
+            return self.send_for(connection, framed, raw_len).await;
+        }
+        // In a record of its own, so that the others open straight into their place.
+        let (header, coded) = framed.split_at(HEADER_BYTES);
+        (self.count)(HEADER_BYTES as u64, 0);
+        connection.seal_ahead(header)?;
+        self.send_for(connection, coded, raw_len).await
+    }
+
+    /// Sends `bytes`, which stand for `raw_len` of a chunk's.
+    async fn send_for(&self, connection: &mut Connection, bytes: &[u8], raw_len: usize) -> io::Result<()> {
+        let raw_before = |at| at * raw_len / bytes.len();
+        for part in parts(0..bytes.len(), self.write_bytes) {
+            self.pay(part.len(), raw_before(part.end) - raw_before(part.start)).await;
+            connection.write_all(&bytes[part]).await?;
+        }
+        connection.flush().await
+    }
+
+    /// A cap is on the wire. The chains count raw bytes, so to them a coding link is just a faster one.
+    async fn pay(&self, wire_bytes: usize, raw_bytes: usize) {
+        self.throttle.take(wire_bytes).await;
+        (self.count)(wire_bytes as u64, raw_bytes as u64);
+    }
+}
+
+impl Default for Buffers {
+    fn default() -> Self {
+        Self(Mutex::new(vec![Vec::new(); MAX_BUFFERS]))
+    }
+}
+
+impl Buffers {
+    pub fn take(&self) -> Option<Buffer<'_>> {
+        let mut bytes = self.0.lock().pop()?;
+        bytes.clear();
+        bytes.reserve_exact(BUFFER_BYTES);
+        Some(Buffer { bytes, home: self })
+    }
+}
+
+impl Drop for Buffer<'_> {
+    fn drop(&mut self) {
+        self.home.0.lock().push(std::mem::take(&mut self.bytes));
+    }
+}

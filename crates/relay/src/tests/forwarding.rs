@@ -1,0 +1,83 @@
+//! What a bulk stream takes in, and what of it goes on as it came.
+
+use chainload_chain::{Event, Outcome, Source};
+use chainload_codec::{BLOCK_BYTES, max_coded_len};
+use chainload_hop::PIECE_BYTES;
+use chainload_wire::frame;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    sync::mpsc,
+};
+
+use super::{
+    coding::{Loader, bare, coded, framed, weights},
+    listener,
+};
+use crate::{
+    Hello,
+    peers::pipe::Pipe,
+    session::{input::Input, job::Job},
+};
+
+/// A relay that has a follower is sent `pieces` each time it asks. Returns the outcome, and what two followers are then sent.
+async fn pass_on(raw: &[u8], pieces: &[&[u8]]) -> (Outcome, [Vec<u8>; 2]) {
+    let (loader, mut peer) = (Loader::new(raw).await, listener());
+    let (addr, manifest, kept) = (peer.local_addr(), loader.fill.manifest(), loader.relay.keep_codings());
+    kept.handle_verified((manifest.digest(), 1), None);
+    kept.take((manifest.digest(), 1));
+    let (mut pipe, (inbox, mut inputs)) =
+        (Pipe::bulk(addr, manifest.digest(), &loader.relay), mpsc::unbounded_channel());
+    let job = Job::new(Source::Peer(addr), 0, manifest.chunk(0), loader.fill.slot(0).unwrap(), inbox);
+    pipe.fetch(job, false, &loader.relay);
+    let answer = pieces.concat();
+    tokio::spawn(async move {
+        let mut stream = peer.accept().await;
+        frame::read::<Hello>(&mut stream, 1 << 10).await?;
+        while stream.read_u32_le().await.is_ok() {
+            stream.write_all(&answer).await.and(stream.flush().await)?;
+        }
+        std::io::Result::Ok(())
+    });
+    let Some(Input::Event(Event::Fetched(_, _, outcome))) = inputs.recv().await else { panic!("no outcome") };
+    (outcome, [loader.answer(true).await, loader.answer(true).await])
+}
+
+/// A chunk, and its pieces as we would code them.
+fn sample() -> (Vec<u8>, [Vec<u8>; 3]) {
+    let raw = weights(2 * PIECE_BYTES + 5000);
+    let pieces = Vec::from_iter(raw.chunks(PIECE_BYTES).map(|piece| framed(&coded(piece))));
+    (raw, pieces.try_into().unwrap())
+}
+
+/// A sound coding that saves nothing.
+fn stored(raw: &[u8]) -> Vec<u8> {
+    framed(&Vec::from_iter(raw.chunks(BLOCK_BYTES).flat_map(|block| [&[0], block].concat())))
+}
+
+#[tokio::test]
+async fn a_verified_coding_goes_on_as_it_came_to_the_first_who_asks() {
+    let (raw, [a, b, c]) = sample();
+    let odd = [&a[..], &b, &stored(&raw[2 * PIECE_BYTES..])];
+    assert!(pass_on(&raw, &odd).await == (Outcome::Landed, [odd.concat(), [&a[..], &b, &c].concat()]));
+}
+
+#[tokio::test]
+async fn a_coding_that_is_bloated_or_partly_bare_is_made_afresh() {
+    let (raw, ours) = sample();
+    let bloated = Vec::from_iter(raw.chunks(PIECE_BYTES).flat_map(stored));
+    for answer in [bloated, [&ours[0][..], &bare(&raw[PIECE_BYTES..])].concat()] {
+        assert!(pass_on(&raw, &[&answer]).await == (Outcome::Landed, [ours.concat(), ours.concat()]));
+    }
+}
+
+#[tokio::test]
+async fn nothing_goes_on_of_a_chunk_with_a_wrong_cut_repeated_or_oversized_piece() {
+    let (raw, [a, b, c]) = sample();
+    let mut wrong = b.clone();
+    wrong[1000] ^= 1;
+    let (cut, oversized) = (framed(&b[4..b.len() - 1]), framed(&vec![0; max_coded_len(PIECE_BYTES) + 1]));
+    for second in [&wrong, &cut, &a, &oversized] {
+        assert!(pass_on(&raw, &[&a, second, &c]).await == (Outcome::Corrupt, Default::default()));
+    }
+    assert!(pass_on(&raw, &[&a, &b, &c[..100]]).await == (Outcome::Failed, Default::default()));
+}

@@ -1,0 +1,79 @@
+//! Writing records.
+
+use std::cell::Cell;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::AsyncWrite;
+
+use super::{Cipher, Stride};
+
+thread_local! {
+    /// The buffer that was last emptied, which is still in the CPU's cache.
+    static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+/// It has a buffer only while there are bytes in it. A planner has thousands of idle connections.
+pub(crate) struct Sealer {
+    cipher: Cipher,
+    pub stride: Stride,
+    records: Vec<u8>,
+    sent: usize,
+    /// The socket has not been offered `records` yet.
+    is_holding_back: bool,
+}
+
+impl Sealer {
+    pub fn new(cipher: Cipher) -> Self {
+        Self { cipher, stride: Stride::SHORT, records: Vec::new(), sent: 0, is_holding_back: false }
+    }
+
+    /// They go with the next write or flush.
+    pub fn write_ahead(&mut self, bytes: &[u8]) {
+        if self.records.capacity() == 0 {
+            self.records = SPARE.take();
+            self.records.reserve_exact(self.stride.buffer_bytes());
+        }
+        for content in bytes.chunks(self.stride.record_bytes) {
+            self.cipher.seal(content, &mut self.records);
+        }
+        self.is_holding_back = true;
+    }
+
+    /// Takes one batch at most, and keeps what the socket has no room for.
+    pub fn poll_write(
+        &mut self,
+        socket: &mut (impl AsyncWrite + Unpin),
+        cx: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        if !self.is_holding_back {
+            ready!(self.poll_flush(socket, cx))?;
+        }
+        let taken = bytes.len().min(self.stride.batch_bytes);
+        self.write_ahead(&bytes[..taken]);
+        _ = self.poll_flush(socket, cx)?;
+        Poll::Ready(Ok(taken))
+    }
+
+    pub fn poll_flush(
+        &mut self,
+        socket: &mut (impl AsyncWrite + Unpin),
+        cx: &mut Context,
+    ) -> Poll<io::Result<()>> {
+        self.is_holding_back = false;
+        while self.sent < self.records.len() {
+            match ready!(Pin::new(&mut *socket).poll_write(cx, &self.records[self.sent..]))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                count => self.sent += count,
+            }
+        }
+        if self.records.capacity() > 0 {
+            self.sent = 0;
+            self.records.clear();
+            SPARE.set(std::mem::take(&mut self.records));
+        }
+        Poll::Ready(Ok(()))
+    }
+}

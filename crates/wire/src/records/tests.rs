@@ -1,0 +1,121 @@
+use std::io::{self, ErrorKind};
+use std::task::{Context, Poll, Waker};
+
+use aws_lc_rs::aead::AES_128_GCM;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+use tokio::io::{AsyncReadExt, ReadBuf};
+
+use super::cipher::RECORDS_A_KEY;
+use super::*;
+
+fn cipher() -> Cipher {
+    Cipher::new(&AES_128_GCM, &[1; 32])
+}
+
+fn now<T>(poll: impl FnOnce(&mut Context) -> Poll<T>) -> T {
+    let Poll::Ready(done) = poll(&mut Context::from_waker(Waker::noop())) else {
+        panic!("memory never waits")
+    };
+    done
+}
+
+fn records(contents: &[&[u8]]) -> Vec<Vec<u8>> {
+    let (mut cipher, mut records) = (cipher(), vec![Vec::new(); contents.len()]);
+    contents.iter().zip(&mut records).for_each(|(content, record)| cipher.seal(content, record));
+    records
+}
+
+/// All that is handed on, in reads of so many bytes, and how it ends. The first `early` bytes come by themselves.
+fn open(wire: &[u8], early: usize, read_bytes: usize) -> (Vec<u8>, Result<(), ErrorKind>) {
+    let (mut opener, mut socket) = (Opener::new(cipher(), Vec::new()), wire[..early].chain(&wire[early..]));
+    let (mut all, mut buffer) = (Vec::new(), vec![0; read_bytes]);
+    loop {
+        let mut out = ReadBuf::new(&mut buffer);
+        let end = now(|cx| opener.poll_read(&mut socket, cx, &mut out));
+        if end.is_err() {
+            now(|cx| opener.poll_read(&mut socket, cx, &mut out)).expect_err("it went on after an error");
+        }
+        if out.filled().is_empty() {
+            return (all, end.as_ref().map_err(io::Error::kind).copied());
+        }
+        all.extend(out.filled());
+    }
+}
+
+proptest! {
+    #[test]
+    fn what_is_written_is_read_however_it_is_divided(
+        writes in vec((prop_oneof![0..100usize, 0..400_000usize], any::<bool>()), 0..5),
+        is_long: bool,
+        early: Index,
+        read_bytes in prop_oneof![50..100usize, 100..400_000usize],
+    ) {
+        let (mut sealer, mut wire, mut all) = (Sealer::new(cipher()), Vec::new(), Vec::new());
+        sealer.stride = if is_long { Stride::LONG } else { Stride::SHORT };
+        let mut noise = blake3::Hasher::new().finalize_xof();
+        for (len, is_ahead) in writes {
+            let mut bytes = vec![0; len];
+            noise.fill(&mut bytes);
+            match is_ahead {
+                true => sealer.write_ahead(&bytes),
+                false => bytes.truncate(now(|cx| sealer.poll_write(&mut wire, cx, &bytes))?),
+            }
+            all.extend(bytes);
+        }
+        now(|cx| sealer.poll_flush(&mut wire, cx))?;
+        prop_assert!(open(&wire, early.index(wire.len() + 1), read_bytes) == (all, Ok(())));
+    }
+
+    #[test]
+    fn only_whole_records_before_any_damage_are_read(
+        at: Index, removed in 0..60usize, added in vec(any::<u8>(), 0..60), read_bytes in 1..20usize,
+    ) {
+        let sound = records(&[b"aaaa", b"bbbb", b"cccc"]).concat();
+        let (mut wire, at) = (sound.clone(), at.index(sound.len()));
+        wire.splice(at..sound.len().min(at + removed), added);
+        let intact = wire.iter().zip(&sound).take_while(|(a, b)| a == b).count() / (sound.len() / 3);
+        let (read, end) = open(&wire, 0, read_bytes);
+        prop_assert_eq!(read, &b"aaaabbbbcccc"[..4 * intact]);
+        prop_assert_eq!(end.is_ok(), wire.len() == intact * sound.len() / 3);
+    }
+}
+
+#[test]
+fn a_record_that_is_repeated_or_out_of_turn_is_refused() {
+    let records = records(&[b"a", b"b", b"c"]);
+    for order in [[0, 0, 1], [0, 2, 1]] {
+        let wire = order.map(|at| records[at].clone()).concat();
+        assert_eq!(open(&wire, 0, 9), (b"a".into(), Err(ErrorKind::InvalidData)));
+    }
+}
+
+#[test]
+fn an_empty_or_oversized_record_is_refused_by_its_header() {
+    for len in [0, MAX_CONTENT_BYTES + 1] {
+        let wire = &records(&[&vec![0; len]])[0];
+        assert_eq!(open(&wire[..HEADER_BYTES], 0, 9), (Vec::new(), Err(ErrorKind::InvalidData)));
+    }
+}
+
+/// The expected bytes are from Python's `cryptography`, by the description in `docs/security.md`.
+#[test]
+fn records_are_as_documented_before_and_after_the_key_changes() {
+    let (mut cipher, mut record, mut found) = (cipher(), Vec::new(), Vec::new());
+    for count in 0..=RECORDS_A_KEY {
+        record.clear();
+        cipher.seal(b"hop", &mut record);
+        if [0, RECORDS_A_KEY - 1, RECORDS_A_KEY].contains(&count) {
+            found.push(String::from_iter(record.iter().map(|byte| format!("{byte:02x}"))));
+        }
+    }
+    assert_eq!(
+        found,
+        [
+            "030000001dfdcf8ee97d732569bd0b747c3f99d0b4c8b0",
+            "03000000865b18aabbca1620482d0a36525f7bc83bbb94",
+            "03000000a92368229c07013a9550517589a64e21cd72f6"
+        ]
+    );
+}

@@ -1,0 +1,203 @@
+"""Times one server's work: taking a model in, verifying it, and sending it on. Needs root.
+
+Real agents run in private namespaces, on loopback, and share the cores that they are given.
+A case is a list of changes to the defaults, as in `cores=8,followers=2,encrypt=false`.
+"""
+
+import argparse
+import contextlib
+import dataclasses
+import filecmp
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from types import SimpleNamespace
+
+import models
+
+PORT = 7400
+
+
+@dataclasses.dataclass
+class Case:
+    cores: int = 16
+    # They form a chain behind one holder. With none, the holder restores from its disk tier's page cache.
+    followers: int = 1
+    encrypt: str = "true"
+    coding: str = "true"
+    weights: str = "bf16"
+    chunk_kib: int = 4096
+    mb: int = 16000
+    # What the kernel lets each connection have.
+    flow_mbit: int = 0
+    # The option of the tiers' tmpfs.
+    huge: str = "within_size"
+
+    @classmethod
+    def parse(cls, text: str) -> "Case":
+        changes = (change.split("=") for change in text.split(","))
+        return cls(**{name: type(getattr(cls, name))(value) for name, value in changes})
+
+
+class Agent:
+    def __init__(self, binary: str, work: Path, number: int, case: Case) -> None:
+        self.binary, self.home = binary, work / "nodes" / str(number)
+        self.tier = work / "tiers" / str(number)
+        for folder in (self.home, self.tier):
+            folder.mkdir(parents=True, exist_ok=True)
+        flags = {
+            "node": f"node-{number}",
+            "domain": "rack",
+            "listen": f"127.0.0.{number + 1}:{PORT}",
+            "socket": self.home / "socket",
+            "state-dir": self.home / "state",
+            "store": work / "store",
+            "registry-dir": work / "nodes" / "registry",
+            "secret-file": work / "secret",
+            "ram-dir": self.tier,
+            "ram-size": f"{case.mb * 2}MB",
+            "disk-dir": work / "disk",
+            "disk-size": "0" if case.followers else f"{case.mb * 2}MB",
+            "coding": case.coding,
+        }
+        if "--encrypt" in subprocess.check_output([binary, "agent", "--help"], text=True):
+            flags["encrypt"] = case.encrypt
+        elif case.encrypt == "true":
+            # For comparing with 0.2.0, which encrypts only with certificates.
+            files = {"tls-ca": "ca.pem", "tls-cert": "agent.pem", "tls-key": "agent.key"}
+            flags |= {flag: work / "tls" / name for flag, name in files.items()}
+        cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[: case.cores]))
+        self.command = ["taskset", "-c", cores, binary, "agent", *(f"--{k}={v}" for k, v in flags.items())]
+
+    @contextlib.contextmanager
+    def running(self) -> Iterator["Agent"]:
+        with open(self.home / "log", "w") as log, subprocess.Popen(self.command, stderr=log) as process:
+            self.pid = process.pid
+            try:
+                yield self
+            except Exception:
+                sys.stderr.write((self.home / "log").read_text())
+                raise
+            finally:
+                process.kill()
+        shutil.rmtree(self.tier)
+
+    def load(self, ref: str) -> subprocess.Popen[str]:
+        run = [self.binary, "run", ref, f"--socket={self.home}/socket", "--timeout=120s", "--", "echo", "{}"]
+        return subprocess.Popen(run, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+    def cpu_seconds(self) -> float:
+        ticks = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+        return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+
+    def status(self, field: str) -> int:
+        return int(Path(f"/proc/{self.pid}/status").read_text().split(f"{field}:")[1].split()[0])
+
+
+def load_all(agents: list[Agent], ref: str) -> list[Path]:
+    printed = [run.communicate() for run in [agent.load(ref) for agent in agents]]
+    if failures := [errors for folder, errors in printed if not folder]:
+        raise RuntimeError(failures)
+    return [Path(folder.strip()) for folder, _ in printed]
+
+
+@contextlib.contextmanager
+def warm_memory(work: Path, size: int) -> Iterator[None]:
+    command = [sys.executable, Path(__file__).with_name("warm_memory.py"), work / "spare", work / "tiers"]
+    with subprocess.Popen([*command, str(size)], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE) as warmer:
+        try:
+            assert warmer.stdout and warmer.stdout.readline()
+            yield
+        finally:
+            warmer.kill()
+    for file in (work / "spare").iterdir():
+        file.unlink()
+
+
+def limit_flows(mbit: int) -> None:
+    """Each goes in one of 256 classes, by the port that it is bound for."""
+    rules = ["qdisc replace dev lo root pfifo", "qdisc del dev lo root"]
+    if mbit:
+        add_filter = "filter add dev lo parent 1: prio 1 protocol ip"
+        rules += [
+            "qdisc add dev lo root handle 1: htb",
+            f"{add_filter} handle 2: u32 divisor 256",
+            f"{add_filter} u32 match ip sport {PORT} 0xffff hashkey mask 0x1fe at 20 link 2:",
+        ]
+        for at in range(256):
+            rate = f"rate {mbit}mbit burst 256k cburst 256k quantum 65536"
+            rules.append(f"class add dev lo parent 1: classid 1:{at + 1:x} htb {rate}")
+            rules.append(f"{add_filter} u32 ht 2:{at:x}: match u8 0 0 flowid 1:{at + 1:x}")
+    subprocess.run(["tc", "-batch", "-"], input="\n".join(rules), text=True, check=True)
+
+
+def measure(binary: str, work: Path, case: Case, ref: str) -> str:
+    limit_flows(case.flow_mbit)
+    subprocess.run(["mount", "-o", f"remount,huge={case.huge}", work / "tiers"], check=True)
+    holder, *followers = agents = [Agent(binary, work, at, case) for at in range(case.followers + 1)]
+    if not followers:
+        with holder.running():
+            load_all([holder], ref)
+            prefetch = ["prefetch", ref, "--tier=disk", f"--socket={holder.home}/socket"]
+            subprocess.run([binary, *prefetch], check=True, capture_output=True)
+        holder.tier.mkdir()
+    with contextlib.ExitStack() as stack:
+        for agent in agents:
+            stack.enter_context(agent.running())
+        loaders = followers or [holder]
+        if followers:
+            load_all([holder], ref)
+        size = case.mb * 10**6 * len(loaders)
+        time.sleep(1)
+        with warm_memory(work, size):
+            began, spent = time.monotonic(), sum(agent.cpu_seconds() for agent in agents)
+            folders = load_all(loaders, ref)
+            took, spent = time.monotonic() - began, sum(agent.cpu_seconds() for agent in agents) - spent
+        memory, threads = (max(agent.status(field) for agent in agents) for field in ("RssAnon", "Threads"))
+        sources = list((work / "store" / ref.partition("@")[0]).iterdir())
+        copies = [folder / source.name for folder in folders for source in sources]
+        with ProcessPoolExecutor() as pool:
+            if not all(pool.map(filecmp.cmp, sources * len(folders), copies, [False] * len(copies))):
+                raise RuntimeError("a reader got wrong bytes")
+    for folder in [work / "nodes", *(work / "disk").iterdir()]:
+        shutil.rmtree(folder)
+    speed, cost = case.mb / 1000 / took, spent / size * 1e9
+    return f"{speed:5.1f} GB/s, {cost:.2f} CPU-s/GB, {memory // 1000} MB, {threads} threads"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, epilog=f"The defaults: {Case()}")
+    parser.add_argument("binary", type=os.path.abspath)
+    parser.add_argument("cases", nargs="*", default=["cores=8", "cores=16", "cores=32"])
+    parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
+    args = parser.parse_args()
+    if not (work := args.inside):
+        with tempfile.TemporaryDirectory() as folder:
+            again = [sys.executable, *sys.argv, f"--inside={folder}"]
+            sys.exit(subprocess.call(["unshare", "--mount", "--net", *again]))
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    for folder in [work, *(work / name for name in ("store", "tiers", "disk", "spare"))]:
+        folder.mkdir(exist_ok=True)
+        options = "size=100%,huge=within_size,mode=755"
+        subprocess.run(["mount", "-t", "tmpfs", "-o", options, "hop", folder], check=True)
+    (work / "secret").touch(0o600)
+    (work / "secret").write_text(os.urandom(32).hex())
+    make_certificates = Path(__file__).parents[2] / "deploy" / "make-certificates"
+    subprocess.run([make_certificates, work / "tls"], check=True, capture_output=True)
+    refs: dict[str, str] = {}
+    for text in args.cases:
+        case = Case.parse(text)
+        if (name := f"{case.weights}-{case.mb}-{case.chunk_kib}") not in refs:
+            model = SimpleNamespace(size=case.mb * 10**6, files=32, weights=case.weights)
+            refs[name] = models.publish(name, model, case.chunk_kib, work / "store", args.binary)["ref"]
+        print(f"{measure(args.binary, work, case, refs[name])}: {text}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
