@@ -14,8 +14,8 @@ pub const STREAM_BYTES: u64 = 8 << 20;
 /// Once it has needed this many, half as much will do. A window is 30 ms of whatever the streams deliver,
 /// so streams that are slow, on memory that is slow to come by, would otherwise never earn any help.
 const PROVEN_STREAMS: usize = 2;
-/// Passing on what a stream takes in needs half of another core.
-const STREAMS_A_CORE: f64 = 0.625;
+/// Passing on what a stream takes in needs a third of another core, or more.
+const STREAMS_A_CORE: f64 = 0.75;
 /// Of those that the CPU holds back. Forty take in 400 Gb/s.
 const MAX_BUSY_STREAMS: RangeInclusive<usize> = 10..=40;
 /// Of those that the network holds back. Where it gives each 5 Gb/s, as a cloud does, 400 Gb/s needs eighty.
@@ -87,7 +87,7 @@ mod tests {
 
     #[test]
     fn busy_streams_get_as_much_help_as_there_are_cores_for() {
-        for (cores, most) in [(2, 10), (32, 20), (192, 40)] {
+        for (cores, most) in [(2, 10), (32, 24), (192, 40)] {
             assert_eq!(chosen(cores, &vec![5; most - 1], 1000.0, false), None);
             assert_eq!(chosen(cores, &vec![50; most], 1000.0, false), Some(0));
         }

@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use aws_lc_rs::aead::{AES_128_GCM, AES_256_GCM};
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::pki_types::pem::PemObject;
@@ -183,12 +182,12 @@ pub(crate) fn channel_binding(stream: &Encrypted) -> io::Result<[u8; 32]> {
 
 /// Ends the session, and goes on with keys of the same strength that it exports, one for each direction.
 pub(crate) fn hand_over(stream: Encrypted) -> io::Result<(TcpStream, Opener, Sealer)> {
-    let algorithm = match stream.get_ref().1.negotiated_cipher_suite().map(|it| it.suite()) {
-        Some(CipherSuite::TLS13_AES_128_GCM_SHA256) => &AES_128_GCM,
-        _ => &AES_256_GCM,
+    let key_bytes = match stream.get_ref().1.negotiated_cipher_suite().map(|it| it.suite()) {
+        Some(CipherSuite::TLS13_AES_128_GCM_SHA256) => 16,
+        _ => 32,
     };
-    let dialers = Cipher::new(algorithm, &export(&stream, "EXPORTER-chainload-dialer")?);
-    let listeners = Cipher::new(algorithm, &export(&stream, "EXPORTER-chainload-listener")?);
+    let dialers = Cipher::new(key_bytes, &export(&stream, "EXPORTER-chainload-dialer")?);
+    let listeners = Cipher::new(key_bytes, &export(&stream, "EXPORTER-chainload-listener")?);
     let ((tcp, unread), ours, theirs) = match *stream {
         TlsStream::Client(stream) => (stream.into_inner().0.into_parts(), dialers, listeners),
         TlsStream::Server(stream) => (stream.into_inner().0.into_parts(), listeners, dialers),

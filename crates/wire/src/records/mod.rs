@@ -9,6 +9,7 @@
 //! to the reader's. `docs/security.md` gives the whole construction.
 
 mod cipher;
+mod gcm;
 mod opener;
 mod sealer;
 #[cfg(test)]

@@ -6,9 +6,9 @@ use std::ops::Range;
 use std::pin::pin;
 use std::task::{Context, Poll, ready};
 
-use aws_lc_rs::error::Unspecified;
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 
+use super::gcm::Forged;
 use super::{Cipher, HEADER_BYTES, MAX_CONTENT_BYTES, Stride, TAG_BYTES};
 
 thread_local! {
@@ -83,7 +83,7 @@ impl Opener {
     }
 
     /// As much as has come whole, and fits.
-    fn hand_out(&mut self, out: &mut ReadBuf) -> Result<(), Unspecified> {
+    fn hand_out(&mut self, out: &mut ReadBuf) -> Result<(), Forged> {
         let wanted = out.remaining();
         loop {
             let count = self.opened.len().min(out.remaining());
@@ -92,18 +92,18 @@ impl Opener {
             let unopened = self.buffer[self.next..].split_first_chunk_mut();
             let Some((header, rest)) = unopened.filter(|_| out.remaining() > 0) else { return Ok(()) };
             let len @ 1..=MAX_CONTENT_BYTES = u32::from_le_bytes(*header) as usize else {
-                return Err(Unspecified);
+                return Err(Forged);
             };
             let Some(record) = rest.get_mut(..len + TAG_BYTES) else { return Ok(()) };
             let ((sealed, tag), start) = (record.split_at_mut(len), self.next + HEADER_BYTES);
             if len <= out.remaining() {
-                self.cipher.open(sealed, tag, out.initialize_unfilled_to(len))?;
+                self.cipher.open(sealed, tag, Some(out.initialize_unfilled_to(len)))?;
                 out.advance(len);
             } else if out.remaining() < wanted {
                 // The next read may have room for it, which saves a copy.
                 return Ok(());
             } else {
-                self.cipher.open_in_place(sealed, tag)?;
+                self.cipher.open(sealed, tag, None)?;
                 self.opened = start..start + len;
             }
             self.next = start + len + TAG_BYTES;

@@ -1,7 +1,6 @@
 use std::io::{self, ErrorKind};
 use std::task::{Context, Poll, Waker};
 
-use aws_lc_rs::aead::AES_128_GCM;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -11,7 +10,7 @@ use super::cipher::RECORDS_A_KEY;
 use super::*;
 
 fn cipher() -> Cipher {
-    Cipher::new(&AES_128_GCM, &[1; 32])
+    Cipher::new(16, &[1; 32])
 }
 
 fn now<T>(poll: impl FnOnce(&mut Context) -> Poll<T>) -> T {
