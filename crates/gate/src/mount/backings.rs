@@ -24,11 +24,11 @@ impl Backings {
     /// Gives the call back if it must go on waiting.
     pub fn answer(&self, gate: &Inheritance, open: Open) -> Option<Open> {
         let mut all = self.0.lock();
-        let Some((handle, found)) = gate.copy.find(open.file) else { return Some(open) };
+        let Some((handle, found)) = gate.copy.open_file(open.file) else { return Some(open) };
         let (mut life, id) = gate.notes.life_and_backing(open.file);
         if id != 0 && gate.notes.get(Note::Inode(open.file)) != found.ino() {
             life += 1;
-            _ = gate.notes.set_life_and_backing(open.file, life, 0);
+            gate.notes.set_life_and_backing(open.file, life, 0);
             all.remove(&open.file);
         }
         if open.life != life {
@@ -53,7 +53,8 @@ impl Backings {
             && life == gate.notes.life_and_backing(file).0
         {
             *users = users.saturating_sub(1);
-            if *users == 0 && gate.notes.set_life_and_backing(file, life, 0).is_ok() {
+            if *users == 0 {
+                gate.notes.set_life_and_backing(file, life, 0);
                 all.remove(&file);
             }
         }
@@ -67,10 +68,11 @@ pub(super) fn are_allowed(gate: &Inheritance) -> bool {
 }
 
 fn register(gate: &Inheritance, open: &Open, handle: &File, inode: u64) -> io::Result<Backing> {
-    let id = BackingId::create_raw(&gate.device, File::open(path_of(handle))?)?;
+    let id = BackingId::create_raw(&gate.device, handle)?;
     let backing = Backing { id: wrap(&open.reply, id), users: Some(0) };
-    gate.notes.set(Note::Inode(open.file), inode)?;
-    gate.notes.set_life_and_backing(open.file, open.life, id).map(|()| backing)
+    gate.notes.set(Note::Inode(open.file), inode);
+    gate.notes.set_life_and_backing(open.file, open.life, id);
+    Ok(backing)
 }
 
 #[expect(unsafe_code, reason = "a successor has only the number")]

@@ -56,13 +56,13 @@ impl Binds {
     }
 
     /// Due before the kernel is told what a file's name stands for.
-    pub fn review(&self, gate: &Inheritance, file: usize) -> io::Result<()> {
-        self.look(gate, file).map(drop)
+    pub fn review(&self, gate: &Inheritance, file: usize) {
+        self.look(gate, file);
     }
 
     /// Binds the file or unbinds it.
     pub fn update(&self, gate: &Inheritance, file: usize) -> io::Result<()> {
-        let (copy, real) = (&gate.copy, self.look(gate, file)?);
+        let (copy, real) = (&gate.copy, self.look(gate, file));
         if !copy.has_bell() || self.bound.lock().get(&file) == real.as_ref().map(|(_, life)| life) {
             return Ok(());
         }
@@ -79,24 +79,24 @@ impl Binds {
     }
 
     /// The tier's file, and the only life to which it may be bound. A life ends once its file is seen to have gone.
-    fn look(&self, gate: &Inheritance, file: usize) -> io::Result<Option<(File, u32)>> {
+    fn look(&self, gate: &Inheritance, file: usize) -> Option<(File, u32)> {
         let (_noting, real) = (self.noting.lock(), gate.copy.find(file));
         let (noted, inode) = (gate.notes.get(Note::Inode(file)), real.as_ref().map_or(0, |it| it.1.ino()));
         let mut life = gate.notes.life_and_backing(file).0;
         if inode != noted {
             life += u32::from(noted != 0);
-            gate.notes.set_life_and_backing(file, life, 0)?;
-            gate.notes.set(Note::Inode(file), inode)?;
+            gate.notes.set_life_and_backing(file, life, 0);
+            gate.notes.set(Note::Inode(file), inode);
         }
-        Ok(real.map(|(handle, _)| (handle, life)))
+        real.map(|(handle, _)| (handle, life))
     }
 }
 
 /// For a reader that sees no bind. The kernel keeps these bytes as a second copy, while it has memory to spare.
 pub(super) fn read(copy: &TierCopy, file: usize, offset: u64, most: u32) -> io::Result<Vec<u8>> {
-    let (handle, found) = copy.find(file).ok_or(io::ErrorKind::NotFound)?;
+    let (opened, found) = copy.open_file(file).ok_or(io::ErrorKind::NotFound)?;
     let mut bytes = vec![0; found.len().saturating_sub(offset).min(most.into()) as usize];
-    File::open(path_of(&handle))?.read_exact_at(&mut bytes, offset).map(|()| bytes)
+    opened.read_exact_at(&mut bytes, offset).map(|()| bytes)
 }
 
 /// Puts the copy's own directory over the gate's, or takes it away. Passthrough does so too: to unmount the gate instead

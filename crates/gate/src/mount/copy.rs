@@ -67,9 +67,18 @@ impl TierCopy {
 
     /// A handle that only names the file, if it has arrived. The agent puts nothing but whole, verified files there.
     pub fn find(&self, file: usize) -> Option<(File, Metadata)> {
+        self.reach(file, OFlags::PATH)
+    }
+
+    /// The same, for reading.
+    pub fn open_file(&self, file: usize) -> Option<(File, Metadata)> {
+        self.reach(file, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY)
+    }
+
+    fn reach(&self, file: usize, access: OFlags) -> Option<(File, Metadata)> {
         let planned = self.plan.files.get(file)?;
         let folder = if planned.is_in_other_root { self.other.as_ref()? } else { &self.home };
-        let handle = beneath(folder, &format!("{MODEL}/{}", planned.path)).ok()?;
+        let handle = open_beneath(folder, &format!("{MODEL}/{}", planned.path), access).ok()?;
         let found = handle.metadata().ok()?;
         (found.is_file() && found.len() == planned.size).then_some((handle, found))
     }
@@ -179,9 +188,17 @@ fn open_root(root: &Path, user: u32) -> io::Result<File> {
 }
 
 pub(super) fn beneath(folder: &File, path: &str) -> io::Result<File> {
-    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    path.split('/')
-        .try_fold(folder.try_clone()?, |at, name| Ok(openat(at, name, flags, Mode::empty())?.into()))
+    open_beneath(folder, path, OFlags::PATH)
+}
+
+fn open_beneath(folder: &File, path: &str, access: OFlags) -> io::Result<File> {
+    let open = |at: Option<File>, name: &str, access| {
+        let flags = access | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        openat(at.as_ref().unwrap_or(folder), name, flags, Mode::empty()).map(File::from)
+    };
+    let mut names = path.split('/');
+    let last = names.next_back().expect("a split has a part");
+    Ok(open(names.try_fold(None, |at, name| open(at, name, OFlags::PATH).map(Some))?, last, access)?)
 }
 
 pub(super) fn owned(handle: File, user: u32) -> io::Result<File> {

@@ -95,10 +95,8 @@ impl fuser::Filesystem for Filesystem {
 
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let number = name.to_str().and_then(|name| self.tree.look_up(parent.0 as u32, name));
-        if let Some(&Node::File(file)) = number.and_then(|number| self.tree.get(number))
-            && let Err(cause) = self.server.handle_lookup(file)
-        {
-            return reply.error(cause.into());
+        if let Some(&Node::File(file)) = number.and_then(|number| self.tree.get(number)) {
+            self.server.handle_lookup(file);
         }
         match number.and_then(|number| self.describe(number)) {
             Some(found) => reply.entry_with_ttls(&FOR_EVER, &self.lifetime(&found), &found, Generation(0)),

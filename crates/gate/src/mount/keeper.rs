@@ -72,7 +72,7 @@ fn obey(line: &UnixStream, is_leased: IsLeased) -> io::Result<Option<Inheritance
             stranded::end(&MountPoint::open(&place, user)?, unmounts).map(|()| None)
         }
         Order::Show { plan, only_binds } => {
-            let (copy, notes) = (TierCopy::open(plan, user, group)?, Notes::new()?);
+            let (notes, copy) = (Notes::new(plan.files.len())?, TierCopy::open(plan, user, group)?);
             let mounted = copy.point.unmount().and_then(|()| copy.point.mount(&device, group));
             mounted.inspect_err(|_| copy.remove_bell())?;
             Ok(Some(Inheritance { device, copy, notes, only_binds, is_leased }))

@@ -1,11 +1,14 @@
 //! What a server's successor must know, in memory that outlives the server.
 
-use std::{fs::File, io, os::unix::fs::FileExt};
+use std::{
+    io, ptr, slice,
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+};
 
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 
 /// Each note is a number, which is zero until it is set.
-pub(super) struct Notes(File);
+pub(super) struct Notes(&'static [AtomicU64]);
 
 #[derive(Clone, Copy)]
 pub(super) enum Note {
@@ -19,21 +22,26 @@ pub(super) enum Note {
 }
 
 impl Notes {
-    pub fn new() -> io::Result<Self> {
-        Ok(Self(memfd_create("notes", MemfdFlags::CLOEXEC)?.into()))
+    #[expect(unsafe_code, reason = "the keeper's children share this memory")]
+    pub fn new(files: usize) -> io::Result<Self> {
+        let (count, access) = (Note::File(files).index(), ProtFlags::READ | ProtFlags::WRITE);
+        // SAFETY: the mapping is new, aligned and zeroed. It is never unmapped, and is reached only through these atomics.
+        unsafe {
+            let start = mmap_anonymous(ptr::null_mut(), count * size_of::<u64>(), access, MapFlags::SHARED)?;
+            Ok(Self(slice::from_raw_parts(start.cast(), count)))
+        }
     }
 
     pub fn get(&self, note: Note) -> u64 {
-        let mut bytes = [0; 8];
-        self.0.read_exact_at(&mut bytes, note.offset()).map_or(0, |()| u64::from_ne_bytes(bytes))
+        self.0[note.index()].load(SeqCst)
     }
 
     pub fn has(&self, note: Note) -> bool {
         self.get(note) != 0
     }
 
-    pub fn set(&self, note: Note, value: u64) -> io::Result<()> {
-        self.0.write_all_at(&value.to_ne_bytes(), note.offset())
+    pub fn set(&self, note: Note, value: u64) {
+        self.0[note.index()].store(value, SeqCst);
     }
 
     /// The file's life, and its backing or zero.
@@ -42,18 +50,18 @@ impl Notes {
         ((both >> 32) as u32, both as u32)
     }
 
-    pub fn set_life_and_backing(&self, file: usize, life: u32, id: u32) -> io::Result<()> {
-        self.set(Note::File(file), u64::from(life) << 32 | u64::from(id))
+    pub fn set_life_and_backing(&self, file: usize, life: u32, id: u32) {
+        self.set(Note::File(file), u64::from(life) << 32 | u64::from(id));
     }
 }
 
 impl Note {
-    fn offset(self) -> u64 {
+    fn index(self) -> usize {
         8 * match self {
             Self::KernelResends => 0,
             Self::Passthrough => 1,
-            Self::File(file) => 2 + 2 * file as u64,
-            Self::Inode(file) => 3 + 2 * file as u64,
+            Self::File(file) => 2 + 2 * file,
+            Self::Inode(file) => 3 + 2 * file,
         }
     }
 }

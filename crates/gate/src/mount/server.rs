@@ -38,8 +38,6 @@ use crate::order::{self, ANY_FILE};
 const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
 /// While a reader waits for something that no bell will tell of.
 const BETWEEN_QUICK_LOOKS: Duration = Duration::from_millis(20);
-/// With passthrough, a file that nobody waits for needs nothing done. So their arrivals are heard in batches.
-const BETWEEN_ARRIVALS: Duration = Duration::from_millis(250);
 /// A new gate gives its agent this long to take hold of it.
 const FOR_THE_AGENT: Duration = Duration::from_secs(2);
 
@@ -94,12 +92,13 @@ fn begin(server: &Arc<Server>) -> io::Result<Session<Filesystem>> {
     let (gate, filesystem) = (&server.gate, Filesystem::new(server.clone()));
     let session =
         Session::from_fd(filesystem, gate.device.try_clone()?.into(), SessionACL::All, Config::default())?;
-    gate.notes.set(Note::Passthrough, backings::are_allowed(gate).into())?;
+    gate.notes.set(Note::Passthrough, backings::are_allowed(gate).into());
     if server.binds() && gate.copy.plan.files.len() > binds::MOST_FILES {
         let most = binds::MOST_FILES;
         return Err(io::Error::other(format!("a gate for over {most} files needs Linux 6.9's passthrough")));
     }
-    gate.notes.set(Note::KernelResends, server.kernel_resends.is_completed().into()).map(|()| session)
+    gate.notes.set(Note::KernelResends, server.kernel_resends.is_completed().into());
+    Ok(session)
 }
 
 /// The kernel greets a mount only once, and `fuser` serves none that has not greeted it. So a successor greets itself
@@ -132,8 +131,10 @@ impl Server {
         }
     }
 
-    pub fn handle_lookup(&self, file: usize) -> io::Result<()> {
-        if self.binds() { self.binds.review(&self.gate, file) } else { Ok(()) }
+    pub fn handle_lookup(&self, file: usize) {
+        if self.binds() {
+            self.binds.review(&self.gate, file);
+        }
     }
 
     pub fn handle_signal(&self, id: RequestId) {
@@ -184,8 +185,9 @@ impl Server {
             if copy.has_bell() && (has_rung || born.elapsed() > FOR_THE_AGENT) {
                 self.review_need();
             }
+            // With passthrough, a file that nobody waits for needs nothing done. So arrivals are heard in batches.
             if !named.is_empty() && !named.contains(&ANY_FILE) && !self.binds() {
-                self.waiting.rest_while_empty(BETWEEN_ARRIVALS);
+                self.waiting.rest_while_empty(BETWEEN_LOOKS);
             }
             named = self.listen();
             has_rung |= named.contains(&ANY_FILE);
