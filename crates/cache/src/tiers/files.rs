@@ -2,13 +2,18 @@
 
 use std::{
     cell::Cell,
+    ffi::OsString,
     fs::{self, DirBuilder, File, Permissions},
     io::{self, ErrorKind, Read},
     os::{
         fd::{AsRawFd, RawFd},
-        unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
+        unix::{
+            ffi::OsStringExt,
+            fs::{DirBuilderExt, MetadataExt, PermissionsExt},
+        },
     },
     path::{Path, PathBuf},
+    sync::LazyLock,
 };
 
 use rustix::{
@@ -68,12 +73,18 @@ pub(crate) fn stat(path: &TierPath) -> io::Result<Stat> {
     Ok(rustix::fs::statat(root, path, AtFlags::SYMLINK_NOFOLLOW)?)
 }
 
+pub(crate) fn read_link(path: &TierPath) -> rustix::io::Result<PathBuf> {
+    let (root, path) = path.at();
+    Ok(OsString::from_vec(rustix::fs::readlinkat(root, path, Vec::new())?.into_bytes()).into())
+}
+
 pub(crate) fn kind(found: &Stat) -> FileType {
     FileType::from_raw_mode(found.st_mode)
 }
 
 pub(crate) fn is_own(found: &Stat) -> bool {
-    found.st_uid == rustix::process::geteuid().as_raw()
+    static USER: LazyLock<u32> = LazyLock::new(|| rustix::process::geteuid().as_raw());
+    found.st_uid == *USER
 }
 
 /// `None` unless it is a plain file that the agent's user owns.
@@ -121,8 +132,8 @@ impl Linker {
             self.0.set(Some(ready));
             return Ok(());
         }
-        let found = rustix::fs::readlinkat(root, path, Vec::new());
-        if found.as_ref().is_ok_and(|it| it.as_bytes() == target.as_os_str().as_encoded_bytes()) {
+        let found = read_link(place);
+        if found.as_ref().is_ok_and(|it| it == target) {
             return Ok(());
         }
         make_way(place)?;

@@ -17,7 +17,9 @@ use rustix::fs::{CWD, RenameFlags, Stat};
 
 use super::{
     early::{ARRIVED, EARLY},
-    files::{is_own, kind, make_dirs, make_way, measure_whole, remove_tree, set_mode, stamp, stat},
+    files::{
+        is_own, kind, make_dirs, make_way, measure_whole, read_link, remove_tree, set_mode, stamp, stat,
+    },
     folders::{FILLING, Folders},
     root::TierPath,
     tracking::{differs_only_in_flags, fingerprint},
@@ -259,7 +261,6 @@ impl ModelTree {
         let is_foreign = |to: PathBuf| to != placeholder() && Some(to.as_os_str()) != name.file_name();
         self.tier_of(name) == Some(tier)
             && (kind(found).is_file()
-                || kind(found).is_symlink()
-                    && !fs::read_link(self.in_model(tier, name)).is_ok_and(is_foreign))
+                || kind(found).is_symlink() && !read_link(&self.in_model(tier, name)).is_ok_and(is_foreign))
     }
 }

@@ -100,6 +100,11 @@ impl TierPath {
         self.with_path(self.root.handle_path.clone())
     }
 
+    /// The one that this is in.
+    pub(crate) fn folder(&self) -> Self {
+        self.with_path(self.parent().expect("it is in a tier").into())
+    }
+
     fn with_path(&self, through_handle: PathBuf) -> Self {
         Self { root: self.root.clone(), through_handle, renewals: self.renewals }
     }
@@ -122,9 +127,10 @@ impl TierPath {
 
     /// Each folder between the root and the path, from the top.
     pub(crate) fn folders_above(&self) -> impl Iterator<Item = Self> {
-        let above: Vec<_> =
-            self.ancestors().take_while(|&level| level != self.root.handle_path).skip(1).collect();
-        above.into_iter().rev().map(|level| self.with_path(level.into()))
+        let bytes = self.as_os_str().as_bytes();
+        let ends =
+            (self.root.handle_path.as_os_str().len() + 1..bytes.len() - 1).filter(|&at| bytes[at] == b'/');
+        ends.map(|end| self.with_path(OsStr::from_bytes(&bytes[..end]).into()))
     }
 
     /// No link is followed. In memory, where no watchdog guards a call, no named pipe is waited for either.

@@ -14,7 +14,7 @@ use std::{
     mem::MaybeUninit,
     os::{
         fd::{AsRawFd, OwnedFd},
-        unix::ffi::OsStrExt,
+        unix::{ffi::OsStrExt, fs::MetadataExt},
     },
     path::Path,
     sync::{
@@ -31,6 +31,11 @@ use rustix::{
     fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags},
 };
 
+use super::{
+    files::{kind, stat},
+    root::TierPath,
+};
+
 /// The same on every architecture, and missing from `libc`.
 const F_SETSIG: libc::c_int = 10;
 /// While events keep coming, the thread looks only this often. A load causes four for each file, and waking for
@@ -43,15 +48,23 @@ const FEW_WATCHES: usize = 2048;
 const SHORT_REST: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
 /// Watches are given back this many at a time. One alone wakes two of the kernel's threads, and costs as much as all.
 const RETIRED_AT_ONCE: usize = 64;
+/// A read that gives fewer events than this has emptied the queue, since there was room for one more of any size.
+const EVENTS_AT_ONCE: usize = 16;
+const MOST_EVENT_BYTES: usize = size_of::<libc::inotify_event>() + 256;
 
 /// One inotify instance, made when it is first needed.
 #[derive(Default)]
 pub(crate) struct FileWatcher(Mutex<Option<Inotify>>);
 
+/// A device, an inode, and the events that are asked for.
+type FolderKey = (u64, u64, u32);
+
 struct Inotify {
     events: Arc<OwnedFd>,
     /// By the watch descriptor, and the name in that folder. The empty name is the watched inode itself.
     watches: HashMap<i32, HashMap<OsString, Weak<FileWatch>>>,
+    /// The descriptors of watched folders, since asking the kernel again costs several times a `stat`.
+    folders: HashMap<FolderKey, i32>,
     /// Nobody listens to these any more, unless their files have been watched again.
     retired: Vec<i32>,
     taken: u64,
@@ -81,25 +94,23 @@ pub(crate) struct FileWatch {
 
 impl FileWatcher {
     /// Hears only of what is done through this name, and not through another link to the same file.
-    pub fn watch_name(self: &Arc<Self>, path: &Path, watch: &Arc<FileWatch>) {
-        let (folder, name) = path.parent().zip(path.file_name()).expect("it is in a tier");
+    pub fn watch_name(self: &Arc<Self>, path: &TierPath, watch: &Arc<FileWatch>) {
         let changes =
             WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE | WatchFlags::MOVED_FROM | WatchFlags::DELETE;
-        self.add(folder, name, changes, watch);
+        self.add_name(path, changes, watch);
     }
 
     /// Hears of whoever opens the file by this name, even once that is unlinked: as through `/proc`, if the agent
     /// has it open by that name. Its close would not do, since the kernel may report that as one with the agent's.
-    pub fn watch_opening(self: &Arc<Self>, path: &Path, watch: &Arc<FileWatch>) {
-        let (folder, name) = path.parent().zip(path.file_name()).expect("it is in a tier");
-        self.add(folder, name, WatchFlags::OPEN, watch);
+    pub fn watch_opening(self: &Arc<Self>, path: &TierPath, watch: &Arc<FileWatch>) {
+        self.add_name(path, WatchFlags::OPEN, watch);
     }
 
     /// Hears of new names, and of writers that came by any name. With `writes`, also of each write and cut.
     pub fn watch_inode(self: &Arc<Self>, path: &Path, watch: &Arc<FileWatch>, writes: bool) {
         let mut changes = WatchFlags::ATTRIB | WatchFlags::CLOSE_WRITE | WatchFlags::DONT_FOLLOW;
         changes.set(WatchFlags::MODIFY, writes);
-        watch.inode.store(self.add(path, "".as_ref(), changes, watch).unwrap_or(0), SeqCst);
+        watch.inode.store(self.add(path, None, "".as_ref(), changes, watch).unwrap_or(0), SeqCst);
     }
 
     pub fn has_watches_to_spare(&self) -> bool {
@@ -130,9 +141,16 @@ impl FileWatcher {
         self.0.lock().iter_mut().for_each(Inotify::read_events);
     }
 
+    fn add_name(self: &Arc<Self>, path: &TierPath, changes: WatchFlags, watch: &Arc<FileWatch>) {
+        let (folder, name) = (path.folder(), path.file_name().expect("it is in a tier"));
+        let found = stat(&folder).ok().filter(|it| kind(it).is_dir());
+        self.add(&folder, found.map(|it| (it.st_dev, it.st_ino, changes.bits())), name, changes, watch);
+    }
+
     fn add(
         self: &Arc<Self>,
         path: &Path,
+        folder: Option<FolderKey>,
         name: &OsStr,
         changes: WatchFlags,
         watch: &Arc<FileWatch>,
@@ -144,7 +162,11 @@ impl FileWatcher {
                 unmade => unmade.insert(self.start()?),
             };
             inotify.read_events();
-            let watched = inotify::add_watch(&inotify.events, path, changes | WatchFlags::MASK_ADD)?;
+            let known = folder.and_then(|it| inotify.folders.get(&it).copied());
+            let watched = match known.filter(|it| inotify.watches.contains_key(it)) {
+                Some(watched) => watched,
+                None => inotify.watch(path, folder, changes)?,
+            };
             let watch = Arc::downgrade(watch);
             let earlier = inotify.watches.entry(watched).or_default().insert(name.into(), watch.clone());
             // It would hear no more.
@@ -192,6 +214,7 @@ impl FileWatcher {
         Ok(Inotify {
             events,
             watches: HashMap::new(),
+            folders: HashMap::new(),
             retired: Vec::new(),
             taken: 0,
             #[cfg(test)]
@@ -202,6 +225,20 @@ impl FileWatcher {
 }
 
 impl Inotify {
+    fn watch(&mut self, path: &Path, folder: Option<FolderKey>, changes: WatchFlags) -> io::Result<i32> {
+        let watched = inotify::add_watch(&self.events, path, changes | WatchFlags::MASK_ADD)?;
+        let is_still_there =
+            |&(dev, ino, _): &_| path.metadata().is_ok_and(|it| (it.dev(), it.ino()) == (dev, ino));
+        if let Some(folder) = folder.filter(is_still_there) {
+            // So that sweeping costs each folder the same, however many there are.
+            if self.folders.len() > 2 * self.watches.len() {
+                self.folders.retain(|_, it| self.watches.contains_key(it));
+            }
+            self.folders.insert(folder, watched);
+        }
+        Ok(watched)
+    }
+
     fn retire(&mut self, watched: i32) {
         self.retired.push(watched);
         if self.retired.len() >= RETIRED_AT_ONCE {
@@ -212,28 +249,37 @@ impl Inotify {
     }
 
     fn read_events(&mut self) {
-        let mut buffer = [MaybeUninit::uninit(); 4096];
-        let mut reader = inotify::Reader::new(&self.events, &mut buffer);
+        // One more, since the reader aligns it.
+        let mut buffer = [MaybeUninit::uninit(); (EVENTS_AT_ONCE + 1) * MOST_EVENT_BYTES];
+        let (mut reader, mut count) = (inotify::Reader::new(self.events.clone(), &mut buffer), 0);
         while let Ok(event) = reader.next() {
-            self.taken += 1;
-            let (watched, what) = (event.wd(), event.events());
-            let lost: Vec<_> = if what.contains(ReadFlags::QUEUE_OVERFLOW) {
-                self.watches.drain().flat_map(|(_, all)| all.into_values()).collect()
-            } else if what.contains(ReadFlags::IGNORED) {
-                // The folder or the file has gone.
-                let all = self.watches.remove(&watched).unwrap_or_default();
-                let on_inode = all.get(OsStr::new("")).and_then(Weak::upgrade);
-                on_inode.inspect(|watch| watch.has_lost_inode.store(true, SeqCst));
-                all.into_values().collect()
-            } else {
-                let name = OsStr::from_bytes(event.file_name().unwrap_or_default().to_bytes());
-                if let Some(watch) = self.watches.get(&watched).and_then(|all| all.get(name)?.upgrade()) {
-                    watch.hear(what, name.is_empty());
-                }
-                continue;
-            };
-            lost.iter().filter_map(Weak::upgrade).for_each(|watch| watch.fire());
+            self.take(&event);
+            count += 1;
+            if reader.is_buffer_empty() && std::mem::take(&mut count) < EVENTS_AT_ONCE {
+                break;
+            }
         }
+    }
+
+    fn take(&mut self, event: &inotify::Event) {
+        self.taken += 1;
+        let (watched, what) = (event.wd(), event.events());
+        let lost: Vec<_> = if what.contains(ReadFlags::QUEUE_OVERFLOW) {
+            self.watches.drain().flat_map(|(_, all)| all.into_values()).collect()
+        } else if what.contains(ReadFlags::IGNORED) {
+            // The folder or the file has gone.
+            let all = self.watches.remove(&watched).unwrap_or_default();
+            let on_inode = all.get(OsStr::new("")).and_then(Weak::upgrade);
+            on_inode.inspect(|watch| watch.has_lost_inode.store(true, SeqCst));
+            all.into_values().collect()
+        } else {
+            let name = OsStr::from_bytes(event.file_name().unwrap_or_default().to_bytes());
+            if let Some(watch) = self.watches.get(&watched).and_then(|all| all.get(name)?.upgrade()) {
+                watch.hear(what, name.is_empty());
+            }
+            return;
+        };
+        lost.iter().filter_map(Weak::upgrade).for_each(|watch| watch.fire());
     }
 }
 
@@ -340,12 +386,35 @@ mod tests {
     }
 
     #[test]
+    fn a_name_is_heard_behind_any_number_of_events_and_in_a_folder_that_has_replaced_another() {
+        let (dir, watcher) = (tempfile::tempdir().unwrap(), Arc::<FileWatcher>::default());
+        let root = TierPath::open_root(dir.path(), crate::Tier::Ram).unwrap();
+        let folder = root.join("folder");
+        for others in 0..3 * EVENTS_AT_ONCE {
+            std::fs::create_dir(&folder).unwrap();
+            let watch = Arc::<FileWatch>::default();
+            watcher.watch_name(&folder.join("watched"), &watch);
+            let mut inotify = watcher.0.lock();
+            for name in (0..others).map(|it| format!("{it:0255}")).chain(["watched".into()]) {
+                File::create(folder.join(name)).unwrap();
+            }
+            inotify.as_mut().unwrap().read_events();
+            assert!(watch.has_fired(), "behind {others}");
+            match others % 2 {
+                0 => std::fs::remove_dir_all(&folder).unwrap(),
+                _ => std::fs::rename(&folder, root.join(others.to_string())).unwrap(),
+            }
+        }
+    }
+
+    #[test]
     fn the_thread_takes_every_event_but_does_not_wake_for_each() {
         let (folder, began) = (tempfile::tempdir().unwrap(), Instant::now());
         let (watcher, watch) = (Arc::<FileWatcher>::default(), Arc::default());
-        watcher.watch_name(&folder.path().join("watched"), &watch);
+        let root = TierPath::open_root(folder.path(), crate::Tier::Ram).unwrap();
+        watcher.watch_name(&root.join("watched"), &watch);
         for name in (0..200).map(|it| it.to_string()).chain(["watched".into()]) {
-            File::create(folder.path().join(name)).unwrap();
+            File::create(root.join(name)).unwrap();
             thread::sleep(Duration::from_millis(1));
         }
         while !watch.has_fired() {
