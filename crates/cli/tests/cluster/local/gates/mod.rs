@@ -109,10 +109,11 @@ impl Rig {
     fn while_frozen<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
         let gate = self.gate()?;
         gate.into_iter().try_for_each(|pid| signal(pid, Signal::STOP))?;
+        // The thread that answers the kernel. Under binds another may be waiting for it, and so never stop.
         let has_stopped =
-            |it: fs::DirEntry| fs::read_to_string(it.path().join("stat")).unwrap().contains(") T ");
+            |it: fs::DirEntry| fs::read_to_string(it.path().join("stat")).unwrap().contains("(fuser-0) T ");
         let threads = || fs::read_dir(format!("/proc/{}/task", gate[1])).unwrap().flatten();
-        let outcome = wait_until("the gate stops", || threads().all(has_stopped)).and_then(|()| work());
+        let outcome = wait_until("the gate stops", || threads().any(has_stopped)).and_then(|()| work());
         gate.into_iter().for_each(|pid| _ = signal(pid, Signal::CONT));
         outcome
     }
