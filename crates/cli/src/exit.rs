@@ -72,6 +72,7 @@ fn classify(error: &anyhow::Error) -> Failure {
             | StoreError::NotAtSource(_) => Failure::NoSuchVersion,
             StoreError::Missing(_)
             | StoreError::Shrunk(_)
+            | StoreError::Changed(_)
             | StoreError::Damaged { .. }
             | StoreError::Incomplete(_) => Failure::BadData,
             StoreError::Denied { .. } => Failure::Denied,

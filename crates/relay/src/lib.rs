@@ -43,6 +43,7 @@ use crate::{
     origin::{
         lending,
         lent_manifests::LentManifests,
+        pack::LentPacks,
         precheck::{self, Precheck},
     },
     peers::{allowance::Allowances, loose::LooseManifests, server, serving::Serving},
@@ -123,6 +124,7 @@ struct Shared {
     serving: Serving,
     lending_bytes: Semaphore,
     lent_manifests: LentManifests,
+    lent_packs: LentPacks,
     precheck: Precheck,
     counters: Arc<Counters>,
     departure: Departure,
@@ -170,6 +172,7 @@ impl Relay {
             serving: Serving::default(),
             lending_bytes: Semaphore::new(2 * lending::BUFFER_BYTES as usize),
             lent_manifests: LentManifests::default(),
+            lent_packs: LentPacks::default(),
             precheck: Precheck::new(),
             counters,
             departure: Departure::default(),

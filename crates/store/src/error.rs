@@ -16,6 +16,8 @@ pub enum StoreError {
     Missing(String),
     #[error("{0} is shorter than when it was indexed")]
     Shrunk(String),
+    #[error("{0} has changed since it was published")]
+    Changed(String),
     #[error("access to {path} was denied; check the store's credentials and permissions: {cause}")]
     Denied { path: String, cause: String },
     #[error("{path} is damaged; publishing the version again mends it: {cause}")]

@@ -11,6 +11,7 @@
 //! .chainload/tags/NAME@TAG@...           its numbered moves
 //! .chainload/attributes/DIGEST           the times of the version's files
 //! .chainload/origins/HASH                what was published from a hub's or a registry's URL
+//! .chainload/packs/DIGEST/CODING/        a coded copy, if one was asked for
 //! ```
 //!
 //! Nothing here is trusted: manifests are checked against their digest, and chunks by the caller.
@@ -23,10 +24,12 @@ mod checkpoint;
 mod error;
 mod lookup;
 mod origins;
+mod pack;
 mod publish;
 mod record;
 mod retry;
 mod selection;
+mod sink;
 mod source;
 mod tags;
 mod threads;
@@ -38,10 +41,12 @@ pub use buffer::ManifestBuffer;
 pub use catalog::{Catalog, PublishedVersion};
 pub use error::StoreError;
 use object_store::ObjectStore;
+pub use pack::{PackIndex, Unpacker, pack_chunk};
 pub use publish::DEFAULT_CHUNK_BYTES;
 pub use record::{Location, VersionRecord};
 pub use retry::retrying;
 pub use selection::{DRAFT_PREFIX, Selection, is_draft};
+pub use sink::{Sink, Stretch};
 pub use source::is_source;
 pub use tags::Tag;
 
@@ -125,26 +130,6 @@ impl Store {
                 remote.read(&path, offset, len, |piece| bytes.extend_from_slice(piece)).await?;
                 Ok(bytes)
             }
-        }
-    }
-
-    /// The same, handed over piece by piece as it arrives. After an error, some may have been.
-    pub async fn read_pieces(
-        &self,
-        path: &str,
-        offset: u64,
-        len: u32,
-        mut take: impl FnMut(&[u8]),
-    ) -> Result<(), StoreError> {
-        if is_source(path) {
-            return self.sources.read(path, offset, len, take).await;
-        }
-        let path = parse_path(path)?;
-        match &*self.backend {
-            Backend::Directory(directory) => {
-                directory.read(&path, offset, len).await.map(|bytes| take(&bytes))
-            }
-            Backend::Remote(remote) => remote.read(&path, offset, len, take).await,
         }
     }
 

@@ -37,6 +37,9 @@ pub struct VersionRecord {
     pub files: usize,
     pub bytes: u64,
     pub published_unix_seconds: u64,
+    /// The codings in which the store also kept the version, when this was written.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub packs: BTreeSet<String>,
 }
 
 /// Where a version's files lie.
@@ -56,12 +59,6 @@ impl Store {
     /// The place to read first. One attempt, like [`Self::read`].
     pub async fn locate(&self, model: &ModelRef) -> Result<Location, StoreError> {
         Ok(self.record(model).await?.location)
-    }
-
-    /// The same, and after it the others that the record names.
-    pub async fn places(&self, model: &ModelRef) -> Result<Vec<Location>, StoreError> {
-        let VersionRecord { location, fallbacks, .. } = self.record(model).await?;
-        Ok([location].into_iter().chain(fallbacks).collect())
     }
 
     /// Fails if a file is gone, or cut short, in every place of the version. A place that is in doubt counts as sound.
@@ -138,7 +135,8 @@ impl Store {
         })
     }
 
-    pub(crate) async fn record(&self, model: &ModelRef) -> Result<VersionRecord, StoreError> {
+    /// One attempt, like [`Self::read`].
+    pub async fn record(&self, model: &ModelRef) -> Result<VersionRecord, StoreError> {
         let path = record_path(model);
         let decode = |bytes: &[u8]| VersionRecord::decode(bytes).map_err(|it| StoreError::damaged(&path, it));
         self.read_decoded(&path, MAX_RECORD_BYTES, decode).await.map_err(unknown(model))
@@ -179,7 +177,7 @@ impl VersionRecord {
         if bytes.len() > MAX_RECORD_BYTES { Err(StoreError::Invalid(advice.into())) } else { Ok(bytes) }
     }
 
-    pub(crate) fn places(&self) -> impl Iterator<Item = &Location> {
+    pub fn places(&self) -> impl Iterator<Item = &Location> {
         [&self.location].into_iter().chain(&self.fallbacks)
     }
 

@@ -10,6 +10,7 @@ mod decoders;
 mod fleet;
 mod hop;
 mod loops;
+mod pack;
 mod questions;
 mod sample;
 mod sockets;
@@ -31,8 +32,9 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 15] = [
+pub const TARGETS: [Target; 16] = [
     codec::CODEC,
+    pack::PACK,
     decoders::MANIFEST,
     decoders::FRAMES,
     decoders::SOCKET,

@@ -172,7 +172,12 @@ impl Cluster {
 
     /// From now on, storage answers 503 for a model's files.
     pub fn refuse_files(&self, model: &Model) {
-        self.storage.refused.lock().push(format!("{}/", model.folder));
+        self.refuse(format!("{}/", model.folder));
+    }
+
+    /// The same for all paths that begin so.
+    pub fn refuse(&self, prefix: String) {
+        self.storage.refused.lock().push(prefix);
     }
 
     /// What storage has served of a model's files.

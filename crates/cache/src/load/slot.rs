@@ -152,12 +152,17 @@ impl Slot {
         Ok(())
     }
 
+    /// Forgets all that has been written.
+    pub fn rewind(&mut self) {
+        (self.hasher, self.filled) = Default::default();
+    }
+
     /// If the chunk is all there and wrong, forgets it and returns true. The slot is then no longer exposed.
     pub fn begin_again_if_wrong(&mut self) -> bool {
         let is_wrong = self.is_full() && !self.is_right();
         let Some(target) = self.window.take_if(|_| is_wrong) else { return false };
         self.window = Some(Box::new(PrivateWindow { bytes: vec![0; self.filled], target }));
-        (self.hasher, self.filled) = Default::default();
+        self.rewind();
         true
     }
 
@@ -191,7 +196,8 @@ impl Slot {
         self.filled == self.writer.chunk().len as usize
     }
 
-    fn is_right(&self) -> bool {
+    /// Whether the chunk is all there, and matches its checksum.
+    pub fn is_right(&self) -> bool {
         self.is_full() && Digest::from(self.hasher.finalize()) == self.writer.chunk().hash
     }
 }

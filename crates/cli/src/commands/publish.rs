@@ -1,8 +1,9 @@
 use std::time::Instant;
 
+use anyhow::Context;
 use chainload_client::Speedometer;
-use chainload_model::Manifest;
-use chainload_store::{DEFAULT_CHUNK_BYTES, Selection, Store, is_source};
+use chainload_model::{Manifest, ModelRef};
+use chainload_store::{DEFAULT_CHUNK_BYTES, Selection, Store, StoreError, is_source};
 use clap::builder::BoolishValueParser;
 
 use super::StoreLocation;
@@ -14,13 +15,13 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The checkpoint's folder, or its one file, inside the store; or hf://ORG/REPO@REVISION, or oci://REGISTRY/REPO@DIGEST
+    /// The checkpoint's folder, or its one file, inside the store; or hf://ORG/REPO@REVISION, or oci://REGISTRY/REPO@DIGEST; or, with --pack and no --name, a published NAME@DIGEST
     path: String,
     #[command(flatten)]
     store: StoreLocation,
     /// The model's name, such as meta/llama-3.1-8b
-    #[arg(long, env = "CHAINLOAD_NAME")]
-    name: String,
+    #[arg(long, env = "CHAINLOAD_NAME", required_unless_present = "pack")]
+    name: Option<String>,
     /// Take only files that match, such as '*.safetensors'; may be repeated
     #[arg(long, env = "CHAINLOAD_INCLUDE", value_name = "GLOBS", value_delimiter = ',')]
     include: Vec<String>,
@@ -41,29 +42,51 @@ pub struct Args {
     /// Publish even if a shard is missing or cut short, or a download is unfinished
     #[arg(long, env = "CHAINLOAD_ALLOW_INCOMPLETE", value_parser = BoolishValueParser::new())]
     allow_incomplete: bool,
+    // Loads read a third less from storage in BF16, and a sixth less in FP8. Off, since the copy takes that much room
+    // again and publishing reads everything twice. Turn it on where storage is slower than the links. See journal/packs.md.
+    /// Also keep a coded copy in the store, from which loads read up to a third less
+    #[arg(long, env = "CHAINLOAD_PACK", value_parser = BoolishValueParser::new())]
+    pack: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let model = match (&args.name, args.path.parse()) {
+        (Some(name), _) => publish(&args, name)?,
+        (None, Ok(short)) if args.pack => args.store.lengthen(&short)?,
+        (None, _) => {
+            let advice =
+                "give --name to publish files, or --pack and NAME@DIGEST to pack a published version";
+            return Err(StoreError::Invalid(advice.into()).into());
+        }
+    };
+    if args.pack {
+        let state = if args.name.is_some() { "is published, but was" } else { "was" };
+        pack(&args.store, &model).with_context(|| format!("{model} {state} not packed"))?;
+    }
+    Ok(output::line(model)?)
+}
+
+fn publish(args: &Args, name: &str) -> anyhow::Result<ModelRef> {
     let selection = Selection::new(&args.include, &args.exclude)?;
     let chunk_bytes = args.chunk_size.unwrap_or(DEFAULT_CHUNK_BYTES);
     let upload = async |store: Store| {
         let store = store.with_incomplete_allowed(args.allow_incomplete);
         if !is_source(&args.path) {
-            return store.upload(args.path.as_ref(), &args.name, &selection, chunk_bytes).await;
+            return store.upload(args.path.as_ref(), name, &selection, chunk_bytes).await;
         }
-        let mut meter = Meter::new(&args.name);
+        let mut meter = Meter::new(name);
         let progress = paced(&mut meter, "copying");
-        let upload = store.download(&args.path, &args.name, &selection, chunk_bytes, progress).await;
+        let upload = store.download(&args.path, name, &selection, chunk_bytes, progress).await;
         upload.inspect(|_| meter.finish("copied"))
     };
     let upload = args.upload.then(|| args.store.with(upload)).transpose()?;
-    let mut meter = Meter::new(&args.name);
+    let mut meter = Meter::new(name);
     let progress = paced(&mut meter, "hashing");
     let model = args.store.with(async |store| match &upload {
-        Some(upload) => store.publish_upload(upload, &args.name, &selection, progress).await,
+        Some(upload) => store.publish_upload(upload, name, &selection, progress).await,
         None => {
             let store = store.with_incomplete_allowed(args.allow_incomplete);
-            store.publish(&args.path, &args.name, &selection, chunk_bytes, progress).await
+            store.publish(&args.path, name, &selection, chunk_bytes, progress).await
         }
     })?;
     meter.finish("published");
@@ -83,7 +106,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             super::status::some_of(empty)
         ));
     }
-    Ok(output::line(model)?)
+    Ok(model)
+}
+
+fn pack(store: &StoreLocation, model: &ModelRef) -> anyhow::Result<()> {
+    let mut meter = Meter::new(&model.name);
+    let (packed, raw) = store.with(async |store| store.pack(model, paced(&mut meter, "packing")).await)?;
+    meter.finish("packed");
+    if packed < raw {
+        output::note(format_args!("with its pack, a load reads {} instead of {}", size(packed), size(raw)));
+    } else {
+        output::note("nothing in it shrinks, so no pack was kept");
+    }
+    Ok(())
 }
 
 fn paced(meter: &mut Meter, doing: &str) -> impl FnMut(u64, u64) {

@@ -21,6 +21,7 @@ mod local;
 mod middleman;
 mod monitoring;
 mod node_faults;
+mod packs;
 mod pressure;
 mod prometheus;
 mod protocol;

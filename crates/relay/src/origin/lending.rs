@@ -13,8 +13,8 @@ use std::{
 
 use chainload_chain::{Event, Failure, Node};
 use chainload_hop::{Content, Decoder};
-use chainload_model::{Chunk, ChunkId, MAX_CHUNKS, Manifest, ModelRef, VerifiedChunk};
-use chainload_store::{Location, StoreError};
+use chainload_model::{Chunk, ChunkId, Digest, MAX_CHUNKS, Manifest, ModelRef, VerifiedChunk};
+use chainload_store::{Location, Store, StoreError, VersionRecord};
 use chainload_wire::{Connection, frame};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,7 @@ use tokio::time::timeout;
 use crate::{
     Count, Shared,
     background::Pacer,
-    origin::{names, precheck::PATIENCE, storage::Attempt},
+    origin::{names, pack::Pack, precheck::PATIENCE, storage::Attempt},
     peers::{
         allowance::{Share, Use},
         protocol::{Hello, patience, step},
@@ -56,6 +56,7 @@ pub struct Known {
     model: ModelRef,
     place: Location,
     manifest: Arc<Manifest>,
+    pack: Option<Arc<Pack>>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -164,8 +165,8 @@ pub async fn tell_name(lender: SocketAddr, model: ModelRef, shared: Arc<Shared>)
 }
 
 /// Reads nothing of the chunk. It reports its own failure, as it may outlast the errand.
-async fn locate(model: ModelRef, id: ChunkId, shared: Arc<Shared>) -> Option<Result<Location, Reply>> {
-    match shared.store.locate(&model).await {
+async fn locate(model: ModelRef, id: ChunkId, shared: Arc<Shared>) -> Option<Result<VersionRecord, Reply>> {
+    match shared.store.record(&model).await {
         Err(error @ StoreError::UnknownVersion(_)) => {
             let is_typo = shared.store.has_version(model.digest).await;
             names::handle_failed(&model, Some(Failure::UnknownVersion(error.to_string())), &shared);
@@ -178,7 +179,7 @@ async fn locate(model: ModelRef, id: ChunkId, shared: Arc<Shared>) -> Option<Res
             names::handle_failed(&model, attempt.failed(&error), &shared);
             None
         }
-        Ok(place) => Some(Ok(place)),
+        Ok(record) => Some(Ok(record)),
     }
 }
 
@@ -200,15 +201,17 @@ pub async fn lend(
         if let Some(known) = last.take().filter(|known| known.model == model) {
             return Ok(known);
         }
-        let place =
+        let record =
             shared.precheck.run(locate(model.clone(), id, shared.clone())).await.ok_or(Reply::Failed)??;
         // On a slow link it takes long to come. A borrower with another way to the chunk should take that meanwhile.
         let manifest = shared.lent_manifests.get(&model, (from, by), shared);
         let manifest =
             if is_patient { manifest.await } else { timeout(PATIENCE, manifest).await.ok().flatten() };
-        Ok(Known { model: model.clone(), place, manifest: manifest.ok_or(Reply::Failed)? })
+        let manifest = manifest.ok_or(Reply::Failed)?;
+        let pack = record.is_packed().then(|| shared.lent_packs.get(&shared.store, &manifest));
+        Ok(Known { model: model.clone(), place: record.location, manifest, pack })
     };
-    let Known { mut place, manifest, .. } = match keep_waiting(connection, pin!(get_ready)).await? {
+    let Known { mut place, manifest, pack, .. } = match keep_waiting(connection, pin!(get_ready)).await? {
         Ok(known) if id < known.manifest.chunk_count() => known,
         other => return frame::write(connection, &other.err().unwrap_or(Reply::Failed)).await,
     };
@@ -235,7 +238,10 @@ pub async fn lend(
         }
         session::send(shared, model.digest, Input::Event(Event::Lent(id)));
         let _lent = shared.link.lend(len);
-        let read = shared.store.read(&path, offset, len).await;
+        let read = match read_packed(pack.as_deref(), id, hash, &shared.store).await.transpose() {
+            Some(packed) => packed.map(Ok),
+            None => shared.store.read(&path, offset, len).await.map(|it| VerifiedChunk::check(it, hash)),
+        };
         let is_refused = read.is_err();
         let is_down = read.as_ref().is_err_and(|error| !error.is_permanent());
         let failed = |error| {
@@ -244,7 +250,7 @@ pub async fn lend(
             }
             attempt.failed(&error)
         };
-        let chunk = match read.map(|it| VerifiedChunk::check(it, hash)) {
+        let chunk = match read {
             Ok(Ok(chunk)) => chunk,
             Err(error) if is_down => return Err(failed(error)),
             bad => {
@@ -256,7 +262,7 @@ pub async fn lend(
                 VerifiedChunk::check(bytes, hash).map_err(|_| None)?
             }
         };
-        *last = Some(Known { model: model.clone(), place, manifest: manifest.clone() });
+        *last = Some(Known { model: model.clone(), place, manifest: manifest.clone(), pack });
         shared.troubles.handle_good_read();
         shared.counters.add(Count::LentBytes, len.into());
         Ok((chunk, room))
@@ -272,6 +278,22 @@ pub async fn lend(
             frame::write(connection, &Reply::Failed).await
         }
     }
+}
+
+/// `None` if the chunk is to be read from its file.
+async fn read_packed(
+    pack: Option<&Pack>,
+    id: ChunkId,
+    hash: Digest,
+    store: &Store,
+) -> Result<Option<VerifiedChunk>, StoreError> {
+    let Some(pack) = pack else { return Ok(None) };
+    let Some(read) = pack.begin(id).await else { return Ok(None) };
+    let room = Vec::with_capacity(read.stretch.unpacks_to.unwrap_or_default() as usize);
+    let (bytes, outcome) = store.read_into(&read.stretch, room).await;
+    let wrong = |_| StoreError::Changed(read.stretch.path.clone());
+    let outcome = outcome.and_then(|()| VerifiedChunk::check(bytes, hash).map_err(wrong));
+    read.end(outcome)
 }
 
 /// Tells the borrower that we are still there, until the work is done.

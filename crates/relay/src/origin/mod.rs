@@ -1,8 +1,10 @@
 //! Where chunks come from when no peer holds them: storage, a lender's link to it, or this node's disk.
 
+mod crew;
 pub mod lending;
 pub mod lent_manifests;
 pub mod names;
+pub mod pack;
 pub mod precheck;
 pub mod restorer;
 pub mod storage;

@@ -11,24 +11,22 @@ use std::{
 };
 
 use chainload_chain::{Failure, Outcome, Source};
-use chainload_model::{Chunk, ChunkId, Digest, ModelRef};
-use chainload_store::{Store, StoreError};
+use chainload_model::{Chunk, ChunkId, Digest, Manifest, ModelRef};
+use chainload_store::{Store, StoreError, Stretch};
 use tokio::{
     sync::{OnceCell, mpsc, watch},
     task::JoinSet,
 };
 
 use crate::{
-    Shared, StorageFault,
-    origin::{lending::Lenders, whereabouts::Whereabouts},
+    Count, Shared, StorageFault,
+    origin::{crew::Crew, lending::Lenders, pack::Pack, whereabouts::Whereabouts},
     session::job::Job,
     threads,
 };
 
 /// A reader with this much in flight is busy. The agent's own thread never takes on as much.
 const READER_BYTES: u64 = 4 << 20;
-/// Each reads and verifies about 1.5 GB/s, and storage seldom gives one node more than 2.
-const MAX_THREADS: usize = 4;
 const IDLE: Duration = Duration::from_secs(5);
 
 /// One load's way to storage. A trickle is read on the agent's own thread, and more on threads of
@@ -39,12 +37,19 @@ pub struct Origin {
     aborts: BTreeMap<Source, watch::Sender<()>>,
 }
 
+/// What all of a load's readers share.
+struct Load {
+    model: ModelRef,
+    manifest: Arc<Manifest>,
+    found: OnceCell<(Whereabouts, Option<Pack>)>,
+    /// Storage has given this load wrong bytes, and will probably give more.
+    has_erred: AtomicBool,
+    crew: Crew,
+}
+
 /// Belongs to one runtime, as its connections do.
 struct Reader {
-    model: ModelRef,
-    folder: Arc<OnceCell<Whereabouts>>,
-    /// Storage has given this load wrong bytes, and will probably give more.
-    has_erred: Arc<AtomicBool>,
+    load: Arc<Load>,
     store: Store,
     lenders: Lenders,
     queued_bytes: Arc<AtomicU64>,
@@ -65,10 +70,10 @@ struct Read {
 
 impl Origin {
     /// It can abort the reads that the `earlier` one has left in flight.
-    pub fn new(model: ModelRef, shared: Arc<Shared>, earlier: Option<Self>) -> Self {
-        let (folder, has_erred, lenders, queued_bytes) = Default::default();
-        let own =
-            Reader { model, folder, has_erred, store: shared.store.clone(), lenders, queued_bytes, shared };
+    pub fn new(model: ModelRef, manifest: Arc<Manifest>, shared: Arc<Shared>, earlier: Option<Self>) -> Self {
+        let (found, has_erred, lenders, queued_bytes) = Default::default();
+        let load = Load { model, manifest, found, has_erred, crew: Crew::new(threads::cores()) }.into();
+        let own = Reader { load, store: shared.store.clone(), lenders, queued_bytes, shared };
         Self { own: own.into(), threads: Vec::new(), aborts: earlier.map(|it| it.aborts).unwrap_or_default() }
     }
 
@@ -89,7 +94,7 @@ impl Origin {
             return;
         }
         let queued = |thread: &Thread| thread.queued_bytes.load(Relaxed);
-        if self.threads.len() < MAX_THREADS
+        if self.threads.len() < self.own.load.crew.size()
             && self.threads.iter().all(|thread| queued(thread) >= READER_BYTES)
         {
             self.threads.push(Thread::start(self.own.clone()));
@@ -110,9 +115,9 @@ impl Thread {
             let Ok(store) = like.store.reopen().inspect_err(|error| tracing::warn!("{error}")) else {
                 return;
             };
-            let (model, folder, shared) = (like.model.clone(), like.folder.clone(), like.shared.clone());
-            let (has_erred, lenders) = (like.has_erred.clone(), Lenders::default());
-            let reader = Arc::new(Reader { model, folder, has_erred, store, lenders, queued_bytes, shared });
+            let (load, shared) = (like.load.clone(), like.shared.clone());
+            let reader = Arc::new(Reader { load, store, lenders: Lenders::default(), queued_bytes, shared });
+            reader.load.crew.clock_in();
             let mut running = JoinSet::new();
             loop {
                 tokio::select! {
@@ -120,7 +125,7 @@ impl Thread {
                         Some(read) => _ = running.spawn(reader.clone().carry_out(read)),
                         None => break,
                     },
-                    Some(_) = running.join_next() => {}
+                    Some(_) = running.join_next() => reader.load.crew.clock_in(),
                     () = tokio::time::sleep(IDLE), if running.is_empty() => queue.close(),
                 }
             }
@@ -140,31 +145,62 @@ impl Reader {
     }
 
     async fn read(&self, source: Source, file: String, job: &mut Job) {
-        self.shared.background.pace_fetch(self.model.digest, job.chunk.len).await;
+        self.shared.background.pace_fetch(self.load.model.digest, job.chunk.len).await;
         // Reporting a failure would only bring the next attempt.
         let Some(_reading) = self.shared.departure.begin_read() else { return std::future::pending().await };
         if let Source::Lender(lender) = source {
-            if let Err(error) = self.lenders.borrow(lender, &self.model, job, &self.shared).await {
+            if let Err(error) = self.lenders.borrow(lender, &self.load.model, job, &self.shared).await {
                 tracing::debug!(%lender, "a lender failed: {error}");
             }
         } else if let Err(failure) = self.read_own(&file, job).await {
             job.outcome = failure.map_or(Outcome::Failed, Outcome::BadSource);
         }
         if job.outcome == Outcome::Landed {
-            self.shared.departure.note_read(self.model.digest, job.id);
+            self.shared.departure.note_read(self.load.model.digest, job.id);
         }
     }
 
     async fn read_own(&self, file: &str, job: &mut Job) -> Result<(), Option<Failure>> {
-        let attempt = Attempt { version: self.model.digest, chunk: job.id, shared: &self.shared };
-        let locate = async || self.store.places(&self.model).await.map(Whereabouts::new);
-        let whereabouts =
-            self.folder.get_or_try_init(locate).await.map_err(|error| attempt.failed(&error))?;
+        let attempt = Attempt { version: self.load.model.digest, chunk: job.id, shared: &self.shared };
+        let found = self.load.found.get_or_try_init(|| self.look_up()).await;
+        let (whereabouts, pack) = found.map_err(|error| attempt.failed(&error))?;
+        let packed = self.read_packed(pack.as_ref(), job).await.map_err(|error| attempt.failed(&error))?;
+        if packed.is_none() {
+            self.read_file(file, whereabouts, job, attempt).await?;
+        }
+        if job.outcome == Outcome::Landed {
+            self.shared.counters.add(Count::WireReceivedBytes, packed.unwrap_or(job.chunk.len).into());
+        }
+        self.shared.troubles.handle_good_read();
+        Ok(())
+    }
+
+    async fn look_up(&self) -> Result<(Whereabouts, Option<Pack>), StoreError> {
+        let record = self.store.record(&self.load.model).await?;
+        let pack = record.is_packed().then(|| Pack::open(self.store.clone(), self.load.manifest.clone()));
+        Ok((Whereabouts::new(record.places().cloned().collect()), pack))
+    }
+
+    /// Gives the chunk's packed length, or `None` if it is to be read from its file.
+    async fn read_packed(&self, pack: Option<&Pack>, job: &mut Job) -> Result<Option<u32>, StoreError> {
+        let Some(pack) = pack else { return Ok(None) };
+        let Some(read) = pack.begin(job.id).await else { return Ok(None) };
+        let outcome = job.read(&self.store, &read.stretch, false).await.map(|()| read.stretch.len);
+        read.end(outcome)
+    }
+
+    async fn read_file(
+        &self,
+        file: &str,
+        whereabouts: &Whereabouts,
+        job: &mut Job,
+        attempt: Attempt<'_>,
+    ) -> Result<(), Option<Failure>> {
         let (place, Chunk { offset, len, hash, .. }) = (whereabouts.of(job.id), job.chunk);
-        let path = place.path_of(file);
-        let mut read = job.read(&self.store, &path, self.has_erred.load(Relaxed)).await;
+        let stretch @ Stretch { path, .. } = &Stretch::raw(place.path_of(file), offset, len);
+        let mut read = job.read(&self.store, stretch, self.load.has_erred.load(Relaxed)).await;
         if read.is_ok() && job.wants_second_try() {
-            read = job.read(&self.store, &path, true).await;
+            read = job.read(&self.store, stretch, true).await;
             if job.outcome == Outcome::Landed {
                 tracing::warn!(
                     "a chunk of {path} was spoilt on its way or in its tier, so it was read again"
@@ -174,15 +210,15 @@ impl Reader {
         let is_down = read.as_ref().is_err_and(|error| !error.is_permanent());
         if whereabouts.handle_read(is_down) || job.outcome == Outcome::Corrupt || (read.is_err() && !is_down)
         {
-            let found = self.store.read_elsewhere(&self.model, &place, file, (offset, len, hash)).await;
+            let found = self.store.read_elsewhere(&self.load.model, &place, file, (offset, len, hash)).await;
             if is_down && found.is_err() {
                 whereabouts.handle_no_answer();
             }
             let found = if is_down { found.or(Ok(None)) } else { found };
             let Some((place, bytes)) = found.map_err(|error| attempt.failed(&error))? else {
                 read.map_err(|error| attempt.failed(&error))?;
-                self.has_erred.store(true, Relaxed);
-                return Err(Some(attempt.wrong_bytes(&path, offset)));
+                self.load.has_erred.store(true, Relaxed);
+                return Err(Some(attempt.wrong_bytes(path, offset)));
             };
             let good = place.path_of(file);
             if whereabouts.handle_found(job.id, place) {
@@ -192,7 +228,6 @@ impl Reader {
         } else {
             read.map_err(|error| attempt.failed(&error))?;
         }
-        self.shared.troubles.handle_good_read();
         Ok(())
     }
 }

@@ -15,7 +15,7 @@ use chainload_chain::{Event, Node, Outcome, Source};
 use chainload_codec::Malformed;
 use chainload_hop::Decoder;
 use chainload_model::{Chunk, ChunkId};
-use chainload_store::{Store, StoreError};
+use chainload_store::{Sink, Store, StoreError, Stretch};
 use chainload_wire::ReadHalf;
 
 use crate::{
@@ -35,6 +35,13 @@ pub struct Job {
     /// Counts bytes as they come off the wire.
     pub arrived: Arc<AtomicU64>,
     inbox: Inbox,
+}
+
+/// A slot, while storage fills it.
+struct Filling {
+    slot: Slot,
+    arrived: Arc<AtomicU64>,
+    failure: Option<io::Error>,
 }
 
 impl Job {
@@ -98,24 +105,28 @@ impl Job {
         }
     }
 
-    /// The same, from the file at `path` in storage. With `is_private`, one read shows whether storage is wrong.
-    pub async fn read(&mut self, store: &Store, path: &str, is_private: bool) -> Result<(), StoreError> {
+    /// The same, from storage. With `is_private`, one read shows whether storage is wrong.
+    /// After an error the chunk can be read afresh, and wrong bytes from a pack are one.
+    pub async fn read(
+        &mut self,
+        store: &Store,
+        stretch: &Stretch,
+        is_private: bool,
+    ) -> Result<(), StoreError> {
         let Some(mut slot) = self.slot.take() else { return Ok(()) };
-        let (mut failure, mut is_untouched) = (is_private.then(|| slot.make_private().err()).flatten(), true);
-        let take = |piece: &[u8]| {
-            is_untouched = false;
-            self.arrived.fetch_add(piece.len() as u64, Relaxed);
-            failure = failure.take().or_else(|| slot.write(piece).err());
-        };
-        if let Err(error) = store.read_pieces(path, self.chunk.offset, self.chunk.len, take).await {
-            self.slot = is_untouched.then_some(slot);
-            return Err(error);
+        let (failure, arrived) =
+            (is_private.then(|| slot.make_private().err()).flatten(), self.arrived.clone());
+        let (Filling { slot, failure, .. }, mut outcome) =
+            store.read_into(stretch, Filling { slot, arrived, failure }).await;
+        if outcome.is_ok() && stretch.unpacks_to.is_some() && failure.is_none() && !slot.is_right() {
+            outcome = Err(StoreError::Changed(stretch.path.clone()));
         }
-        match failure {
-            Some(error) => self.fail_cache(&error),
-            None => self.commit(slot).await,
+        match (&outcome, failure) {
+            (Err(_), _) => self.slot.insert(slot).rewind(),
+            (Ok(()), Some(error)) => self.fail_cache(&error),
+            (Ok(()), None) => self.commit(slot).await,
         }
-        Ok(())
+        outcome
     }
 
     /// The whole chunk, after a read that failed. If that used up the slot, the chunk is left to the next attempt.
@@ -149,6 +160,13 @@ impl Job {
 
     fn fail_cache(&self, error: &impl Display) {
         self.fail_load(RelayError::Cache(format!("cannot write to its tier: {error}")));
+    }
+}
+
+impl Sink for Filling {
+    fn take(&mut self, piece: &[u8]) {
+        self.arrived.fetch_add(piece.len() as u64, Relaxed);
+        self.failure = self.failure.take().or_else(|| self.slot.write(piece).err());
     }
 }
 

@@ -315,7 +315,12 @@ impl Session {
                 self.shared.troubles.confirm(model.digest);
                 self.shared.troubles.handle_new_load(model.digest);
                 self.model = Some(model.clone());
-                self.origin = Some(Origin::new(model, self.shared.clone(), self.origin.take()));
+                self.origin = Some(Origin::new(
+                    model,
+                    fill.manifest().clone(),
+                    self.shared.clone(),
+                    self.origin.take(),
+                ));
                 self.preemption = Preemption::of(&fill);
                 self.manifest = Some(fill.manifest().clone());
                 self.waiters.fills.push((fill, reply));
@@ -521,9 +526,6 @@ impl Session {
         };
         *total += bytes;
         self.shared.counters.add(Count::ReceivedBytes(supplier), bytes);
-        if source == Source::Storage {
-            self.shared.counters.add(Count::WireReceivedBytes, bytes);
-        }
     }
 
     /// Returns false if the session has ended.

@@ -1,6 +1,7 @@
 //! A store that is a directory, usually an NFS mount.
 
 use std::{
+    cell::RefCell,
     fs::{File, TryLockError},
     io::{self, Read, Seek, SeekFrom},
     path::{self, PathBuf},
@@ -15,8 +16,9 @@ use object_store::{ObjectStore, PutPayload, local::LocalFileSystem, path::Path};
 use super::{
     OWN_FOLDER,
     inside::{open_inside, real_root},
+    modes::Access,
     mount::{Mount, STALL_TIMEOUT},
-    replace::replace,
+    replace::{remove_drafts, replace, replace_with},
 };
 use crate::{ManifestBuffer, StoreError, blocking};
 
@@ -25,6 +27,10 @@ const HASH_BUFFER_BYTES: usize = 256 << 10;
 /// Each piece shows that the mount is alive.
 const PIECE_BYTES: u64 = 1 << 20;
 const LONGEST_TURN: Duration = Duration::from_secs(30);
+
+thread_local! {
+    static PIECE: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
 
 pub struct Directory {
     root: PathBuf,
@@ -64,6 +70,30 @@ impl Directory {
         Some(bytes.await?)
             .filter(|bytes| bytes.len() == len as usize)
             .ok_or_else(|| StoreError::Shrunk(path.to_string()))
+    }
+
+    /// The same, handed over on the thread that reads them, for as long as `take` returns true.
+    pub async fn read_pieces(
+        &self,
+        path: &Path,
+        offset: u64,
+        len: u32,
+        mut take: impl FnMut(&[u8]) -> bool + Send + 'static,
+    ) -> Result<(), StoreError> {
+        let read = move |mut file: io::Take<File>, watchdog: &Watchdog| {
+            PIECE.with_borrow_mut(|piece| {
+                while let count @ 1.. = file.limit().min(PIECE_BYTES) as usize {
+                    piece.resize(piece.len().max(count), 0);
+                    file.read_exact(&mut piece[..count])?;
+                    watchdog.beat();
+                    if !take(&piece[..count]) {
+                        return Err(io::ErrorKind::Interrupted.into());
+                    }
+                }
+                Ok(())
+            })
+        };
+        self.read_with(path, offset, len.into(), read).await
     }
 
     /// The whole file, or its first `max_bytes`.
@@ -131,12 +161,32 @@ impl Directory {
 
     /// One of our own files, in one attempt. [`Self::sync`] makes its name last.
     pub async fn write(&self, path: &Path, bytes: PutPayload, forerunner: &Path) -> Result<(), StoreError> {
-        let (root, place, forerunner) = (self.root.clone(), path.clone(), forerunner.clone());
-        let write = move || {
-            let root = real_root(&root)?;
+        let (place, forerunner) = (path.clone(), forerunner.clone());
+        self.write_by(path, move |root| {
             replace(&root.join(place.as_ref()), &bytes, &root.join(forerunner.as_ref()))
-        };
-        let outcome = blocking(write).await;
+        })
+        .await
+    }
+
+    /// The same for a copy of other files' bytes.
+    pub async fn write_with(&self, path: &Path, bytes: PutPayload, access: Access) -> Result<(), StoreError> {
+        let place = path.clone();
+        self.write_by(path, move |root| replace_with(&root.join(place.as_ref()), &bytes, access)).await
+    }
+
+    /// Those that interrupted writes have left in one of our folders.
+    pub async fn remove_drafts(&self, folder: &Path) {
+        let folder = self.root.join(folder.as_ref());
+        blocking(move || remove_drafts(&folder)).await;
+    }
+
+    async fn write_by(
+        &self,
+        path: &Path,
+        write: impl FnOnce(&path::Path) -> io::Result<()> + Send + 'static,
+    ) -> Result<(), StoreError> {
+        let root = self.root.clone();
+        let outcome = blocking(move || write(&real_root(&root)?)).await;
         outcome.map_err(|error| match (error.to_string(), StoreError::from_io(path, error)) {
             (cause, StoreError::Missing(path)) => StoreError::Unavailable { path, cause },
             (_, error) => error,

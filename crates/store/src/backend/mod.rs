@@ -5,6 +5,7 @@ pub mod credentials;
 pub mod directory;
 pub mod folder;
 pub mod inside;
+pub mod modes;
 pub mod mount;
 pub mod remote;
 mod replace;

@@ -23,6 +23,8 @@ use super::{
 use crate::{ManifestBuffer, StoreError};
 
 const HEADS_IN_FLIGHT: usize = 16;
+/// When a lookup is sent, for as long as it has no answer. The second is over twice a slow bucket's usual wait.
+const LOOKUP_TIMES: [Duration; 3] = [Duration::ZERO, Duration::from_millis(500), Duration::from_millis(1200)];
 
 #[derive(Clone)]
 pub struct Remote {
@@ -131,7 +133,8 @@ impl Remote {
         let stalled = |waited: Duration| unavailable(format!("no byte came for {waited:.0?}"));
         let failed = |error| StoreError::from_objects(path, error);
         let mut timer = self.stall_timeout.start();
-        let mut request = self.request(path.clone(), range);
+        let mut request =
+            if range.is_some() { self.request(path.clone(), range) } else { self.look_up(path) };
         let answer = match timer.wait(&mut request, || self.probe()).await {
             Ok(answer) => answer?,
             Err(waited) => {
@@ -176,6 +179,17 @@ impl Remote {
         Box::pin(async move {
             objects.get_opts(&path, options).await.map_err(|it| StoreError::from_objects(path, it))
         })
+    }
+
+    /// For one of our own files, on which a whole load waits. Its connection may have met a dead path, so others race it
+    /// from other ports. A chunk is never raced, since it must be read only once; but while its own connection is
+    /// being made, it takes any other that falls idle.
+    fn look_up(&self, path: &Path) -> BoxFuture<'static, Result<GetResult, StoreError>> {
+        let requests = LOOKUP_TIMES.map(|delay| {
+            let request = self.request(path.clone(), None);
+            if delay.is_zero() { request } else { tokio::time::sleep(delay).then(|()| request).boxed() }
+        });
+        future::select_all(requests).map(|(first, ..)| first).boxed()
     }
 
     /// Whether the store answers at all.

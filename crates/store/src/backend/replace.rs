@@ -13,8 +13,10 @@ use std::{
 use object_store::PutPayload;
 use rustix::fs::{XattrFlags, fgetxattr, fsetxattr, lgetxattr};
 
-use super::ACL;
+use super::{ACL, modes::Access};
 
+/// No name of ours has it, so listings pass over a draft that a crash has left.
+const DRAFT_MARK: char = '#';
 const GROUP_READS: u32 = 0o040;
 const GROUP_WRITES: u32 = 0o020;
 const ALL_READ: u32 = 0o044;
@@ -23,11 +25,40 @@ const MAX_ACL_BYTES: usize = 64 << 10;
 /// The file keeps the readers of `forerunner`, which is usually `path` itself. The caller syncs the folders.
 pub fn replace(path: &Path, bytes: &PutPayload, forerunner: &Path) -> io::Result<()> {
     path.parent().map_or(Ok(()), fs::create_dir_all)?;
-    // No name of ours has a `#`, so listings pass over a draft that a crash has left.
+    through_draft(path, bytes, |draft| {
+        let draft = File::create_new(draft)?;
+        match fs::symlink_metadata(forerunner) {
+            Ok(old) if old.is_file() => keep_readers(forerunner, &old, &draft)?,
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
+        Ok(draft)
+    })
+}
+
+/// The same for a copy of other files' bytes, whose readers it gets instead.
+pub fn replace_with(path: &Path, bytes: &PutPayload, access: Access) -> io::Result<()> {
+    through_draft(path, bytes, |draft| access.create(draft))
+}
+
+/// A publisher that is still at work on one writes it again.
+pub fn remove_drafts(folder: &Path) {
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        if entry.file_name().to_string_lossy().contains(DRAFT_MARK) {
+            _ = fs::remove_file(entry.path());
+        }
+    }
+}
+
+fn through_draft(
+    path: &Path,
+    bytes: &PutPayload,
+    create: impl FnOnce(&Path) -> io::Result<File>,
+) -> io::Result<()> {
     let mut draft = path.as_os_str().to_owned();
-    draft.push(format!("#{}", fastrand::u32(..)));
-    let file = File::create_new(&draft)?;
-    let outcome = fill(file, forerunner, bytes).and_then(|()| fs::rename(&draft, path).map_err(explain));
+    draft.push(format!("{DRAFT_MARK}{}", fastrand::u32(..)));
+    let filled = create(draft.as_ref()).and_then(|file| fill(file, bytes));
+    let outcome = filled.and_then(|()| fs::rename(&draft, path).map_err(explain));
     outcome.inspect_err(|_| _ = fs::remove_file(&draft))
 }
 
@@ -42,12 +73,7 @@ fn explain(error: io::Error) -> io::Error {
     io::Error::new(kind, format!("cannot rename a file there: {error}{advice}"))
 }
 
-fn fill(mut draft: File, path: &Path, bytes: &PutPayload) -> io::Result<()> {
-    match fs::symlink_metadata(path) {
-        Ok(old) if old.is_file() => keep_readers(path, &old, &draft)?,
-        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-        _ => {}
-    }
+fn fill(mut draft: File, bytes: &PutPayload) -> io::Result<()> {
     bytes.iter().try_for_each(|piece| draft.write_all(piece))?;
     super::folder::sync(Ok(&draft))?;
     // Some mounts send the bytes only now. Dropping the file, or a clone of it, would hide their error.

@@ -17,6 +17,7 @@ use crate::{
     Location, Store, StoreError, VersionRecord,
     backend::{Backend, parse_path},
     catalog::manifest_path,
+    pack::FLOATS,
     record::record_path,
     retry::retrying,
 };
@@ -37,6 +38,7 @@ impl Store {
             files: manifest.files().len(),
             bytes: manifest.total_bytes(),
             published_unix_seconds: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+            packs: BTreeSet::new(),
         };
         own.add(fallbacks);
         own.encode()?;
@@ -50,15 +52,24 @@ impl Store {
         for (path, _) in &new_notes {
             self.lay_trail(&model, path, &notes).await?;
         }
+        self.rewrite_record(&model, own).await.map(|()| model)
+    }
+
+    /// Writes `own`, with every other place and pack that the store knows of.
+    pub(super) async fn rewrite_record(
+        &self,
+        model: &ModelRef,
+        own: VersionRecord,
+    ) -> Result<(), StoreError> {
         let has_had_turn = AtomicBool::new(false);
         loop {
             let seen = retrying(|| async {
-                let notes = self.notes(&model).await?;
-                self.add_to_record(&model, own.clone(), &notes, &has_had_turn).await.map(|()| notes)
+                let notes = self.notes(model).await?;
+                self.add_to_record(model, own.clone(), &notes, &has_had_turn).await.map(|()| notes)
             });
             let seen = seen.await?;
-            if retrying(|| self.notes(&model)).await?.is_subset(&seen) {
-                return self.sync(&record_path(&model)).await.map(|()| model);
+            if retrying(|| self.notes(model)).await?.is_subset(&seen) {
+                return self.sync(&record_path(model)).await;
             }
         }
     }
@@ -92,9 +103,12 @@ impl Store {
                 Err(error) => return Err(failed(error)),
             },
         };
+        let is_packed = self.has_pack(model.digest).await?;
         let old = match self.record(model).await {
             Ok(old)
-                if has_had_turn.load(Relaxed) && (old.is_full() || old.lacks(model, notes).is_empty()) =>
+                if has_had_turn.load(Relaxed)
+                    && old.is_packed() == is_packed
+                    && (old.is_full() || old.lacks(model, notes).is_empty()) =>
             {
                 if old.places().all(|place| *place != record.location) {
                     tracing::warn!("the version lies in too many places, so loads may not look in this one");
@@ -114,6 +128,12 @@ impl Store {
             others.extend(self.read_note(note).await?);
         }
         others.extend(old.iter().flat_map(VersionRecord::places).cloned());
+        record.packs = old.map(|old| old.packs).unwrap_or_default();
+        if is_packed {
+            record.packs.insert(FLOATS.to_owned());
+        } else {
+            record.packs.remove(FLOATS);
+        }
         let forgotten = record.add(others);
 
         let payload = PutPayload::from(record.encode()?);

@@ -3,7 +3,7 @@
 mod download;
 mod enter;
 mod headers;
-mod modes;
+mod pack;
 mod upload;
 
 use std::time::Duration;

@@ -10,7 +10,7 @@ use tokio::{
     io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
 };
 
-use super::{changed, check, check_unchanged, job_for, modes::Access};
+use super::{changed, check, check_unchanged, job_for};
 use crate::{
     Location, Selection, Store, StoreError, attributes,
     backend::{
@@ -18,6 +18,7 @@ use crate::{
         directory::Directory,
         folder::{is_empty_folder, stamp},
         inside::{open_beneath, open_folder},
+        modes::Access,
         parse_path,
     },
     blocking,

@@ -172,6 +172,14 @@ async fn a_shrunk_file_is_told_from_a_store_that_is_down() {
 }
 
 #[tokio::test]
+async fn a_lookup_that_gets_no_answer_is_raced_on_another_connection() {
+    let server = Server::start(&[Fault::AnswerAfter(Duration::from_secs(3600)); 2]).await;
+    let model = publish(&open(&server.root.path().join("models")), "ten", "m").await;
+    server.store.locate(&model).await.unwrap();
+    assert_eq!(server.script.lock().requests, 3);
+}
+
+#[tokio::test]
 async fn a_trickle_is_not_a_stall() {
     let server = Server::start(&[Fault::BytePer(Duration::from_millis(400))]).await;
     assert_eq!(server.store.read("ten", 0, 10).await.unwrap(), Vec::from_iter(0..10));

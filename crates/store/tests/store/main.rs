@@ -1,6 +1,7 @@
 mod catalog;
 mod directory;
 mod http;
+mod pack;
 mod publish;
 mod s3;
 

@@ -55,6 +55,16 @@ async fn a_bucket_publishes_lists_tags_and_loads_like_a_directory() {
 }
 
 #[tokio::test]
+async fn a_bucket_keeps_a_pack() {
+    let root = tempfile::tempdir().unwrap();
+    write(&root.path().join("bucket/models/m"), &[("a", pack::weights(30_000)), ("b", pack::weights(9000))]);
+    let store = Store::open(&(serve(root.path()).await + "right")).unwrap();
+    let model = publish(&store, "m", "m").await;
+    store.pack(&model, |_, _| {}).await.unwrap();
+    assert_eq!(pack::packed_bytes(&store, &model).await, 39_000);
+}
+
+#[tokio::test]
 async fn a_wrong_key_is_denied() {
     let root = tempfile::tempdir().unwrap();
     write(&root.path().join("bucket/models/m"), &[("a", vec![1])]);

@@ -1,4 +1,4 @@
-//! An upload's copy in a directory store is no more open than its original.
+//! An upload or a pack in a directory store is no more open than its original.
 
 use std::{
     fs::{self, File},
@@ -7,7 +7,7 @@ use std::{
     path::Path,
 };
 
-use crate::backend::ACL;
+use super::ACL;
 
 const OWNER_READS: u32 = 0o400;
 const OWNER: u32 = 0o600;
@@ -23,6 +23,9 @@ pub struct Access {
 }
 
 impl Access {
+    pub const PUBLIC: Self = Self { mode: ALL, group: 0 };
+    pub const PRIVATE: Self = Self { mode: OWNER, group: 0 };
+
     /// As for `cp -r`, `top` counts, and the folders above it do not.
     pub fn of(top: &Path, file: &str) -> io::Result<Self> {
         let own = fs::symlink_metadata(top.join(file))?;
@@ -40,6 +43,16 @@ impl Access {
             };
         }
         Ok(Self { mode, group })
+    }
+
+    /// Who can read both files.
+    pub fn and(self, other: Self) -> Self {
+        match (self.is_public(), other.is_public()) {
+            (_, true) => self,
+            (true, false) => other,
+            _ if self.group == other.group => Self { mode: self.mode & other.mode, ..self },
+            _ => Self::PRIVATE,
+        }
     }
 
     pub fn is_public(self) -> bool {
