@@ -180,6 +180,24 @@ async fn a_lookup_that_gets_no_answer_is_raced_on_another_connection() {
 }
 
 #[tokio::test]
+async fn a_read_whose_own_connection_gets_no_answer_takes_one_that_falls_idle() {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let (address, listener) = (socket.local_addr().unwrap(), socket.listen(0).unwrap());
+    let Server { root, script, .. } = Server::start(&[Fault::AnswerAfter(Duration::from_millis(300))]).await;
+    let store = Store::open(&format!("http://{address}/models/")).unwrap();
+    let second = async {
+        let only = BufReader::new(listener.accept().await.unwrap().0);
+        // With the backlog full, the kernel drops every later call.
+        let _in_the_way = TcpStream::connect(address).await.unwrap();
+        tokio::spawn(serve(only, root.path().into(), script.clone()));
+        store.read("ten", 2, 1).await
+    };
+    let (first, second) = tokio::join!(store.read("ten", 1, 1), second);
+    assert_eq!((first.unwrap(), second.unwrap(), script.lock().requests), (vec![1], vec![2], 2));
+}
+
+#[tokio::test]
 async fn a_trickle_is_not_a_stall() {
     let server = Server::start(&[Fault::BytePer(Duration::from_millis(400))]).await;
     assert_eq!(server.store.read("ten", 0, 10).await.unwrap(), Vec::from_iter(0..10));
