@@ -238,7 +238,7 @@ pub async fn lend(
         }
         session::send(shared, model.digest, Input::Event(Event::Lent(id)));
         let _lent = shared.link.lend(len);
-        let read = match read_packed(pack.as_deref(), id, hash, &shared.store).await.transpose() {
+        let read = match read_packed(pack.as_ref(), id, hash, &shared.store).await.transpose() {
             Some(packed) => packed.map(Ok),
             None => shared.store.read(&path, offset, len).await.map(|it| VerifiedChunk::check(it, hash)),
         };
@@ -282,7 +282,7 @@ pub async fn lend(
 
 /// `None` if the chunk is to be read from its file.
 async fn read_packed(
-    pack: Option<&Pack>,
+    pack: Option<&Arc<Pack>>,
     id: ChunkId,
     hash: Digest,
     store: &Store,
@@ -293,7 +293,7 @@ async fn read_packed(
     let (bytes, outcome) = store.read_into(&read.stretch, room).await;
     let wrong = |_| StoreError::Changed(read.stretch.path.clone());
     let outcome = outcome.and_then(|()| VerifiedChunk::check(bytes, hash).map_err(wrong));
-    read.end(outcome)
+    read.end(outcome).inspect_err(|_| pack.clone().linger())
 }
 
 /// Tells the borrower that we are still there, until the work is done.

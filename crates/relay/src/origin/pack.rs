@@ -15,7 +15,7 @@ use chainload_store::{PackIndex, Store, StoreError, Stretch, retrying};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
-    time::{Instant, timeout_at},
+    time::{Instant, sleep_until, timeout_at},
 };
 
 /// Over twice a slow bucket's wait for the first byte.
@@ -60,6 +60,15 @@ impl Pack {
             }
         });
         Self { version, index, wait_until: Instant::now() + INDEX_PATIENCE, state: Mutex::default() }
+    }
+
+    /// Keeps it until its rest is over, for a user that forgets all it knows when a read fails.
+    pub fn linger(self: Arc<Self>) {
+        let Some(until) = self.state.lock().rests_until else { return };
+        tokio::spawn(async move {
+            sleep_until(until).await;
+            drop(self);
+        });
     }
 
     /// `None` if the chunk is to be read from its file.
