@@ -70,6 +70,7 @@ The code and its reviews were written by language models. A *separate review* is
 ## Storage and installing
 
 - [reading-storage](reading-storage.md): Publishing, reading, and when to give up on a read.
+- [packs](packs.md): A coded copy in the store, which the record names and no load depends on.
 - [storage-views](storage-views.md): A load fails only on its own node's evidence.
 - [whole-checkpoints](whole-checkpoints.md): `publish` and `tag` refuse only what the files prove to be unfinished.
 - [numbered-tags](numbered-tags.md): Each move of a tag has a number of its own.

@@ -1,0 +1,34 @@
+# Packs: a coded copy in the store
+
+With 400 Gb/s servers, storage is the tightest cut: 640 GB take 16 s at 40 GB/s, while a link needs 9 s for the coded bytes. Only fewer bytes in the store can help.
+
+## Choices
+
+Only the chosen rows were built. The others were weighed on paper.
+
+| question | option | why |
+| --- | --- | --- |
+| How is a pack found? | In the manifest | It would change the digest. |
+| | Each head asks for the index | A round trip of a slow bucket for every version that has none. |
+| | **A list of codings in the record** | Heads and lenders read that anyway, and 0.2.0 ignores the field. A difference from a base can be another name in it. |
+| Where is a chunk in it? | At its raw offset, with holes, as on the disk tier | A bucket has no holes, and a `Range` needs the length. |
+| | Lengths in the record | `versions` reads every record. |
+| | **An index of four bytes a chunk** | 610 kB for 640 GB. Offsets and parts follow from the manifest. |
+| How many objects? | One, or one for each file | Both need multipart uploads, and a killed one is billed for unseen. |
+| | **One for each 32 MiB** | Each is one request, and 16 are under way. |
+| When is it made? | While hashing | It would save a read. But the digest is not known yet, so a killed run would leave a folder that the next could not use. |
+| | **Afterwards, from the published version** | The same code then packs an old version. |
+| What if it fails? | Give it up for the load | One 503 from a throttling bucket would add half as many bytes again, when they hurt most. |
+| | **Rest it for twenty times what the failure took** | One rule covers a missing part, wrong bytes and a hang. |
+| Does a head forward the pack's bytes? | Yes | Each chunk is coded by one head in the whole fleet, for 0.11 CPU-s a GB: 2 CPU-s on each of 32 heads for 640 GB. |
+| | **No, it codes afresh** | Relays then forward that. The format on the wire stays free to change. |
+
+A length before each block of 64 KiB lets a head decode as bytes arrive, so a read in flight holds one block and not one chunk.
+
+Two things were missed in the first design. A pack is the first file under `.chainload/` that holds weights, so in a directory it takes the files' access, as an upload does.
+And a lender forgets a version when a read fails, so it would have tried a hanging pack for ever.
+
+## Measured
+
+Under an outside judge, 64 agents in 16 racks, with bytes and rates at 1/10000, loaded packed BF16 in 12.1 s on a busy machine. Its floor is 10.9 s, and that of raw bytes is 16.
+Storage sent 0.689 copies, of which the index was 0.007.
