@@ -131,10 +131,13 @@ replaces the sets, and also shows when the list is older than the folder.
 
 | dropped on paper | why |
 | --- | --- |
-| A copy of the list in every tier folder, and no stamps. | About 300 lines fewer by estimate, since a list could not be lost without its tiers. But it takes room in tiers that are exactly full, and pins would again lie in five files. |
+| A copy of the list in every tier folder, and no stamps. | About 150 lines fewer than this, by estimate, since a list could not be lost without its tiers. But it takes room in tiers that are exactly full, and pins would again lie in five files. |
 | Naming lists for the machine's id alone. | Clones share one, and a machine that boots from the network gets a new one each time. |
 | Joining every list that is akin, at every start. | Two agents on one machine would trade pins at each reboot. |
 | A stamp of three files. | Built. A wipe that raced with the stamp left two of them, which read as a lost list. |
+
+**It is still more code than 0.2.0's 1,524 lines.** The same files had grown to 1,789, and now have 1,732, of which 85 are the migration and about 45 find a renamed node's list. The rules got shorter,
+and so did the guard between `evict` and a remount. No design that we found saves another 200 and keeps every tested behaviour.
 
 Two tests changed their set-up. Two machines that share a home folder now have two machine ids, since one id under two host names is a renamed machine. And the copies that are written apart now have
 a reboot between them, since memory would show the second agent that its list is old.

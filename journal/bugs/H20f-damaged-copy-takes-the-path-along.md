@@ -1,5 +1,7 @@
 # H20f. A pinned version is whole in RAM, and has no path
-Status: open
+Status: fixed
+
+In 0.3.0 [a copy never moves](../copies-never-move.md). Within a second, the agent verifies a pinned version that has no path, and shows it again. The test now runs that step, and passes. What follows is from before that.
 
 **How it shows.** A pinned version moves to the accelerator while a reader keeps its copy in RAM. Root damages the new copy, and the agent is killed while that is being mended.
 The version stays whole in RAM, but its path is gone until the next `run`: 4 of 6 trials on real processes. That `run` got the right bytes each time.

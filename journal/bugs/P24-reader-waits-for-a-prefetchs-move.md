@@ -1,5 +1,7 @@
 # P24. A plain `run` waited for all of a prefetch's copying between the memory tiers
-Status: partly fixed
+Status: fixed
+
+In 0.3.0 [a copy never moves](../copies-never-move.md). A plain reader takes the whole copy in RAM during a promotion, and passes a load that waits for a demotion and can use only the accelerator. Both tests pass. What follows is from before that.
 
 **How it showed.** 1.3 GB was whole in RAM, and a prefetch had begun to move it up. `ls` said "ready", but `run` waited for the copy. A reader of another version, which fitted in free memory, likewise waited for a demotion.
 

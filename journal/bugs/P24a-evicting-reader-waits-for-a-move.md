@@ -1,5 +1,7 @@
 # P24a. A reader that must evict waits for a prefetch's copying between the memory tiers
-Status: open
+Status: fixed
+
+In 0.3.0 [a copy never moves](../copies-never-move.md). A plain reader evicts beside a demotion as beside any other load, and may so evict a version that a wait would have spared. The test passes. What follows is from before that.
 
 **How it showed.** In a test, a prefetch had begun to demote 2 GiB. A reader that needed only an idle version's room was made to wait for that copy. So is a reader of a spread version that [is moving up](L14a-version-evicted-for-itself.md).
 

@@ -108,7 +108,7 @@ impl Cache {
     ) -> Result<Vec<Arc<Fill>>, AdmitError> {
         if requests[0].placement.is_disk() {
             let manager = self.manage();
-            crate::disk::apart(move || follow_disk(&manager)).await??;
+            crate::disk::apart(move || follow_disk(&manager.disk, &manager.pins)).await??;
         }
         for request in requests.iter().filter(|it| is_unread(&self.ledger(), it.manifest.digest())) {
             let (disk, Request { name, manifest, .. }) = (self.disk.clone(), request.clone());
@@ -189,8 +189,9 @@ impl Cache {
         untie::settle_apart(untie_the_dead).await;
     }
 
-    /// Ends the gates that nobody needs, and replaces those that have died. Call it every second too.
+    /// Ends the gates that nobody needs, and replaces those that have died, and lost paths. Call it every second too.
     pub async fn tend_gates(&self) {
+        self.admitter.restore_pinned_paths();
         crate::recovery::gates::tend(&self.ledger).await;
     }
 
@@ -205,14 +206,6 @@ impl Cache {
         while is_pending(&mut self.ledger()) && began.elapsed() < GIVE_BACK_TIMEOUT {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-    }
-
-    /// For when a tier has failed a load. Returns whether the version is whole in RAM, to be served from there.
-    pub fn stop_promoting(&self, version: Digest) -> bool {
-        let mut ledger = self.ledger();
-        let mut entries = ledger.versions.get_mut(&version).into_iter().flat_map(|it| &mut it.entries);
-        let whole = entries.find(|it| it.replica.layout.home == Tier::Ram && it.replica.is_complete());
-        whole.map(|entry| entry.stays_put = true).is_some()
     }
 
     /// Whether any version is leased.

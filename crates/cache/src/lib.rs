@@ -10,7 +10,8 @@
 //!
 //! | word | meaning |
 //! | --- | --- |
-//! | replica | one copy of a version, in memory or on disk |
+//! | replica | one copy of a version, which never moves |
+//! | part | the files of a replica that lie in one tier. Only a *spread* replica has two |
 //! | ledger | the list of replicas, with an *entry* for each and the space that it is *charged* |
 //! | claim | keeps a replica in place while the agent works on it; a [`Fill`] is a load's claim |
 //! | lease | keeps a replica in place while a reader uses it |
@@ -50,7 +51,6 @@ pub mod decisions {
             Demotion, Ledger,
             backend::{PendingRemoval, StoredReplica, TierBackend},
             contents::{Contents, ReplicaId},
-            rise::Rise,
             version::Claim,
         },
         space::Space,

@@ -140,7 +140,7 @@ impl Manager {
 
     /// Whether [`Self::evict`] could reach every folder. Blocks, but not for long.
     pub fn check_reach(&self) -> Result<(), ManageError> {
-        _ = follow_disk(self);
+        _ = follow_disk(&self.disk, &self.pins);
         self.require_pins()?;
         self.with_disk(TierPath::require_fresh)?;
         let view = self.pins.view.lock();
@@ -149,7 +149,7 @@ impl Manager {
 
     /// Removes a version from every tier, for good. Blocks until its files are gone, or for a while if the disk is slow.
     pub fn evict(&self, digest: Digest) -> Result<(), ManageError> {
-        _ = follow_disk(self);
+        _ = follow_disk(&self.disk, &self.pins);
         self.require_pins()?;
         untie::settle(|| untie::look(&self.ledger));
         let (mut ledger, mut patience) =

@@ -54,11 +54,12 @@ impl World<'_> {
         let manifest = &self.manifests[model];
         let is_right = match refusal {
             AdmitError::NeverFits { .. } => !fits(manifest, reader, cache.tmpfs.kernel().caps),
+            AdmitError::PinnedInTheWay => !has_room(cache, manifest, reader),
             AdmitError::WouldWait(_) => {
                 reader.no_wait
                     && (lacked_room || queue(cache).len() > 1 || !has_room(cache, manifest, reader))
             }
-            AdmitError::TooTight { .. } | AdmitError::NeedsGate { .. } | AdmitError::Io(_) => false,
+            AdmitError::NeedsGate { .. } | AdmitError::Io(_) => false,
         };
         if !is_right {
             self.violate("promise 3", format!("host {host} had room for model {model}, but said {refusal}"));
@@ -92,8 +93,8 @@ fn check_caps(cache: &Cache) -> Option<String> {
         if !filled(cache, Priority::Prefetch).any(|other| other.id == contents.id) {
             return *bytes;
         }
-        let files = contents.manifest.files().iter().zip(&contents.layout.files);
-        files.map(|(file, &tier)| Space::only(tier, file.size)).sum()
+        let Contents { layout, manifest, .. } = contents;
+        layout.files().map(|file| Space::only(layout.tier_of(file), manifest.files()[file].size)).sum()
     };
     let (due, caps) = (kernel.folders.values().map(due).sum::<Space>(), kernel.caps);
     (!due.fits_in(caps)).then(|| format!("has given out {due:?}, with caps of {caps:?}"))

@@ -127,16 +127,9 @@ impl Replica {
     pub fn write(&self, id: ChunkId) {
         let (chunk, mut folder) = (self.manifest.chunk(id), self.folder());
         if folder.contents.set_held(id, true) {
-            folder.bytes[self.layout.files[chunk.file]] += u64::from(chunk.len);
+            folder.bytes[self.layout.tier_of(chunk.file)] += u64::from(chunk.len);
         }
         self.set_held(id, true);
-    }
-
-    /// From another folder in the same tier.
-    pub fn take_file(&self, source: &Self, file: usize) {
-        source.folder().contents.set_file_held(file, false);
-        source.folder().bytes[self.layout.files[file]] -= self.manifest.files()[file].size;
-        self.manifest.chunks_of_file(file).for_each(|id| self.write(id));
     }
 
     /// Copies in what the version's other folders hold.

@@ -177,9 +177,11 @@ impl Load {
         });
         admitted.await.map_err(|error| {
             let kind = match error {
-                AdmitError::NeverFits { .. } | AdmitError::NeedsGate { .. } => RefusalKind::TooLarge,
+                AdmitError::NeverFits { .. } | AdmitError::NeedsGate { .. } | AdmitError::PinnedInTheWay => {
+                    RefusalKind::TooLarge
+                }
                 AdmitError::WouldWait(_) => RefusalKind::NoRoom,
-                AdmitError::TooTight { .. } | AdmitError::Io(_) => RefusalKind::Failed,
+                AdmitError::Io(_) => RefusalKind::Failed,
             };
             let others = if loads.len() > 1 { "with the versions that go with it, " } else { "" };
             first.loader.refusal(kind, &first.model, format_args!("{others}{error}"))

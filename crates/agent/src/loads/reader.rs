@@ -3,7 +3,7 @@
 use std::{path::PathBuf, sync::Arc};
 
 use chainload_cache::{Fill, Offer, Placement, Priority, View};
-use chainload_client::{ModelRef, Progress, Refusal, RefusalKind, protocol};
+use chainload_client::{ModelRef, Progress, Refusal, protocol};
 use futures::future::try_join_all;
 
 use super::{
@@ -49,22 +49,6 @@ impl Reader {
         no_wait: bool,
         early: Option<&EarlyLoads>,
     ) -> Result<Vec<Offered>, Refusal> {
-        let (cache, offered) = (&self.loads[0].loader.cache, self.attempt(placement, no_wait, early).await);
-        let may_stay = placement == Placement::Memory
-            && offered.as_ref().is_err_and(|refusal| refusal.kind == RefusalKind::Failed);
-        // What failed may only have been a promotion.
-        if may_stay && self.loads.iter().filter(|load| cache.stop_promoting(load.model.digest)).count() > 0 {
-            return self.attempt(placement, no_wait, early).await;
-        }
-        offered
-    }
-
-    async fn attempt(
-        &self,
-        placement: Placement,
-        no_wait: bool,
-        early: Option<&EarlyLoads>,
-    ) -> Result<Vec<Offered>, Refusal> {
         let manifests = try_join_all(self.loads.iter().map(|load| load.manifest())).await?;
         let loads = Vec::from_iter(self.loads.iter().map(Arc::as_ref));
         let fills = Load::admit_together(&loads, manifests, placement, no_wait).await?;
@@ -85,23 +69,20 @@ impl Reader {
         early: Option<&EarlyLoads>,
     ) -> Result<Vec<Offered>, Refusal> {
         let view = if early.is_some() { View::Early } else { View::Whole };
-        // A promotion that the reader can do without is waited for, since its failure would end a command that had started.
-        let early = |fill: &Fill| early.filter(|_| placement != Placement::Memory || !fill.is_quick_copy());
         let offer_each = || {
             try_join_all(self.loads.iter().zip(&fills).map(|(load, fill)| async move {
+                let mut offered = make_offer(load, fill.clone(), early, self.pid).await?;
                 // The path may move up to another copy while this one waits, or is checked.
-                let follow = async || make_offer(load, fill.follow_up()?, None, self.pid).await.ok();
-                let mut follows = placement == Placement::Memory;
-                loop {
-                    if follows && let Some(offered) = follow().await {
-                        return Ok::<_, Refusal>(offered);
-                    }
-                    let offered = make_offer(load, fill.clone(), early(fill), self.pid).await?;
-                    follows = fill.is_overtaken();
-                    if !follows {
-                        return Ok(offered);
-                    }
+                while offered.fill.is_overtaken() {
+                    let above = load.admit(fill.manifest().clone(), placement, false).await?;
+                    offered = match make_offer(load, above, None, self.pid).await {
+                        Err(_) if !fill.is_overtaken() => {
+                            make_offer(load, fill.clone(), early, self.pid).await?
+                        }
+                        offered => offered?,
+                    };
                 }
+                Ok::<_, Refusal>(offered)
             }))
         };
         let mut offered = offer_each().await?;

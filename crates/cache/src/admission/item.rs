@@ -6,10 +6,9 @@ use chainload_model::{Manifest, ModelRef};
 
 use crate::{
     Placement, Priority, Request, Tier, WaitingFor,
-    admission::ticket::READER_COPY_BUDGET_BYTES,
     ledger::{
         Ledger,
-        backend::{StoredReplica, TierBackend},
+        backend::TierBackend,
         layout::Sizes,
         plan::{Need, RoomPlan},
         version::{Entry, Purpose},
@@ -54,31 +53,23 @@ impl Item {
         let wants_ram = self.placement == Placement::Only(Tier::Ram);
         let lacking = awaited().find(|it| wants_ram && it.replica.layout.home == Tier::Ram);
         match self.whole(ledger) {
-            // The load is its promotion.
-            Some(whole) if self.prefers_higher_than(whole) => loading.or(Some(whole)),
             Some(whole) if whole.replica.layout.home != Tier::Accel => Some(whole),
             whole => lacking.or(whole).or(loading).or_else(|| awaited().next()),
         }
     }
 
-    /// It is whole, idle and not pinned, in a worse place than it would like.
-    pub fn may_rise<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
-        !self.is_pinned(ledger)
-            && !self.is_loading(ledger)
-            && self
-                .whole(ledger)
-                .is_some_and(|it| self.prefers_higher_than(it) && !it.is_claimed() && !it.is_leased())
-    }
-
-    /// It is whole, and a reader would not move it even if it were idle.
-    pub fn is_in_place<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
-        let could_rise =
-            ledger.tiers.caps()[Tier::Accel] > 0 && self.manifest.total_bytes() <= READER_COPY_BUDGET_BYTES;
-        self.whole(ledger).is_some_and(|it| !(could_rise && self.prefers_higher_than(it)))
-    }
-
     pub fn is_pinned<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
         ledger.versions.get(&self.model.digest).is_some_and(|version| version.pinned)
+    }
+
+    /// It wants the accelerator, which cannot hold it beside the part of it that a pin keeps there.
+    pub fn is_pinned_in_its_own_way<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
+        let spread =
+            self.entries(ledger).filter(|it| it.replica.layout.home == Tier::Ram && it.replica.is_complete());
+        let needed = spread.map(|it| it.charge).sum::<Space>() + self.sizes.whole(Tier::Accel);
+        self.placement == Placement::Only(Tier::Accel)
+            && self.is_pinned(ledger)
+            && needed[Tier::Accel] > ledger.tiers.caps()[Tier::Accel]
     }
 
     pub fn is_only_prefetched<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
@@ -112,10 +103,6 @@ impl Item {
             }
             Some(_) => Err((WaitingFor::OtherLoad, WaitKind::Aside)),
         }
-    }
-
-    fn prefers_higher_than<R: StoredReplica>(&self, whole: &Entry<R>) -> bool {
-        self.placement == Placement::Memory && whole.replica.layout.home != Tier::Accel && !whole.stays_put
     }
 
     fn suitable<'l, M: TierBackend>(

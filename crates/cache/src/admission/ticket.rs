@@ -16,13 +16,12 @@ use crate::{
         backend::{StoredReplica, TierBackend},
         contents::ReplicaId,
         credit::Credit,
-        packing::{pack, rules_out},
+        packing::pack,
         plan::{Hold, Need, RoomPlan, Spot, Step},
         ranking::Prefetch,
-        rise::Rise,
         version::{Claim, Purpose},
     },
-    queue::{Ahead, Delay, MAKING_ROOM, Place, WaitKind},
+    queue::{Ahead, DEMOTING, Delay, MAKING_ROOM, Place, WaitKind},
     space::Space,
 };
 
@@ -32,8 +31,8 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const DISK_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time for the relay to notice that a load has ended. Its reads in flight may take longer.
 const CANCEL_GRACE: Duration = Duration::from_millis(200);
-/// The most that is copied between memory tiers for a reader that would take either: well under a
-/// second. Moving 640 GB first would take longer than fetching it.
+/// The most that is demoted for a reader that would take either memory tier: well under a second. Copying 640 GB first
+/// would take longer than fetching it.
 pub(crate) const READER_COPY_BUDGET_BYTES: u64 = 1 << 30;
 
 /// A load's place in the queue. Poll it until it is in, refused or no longer wanted, and then leave.
@@ -50,8 +49,6 @@ pub struct Ticket {
     /// While this is false, it waits where it would have evicted.
     pub(crate) may_evict: bool,
     has_demoted: bool,
-    /// Each is tried once.
-    rises: Vec<ReplicaId>,
     waits_for_disk_since: Option<Duration>,
     waits_for_load_since: Option<Duration>,
 }
@@ -62,8 +59,6 @@ pub enum Decision<R: StoredReplica> {
     Wait(WaitingFor),
     /// Start this copy, and wait.
     Demote(Demotion<R>),
-    /// The same.
-    Rise(Rise<R>),
     Refuse(AdmitError),
 }
 
@@ -85,9 +80,8 @@ pub(crate) struct Cue {
 enum Move {
     /// A replica for each item.
     Claim(Vec<ReplicaId>),
-    Refuse,
+    Refuse(AdmitError),
     Demote(ReplicaId),
-    Rise(ReplicaId),
     Evict(Vec<ReplicaId>),
 }
 
@@ -116,7 +110,6 @@ impl Ticket {
             place: ledger.queue.join(&requests),
             may_evict: true,
             has_demoted: false,
-            rises: Vec::new(),
             waits_for_disk_since: None,
             waits_for_load_since: None,
         }
@@ -130,23 +123,15 @@ impl Ticket {
         is_on_its_way_to_disk: impl Fn(&mut Ledger<M>, ReplicaId) -> bool,
     ) -> Decision<M::Replica> {
         ledger.refresh();
+        self.has_demoted &= is_demoting(ledger);
         let mut started = None;
         let delay = match self.attempt(ledger, now) {
             Ok(Move::Claim(ids)) => return self.enter(ledger, &ids),
-            Ok(Move::Refuse) => return Decision::Refuse(self.never_fits(&ledger.tiers)),
+            Ok(Move::Refuse(error)) => return Decision::Refuse(error),
             Ok(Move::Demote(id)) => {
                 self.has_demoted = true;
                 started = ledger.reserve_demotion(id).map(Decision::Demote);
-                MAKING_ROOM
-            }
-            Ok(Move::Rise(id)) if self.rises.contains(&id) => {
-                let cause = "the accelerator has failed to take the rest of it; see the agent's log";
-                return Decision::Refuse(AdmitError::Io(std::io::Error::other(cause)));
-            }
-            Ok(Move::Rise(id)) => {
-                started = ledger.reserve_rise(id).map(Decision::Rise);
-                self.rises.extend(started.is_some().then_some(id));
-                MAKING_ROOM
+                if started.is_some() { DEMOTING } else { MAKING_ROOM }
             }
             Ok(Move::Evict(_)) if !self.may_evict => MAKING_ROOM,
             Ok(Move::Evict(victims)) => {
@@ -161,7 +146,7 @@ impl Ticket {
         ledger.queue.handle_delay(self.place, &delay, now);
         match delay {
             (reason, kind)
-                if self.no_wait && kind != WaitKind::Moving && !self.may_clear_soon(&reason, now) =>
+                if self.no_wait && !kind.ends_by_itself() && !self.may_clear_soon(&reason, now) =>
             {
                 Decision::Refuse(AdmitError::WouldWait(reason))
             }
@@ -185,9 +170,9 @@ impl Ticket {
         }
     }
 
-    /// Each version is whole where it will stay, so it hardly matters who has leases.
+    /// Each version is whole, so it hardly matters who has leases.
     pub(crate) fn needs_no_room<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
-        self.priority == Priority::Reader && self.items.iter().all(|item| item.is_in_place(ledger))
+        self.priority == Priority::Reader && self.items.iter().all(|item| item.whole(ledger).is_some())
     }
 
     pub fn leave<M: TierBackend>(&self, ledger: &mut Ledger<M>) {
@@ -222,8 +207,6 @@ impl Ticket {
             self.items.iter().try_for_each(|item| ledger.queue.check_readers_of(item.model.digest))?;
         }
         let turn = ledger.queue.check_turn(self.place);
-        let plan = self.plan(ledger);
-        let needs = Vec::from_iter(self.items.iter().map(|it| it.need(ledger, &plan)));
         let reserved = self.items.iter().map(|it| it.reserved(ledger).map(|entry| entry.replica.id));
         if let Some(ids) = reserved.collect::<Option<Vec<_>>>() {
             self.check_drain(ledger, now)?;
@@ -231,17 +214,19 @@ impl Ticket {
             if self.priority == Priority::Prefetch
                 && self.items.iter().any(|it| it.is_only_prefetched(ledger))
             {
-                turn.clone()?;
+                turn?;
             }
-            return turn
-                .ok()
-                .and_then(|()| self.promote(ledger, &plan, needs))
-                .unwrap_or(Ok(Move::Claim(ids)));
+            return Ok(Move::Claim(ids));
         }
+        let plan = self.plan(ledger);
+        let needs = Vec::from_iter(self.items.iter().map(|it| it.need(ledger, &plan)));
         if !plan.could_ever_fit(&needs, self.placement) {
-            return Ok(Move::Refuse);
+            return Ok(Move::Refuse(self.never_fits(&ledger.tiers)));
         }
-        let is_behind_a_stuck_one = matches!(turn, Err((_, WaitKind::Blocked)));
+        if self.items.iter().any(|it| it.is_pinned_in_its_own_way(ledger)) {
+            return Ok(Move::Refuse(AdmitError::PinnedInTheWay));
+        }
+        let is_behind_a_stuck_one = turn.as_ref().is_err_and(|(_, kind)| kind.is_stuck());
         let passing = is_behind_a_stuck_one.then(|| self.pass(ledger, &plan, &needs)).flatten();
         if passing.is_some() {
             ledger.queue.check_passing(self.place)?;
@@ -257,25 +242,19 @@ impl Ticket {
             .filter(|it| self.placement.is_disk() || !it.is_loading_to_disk(ledger) || may_enter());
         rivalled.try_for_each(|item| item.check_other_load(ledger, self.priority))?;
         turn.or_else(|delay| passing.as_ref().map(drop).ok_or(delay))?;
-        if !self.placement.is_disk() && is_moving(ledger) {
-            let step = self
-                .is_too_hurried_for_moves(ledger)
-                .then(|| passing.unwrap_or_else(|| plan.admit(&needs, self.placement)));
-            let step = step.filter(|step| matches!(step, Step::Place(_))).ok_or(MAKING_ROOM)?;
-            return self.take_step(ledger, &plan, step);
+        let step = passing.unwrap_or_else(|| plan.admit(&needs, self.placement));
+        // A demotion is about to free room in the accelerator. A plain reader waits for that only if it must.
+        let wants_that_room =
+            self.has_demoted || !self.is_plain_reader() || matches!(step, Step::Wait { .. });
+        if wants_that_room && !self.placement.is_disk() && is_demoting(ledger) {
+            return Err(DEMOTING);
         }
         self.review_drains(ledger, &plan, &needs, now);
-        self.take_step(ledger, &plan, passing.unwrap_or_else(|| plan.admit(&needs, self.placement)))
+        self.take_step(ledger, &plan, step)
     }
 
-    /// Whether it takes any room that is free, and does not wait for what the moves of other versions would free.
-    fn is_too_hurried_for_moves<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
-        let moving = || {
-            ledger.versions.values().filter(|it| it.entries.iter().any(|it| it.is_claimed_for(Purpose::Move)))
-        };
+    fn is_plain_reader(&self) -> bool {
         (self.placement, self.priority) == (Placement::Memory, Priority::Reader)
-            && moving().any(|it| it.manifest.total_bytes() > READER_COPY_BUDGET_BYTES)
-            && moving().all(|version| self.items.iter().all(|it| it.model.digest != version.model.digest))
     }
 
     /// A reader that fits in one memory tier need not wait behind loads that can use only the other.
@@ -321,33 +300,12 @@ impl Ticket {
         ledger.queue.check_drain(self.place, &cached, now)
     }
 
-    /// Moves cached versions up to the accelerator, if no other has to leave memory for that.
-    fn promote<M: TierBackend>(
-        &self,
-        ledger: &mut Ledger<M>,
-        plan: &RoomPlan,
-        mut needs: Vec<Need>,
-    ) -> Option<Result<Move, Delay>> {
-        let rising = || self.items.iter().filter(|item| item.may_rise(ledger));
-        rising().next()?;
-        if is_moving(ledger) {
-            return self.has_demoted.then_some(Err(MAKING_ROOM));
-        }
-        let mut plan = plan.keeping(&needs);
-        plan.copy_budget_bytes =
-            plan.copy_budget_bytes.checked_sub(rising().map(|it| it.sizes.total_bytes()).sum())?;
-        for (need, item) in needs.iter_mut().zip(&self.items) {
-            *need = Need { cached: need.cached.filter(|_| !item.may_rise(ledger)), ..*need };
-        }
-        plan.promote(&needs).map(|step| self.take_step(ledger, &plan, step))
-    }
-
     fn plan<M: TierBackend>(&self, ledger: &Ledger<M>) -> RoomPlan {
         let mut plan = ledger.plan(self.placement.is_disk(), self.priority == Priority::Reader);
         plan.used =
             plan.used - ledger.spare_unread(&Vec::from_iter(self.items.iter().map(|it| it.model.digest)));
-        if (self.placement, self.priority) == (Placement::Memory, Priority::Reader) {
-            plan.copy_budget_bytes = READER_COPY_BUDGET_BYTES;
+        if self.is_plain_reader() {
+            plan.copy_budget_bytes = if is_demoting(ledger) { 0 } else { READER_COPY_BUDGET_BYTES };
         }
         if let Some(prefetch) = self.as_prefetch() {
             ledger.heed_ranks(&mut plan, prefetch);
@@ -376,7 +334,7 @@ impl Ticket {
         match step {
             Step::Place(spots) => self.reserve(ledger, spots).map(Move::Claim).ok_or(MAKING_ROOM),
             Step::Demote(id) => Ok(Move::Demote(id)),
-            Step::Evict(victims) => Ok(self.spare_own(ledger, victims)),
+            Step::Evict(victims) => Ok(Move::Evict(victims)),
             Step::Preempt(victims) => {
                 for (version, _) in victims.into_iter().filter_map(|id| ledger.find(id)) {
                     version.preempt.send_replace(());
@@ -389,19 +347,6 @@ impl Ticket {
                 let kind = if is_open_ended { WaitKind::Aside } else { WaitKind::Blocked };
                 Err((self.explain(ledger, plan), kind))
             }
-        }
-    }
-
-    /// A version is not evicted to make room for itself in the accelerator. The other victims go, and then it rises.
-    fn spare_own<M: TierBackend>(&self, ledger: &Ledger<M>, victims: Vec<ReplicaId>) -> Move {
-        let is_asked_for = |digest| self.items.iter().any(|item| item.model.digest == digest);
-        let (own, others): (Vec<_>, Vec<_>) = victims.into_iter().partition(|&id| {
-            self.placement == Placement::Only(Tier::Accel)
-                && ledger.find(id).is_some_and(|(version, _)| is_asked_for(version.model.digest))
-        });
-        match others.is_empty() {
-            true => own.iter().copied().find(|&id| ledger.can_rise(id)).map_or(Move::Evict(own), Move::Rise),
-            false => Move::Evict(others),
         }
     }
 
@@ -452,9 +397,6 @@ impl Ticket {
                 ram_bytes: caps[Tier::Ram],
             };
         }
-        if tiers.can_spread() && !rules_out(&sizes, self.placement, caps) {
-            return AdmitError::TooTight { needed_bytes, largest_file_bytes };
-        }
         AdmitError::NeverFits {
             needed_bytes,
             largest_file_bytes,
@@ -487,6 +429,6 @@ impl Ticket {
     }
 }
 
-fn is_moving<M: TierBackend>(ledger: &Ledger<M>) -> bool {
-    ledger.entries().any(|(_, entry)| entry.is_claimed_for(Purpose::Move))
+fn is_demoting<M: TierBackend>(ledger: &Ledger<M>) -> bool {
+    ledger.entries().any(|(_, entry)| entry.is_claimed_for(Purpose::Demotion))
 }

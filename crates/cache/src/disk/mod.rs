@@ -5,6 +5,7 @@
 
 pub(crate) mod review;
 mod sync;
+pub(crate) mod threads;
 
 use std::{
     fs,
@@ -20,47 +21,26 @@ use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::{Advice, fadvise};
 use tokio::sync::{Semaphore, oneshot};
 
-pub(crate) use self::sync::SYNC_TIMEOUT;
+use self::threads::PIECE_BYTES;
+pub(crate) use self::{
+    sync::SYNC_TIMEOUT,
+    threads::{DiskThread, STALL_TIMEOUT, hangs, in_parallel},
+};
 use crate::{
     Tier,
     shared::SharedLedger,
     tiers::{
         coded::{Unpacked, Unpacker, read_stored},
         files::{is_shortage, open_for_writing},
+        folders::PREFETCHED,
         open::probe_granule,
-        replica::{PREFETCHED, Replica},
+        replica::Replica,
         root::TierPath,
     },
 };
 
-/// For one piece. With eight readers, a disk is given up on below 8 x 4 MiB / 5 s = 7 MB/s.
-pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(5);
-const PIECE_BYTES: usize = 4 << 20;
 /// Of chunks that async code reads for peers, or writes for a prefetch. More would only queue, and look like a hang.
 const CHUNKS_AT_ONCE: usize = 8;
-
-/// One caller's way to the disk.
-pub(crate) struct DiskThread {
-    pub thread: chainload_watchdog::Helper,
-    buffer: Vec<u8>,
-}
-
-impl Default for DiskThread {
-    fn default() -> Self {
-        Self::with_timeout(STALL_TIMEOUT)
-    }
-}
-
-impl DiskThread {
-    pub fn with_timeout(timeout: Duration) -> Self {
-        Self { thread: chainload_watchdog::Helper::with_patience(timeout), buffer: Vec::new() }
-    }
-
-    /// For moving this much in one call.
-    pub fn for_bytes(bytes: u32) -> Self {
-        Self::with_timeout(STALL_TIMEOUT * bytes.div_ceil(PIECE_BYTES as u32).max(1))
-    }
-}
 
 /// The disk tier, for callers that must not hang with it.
 #[derive(Clone)]
@@ -284,8 +264,4 @@ pub(crate) fn await_turn<H: PartialEq>(
             None => {}
         }
     }
-}
-
-pub(crate) fn hangs() -> io::Error {
-    io::Error::new(io::ErrorKind::TimedOut, "the disk hangs")
 }

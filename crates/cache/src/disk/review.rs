@@ -136,7 +136,7 @@ fn look(manager: &Manager, root: &TierPath, mut last: Looked, tick: u64) -> Look
     if root.is_stale() {
         // Or loads would count on them, for as long as the new root cannot be taken up.
         check_copies(&manager.disk);
-        _ = take_up_disk(manager);
+        _ = take_up_disk(&manager.disk, &manager.pins);
     }
     if tick >= last.sighted_tick + RESTORE_TICKS {
         last.sightings = take_up_restored(&manager.disk, root, &last.sightings).unwrap_or_default();

@@ -53,6 +53,10 @@ impl Contents {
         self.chunks.lock().held.clone()
     }
 
+    pub fn missing(&self) -> ChunkSet {
+        ChunkSet::all(self.manifest.chunk_count()).without(&self.chunks.lock().held)
+    }
+
     pub fn holds(&self, id: ChunkId) -> bool {
         self.chunks.lock().held.contains(id)
     }
@@ -88,7 +92,7 @@ impl Contents {
 
     fn set_held_in(&self, chunks: &mut Chunks, id: ChunkId, held: bool) -> bool {
         let chunk = self.manifest.chunk(id);
-        let bytes = Space::only(self.layout.files[chunk.file], chunk.len.into());
+        let bytes = Space::only(self.layout.tier_of(chunk.file), chunk.len.into());
         let changed = if held { chunks.held.insert(id) } else { chunks.held.remove(id) };
         if changed {
             chunks.bytes = if held { chunks.bytes + bytes } else { chunks.bytes - bytes };

@@ -34,12 +34,8 @@ impl Credit {
         free: Space,
         freeing: Space,
     ) -> Option<Self> {
-        let sizes = manifest
-            .files()
-            .iter()
-            .zip(&layout.files)
-            .map(|(file, &tier)| Space::only(tier, file.size))
-            .sum();
+        let sizes =
+            layout.files().map(|file| Space::only(layout.tier_of(file), manifest.files()[file].size)).sum();
         // What it holds already, and all that is not the bytes of its files.
         let drawn = (layout.space - growth) + (layout.space - sizes);
         let owed = growth - free;
@@ -53,7 +49,7 @@ impl Credit {
     /// Takes the pages of a chunk, unless they are still owed.
     pub fn draw(&mut self, replica: &Contents, id: ChunkId, page_bytes: u64) -> bool {
         let chunk = replica.manifest.chunk(id);
-        let (tier, size) = (replica.layout.files[chunk.file], replica.manifest.files()[chunk.file].size);
+        let (tier, size) = (replica.layout.tier_of(chunk.file), replica.manifest.files()[chunk.file].size);
         let pages = chunk.offset / page_bytes..(chunk.offset + u64::from(chunk.len)).div_ceil(page_bytes);
         let new = pages.clone().filter(|&page| !self.pages.contains(&(chunk.file, page)));
         let bytes: u64 = new.map(|page| page_bytes.min(size - page * page_bytes)).sum();

@@ -1,6 +1,6 @@
 //! Which tier each file of a version goes to, and all that it will occupy there. No I/O.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use chainload_model::Manifest;
 
@@ -17,11 +17,12 @@ const INODE_BYTES: u64 = 1024;
 /// So few are not worth counting.
 const FREE_INODES: u64 = 64;
 
+/// One part, or two if the version fits no one tier. It is fixed for the replica's life.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Layout {
     /// The tier with the bookkeeping, and with the gate that shows the files of both.
     pub home: Tier,
-    pub files: Vec<Tier>,
+    files: Vec<Tier>,
     /// An upper bound on what the version occupies once it is all there.
     pub space: Space,
 }
@@ -112,6 +113,19 @@ fn count_inodes(manifest: &Manifest) -> u64 {
 }
 
 impl Layout {
+    /// By their places in the manifest.
+    pub fn files(&self) -> Range<usize> {
+        0..self.files.len()
+    }
+
+    pub fn part(&self, tier: Tier) -> impl Iterator<Item = usize> {
+        self.files().filter(move |&file| self.files[file] == tier)
+    }
+
+    pub fn tier_of(&self, file: usize) -> Tier {
+        self.files[file]
+    }
+
     pub fn satisfies(&self, placement: Placement) -> bool {
         match placement {
             Placement::Memory | Placement::Only(Ram) => self.home != Disk,

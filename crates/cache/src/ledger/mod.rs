@@ -8,7 +8,6 @@ pub(crate) mod layout;
 pub(crate) mod packing;
 pub(crate) mod plan;
 pub(crate) mod ranking;
-pub(crate) mod rise;
 pub(crate) mod version;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -197,16 +196,11 @@ impl<M: TierBackend> Ledger<M> {
             return if self.pins.contains_key(&digest) { Err(Obstacle::Pinned) } else { Ok(true) };
         };
         let is_claimed_for = |purpose| version.entries.iter().any(|entry| entry.is_claimed_for(purpose));
-        // Unlike a demotion, it cannot be ended.
-        let is_rising = version
-            .entries
-            .iter()
-            .any(|it| it.replica.layout.home == Tier::Accel && it.is_claimed_for(Purpose::Move));
         if version.in_memory().any(Entry::is_leased) {
             return Err(Obstacle::Leased);
         } else if version.pinned {
             return Err(Obstacle::Pinned);
-        } else if is_claimed_for(Purpose::Reader) || is_claimed_for(Purpose::Prefetch) || is_rising {
+        } else if is_claimed_for(Purpose::Reader) || is_claimed_for(Purpose::Prefetch) {
             return Err(Obstacle::Loading);
         }
         // Memory goes first, which ends any copying down. What was being copied to goes next time round.
@@ -331,7 +325,7 @@ impl<M: TierBackend> Ledger<M> {
         }
         // Tried once: if it fails, the replica is evicted like any other.
         self.entry_mut(id)?.demoted_bytes = None;
-        let claim = self.reserve(&source.name, &source.manifest, layout, None).claim(Purpose::Move);
+        let claim = self.reserve(&source.name, &source.manifest, layout, None).claim(Purpose::Demotion);
         Some(Demotion { source, claim })
     }
 

@@ -12,10 +12,13 @@ use crate::{
     ledger::{
         contents::ReplicaId,
         layout::{Layout, Sizes},
-        packing::{pack, subsets},
+        packing::pack,
     },
     space::Space,
 };
+
+/// Of so many cached versions in one load, every subset is tried.
+const MOST_CHOSEN: usize = 4;
 
 #[derive(Clone, Debug)]
 pub(crate) struct RoomPlan {
@@ -139,7 +142,7 @@ impl RoomPlan {
 
     fn admit_around(&self, needs: &[Need], placement: Placement) -> Step {
         if matches!(placement, Placement::Memory | Placement::Only(Accel))
-            && let Some(step) = self.promote(needs)
+            && let Some(step) = self.clear_accel(needs)
         {
             return step;
         }
@@ -157,7 +160,7 @@ impl RoomPlan {
     }
 
     /// The way to put all that is not cached in the accelerator while nothing leaves memory, if there is one.
-    pub fn promote(&self, needs: &[Need]) -> Option<Step> {
+    fn clear_accel(&self, needs: &[Need]) -> Option<Step> {
         let spots = |freed: Space| self.place(needs, Placement::Only(Accel), self.caps - (self.used - freed));
         if let Some(spots) = spots(Space::default()) {
             return Some(Step::Place(spots));
@@ -212,7 +215,7 @@ impl RoomPlan {
     }
 
     /// With the cached replicas of `needs` as good as pinned.
-    pub fn keeping(&self, needs: &[Need]) -> Self {
+    fn keeping(&self, needs: &[Need]) -> Self {
         let mut plan = self.clone();
         for candidate in plan.candidates.iter_mut().filter(|candidate| is_needed(needs, candidate.id)) {
             candidate.hold = Hold::Kept(Obstacle::Pinned);
@@ -239,13 +242,22 @@ fn only_held<'a>(needs: &[Need<'a>]) -> Vec<Need<'a>> {
 
 /// Each way to do without some of the cached replicas, beginning with none.
 fn choices<'a>(needs: &[Need<'a>]) -> impl Iterator<Item = Vec<Need<'a>>> {
-    subsets(needs.iter().filter(|need| need.cached.is_some()).count(), 0).map(|kept| {
+    subsets(needs.iter().filter(|need| need.cached.is_some()).count()).map(|kept| {
         let mut kept = kept.into_iter();
         needs
             .iter()
             .map(|need| Need { cached: need.cached.filter(|_| kept.next() == Some(true)), ..*need })
             .collect()
     })
+}
+
+/// Ways to choose among `count` things, from all to none, preferring the earlier. Of more than a few, only all and none:
+/// each way costs a packing, on the agent's one thread.
+pub(crate) fn subsets(count: usize) -> impl Iterator<Item = Vec<bool>> {
+    let is_exhaustive = count <= MOST_CHOSEN;
+    let bit_of = move |at: usize| if is_exhaustive { count - 1 - at } else { 0 };
+    let ways: usize = if is_exhaustive { 1 << count } else { 2 };
+    (0..ways).rev().map(move |way| (0..count).map(|at| way >> bit_of(at) & 1 == 1).collect())
 }
 
 fn growth(needs: &[Need]) -> Space {

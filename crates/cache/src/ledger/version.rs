@@ -17,7 +17,8 @@ pub(crate) const STAGED_SECONDS: u64 = 24 * 3600;
 /// A version that is asked for under more keeps the first and the latest.
 const MOST_NAMES: usize = 16;
 
-/// Always has a replica: at most one on disk, and more than one in memory only while it moves.
+/// Always has a replica: at most one on disk, and more than one in memory only while one is copied from another, or
+/// the older still has readers.
 pub(crate) struct Version<R: StoredReplica> {
     /// Under its first name.
     pub model: ModelRef,
@@ -58,8 +59,6 @@ pub(crate) struct Entry<R: StoredReplica> {
     reserved: bool,
     /// What it would take in RAM. `None` if it has no part in the accelerator, or a demotion has failed.
     pub demoted_bytes: Option<u64>,
-    /// The accelerator has failed to take a copy of it, so it is served from where it is.
-    pub stays_put: bool,
     /// Counted down from [`STAGED_SECONDS`], if it is on disk.
     pub staged_seconds_left: u64,
     claims: [Weak<Claim<R>>; 4],
@@ -76,8 +75,7 @@ struct Opened<R: StoredReplica>(Arc<R>);
 pub(crate) enum Purpose {
     Reader,
     Prefetch,
-    /// From one memory tier to the other.
-    Move,
+    Demotion,
     Backup,
 }
 
@@ -97,7 +95,6 @@ impl<R: StoredReplica> Entry<R> {
             credit: None,
             reserved: true,
             demoted_bytes,
-            stays_put: false,
             staged_seconds_left: 0,
             claims: Default::default(),
             opened: Weak::new(),
@@ -196,7 +193,7 @@ impl<R: StoredReplica> Version<R> {
             |purpose| self.entries.iter().filter(draws_on_it).any(|other| other.is_claimed_for(purpose));
         if entry.is_leased() {
             Hold::Kept(Obstacle::Leased)
-        } else if [Purpose::Reader, Purpose::Move, Purpose::Backup].into_iter().any(used_for) {
+        } else if [Purpose::Reader, Purpose::Demotion, Purpose::Backup].into_iter().any(used_for) {
             Hold::Kept(Obstacle::Loading)
         } else if used_for(Purpose::Prefetch) {
             Hold::Prefetch

@@ -6,10 +6,11 @@ use std::{
 };
 
 use crate::{
-    AdmitError, Fill, Priority, Request, WaitingFor,
+    AdmitError, Fill, Priority, Request, View, WaitingFor,
     admission::ticket::{Admitted, Cue, Decision, POLL_INTERVAL, Ticket},
     disk::{STALL_TIMEOUT, apart},
     leases::untie,
+    ledger::{backend::StoredReplica, version::Purpose},
     load::{backup::Backups, restore::Copier},
     shared::SharedLedger,
     tiers::names,
@@ -65,10 +66,6 @@ impl Admitter {
                     self.backups.demote(demotion);
                     WaitingFor::Eviction
                 }
-                Decision::Rise(rise) => {
-                    self.copier.start_rise(rise);
-                    WaitingFor::Eviction
-                }
             };
             // The quicker of two, since the agent may have been stopped during one.
             let took = std::mem::replace(&mut last_poll, polled.elapsed()).min(last_poll);
@@ -105,6 +102,22 @@ impl Admitter {
             fills.push(self.create(Fill::new(self.copier.clone(), claim, preempted)).await?);
         }
         Ok(fills)
+    }
+
+    /// A server with no lease may use a pinned version by its path. So if that has gone with a damaged copy, it is
+    /// given to a whole one, which is first verified as for a reader.
+    pub fn restore_pinned_paths(&self) {
+        for version in self.ledger.lock().versions.values_mut().filter(|it| it.pinned) {
+            let is_lost = !version.in_memory().any(|it| it.is_claimed() || it.replica.has_the_path());
+            let whole = version
+                .entries
+                .iter_mut()
+                .filter(|it| is_lost && !it.replica.is_on_disk() && it.replica.is_complete());
+            if let Some(entry) = whole.min_by_key(|it| it.replica.layout.home) {
+                let fill = Fill::new(self.copier.clone(), entry.claim(Purpose::Reader), None);
+                tokio::spawn(async move { fill.seal().await.map(|_| fill.show(View::Whole)) });
+            }
+        }
     }
 
     /// A poll looks at every cached version. If all who wait pause so long, they take a fifth of the thread.

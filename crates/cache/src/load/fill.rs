@@ -17,9 +17,8 @@ use tokio::sync::watch;
 use crate::{
     Arrivals, Offer, Slot, SlotError, Tier, View,
     admission::ticket::POLL_INTERVAL,
-    admission::ticket::READER_COPY_BUDGET_BYTES,
     disk::apart,
-    ledger::{backend::StoredReplica, contents::ReplicaId, version::Purpose},
+    ledger::backend::StoredReplica,
     load::{
         race::Race,
         restore::{Copier, Pace},
@@ -39,8 +38,6 @@ pub struct Fill {
     pub(super) copier: Copier,
     pub(super) claim: Arc<Claim>,
     preempted: Option<watch::Receiver<()>>,
-    /// [`Self::follow_up`] has found a copy. If this one is shown all the same, that one has failed its reader.
-    has_followed: AtomicBool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -57,7 +54,7 @@ struct CancelOnDrop(Arc<AtomicBool>);
 
 impl Fill {
     pub(super) fn new(copier: Copier, claim: Arc<Claim>, preempted: Option<watch::Receiver<()>>) -> Self {
-        Self { copier, claim, preempted, has_followed: AtomicBool::new(false) }
+        Self { copier, claim, preempted }
     }
 
     pub(super) fn replica(&self) -> &Arc<Replica> {
@@ -93,17 +90,8 @@ impl Fill {
         self.replica().is_complete()
     }
 
-    /// Whether the version is small, and whole elsewhere in memory.
-    pub fn is_quick_copy(&self) -> bool {
-        let ledger = self.copier.ledger.lock();
-        let mut others =
-            ledger.versions.get(&self.manifest().digest()).into_iter().flat_map(|it| it.in_memory());
-        self.manifest().total_bytes() <= READER_COPY_BUDGET_BYTES
-            && others.any(|it| it.replica.id != self.replica().id && it.replica.is_complete())
-    }
-
     pub fn missing(&self) -> ChunkSet {
-        ChunkSet::all(self.manifest().chunk_count()).without(&self.replica().chunks.lock().held)
+        self.replica().missing()
     }
 
     pub fn holds(&self, id: ChunkId) -> bool {
@@ -263,45 +251,26 @@ impl Fill {
         self.replica().stable_path().is_gated().then(|| self.replica().gate.describe())
     }
 
-    /// For a reader of a whole copy in RAM, a hold on the whole one in the accelerator, if the path has moved there.
-    pub fn follow_up(&self) -> Option<Arc<Self>> {
-        let mut ledger = self.copier.ledger.lock();
-        let id = self.copy_above(&ledger)?;
-        let claim = ledger.entry_mut(id)?.claim(Purpose::Reader);
-        drop(ledger);
-        self.has_followed.store(true, Ordering::Relaxed);
-        // As on admission.
-        claim.0.create().ok()?;
-        Some(Arc::new(Self::new(self.copier.clone(), claim, None)))
-    }
-
-    /// The path has moved up to a copy that has not been tried, so [`Self::show`] leaves it there. A reader must follow.
+    /// The path has moved up to another copy, so [`Self::show`] leaves it there. A reader must be admitted again.
     pub fn is_overtaken(&self) -> bool {
         self.is_overtaken_in(&self.copier.ledger.lock())
     }
 
     fn is_overtaken_in(&self, ledger: &Ledger) -> bool {
-        !self.has_followed.load(Ordering::Relaxed) && self.copy_above(ledger).is_some()
+        let is_above = |it: &Replica| it.layout.home < self.replica().layout.home && it.has_the_path();
+        self.is_complete() && self.other_whole_copies(ledger).any(|it| is_above(it) && !it.is_deleted())
     }
 
-    fn copy_above(&self, ledger: &Ledger) -> Option<ReplicaId> {
-        (self.replica().layout.home == Tier::Ram && self.is_complete()).then_some(())?;
-        let mut replicas = ledger.versions.get(&self.manifest().digest())?.in_memory().map(|it| &it.replica);
-        let is_up = |it: &Replica| it.layout.home == Tier::Accel && it.is_complete() && it.has_the_path();
-        replicas.find(|it| is_up(it) && !it.is_deleted()).map(|it| it.id)
+    fn other_whole_copies<'l>(&self, ledger: &'l Ledger) -> impl Iterator<Item = &'l Replica> {
+        let copies = ledger.versions.get(&self.manifest().digest()).into_iter().flat_map(Version::in_memory);
+        copies.map(|it| &*it.replica).filter(|it| it.id != self.replica().id && it.is_complete())
     }
 
-    /// Returns false if a lease or a pin holds the stable path, which would lose files by it, or if this is overtaken.
+    /// The path belongs to the highest whole copy. Returns false if that is another, or if a reader would lose files.
     pub fn show(&self, view: View) -> io::Result<bool> {
         let ledger = self.copier.ledger.lock();
-        let is_pinned_elsewhere = |version: &Version| {
-            version
-                .in_memory()
-                .any(|it| it.replica.id != self.replica().id && version.is_pinned_to(&it.replica))
-        };
         if self.is_overtaken_in(&ledger)
-            || view == View::Early
-                && ledger.versions.get(&self.manifest().digest()).is_some_and(is_pinned_elsewhere)
+            || view == View::Early && self.other_whole_copies(&ledger).next().is_some()
         {
             return Ok(false);
         }

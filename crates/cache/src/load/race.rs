@@ -15,7 +15,8 @@ use rustix::fs::{Advice, fadvise};
 use crate::{
     CommitError, Slot,
     disk::DiskThread,
-    load::restore::{Copier, in_parallel, threads_for},
+    disk::in_parallel,
+    load::restore::{Copier, threads_for},
     shared::Claim,
     tiers::replica::Replica,
 };

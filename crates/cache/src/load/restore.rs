@@ -7,7 +7,7 @@ use std::{
     os::unix::fs::FileExt,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     thread,
 };
@@ -17,7 +17,7 @@ use chainload_model::{ChunkId, ChunkSet, Manifest};
 use crate::{
     CommitError, Slot,
     admission::ticket::POLL_INTERVAL,
-    disk::{Disk, DiskThread, STALL_TIMEOUT, await_turn},
+    disk::{Disk, DiskThread, STALL_TIMEOUT, await_turn, in_parallel},
     recovery::reverify::Verifier,
     shared::{Claim, SharedLedger},
     tiers::replica::Replica,
@@ -81,7 +81,7 @@ impl Copier {
         sources.sort_by_key(|source| (source.is_on_disk(), is_other_version(source)));
         let (mut copied, besides_weights) = (0, target.manifest.chunks_besides_weights());
         for source in sources {
-            let missing = ChunkSet::all(target.manifest.chunk_count()).without(&target.held());
+            let missing = target.missing();
             if missing.is_empty() {
                 break;
             }
@@ -181,29 +181,6 @@ impl Copier {
 
 pub(super) fn threads_for(chunks: usize, manifest: &Manifest) -> usize {
     COPY_THREADS.min((chunks as u64 * u64::from(manifest.chunk_bytes()) / BYTES_PER_THREAD) as usize)
-}
-
-/// Takes the items in order, on this thread and others, until one fails.
-pub(crate) fn in_parallel<T: Sync>(
-    items: &[T],
-    threads: usize,
-    take: impl Fn(&T, &mut DiskThread) -> io::Result<()> + Sync,
-) -> io::Result<()> {
-    let next = AtomicUsize::new(0);
-    let work = || -> io::Result<()> {
-        let mut helper = DiskThread::default();
-        while let Some(item) = items.get(next.fetch_add(1, Relaxed)) {
-            take(item, &mut helper).inspect_err(|_| next.store(items.len(), Relaxed))?;
-        }
-        Ok(())
-    };
-    thread::scope(|scope| {
-        let spawn = |_| thread::Builder::new().name("cache-copy".into()).spawn_scoped(scope, work).ok();
-        let others: Vec<_> = (1..threads).filter_map(spawn).collect();
-        others
-            .into_iter()
-            .fold(work(), |result, other| result.and(other.join().expect("copying does not panic")))
-    })
 }
 
 fn shared_chunks(source: &Replica, target: &Replica, missing: &ChunkSet) -> Vec<Pair> {

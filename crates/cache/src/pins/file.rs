@@ -5,7 +5,6 @@
 use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -15,7 +14,10 @@ use super::{
     list::{Here, List},
     stamp,
 };
-use crate::{PinFiles, tiers::root::sync_with_those_above};
+use crate::{
+    PinFiles,
+    tiers::root::{require_own, sync_with_those_above},
+};
 
 pub(super) const DAMAGED: &str = "it is damaged";
 
@@ -86,11 +88,4 @@ fn with_checksum(json: &[u8]) -> Vec<u8> {
 
 fn folder_of(path: &Path) -> &Path {
     path.parent().unwrap_or(path)
-}
-
-/// Or another user could undo pins.
-pub(super) fn require_own(dir: &Path) -> io::Result<()> {
-    let found = chainload_paths::resolve(dir)?.metadata()?;
-    let is_own = found.uid() == rustix::process::geteuid().as_raw() && !chainload_paths::is_shared(&found);
-    if is_own { Ok(()) } else { Err(io::Error::other("other users can write there")) }
 }

@@ -13,13 +13,12 @@ use std::{
 use chainload_model::{Digest, Tier};
 use chainload_watchdog::Watchdog;
 
-use super::file::require_own;
 use crate::{
     disk::DiskThread,
     tiers::{
+        folders::PREFETCHED,
         record::{RECORD, Record},
-        replica::PREFETCHED,
-        root::{TierPath, replica_folders},
+        root::{TierPath, replica_folders, require_own},
         withdrawal::withdraw,
     },
 };

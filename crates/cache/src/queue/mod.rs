@@ -23,15 +23,30 @@ pub(crate) type Place = (Priority, u64);
 pub(crate) type Delay = (WaitingFor, WaitKind);
 
 pub(crate) const MAKING_ROOM: Delay = (WaitingFor::Eviction, WaitKind::Moving);
+pub(crate) const DEMOTING: Delay = (WaitingFor::Eviction, WaitKind::Demoting);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum WaitKind {
     /// It will be in shortly.
     Moving,
+    /// It needs a demotion to end, which may take long.
+    Demoting,
     /// It needs a lease or a load to end.
     Blocked,
     /// It needs something that may never come, such as an `unpin`, and others may pass.
     Aside,
+}
+
+impl WaitKind {
+    /// Even a load that will not wait for others waits for this.
+    pub fn ends_by_itself(self) -> bool {
+        matches!(self, Self::Moving | Self::Demoting)
+    }
+
+    /// Those behind may pass it, into a tier that it cannot use.
+    pub fn is_stuck(self) -> bool {
+        matches!(self, Self::Blocked | Self::Demoting)
+    }
 }
 
 struct Waiter {
@@ -91,7 +106,7 @@ impl Queue {
 
     pub fn look_ahead(&self, place: Place) -> Ahead {
         let first = self.ahead_of(place).next().map(|(&place, it)| (place, it.kind));
-        let tier = first.filter(|it| it.1 == WaitKind::Blocked).and_then(|_| self.tier_left_alone(place));
+        let tier = first.filter(|it| it.1.is_stuck()).and_then(|_| self.tier_left_alone(place));
         Ahead { first, way_past: tier.map(|tier| (tier, self.check_passing(place).is_ok())) }
     }
 
@@ -104,7 +119,7 @@ impl Queue {
 
     /// The memory tier that none of those who are stuck ahead can use.
     pub fn tier_left_alone(&self, place: Place) -> Option<Tier> {
-        let stuck = || self.ahead_of(place).filter(|(_, it)| it.kind == WaitKind::Blocked);
+        let stuck = || self.ahead_of(place).filter(|(_, it)| it.kind.is_stuck());
         let is_left_alone = |tier: &Tier| stuck().all(|(_, it)| !it.placement.tiers().contains(tier));
         [Tier::Ram, Tier::Accel].into_iter().find(is_left_alone)
     }
@@ -121,7 +136,7 @@ impl Queue {
     pub fn check_readers_of(&self, version: Digest) -> Result<(), Delay> {
         let mut readers = self.waiters.iter().filter(|((priority, _), _)| *priority == Priority::Reader);
         let is_entering =
-            |it: &Waiter| it.kind == WaitKind::Moving && it.models.iter().any(|it| it.digest == version);
+            |it: &Waiter| it.kind.ends_by_itself() && it.models.iter().any(|it| it.digest == version);
         if readers.any(|(_, reader)| is_entering(reader)) {
             Err((WaitingFor::OtherLoad, WaitKind::Aside))
         } else {

@@ -3,28 +3,29 @@
 //! Nothing that the ledger knew of the old folder holds for the new one. Its copies are [stale](TierPath::is_stale):
 //! they are dropped, and no file goes with them. Nothing is written or removed until the new folder has been read.
 
-use std::{io, thread};
+use std::{io, sync::Arc, thread};
 
 use chainload_watchdog::Patience;
 
 use super::restart::{DiskFolder, Found};
 use crate::{
-    Manager, Tier,
+    Tier,
     admission::ticket::POLL_INTERVAL,
-    disk::{DiskThread, SYNC_TIMEOUT, hangs},
+    disk::{Disk, DiskThread, SYNC_TIMEOUT, hangs},
+    pins::Pins,
     tiers::root::{TierPath, replica_folders},
 };
 
 /// Blocks, but not for long. For a command, which cannot wait for the next review. Its own calls meet a bad disk.
-pub(crate) fn follow_disk(manager: &Manager) -> io::Result<()> {
-    let Some(root) = manager.ledger.lock().tiers.root(Tier::Disk).cloned() else { return Ok(()) };
-    if manager.disk.ask(move || root.renew_root().is_ok() && root.is_stale()) != Some(true) {
+pub(crate) fn follow_disk(disk: &Disk, pins: &Arc<Pins>) -> io::Result<()> {
+    let Some(root) = disk.ledger.lock().tiers.root(Tier::Disk).cloned() else { return Ok(()) };
+    if disk.ask(move || root.renew_root().is_ok() && root.is_stale()) != Some(true) {
         return Ok(());
     }
     let helper = &mut DiskThread::with_timeout(SYNC_TIMEOUT);
     for pause in Patience::in_steps(SYNC_TIMEOUT, POLL_INTERVAL) {
-        let taker = manager.clone();
-        match manager.disk.ask_through(helper, move || take_up_disk(&taker)).ok_or_else(hangs)? {
+        let (taker, pins) = (disk.clone(), pins.clone());
+        match disk.ask_through(helper, move || take_up_disk(&taker, &pins)).ok_or_else(hangs)? {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => thread::sleep(pause),
             outcome => return outcome,
         }
@@ -33,17 +34,17 @@ pub(crate) fn follow_disk(manager: &Manager) -> io::Result<()> {
 }
 
 /// Blocks, perhaps for ever. If it is `Interrupted`, try again.
-pub(crate) fn take_up_disk(manager: &Manager) -> io::Result<()> {
-    let Some(root) = let_go_of_old_root(manager)? else { return Ok(()) };
-    manager.pins.look(Tier::Disk, &root)?;
-    _ = manager.pins.settle();
-    manager.pins.catch_up(Tier::Disk, &root)?;
+pub(crate) fn take_up_disk(disk: &Disk, pins: &Arc<Pins>) -> io::Result<()> {
+    let Some(root) = let_go_of_old_root(disk)? else { return Ok(()) };
+    pins.look(Tier::Disk, &root)?;
+    _ = pins.settle();
+    pins.catch_up(Tier::Disk, &root)?;
     let names = root.names()?;
     let folders = replica_folders(&root, &names)
         .filter_map(|((id, digest), dir)| DiskFolder::look_at(id, digest, dir).transpose());
     let folders = folders.collect::<io::Result<Vec<_>>>()?;
 
-    let (mut ledger, mut found) = (manager.ledger.lock(), Found::default());
+    let (mut ledger, mut found) = (disk.ledger.lock(), Found::default());
     if !ledger.tiers.root(Tier::Disk).is_some_and(TierPath::is_stale) {
         // Another thread was quicker.
         return Ok(());
@@ -55,7 +56,7 @@ pub(crate) fn take_up_disk(manager: &Manager) -> io::Result<()> {
     ledger.tiers.move_disk_to(root);
     ledger.unread.retain(|(_, removal)| !removal.is_stale());
     ledger.removals.retain(|removal| !removal.is_stale());
-    manager.pins.hold_in(&mut ledger);
+    pins.hold_in(&mut ledger);
     folders.into_iter().for_each(|folder| found.take_from_disk(&mut ledger, folder));
     found.hand_over(&mut ledger);
     for version in ledger.versions.values().filter(|it| it.on_disk().is_some()) {
@@ -65,8 +66,8 @@ pub(crate) fn take_up_disk(manager: &Manager) -> io::Result<()> {
 }
 
 /// Returns the new root, if there is one, once the old one's copies have left the ledger. Backups let go by themselves.
-fn let_go_of_old_root(manager: &Manager) -> io::Result<Option<TierPath>> {
-    let mut ledger = manager.ledger.lock();
+fn let_go_of_old_root(disk: &Disk) -> io::Result<Option<TierPath>> {
+    let mut ledger = disk.ledger.lock();
     let Some(root) = ledger.tiers.root(Tier::Disk).filter(|it| it.is_stale()).map(TierPath::afresh) else {
         return Ok(None);
     };

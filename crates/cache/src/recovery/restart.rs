@@ -21,18 +21,18 @@ use crate::{
         layout::Sizes,
         version::STAGED_SECONDS,
     },
-    load::rise::resume_rises,
     pins::Pins,
     shared::Ledger,
     space::Space,
     tiers::{
         disk_copy::data_bytes,
         files::{self, is_shortage, measure, unless_shortage},
+        folders::{MARKS, PREFETCHED},
         names,
         open::Tiers,
         record::{BOOT, RECORD, Record},
         removal::Removal,
-        replica::{MARKS, PREFETCHED, Replica},
+        replica::Replica,
         root::{TierPath, replica_folders},
         stable_path::remove_dead_links,
     },
@@ -91,7 +91,6 @@ pub(crate) fn recover(ledger: &mut Ledger, pins: &Arc<Pins>) -> io::Result<()> {
         tracing::info!(dir = ?replica.home(), "removing a copy that has no chunks, unless it is leased");
     }
     untie::settle(|| found.replicas.iter().filter_map(Replica::leases).for_each(Leases::untie_the_dead));
-    resume_rises(&found.replicas);
     pins.hold_in(ledger);
     found.hand_over(ledger);
     Ok(())

@@ -16,8 +16,8 @@ use chainload_model::{ChunkId, ChunkSet, Digest};
 use parking_lot::Mutex;
 
 use crate::{
+    disk::in_parallel,
     ledger::backend::StoredReplica,
-    load::restore::in_parallel,
     shared::{Claim, SharedLedger},
     tiers::{
         files::{is_shortage, open_for_reading, open_for_writing, own_file},
@@ -143,12 +143,12 @@ impl Verifier {
     /// Other files are left to the next load, since nobody would fetch them again now.
     fn verify_within_reach(&self, replica: &Replica) -> io::Result<()> {
         self.reverify(replica)?;
-        let (_turn, files) = (replica.checking.lock(), 0..replica.layout.files.len());
+        let (_turn, files) = (replica.checking.lock(), replica.layout.files());
         self.settle(replica, &Vec::from_iter(files.filter(|&file| replica.model_dir.is_within_reach(file))))
     }
 
     fn verify_files(&self, replica: &Replica) -> io::Result<()> {
-        self.settle(replica, &Vec::from_iter(0..replica.layout.files.len()))
+        self.settle(replica, &Vec::from_iter(replica.layout.files()))
             .inspect_err(|error| replica.handle_write_error(error))
     }
 

@@ -67,7 +67,7 @@ impl Scrubber {
                 Ok(found) => (found.st_size as u64) < replica.manifest.files()[file].size,
                 Err(error) => error.kind() == io::ErrorKind::NotFound,
             };
-            let mut lost = (0..replica.layout.files.len()).filter(is_lost);
+            let mut lost = replica.layout.files().filter(is_lost);
             // One rotten chunk has all the others checked.
             if let Some(id) = lost.find_map(|file| replica.manifest.chunks_of_file(file).next_back()) {
                 self.check(&replica, id);

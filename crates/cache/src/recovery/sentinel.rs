@@ -86,7 +86,7 @@ impl Sentinel {
     }
 
     fn look_for_writes(&self, replica: &Arc<Replica>, notes: &mut Notes) {
-        let count = replica.layout.files.len();
+        let count = replica.layout.files().len();
         let mut files = BTreeSet::from_iter(replica.model_dir.tracker.touched());
         files.extend((notes.next_file..).take(FILES_PER_ROUND.min(count)).map(|file| file % count));
         notes.next_file += FILES_PER_ROUND;

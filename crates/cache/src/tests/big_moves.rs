@@ -32,17 +32,14 @@ fn prefetch(model: &Model) -> Request {
 }
 
 #[tokio::test]
-async fn a_reader_is_served_from_ram_while_a_prefetch_promotes_its_version() {
+async fn a_reader_is_served_from_ram_while_its_version_is_promoted() {
     let (node, model) = (Node::new(CAPS), big("a"));
     let cache = node.open();
     pretend_to_load(&cache, &model, Ram).await;
-    let promotion = cache.admit(prefetch(&model), |_| {}).await.unwrap();
+    let promotion = cache.admit(Request { placement: ACCEL, ..prefetch(&model) }, |_| {}).await.unwrap();
     assert_eq!(promotion.tiers(), [Accel]);
-    for joins in [prefetch(&model), model.request(ACCEL)] {
-        assert_eq!(cache.admit(joins, |_| {}).await.unwrap().tiers(), [Accel]);
-    }
-    let waits = model.admit(&cache).await.tiers() != [Ram];
-    chainload_abilities::known_bug("P24", "it waits", || assert!(!waits, "it waits"));
+    assert_eq!(cache.admit(model.request(ACCEL), |_| {}).await.unwrap().tiers(), [Accel]);
+    assert_eq!(model.admit(&cache).await.tiers(), [Ram], "it waits");
 }
 
 #[tokio::test]
@@ -67,8 +64,7 @@ async fn nor_for_a_demotion_that_a_reader_has_begun() {
         .map(|request| Ticket::take(&mut cache.ledger(), vec![request]));
     let decisions = tickets.each_mut().map(|it| it.poll(&mut cache.ledger(), Duration::ZERO, |_, _| false));
     assert!(matches!(decisions[0], Decision::Demote(_)));
-    let waits = !matches!(decisions[1], Decision::Enter(_));
-    chainload_abilities::known_bug("P24", "it waits", || assert!(!waits, "it waits"));
+    assert!(matches!(decisions[1], Decision::Enter(_)), "it waits");
 }
 
 #[tokio::test]
@@ -86,7 +82,6 @@ async fn a_reader_that_must_evict_does_not_wait_for_a_prefetchs_demotion() {
     };
     let Decision::Demote(under_way) = poll(prefetch(&new)) else { panic!("nothing is demoted") };
     poll(wanted.request(Memory));
-    let has_room = idle.status(&cache).is_none();
-    chainload_abilities::known_bug("P24a", "it waits", || assert!(has_room, "it waits"));
+    assert!(idle.status(&cache).is_none(), "it waits");
     drop(under_way);
 }

@@ -88,5 +88,25 @@ async fn its_path_returns_to_ram_if_the_new_copy_is_damaged_and_nobody_stays_to_
     drop((fill, plain));
     settle(&cache);
     assert_eq!(model.tiers(&cache), [Ram]);
-    chainload_abilities::known_bug("H20f", "it has no path", || assert!(path.exists(), "it has no path"));
+    cache.tend_gates().await;
+    let restored = path.clone();
+    tokio::task::spawn_blocking(move || wait_until(|| restored.exists())).await.unwrap();
+    model.check(&path);
+}
+
+#[tokio::test]
+async fn a_plain_reader_during_a_promotion_takes_the_path_from_no_early_reader() {
+    let (_node, cache, model, path) = pinned_in_ram().await;
+    cache.manage().unpin(model.digest()).unwrap();
+    let fill = cache.admit(model.request(ACCEL), |_| {}).await.unwrap();
+    fill.open_early().await.unwrap();
+    assert!(!fill.show(View::Early).unwrap());
+    let plain = model.admit(&cache).await;
+    assert!(plain.show(View::Whole).unwrap());
+    model.finish(fill.clone()).await;
+    assert!(fill.show(View::Whole).unwrap() && plain.is_overtaken());
+    drop((fill, plain));
+    settle(&cache);
+    model.check(&path);
+    assert_eq!(model.tiers(&cache), [Accel]);
 }

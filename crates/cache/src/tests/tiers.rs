@@ -62,7 +62,6 @@ async fn unleased_versions_sink_a_tier_at_a_time_and_rise_when_asked_for() {
     c.load(&cache).await;
     assert_eq!(places(), [vec![Disk], vec![Ram, Disk], vec![Accel, Disk]]);
 
-    // Promoting b would push c out of memory, so that takes asking for.
     assert_eq!(b.load(&cache).await.fetched_chunks, 0);
     assert_eq!(places()[1], [Ram, Disk]);
     assert_eq!(b.load_in(&cache, ACCEL).await.fetched_chunks, 0);
@@ -70,7 +69,7 @@ async fn unleased_versions_sink_a_tier_at_a_time_and_rise_when_asked_for() {
     assert_eq!(a.load(&cache).await.fetched_chunks, 0);
     assert_eq!(places()[..2], [vec![Accel, Disk], vec![Ram, Disk]]);
     cache.manage().evict(a.digest()).unwrap();
-    assert_eq!(b.load(&cache).await.fetched_chunks, 0);
+    assert_eq!(b.load_in(&cache, ACCEL).await.fetched_chunks, 0);
     assert_eq!(places()[1], [Accel, Disk]);
 }
 
@@ -303,7 +302,7 @@ async fn the_part_away_from_home_takes_one_page_besides_its_files() {
         let cache = node.open();
         model.load(&cache).await;
         let layout = cache.ledger().entries().next().unwrap().1.replica.layout.clone();
-        let files = layout.files.iter().filter(|&&tier| tier == Accel).count() as u64;
+        let files = layout.part(Accel).count() as u64;
         assert_eq!(layout.space[Accel], files * model.manifest.files()[0].size + 4096);
         node.check_ledger(&cache);
     }

@@ -32,9 +32,8 @@ use crate::{
         files::{
             self, is_shortage, kind, measure_whole, open_existing, open_for_reading, open_for_writing, stat,
         },
-        folders::{DATA, Folders},
+        folders::{DATA, Folders, MARKS},
         record::{RECORD, Record},
-        replica::MARKS,
         root::TierPath,
         withdrawal::withdraw,
     },

@@ -15,6 +15,9 @@ use crate::{
     },
 };
 
+pub(crate) const MARKS: &str = "marks";
+/// An empty file in a folder on disk that a prefetch has asked for. Its time says when.
+pub(crate) const PREFETCHED: &str = "prefetched";
 /// On disk, all the files end to end.
 pub(crate) const DATA: &str = "data";
 /// In memory, the files that readers must not have yet, by their places in the manifest.
@@ -42,7 +45,7 @@ impl Folders {
         }
         let sizes = manifest.files().iter().map(|file| file.size.next_multiple_of(DISK_ALIGN_BYTES));
         let starts = sizes.scan(0, |end, size| Some(std::mem::replace(end, *end + size))).collect();
-        let is_in_model = RwLock::new(vec![false; layout.files.len()]);
+        let is_in_model = RwLock::new(vec![false; layout.files().len()]);
         Self { contents, dirs, starts, is_in_model }
     }
 
@@ -134,6 +137,6 @@ impl Folders {
     }
 
     fn beside(&self, file: usize) -> &TierPath {
-        self.of(self.contents.layout.files[file])
+        self.of(self.contents.layout.tier_of(file))
     }
 }

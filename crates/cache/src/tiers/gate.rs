@@ -246,11 +246,14 @@ impl ReplicaGate {
 
     fn plan(&self) -> Plan {
         let Contents { manifest, layout, .. } = &*self.contents;
-        let files = manifest.files().iter().zip(&layout.files).map(|(file, &tier)| PlannedFile {
-            path: file.path.clone(),
-            size: file.size,
-            is_in_other_root: tier != layout.home,
-        });
+        let files =
+            layout.files().map(|at| (&manifest.files()[at], layout.tier_of(at))).map(|(file, tier)| {
+                PlannedFile {
+                    path: file.path.clone(),
+                    size: file.size,
+                    is_in_other_root: tier != layout.home,
+                }
+            });
         let other = layout.tiers().find(|&tier| tier != layout.home);
         let other_root = other.map(|tier| self.folders.of(tier).shown_root().into());
         Plan { place: self.place(), other_root, files: files.collect() }

@@ -74,7 +74,7 @@ impl ModelDir {
                 own_file(&self.place(file)).is_none_or(|it| (it.st_size as u64) < self.size(file))
             }
         };
-        (0..self.contents.layout.files.len()).filter(is_lost).collect()
+        self.contents.layout.files().filter(is_lost).collect()
     }
 
     /// Passes if nobody else has changed the file, or still can.
@@ -125,7 +125,7 @@ impl ModelDir {
         self.tracker.abandon(file);
         if self.folders.is_in_model(file) {
             if !is_beneath_own_folders(&place) {
-                self.tree.in_own_folders(self.contents.layout.files[file], || make_way(&place))?;
+                self.tree.in_own_folders(self.contents.layout.tier_of(file), || make_way(&place))?;
             }
             // Another name for it may be outside the tier, so such a file is taken as it is or not at all.
             match own_file(&place).filter(|found| found.st_size as u64 == size) {
@@ -153,13 +153,13 @@ impl ModelDir {
         if !self.tracker.is_finished(file) {
             let must_move = !self.folders.is_in_model(file);
             if must_move {
-                self.tree.in_own_folders(self.contents.layout.files[file], || {
+                self.tree.in_own_folders(self.contents.layout.tier_of(file), || {
                     make_way(&to)?;
                     if stat(&to).is_ok_and(|it| kind(&it).is_dir()) { remove_tree(&to) } else { Ok(()) }
                 })?;
             }
             let is_worth_a_watch =
-                self.size(file) >= LARGE_BYTES || self.contents.layout.files.len() <= FEW_FILES;
+                self.size(file) >= LARGE_BYTES || self.contents.layout.files().len() <= FEW_FILES;
             self.tracker.finish(file, is_worth_a_watch, [&from, &to], || {
                 if must_move { self.folders.relocate(file, true, || rename(&from, &to)) } else { Ok(()) }
             })?;
@@ -189,7 +189,7 @@ impl ModelDir {
             return self.folders.relocate(file, false, || Ok(()));
         }
         self.folders.make_filling(file)?;
-        self.tree.in_own_folders(self.contents.layout.files[file], || {
+        self.tree.in_own_folders(self.contents.layout.tier_of(file), || {
             make_way(&from)?;
             if own_file(&from).is_none_or(|found| found.st_nlink > 1) {
                 return self.folders.relocate(file, false, || make_link(knot, &from));
@@ -201,20 +201,10 @@ impl ModelDir {
         })
     }
 
-    /// Moves a file here from another copy, and does not trust it.
-    pub fn take(&self, source: &Self, file: usize) -> io::Result<()> {
-        self.tracker.abandon(file);
-        self.folders.make_filling(file)?;
-        source.withdraw(file)?;
-        let from = source.place(file);
-        own_file(&from).ok_or(io::ErrorKind::NotFound)?;
-        rename(&from, &self.place(file))
-    }
-
     /// Lists the files that are not there yet, for an early reader that has no gate.
     pub fn list_missing(&self) -> io::Result<()> {
         let linker = Linker::default();
-        (0..self.contents.layout.files.len()).try_for_each(|file| self.stand_in_for(file, &linker))
+        self.contents.layout.files().try_for_each(|file| self.stand_in_for(file, &linker))
     }
 
     /// Whether the file can be checked and finished without replacing anything that readers may be using.
@@ -225,7 +215,7 @@ impl ModelDir {
 
     /// Whether a load could put back what is missing without replacing anything that root has put there or given away.
     pub fn is_all_ours(&self) -> bool {
-        (0..self.contents.layout.files.len()).map(|file| self.folders.in_model(file)).all(|place| {
+        self.contents.layout.files().map(|file| self.folders.in_model(file)).all(|place| {
             is_beneath_own_folders(&place) && stat(&place).ok().is_none_or(|found| is_own(&found))
         })
     }
@@ -237,7 +227,7 @@ impl ModelDir {
 
     /// Whether all of the directory is as its last seal left it.
     pub fn is_sealed(&self) -> bool {
-        self.tree.is_closed() && (0..self.contents.layout.files.len()).all(|file| self.is_untouched(file))
+        self.tree.is_closed() && self.contents.layout.files().all(|file| self.is_untouched(file))
     }
 
     /// The same, but passes what cannot be watched, and for an early reader what is not finished.
@@ -246,13 +236,12 @@ impl ModelDir {
             true => matches!(self.check(file), Ok(()) | Err(Doubt::Unwatchable)),
             false => view == View::Early,
         };
-        (view == View::Early || self.tree.is_closed())
-            && (0..self.contents.layout.files.len()).all(is_unchanged)
+        (view == View::Early || self.tree.is_closed()) && self.contents.layout.files().all(is_unchanged)
     }
 
     /// Puts a placeholder in `model/`, unless the file is there.
     fn stand_in_for(&self, file: usize, linker: &Linker) -> io::Result<()> {
-        let (_moving, tier) = (self.moving.lock(), self.contents.layout.files[file]);
+        let (_moving, tier) = (self.moving.lock(), self.contents.layout.tier_of(file));
         if self.folders.is_in_model(file) {
             return Ok(());
         }

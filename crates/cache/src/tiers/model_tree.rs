@@ -238,8 +238,7 @@ impl ModelTree {
 
     /// Of the files that are in one tier.
     fn paths_in(&self, tier: Tier) -> impl Iterator<Item = &str> {
-        let files = self.contents.manifest.files().iter().enumerate();
-        files.filter(move |&(at, _)| self.contents.layout.files[at] == tier).map(|(_, file)| &*file.path)
+        self.contents.layout.part(tier).map(|file| &*self.contents.manifest.files()[file].path)
     }
 
     /// The model's folders, each before those inside it.
@@ -253,7 +252,7 @@ impl ModelTree {
     }
 
     fn tier_of(&self, name: &Path) -> Option<Tier> {
-        Some(self.contents.layout.files[self.contents.manifest.find(name.to_str()?)?])
+        Some(self.contents.layout.tier_of(self.contents.manifest.find(name.to_str()?)?))
     }
 
     /// A link there stands for a file that is late or withdrawn, which may take its place at any moment.

@@ -13,7 +13,7 @@ use chainload_model::Tier;
 use chainload_watchdog::Watchdog;
 
 use crate::{
-    disk::{DiskThread, hangs},
+    disk::threads::{DiskThread, hangs},
     space::Space,
     tiers::{
         device::Device,

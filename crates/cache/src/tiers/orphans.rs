@@ -14,8 +14,7 @@ use rustix::fs::Stat;
 
 use super::{
     files::{kind, open_for_writing, remove, stat},
-    folders::Folders,
-    replica::MARKS,
+    folders::{Folders, MARKS},
     root::TierPath,
     watcher::{FileWatch, FileWatcher},
 };
@@ -66,7 +65,7 @@ impl Orphans {
 
     /// Whatever an earlier agent had whole, it may have given to readers.
     pub fn adopt(&self) {
-        let (home, files) = (self.folders.home(), 0..self.contents.layout.files.len());
+        let (home, files) = (self.folders.home(), self.contents.layout.files());
         let parse = |name: &String| {
             let (file, inode) = name.strip_prefix(PREFIX)?.split_once('.')?;
             Some((file.parse().ok().filter(|it| files.contains(it))?, inode.parse().ok()?))
@@ -126,7 +125,7 @@ impl Orphans {
     }
 
     fn charge(&self, file: usize, Given { inode, bytes, watch }: Given) {
-        let tier = self.contents.layout.files[file];
+        let tier = self.contents.layout.tier_of(file);
         let space = Space::only(tier, bytes.next_multiple_of(self.granules[tier]));
         let note = self.folders.home().join(format!("{PREFIX}{file}.{inode}"));
         _ = open_for_writing(&note);

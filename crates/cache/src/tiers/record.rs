@@ -39,7 +39,8 @@ pub(crate) struct Record {
 
 impl Record {
     pub fn of(contents: &Contents) -> Self {
-        let (name, files) = (contents.name.clone(), contents.layout.files.clone());
+        let (name, layout) = (contents.name.clone(), &contents.layout);
+        let files = layout.files().map(|file| layout.tier_of(file)).collect();
         let (digest, manifest) = (contents.manifest.digest(), contents.manifest.encode());
         Self { name, boot: BOOT.clone(), files, digest, manifest }
     }

@@ -21,9 +21,9 @@ use crate::{
     tiers::{
         extent::{LINGER_TIMEOUT, OpenFiles},
         files::{measure_whole, remove_counting},
+        folders::MARKS,
         immutable,
         record::RECORD,
-        replica::MARKS,
         root::TierPath,
         stable_path::remove_link_to,
     },

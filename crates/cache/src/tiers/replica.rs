@@ -40,7 +40,7 @@ use crate::{
         early::Early,
         extent::OpenFiles,
         files::{is_own, kind, make_dirs, measure_whole, open_existing, open_for_writing, stat},
-        folders::Folders,
+        folders::{Folders, MARKS},
         gate::ReplicaGate,
         immutable::Immutable,
         model_dir::ModelDir,
@@ -56,9 +56,6 @@ use crate::{
 
 /// Unfinished files kept open between chunks, for each replica being filled. Chunks come roughly in order.
 const KEPT_REGIONS: usize = 128;
-pub(crate) const MARKS: &str = "marks";
-/// An empty file in a folder on disk that a prefetch has asked for. Its time says when.
-pub(crate) const PREFETCHED: &str = "prefetched";
 /// Exists from when a rotten chunk is found in memory until all the others have been checked.
 pub(crate) const REVERIFYING: &str = "reverifying";
 
@@ -212,18 +209,6 @@ impl Replica {
         *self.is_created.lock() = true;
     }
 
-    /// Takes a whole file from another copy in the same tier. It is hashed before a reader gets it.
-    pub(crate) fn take_file(&self, source: &Self, file: usize) -> io::Result<()> {
-        let chunks = self.manifest.chunks_of_file(file);
-        // First, since the next agent forgets the marks of a file that is not there.
-        self.open_marks()?.write_all_at(&vec![1; chunks.len()], chunks.start.into())?;
-        source.allow_changes();
-        self.model_dir.take(&source.model_dir, file)?;
-        _ = source.open_marks().and_then(|it| it.write_all_at(&vec![0; chunks.len()], chunks.start.into()));
-        self.set_file_held(file, true);
-        Ok(())
-    }
-
     /// Whole and durable, if it is on disk.
     pub(crate) fn is_safely_whole(&self) -> bool {
         self.is_complete() && self.on_disk.as_ref().is_none_or(|copy| copy.is_synced())
@@ -238,7 +223,7 @@ impl Replica {
             self.tell_readers(file, Flaw::GivenAway);
         }
         self.allow_changes();
-        let device = if self.layout.files[file] == Tier::Accel { &*self.accel } else { &SharedMemory };
+        let device = if self.layout.tier_of(file) == Tier::Accel { &*self.accel } else { &SharedMemory };
         let region = match self.model_dir.open_region(file, device) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 let path = self.model_dir.place(file);
@@ -309,7 +294,7 @@ impl Replica {
         if self.is_complete() {
             self.gate.allow_bypass();
         }
-        self.early.open(self.layout.files.len(), |file| self.is_ready(file))
+        self.early.open(self.layout.files().len(), |file| self.is_ready(file))
     }
 
     /// Points the stable path here. Returns false instead if that would take files away from a reader.
@@ -422,7 +407,7 @@ impl Replica {
     pub fn extent(&self, id: ChunkId) -> io::Result<Extent> {
         let chunk = self.manifest.chunk(id);
         self.folders.while_in_place(chunk.file, |path, start| {
-            self.open_files.extent(&path, self.layout.files[chunk.file], start + chunk.offset, chunk.len)
+            self.open_files.extent(&path, self.layout.tier_of(chunk.file), start + chunk.offset, chunk.len)
         })
     }
 

@@ -268,6 +268,16 @@ fn may_hang() -> bool {
     )
 }
 
+/// For a folder outside the tiers, in which another user could undo pins.
+pub(crate) fn require_own(dir: &Path) -> io::Result<()> {
+    let found = chainload_paths::resolve(dir)?.metadata()?;
+    if is_only_ours(&found) { Ok(()) } else { Err(io::Error::other("other users can write there")) }
+}
+
+fn is_only_ours(found: &fs::Metadata) -> bool {
+    found.uid() == rustix::process::geteuid().as_raw() && !chainload_paths::is_shared(found)
+}
+
 fn open_locked(path: &Path) -> Result<(OwnedFd, MortalLock), TryLockError> {
     let (handle, lock) = open_own(path).map_err(TryLockError::Error)?;
     MortalLock::take(lock).map(|lock| (handle, lock))
@@ -282,10 +292,7 @@ fn open_own(path: &Path) -> io::Result<(OwnedFd, File)> {
     let handle =
         File::from(rustix::fs::open(path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?);
     let found = handle.metadata()?;
-    if !found.is_dir()
-        || found.uid() != rustix::process::geteuid().as_raw()
-        || chainload_paths::is_shared(&found)
-    {
+    if !found.is_dir() || !is_only_ours(&found) {
         let cause = format!("{} must be a plain folder that only this user can change", path.display());
         return Err(io::Error::other(cause));
     }

@@ -8,8 +8,8 @@ use std::{
 use chainload_model::Digest;
 
 use crate::tiers::{
+    folders::MARKS,
     record::RECORD,
-    replica::MARKS,
     root::{TierPath, replica_folders},
 };
 

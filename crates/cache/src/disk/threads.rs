@@ -1,0 +1,62 @@
+//! The threads that calls to a disk are made on, and how long they are waited for.
+
+use std::{
+    io,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
+
+/// For one piece. With eight readers, a disk is given up on below 8 x 4 MiB / 5 s = 7 MB/s.
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const PIECE_BYTES: usize = 4 << 20;
+
+/// One caller's way to the disk.
+pub(crate) struct DiskThread {
+    pub thread: chainload_watchdog::Helper,
+    pub(super) buffer: Vec<u8>,
+}
+
+impl Default for DiskThread {
+    fn default() -> Self {
+        Self::with_timeout(STALL_TIMEOUT)
+    }
+}
+
+impl DiskThread {
+    pub fn with_timeout(timeout: Duration) -> Self {
+        Self { thread: chainload_watchdog::Helper::with_patience(timeout), buffer: Vec::new() }
+    }
+
+    /// For moving this much in one call.
+    pub fn for_bytes(bytes: u32) -> Self {
+        Self::with_timeout(STALL_TIMEOUT * bytes.div_ceil(PIECE_BYTES as u32).max(1))
+    }
+}
+
+/// Takes the items in order, on this thread and others, until one fails.
+pub(crate) fn in_parallel<T: Sync>(
+    items: &[T],
+    threads: usize,
+    take: impl Fn(&T, &mut DiskThread) -> io::Result<()> + Sync,
+) -> io::Result<()> {
+    let next = AtomicUsize::new(0);
+    let work = || -> io::Result<()> {
+        let mut helper = DiskThread::default();
+        while let Some(item) = items.get(next.fetch_add(1, Relaxed)) {
+            take(item, &mut helper).inspect_err(|_| next.store(items.len(), Relaxed))?;
+        }
+        Ok(())
+    };
+    thread::scope(|scope| {
+        let spawn = |_| thread::Builder::new().name("cache-copy".into()).spawn_scoped(scope, work).ok();
+        let others: Vec<_> = (1..threads).filter_map(spawn).collect();
+        others
+            .into_iter()
+            .fold(work(), |result, other| result.and(other.join().expect("copying does not panic")))
+    })
+}
+
+pub(crate) fn hangs() -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, "the disk hangs")
+}

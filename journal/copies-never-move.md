@@ -1,0 +1,49 @@
+# A copy never moves
+
+## The problem
+
+Moves between the memory tiers had bred 26 bugs, and five were open: [T18a](bugs/T18a-tight-fit.md), [L14c](bugs/L14c-rise-is-not-planned.md), [P24](bugs/P24-reader-waits-for-a-prefetchs-move.md),
+[P24a](bugs/P24a-evicting-reader-waits-for-a-move.md) and [H20f](bugs/H20f-damaged-copy-takes-the-path-along.md). Admission decided turns, placement, promotion, demotion and the renaming of
+a spread version's files, all together. A reader of a cached version could start any of those, and every load waited for them.
+
+## What was built
+
+1. A replica has one part, or two if it fits no one tier. Its layout is fixed for life, and no file passes to another replica.
+2. Only `--tier accel` promotes, as an ordinary load whose chunks happen to be local. A reader of a whole copy makes no plan at all.
+3. A plain reader waits for a demotion only if it began that itself, has no room without it, or is behind a reader that could use the same tier.
+4. The path belongs to the highest whole copy. An unfinished one never takes it from a whole one, which is what had undone the first fix of P24. A reader that is overtaken is admitted again.
+5. Packing fills the accelerator, largest first, and wastes less than one file. In a tighter room it tries other choices, within a fixed amount of work.
+
+The circle of imports around `replica.rs` had grown to 14 files. Moving two file names and the disk's threads cut it, and three smaller ones went too. Two pairs of files remain.
+
+Without tests, the crate went from 13,857 lines to 13,491. The estimate was 900 fewer, but that gave up spreading.
+
+## What it gave up
+
+- With no room for a second copy in any tier, `--tier accel` evicts a spread version and fetches it again. That was [L14a](bugs/L14a-version-evicted-for-itself.md), whose fix had bred three more bugs.
+- The old search shared out like shards with a megabyte to spare. Now only a whole file to spare is sure to do, unless there are at most thirteen.
+- A reader beside a demotion may evict a version that a wait would have spared.
+
+## Options that were dropped on paper
+
+| option | why |
+| --- | --- |
+| The two parts as two replicas. | One lease, one path, one gate and one reservation must cover both, so "one or two" would move from the folders into admission and every load. 0.2.0's spread copies also have one record, and may have readers during an upgrade. |
+| No demotion for a plain reader, and so no budget of 1 GiB. | The budget is now three lines. Without it, a small version would be dropped from the accelerator while RAM had room for it. |
+| Moving the path under the ledger's lock whenever a copy goes. | The other copy must be hashed first. So a pinned version is sealed as for a reader, within a second. |
+
+## How a node will hold part of a version
+
+This is not built. A subset should be one replica with a narrower layout, which only ever widens. Then overlapping readers share their bytes, and nothing moves.
+
+| question | who answers it now | for a subset |
+| --- | --- | --- |
+| Which files has a replica, and where? | `Layout::{files, part, tier_of}`. The list itself is private. | `files` skips those that are not wanted. The record needs a mark for those, and so a second format. |
+| Which chunks must it get? | `Contents::{missing, is_complete}`, and `holds_file` for one file. | They compare with a wanted set of chunks, in place of all. |
+| What does it cost? | `Sizes`, made once for each request in `Item::new`. | `Request` carries the wanted chunks, and `Sizes` counts only their pages. |
+| Will a cached replica do? | `Item::{whole, reserved}`; if it is unfinished, `Entry::growth` and `Ledger::regrow`. | It does if it holds what is asked. Otherwise the difference is its growth, as for a cancelled load. |
+| What do peers see? | `Ledger::held`, which is any set of chunks already. | No change. |
+| What does a reader see? | `model/`, or a gate's `Plan`, which lists any files. | A gate of its own for each subset, at a path that is not the whole version's. Hard links would read as tampering. |
+
+Three things assume more. `is_complete` also stands for "the whole version is here" in listings, pins and the path, which then need a question of their own. `Version::is_useless` may drop only a replica
+that another covers, which stays right. And `Folders`, `Early` and the sentinel take the number of files from the layout, and must take it from the manifest.
