@@ -47,3 +47,8 @@ This is not built. A subset should be one replica with a narrower layout, which 
 
 Three things assume more. `is_complete` also stands for "the whole version is here" in listings, pins and the path, which then need a question of their own. `Version::is_useless` may drop only a replica
 that another covers, which stays right. And `Folders`, `Early` and the sentinel take the number of files from the layout, and must take it from the manifest.
+
+## What was checked
+
+An outside check's `tiers` scenario kept every limit, and so did its `swap` at a quarter of its size. Three of its stretches found no breach in 8,852 calls and 242 faults. A version that the real 0.2.0 had
+spread, pinned and leased was served and then promoted with storage gone, while its old reader went on. Each ran once, on a busy machine.
