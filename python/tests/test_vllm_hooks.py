@@ -12,7 +12,13 @@ import chainload
 import chainload.vllm
 from chainload.vllm.revision import revision_of
 
-HOOKS = ["name_versions_in_configs", "share_between_versions", "teach_workers", "read_headers_early"]
+HOOKS = [
+    "name_versions_in_configs",
+    "share_between_versions",
+    "teach_workers",
+    "take_weights_last",
+    "read_headers_early",
+]
 SHARD = save({"w": numpy.zeros(8)})
 
 

@@ -6,13 +6,10 @@ import signal
 import subprocess
 import sys
 
-from server import ENVIRONMENT
+from server import ENVIRONMENT, PROMPTS
 
 import chainload
 from chainload.vllm import swap
-
-# The last is longer than a block, so that the prefix cache would answer it from the old weights.
-PROMPTS = [[5, 6, 7], list(range(40, 60)), list(range(100, 300))]
 
 
 class LiveEngine:

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import socket
+import sys
 import tempfile
 import time
 from contextlib import suppress
@@ -18,11 +19,14 @@ ENVIRONMENT = os.environ | {
     "VLLM_CPU_KVCACHE_SPACE": "1",
     "VLLM_CPU_OMP_THREADS_BIND": "nobind",
     "OMP_NUM_THREADS": "4",
+    "OMP_WAIT_POLICY": "passive",  # On a busy machine, threads that spin make a token take a second.
     "VLLM_HOST_IP": "127.0.0.1",
     "VLLM_NO_USAGE_STATS": "1",
 }
 ENVIRONMENT.pop("VLLM_CACHE_ROOT", None)  # It would win over --compile-cache-dir.
 QUESTION = {"prompt": "The capital of France is", "temperature": 0, "max_tokens": 24, "stream": True}
+# The last is longer than a block, so that the prefix cache would answer it from the old weights.
+PROMPTS = [[5, 6, 7], list(range(40, 60)), list(range(100, 300))]
 
 
 def await_the_gate(process):
@@ -35,7 +39,7 @@ def await_the_gate(process):
 
 
 class Server:
-    def __init__(self, agent, ref, run_flags=(), is_compiled=False, launcher=()):
+    def __init__(self, agent, ref, run_flags=(), is_compiled=False, launcher=(), flags=(), variables=None):
         # vLLM binds its port much later. Holding it, without listening, keeps it from others.
         self._reserved = socket.socket()
         self._reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
@@ -47,9 +51,9 @@ class Server:
         engine = ["vllm", "serve", "{}", "--host=127.0.0.1", f"--port={self.port}", "--max-model-len=256"]
         self.launched = time.monotonic()
         self.process = agent.spawn(
-            *["run", ref, *run_flags, "--", *engine, *([] if is_compiled else ["--enforce-eager"])],
+            *["run", ref, *run_flags, "--", *engine, *flags, *([] if is_compiled else ["--enforce-eager"])],
             launcher=launcher,
-            env=ENVIRONMENT | {"TMPDIR": self._scratch.name},
+            env=ENVIRONMENT | {"TMPDIR": self._scratch.name} | (variables or {}),
             stdout=self._log,
             stderr=self._log,
             start_new_session=True,
@@ -68,9 +72,17 @@ class Server:
                     found.append((process / "comm").read_text().strip())
         return found
 
-    def await_line(self, phrase):
-        while phrase not in self.log():
+    def await_line(self, phrase, times=1):
+        while self.log().count(phrase) < times:
             self._pause()
+
+    def await_failure(self):
+        """The log of a server that fails without ever having been healthy."""
+        while self.process.poll() is None:
+            assert not self.is_healthy(), self.log()
+            time.sleep(0.05)
+        assert self.process.returncode != 0
+        return self.log()
 
     def answer(self):
         """The text, and the seconds from the launch to its first token."""
@@ -81,6 +93,30 @@ class Server:
                 text = "".join(json.loads(line[6:])["choices"][0]["text"] for line, _ in events)
                 return text, events[0][1] - self.launched
             self._pause()
+
+    def is_healthy(self):
+        with suppress(OSError), urlopen(f"http://127.0.0.1:{self.port}/health", timeout=5):
+            return True
+        return False
+
+    def log_probabilities(self):
+        """The best five for each token, once the server is up. One prompt at a time: batches change them."""
+        self.answer()
+        url, headers = f"http://127.0.0.1:{self.port}/v1/completions", {"Content-Type": "application/json"}
+        places = []
+        for prompt in PROMPTS:
+            question = {
+                "prompt": prompt,
+                "temperature": 0,
+                "max_tokens": 12,
+                "logprobs": 5,
+                "ignore_eos": True,
+                "return_tokens_as_token_ids": True,
+            }
+            with urlopen(Request(url, json.dumps(question).encode(), headers)) as reply:
+                places += json.load(reply)["choices"][0]["logprobs"]["top_logprobs"]
+        assert len(places) == 36
+        return places
 
     def _pause(self):
         assert self.process.poll() is None, self.log()
@@ -93,5 +129,6 @@ class Server:
         with suppress(ProcessLookupError):
             os.killpg(self.process.pid, signal.SIGKILL)
         self.process.wait()
+        print(self.log(), file=sys.stderr)  # pytest shows it if the test fails.
         self._reserved.close()
         self._scratch.cleanup()

@@ -3,75 +3,20 @@
 import json
 import subprocess
 import sys
-import tempfile
 from pathlib import Path
 
 import pytest
-import torch
+from cases import CASES, COMPILED, ODD_LAYERS, TIED, TWO_RANKS, small, trained, traits_of
 from conftest import wait_until
 from live_engine import LiveEngine
-from safetensors.torch import load, save
 from server import ENVIRONMENT
 from smollm import checkpoint
-from transformers import AutoConfig, AutoModelForCausalLM
 
-from chainload.vllm.live_swap import PROVEN
+from chainload.vllm.traits import PROVEN
 
 pytestmark = pytest.mark.timeout(1800)
-# On a busy machine, its threads spin for minutes over what one does in seconds.
-torch.set_num_threads(1)
 
 EXAMPLE = Path(__file__).parents[3] / "examples/live_swap.py"
-SIZES = {
-    "vocab_size": 1000,
-    "hidden_size": 256,
-    "intermediate_size": 512,
-    "num_hidden_layers": 2,
-    "num_attention_heads": 4,
-    "num_key_value_heads": 2,
-    "head_dim": 64,
-}
-EXPERTS = {"num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 128}
-ARCHITECTURES = {"llama": "Llama", "qwen2": "Qwen2", "qwen3": "Qwen3", "qwen3_moe": "Qwen3Moe"}
-TIED, COMPILED, TWO_RANKS = "a tied output layer", "compiling", "tensor parallelism"
-CASES = [
-    ("llama", "bfloat16", []),
-    ("llama", "bfloat16", [TIED, COMPILED, TWO_RANKS]),
-    ("qwen2", "float16", [TIED, TWO_RANKS]),
-    ("qwen2", "bfloat16", [COMPILED]),
-    ("qwen3", "float32", [TWO_RANKS]),
-    ("qwen3", "bfloat16", [TIED, COMPILED]),
-    ("qwen3_moe", "bfloat16", [COMPILED, TWO_RANKS]),
-    ("qwen3_moe", "float16", [TIED]),
-    ("qwen3_moe", "float32", []),
-]
-
-
-def traits_of(kind, dtype, extras):
-    traits = {"vLLM 0.32", "the device cpu on x86_64", f"weights in torch.{dtype}", *extras}
-    kernels = {"the kernel CPUUnquantizedExperts"} if kind == "qwen3_moe" else set()
-    return traits | kernels | {f"the architecture {ARCHITECTURES[kind]}ForCausalLM"}
-
-
-def small(kind, **settings):
-    config = AutoConfig.for_model(kind, **SIZES | (EXPERTS if kind == "qwen3_moe" else {}) | settings)
-    torch.manual_seed(0)
-    with tempfile.TemporaryDirectory() as folder:
-        model = AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
-        model.save_pretrained(folder, max_shard_size="1MB")
-        return {path.name: path.read_bytes() for path in Path(folder).iterdir()}
-
-
-def trained(files, seed):
-    """Every tensor has other values, the norms and biases too."""
-    torch.manual_seed(seed)
-    changed = {}
-    for name in sorted(name for name in files if name.endswith(".safetensors")):
-        old = load(files[name])
-        new = {key: it + 0.02 * torch.randn_like(it) for key, it in sorted(old.items())}
-        assert not any(torch.equal(old[key], new[key]) for key in old)
-        changed[name] = save(new, {"format": "pt"})
-    return files | changed
 
 
 def two_versions(cluster, files):
@@ -102,18 +47,6 @@ def test_a_swap_gives_the_log_probabilities_of_a_fresh_start(cluster, kind, dtyp
 
 def test_nothing_counts_as_proven_without_such_a_case():
     assert {trait for case in CASES for trait in traits_of(*case)} == PROVEN
-
-
-LONG_ROPE = {"rope_type": "yarn", "factor": 2.0, "original_max_position_embeddings": 1024, "rope_theta": 1e4}
-ODD_LAYERS = {
-    "llama": {
-        "attention_bias": True,
-        "mlp_bias": True,
-        "num_key_value_heads": 1,
-        "rope_parameters": LONG_ROPE,
-    },
-    "qwen3_moe": {"mlp_only_layers": [0], "norm_topk_prob": True},
-}
 
 
 @pytest.mark.parametrize("kind", ODD_LAYERS)

@@ -15,6 +15,7 @@ from .headers import read_headers_early
 from .live_swap import Engine, SwapFailed, SwapRefused, swap
 from .revision import name_versions_in_configs
 from .swap_worker import teach_workers
+from .weights_last import take_weights_last
 
 __all__ = ["Engine", "SwapFailed", "SwapRefused", "register", "swap"]
 
@@ -31,6 +32,9 @@ def register() -> None:
         share_between_versions(versions[0] if versions else None)
     with _or_else("live swaps are refused"):
         teach_workers()
+    if versions:
+        with _or_else("the weights come before the warm-up"):
+            take_weights_last(versions[0])
     if arriving := list(filter(_is_arriving, versions)):
         with _or_else("it may wait for the weights early in its boot"):
             read_headers_early(arriving)

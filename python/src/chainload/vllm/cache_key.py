@@ -35,8 +35,7 @@ def share_between_versions(version: Version | None) -> None:
     """`version` is that of `run --early`. Any other model keeps the key that it has without the plug-in."""
     from vllm.config import VllmConfig
 
-    # It was renamed in vLLM 0.34.
-    name = "compile_factors" if hasattr(VllmConfig, "compile_factors") else "compute_hash"
+    name = _key_method(VllmConfig)
     original = getattr(VllmConfig, name)
 
     def key(config: Any, *args: Any, **kwargs: Any) -> Any:
@@ -45,6 +44,17 @@ def share_between_versions(version: Version | None) -> None:
         return original(config, *args, **kwargs)
 
     setattr(VllmConfig, name, key)
+
+
+def graph_key(config: Any, version: Version) -> str:
+    """A digest of the settings that shape the engine's graphs, which versions of one architecture share."""
+    factors = getattr(_as_a_cache_sees(config, version), _key_method(config))()
+    return hashlib.sha256(json.dumps(factors, sort_keys=True).encode()).hexdigest()
+
+
+def _key_method(config: Any) -> str:
+    """It was renamed in vLLM 0.34."""
+    return "compile_factors" if hasattr(config, "compile_factors") else "compute_hash"
 
 
 def _as_a_cache_sees(config: Any, version: Version | None) -> Any:

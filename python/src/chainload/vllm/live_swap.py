@@ -8,26 +8,7 @@ from .._errors import Error
 from .._model import Model
 from .._version import Version
 from .differences import differences
-
-# vLLM's reload fails in silence, and in another way for each kind of layer and device. So an engine is
-# refused unless all its traits are here. `tests/engines/test_swap.py` compares each with a fresh start.
-PROVEN = frozenset(
-    {
-        "vLLM 0.32",
-        "the device cpu on x86_64",
-        "the architecture LlamaForCausalLM",
-        "the architecture Qwen2ForCausalLM",
-        "the architecture Qwen3ForCausalLM",
-        "the architecture Qwen3MoeForCausalLM",
-        "the kernel CPUUnquantizedExperts",
-        "weights in torch.bfloat16",
-        "weights in torch.float16",
-        "weights in torch.float32",
-        "a tied output layer",
-        "compiling",
-        "tensor parallelism",
-    }
-)
+from .traits import PROVEN
 
 
 class Engine(Protocol):

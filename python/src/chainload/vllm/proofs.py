@@ -1,0 +1,79 @@
+"""Whether an engine is known to answer rightly when it takes its weights last.
+
+It is if our tests cover all its traits, or if an operator has run `prove.py` on its like. That leaves a small
+version in the store, named for the engine. The proof holds while its tags `tried` and `passed` agree.
+"""
+
+import hashlib
+import json
+import os
+from pathlib import Path
+from typing import Any
+
+from .._client import resolve
+from .._errors import Error, UnknownVersion
+from .._version import Version
+from .cache_key import architecture, graph_key
+from .traits import PROVEN, traits_of
+
+# `prove.py` names a folder here. Each worker then describes itself in it, and takes its weights last.
+PROVING_VARIABLE = "CHAINLOAD_PROVING"
+PREFIX, TRIED, PASSED = "chainload-proofs", "tried", "passed"
+# A proof saves tens of seconds, and a store that is down must cost far less.
+LOOKUP_SECONDS = 2
+
+
+def doubt(config: Any, model: Any, version: Version) -> str | None:
+    """Why it is not known, if it is not."""
+    if is_being_made():
+        description = _describe(config, model, version)
+        Path(os.environ[PROVING_VARIABLE], f"{os.getpid()}.json").write_text(json.dumps(description))
+        return None
+    if not (untested := ", ".join(sorted(set(traits_of(config, model)) - PROVEN))):
+        return None
+    name = name_of(_describe(config, model, version))
+    try:
+        passed, tried = (
+            resolve(f"{name}:{tag}", socket=version._socket, timeout=LOOKUP_SECONDS)
+            for tag in (PASSED, TRIED)
+        )
+    except UnknownVersion:
+        return f"the other order is not proven with {untested}; `python -m chainload.vllm.prove` can prove it"
+    except Error as error:
+        return f"a proof for {untested} cannot be looked up ({error})"
+    return None if passed == tried else f"the last try to prove the other order failed; see {tried}"
+
+
+def is_being_made() -> bool:
+    return bool(os.environ.get(PROVING_VARIABLE))
+
+
+def name_of(description: dict[str, Any]) -> str:
+    return f"{PREFIX}/{hashlib.sha256(json.dumps(description, sort_keys=True).encode()).hexdigest()[:32]}"
+
+
+def _describe(config: Any, model: Any, version: Version) -> dict[str, Any]:
+    """All that a proof depends on. The node and the weights' values are not part of that."""
+    import torch
+    import vllm
+    from vllm.platforms import current_platform
+
+    from .. import __version__
+
+    is_cpu = current_platform.is_cpu()
+    return {
+        "traits": sorted(traits_of(config, model)),
+        "releases": {"chainload": __version__, "torch": torch.__version__, "vllm": vllm.__version__},
+        "device": dict(torch.cpu.get_capabilities()) if is_cpu else current_platform.get_device_name(),
+        "model": architecture(version) or version.ref,
+        "settings": graph_key(config, version),
+        "kernels": sorted({name for layer in model.modules() for name in _kernels(layer)}),
+    }
+
+
+def _kernels(layer: Any) -> list[str]:
+    """vLLM also chooses them by its environment, and by which packages are installed."""
+    method = getattr(layer, "quant_method", None)
+    parts = [layer, getattr(layer, "impl", None), method, *getattr(method, "__dict__", {}).values()]
+    kinds = (it if isinstance(it, type) else type(it) for it in parts)
+    return [it.__name__ for it in kinds if it.__module__ != "builtins"]

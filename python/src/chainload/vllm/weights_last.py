@@ -1,0 +1,122 @@
+"""Has a worker compile and warm up on placeholders while its weights arrive, and take them last.
+
+The load is the last step of the worker's own warm-up. So vLLM is not ready, through any front end, until
+every rank has its weights, and a load that fails is a start that fails. Each rank chooses its order alone,
+since neither order waits for another rank.
+"""
+
+import functools
+import logging
+import os
+import time
+from collections.abc import Callable
+from typing import Any, NoReturn
+from unittest.mock import patch
+
+from .._version import Version
+from . import proofs
+from .loading import load_into
+from .traits import unprovable
+
+log = logging.getLogger("vllm.chainload")
+
+SWITCH = "CHAINLOAD_WEIGHTS_LAST"
+# A prime, so that a matrix's rows differ, and the warm-up's tokens spread over the experts.
+PATTERN_ITEMS = 65_521
+# As small as vLLM's own dummy weights, so that nothing overflows.
+PLACEHOLDER_BOUND = 1e-3
+
+
+def take_weights_last(version: Version) -> None:
+    from vllm.v1.worker.worker_base import WorkerWrapperBase
+
+    # Every executor calls its worker through this wrapper, whatever the worker's class.
+    WorkerWrapperBase.load_model = functools.partialmethod(_load_model, version)
+
+
+def _load_model(wrapper: Any, version: Version, *args: Any, **kwargs: Any) -> Any:
+    from vllm.model_executor.model_loader.default_loader import DefaultModelLoader
+
+    load_plainly, config = DefaultModelLoader.load_weights, wrapper.vllm_config
+
+    def load_weights(loader: Any, model: Any, settings: Any) -> None:
+        _load_or_defer(wrapper, version, model, lambda: load_plainly(loader, model, settings))
+
+    if obstacle := _or_doubt(lambda: _obstacle(config, version)):
+        _explain(obstacle)
+        return wrapper.worker.load_model(*args, **kwargs)
+    with patch.object(DefaultModelLoader, "load_weights", load_weights):
+        return wrapper.worker.load_model(*args, **kwargs)
+
+
+def _obstacle(config: Any, version: Version) -> str | None:
+    """What rules it out, whatever has been proven."""
+    if (setting := os.environ.get(SWITCH) or "auto") != "auto":
+        return f"{SWITCH} is {setting}, and not auto"
+    if os.path.realpath(config.model_config.model) != os.path.realpath(version.path):
+        return f"the model is not the directory of {version.ref}"
+    if traits := unprovable(config):
+        return f"no test can show that the other order is right with {', '.join(traits)}"
+    if not any("/" not in name and name.endswith(".safetensors") for name in version.names()):
+        return "they are not safetensors"
+    return None
+
+
+def _load_or_defer(wrapper: Any, version: Version, model: Any, load_plainly: Callable[[], None]) -> None:
+    if doubt := _or_doubt(lambda: proofs.doubt(wrapper.vllm_config, model, version)):
+        _explain(doubt)
+        return load_plainly()
+
+    from .audit import audited
+
+    if all(map(version.has_arrived, version.names())) and not proofs.is_being_made():
+        _explain("they have arrived already")
+        # Otherwise a server that has refused a checkpoint would serve it after its restart.
+        with audited(model):
+            return load_plainly()
+    log.info("Chainload: warming up on placeholders, and taking the weights last")
+    _fill_with_placeholders(model)
+    _load_after_warm_up(wrapper, version)
+
+
+def _fill_with_placeholders(model: Any) -> None:
+    """With a repeated pattern, since drawing a number for each weight would take a CPU minutes."""
+    import torch
+
+    from .audit import stored_parameters
+
+    pattern = torch.empty(PATTERN_ITEMS, dtype=torch.float32, device="cpu")
+    pattern.uniform_(-PLACEHOLDER_BOUND, PLACEHOLDER_BOUND, generator=torch.Generator().manual_seed(0))
+    for _, _, it in stored_parameters(model):
+        values = pattern.to(it.device, it.dtype).repeat(it.numel() // PATTERN_ITEMS + 1)
+        it.data.copy_(values[: it.numel()].view(it.shape))
+
+
+def _load_after_warm_up(wrapper: Any, version: Version) -> None:
+    warm_up = wrapper.compile_or_warm_up_model
+
+    def refuse(*_: object, **__: object) -> NoReturn:
+        raise RuntimeError(f"this worker has placeholders, and not yet the weights of {version.ref}")
+
+    def warm_up_and_load(*args: Any, **kwargs: Any) -> Any:
+        result = warm_up(*args, **kwargs)
+        log.info("Chainload: warm, and taking each shard as it arrives")
+        began = time.monotonic()
+        load_into(wrapper.worker, wrapper.vllm_config.model_config.model)
+        del wrapper.execute_model, wrapper.compile_or_warm_up_model
+        log.info("Chainload: every parameter is from %s, %.1f s later", version.ref, time.monotonic() - began)
+        return result
+
+    wrapper.execute_model, wrapper.compile_or_warm_up_model = refuse, warm_up_and_load
+
+
+def _or_doubt(question: Callable[[], str | None]) -> str | None:
+    """A vLLM that we cannot describe must still start."""
+    try:
+        return question()
+    except Exception as error:
+        return f"Chainload does not know a part of this vLLM ({error!r})"
+
+
+def _explain(reason: str) -> None:
+    log.info("Chainload: the weights come before the warm-up, because %s", reason)

@@ -1,0 +1,100 @@
+"""A real `vllm serve` that warms up first. `scripts/test-engines` runs this, and `scripts/test` a part."""
+
+import itertools
+import json
+
+import pytest
+from cases import CASES, COMPILED, ODD_LAYERS, TIED, TWO_RANKS, small, trained
+from safetensors.torch import load, save
+from server import Server
+
+pytestmark = pytest.mark.timeout(1800)
+
+EARLY = ["--early"]
+WARM = "Chainload: warm, and taking each shard"
+FIRST = "Chainload: the weights come before the warm-up, because "
+ENGINES = [[], [COMPILED], [TWO_RANKS], [COMPILED, TWO_RANKS]]
+MODELS = [("llama", [TIED]), ("qwen3_moe", [])]
+MATRIX = [(kind, "bfloat16", model + engine) for (kind, model), engine in itertools.product(MODELS, ENGINES)]
+SHORT = [("llama", "bfloat16", [TIED]), ("qwen3_moe", "bfloat16", [])]
+
+
+def shards(files):
+    return sorted(name for name in files if name.endswith(".safetensors"))
+
+
+def check(cluster, held, files, ranks=1, dtype="auto", is_compiled=False):
+    ref, agent = cluster.publish("m", files), cluster.add_agent(store=held.url, ram_size="700MB")
+    options = {"is_compiled": is_compiled, "flags": [f"--dtype={dtype}", f"--tensor-parallel-size={ranks}"]}
+    stranger = cluster.add_agent(registry_dir=cluster.dir / "another fleet", ram_size="700MB")
+    with Server(agent, ref, EARLY, **options) as last, Server(stranger, ref, **options) as plain:
+        last.await_line(WARM, times=ranks)
+        for name in shards(files)[:-1]:
+            held.release(name)
+        expected = plain.log_probabilities()
+        assert not last.is_healthy() and "every parameter" not in last.log()
+        held.release_all()
+        assert last.log_probabilities() == expected
+        assert last.log().count(f"every parameter is from {ref}") == ranks
+
+
+@pytest.mark.parametrize(
+    ("kind", "dtype", "extras"),
+    [
+        pytest.param(*case, marks=[pytest.mark.short] * (case in SHORT))
+        for case in MATRIX + [it for it in CASES if it not in MATRIX]
+    ],
+    ids=str,
+)
+def test_it_gives_the_log_probabilities_of_a_plain_start(gates, cluster, held, kind, dtype, extras):
+    files = trained(small(kind, tie_word_embeddings=TIED in extras), 1)
+    check(cluster, held, files, 1 + (TWO_RANKS in extras), dtype, COMPILED in extras)
+
+
+@pytest.mark.parametrize("kind", ODD_LAYERS)
+def test_so_do_layers_that_are_biased_uneven_or_mixed(cluster, held, kind):
+    files = small(kind, vocab_size=1001, tie_word_embeddings=True, **ODD_LAYERS[kind])
+    check(cluster, held, trained(files, 1), ranks=2)
+
+
+def test_so_does_a_trained_model(cluster, held):
+    from smollm import checkpoint  # The short form does not install it.
+
+    check(cluster, held, checkpoint())
+
+
+def without(files, tensor):
+    """A checkpoint that is sound in every other way."""
+    index = json.loads(files["model.safetensors.index.json"])
+    shard = index["weight_map"].pop(tensor)
+    rest = {name: it for name, it in load(files[shard]).items() if name != tensor}
+    return files | {
+        shard: save(rest, {"format": "pt"}),
+        "model.safetensors.index.json": json.dumps(index).encode(),
+    }
+
+
+@pytest.mark.parametrize(
+    ("kind", "tensor", "parameter", "ranks"),
+    [
+        pytest.param("llama", "self_attn.k_proj.weight", "qkv_proj.weight", 1, marks=pytest.mark.short),
+        ("qwen2", "self_attn.v_proj.bias", "qkv_proj.bias", 1),
+        ("qwen3", "self_attn.q_norm.weight", "q_norm.weight", 1),
+        ("qwen3_moe", "mlp.experts.2.up_proj.weight", "w13_weight", 2),
+    ],
+)
+def test_a_withheld_tensor_is_refused_also_after_a_restart(
+    gates, cluster, held, kind, tensor, parameter, ranks
+):
+    def refusal(server):
+        lines = server.await_failure().splitlines()
+        return [it for it in lines if "model.layers.1." in it and parameter in it]
+
+    ref = cluster.publish("m", without(small(kind), f"model.layers.1.{tensor}"))
+    agent, flags = cluster.add_agent(store=held.url), [f"--tensor-parallel-size={ranks}"]
+    with Server(agent, ref, EARLY, flags=flags) as server:
+        server.await_line(WARM, times=ranks)
+        held.release_all()
+        assert "the checkpoint leaves all or part of" in refusal(server)[0]
+    with Server(agent, ref, EARLY, flags=flags) as server:
+        assert refusal(server) and FIRST + "they have arrived" in server.log()
