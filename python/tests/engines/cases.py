@@ -1,5 +1,6 @@
 """Small random models, and the engines on which loading into a warm model counts as proven."""
 
+import json
 import tempfile
 from pathlib import Path
 
@@ -52,12 +53,12 @@ def traits_of(kind, dtype, extras):
     return traits | kernels | {f"the architecture {ARCHITECTURES[kind]}ForCausalLM"}
 
 
-def small(kind, **settings):
+def small(kind, shard_size="1MB", **settings):
     config = AutoConfig.for_model(kind, **SIZES | (EXPERTS if kind == "qwen3_moe" else {}) | settings)
     torch.manual_seed(0)
     with tempfile.TemporaryDirectory() as folder:
         model = AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
-        model.save_pretrained(folder, max_shard_size="1MB")
+        model.save_pretrained(folder, max_shard_size=shard_size)
         tokenizer(config.vocab_size).save_pretrained(folder)
         return {path.name: path.read_bytes() for path in Path(folder).iterdir()}
 
@@ -80,3 +81,14 @@ def trained(files, seed):
         assert not any(torch.equal(old[key], new[key]) for key in old)
         changed[name] = save(new, {"format": "pt"})
     return files | changed
+
+
+def without(files, tensor):
+    """A checkpoint that is sound in every other way."""
+    index = json.loads(files["model.safetensors.index.json"])
+    shard = index["weight_map"].pop(tensor)
+    rest = {name: it for name, it in load(files[shard]).items() if name != tensor}
+    return files | {
+        shard: save(rest, {"format": "pt"}),
+        "model.safetensors.index.json": json.dumps(index).encode(),
+    }

@@ -2,11 +2,16 @@
 
 import os
 import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from cases import small
 from conftest import make_mutable
 from server import Server
 from smollm import checkpoint
+
+import chainload
 
 pytestmark = pytest.mark.timeout(3600)
 
@@ -36,6 +41,36 @@ def test_plain_against_early(cluster):
     cluster.add_agent(max_send_rate=rate, **ROOM).command("run", ref, "--", "true", check=True)
     runs = [("plain", []), ("early", ["--early"])] * 3
     assert len({restart(cluster, label, ref, flags) for label, flags in runs}) == 1
+
+
+MODELS = {
+    "smollm": checkpoint,
+    "experts": lambda: small("qwen3_moe", "100MB", hidden_size=1024, num_experts=128, num_hidden_layers=16),
+}
+
+
+@pytest.mark.parametrize("order", ["first", "last"])
+@pytest.mark.parametrize(("name", "is_compiled"), [("smollm", False), ("smollm", True), ("experts", True)])
+def test_weights_first_against_last(cluster, name, is_compiled, order):
+    """One run. The transfer takes twice as long here, so that it outlasts the warm-up too."""
+
+    def await_last_byte():
+        with chainload.open(ref, socket=agent.socket):
+            return time.monotonic()
+
+    files = MODELS[name]()
+    ref, size = cluster.publish(name, files), sum(map(len, files.values()))
+    agent = cluster.add_agent(max_storage_rate=int(size / TRANSFER_SECONDS / 2), ram_size=2 * size)
+    variables = {"CHAINLOAD_WEIGHTS_LAST": "auto" if order == "last" else "off"}
+    with (
+        ThreadPoolExecutor() as pool,
+        Server(agent, ref, ["--early"], is_compiled, variables=variables) as server,
+    ):
+        arrival = pool.submit(await_last_byte)
+        text, token = server.answer()
+        byte = arrival.result() - server.launched
+    label = f"{name} of {size / 1e6:.0f} MB, {'compiled' if is_compiled else 'eager'}, weights {order}"
+    print(f"{label}: last byte at {byte:.1f} s, first token {token - byte:.2f} s later {text[:12]!r}")
 
 
 def test_compiling_against_a_published_cache(cluster, tmp_path):

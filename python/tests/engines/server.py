@@ -24,6 +24,18 @@ ENVIRONMENT = os.environ | {
     "VLLM_NO_USAGE_STATS": "1",
 }
 ENVIRONMENT.pop("VLLM_CACHE_ROOT", None)  # It would win over --compile-cache-dir.
+# The newest has no wheel for a CPU. It runs on the oldest's C++ kernels, with its Triton kernels interpreted.
+RELEASES = {
+    "0.32": {},
+    "0.36": {
+        "PYTHONPATH": ":".join(filter(None, map(os.getenv, ["CHAINLOAD_TEST_NEWEST_VLLM", "PYTHONPATH"]))),
+        "VLLM_TARGET_DEVICE": "cpu",
+        "CUDA_VISIBLE_DEVICES": "",
+        "TRITON_INTERPRET": "1",
+    },
+}
+WARM = "Chainload: warm, and taking each shard"
+FIRST = "Chainload: the weights come before the warm-up, because "
 QUESTION = {"prompt": "The capital of France is", "temperature": 0, "max_tokens": 24, "stream": True}
 # The last is longer than a block, so that the prefix cache would answer it from the old weights.
 PROMPTS = [[5, 6, 7], list(range(40, 60)), list(range(100, 300))]

@@ -3,7 +3,6 @@
 import inspect
 import json
 import multiprocessing
-import os
 import subprocess
 import sys
 from concurrent.futures import ProcessPoolExecutor
@@ -11,7 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 import numpy
 import pytest
 from safetensors.numpy import save
-from server import ENVIRONMENT
+from server import ENVIRONMENT, RELEASES
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -19,7 +18,7 @@ pytestmark = pytest.mark.timeout(900)
 SETTINGS = json.dumps({"architectures": ["LlamaForCausalLM"], "model_type": "llama"}).encode()
 
 
-@pytest.mark.parametrize("release", ["0.32", "0.36"])
+@pytest.mark.parametrize("release", RELEASES)
 def test_versions_share_compiled_code_but_never_cached_weights(cluster, held, release):
     def start(value):
         files = {"config.json": SETTINGS, "model.safetensors": save({"w": numpy.full(8, value, "float16")})}
@@ -42,8 +41,7 @@ def test_versions_share_compiled_code_but_never_cached_weights(cluster, held, re
                 return json.loads(line[7:])
         pytest.fail("vLLM has ended")
 
-    newest = {"PYTHONPATH": os.environ["CHAINLOAD_TEST_NEWEST_VLLM"]}
-    environment = ENVIRONMENT | (newest if release == "0.36" else {})
+    environment = ENVIRONMENT | RELEASES[release]
     agent = cluster.add_agent(store=held.url)
     engines = [start(1), start(2)]
 

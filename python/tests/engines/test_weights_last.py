@@ -1,18 +1,14 @@
 """A real `vllm serve` that warms up first. `scripts/test-engines` runs this, and `scripts/test` a part."""
 
 import itertools
-import json
 
 import pytest
-from cases import CASES, COMPILED, ODD_LAYERS, TIED, TWO_RANKS, small, trained
-from safetensors.torch import load, save
-from server import Server
+from cases import CASES, COMPILED, ODD_LAYERS, TIED, TWO_RANKS, small, trained, without
+from server import FIRST, WARM, Server
 
 pytestmark = pytest.mark.timeout(1800)
 
 EARLY = ["--early"]
-WARM = "Chainload: warm, and taking each shard"
-FIRST = "Chainload: the weights come before the warm-up, because "
 ENGINES = [[], [COMPILED], [TWO_RANKS], [COMPILED, TWO_RANKS]]
 MODELS = [("llama", [TIED]), ("qwen3_moe", [])]
 MATRIX = [(kind, "bfloat16", model + engine) for (kind, model), engine in itertools.product(MODELS, ENGINES)]
@@ -63,17 +59,6 @@ def test_so_does_a_trained_model(cluster, held):
     check(cluster, held, checkpoint())
 
 
-def without(files, tensor):
-    """A checkpoint that is sound in every other way."""
-    index = json.loads(files["model.safetensors.index.json"])
-    shard = index["weight_map"].pop(tensor)
-    rest = {name: it for name, it in load(files[shard]).items() if name != tensor}
-    return files | {
-        shard: save(rest, {"format": "pt"}),
-        "model.safetensors.index.json": json.dumps(index).encode(),
-    }
-
-
 @pytest.mark.parametrize(
     ("kind", "tensor", "parameter", "ranks"),
     [
@@ -95,6 +80,6 @@ def test_a_withheld_tensor_is_refused_also_after_a_restart(
     with Server(agent, ref, EARLY, flags=flags) as server:
         server.await_line(WARM, times=ranks)
         held.release_all()
-        assert "the checkpoint leaves all or part of" in refusal(server)[0]
+        assert any("the checkpoint leaves all or part of" in it for it in refusal(server))
     with Server(agent, ref, EARLY, flags=flags) as server:
         assert refusal(server) and FIRST + "they have arrived" in server.log()

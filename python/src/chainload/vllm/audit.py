@@ -13,6 +13,7 @@ from weakref import WeakKeyDictionary, WeakSet
 
 import torch
 from torch.nn.modules.module import register_module_parameter_registration_hook
+from torch.utils._mode_utils import no_dispatch
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 from vllm.model_executor.layers.quantization.kv_cache import BaseKVCacheMethod
@@ -107,7 +108,13 @@ class _Audit(TorchDispatchMode):  # type: ignore[misc]
             self._sources.add(target.untyped_storage())
 
     def _marked(self, weights: Weights) -> Weights:
-        for name, tensor in weights:
+        remaining = iter(weights)
+
+        def read() -> tuple[str, Any] | None:
+            with no_dispatch():  # Watching how a tensor is read would double the audit's cost.
+                return next(remaining, None)
+
+        for name, tensor in iter(read, None):
             self._sources.add(tensor.untyped_storage())
             yield name, tensor
 

@@ -4,7 +4,12 @@ The caller must keep the worker from computing until `load_into` has returned, a
 `traits.py` says on which engines the result is known to be right.
 """
 
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, nullcontext
+from functools import partial
 from typing import Any
+from unittest.mock import patch
 
 from .revision import revision_of
 
@@ -13,16 +18,17 @@ def load_into(worker: Any, weights_path: str) -> None:
     """Takes each shard as it opens. Raises unless every parameter then comes from `weights_path`."""
     from .audit import WeightsMissing, audited, some_of
 
-    model = worker.get_model()
+    config, model = worker.vllm_config, worker.get_model()
     before = _addresses(model)
-    with audited(model):
+    with (
+        _packing(config, model) if config.device_config.device_type == "cpu" else nullcontext(),
+        audited(model),
+    ):
         worker.reload_weights(weights_path=weights_path)
     # vLLM forgets it in a reload.
-    worker.vllm_config.model_config.revision = revision_of(weights_path)
+    config.model_config.revision = revision_of(weights_path)
     if moved := sorted(name for name, _ in before - _addresses(model)):
         raise WeightsMissing(f"{some_of(moved)} moved, and captured graphs would read the old values")
-    if worker.vllm_config.device_config.device_type == "cpu":
-        _pack_again(worker)
 
 
 def expert_layers(model: Any) -> list[Any]:
@@ -35,17 +41,27 @@ def _addresses(model: Any) -> set[tuple[str, int]]:
     return {(name, it.data_ptr()) for name, it in model.named_parameters(remove_duplicate=False)}
 
 
-def _pack_again(worker: Any) -> None:
+@contextmanager
+def _packing(config: Any, model: Any) -> Iterator[None]:
     """Two steps of a start on a CPU that vLLM's reload leaves out. It then answers wrongly, with no error."""
     from vllm.config import set_current_vllm_config
     from vllm.model_executor.layers.vocab_parallel_embedding import ParallelLMHead
 
-    model = worker.get_model()
-    with set_current_vllm_config(worker.vllm_config):
-        # A tied output layer still multiplies by a packed copy of the old weights.
+    # Experts are left in the checkpoint's layout, which their kernel takes for its own. Each layer is packed
+    # as it arrives, since that takes a second for each gigabyte.
+    def process_and_pack(process: Callable[[Any], None], layer: Any) -> None:
+        process(layer)
+        layer.quant_method.moe_kernel.fused_experts.process_weights_after_loading(layer)
+
+    with ExitStack() as patches:
+        for method in (it.quant_method for it in expert_layers(model)):
+            if hasattr(method, "unquantized_backend"):
+                both = partial(process_and_pack, method.process_weights_after_loading)
+                patches.enter_context(patch.object(method, "process_weights_after_loading", both))
+        yield
+    # A tied output layer still multiplies by a packed copy of the old weights.
+    uses = Counter(id(it) for _, it in model.named_parameters(remove_duplicate=False))
+    with set_current_vllm_config(config):
         for layer in model.modules():
-            if isinstance(layer, ParallelLMHead):
+            if isinstance(layer, ParallelLMHead) and any(uses[id(it)] > 1 for it in layer.parameters()):
                 layer.quant_method.process_weights_after_loading(layer)
-        # Experts are left in the checkpoint's layout, which their kernel takes for its own.
-        for layer in expert_layers(model):
-            layer.quant_method.moe_kernel.fused_experts.process_weights_after_loading(layer)
