@@ -1,6 +1,6 @@
 # Sourced by scripts/test: its stages, and what runs them side by side.
 
-checks=(lints rust sweeps upgrade python checker)
+checks=(lints rust sweeps upgrade python checker vllm)
 sweeps='test(a_thousand_random_fleets)'
 
 stage_build() {
@@ -49,6 +49,17 @@ stage_checker() {
     fi
     timeout 10m testing/checker/check "$CHAINLOAD_TEST_BINARY" --seeds 1 --only early combinations --seconds 40 \
         --out "$target/checker"
+}
+
+# A part of scripts/test-engines.
+stage_vllm() {
+    if [[ $(uname -m) != x86_64 || ${CHAINLOAD_TEST_WITHOUT:-} =~ root|mount|fuse ]]; then
+        echo "python/tests/engines (needs x86-64, root, mount and fuse)" >>"$CHAINLOAD_TEST_SKIPS"
+        return
+    fi
+    source scripts/prepare.sh
+    source scripts/prepare-vllm.sh
+    pytest -p no:cacheprovider --numprocesses 2 -m short python/tests/engines/test_weights_last.py
 }
 
 # Runs the stages, one for every four cores at a time. Shows each one's output as it ends, and fails if any did.

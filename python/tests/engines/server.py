@@ -84,8 +84,13 @@ class Server:
                     found.append((process / "comm").read_text().strip())
         return found
 
-    def await_line(self, phrase, times=1):
-        while self.log().count(phrase) < times:
+    def await_line(self, phrase):
+        while phrase not in self.log():
+            self._pause()
+
+    def await_warm_up(self, ranks):
+        while self.log().count(WARM) < ranks:
+            assert FIRST not in self.log()
             self._pause()
 
     def await_failure(self):

@@ -59,8 +59,8 @@ def test_a_proof_serves_other_nodes_and_versions_but_no_other_engine(cluster, he
     assert "not proven" in reason_for_loading_first(agent, other, **options)
     assert "not proven" in reason_for_loading_first(agent, new, variables=RELEASES[release])
     with Server(agent, new, EARLY, **options) as last, Server(agent, cut, EARLY, **options) as lacking:
-        last.await_line(WARM, times=2)
-        lacking.await_line(WARM, times=2)
+        last.await_warm_up(2)
+        lacking.await_warm_up(2)
         held.release_all()
         assert "the checkpoint leaves all or part of model.layers.0." in lacking.await_failure()
         answers = last.log_probabilities()

@@ -95,14 +95,17 @@ def test_vllm_answers_as_after_a_plain_start_if_its_own_process_opens_early(clus
         assert isinstance(answers, list) and early("answer") == answers
 
 
-def test_a_compile_cache_serves_another_node_and_tomorrows_version(cluster, today, tomorrow, tmp_path):
+def test_a_compile_cache_serves_another_node_and_tomorrows_version(cluster, held, today, tomorrow, tmp_path):
     def keys(root):
         return sorted(path.name for path in (root / "torch_compile_cache/torch_aot_compile").iterdir())
 
     old, new = cluster.publish("today", today), cluster.publish("tomorrow", tomorrow)
-    first, second = cluster.add_agent(**ROOM), cluster.add_agent(**ROOM)
+    first = cluster.add_agent(store=held.url, registry_dir=cluster.dir / "another fleet", **ROOM)
+    second = cluster.add_agent(**ROOM)
     built, copied, unshared = tmp_path / "built", tmp_path / "copied", tmp_path / "unshared"
     with Server(first, old, [*EARLY, f"--compile-cache-dir={built}"], is_compiled=True) as server:
+        server.await_warm_up(1)  # So the cache is built on placeholders.
+        held.release_all()
         todays_text, _ = server.answer()
     cache = cluster.upload("kernels", built)
     flags = [*EARLY, f"--compile-cache={cache}", f"--compile-cache-dir={copied}"]

@@ -12,7 +12,8 @@ EARLY = ["--early"]
 ENGINES = [[], [COMPILED], [TWO_RANKS], [COMPILED, TWO_RANKS]]
 MODELS = [("llama", [TIED]), ("qwen3_moe", [])]
 MATRIX = [(kind, "bfloat16", model + engine) for (kind, model), engine in itertools.product(MODELS, ENGINES)]
-SHORT = [("llama", "bfloat16", [TIED]), ("qwen3_moe", "bfloat16", [])]
+# It must be proven on any x86 CPU, and experts on one with AMX are not.
+SHORT = ("llama", "bfloat16", [TIED])
 
 
 def shards(files):
@@ -24,7 +25,7 @@ def check(cluster, held, files, ranks=1, dtype="auto", is_compiled=False):
     options = {"is_compiled": is_compiled, "flags": [f"--dtype={dtype}", f"--tensor-parallel-size={ranks}"]}
     stranger = cluster.add_agent(registry_dir=cluster.dir / "another fleet", ram_size="700MB")
     with Server(agent, ref, EARLY, **options) as last, Server(stranger, ref, **options) as plain:
-        last.await_line(WARM, times=ranks)
+        last.await_warm_up(ranks)
         for name in shards(files)[:-1]:
             held.release(name)
         expected = plain.log_probabilities()
@@ -37,7 +38,7 @@ def check(cluster, held, files, ranks=1, dtype="auto", is_compiled=False):
 @pytest.mark.parametrize(
     ("kind", "dtype", "extras"),
     [
-        pytest.param(*case, marks=[pytest.mark.short] * (case in SHORT))
+        pytest.param(*case, marks=[pytest.mark.short] * (case == SHORT))
         for case in MATRIX + [it for it in CASES if it not in MATRIX]
     ],
     ids=str,
@@ -78,7 +79,7 @@ def test_a_withheld_tensor_is_refused_also_after_a_restart(
     ref = cluster.publish("m", without(small(kind), f"model.layers.1.{tensor}"))
     agent, flags = cluster.add_agent(store=held.url), [f"--tensor-parallel-size={ranks}"]
     with Server(agent, ref, EARLY, flags=flags) as server:
-        server.await_line(WARM, times=ranks)
+        server.await_warm_up(ranks)
         held.release_all()
         assert any("the checkpoint leaves all or part of" in it for it in refusal(server))
     with Server(agent, ref, EARLY, flags=flags) as server:
