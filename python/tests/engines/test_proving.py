@@ -79,7 +79,7 @@ def test_wrong_answers_fail_a_proof_and_withdraw_an_earlier_one(cluster, held):
     proof = prove(cluster, ref, flag, variables=sound | {"FORGET_TO_PACK": "1"})
     assert proof.returncode == 1 and proof.stdout.startswith("failed: chainload-proofs/")
     assert "not proven: the log-probabilities differ" in proof.stderr
-    assert proof.stdout.split()[1] in reason_for_loading_first(agent, ref, flags=[flag])
+    assert proof.stdout.split()[1] in reason_for_loading_first(agent, ref, flags=[flag], variables=sound)
 
 
 def test_what_a_few_prompts_cannot_prove_is_not_recorded(cluster):

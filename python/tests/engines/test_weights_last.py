@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 from cases import CASES, COMPILED, ODD_LAYERS, TIED, TWO_RANKS, small, trained, without
-from server import FIRST, WARM, Server
+from server import FIRST, Server
 
 pytestmark = pytest.mark.timeout(1800)
 

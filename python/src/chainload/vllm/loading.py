@@ -4,6 +4,7 @@ The caller must keep the worker from computing until `load_into` has returned, a
 `traits.py` says on which engines the result is known to be right.
 """
 
+import os
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
@@ -12,6 +13,14 @@ from typing import Any
 from unittest.mock import patch
 
 from .revision import revision_of
+
+RELOAD_MODE = "VLLM_RELOAD_MODE"
+
+
+def prepare_for_loads(config: Any) -> None:
+    """Call it before the first weights are processed. From 0.35, vLLM's default reload fails on a CPU."""
+    if config.device_config.device_type == "cpu":
+        os.environ.setdefault(RELOAD_MODE, "layerwise")
 
 
 def load_into(worker: Any, weights_path: str) -> None:

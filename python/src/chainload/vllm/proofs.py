@@ -14,6 +14,7 @@ from .._client import resolve
 from .._errors import Error, UnknownVersion
 from .._version import Version
 from .cache_key import architecture, graph_key
+from .loading import RELOAD_MODE
 from .traits import PROVEN, traits_of
 
 # `prove.py` names a folder here. Each worker then describes itself in it, and takes its weights last.
@@ -67,6 +68,7 @@ def _describe(config: Any, model: Any, version: Version) -> dict[str, Any]:
         "device": dict(torch.cpu.get_capabilities()) if is_cpu else current_platform.get_device_name(),
         "model": architecture(version) or version.ref,
         "settings": graph_key(config, version),
+        "reload": os.environ.get(RELOAD_MODE),
         "kernels": sorted({name for layer in model.modules() for name in _kernels(layer)}),
     }
 

@@ -52,6 +52,7 @@ def traits_of(config: Any, model: Any) -> list[str]:
         "expert parallelism": parallel.enable_expert_parallel,
         "offloaded weights": offload.uva.cpu_offload_gb or offload.prefetch.offload_group_size,
         "adapters": config.lora_config,
+        "sleep mode": settings.enable_sleep_mode,
         "a KV connector": config.kv_transfer_config,
     }
     if not settings.quantization:

@@ -15,7 +15,7 @@ from unittest.mock import patch
 
 from .._version import Version
 from . import proofs
-from .loading import load_into
+from .loading import load_into, prepare_for_loads
 from .traits import unprovable
 
 log = logging.getLogger("vllm.chainload")
@@ -76,6 +76,7 @@ def _load_or_defer(wrapper: Any, version: Version, model: Any, load_plainly: Cal
             return load_plainly()
     log.info("Chainload: warming up on placeholders, and taking the weights last")
     _fill_with_placeholders(model)
+    prepare_for_loads(wrapper.vllm_config)
     _load_after_warm_up(wrapper, version)
 
 
