@@ -8,6 +8,8 @@ import pytest
 from cases import small, trained, without
 from server import ENVIRONMENT, FIRST, RELEASES, WARM, Server
 
+from chainload.vllm.proofs import PROVING_VARIABLE
+
 pytestmark = pytest.mark.timeout(1800)
 
 EARLY = ["--early"]
@@ -48,7 +50,6 @@ def test_a_proof_serves_other_nodes_and_versions_but_no_other_engine(cluster, he
     flags = ["--tensor-parallel-size=2"]
     files, agent = small(kind, tie_word_embeddings=True), cluster.add_agent(store=held.url)
     old, new = cluster.publish("old", trained(files, 1)), cluster.publish("new", trained(files, 2))
-    cut = cluster.publish("cut", without(files, "model.layers.0.self_attn.k_proj.weight"))
     options = {"flags": flags, "variables": RELEASES[release]}
     assert f"not proven with {untested}" in reason_for_loading_first(agent, new, **options)
 
@@ -58,14 +59,21 @@ def test_a_proof_serves_other_nodes_and_versions_but_no_other_engine(cluster, he
     other = cluster.publish("other", small(kind, tie_word_embeddings=True, num_hidden_layers=4))
     assert "not proven" in reason_for_loading_first(agent, other, **options)
     assert "not proven" in reason_for_loading_first(agent, new, variables=RELEASES[release])
-    with Server(agent, new, EARLY, **options) as last, Server(agent, cut, EARLY, **options) as lacking:
+    with Server(agent, new, EARLY, **options) as last:
         last.await_warm_up(2)
-        lacking.await_warm_up(2)
         held.release_all()
-        assert "the checkpoint leaves all or part of model.layers.0." in lacking.await_failure()
         answers = last.log_probabilities()
     with Server(agent, new, **options) as plain:
         assert answers == plain.log_probabilities()
+
+
+def test_the_newest_vllm_refuses_a_withheld_tensor_too(cluster, tmp_path):
+    ref = cluster.publish("m", without(small("llama"), "model.layers.0.self_attn.k_proj.weight"))
+    variables = RELEASES["0.36"] | {PROVING_VARIABLE: str(tmp_path)}
+    with Server(cluster.add_agent(), ref, EARLY, variables=variables) as server:
+        assert (
+            "leaves all or part of model.layers.0.self_attn.qkv_proj.weight without" in server.await_failure()
+        )
 
 
 def test_wrong_answers_fail_a_proof_and_withdraw_an_earlier_one(cluster, held):

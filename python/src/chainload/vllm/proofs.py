@@ -61,11 +61,14 @@ def _describe(config: Any, model: Any, version: Version) -> dict[str, Any]:
 
     from .. import __version__
 
-    is_cpu = current_platform.is_cpu()
+    if current_platform.is_cpu():
+        device = " ".join(sorted(name for name, it in torch.cpu.get_capabilities().items() if it is True))
+    else:
+        device = current_platform.get_device_name()
     return {
         "traits": sorted(traits_of(config, model)),
         "releases": {"chainload": __version__, "torch": torch.__version__, "vllm": vllm.__version__},
-        "device": dict(torch.cpu.get_capabilities()) if is_cpu else current_platform.get_device_name(),
+        "device": device,
         "model": architecture(version) or version.ref,
         "settings": graph_key(config, version),
         "reload": os.environ.get(RELOAD_MODE),
