@@ -3,12 +3,11 @@
 import os
 import shutil
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cases import small
 from conftest import make_mutable
-from server import Server
+from server import Server, await_the_gate
 from smollm import checkpoint
 
 import chainload
@@ -50,27 +49,24 @@ MODELS = {
 
 
 @pytest.mark.parametrize("order", ["first", "last"])
-@pytest.mark.parametrize(("name", "is_compiled"), [("smollm", False), ("smollm", True), ("experts", True)])
-def test_weights_first_against_last(cluster, name, is_compiled, order):
-    """One run. The transfer takes twice as long here, so that it outlasts the warm-up too."""
-
-    def await_last_byte():
-        with chainload.open(ref, socket=agent.socket):
-            return time.monotonic()
-
+@pytest.mark.parametrize(("name", "is_compiled"), [("smollm", True), ("smollm", False), ("experts", False)])
+@pytest.mark.parametrize("run", range(3))
+def test_weights_first_against_last(cluster, held, run, name, is_compiled, order):
+    """The last shard comes once the engine waits for it, as when a transfer outlasts the warm-up."""
     files = MODELS[name]()
     ref, size = cluster.publish(name, files), sum(map(len, files.values()))
-    agent = cluster.add_agent(max_storage_rate=int(size / TRANSFER_SECONDS / 2), ram_size=2 * size)
+    agent = cluster.add_agent(store=held.url, ram_size=2 * size)
+    for shard in sorted(it for it in files if it.endswith(".safetensors"))[:-1]:
+        held.release(shard)
     variables = {"CHAINLOAD_WEIGHTS_LAST": "auto" if order == "last" else "off"}
-    with (
-        ThreadPoolExecutor() as pool,
-        Server(agent, ref, ["--early"], is_compiled, variables=variables) as server,
-    ):
-        arrival = pool.submit(await_last_byte)
+    with Server(agent, ref, ["--early"], is_compiled, variables=variables) as server:
+        await_the_gate(server.process)
+        held.release_all()
+        with chainload.open(ref, socket=agent.socket):
+            last_byte = time.monotonic() - server.launched
         text, token = server.answer()
-        byte = arrival.result() - server.launched
     label = f"{name} of {size / 1e6:.0f} MB, {'compiled' if is_compiled else 'eager'}, weights {order}"
-    print(f"{label}: last byte at {byte:.1f} s, first token {token - byte:.2f} s later {text[:12]!r}")
+    print(f"{label}: {token - last_byte:.2f} s  {text[:12]!r}  load {os.getloadavg()[0]:.0f}")
 
 
 def test_compiling_against_a_published_cache(cluster, tmp_path):

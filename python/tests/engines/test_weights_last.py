@@ -20,9 +20,12 @@ def shards(files):
     return sorted(name for name in files if name.endswith(".safetensors"))
 
 
-def check(cluster, held, files, ranks=1, dtype="auto", is_compiled=False):
+def check(cluster, held, files, ranks=1, dtype="auto", is_compiled=False, flags=()):
     ref, agent = cluster.publish("m", files), cluster.add_agent(store=held.url, ram_size="700MB")
-    options = {"is_compiled": is_compiled, "flags": [f"--dtype={dtype}", f"--tensor-parallel-size={ranks}"]}
+    options = {
+        "is_compiled": is_compiled,
+        "flags": [f"--dtype={dtype}", f"--tensor-parallel-size={ranks}", *flags],
+    }
     stranger = cluster.add_agent(registry_dir=cluster.dir / "another fleet", ram_size="700MB")
     with Server(agent, ref, EARLY, **options) as last, Server(stranger, ref, **options) as plain:
         last.await_warm_up(ranks)
@@ -52,6 +55,10 @@ def test_it_gives_the_log_probabilities_of_a_plain_start(gates, cluster, held, k
 def test_so_do_layers_that_are_biased_uneven_or_mixed(cluster, held, kind):
     files = small(kind, vocab_size=1001, tie_word_embeddings=True, **ODD_LAYERS[kind])
     check(cluster, held, trained(files, 1), ranks=2)
+
+
+def test_so_does_an_engine_whose_front_ends_do_not_ask_for_the_weights(cluster, held):
+    check(cluster, held, trained(small("llama"), 1), flags=["--api-server-count=2"])
 
 
 def test_so_does_a_trained_model(cluster, held):

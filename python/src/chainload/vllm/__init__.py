@@ -11,6 +11,7 @@ from contextlib import contextmanager
 from .._errors import Error
 from .._version import Version, inherited
 from .cache_key import share_between_versions
+from .front_end import ask_before_listening
 from .headers import read_headers_early
 from .live_swap import Engine, SwapFailed, SwapRefused, swap
 from .revision import name_versions_in_configs
@@ -35,6 +36,8 @@ def register() -> None:
     if versions:
         with _or_else("the weights come before the warm-up"):
             take_weights_last(versions[0])
+            with _or_else("the server finishes its own start only after the last weights"):
+                ask_before_listening()
     if arriving := list(filter(_is_arriving, versions)):
         with _or_else("it may wait for the weights early in its boot"):
             read_headers_early(arriving)

@@ -1,8 +1,8 @@
 """Has a worker compile and warm up on placeholders while its weights arrive, and take them last.
 
-The load is the last step of the worker's own warm-up. So vLLM is not ready, through any front end, until
-every rank has its weights, and a load that fails is a start that fails. Each rank chooses its order alone,
-since neither order waits for another rank.
+The load ends the worker's own warm-up, or else the start of its front end (`front_end.py`). So vLLM is not
+ready until every rank has its weights, and a load that fails is a start that fails. Each rank chooses its
+order alone, since neither order waits for another rank.
 """
 
 import functools
@@ -14,7 +14,7 @@ from typing import Any, NoReturn
 from unittest.mock import patch
 
 from .._version import Version
-from . import proofs
+from . import front_end, proofs
 from .loading import load_into, prepare_for_loads
 from .traits import unprovable
 
@@ -32,6 +32,7 @@ def take_weights_last(version: Version) -> None:
 
     # Every executor calls its worker through this wrapper, whatever the worker's class.
     WorkerWrapperBase.load_model = functools.partialmethod(_load_model, version)
+    WorkerWrapperBase.chainload_take_weights = lambda _: None
 
 
 def _load_model(wrapper: Any, version: Version, *args: Any, **kwargs: Any) -> Any:
@@ -99,16 +100,21 @@ def _load_after_warm_up(wrapper: Any, version: Version) -> None:
     def refuse(*_: object, **__: object) -> NoReturn:
         raise RuntimeError(f"this worker has placeholders, and not yet the weights of {version.ref}")
 
-    def warm_up_and_load(*args: Any, **kwargs: Any) -> Any:
-        result = warm_up(*args, **kwargs)
+    def load() -> None:
         log.info("Chainload: warm, and taking each shard as it arrives")
         began = time.monotonic()
         load_into(wrapper.worker, wrapper.vllm_config.model_config.model)
-        del wrapper.execute_model, wrapper.compile_or_warm_up_model
+        del wrapper.execute_model, wrapper.chainload_take_weights
         log.info("Chainload: every parameter is from %s, %.1f s later", version.ref, time.monotonic() - began)
+
+    def warm_up_and_load(*args: Any, **kwargs: Any) -> Any:
+        result = warm_up(*args, **kwargs)
+        wrapper.chainload_take_weights()
         return result
 
-    wrapper.execute_model, wrapper.compile_or_warm_up_model = refuse, warm_up_and_load
+    wrapper.execute_model, wrapper.chainload_take_weights = refuse, load
+    if not front_end.will_ask():
+        wrapper.compile_or_warm_up_model = warm_up_and_load
 
 
 def _or_doubt(question: Callable[[], str | None]) -> str | None:
