@@ -20,6 +20,7 @@ means that every recent node was told, and that a command succeeds again once al
 An emptied etcd was one more way to be passed over: the list was doubted for 30 s, and an agent that stayed away for longer was forgotten. Now the first agent of each domain
 to be back puts the mates and seats that it knew on the roster. One that had left before the loss is in nobody's view, and was still forgotten. So every agent now keeps, for ten minutes, those that have left
 its view, and puts them back as stopped. To doubt every command for ten minutes after a loss would be simpler and complete, but one lapsed lease would then stop all commands through that agent.
+At first that also brought back agents that an operator had dismissed, which the checker's `orders` caught. Witnesses now look at their marks every 15 s.
 What is left is an agent whose witnesses have all restarted too: no record of it exists.
 
 An agent that has been away for over ten minutes was not "lately" in the fleet, and fails no command, or no fleet could shrink. It was passed over in silence, and is now named by the command that strikes it off.

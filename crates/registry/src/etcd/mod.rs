@@ -139,7 +139,7 @@ impl Etcd {
         view: watch::Receiver<Option<View>>,
     ) {
         tokio::join!(
-            self.restore_leavers(&reporter, view.clone()),
+            self.restore_leavers(&me, &reporter, view.clone()),
             self.restore_after_losses(&me, &reporter, view),
             self.stay_registered(&me, &reporter)
         );

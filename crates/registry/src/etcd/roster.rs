@@ -24,6 +24,10 @@ use crate::{LEAVE_TIMEOUT, Peer, RegistryError, Roster, Trace, View, publisher::
 const MAX_STEPS: usize = 100;
 /// Well inside the 30 s for which the roster is in doubt after a loss.
 const RESTORE_EVERY: Duration = Duration::from_secs(5);
+/// While an agent knows of one that has left. One that is dismissed in this time before a loss must be dismissed again.
+const CHECK_LEAVERS_EVERY: Duration = Duration::from_secs(15);
+/// A script that removes a node dismisses it at once.
+const FIRST_CHECK: Duration = Duration::from_secs(2);
 
 impl Etcd {
     pub async fn roster(&self, reporter: &Reporter) -> Result<Roster, RegistryError> {
@@ -92,10 +96,16 @@ impl Etcd {
         }
     }
 
-    /// One that left shortly before the loss is in no view by then. Whoever saw it go vouches for it, for the time that it has left.
-    pub async fn restore_leavers(&self, reporter: &Reporter, mut view: watch::Receiver<Option<View>>) {
+    /// One that left shortly before the loss is in no view by then. Whoever saw it go vouches for it, for the time that it has left,
+    /// unless an operator had dismissed it.
+    pub async fn restore_leavers(
+        &self,
+        me: &Peer,
+        reporter: &Reporter,
+        mut view: watch::Receiver<Option<View>>,
+    ) {
         let (mut losses, mut known) = (reporter.losses(), HashMap::new());
-        let (mut leavers, mut due) = (HashMap::<_, (Peer, Instant)>::new(), None);
+        let (mut leavers, mut due, mut is_lost) = (HashMap::<_, (Peer, Instant)>::new(), None, false);
         loop {
             let (View { members, seats }, now) =
                 (view.borrow_and_update().clone().unwrap_or_default(), Instant::now());
@@ -104,22 +114,47 @@ impl Etcd {
             let before = std::mem::replace(&mut known, by_name.collect());
             leavers.extend(before.into_iter().map(|(name, peer)| (name, (peer, now + LATELY))));
             leavers.retain(|name, (_, until)| now < *until && !known.contains_key(name));
-            if due.take_if(|at| *at <= now).is_some()
-                && let Some(until) = leavers.values().map(|(_, until)| *until).max()
-            {
+            if !is_lost && leavers.values().any(|(_, until)| *until == now + LATELY) {
+                due = due.into_iter().chain([now + FIRST_CHECK]).min();
+            }
+            if due.take_if(|at| *at <= now).is_some() && reporter.is_current() {
                 let peers = Vec::from_iter(leavers.values().map(|(peer, _)| peer.clone()));
-                if !reporter.is_current() || self.vouch_for(&peers, keys::STOPPED, until - now).await.is_err()
+                let until = leavers.values().map(|(_, until)| *until).max().unwrap_or(now);
+                if is_lost {
+                    is_lost = !peers.is_empty()
+                        && self.vouch_for(&peers, keys::STOPPED, until - now).await.is_err();
+                } else if let Ok(dismissed) = self.without_marks(me, &peers).await
+                    && losses.has_changed().is_ok_and(|has| !has)
                 {
-                    due = Some(Instant::now() + RESTORE_EVERY);
+                    leavers.retain(|_, (peer, _)| !dismissed.contains(peer));
                 }
             }
+            due = due.or((is_lost || !leavers.is_empty())
+                .then(|| Instant::now() + if is_lost { RESTORE_EVERY } else { CHECK_LEAVERS_EVERY }));
             tokio::select! {
                 Ok(()) = view.changed() => {}
-                Ok(()) = losses.changed() => due = Some(Instant::now() + RESTORE_EVERY),
+                Ok(()) = losses.changed() => (due, is_lost) = (None, true),
                 () = sleep_until(due.unwrap_or(now)), if due.is_some() => {}
                 else => return,
             }
         }
+    }
+
+    /// None, if the roster has lost `me` too.
+    async fn without_marks(&self, me: &Peer, peers: &[Peer]) -> Result<HashSet<Peer>, RegistryError> {
+        let mut unmarked = HashSet::new();
+        for batch in peers.chunks(MAX_STEPS) {
+            let look = Txn {
+                condition: Some(Compare::modified(&keys::on(keys::ROSTER, me), 0)),
+                then: Vec::new(),
+                otherwise: batch.iter().map(|it| Range::under(&keys::on(keys::RECENT, it)).into()).collect(),
+            };
+            let found = self.send::<_, TxnDone>(TXN, look).await?.steps.into_iter().zip(batch);
+            let is_unmarked =
+                found.filter(|(step, _)| step.ranged.as_ref().is_some_and(|it| it.kvs.is_empty()));
+            unmarked.extend(is_unmarked.map(|(_, peer)| peer.clone()));
+        }
+        Ok(unmarked)
     }
 
     /// Puts those that the roster lacks on it, with this mark.

@@ -303,6 +303,24 @@ fn so_is_one_that_had_left_before_etcd_was_emptied() -> Result<()> {
 }
 
 #[test]
+fn but_not_one_that_had_been_dismissed() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[2]))?;
+    let (model, state) = (held_by(&cluster, &[0, 1])?, flag(&cluster, 0, "--state-dir"));
+    let is_known =
+        || std::fs::read_to_string(format!("{state}/peers")).is_ok_and(|it| it.contains("node-0-1"));
+    wait_until("it is known", is_known)?;
+    let _away = cluster.strike(Fault::Crash, &[1])?;
+    wait_until("it has lapsed", || !is_known())?;
+    pass_ten_minutes(&cluster)?;
+    // Nothing shows that its mate has looked at the marks, which it does every 15 s.
+    std::thread::sleep(std::time::Duration::from_secs(17));
+    cluster.strike(Fault::EtcdEmptied, &[])?.heal()?;
+    let (code, said) = evict_everywhere(&cluster, &model)?;
+    assert_eq!(code, 0, "{said}");
+    Ok(())
+}
+
+#[test]
 fn a_command_names_an_agent_that_has_been_away_for_too_long_to_count() -> Result<()> {
     let (cluster, model, _gate) = stopped_and_shut_out()?;
     pass_ten_minutes(&cluster)?;
