@@ -8,6 +8,7 @@ import argparse
 import contextlib
 import dataclasses
 import filecmp
+import functools
 import os
 import shutil
 import subprocess
@@ -17,11 +18,11 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
-from types import SimpleNamespace
 
 import models
 
 PORT = 7400
+FILES = 32
 
 
 @dataclasses.dataclass
@@ -100,6 +101,16 @@ class Agent:
         return int(Path(f"/proc/{self.pid}/status").read_text().split(f"{field}:")[1].split()[0])
 
 
+def publish(binary: str, store: Path, name: str, case: Case) -> str:
+    (store / name).mkdir()
+    write = functools.partial(models.write, store / name, case.weights, size=case.mb * 10**6 // FILES)
+    with ProcessPoolExecutor() as pool:
+        list(pool.map(write, range(FILES)))
+    flags = [f"--store={store}", f"--name={name}", f"--chunk-size={case.chunk_kib}KiB"]
+    published = subprocess.run([binary, "publish", name, *flags], text=True, capture_output=True, check=True)
+    return published.stdout.split()[-1]
+
+
 def load_all(agents: list[Agent], ref: str) -> list[Path]:
     printed = [run.communicate() for run in [agent.load(ref) for agent in agents]]
     if failures := [errors for folder, errors in printed if not folder]:
@@ -148,11 +159,10 @@ def measure(binary: str, work: Path, case: Case, ref: str) -> str:
             subprocess.run([binary, *prefetch], check=True, capture_output=True)
         holder.tier.mkdir()
     with contextlib.ExitStack() as stack:
-        for agent in agents:
-            stack.enter_context(agent.running())
-        loaders = followers or [holder]
+        stack.enter_context(holder.running())
         if followers:
             load_all([holder], ref)
+        loaders = [stack.enter_context(agent.running()) for agent in followers] or [holder]
         size = case.mb * 10**6 * len(loaders)
         time.sleep(1)
         with warm_memory(work, size):
@@ -194,8 +204,7 @@ def main() -> None:
     for text in args.cases:
         case = Case.parse(text)
         if (name := f"{case.weights}-{case.mb}-{case.chunk_kib}") not in refs:
-            model = SimpleNamespace(size=case.mb * 10**6, files=32, weights=case.weights)
-            refs[name] = models.publish(name, model, case.chunk_kib, work / "store", args.binary)["ref"]
+            refs[name] = publish(args.binary, work / "store", name, case)
         print(f"{measure(args.binary, work, case, refs[name])}: {text}", flush=True)
 
 

@@ -28,6 +28,8 @@ use super::{
 
 /// Up to here, a second copy costs less than mapping pages and zeroing them, as it stays in the CPU's cache.
 const STAGED_BYTES: u64 = 512 << 10;
+/// In one call, each of which interrupts every busy core under a lock of the whole machine's.
+const COLLAPSED_BYTES: usize = 4 * HUGE_PAGE_BYTES;
 
 pub trait Device: Send + Sync {
     /// Creates a private file, or reopens it with what it holds. It is then given another name. Reading
@@ -97,6 +99,8 @@ struct MappedWindow {
     range: Range<usize>,
     /// The pages of `range` exist up to here.
     ready_to: usize,
+    /// Huge ones have been asked for up to here.
+    huge_to: usize,
 }
 
 /// Gathers a chunk in a buffer, and writes it to its file once it is verified.
@@ -140,7 +144,7 @@ impl Device for SharedMemory {
             // Before Linux 5.14, pages cannot be readied.
             map => map?.filter(|map| map.populate(&(0..0)).is_ok()),
         };
-        // Asked only now, since `huge=within_size` has none for an empty file. Each collapse takes a lock of the whole machine's.
+        // Asked only now, since `huge=within_size` has none for an empty file.
         let has_small_pages = map.is_some() && file.metadata()?.blksize() < HUGE_PAGE_BYTES as u64;
         Ok(Arc::new(SharedFile {
             file,
@@ -170,7 +174,7 @@ impl Region for SharedFile {
         assert!(lent.iter().all(|other| other.end <= range.start || range.end <= other.start));
         lent.push(range.clone());
         drop(lent);
-        Ok(Box::new(MappedWindow { region: self, map, ready_to: range.start, range }))
+        Ok(Box::new(MappedWindow { region: self, map, ready_to: range.start, huge_to: 0, range }))
     }
 }
 
@@ -216,9 +220,9 @@ impl SharedFile {
     }
 
     /// Small pages cost twice the CPU to fill, and over ten times as much to free. If this fails, they will do.
-    fn collapse(&self, map: &Mapping, start: usize) {
+    fn collapse(&self, map: &Mapping, range: Range<usize>) {
         if self.should_collapse.load(Relaxed)
-            && map.collapse(start).is_err_and(|error| error.kind() != io::ErrorKind::WouldBlock)
+            && map.collapse(range).is_err_and(|error| error.kind() != io::ErrorKind::WouldBlock)
         {
             self.should_collapse.store(false, Relaxed);
         }
@@ -247,8 +251,10 @@ impl Window for MappedWindow {
     fn grow(&mut self) -> io::Result<()> {
         let more = self.ready_to..(self.ready_to + 1).next_multiple_of(HUGE_PAGE_BYTES).min(self.range.end);
         if !more.is_empty() {
-            if more.len() == HUGE_PAGE_BYTES {
-                self.region.collapse(&self.map, more.start);
+            if more.len() == HUGE_PAGE_BYTES && self.huge_to <= more.start {
+                self.huge_to =
+                    (more.start + COLLAPSED_BYTES).min(self.range.end - self.range.end % HUGE_PAGE_BYTES);
+                self.region.collapse(&self.map, more.start..self.huge_to);
             }
             self.region.populate(&self.map, &more)?;
             self.ready_to = more.end;

@@ -60,11 +60,10 @@ impl Mapping {
         unsafe { madvise(self.at(&range).cast(), range.len(), Advice::LinuxPopulateWrite) }
     }
 
-    /// Makes a huge page at `start`, which is a multiple of one, whatever the mount would give.
-    pub fn collapse(&self, start: usize) -> io::Result<()> {
+    /// Makes huge pages of the range, whose ends are multiples of one, whatever the mount would give.
+    pub fn collapse(&self, range: Range<usize>) -> io::Result<()> {
         // The kernel leaves alone a stretch that has no page at all.
-        self.populate(&(start..start + 1))?;
-        let range = start..start + HUGE_PAGE_BYTES;
+        range.clone().step_by(HUGE_PAGE_BYTES).try_for_each(|start| self.populate(&(start..start + 1)))?;
         // SAFETY: the range is mapped, and this changes none of its bytes.
         match unsafe { libc::madvise(self.at(&range).cast(), range.len(), MADV_COLLAPSE) } {
             0 => Ok(()),
@@ -118,7 +117,7 @@ mod tests {
         assert_eq!(mapping.at(&(0..0)).addr() % HUGE_PAGE_BYTES, 0);
         let (at, mut found) = (HUGE_PAGE_BYTES as u64 + 10_000, [0; 4]);
         file.write_all_at(b"kept", at).unwrap();
-        let is_huge = mapping.collapse(HUGE_PAGE_BYTES).is_ok();
+        let is_huge = mapping.collapse(HUGE_PAGE_BYTES..2 * HUGE_PAGE_BYTES).is_ok();
         file.read_exact_at(&mut found, at).unwrap();
         assert_eq!(&found, b"kept");
         let occupied = file.metadata().unwrap().blocks() as usize * 512;
@@ -141,6 +140,6 @@ mod tests {
     fn a_page_that_cannot_be_had_is_an_error_and_not_a_signal() {
         let (file, mapping) = mapped(HUGE_PAGE_BYTES);
         file.set_len(0).unwrap();
-        assert!(mapping.populate(&(1..10)).is_err() && mapping.collapse(0).is_err());
+        assert!(mapping.populate(&(1..10)).is_err() && mapping.collapse(0..HUGE_PAGE_BYTES).is_err());
     }
 }
