@@ -9,6 +9,7 @@ import contextlib
 import dataclasses
 import filecmp
 import functools
+import http.client
 import os
 import shutil
 import subprocess
@@ -52,10 +53,12 @@ class Agent:
         self.tier = work / "tiers" / str(number)
         for folder in (self.home, self.tier):
             folder.mkdir(parents=True, exist_ok=True)
+        self.metrics = f"127.0.0.{number + 1}:{PORT + 1}"
         flags = {
             "node": f"node-{number}",
             "domain": "rack",
             "listen": f"127.0.0.{number + 1}:{PORT}",
+            "metrics-listen": self.metrics,
             "socket": self.home / "socket",
             "state-dir": self.home / "state",
             "store": work / "store",
@@ -96,6 +99,12 @@ class Agent:
     def cpu_seconds(self) -> float:
         ticks = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
         return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+
+    def count(self, name: str) -> float:
+        with contextlib.closing(http.client.HTTPConnection(self.metrics)) as connection:
+            connection.request("GET", "/metrics")
+            lines = connection.getresponse().read().decode().splitlines()
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(f"chainload_{name}_total"))
 
     def status(self, field: str) -> int:
         return int(Path(f"/proc/{self.pid}/status").read_text().split(f"{field}:")[1].split()[0])
@@ -170,6 +179,9 @@ def measure(binary: str, work: Path, case: Case, ref: str) -> str:
             folders = load_all(loaders, ref)
             took, spent = time.monotonic() - began, sum(agent.cpu_seconds() for agent in agents) - spent
         memory, threads = (max(agent.status(field) for agent in agents) for field in ("RssAnon", "Threads"))
+        wire, forwarded = (
+            sum(agent.count(name) for agent in agents) / size for name in ("wire_sent_bytes", "forwarded_bytes")
+        )
         sources = list((work / "store" / ref.partition("@")[0]).iterdir())
         copies = [folder / source.name for folder in folders for source in sources]
         with ProcessPoolExecutor() as pool:
@@ -178,7 +190,8 @@ def measure(binary: str, work: Path, case: Case, ref: str) -> str:
     for folder in [work / "nodes", *(work / "disk").iterdir()]:
         shutil.rmtree(folder)
     speed, cost = case.mb / 1000 / took, spent / size * 1e9
-    return f"{speed:5.1f} GB/s, {cost:.2f} CPU-s/GB, {memory // 1000} MB, {threads} threads"
+    shares = f"{wire:.2f} on the wire, {forwarded:.2f} forwarded"
+    return f"{speed:5.1f} GB/s, {cost:.2f} CPU-s/GB, {shares}, {memory // 1000} MB, {threads} threads"
 
 
 def main() -> None:

@@ -10,10 +10,12 @@ use parking_lot::Mutex;
 
 use crate::{HEADER_BYTES, PIECE_BYTES};
 
-/// Of the default size, this many take 20 ms to come at 100 Gb/s.
-const MAX_CHUNKS: usize = 64;
-/// For all buffers, in use or not.
-const MAX_BYTES: usize = 256 << 20;
+/// Of the default size, this many take 60 ms to come at 100 Gb/s, which is two of a follower's windows.
+const MAX_CHUNKS: usize = 256;
+/// For all buffers, in use or not. BF16 touches two thirds of each.
+const MAX_BYTES: usize = 384 << 20;
+/// So many are kept in vain when a follower goes.
+const MAX_CREDIT: usize = 64;
 /// A coding that leaves more of its chunk's size is made afresh, so that a bloated one goes no further. FP16 leaves 0.86.
 const MAX_SIZE: f64 = 0.9;
 
@@ -54,13 +56,11 @@ impl Kept {
         let raw_len = raw_len as usize;
         let needed = chainload_codec::max_coded_len(raw_len) + raw_len.div_ceil(PIECE_BYTES) * HEADER_BYTES;
         let mut recent = self.recent.lock();
-        recent.credit = recent.credit.checked_sub(1)?;
-        loop {
-            if let Some(buffer) = self.pool.lock().take(needed) {
-                return Some(Coding { buffer, len: 0, raw_len, home: self.pool.clone() });
-            }
-            recent.chunks.iter_mut().find_map(|(_, oldest)| oldest.take())?;
-        }
+        let credit = recent.credit.checked_sub(1)?;
+        // None is taken from an older chunk, which a follower that lags will ask for first.
+        let buffer = self.pool.lock().take(needed)?;
+        recent.credit = credit;
+        Some(Coding { buffer, len: 0, raw_len, home: self.pool.clone() })
     }
 
     /// Due only once what the coding gave has matched the chunk's digest.
@@ -77,7 +77,7 @@ impl Kept {
         let mut recent = self.recent.lock();
         let place = recent.chunks.iter().rposition(|(other, _)| *other == name)?;
         // Keeping one in vain costs about a quarter of what using one saves.
-        recent.credit = MAX_CHUNKS.min(recent.credit + 4);
+        recent.credit = MAX_CREDIT.min(recent.credit + 4);
         recent.chunks.remove(place)?.1
     }
 }
@@ -134,7 +134,15 @@ mod tests {
             assert_eq!((land(&kept, chunk), kept.take(name(chunk)).is_some()), (chunk > 0, chunk > 0));
         }
         assert_eq!(kept.pool.lock().total_bytes / CHUNK_BYTES as usize, 1);
-        assert_eq!((1000..2000).filter(|&chunk| land(&kept, chunk)).count(), MAX_CHUNKS);
+        assert_eq!((1000..2000).filter(|&chunk| land(&kept, chunk)).count(), MAX_CREDIT);
+    }
+
+    #[test]
+    fn a_follower_that_lags_by_more_than_is_kept_still_gets_a_part() {
+        let kept = Kept::default();
+        let used =
+            (200..2200).filter_map(|chunk| (land(&kept, chunk), kept.take(name(chunk - 200))).1).count();
+        assert!((600..1000).contains(&used), "{used}");
     }
 
     #[test]

@@ -16,8 +16,11 @@ use super::size;
 /// In CPU-seconds a byte, for a thread that has a core to itself: TCP both ways, and zeroing pages.
 const MOVING: f64 = 0.35e-9;
 /// What coded bytes add to that, since they cannot leave by `sendfile`.
-const COPYING: f64 = 0.2e-9;
-const ENCRYPTING: f64 = 1.05e-9;
+const COPYING: f64 = 0.1e-9;
+/// What each byte on an encrypted link adds, with that same copy.
+const ENCRYPTING: f64 = 0.45e-9;
+/// What coding leaves of BF16.
+const CODED_SIZE: f64 = 0.68;
 /// The share of its cores that a load keeps busy at best, since its threads also wait for each other.
 const BUSY: f64 = 0.8;
 /// A load starts no more threads than would keep this many busy.
@@ -50,7 +53,8 @@ impl Capacity {
             _ = black_box(chainload_codec::best().decode(coded, raw));
         });
         let bare = hashing + crowding * (MOVING + if is_encrypted { ENCRYPTING } else { 0.0 });
-        let coded = bare + coding + crowding * COPYING;
+        let extra = if is_encrypted { (CODED_SIZE - 1.0) * ENCRYPTING } else { COPYING };
+        let coded = bare + (coding + crowding * extra).max(0.0);
         Self { cores, bare: BUSY * cores / bare, coded: BUSY * cores / coded }
     }
 

@@ -10,7 +10,7 @@ use chainload_wire::{Connection, Listener, frame, reserve::check_room};
 use tokio::io::{AsyncReadExt, BufReader};
 
 use crate::{
-    Shared,
+    Count, Shared,
     background::Pacer,
     origin::{lending, names},
     peers::{
@@ -196,7 +196,10 @@ async fn send_extent(
     let coding = kept.and_then(|kept| kept.take((version, request.chunk)));
     let send = async {
         match &coding {
-            Some(coding) => shared.sender.send_coding(connection, coding).await,
+            Some(coding) => {
+                shared.counters.add(Count::ForwardedBytes, extent.len.into());
+                shared.sender.send_coding(connection, coding).await
+            }
             None => shared.sender.send_chunk(connection, Content::Cached(extent), request.takes_coding).await,
         }
     };

@@ -49,6 +49,7 @@ fn full_scrape() -> String {
         Count::SentBytes,
         Count::WireReceivedBytes,
         Count::WireSentBytes,
+        Count::ForwardedBytes,
         Count::LentBytes,
         Count::CorruptChunks,
         Count::ControlMessages,
