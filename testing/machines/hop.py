@@ -180,7 +180,8 @@ def measure(binary: str, work: Path, case: Case, ref: str) -> str:
             took, spent = time.monotonic() - began, sum(agent.cpu_seconds() for agent in agents) - spent
         memory, threads = (max(agent.status(field) for agent in agents) for field in ("RssAnon", "Threads"))
         wire, forwarded = (
-            sum(agent.count(name) for agent in agents) / size for name in ("wire_sent_bytes", "forwarded_bytes")
+            sum(agent.count(name) for agent in agents) / size
+            for name in ("wire_sent_bytes", "forwarded_bytes")
         )
         sources = list((work / "store" / ref.partition("@")[0]).iterdir())
         copies = [folder / source.name for folder in folders for source in sources]
