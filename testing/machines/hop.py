@@ -129,7 +129,7 @@ def load_all(agents: list[Agent], ref: str) -> list[Path]:
 
 @contextlib.contextmanager
 def warm_memory(work: Path, size: int) -> Iterator[None]:
-    command = [sys.executable, Path(__file__).with_name("warm_memory.py"), work / "spare", work / "tiers"]
+    command = [sys.executable, f"{Path(__file__).parent}/warm_memory.py", f"{work}/spare", f"{work}/tiers"]
     with subprocess.Popen([*command, str(size)], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE) as warmer:
         try:
             assert warmer.stdout and warmer.stdout.readline()
