@@ -10,6 +10,7 @@ use chainload_wire::{Connection, WireError, frame};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
     net::TcpStream,
+    sync::Semaphore,
     time::{Instant, sleep, timeout},
 };
 
@@ -27,6 +28,9 @@ const STOPPED: Duration = Duration::from_secs(1);
 const REDIALS: u32 = 2;
 /// Between the tries of one call. Where one link in eight is dead, four tries in ten hear nothing, and all of these once in a thousand.
 const GAPS_MS: [u64; 7] = [100, 100, 100, 200, 200, 400, 800];
+
+/// For all calls together. Without it, calls to a rack that is down would take eight times their descriptors.
+static FURTHER_TRIES: Semaphore = Semaphore::const_new(128);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Sign {
@@ -89,7 +93,11 @@ impl Shared {
     }
 
     async fn reach(&self, peer: SocketAddr) -> io::Result<TcpStream> {
-        race(|| self.dialer.connect(peer), || self.room_for_stream(1).ok()).await
+        race(
+            || self.dialer.connect(peer),
+            || FURTHER_TRIES.try_acquire().ok().zip(self.room_for_stream(1).ok()),
+        )
+        .await
     }
 
     /// Until our first packet comes, a listener cannot tell us from a flood, and may drop us. That says nothing of its health.
