@@ -116,7 +116,8 @@ def exit_codes(node, version):
     def run_it(ref, *command):
         return chainload(node, "run", ref, "--socket", node.socket, "--", *command)
 
-    expect(node, "a load of a tag exits with 2", 2, run_it(f"{version.name}:prod", "true")[0])
+    expect(node, "a load of a bare name exits with 2", 2, run_it(version.name, "true")[0])
+    expect(node, "a load of an unknown tag exits with 66", 66, run_it(f"{version.name}:none", "true")[0])
     expect(node, "no agent exits with 69", 69, chainload(node, "ls", "--socket", node.home / "none")[0])
     waited = chainload(node, "run", version.ref, "--socket", node.home / "none", "--timeout", "0.3", "--", "true")
     expect(node, "--timeout covers the agent's absence", 124, waited[0])
