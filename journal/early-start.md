@@ -107,3 +107,21 @@ With 400 real agents, BF16 weights and the stand-in engine, one run on the busy 
 slowest after 115.5 s, where 82.3 s is the best possible. The cause of that tail was not found.
 
 We could not get a GPU, so the loaders' figures in the documents are other people's.
+
+## An engine that is ready in 10 s
+
+Nothing then hides the transfer. 400 servers in 143 racks should serve within 41.4 s, and at a506d6af they took **45.5 s**, in one run on one machine.
+Its 32 cores were 0 to 2% idle from about the tenth second to the end, so that run needs less CPU before anything else.
+
+The simulator charges no CPU, and takes 44 to 46 s too. Plain loads there end after 40.4 s, and early ones in 25 whole racks after 38.6. So order costs about 4 s, but only in a long ring.
+Two changes were tried, on an earlier build whose agents used a tenth more CPU, and started over 4.5 s. The figures are seconds until serving.
+
+| | simulated, three seeds | with the engine of 82 s | real, one run |
+| --- | --- | --: | --: |
+| as it is | 46.2, 44.3, 45.2 | 84.0 | 50.4 |
+| one more chunk in each link's window | 43.2, 42.5, 45.1 | 83.4 | 50.0 |
+| the last 600 chunks as offered, not in order | 42.3 | | |
+| both | 41.6 | **86.2** | 49.6 |
+
+Two or four more chunks did worse than one. Neither change was kept: real agents gained under a second, and an engine that copies slowly must wait for the whole unordered end.
+The wider window is worth trying again on machines with CPU to spare. [The patch](long-ring.patch) has both.

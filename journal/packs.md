@@ -30,5 +30,10 @@ And a lender forgets a version when a read fails, so it would have tried a hangi
 
 ## Measured
 
-Under an outside judge, 64 agents in 16 racks, with bytes and rates at 1/10000, loaded packed BF16 in 12.1 s on a busy machine. Its floor is 10.9 s, and that of raw bytes is 16.
-Storage sent 0.689 copies, of which the index was 0.007.
+Under an outside judge, 64 agents in 16 racks, with bytes and rates at 1/10000, loaded packed BF16 in 12.1, 11.9 and 12.0 s. Its floor is 10.9 s, and that of raw bytes is 16.
+Storage sent 0.69 to 0.70 copies, of which the index was 0.007.
+
+On 32 quiet cores, with 12 GB in a tmpfs, `publish` ran at 19.7, 24.8 and 24.6 GB/s, and with `--pack` at 5.2, 5.6 and 5.8. Where storage is the limit, it moves 2.7 times the bytes.
+[reading-storage](reading-storage.md#ten-gigabytes-a-second) has one node's rates: a pack costs less CPU than the raw file, since decoding is cheaper than the bytes that it saves.
+
+The decoder and the index took 3.0 million inputs from the fuzzer in four minutes, with no finding.

@@ -132,3 +132,27 @@ The 5 s were another bug, which the old build showed in 7 of 16 further runs. A 
 same node again if its address came first. The others waited until they asked storage unbidden. The node that storage has failed least now goes first.
 
 A read that is in flight when the hang begins still costs 12 s. From outside it cannot be told from a slow one.
+
+## Ten gigabytes a second
+
+A load read on four threads at most, and started one for each 4 MiB in flight. Raising that limit alone would give a slow bucket as many threads as a fast one,
+since both have many reads in flight. So beyond four, the count follows the CPU time that the threads use, up to 24 (`relay/src/origin/crew.rs`).
+A directory's chunk was read into a new buffer, and then copied and hashed on another thread. Now the watched thread does all that, a megabyte at a time. It holds the
+chunk's slot only between calls, so a mount that hangs cannot keep it. Reading straight into the slot would save a copy, and lose that.
+
+These are from `scripts/measure-storage BINARY 12`, in turn on 32 quiet cores that nginx shared. HTTP and HTTPS gain only from the threads, and the directory only from the second change.
+
+| GB/s (CPU-s a GB) | a2ab202c | a506d6af | the same, packed |
+| --- | --- | --- | --- |
+| directory | 5.4, 6.0, 6.0 (0.92) | 10.6, 11.3, 14.3 (1.29) | 10.7, 13.9, 13.9 (1.03) |
+| HTTP | 4.4, 4.9, 5.2 (0.81) | 13.1, 13.8, 14.4 (1.22) | 14.2, 14.8, 15.8 (1.14) |
+| HTTPS | 2.5, 2.9, 3.0 (1.35) | **7.3, 8.0, 7.9** (1.82) | 7.5, 9.4, 9.6 (1.61) |
+
+HTTPS misses 10 GB/s. Each GB also costs 35 to 50% more CPU than on four threads. We guess that virtual cores share real ones, and that threads contend for new pages; it was not profiled.
+In an earlier run, a packed load from the directory gave only 2.8 GB/s just after packing, probably on memory that the virtual machine had let go cold. The script now warms it again.
+
+## A connection that gets no answer
+
+`object_store` builds its own client, and offers no way to race connections. It turned out to need none for most reads: while a connection is being made, its request takes
+any other that falls idle. What has no other is a load's first request, for the record or the manifest. Those are not chunks, so they are simply sent again after 0.5 and 1.2 s.
+A chunk's read that is alone on its thread still waits 3 s for a dead path, or 10 s with TLS. The gain was not measured in a fleet.
