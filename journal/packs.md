@@ -37,3 +37,6 @@ On 32 quiet cores, with 12 GB in a tmpfs, `publish` ran at 19.7, 24.8 and 24.6 G
 [reading-storage](reading-storage.md#ten-gigabytes-a-second) has one node's rates: a pack costs less CPU than the raw file, since decoding is cheaper than the bytes that it saves.
 
 The decoder and the index took 3.0 million inputs from the fuzzer in four minutes, with no finding.
+
+**One run of 400 agents on random bytes, with no pack, took 101 s against a limit of 58,** read 2.06 copies, and read 0.18 again within racks. Its machine waited 189 s for its host's processors,
+against 5 or less in the other runs, and its logs were not kept. With 128 agents on a busy machine, this build took 21.0 and 21.4 s and the one before packs 20.9, each with one copy. The cause is not known.
