@@ -77,7 +77,7 @@ and the second build had about 300 runnable threads. So the miss seems to come f
 | agents' CPU for each GB | 44.6, 43.6, 42.6 | 45.0, 44.0, 46.4 |
 | the whole machine's CPU-s | 1,693, 1,564, 1,528 | 1,786, 1,708, 1,767 |
 
-In the run of 101.9 s the median was on time, so something held up a few nodes by 17 s. Its logs were not kept. **Trace that first.**
+In the run of 101.9 s the median was on time, so something held up a few nodes by 17 s. That is [traced below](#the-late-nodes-followed-a-slow-planner).
 
 These are single runs on a slower machine, whose cores were full for the whole load in every one. † marks those that ran under `perf`.
 
@@ -107,3 +107,43 @@ In the main threads, sockets and the runtime take about 440, and the system call
 | No search for mapped writers during a gated load | At most 29 CPU-s, by the profile | It is in 0cf4501b, and was then undone: a separate review saw that an early reader could end well on root's write. So today's build has that cost again. |
 | One spare buffer for TLS reads | Not measured alone; `malloc` had grown by 7 CPU-s | Kept. |
 | TLS seeded from the kernel | Not measured alone; 30 ms an agent is 12 CPU-s | Kept. |
+
+## The late nodes followed a slow planner
+
+**We had blamed CPU, and that was wrong for the long misses.** Four more runs of 400 nodes on a quiet machine, at 3292de58, served after 85.8, 85.2, **98.4** and 86.8 s.
+The machine's CPU differed by under 2% between them. In the bad run only three nodes of one rack were late. The worst had lost its planner, and had then followed another that a fault had hit.
+It got a third of its rate for 10 s. Being behind, it then fetched first what others lacked, so its engine waited 12 s for one file.
+
+64 nodes reproduce that, if a rack's planner freezes 4 s after the next in line has dropped to a twentieth of its link. That node elects itself, and its plan for one member
+takes away its own upstreams. So it sees no jam, and does not stand aside. Its mates leave a healthy planner for it as their calls get through.
+Each run below had three such racks, on a busy machine. On time is 39.5 to 40.1 s.
+
+| rule | the last healthy node has read its files (s) | in the simulator |
+| --- | --- | --- |
+| None | 39.9, 39.6, **46.1** | |
+| A planner makes no ring in mid-load until it has heard half of its domain | 39.5, **47.9, 45.1** | It cut the worst of 36 runs from 35.6 to 26.3 s, with queues that favour small packets. On real links nearly all mates arrived, and the slow node still planned. |
+| A member stands aside for 20 s after another planner has called it slow | 39.5, 39.8, 39.6, 39.5 | Two tests of links that were always slow failed. |
+| **The same, but only while its link is choked and not jammed** | 40.1, 39.9, 39.7, 39.6 | Those two pass. |
+
+This does not help if the link slows and the planner fails within a second of each other, since no verdict comes in time. We did not run 0.2.0 on these faults,
+so it is only a guess that encryption's longer handshakes made the case more common.
+
+At 1,008 nodes, under `perf`, the slowest took 31.2 s in 0.2.0 and 35.8 s at 3292de58, in one run each. Agents chose a planner 1,071 times in the first, and **6,589** in the second,
+and used 1,551 and 1,866 CPU-s. So planners change while CPU is short. We have not shown which of the two causes the other.
+
+## Fewer system calls
+
+The counts are for one node and 1,200 files. CPU is for 40 nodes, from one profile each on a busy machine, where all processes together took about 170 CPU-s.
+
+| change | system calls | CPU-s |
+| --- | --- | --- |
+| The gate keeps its notes in shared memory, and opens a file once | 46,100 to 27,600 | 6.6 to 4.8 |
+| The agent does not watch a folder again for each file | 3,600 watches became as many `stat`s | 4.1 to 3.5 |
+| A short read of inotify's events is the last | 18,700 reads to 13,300 | 0.8 to 0.6 |
+| The agent asks for its user once | 16,600 to 1 | Too little to see |
+
+That is about 1.5% of the whole. Half of an agent's time is in user space, with no function over 1.4%, and a third is in sockets and `epoll`. These were weighed and left:
+
+- **Events in place of `run`'s ten looks a second** would save about 1.5%. A spoilt lease would need inotify, and by default a user gets only 128 of those.
+- **The sentinel's search** costs under 1%, and guards against a wrong answer.
+- **Python's `isatty`** reaches the gate for each file. All of a reader's calls into FUSE are 1% together.
