@@ -151,10 +151,13 @@ def test_a_failed_load_stops_its_servers_until_the_model_is_whole() -> None:
     last = max(model.folder.iterdir())
     right = last.read_bytes()
     last.write_bytes(right[::-1])
+    leavers = [Pod(name, server(model.version)) for name in ["in-mid-load", "after-the-failure"]]
     pods = start_both_kinds(model)
+    leavers[0].kubectl("delete --grace-period=1 --timeout=30s")
     until(lambda: all("ModelFailed" in pod.events() and last.name in pod.events() for pod in pods))
     replace("chainload-csi")
     until(lambda: all("CreateContainerError" in str(pod.status()["state"]) for pod in pods))
+    leavers[1].kubectl("delete --timeout=30s")
     last.write_bytes(right)
     for pod in pods:
         pod.await_serving(model)
