@@ -34,18 +34,21 @@ All on one machine of 32 cores, with a load of 35 to 140. The two kinds took tur
 
 | seconds from `kubectl create` to serving, with 16 s of transfer and 12 s of boot | all runs |
 | --- | --- |
-| `run --early` | 15.9, 16.1, 16.1 |
-| the volume | 15.6, 15.5, 15.5 |
+| `run --early` | 15.9, 16.1, 16.1, 16.1, 16.6, 16.3 |
+| the volume | 15.6, 15.5, 15.5, 15.7, 15.5, 15.6 |
 
-The static binary links glibc, and so has the same allocator and `memcpy`. musl was not tried. These are release builds and a version of 1.6 GB, as the median and range of nine runs.
-They show no loss, but are too noisy to rule out a small one.
+The static binary links glibc, and so has the same allocator and `memcpy`. musl was not tried. Each figure is the median of a series of eight or nine loads of 1.6 GB.
+The first series used release builds, and the others those that we ship.
 
 | | static | dynamic |
 | --- | --- | --- |
-| a load from a directory (s) | 0.77 (0.49 to 1.11) | 0.88 (0.59 to 1.24) |
-| from an encrypted peer (s) | 1.05 (0.52 to 2.15) | 1.12 (0.73 to 3.84) |
-| CPU of both agents (s) | 8.7 (4.4 to 13.1) | 10.8 (4.8 to 12.7) |
-| a warm `run -- true` (ms) | 12 (9 to 14) | 16 (13 to 22) |
+| a load from a directory (s) | 0.77, 3.29, 1.40 | 0.88, 2.69, 1.08 |
+| from an encrypted peer (s) | 1.05, 3.67, 1.57 | 1.12, 3.56, 1.53 |
+| CPU of both agents (s), in the first two series | 8.7, 10.0 | 10.8, 7.2 |
+| their user and system time (s), in the third | 1.73 and 4.30 | 1.69 and 4.25 |
+| a warm `run -- true` (ms) | 12, 20, 16 | 16, 31, 22 |
+
+A load's time varied up to fivefold within a series, so those rows settle nothing. User time, which is where linking would show, varied by only a tenth, and is the same.
 
 The plug-in uses the `tonic` and `reqwest` that we had, with its few messages written out. It and `loona-hpack` took 20 of the 1,324 s that a release build's crates add up to,
 and were done half a minute before the relay began. `kube` was not tried, for three calls.
