@@ -117,6 +117,7 @@ impl Agent {
             relay: relay.clone(),
         };
         let reporter = Reporter {
+            servers: Default::default(),
             me: me.clone(),
             security: security.clone(),
             cache: cache.clone(),

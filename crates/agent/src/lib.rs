@@ -17,6 +17,7 @@ mod reload;
 mod report;
 mod resolve;
 mod rollout;
+mod servers;
 mod socket;
 mod start;
 mod state_dir;

@@ -14,6 +14,7 @@ use crate::{
     loads::{LoadState, Loader},
     manage::describe,
     rollout::Rollouts,
+    servers::Servers,
 };
 
 #[derive(Clone)]
@@ -24,6 +25,7 @@ pub struct Reporter {
     pub relay: Relay,
     pub loader: Arc<Loader>,
     pub rollouts: Arc<Rollouts>,
+    pub servers: Servers,
 }
 
 impl Reporter {
@@ -42,6 +44,7 @@ impl Reporter {
                 .collect(),
             loads: by_version(self.loader.table.states(), &self.relay.transfers()),
             versions: Vec::new(),
+            servers: self.servers.list(),
             received: Sources {
                 tier: self.cache.manage().counters().restored_bytes,
                 domain: received(Supplier::Domain),

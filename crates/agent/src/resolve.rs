@@ -48,6 +48,20 @@ impl Resolver {
         Err(Refusal::new(kind, format_args!("{text} on {}: {cause}", self.node)))
     }
 
+    /// A version that is cached under this very name needs no store.
+    pub async fn check_published(&self, model: &ModelRef) -> Result<(), Refusal> {
+        if self.cache.models().contains(model) {
+            return Ok(());
+        }
+        let (kind, cause) = match timeout(STORE_TIMEOUT, retrying(|| self.store.record(model))).await {
+            Ok(Ok(_)) => return Ok(()),
+            Ok(Err(error)) if error.is_not_found() => (RefusalKind::UnknownVersion, error.to_string()),
+            Ok(Err(error)) => (RefusalKind::Failed, error.to_string()),
+            Err(_) => (RefusalKind::Failed, "the store does not answer".into()),
+        };
+        Err(Refusal::new(kind, format_args!("{} on {}: {cause}", model.short(), self.node)))
+    }
+
     /// One at a time, since any local user may ask, and they can take megabytes.
     pub async fn attributes(&self, model: &ModelRef) -> Result<Attributes, Refusal> {
         static TURN: Mutex<()> = Mutex::const_new(());

@@ -10,7 +10,7 @@ use crate::{
     CachedVersion, Progress, Refusal,
     command::{Action, Report},
     doctor::Diagnosis,
-    status::{FleetStatus, Rollout, Targets},
+    status::{FleetStatus, Rollout, Server, Targets},
 };
 
 /// Changes only when an old client would misunderstand a new agent. Unknown fields are ignored.
@@ -69,6 +69,12 @@ pub enum Request {
         #[serde(default)]
         patient: bool,
     },
+    /// Asks whether a version was published under this name. A load takes a cached digest under any name.
+    Published {
+        model: ModelRef,
+    },
+    /// Shows the client in `status` until this connection ends, as an idle one does after 30 s.
+    Serving(Server),
     /// Asks for the times that a version's files had when they were published.
     Attributes {
         model: ModelRef,

@@ -46,6 +46,8 @@ pub struct NodeStatus {
     /// Only if they were asked for, in place of `loads`, and without their `holders`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub versions: Vec<CachedVersion>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub servers: Vec<Server>,
     /// Since the agent started.
     pub received: Sources,
     /// What those from peers and storage took on the wire. It is less where they travelled coded.
@@ -58,6 +60,18 @@ pub struct NodeStatus {
     /// A setting that costs this node time, and what to do about it.
     #[serde(default)]
     pub advice: Option<String>,
+}
+
+/// A server that follows a tag, in its own words.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Server {
+    pub tag: String,
+    /// What it answers from.
+    pub model: ModelRef,
+    /// What it answered from until its last swap.
+    pub before: Option<ModelRef>,
+    /// Why it may not be where its tag is.
+    pub note: Option<String>,
 }
 
 /// A node's latest failure to read storage. Its loads may be going well, from peers.

@@ -14,6 +14,7 @@ use chainload_client::{
     ModelRef, Progress, Refusal, RefusalKind, Tier,
     command::{Action, Outcome},
     protocol::{Envelope, Offer, PROTOCOL, Reply, Request},
+    status::Server,
 };
 use futures::{SinkExt, StreamExt};
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -53,6 +54,8 @@ struct Session<'a> {
     silence: Silence,
     requests: Requests<'a>,
     replies: Replies<'a>,
+    /// Keeps the client in `status`.
+    server: Option<Arc<Server>>,
 }
 
 pub async fn serve(
@@ -71,6 +74,7 @@ pub async fn serve(
         silence,
         requests,
         replies: FramedWrite::new(output, LinesCodec::new()),
+        server: None,
     };
     loop {
         let reply = match session.listen().await? {
@@ -104,6 +108,8 @@ impl Session<'_> {
                     | Request::Resolve { .. }
                     | Request::ResolveTag { .. }
                     | Request::Attributes { .. }
+                    | Request::Published { .. }
+                    | Request::Serving(_)
                     | Request::Status { .. }
             )
         {
@@ -127,6 +133,8 @@ impl Session<'_> {
             Request::ResolveTag { tag, patient } => {
                 return Ok(Some(Reply::Resolved { model: agent.resolver.resolve_tag(&tag, patient).await? }));
             }
+            Request::Published { model } => agent.resolver.check_published(&model).await?,
+            Request::Serving(server) => self.server = Some(agent.reporter.servers.enter(server)),
             Request::Attributes { model } => {
                 return Ok(Some(Reply::Attributes(agent.resolver.attributes(&model).await?)));
             }

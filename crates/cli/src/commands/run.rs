@@ -5,6 +5,7 @@ mod compile_cache;
 mod early;
 mod held;
 pub mod supervisor;
+mod vllm;
 mod words;
 
 use std::{
@@ -20,7 +21,7 @@ use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
 use self::{
     compile_cache::CompileCaches,
-    held::Held,
+    held::{Held, Release},
     words::{Labelled, substitute},
 };
 use super::{AnyVersionOnNode, note_choice};
@@ -61,6 +62,8 @@ pub struct Args {
     timeout: Option<Duration>,
     #[command(flatten)]
     compile_cache: compile_cache::Flags,
+    #[command(flatten)]
+    vllm: vllm::Flags,
     /// The model's directory replaces {}, and is in $CHAINLOAD_MODEL_DIR; {{}} is a plain {}
     #[arg(last = true, required = true)]
     command: Vec<OsString>,
@@ -82,6 +85,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (1..versions.len()).find(|&at| versions[..at].iter().any(|it| it.label == versions[at].label))
     {
         let cause = format!("--with gives the label {} twice", versions[at].label);
+        return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
+    }
+    if let Some(cause) = args.vllm.objection(&versions[0].model, &args.command) {
         return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
     }
     chainload_cache::mark_descendants();
@@ -128,7 +134,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     command.args(&words[1..]).envs(held().map(|(version, lease)| (version.variable(), lease.path())));
     command.envs(caches.variable());
     signals::pass_on_sigpipe(&mut command);
-    leases.iter().try_for_each(hand_down)?;
+    let release = args.vllm.follow.then(Release::listen).transpose()?;
+    let (asked, first) = (&versions[0].model, client.arriving(&models[0], &leases[0]));
+    args.vllm.apply(&mut command, vllm::Launch { asked, first, tier: args.tier, release: release.as_ref() });
+    // A lease that is to end before the command does must have no copies.
+    leases.iter().skip(release.is_some().into()).try_for_each(hand_down)?;
     let mut awaited = Vec::new();
     if args.early {
         let arriving: Vec<_> =
@@ -138,7 +148,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             awaited = arriving;
         }
     }
-    Err(supervisor::supervise(command, &Held(leases), awaited, time_left()))
+    Err(supervisor::supervise(command, words.len(), Held { leases, release }, awaited, time_left()))
 }
 
 /// Leaves a copy open for all that we start. Its number is beyond those that shell scripts redirect.

@@ -14,6 +14,7 @@ from .cache_key import share_between_versions
 from .front_end import ask_before_listening
 from .headers import read_headers_early
 from .live_swap import Engine, SwapFailed, SwapRefused, swap
+from .middleware import refuse_ways_around
 from .revision import name_versions_in_configs
 from .swap_worker import teach_workers
 from .weights_last import take_weights_last
@@ -26,6 +27,7 @@ log = logging.getLogger("vllm.chainload")
 @functools.cache
 def register() -> None:
     """vLLM calls this in each of its processes, before it looks at the model."""
+    refuse_ways_around()
     versions = inherited()
     with _or_else("`vllm preload` cannot tell versions apart; give each its own --weight-cache-socket-dir"):
         name_versions_in_configs()

@@ -62,17 +62,25 @@ def swap(engine: Engine, old: Version, ref: str, *, timeout: float | None = None
     return new
 
 
+def refuse_unless_alike(old: Version, new: Version) -> None:
+    if changed := ", ".join(differences(old, new)):
+        raise SwapRefused(f"{new.ref} needs a restart: more than its weights' values differ ({changed})")
+
+
+def refuse_unproven(traits_by_worker: list[list[str]], verdict: str) -> None:
+    if unproven := sorted({trait for worker in traits_by_worker for trait in worker} - PROVEN):
+        raise SwapRefused(f"{verdict}: a swap has not been shown to be right with {', '.join(unproven)}")
+
+
 def _refuse_unless_proven(engine: Engine, old: Version, new: Version) -> None:
     restart = f"{new.ref} needs a restart"
-    if changed := differences(old, new):
-        raise SwapRefused(f"{restart}: more than its weights' values differ ({', '.join(changed)})")
+    refuse_unless_alike(old, new)
     try:
-        traits = {trait for worker in _call_workers(engine, "chainload_traits", old) for trait in worker}
+        traits = _call_workers(engine, "chainload_traits", old)
     except Exception as cause:
         advice = "is `chainload` missing from VLLM_PLUGINS?"
         raise SwapRefused(f"{restart}: the engine cannot describe itself ({cause}); {advice}") from cause
-    if unproven := sorted(traits - PROVEN):
-        raise SwapRefused(f"{restart}: a swap has not been shown to be right with {', '.join(unproven)}")
+    refuse_unproven(traits, restart)
     if engine.reset_prefix_cache() is False:
         raise SwapRefused(f"requests are still running; let them finish before the swap to {new.ref}")
 

@@ -1,4 +1,4 @@
-"""A live swap's steps inside each of vLLM's workers. `live_swap.py` calls them by name.
+"""A live swap's steps inside each of vLLM's workers. `live_swap.py` and `following.py` call them by name.
 
 A worker computes nothing from the start of `chainload_load` until `chainload_resume`. So whatever fails or
 dies in between, on any rank or in the caller, no answer comes from a mix of two versions.
@@ -7,7 +7,10 @@ dies in between, on any rank or in the caller, no answer comes from a mix of two
 import os
 from typing import Any, NoReturn
 
+from .._errors import Error
+from . import launch
 from .loading import load_into
+from .staging import Stage
 from .traits import traits_of
 
 
@@ -15,7 +18,8 @@ def teach_workers() -> None:
     """vLLM takes only one `worker_extension_cls`, which we leave to the user."""
     from vllm.v1.worker.worker_base import WorkerBase
 
-    for step in chainload_traits, chainload_load, chainload_resume:
+    following = chainload_follow, chainload_stage, chainload_load_staged, chainload_advance
+    for step in chainload_traits, chainload_load, chainload_resume, *following:
         setattr(WorkerBase, step.__name__, step)
 
 
@@ -40,6 +44,32 @@ def chainload_resume(worker: Any, weights_path: str) -> None:
     if vars(worker).pop("chainload_loaded", None) != weights_path:
         raise RuntimeError(f"this worker has not loaded {weights_path}")
     del worker.execute_model
+
+
+def chainload_follow(worker: Any) -> list[str]:
+    """Readies the worker to lease versions by itself, and returns its traits."""
+    try:
+        worker.chainload_leases = Stage(launch.read())
+    except Error as cause:
+        return [f"a worker that cannot follow, since {cause}"]
+    return chainload_traits(worker, str(worker.chainload_leases.serving.path))
+
+
+def chainload_stage(worker: Any, ref: str) -> list[str]:
+    return list(worker.chainload_leases.prepare(ref))
+
+
+def chainload_load_staged(worker: Any, ref: str) -> None:
+    if ref != worker.chainload_leases.serving.ref:
+        model = worker.chainload_leases.staged(ref)
+        chainload_load(worker, str(model.path))
+        model.check()
+
+
+def chainload_advance(worker: Any, ref: str) -> None:
+    if ref != worker.chainload_leases.serving.ref:
+        chainload_resume(worker, str(worker.chainload_leases.staged(ref).path))
+        worker.chainload_leases.advance(ref)
 
 
 def _holds(worker: Any, weights_path: str) -> bool:

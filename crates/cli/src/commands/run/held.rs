@@ -1,20 +1,40 @@
 //! The leases that `run` holds for its command, and whether their files are still the versions'.
 
-use std::{io::ErrorKind, path::Path};
+use std::{
+    io::{self, ErrorKind},
+    os::{
+        linux::net::SocketAddrExt,
+        unix::net::{SocketAddr, UnixDatagram},
+    },
+    path::Path,
+};
 
 use chainload_client::{Error, Lease};
-use chainload_paths::without_name;
+use chainload_paths::{unguessable, without_name};
 use rustix::{fs::statfs, io::Errno};
 
-pub struct Held(pub Vec<Lease>);
+/// So that a flood holds up no signal.
+const MESSAGES_PER_LOOK: usize = 1024;
+
+pub struct Held {
+    pub leases: Vec<Lease>,
+    /// While there is one, the first lease is ours alone, and the command may end it.
+    pub release: Option<Release>,
+}
 
 impl Held {
+    pub fn release_if_told(&mut self) {
+        if self.release.take_if(|it| it.has_come()).is_some() {
+            self.leases.remove(0);
+        }
+    }
+
     /// Never blocks.
     pub fn check(&self) -> Result<(), Error> {
-        self.0.iter().try_for_each(Lease::check)?;
+        self.leases.iter().try_for_each(Lease::check)?;
         // The path is a link to a link, which nothing can protect from root.
         let is_gone = |path: &Path| path.symlink_metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound);
-        let gone = self.0.iter().map(Lease::path).find(|it| is_gone(it) || is_gone(&without_name(it)));
+        let gone = self.leases.iter().map(Lease::path).find(|it| is_gone(it) || is_gone(&without_name(it)));
         gone.map_or(Ok(()), |path| Err(Error::Spoilt { path: path.into(), cause: "it was deleted".into() }))
     }
 
@@ -22,9 +42,35 @@ impl Held {
     pub fn look_last(&self) -> Result<(), Error> {
         // A dying gate fails its calls a moment before its FIFO shows anything.
         let is_dead = |path: &&Path| matches!(statfs(*path), Err(Errno::NOTCONN | Errno::CONNABORTED));
-        if let Some(path) = self.0.iter().map(Lease::path).find(is_dead) {
+        if let Some(path) = self.leases.iter().map(Lease::path).find(is_dead) {
             return Err(Error::GateLost { path: path.into() });
         }
-        self.0.iter().try_for_each(Lease::look_last).and_then(|()| self.check())
+        self.leases.iter().try_for_each(Lease::look_last).and_then(|()| self.check())
+    }
+}
+
+/// Where a server that follows a tag says that it has swapped. Its workers inherit no descriptors, so this is an
+/// abstract socket. Anybody can find that, but only the command knows the word to send.
+#[derive(serde::Serialize)]
+pub struct Release {
+    address: String,
+    word: String,
+    #[serde(skip)]
+    socket: UnixDatagram,
+}
+
+impl Release {
+    pub fn listen() -> io::Result<Self> {
+        let address = format!("chainload-run-{}", unguessable()?);
+        let socket = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(&address)?)?;
+        socket.set_nonblocking(true)?;
+        Ok(Self { address, word: unguessable()?, socket })
+    }
+
+    fn has_come(&self) -> bool {
+        let mut said = [0; 64];
+        let is_the_word =
+            |_| self.socket.recv(&mut said).ok().map(|len| said[..len] == *self.word.as_bytes());
+        (0..MESSAGES_PER_LOOK).map_while(is_the_word).any(|it| it)
     }
 }

@@ -28,7 +28,7 @@ pub fn render(fleet: &FleetStatus, targets: &Targets) -> String {
     if fleet.nodes.len() <= MAX_NODES_LISTED || *targets != Targets::default() {
         sections.push(report.nodes());
     }
-    sections.extend([report.builds(), report.rollouts(), report.trouble()]);
+    sections.extend([report.servers(), report.builds(), report.rollouts(), report.trouble()]);
     sections.retain(|section| !section.is_empty());
     sections.join("\n\n")
 }
@@ -93,6 +93,23 @@ impl Report<'_> {
             format!("{}\t{readers}\t{}\t{slowest}\t{planner}", model.short(), pace.cells())
         });
         section("VERSION\tREADERS\tLOADS\tDONE\tRATE EACH\tSLOWEST\tPLANNER", rows, MAX_ROWS)
+    }
+
+    /// Those that follow a tag. The ones that may be behind it come first.
+    fn servers(&self) -> String {
+        let mut alike = BTreeMap::<_, Vec<_>>::new();
+        for node in &self.fleet.nodes {
+            for server in &node.servers {
+                alike.entry((server.note.is_none(), server)).or_default().push(node.member.node.clone());
+            }
+        }
+        let rows = alike.into_iter().map(|((_, server), nodes)| {
+            let (model, before) = (server.model.short(), server.before.as_ref().map(|it| it.short()));
+            let (before, state) =
+                (before.as_deref().unwrap_or("-"), server.note.as_deref().unwrap_or("current"));
+            format!("{}\t{model}\t{before}\t{}\t{}\t{state}", server.tag, nodes.len(), some_of(&nodes))
+        });
+        section("FOLLOWING\tSERVING\tBEFORE\tSERVERS\tON\tSTATE", rows, MAX_ROWS)
     }
 
     fn domains(&self) -> String {

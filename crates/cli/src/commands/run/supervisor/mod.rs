@@ -35,10 +35,11 @@ const LATE_NEWS: Duration = Duration::from_millis(250);
 /// The command shares our standard error, and may have filled it.
 const FOR_THE_LOG: Duration = Duration::from_millis(250);
 
-/// Returns only if the command cannot be started.
+/// Returns only if the command cannot be started. `words_given` of its words are on our own command line.
 pub fn supervise(
     mut command: Command,
-    held: &Held,
+    words_given: usize,
+    mut held: Held,
     versions: Vec<Arriving>,
     timeout: Option<Duration>,
 ) -> anyhow::Error {
@@ -48,7 +49,7 @@ pub fn supervise(
         Err(source) => return CannotStart { program: command.get_program().into(), source }.into(),
     };
     // No sooner, or for a moment no process would have them.
-    _ = title::drop_the_commands_words(1 + command.get_args().len());
+    _ = title::drop_the_commands_words(words_given);
     let (report, failures) = mpsc::channel();
     for version in versions {
         let reporter = report.clone();
@@ -68,6 +69,9 @@ pub fn supervise(
         let wait = if child.has_ended() { LATE_NEWS } else { Duration::ZERO };
         let news = failures.recv_timeout(wait);
         let is_arriving = matches!(news, Err(RecvTimeoutError::Timeout));
+        if !is_arriving {
+            held.release_if_told();
+        }
         let is_success = !is_arriving && child.has_succeeded();
         let failure = match news {
             Ok(error) => Err(error.context("stopping the command, because its model cannot be had")),
@@ -87,7 +91,9 @@ pub fn supervise(
         }
         if child.has_ended() {
             // What the command has left is watched until its weights are there, or else it is stopped now.
-            let has_left_others = is_arriving && descendants.remain().unwrap_or(false);
+            // No keeper could take over a lease that is ours alone.
+            let needs_us = is_arriving || held.release.is_some() && child.is_done();
+            let has_left_others = needs_us && descendants.remain().unwrap_or(false);
             if !(has_left_others && child.is_done()) {
                 if has_left_others {
                     stop(&mut child, &descendants);

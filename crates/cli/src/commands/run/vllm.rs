@@ -1,0 +1,91 @@
+//! The flags that only `vllm serve` can act on. Each adds a middleware of our Python package to the command, so a
+//! server that lacks the package fails to start, and does not ignore the flag.
+
+use std::{ffi::OsString, path::Path, process::Command, time::Duration};
+
+use chainload_client::{AnyRef, Arriving, Tier};
+use clap::builder::BoolishValueParser;
+
+use super::held::Release;
+use crate::units;
+
+/// `python/src/chainload/vllm/launch.py` reads it.
+const VARIABLE: &str = "_CHAINLOAD_VLLM";
+const FOLLOWER: &str = "--middleware=chainload.vllm.following.Follower";
+const ADAPTERS: &str = "--middleware=chainload.vllm.adapters.Adapters";
+const LEAST_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Flags {
+    // A new version costs a pause, where a restart cost a small model 55 s. Off, since whoever may move the tag then
+    // changes a live server. Turn it on if versions differ only in their weights' values. See journal/following.md.
+    /// Have `vllm serve` swap to each version that NAME:TAG moves to, without a restart
+    #[arg(long, env = "CHAINLOAD_FOLLOW", value_parser = BoolishValueParser::new())]
+    pub follow: bool,
+    /// With --follow, how often to read the tag
+    #[arg(long, env = "CHAINLOAD_POLL_INTERVAL", value_name = "TIME", default_value = "5s")]
+    #[arg(value_parser = units::parse_duration)]
+    poll_interval: Duration,
+    /// With --follow, how long new requests may wait for running ones; after that, the swap is put off
+    #[arg(long, env = "CHAINLOAD_DRAIN_TIMEOUT", value_name = "TIME", default_value = "30s")]
+    #[arg(value_parser = units::parse_duration)]
+    drain_timeout: Duration,
+    /// Let requests to `vllm serve` load LoRA adapters as NAME@DIGEST, if NAME matches, as in 'lora/*'
+    #[arg(long, env = "CHAINLOAD_ADAPTERS", value_name = "GLOB", value_delimiter = ',')]
+    adapters: Vec<String>,
+}
+
+impl Flags {
+    /// Why they cannot be honoured, if they cannot.
+    pub fn objection(&self, model: &AnyRef, command: &[OsString]) -> Option<&'static str> {
+        let is_vllm =
+            command.windows(2).any(|pair| Path::new(&pair[0]).ends_with("vllm") && pair[1] == "serve");
+        if self.middleware().is_some() && !is_vllm {
+            Some(
+                "--follow and --adapters need a command with the words `vllm serve`, to which they add a flag",
+            )
+        } else if !self.follow {
+            None
+        } else if tag(model).is_none() {
+            Some("--follow needs the model as NAME:TAG")
+        } else if !self.adapters.is_empty() {
+            Some("--follow cannot go with --adapters, since an adapter fits only one version's weights")
+        } else {
+            (self.poll_interval < LEAST_POLL_INTERVAL).then_some("--poll-interval must be at least 100ms")
+        }
+    }
+
+    pub fn apply(&self, command: &mut Command, launch: Launch) {
+        let Some(middleware) = self.middleware() else { return };
+        let settings = serde_json::json!({
+            "first": launch.first,
+            "tier": launch.tier,
+            "tag": tag(launch.asked),
+            "release": launch.release,
+            "poll_seconds": self.poll_interval.as_secs_f64(),
+            "drain_seconds": self.drain_timeout.as_secs_f64(),
+            "adapters": self.adapters,
+        });
+        command.arg(middleware).env(VARIABLE, settings.to_string());
+    }
+
+    fn middleware(&self) -> Option<&'static str> {
+        self.follow.then_some(FOLLOWER).or(self.adapters.first().map(|_| ADAPTERS))
+    }
+}
+
+fn tag(model: &AnyRef) -> Option<&str> {
+    match model {
+        AnyRef::Movable(text) if !text.contains("://") => Some(text),
+        _ => None,
+    }
+}
+
+/// What the server is told of its start.
+pub struct Launch<'a> {
+    pub asked: &'a AnyRef,
+    pub first: Arriving,
+    pub tier: Tier,
+    pub release: Option<&'a Release>,
+}

@@ -1,0 +1,55 @@
+# A live server follows a tag, and loads adapters by name
+
+## The problem
+
+An outside check restarted a small `vllm serve` for a new version, and lost 55 s of service. Its prototype swapped in place instead. But `run`'s lease
+could not end, so a node needed room for three versions; nothing said what a server was serving; a drain had no bound; and a replica's other nodes had no lease.
+
+Except where a figure is given, the options below were weighed by reading, and not built.
+
+## Getting into the server
+
+| option | result |
+| --- | --- |
+| The plug-in patches vLLM's application, when a variable says so | A server without the package, or another engine, would ignore `--follow` in silence. |
+| `run` ends a command that has not said hello in some minutes | It kills a server that is already answering. |
+| **`run` adds `--middleware` to the command** | Chosen. It is vLLM's documented hook, and fails without the package. The price is that `vllm serve` cannot be hidden in a script. |
+
+## Who holds the leases
+
+The API server cannot lease on another node, so each worker leases for itself, on a thread, and the API server polls them with one exact version. Every node
+reading the tag for itself would need a vote. At the start, the same steps bring all workers to the first node's version, whose tokenizer is the one in use.
+
+| ending `run`'s lease | result |
+| --- | --- |
+| The server unlocks the descriptor that it inherited | That ends every copy. But the agent then deletes the lease's file, which `run` and its keeper take for a spoilt model. Spawned workers also have no such descriptor. |
+| Workers lease the first version too, and `run` lets go at once | The end of a start would need the agent. |
+| **`run` hands down no copy, and a worker sends it a word after the first swap** | Chosen. With no keeper for that lease, `run` itself stays if a launcher leaves the server behind. |
+
+## A drain that does not end
+
+Aborting the stragglers fails requests, and freezing them across the swap mixes versions. So the swap gives way, and is tried again after four times the bound.
+A request counts only from the end of its body, so that a stalled upload does not put off every swap. A client that stops reading a long stream still can.
+
+## Canaries
+
+They are a second tag. An override for each node would move any server, but tags cannot be deleted, so an override would stay for good, and each poll would cost twice as much.
+
+## Adapters
+
+- We first meant to tie a lease to the workers' cache. But a worker reads the folder again in the middle of a step, once the adapter has left that cache, and
+  a failure there ends the engine. So the lease lasts while the API server knows the name. vLLM never forgets one, so we drop idle ones.
+- vLLM asks resolvers only under a variable that also opens `/v1/load_lora_adapter`, for any path. We ask them ourselves, for allowed names.
+- We took a list of names for a guard. It is none by itself, since an agent serves a cached digest under any name. Hence the socket's `published`.
+
+## Results
+
+Real vLLM 0.32 on a crowded CPU, with four clients, a tier for two versions, and the agent killed in the fifth of ten swaps. No answer failed or differed from a fresh start's.
+
+| engine | pauses, drain included |
+| --- | --- |
+| a tied Llama of 3 MB, eager, started early; two runs | 0.10 to 0.34 s |
+| the same on two nodes, and a small mixture of experts, compiled | 0.13 to 0.47 s |
+| SmolLM2-135M in FP32, with a load average near 70 on 32 cores | 0.96 to 1.99 s, of which 0.24 to 1.05 were the drain |
+
+SmolLM2 only just met the test's limit of 2 s. With the emptying of the prefix cache taken out, the test failed at its first swap, as it should.

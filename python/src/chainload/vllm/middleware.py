@@ -1,0 +1,63 @@
+"""What our middlewares for `vllm serve` share: a server that cannot do as it was asked does not start."""
+
+import atexit
+import logging
+import os
+import signal
+import sys
+from abc import ABC, abstractmethod
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from .._errors import Error
+from . import launch
+
+log = logging.getLogger("vllm.chainload")
+
+Message = dict[str, Any]
+Receive = Callable[[], Awaitable[Message]]
+Send = Callable[[Message], Awaitable[None]]
+App = Callable[[Message, Receive, Send], Awaitable[None]]
+
+
+class Middleware(ABC):
+    flag: str
+    """The flag of `chainload run` that asks for it."""
+
+    def __init__(self, app: App) -> None:
+        self.app = app
+
+    @abstractmethod
+    async def start(self, state: Any) -> None:
+        """Comes before any request, with the state of vLLM's application. It raises to refuse."""
+
+    @abstractmethod
+    async def handle(self, scope: Message, receive: Receive, send: Send) -> None: ...
+
+    async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
+        if scope["type"] != "lifespan":
+            return await self.handle(scope, receive, send)
+        try:
+            state = scope["app"].state
+            if (state.args.api_server_count or 1) > 1:
+                raise Error("it needs a single API server")
+            await self.start(state)
+        except Exception as cause:
+            stop_server(f"this server cannot run with {self.flag}: {cause}")
+            return await send({"type": "lifespan.startup.failed"})
+        await self.app(scope, receive, send)
+
+
+def stop_server(cause: str) -> None:
+    log.error("Chainload: %s", cause)
+    # vLLM takes SIGTERM for a clean end.
+    atexit.register(os._exit, 1)
+    os.kill(os.getpid(), signal.SIGTERM)
+
+
+def refuse_ways_around() -> None:
+    """With these, requests would reach the engine unseen by any middleware, or outlast it."""
+    variables = ["VLLM_USE_RUST_FRONTEND", "VLLM_ENABLE_RESPONSES_API_STORE"]
+    found = [it for it in variables if os.environ.get(it, "0") != "0"] + list({"--grpc"} & set(sys.argv))
+    if found and launch.VARIABLE in os.environ:
+        sys.exit(f"error: `chainload run --follow` and `--adapters` do not work with {found[0]}")

@@ -1,0 +1,89 @@
+"""A worker's leases while its server follows a tag: the version that it serves, and at most one more.
+
+Each worker leases from its own node's agent, so a replica may span nodes. No call here waits for an agent,
+since the worker computes nothing meanwhile.
+"""
+
+import socket
+import threading
+from collections.abc import Callable
+from concurrent.futures import CancelledError, Future, InvalidStateError
+from contextlib import suppress
+from functools import partial
+from queue import SimpleQueue
+
+from .._client import open
+from .._errors import Error
+from .._model import Model
+from .._progress import Progress
+from .launch import Launch
+from .live_swap import SwapRefused, refuse_unless_alike
+
+READY, WAITING, FAILED, REFUSED = "ready", "waiting", "failed", "refused"
+
+
+class Stage:
+    def __init__(self, launch: Launch) -> None:
+        self.serving, self._tier = launch.first, launch.tier
+        self._next: tuple[str, Future[Model]] | None = None
+        # One chore at a time, so that a version is given up before the next is asked for.
+        self._chores: SimpleQueue[Callable[[], object]] = SimpleQueue()
+        run = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+        if run.connect_ex("\0" + launch.release["address"]):
+            raise Error("it cannot reach `chainload run`; give both the same network namespace")
+        self._release: Callable[[], object] = partial(run.send, launch.release["word"].encode())
+        threading.Thread(target=self._do_chores, daemon=True).start()
+
+    def prepare(self, ref: str) -> tuple[str, str]:
+        """Has `ref` staged in place of any other. Returns how far that is, and the cause of a failure."""
+        if self._next and self._next[0] != ref:
+            (_, dropped), self._next = self._next, None
+            if not dropped.cancel() and not dropped.exception():
+                self._chores.put(dropped.result().close)
+        if ref == self.serving.ref:
+            return READY, ""
+        if not self._next:
+            self._next = ref, Future()
+            self._chores.put(partial(self._fetch, *self._next))
+        if not self._next[1].done():
+            return WAITING, ""
+        if cause := self._next[1].exception():
+            return REFUSED if isinstance(cause, SwapRefused) else FAILED, str(cause)
+        return READY, ""
+
+    def staged(self, ref: str) -> Model:
+        if not self._next or self._next[0] != ref:
+            raise RuntimeError(f"this worker has not staged {ref}")
+        return self._next[1].result(timeout=0)
+
+    def advance(self, ref: str) -> None:
+        """The staged version is now served, so the old one's lease ends."""
+        model = self.staged(ref)
+        self._chores.put(self._release)
+        self.serving, self._release, self._next = model, model.close, None
+
+    def _fetch(self, ref: str, outcome: Future[Model]) -> None:
+        def give_up_if_unwanted(_: Progress | None = None) -> None:
+            if outcome.cancelled():
+                raise CancelledError
+
+        model, agent = None, self.serving._socket
+        try:
+            give_up_if_unwanted()
+            # The old lease is still held, so queueing for its room could wait for ever.
+            model = open(
+                ref, socket=agent, tier=self._tier, wait_for_room=False, on_progress=give_up_if_unwanted
+            )
+            refuse_unless_alike(self.serving, model)
+            outcome.set_result(model)
+        except Exception as cause:
+            with suppress(InvalidStateError):
+                outcome.set_exception(cause)
+            if model:
+                model.close()
+
+    def _do_chores(self) -> None:
+        while True:
+            # `run` stops listening once one of its workers has spoken.
+            with suppress(OSError):
+                self._chores.get()()

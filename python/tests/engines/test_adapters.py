@@ -1,0 +1,86 @@
+"""A real `vllm serve` that loads adapters as requests name them."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+from urllib.error import HTTPError
+from urllib.request import urlopen
+
+import pytest
+import torch
+from cases import SIZES, small, trained
+from conftest import wait_until
+from safetensors.torch import save
+from server import Server
+from traffic import NAMED, ask, leased
+
+pytestmark = pytest.mark.timeout(1800)
+
+ALLOWED = ["--adapters=lora/*"]
+# With no batches and no prefix cache, an answer is the same each time.
+FLAGS = [*NAMED, "--enable-lora", "--max-cpu-loras=2", "--max-num-seqs=1", "--no-enable-prefix-caching"]
+
+
+def adapter(seed):
+    torch.manual_seed(seed)
+    layer, size = "base_model.model.model.layers.0.self_attn.o_proj", SIZES["hidden_size"]
+    weights = {f"{layer}.lora_A.weight": torch.randn(8, size), f"{layer}.lora_B.weight": torch.randn(size, 8)}
+    settings = {"r": 8, "lora_alpha": 1, "target_modules": ["o_proj"], "peft_type": "LORA"}
+    return {"adapter_config.json": json.dumps(settings).encode(), "adapter_model.safetensors": save(weights)}
+
+
+def status_of(call, *args, **kwargs):
+    with pytest.raises(HTTPError) as refusal:
+        call(*args, **kwargs)
+    return refusal.value.code
+
+
+def test_requests_load_adapters_whose_leases_end_as_vllm_drops_them(cluster):
+    base, agent = cluster.publish("m", trained(small("llama"), 1)), cluster.add_agent()
+    refs = [cluster.publish(f"lora/{seed}", adapter(seed)) for seed in range(4)]
+    static = ["--lora-modules", *(f"{seed}={cluster.store}/lora/{seed}" for seed in range(4))]
+    with (
+        Server(agent, base, ALLOWED, flags=FLAGS) as server,
+        Server(agent, base, flags=FLAGS + static) as plain,
+    ):
+
+        def answer(model):
+            return ask(server.port, model=model, stream=True)[1]
+
+        assert server.answer()[0] == plain.answer()[0]
+        expected = [ask(plain.port, model=str(seed))[1] for seed in range(4)]
+        assert len(set(map(tuple, [*expected, answer("m")]))) == 5
+
+        assert list(map(answer, refs)) == expected
+        wait_until(lambda: leased(agent) == {base, *refs[2:]})
+        with urlopen(f"http://127.0.0.1:{server.port}/v1/models") as reply:
+            assert [it["id"] for it in json.load(reply)["data"]] == ["m", *refs[2:]]
+        agent.command("evict", refs[0], check=True)
+
+        # More at once than vLLM has room for, through a restart of the agent.
+        with ThreadPoolExecutor(6) as clients:
+            answers = clients.map(answer, refs * 10)
+            agent.kill()
+            agent.start()
+            assert list(answers) == expected * 10
+        wait_until(lambda: len(leased(agent)) == 3)
+        kept = leased(agent)
+
+        theirs = cluster.publish("theirs", adapter(5))
+        agent.command("run", theirs, "--", "true", check=True)
+        whole = cluster.publish("lora/whole", trained(small("llama"), 2))
+        for ref in theirs, theirs.replace("theirs", "lora/0"), whole, refs[0][:-1]:
+            assert status_of(answer, ref) == 404
+        assert status_of(urlopen, f"http://127.0.0.1:{server.port}/v1/load_lora_adapter", b"{}") == 404
+        assert (
+            status_of(answer, cluster.publish("lora/bad", adapter(6) | {"adapter_config.json": b"{}"})) == 400
+        )
+        lost = cluster.publish("lora/lost", adapter(7))
+        (cluster.store / "lora/lost/adapter_model.safetensors").unlink()
+        assert status_of(answer, lost) == 503
+        wait_until(lambda: leased(agent) == kept)
+        assert list(map(answer, refs)) == expected
+
+
+def test_a_server_that_cannot_take_adapters_does_not_start(cluster):
+    with Server(cluster.add_agent(), cluster.publish("m", small("llama")), ALLOWED) as server:
+        assert "give it --enable-lora" in server.await_failure()

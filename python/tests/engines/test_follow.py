@@ -1,0 +1,120 @@
+"""A real `vllm serve` that follows a tag. `../test_following.py` is the short form."""
+
+import json
+import re
+import socket
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from urllib.request import Request, urlopen
+
+import pytest
+from cases import small, trained
+from conftest import wait_until
+from server import ENVIRONMENT, Server
+from smollm import checkpoint
+from traffic import FOLLOW, NAMED, TOLERANCE, ask, leased, room_for_two, swap_ten_times, tag
+
+pytestmark = pytest.mark.timeout(1800)
+
+FLAGS = [*NAMED, "--dtype=float32"]
+CHAT = {"chat_template.jinja": b"{{ messages[0].content }}"}
+
+
+def publish(cluster, kind="llama", count=3):
+    """The versions, of which the first is tagged, and a tier's size that holds only two."""
+    model = checkpoint() if kind == "smollm" else small(kind, shard_size="2MB", tie_word_embeddings=True)
+    files, refs = model | CHAT, []
+    for seed in range(count):
+        (folder := cluster.store / str(seed)).mkdir()
+        for name, content in trained(files, seed).items():
+            (folder / name).write_bytes(content)
+        refs.append(cluster.index(folder))
+    tag(cluster, refs[0])
+    return refs, room_for_two(files)
+
+
+def fresh_answers(cluster, refs):
+    stranger = cluster.add_agent(registry_dir=cluster.dir / "another fleet", ram_size="1GB")
+    with ExitStack() as stack:
+        started = {ref: stack.enter_context(Server(stranger, ref, flags=FLAGS)) for ref in refs}
+        answers = {ref: server.answer() and ask(server.port)[1] for ref, server in started.items()}
+    assert answers[refs[0]] != pytest.approx(answers[refs[1]], abs=100 * TOLERANCE)
+    return answers
+
+
+def check_pauses(server):
+    pauses = [float(it) for it in re.findall(r"after a pause of ([\d.]+) s", server.log())]
+    print("pauses:", pauses)
+    assert len(pauses) == 10 and max(pauses) < 2
+
+
+@pytest.mark.parametrize(("kind", "is_compiled"), [("llama", False), ("qwen3_moe", True), ("smollm", False)])
+def test_ten_swaps_answer_as_fresh_starts_do(gates, cluster, held, kind, is_compiled):
+    refs, room = publish(cluster, kind)
+    agent = cluster.add_agent(store=held.url, ram_size=room)
+    with Server(agent, "m:prod", [*FOLLOW, "--early"], is_compiled, flags=FLAGS) as server:
+        expected = fresh_answers(cluster, refs)
+        server.await_warm_up(ranks=1)
+        held.release_all()
+        server.answer()
+        swap_ten_times(cluster, [agent], server.port, expected)
+        check_pauses(server)
+
+        # What vLLM readies on first use must not need the folder that it started on.
+        agent.command("evict", refs[0], check=True)
+        chat = {"messages": [{"role": "user", "content": "Hi"}], "structured_outputs": {"choice": ["a", "b"]}}
+        url, headers = (
+            f"http://127.0.0.1:{server.port}/v1/chat/completions",
+            {"Content-Type": "application/json"},
+        )
+        with urlopen(Request(url, json.dumps(chat).encode(), headers)) as reply:
+            assert json.load(reply)["choices"][0]["message"]["content"].strip() in ("a", "b")
+
+
+def test_two_nodes_of_a_replica_that_start_on_different_versions_serve_one(cluster):
+    refs, room = publish(cluster)
+    agents = [cluster.add_agent(ram_size=room) for _ in range(2)]
+    expected = fresh_answers(cluster, refs)
+    with socket.create_server(("127.0.0.1", 0)) as unused:
+        flags = [*FLAGS, "--nnodes=2", "--tensor-parallel-size=2", f"--master-port={unused.getsockname()[1]}"]
+    tag(cluster, refs[2])
+    with Server(agents[1], "m:prod", FOLLOW, flags=[*flags, "--node-rank=1", "--headless"]):
+        wait_until(lambda: leased(agents[1]))
+        tag(cluster, refs[0])
+        with Server(agents[0], "m:prod", FOLLOW, flags=flags) as head:
+            head.answer()
+            swap_ten_times(cluster, agents, head.port, expected)
+            check_pauses(head)
+
+
+def test_a_swap_that_fails_on_one_rank_ends_the_server_with_no_answer(cluster):
+    (old, new), _ = publish(cluster, count=2)
+    flags = [*FLAGS, "--tensor-parallel-size=2", "--worker-extension-cls=forgetful.Worker"]
+    variables = {
+        "FAIL_TO_LOAD": "1",
+        "PYTHONPATH": f"{Path(__file__).parent}:{ENVIRONMENT.get('PYTHONPATH', '')}",
+    }
+    with Server(cluster.add_agent(), "m:prod", FOLLOW, flags=flags, variables=variables) as server:
+        server.answer()
+        right = (old, pytest.approx(ask(server.port)[1], abs=TOLERANCE))
+        tag(cluster, new)
+        while server.process.poll() is None:
+            with suppress(OSError):
+                assert ask(server.port) == right
+        assert server.process.returncode == 1 and "a swap has failed" in server.log()
+        wait_until(lambda: not server.processes())
+
+
+@pytest.mark.parametrize(
+    ("flags", "variables", "cause"),
+    [
+        (["--pipeline-parallel-size=2"], {}, "shown to be right with pipeline parallelism"),
+        ([], {"VLLM_PLUGINS": ""}, "is `chainload` in VLLM_PLUGINS?"),
+        (["--grpc"], {}, "do not work with --grpc"),
+    ],
+)
+def test_what_cannot_follow_is_refused_at_the_start(cluster, flags, variables, cause):
+    publish(cluster, count=1)
+    with Server(cluster.add_agent(), "m:prod", FOLLOW, flags=FLAGS + flags, variables=variables) as server:
+        assert cause in server.await_failure()
+        wait_until(lambda: not server.processes())
