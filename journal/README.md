@@ -35,11 +35,12 @@ The code and its reviews were written by language models. A *separate review* is
 
 ## Speed
 
-- [coding](coding.md): We wrote our own codec for weights, and code again at each hop.
+- [coding](coding.md): We wrote our own codec for weights.
 - [line-rate](line-rate.md): What it takes to receive, verify and forward 7.1 GB/s.
 - [readying-pages](readying-pages.md): Pages are populated without the file's lock, and small ones are made huge.
 - [full-size](full-size.md): A load gets streams by its cores before it gives up coding. 13.8 GB/s is still missed.
 - [tls-cost](tls-cost.md): What mutual TLS costs.
+- [hop](hop.md): Our own records, and codings that go on as they came. An encrypted hop is 1.5 times as fast, where we aimed at 2.
 - [early-start](early-start.md): An engine starts on a directory of links, before its weights.
 - [reaching-native-engines](reaching-native-engines.md): Why `--early` stayed unsafe outside Python: each attempt, measured.
 - [gate](gate.md): A mount replaces those links, and makes any program wait for a late file.

@@ -1,7 +1,7 @@
 //! The codings in which the latest chunks came, for a follower that is about to ask for them.
 //!
 //! A coding is given out once, and its buffer is the next to be filled. So behind a follower that keeps up, a few buffers go
-//! round, and stay in the CPU's caches. With no such follower, only the chunks' names are noted, which shows when one appears.
+//! round. With no such follower, only the chunks' names are noted, which shows when one appears.
 
 use std::{collections::VecDeque, ops::Deref, sync::Arc};
 

@@ -16,7 +16,7 @@ pub const STREAM_BYTES: u64 = 8 << 20;
 const PROVEN_STREAMS: usize = 2;
 /// Passing on what a stream takes in needs a third of another core, or more.
 const STREAMS_A_CORE: f64 = 0.75;
-/// Of those that the CPU holds back. Forty take in 400 Gb/s.
+/// Of those that the CPU holds back.
 const MAX_BUSY_STREAMS: RangeInclusive<usize> = 10..=40;
 /// Of those that the network holds back. Where it gives each 5 Gb/s, as a cloud does, 400 Gb/s needs eighty.
 const MAX_STREAMS: usize = 128;

@@ -1,0 +1,62 @@
+# A cheaper encrypted hop
+
+## The problem
+
+With TLS, a server relayed about half of what it did in the clear, and the cipher was only 15% of the profile. An outside study put the floor of a coded, encrypted hop
+at 0.49 CPU-s a GB on Zen 5. The aim was twice 0.2.0's rate with TLS on 8 and 16 cores, at 0.75 CPU-s a GB, and then 35 GB/s on 32 cores.
+
+**We reached 1.5 times, on Zen 3, and none of those aims.** No quiet Zen 5 was to be had.
+
+## Measured
+
+`testing/machines/hop.py` with 12 GB of BF16, on a quiet machine of 32 virtual cores with AVX2 and VAES, which we take for Zen 3. 0.2.0 and ebc1049a ran in turn, both without LTO.
+In the new build's third run the machine waited 283 CPU-s for its host, and in the others under 9.
+
+| GB/s (CPU-s a GB) | 0.2.0 | new | ratio of medians |
+| --- | --- | --- | --: |
+| encrypted, 8 cores | 4.3, 3.5, 3.8 (1.72, 2.18, 1.97) | 6.3, 5.9, 5.2 (1.22, 1.30, 1.49) | 1.55 |
+| 16 cores | 6.7, 5.8, 6.1 (2.05, 2.46, 2.31) | 9.7, 9.0, 9.3 (1.49, 1.63, 1.57) | 1.52 |
+| 32 cores | 8.4, 8.0, 7.9 (2.42, 2.61, 2.62) | 13.0, 10.4, 4.2 (1.91, 2.11, 2.22) | 1.30 |
+| in the clear, 16 cores | 13.7, 13.7, 11.4 (0.73, 0.76, 0.90) | 19.1, 15.3, 10.9 (0.65, 0.81, 1.03) | 1.12 |
+| restoring, from a disk tier on tmpfs | 5.6, 6.2, 5.2 (1.29, 1.23, 1.42) | 7.9, 7.5, 5.4 (0.98, 1.03, 1.29) | 1.34 |
+| two followers; third run only | 3.9 (2.49) | 2.4 (2.33) | |
+| bare, in the clear, 5 Gb/s a flow; third run only | 5.5 (1.22) | 2.0 (2.30) | |
+
+The last two rows are worse, and were not repeated on an undisturbed machine. The largest agent had 62 MB of its own after a load, and 313 MB when it forwarded.
+
+An outside check moved 16 GB over shaped links, once each. At 50 Gb/s an earlier build took 1.87 s, of 2.05 allowed. **At 100 Gb/s it took 1.40 s, of 1.16.**
+
+On a Zen 5 that others were using heavily, with 2.4 GB, 8 cores gave 1.3, 5.8 and 4.6 GB/s (2.33, 0.86, 1.10) against 0.2.0's 1.2, 2.7 and 3.8 (1.56, 1.32, 1.24).
+16 gave 2.3, 8.1 and 5.8 against 1.8, 3.3 and 3.9. That is too noisy to settle anything.
+
+## Each change
+
+All these figures are from the busy Zen 5, and most are single profiles.
+
+| change | its own gain, in CPU-s a GB |
+| --- | --- |
+| Our own records in place of rustls, read from a mapping of the tier, with BF16 always coded | 1.53 to 1.01, together. They were not timed apart. |
+| The same, with 24 agents and chunks of 32 KiB | 42.1 encrypted, beside 0.2.0's 43.1 in the clear. The cipher and the records are about 2% of the samples. |
+| The codec has its next block fetched during the cascade | From cold memory, encoding fell from 0.18 to 0.12, and decoding from 0.085 to 0.057. With AVX2 the gain was within the noise. |
+| No `MADV_COLLAPSE` where the mount has huge pages | It was 9% of the receivers' samples, under one lock of the whole machine's. We had asked an empty file for its block size. |
+| One collapse for each chunk, elsewhere | Half as many calls. Not timed. |
+| ring, on processors with VAES and no AVX-512 | With AVX-512 masked, AWS-LC takes 0.42 for a pass, where the study's ring took 0.16. With it, AWS-LC takes 0.11. On Zen 3 the 100 Gb/s check fell only from 2.24 to 2.12, on another host and with more streams. |
+| Sending on the coding that came | It spares the encoding, about 0.15, for each chunk that is forwarded. Of what the second of two followers took, half to two thirds was; in the disturbed run above, a sixth. |
+| A restore does not read the hole after a coded chunk | Not timed apart from the codec's and the collapse's. |
+| Up to 128 streams where each is capped | Shown only by the rule's tests. This kernel has no `fq`, and with a class of HTB for each flow neither build passed 5.5 GB/s. |
+
+Keeping codings had [lost before](coding.md). Now the cipher writes straight into the kept buffer, the buffer last used is the next to be filled, and nothing is kept unless someone asks.
+At first the oldest coding gave way to the newest. A follower that lagged by more than the buffers then seemed to get none, so now the newest goes unkept.
+
+## Not built
+
+- **Cutting through, with each piece proven by BLAKE3's subtrees.** A follower asks only for chunks that are offered, and those are whole. Offering earlier changes who is blamed for a stall, all round a ring.
+  A holder would also have to hash each chunk again to list its subtrees, which costs more than coding it. The study gave cutting through 8% of the CPU beyond forwarding. So a chunk is proven whole, and then goes on.
+- **A hashing loop of our own.** The study's needs AVX-512, and gained 7% on fresh pages.
+- **Reusing evicted pages.** Zeroing is 6 to 8% of the profile.
+- **A closing record.** Most connections are dropped, not shut down, and a last record that is left unread would turn the peer's close into a reset. Every message's length is authenticated instead.
+
+## What is left
+
+On Zen 3 with 32 cores, before ring: the cipher 26%, hashing 17%, encoding 16%, decoding 8%, the sockets' copies 10% and zeroing 6%. No lock is over 3%.
+One hop from a holder cannot show coding once, since the holder encodes. A restore still uses eight threads, and reads a whole chunk before it decodes any.
