@@ -62,14 +62,15 @@ impl Sender {
             self.pay(HEADER_BYTES, 0).await;
             connection.write_ahead(&[0; HEADER_BYTES]).await?;
         }
-        match content {
-            Content::Cached(Extent { file, offset, .. }) if !connection.is_encrypted() => {
+        match (content, connection.is_encrypted()) {
+            (Content::Read(bytes), false) => self.send_bytes(connection, bytes).await?,
+            (Content::Cached(Extent { file, offset, .. }), false) => {
                 for part in parts(0..raw.len(), self.write_bytes) {
                     self.pay(part.len(), part.len()).await;
                     connection.send_file(file, offset + part.start as u64, part.len()).await?;
                 }
             }
-            _ => {
+            (_, true) => {
                 let batch_bytes = if connection.has_long_stride() { PIECE_BYTES } else { BLOCK_BYTES };
                 for part in parts(0..raw.len(), batch_bytes.min(self.write_bytes)) {
                     self.pay(part.len(), part.len()).await;

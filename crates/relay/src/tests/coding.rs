@@ -8,8 +8,9 @@ use chainload_codec::{
     best, max_coded_len,
     synthetic::{Format, Weights},
 };
-use chainload_hop::{Decoder, PIECE_BYTES};
+use chainload_hop::{Content, Decoder, PIECE_BYTES};
 use chainload_model::{Digest, FileEntry, Manifest};
+use chainload_wire::{Dialer, Listener, Security};
 use tempfile::TempDir;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -154,4 +155,36 @@ async fn chunks_go_bare_while_every_buffer_is_in_use() {
     assert!(loader.answer(true).await == bare(&raw));
     drop(taken);
     assert!(loader.answer(true).await == framed(&coded(&raw)));
+}
+
+#[tokio::test]
+async fn every_kind_of_content_arrives_over_every_kind_of_stream() {
+    let raw = weights(2 * PIECE_BYTES + 777);
+    let loader = Loader::new(&raw).await;
+    assert_eq!(loader.receive(&bare(&raw)).await, Outcome::Landed);
+    let extent = loader.relay.cache.chunk_in_memory(loader.fill.manifest().digest(), 0).unwrap();
+    for case in 0..16 {
+        let [is_cached, is_encrypted, is_coded, is_long] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let security =
+            if is_encrypted { Security::default() } else { Security::default().trusting_the_network() };
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), security.clone()).unwrap();
+        let (dialer, addr) = (Dialer::new(security, None), listener.local_addr());
+        let (mut near, mut far) = tokio::join!(async { dialer.dial(addr).await.unwrap() }, listener.accept());
+        if is_long {
+            near.lengthen_stride();
+            far.lengthen_stride();
+        }
+        let content = if is_cached { Content::Cached(&extent) } else { Content::Read(&raw) };
+        let (mut decoder, mut got, mut filled) = (Decoder::default(), vec![0; raw.len()], 0);
+        decoder.expect(raw.len() as u32, is_coded);
+        let receive = async {
+            while filled < got.len() {
+                filled += decoder.read(&mut near.split().0, &mut got[filled..]).await?;
+            }
+            Ok(())
+        };
+        tokio::try_join!(loader.relay.sender.send_chunk(&mut far, content, is_coded), receive).unwrap();
+        assert!(got == raw, "{case:04b}");
+        assert_eq!([near.is_encrypted(), decoder.wire_bytes() < raw.len() as u64], [is_encrypted, is_coded]);
+    }
 }
