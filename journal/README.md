@@ -48,6 +48,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [python-without-patches](python-without-patches.md): How `chainload.open(early=True)` stays safe, with a gate and without, now that no Python is patched.
 - [following](following.md): A server follows a tag through a middleware, and each worker holds its own leases.
 - [live-swap](live-swap.md): A live swap accepts only what a test has compared with a fresh start.
+- [weights-last](weights-last.md): vLLM warms up on placeholders, and an audit and a proof guard its answers.
 - [ending-a-failed-start](ending-a-failed-start.md): `run --early` stays as its command's parent, to end all of it if the load fails.
 - [where-features-meet](where-features-meet.md): Ten hangs and needless failures in the agent, and the principle behind each.
 - [compile-caches](compile-caches.md): Today's compile cache serves tomorrow's version.

@@ -1,0 +1,70 @@
+# vLLM takes its weights last
+
+## The problem
+
+Under `--early`, vLLM booted during the transfer, but compiled and warmed up only after the last byte. That is 39 of the stand-in restart's 85 s.
+A prototype warmed up on placeholders and then reloaded. It also showed that the obvious ways to do so answer wrongly, with HTTP 200.
+
+## Who starts the load
+
+| option | result |
+| --- | --- |
+| A middleware that answers 503 meanwhile, as in the prototype | Not built. It needs three flags, and guards only one HTTP front end: `vllm.LLM`, gRPC and a second API process would see placeholders. |
+| The worker, at the end of its warm-up | Right for every front end. We guessed that little came after it, and were wrong: the first token took 3.3 s eager and 3.9 s compiled, and 2.0 and 3.3 s on a quiet machine. The load was 0.06 s of that. The rest was two tokenizers, the chat template, and two full garbage collections. |
+| **That, unless the API process has promised to ask just before it listens** | Chosen. 0.30 s eager and 0.28 s compiled, at a load average of 150. A worker with placeholders refuses to compute, so a broken promise cannot give a wrong answer. |
+
+The API process decides alone whether it will ask. If both sides judged from the config they could disagree, since vLLM rewrites it for data parallelism.
+Ranks do not agree on an order either. A vote would hang if one node lacked the plug-in, so loaders that use collectives are ruled out instead.
+
+## Knowing that every parameter was filled
+
+vLLM's check goes by name, and exempts every layer that has a post-load step, which is every linear layer. A reload only warns.
+
+| option | result |
+| --- | --- |
+| Compare names | Passes a `qkv_proj` that got no `k_proj`, and experts of which one is missing. |
+| Fill with NaN, and look afterwards | On a CPU the weights end up inside oneDNN, out of sight. Integers have no NaN. |
+| Count the copied items | A tensor that comes twice stands in for one that is missing. |
+| **Watch each copy, and keep the byte ranges** | Chosen. Only copies from the checkpoint's tensors count, since vLLM also copies parameters onto themselves. |
+
+For 6,291 tensors in 1.6 GB, a reload took 4.5 to 5.6 CPU-s, and 5.2 to 6.4 with the audit, before we stopped it from watching safetensors' own calls.
+Packing experts was 1.5 s of that, and came after the last byte, so each layer is now packed as it arrives. A plain load took 2.6 s without packing.
+
+The audit also watches the plain order when the weights are there already. Otherwise a pod that refused a checkpoint would serve it after its restart.
+
+## The audit is not enough
+
+With W8A8 weights on a CPU the audit passed, and the engine then gave NaN. Only a comparison with a plain start finds that, which is why the default is a short list.
+
+| `prove` was run on | result |
+| --- | --- |
+| distilgpt2; Gemma 2 on two ranks; Granite; a Llama with adapters enabled, with two pipeline stages, and with data parallelism | proven |
+| A tied Qwen3-MoE on vLLM 0.33, 0.34, 0.35 and 0.36 | proven |
+| W8A8; Granite with our packing taken out | **failed, rightly** |
+| FP8 blocks; a small DeepSeek-V3; eager pipeline stages | the plain start failed, so nothing is known |
+
+For the fleet's record we weighed a variable, a file, and the store. The first two need every deployment changed. A tag needs nothing new, and costs each worker
+of an unlisted engine one or two small reads of the store as it starts. There is no `untag`, so a failure moves a second tag away from the first.
+The key includes the tensors' names, since an extra scale can change what a reload must do. So a version that lacks a tensor is not covered by a proof, and gets only vLLM's checks.
+
+## The newest vLLM
+
+0.36 has no CPU wheel, and wants `triton-cpu`, which we could not get. Forcing its runner for other processors failed on seven missing kernels.
+It runs unchanged with 0.32's C++ kernels and `TRITON_INTERPRET=1`, and on the model runner that GPUs use. That found a real fault: from 0.35 the default reload
+is "direct", which raises on a CPU. We ask for the old kind there. No user runs that mixture, so 0.36 is not on the default list.
+
+## Figures
+
+The manual has them. Our first measurement on a quiet machine fixed the transfer at 90 s, which a compiled warm-up outlasted. Seconds from the last byte to the first token, in its two runs that ended in time:
+
+| | weights first | weights last |
+| --- | --: | --: |
+| SmolLM2-135M, compiled | 82.7, 73.4 | 49.0, 26.0 |
+| 1.6 GB of experts, compiled | 75.9, 54.6 | 49.1, 15.2 |
+
+The script now holds the last shard until the engine waits for it.
+
+## No GPU
+
+We asked for an H200 five times, and none could be started. So the experiments on the last hop have still not run, and neither has any of this on a GPU.
+Untried there are captured graphs, the direct reload, the audit on FP8, and whether two compilations agree bit for bit, which a proof needs.
