@@ -22,7 +22,9 @@ In the new build's third run the machine waited 283 CPU-s for its host, and in t
 | two followers; third run only | 3.9 (2.49) | 2.4 (2.33) | |
 | bare, in the clear, 5 Gb/s a flow; third run only | 5.5 (1.22) | 2.0 (2.30) | |
 
-The last two rows are worse, and were not repeated on an undisturbed machine. The largest agent had 62 MB of its own after a load, and 313 MB when it forwarded.
+The last two rows are worse. On a shared Zen 5, with 1.6 GB and in turn, they were not: two followers got 4.5, 3.1 and 3.5 GB/s against 0.2.0's 3.6, 2.5 and 1.1,
+and capped flows 5.6, 5.2 and 5.4 against 5.1, 4.8 and 2.5.
+The largest agent had 62 MB of its own after a load, and 313 MB when it forwarded.
 
 An outside check moved 16 GB over shaped links, once each. At 50 Gb/s an earlier build took 1.87 s, of 2.05 allowed. **At 100 Gb/s it took 1.40 s, of 1.16.**
 
@@ -41,12 +43,14 @@ All these figures are from the busy Zen 5, and most are single profiles.
 | No `MADV_COLLAPSE` where the mount has huge pages | It was 9% of the receivers' samples, under one lock of the whole machine's. We had asked an empty file for its block size. |
 | One collapse for each chunk, elsewhere | Half as many calls. Not timed. |
 | ring, on processors with VAES and no AVX-512 | With AVX-512 masked, AWS-LC takes 0.42 for a pass, where the study's ring took 0.16. With it, AWS-LC takes 0.11. On Zen 3 the 100 Gb/s check fell only from 2.24 to 2.12, on another host and with more streams. |
-| Sending on the coding that came | It spares the encoding, about 0.15, for each chunk that is forwarded. Of what the second of two followers took, half to two thirds was; in the disturbed run above, a sixth. |
+| Sending on the coding that came | It spares the encoding, about 0.15, for each chunk that is forwarded. Of what the second of two followers took, from half to 98% was; in the disturbed run above, a sixth. |
 | A restore does not read the hole after a coded chunk | Not timed apart from the codec's and the collapse's. |
 | Up to 128 streams where each is capped | Shown only by the rule's tests. This kernel has no `fq`, and with a class of HTB for each flow neither build passed 5.5 GB/s. |
 
 Keeping codings had [lost before](coding.md). Now the cipher writes straight into the kept buffer, the buffer last used is the next to be filled, and nothing is kept unless someone asks.
 At first the oldest coding gave way to the newest. A follower that lagged by more than the buffers then seemed to get none, so now the newest goes unkept.
+
+One mistake reached the main branch: in the clear, a bare chunk from a lender or a disk was handed to the cipher, and failed. No test had that case, and now one has all sixteen.
 
 ## Not built
 
