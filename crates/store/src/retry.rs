@@ -29,6 +29,7 @@ tokio::task_local! {
 }
 
 /// Work on many bytes, all of which would be lost if one request were given up.
+#[derive(Clone)]
 pub struct Job(Option<Arc<Pace>>);
 
 /// How many requests may be under way. A failure takes away its own turn and all idle ones, and a success adds one.

@@ -48,7 +48,7 @@ class Server:
                 self.end_headers()
                 self.wfile.write(b"" if self.command == "HEAD" else body)
 
-            do_HEAD = do_POST = do_PUT = do_GET
+            do_DELETE = do_HEAD = do_POST = do_PUT = do_GET
 
             def log_message(self, *args):
                 pass

@@ -7,6 +7,7 @@ pub mod folder;
 pub mod inside;
 pub mod modes;
 pub mod mount;
+mod multipart;
 pub mod remote;
 mod replace;
 mod requests;

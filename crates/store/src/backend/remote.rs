@@ -8,13 +8,14 @@ use futures::{
     stream,
 };
 use object_store::{
-    GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, http::HttpBuilder, path::Path,
+    GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, http::HttpBuilder,
+    multipart::MultipartStore, path::Path,
 };
 use url::Url;
 
 use super::{
     ListedFile, OWN_FOLDER,
-    bucket::{self, Connect, Outcome},
+    bucket::{self, Client, Connect, Outcome},
     credentials::Credential,
     parse_path,
     requests::{Server, TimedByCaller, UNKNOWN_LENGTH, one_attempt, web_options},
@@ -33,7 +34,7 @@ pub struct Remote {
     identity: Option<String>,
     /// Without credentials.
     name: String,
-    objects: Arc<dyn ObjectStore>,
+    client: Client,
     read_only: bool,
     stall_timeout: Arc<StallTimeout>,
 }
@@ -52,14 +53,14 @@ impl Remote {
         } else {
             bucket::open(&url).map(|(connect, identity)| (connect, Some(identity))).map_err(failed)?
         };
-        let objects = connect().map_err(failed)?;
-        Ok(Self { connect, identity, name, objects, read_only, stall_timeout: StallTimeout::new().into() })
+        let client = connect().map_err(failed)?;
+        Ok(Self { connect, identity, name, client, read_only, stall_timeout: StallTimeout::new().into() })
     }
 
     /// Shares the login and what is known of the store's pace, but no connection.
     pub fn reopen(&self) -> Result<Self, String> {
-        let objects = (self.connect)().map_err(|cause| format!("{}: {cause}", self.name))?;
-        Ok(Self { objects, ..self.clone() })
+        let client = (self.connect)().map_err(|cause| format!("{}: {cause}", self.name))?;
+        Ok(Self { client, ..self.clone() })
     }
 
     pub fn identity(&self) -> Option<&str> {
@@ -77,7 +78,11 @@ impl Remote {
                 self.name
             )));
         }
-        Ok(self.objects.clone())
+        Ok(self.client.objects.clone())
+    }
+
+    pub(super) fn multipart(&self) -> Option<&dyn MultipartStore> {
+        self.client.multipart.as_deref()
     }
 
     pub async fn read(
@@ -115,7 +120,7 @@ impl Remote {
                 outcome => outcome,
             };
         }
-        match self.objects.get_opts(path, GetOptions::new().with_head(true)).await {
+        match self.client.objects.get_opts(path, GetOptions::new().with_head(true)).await {
             Ok(found) if found.meta.size >= size => Ok(()),
             _ => self.read(path, size - 1, 1, |_| {}).await,
         }
@@ -174,7 +179,7 @@ impl Remote {
         path: Path,
         range: Option<Range<u64>>,
     ) -> BoxFuture<'static, Result<GetResult, StoreError>> {
-        let (objects, mut options) = (self.objects.clone(), GetOptions::new().with_range(range));
+        let (objects, mut options) = (self.client.objects.clone(), GetOptions::new().with_range(range));
         options.extensions.insert(TimedByCaller);
         Box::pin(async move {
             objects.get_opts(&path, options).await.map_err(|it| StoreError::from_objects(path, it))
@@ -223,10 +228,11 @@ impl Remote {
     /// With bytes in it. A login for only the folder of that name cannot tell, and is told no.
     async fn is_file(&self, path: &Path) -> Result<bool, StoreError> {
         let failed = |error| StoreError::from_objects(format!("{}/{path}", self.name), error);
-        let found = match self.objects.head(path).await.map_err(failed) {
+        let found = match self.client.objects.head(path).await.map_err(failed) {
             // Some servers always fail so for a folder.
             Err(error) if !error.is_permanent() => {
-                let beside = self.objects.list_with_delimiter(path.parent().as_ref()).await.map_err(failed);
+                let beside =
+                    self.client.objects.list_with_delimiter(path.parent().as_ref()).await.map_err(failed);
                 beside.map(|beside| beside.objects.iter().any(|it| it.location == *path && it.size > 0))
             }
             head => head.map(|object| object.size > 0),
@@ -275,7 +281,7 @@ fn is_answer(outcome: Result<GetResult, StoreError>) -> bool {
     outcome.err().is_none_or(|error| error.is_permanent())
 }
 
-fn open_http(url: &Url, credential: Option<Credential>) -> Outcome<Arc<dyn ObjectStore>> {
+fn open_http(url: &Url, credential: Option<Credential>) -> Outcome<Client> {
     let options = web_options(url.scheme() == "http");
     let mut url = url.clone();
     url.path_segments_mut().map_err(|()| "it has no host")?.pop_if_empty();
@@ -284,7 +290,7 @@ fn open_http(url: &Url, credential: Option<Credential>) -> Outcome<Arc<dyn Objec
         .with_url(url)
         .with_client_options(options)
         .with_http_connector(Server::Web(credential));
-    Ok(Arc::new(builder.with_retry(one_attempt()).build()?))
+    Ok(Client { objects: Arc::new(builder.with_retry(one_attempt()).build()?), multipart: None })
 }
 
 #[cfg(test)]

@@ -15,7 +15,6 @@ use std::{
 
 use chainload_model::{Attributes, Digest, FileEntry, MAX_CHUNKS, Manifest};
 use futures::{StreamExt, stream};
-use object_store::buffered::BufWriter;
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::mpsc};
 use tokio_util::{io::SyncIoBridge, sync::CancellationToken};
@@ -36,9 +35,6 @@ use crate::{
 const BLOBS_IN_FLIGHT: usize = 8;
 /// In all. A CDN gives about 90 MB/s to each, and together they hold 256 MiB.
 const SPANS_IN_FLIGHT: usize = 32;
-/// A bucket takes a file in at most 10,000 parts.
-const MOST_PARTS: u64 = 9_000;
-const LEAST_PART_BYTES: u64 = 10 << 20;
 const PIECE_BYTES: usize = 256 << 10;
 const BETWEEN_REPORTS: Duration = Duration::from_millis(200);
 
@@ -48,6 +44,8 @@ struct Copy {
     folder: String,
     selection: Selection,
     chunk_bytes: u32,
+    /// Apart from the reading, whose requests keep their turns while they wait for a write.
+    writing: Job,
     /// Each that has been begun.
     files: Mutex<BTreeMap<String, CopiedFile>>,
     chunks: AtomicU64,
@@ -72,18 +70,20 @@ impl Store {
         mut progress: impl FnMut(u64, u64),
     ) -> Result<Upload, StoreError> {
         check(&[], &Selection::default(), chunk_bytes)?;
+        let folder = new_folder_for(name)?;
+        self.objects()?;
+        let (exact, blobs) = self.sources.downloads(url, selection).await?;
+        let total = blobs.iter().fold(0, |sum: u64, blob| sum.saturating_add(blob.size));
         let copy = Arc::new(Copy {
             store: self.clone(),
-            folder: new_folder_for(name)?,
+            folder,
             selection: selection.clone(),
             chunk_bytes,
+            writing: Job::of(total),
             files: Mutex::default(),
             chunks: AtomicU64::new(0),
             written_bytes: AtomicU64::new(0),
         });
-        self.objects()?;
-        let (exact, blobs) = self.sources.downloads(url, selection).await?;
-        let total = blobs.iter().fold(0, |sum: u64, blob| sum.saturating_add(blob.size));
         let job = Job::of(total);
         self.try_a_write(&job).await?;
         let filling = job.run(async {
@@ -167,18 +167,13 @@ impl Copy {
                     .and_then(|()| File::create_new(place));
                 self.pour(name, size, bytes, &mut file.map_err(unwritten(name))?)?
             }
-            Backend::Remote(_) => {
-                let (objects, part_bytes) = (
-                    self.store.objects().map_err(io::Error::other)?,
-                    LEAST_PART_BYTES.max(size / MOST_PARTS),
-                );
-                let writer = BufWriter::with_capacity(objects, path, part_bytes as usize);
-                let mut object = SyncIoBridge::new_with_handle(writer, runtime.clone());
-                match self.pour(name, size, bytes, &mut object) {
-                    Ok(hashes) => object.shutdown().map(|()| hashes).map_err(unwritten(name))?,
-                    // A bucket charges for the parts of an upload that was never ended.
-                    failed => failed.inspect_err(|_| _ = runtime.block_on(object.into_inner().abort()))?,
-                }
+            Backend::Remote(remote) => {
+                let (pipe, writing) = remote.pipe_to(path, size);
+                let job = self.writing.clone();
+                let writing = runtime.spawn(async move { job.run(writing).await });
+                let poured =
+                    self.pour(name, size, bytes, &mut SyncIoBridge::new_with_handle(pipe, runtime.clone()));
+                runtime.block_on(writing)?.map_err(io::Error::other).and(poured)?
             }
         };
         self.files.lock().insert(name.to_owned(), CopiedFile { position, size, hashes });

@@ -4,7 +4,7 @@ use std::{os::fd::OwnedFd, path::Path, time::SystemTime};
 
 use chainload_model::{Attributes, Digest, FileEntry, Manifest, check_name};
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{ObjectStoreExt, buffered::BufWriter};
+use object_store::ObjectStoreExt;
 use tokio::{
     fs::File,
     io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -26,7 +26,7 @@ use crate::{
 };
 
 const UPLOADS: &str = "chainload-uploads";
-/// Each may buffer 10 MiB.
+/// Each may buffer 80 MiB for a bucket.
 const FILES_IN_FLIGHT: usize = 16;
 const PIECE_BYTES: usize = 256 << 10;
 
@@ -76,9 +76,8 @@ impl Store {
         self.try_a_write(&job).await?;
         let (top, copy) = (&top, copy.as_str());
         let upload = async {
-            let hashes = stream::iter(files.iter().zip(accesses)).map(|(file, access)| {
-                retrying(move || self.upload_file(top, copy, &file.path, access, chunk_bytes))
-            });
+            let hashes = stream::iter(files.iter().zip(accesses))
+                .map(|(file, access)| self.upload_file(top, copy, file, access, chunk_bytes));
             let hashes: Vec<_> = job.run(hashes.buffered(FILES_IN_FLIGHT).try_collect()).await?;
             // Times alone would miss a write through a mapping.
             for (file, hash) in files.iter().zip(&hashes) {
@@ -111,19 +110,31 @@ impl Store {
         &self,
         top: &OwnedFd,
         copy: &str,
-        file: &str,
+        ListedFile { path: file, size, .. }: &ListedFile,
         access: Access,
         chunk_bytes: u32,
     ) -> Result<Vec<Digest>, StoreError> {
         let path = parse_path(&format!("{copy}/{file}"))?;
-        let Backend::Directory(directory) = &*self.backend else {
-            return copy_file(top, file, chunk_bytes, BufWriter::new(self.objects()?, path)).await;
-        };
-        // Publishing the copy syncs it, and reads it back.
-        let place = directory.root().join(path.as_ref());
-        let target = blocking(move || access.create(&place)).await;
-        copy_file(top, file, chunk_bytes, File::from_std(target.map_err(|it| StoreError::from_io(path, it))?))
-            .await
+        match &*self.backend {
+            Backend::Remote(remote) => {
+                let (pipe, writing) = remote.pipe_to(path, *size);
+                let (is_whole, hashes) = tokio::join!(writing, copy_file(top, file, chunk_bytes, pipe));
+                match (is_whole?, hashes) {
+                    (false, Ok(_) | Err(StoreError::Unavailable { .. })) => Err(changed(file)),
+                    (_, hashes) => hashes,
+                }
+            }
+            // Publishing the copy syncs it, and reads it back.
+            Backend::Directory(directory) => {
+                let attempt = || async {
+                    let place = directory.root().join(path.as_ref());
+                    let target = blocking(move || access.create(&place)).await;
+                    let target = target.map_err(|it| StoreError::from_io(&path, it))?;
+                    copy_file(top, file, chunk_bytes, File::from_std(target)).await
+                };
+                retrying(attempt).await
+            }
+        }
     }
 }
 

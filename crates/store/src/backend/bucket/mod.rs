@@ -15,14 +15,21 @@ mod settings;
 use std::sync::Arc;
 
 pub use login::LoginError;
-use object_store::{ObjectStore, path::Path, prefix::PrefixStore};
+use object_store::{ObjectStore, multipart::MultipartStore, path::Path, prefix::PrefixStore};
 use url::Url;
 
 pub use self::settings::Outcome;
 use self::settings::Settings;
 
 /// Gives a client with connections of its own. All of a store's clients share one login.
-pub type Connect = Arc<dyn Fn() -> Outcome<Arc<dyn ObjectStore>> + Send + Sync>;
+pub type Connect = Arc<dyn Fn() -> Outcome<Client> + Send + Sync>;
+
+#[derive(Clone)]
+pub struct Client {
+    pub objects: Arc<dyn ObjectStore>,
+    /// The same one, if it is a bucket's.
+    pub multipart: Option<Arc<dyn MultipartStore>>,
+}
 
 /// With whom it logs in as, in words that hold no secret.
 pub fn open(url: &Url) -> Outcome<(Connect, String)> {
@@ -39,8 +46,10 @@ pub fn open(url: &Url) -> Outcome<(Connect, String)> {
                 .with_http_connector(server);
             let login = login::on_own_thread(builder.clone().build()?.credentials())?;
             let builder = builder.with_credentials(login);
-            let connect =
-                move || Ok(Arc::new(PrefixStore::new(builder.clone().build()?, prefix.clone())) as _);
+            let connect = move || {
+                let objects = Arc::new(PrefixStore::new(builder.clone().build()?, prefix.clone()));
+                Ok(Client { multipart: Some(objects.clone()), objects })
+            };
             Ok((Arc::new(connect), identity))
         }};
     }
