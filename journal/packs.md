@@ -40,3 +40,19 @@ The decoder and the index took 3.0 million inputs from the fuzzer in four minute
 
 **One run of 400 agents on random bytes, with no pack, took 101 s against a limit of 58,** read 2.06 copies, and read 0.18 again within racks. Its machine waited 189 s for its host's processors,
 against 5 or less in the other runs, and its logs were not kept. With 128 agents on a busy machine, this build took 21.0 and 21.4 s and the one before packs 20.9, each with one copy. The cause is not known.
+
+## A separate review
+
+It used real agents. Each fault has a test in `python/tests/sources/test_packs.py` that fails without its fix.
+
+| what broke | fix |
+| --- | --- |
+| In a store whose folders set the group, the pack of one team's files could be read by the store's whole group. A default ACL would do the same. An upload's rule had been reused, but an upload is meant to pass to that group. | A private pack gets the files' own group, or only its owner, and no ACL. |
+| A folder that had been replaced by a link to a closed one gave a public pack, since a link's mode is 777. | Links are followed, and every place of a file counts. |
+| A store with a closed top folder got a pack for its owner alone. | That folder shields the pack too, so it does not count. |
+| One chunk that hung in the pack went from head to head, and each waited its own 8 s: the fourth asked for it 25 s after the first. | After a slow failure the head asks for one byte of the index. If the store answers, it reads the file itself. With one part hanging, a loader and its lender then took 10.5 s instead of 17.4 (single runs, busy machine). A store that is really out costs a second more. |
+
+What held: packs of a hub's and a registry's models, in place and with `--upload`, in a stand-in bucket, and one in SeaweedFS; and loads into memory and onto disk while the pack was spoilt and rewritten, and an agent was killed every 3 s.
+By reading only: a mount's thread writes to a lent slot under the lock that its owner takes to have it back, and that comes before the chunk is verified or given up. So no late write can land.
+
+Left as it is: `--max-storage-rate` counts raw bytes, which errs on the store's side. In a bucket, a policy for the files' prefix does not cover their pack, as the manual says.

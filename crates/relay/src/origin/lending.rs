@@ -293,7 +293,11 @@ async fn read_packed(
     let (bytes, outcome) = store.read_into(&read.stretch, room).await;
     let wrong = |_| StoreError::Changed(read.stretch.path.clone());
     let outcome = outcome.and_then(|()| VerifiedChunk::check(bytes, hash).map_err(wrong));
-    read.end(outcome).inspect_err(|_| pack.clone().linger())
+    let outcome = read.end(outcome, store).await;
+    if !matches!(outcome, Ok(Some(_))) {
+        pack.clone().linger();
+    }
+    outcome
 }
 
 /// Tells the borrower that we are still there, until the work is done.

@@ -15,14 +15,14 @@ use chainload_store::{PackIndex, Store, StoreError, Stretch, retrying};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep_until, timeout_at},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
 
 /// Over twice a slow bucket's wait for the first byte.
 const INDEX_PATIENCE: Duration = Duration::from_millis(500);
 const REST_FACTOR: u32 = 20;
 const LEAST_REST: Duration = Duration::from_secs(1);
-/// A store that has kept a read this long in vain is probably out, and another node should have the chunk.
+/// A store that has kept a read this long in vain may be out, and gets as long again to show that it is not.
 const LONG_FAILURE: Duration = Duration::from_secs(1);
 
 pub struct Pack {
@@ -91,8 +91,21 @@ pub struct PackedRead<'a> {
 }
 
 impl PackedRead<'_> {
-    /// Takes the verified outcome. `Ok(None)` means that the file is to be read now.
-    pub fn end<T>(self, outcome: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
+    /// Takes the verified outcome. `Ok(None)` means that the file is to be read now. The chunk is left to another node
+    /// only if the store is out, since that node would wait for the same pack.
+    pub async fn end<T>(
+        self,
+        outcome: Result<T, StoreError>,
+        store: &Store,
+    ) -> Result<Option<T>, StoreError> {
+        let version = self.pack.version;
+        match self.note(outcome) {
+            Err(_) if matches!(timeout(LONG_FAILURE, store.has_pack(version)).await, Ok(Ok(_))) => Ok(None),
+            outcome => outcome,
+        }
+    }
+
+    fn note<T>(self, outcome: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
         let (mut state, cost) = (self.pack.state.lock(), self.began.elapsed());
         let Err(error) = outcome else {
             state.tried.remove(self.chunk);
@@ -155,7 +168,7 @@ mod tests {
         let read = pack.begin(0).await.unwrap();
         sleep(stall).await;
         assert!(
-            read.end::<()>(Err(StoreError::Unavailable { path: "0".into(), cause: "silent".into() }))
+            read.note::<()>(Err(StoreError::Unavailable { path: "0".into(), cause: "silent".into() }))
                 .is_err()
         );
         sleep(stall * (REST_FACTOR - 1)).await;

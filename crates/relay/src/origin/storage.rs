@@ -186,7 +186,7 @@ impl Reader {
         let Some(pack) = pack else { return Ok(None) };
         let Some(read) = pack.begin(job.id).await else { return Ok(None) };
         let outcome = job.read(&self.store, &read.stretch, false).await.map(|()| read.stretch.len);
-        read.end(outcome)
+        read.end(outcome, &self.store).await
     }
 
     async fn read_file(

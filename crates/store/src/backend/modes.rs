@@ -1,15 +1,16 @@
 //! An upload or a pack in a directory store is no more open than its original.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, Permissions},
     io,
-    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     path::Path,
 };
 
 use super::ACL;
 
 const OWNER_READS: u32 = 0o400;
+const GROUP_READS: u32 = 0o040;
 const OWNER: u32 = 0o600;
 const OWNER_AND_GROUP: u32 = 0o660;
 const ALL: u32 = 0o666;
@@ -28,9 +29,20 @@ impl Access {
 
     /// As for `cp -r`, `top` counts, and the folders above it do not.
     pub fn of(top: &Path, file: &str) -> io::Result<Self> {
+        Self::through(top, file.as_ref(), Path::new(file).ancestors())
+    }
+
+    /// For a copy that is under `top` too, and so is shielded by it alike. Links are followed, as they are by reads.
+    pub fn below(top: &Path, file: &str) -> io::Result<Self> {
+        let (top, real) = (top.canonicalize()?, top.join(file).canonicalize()?);
+        let file = real.strip_prefix(&top).map_err(io::Error::other)?;
+        Self::through(&top, file, file.ancestors().filter(|it| it.parent().is_some()))
+    }
+
+    fn through<'a>(top: &Path, file: &Path, steps: impl Iterator<Item = &'a Path>) -> io::Result<Self> {
         let own = fs::symlink_metadata(top.join(file))?;
         let (mut mode, group) = (own.mode() & ALL, own.gid());
-        for step in Path::new(file).ancestors().map(|it| top.join(it)) {
+        for step in steps.map(|it| top.join(it)) {
             let meta = fs::symlink_metadata(&step)?;
             let right = if meta.is_dir() { 0o1 } else { 0o4 };
             let (has_group, have_others) = (meta.mode() & right << 3 != 0, meta.mode() & right != 0);
@@ -70,5 +82,21 @@ impl Access {
         // An earlier try may have left it.
         _ = fs::remove_file(path);
         File::options().write(true).create_new(true).mode(mode | OWNER_READS).open(path)
+    }
+
+    /// For a copy of what the store itself keeps private. So neither the group nor the ACL of the copy's folder gains a right.
+    pub fn create_in_same_store(self, path: &Path) -> io::Result<File> {
+        if self.is_public() {
+            return self.create(path);
+        }
+        let file = Self::PRIVATE.create(path)?;
+        _ = rustix::fs::fremovexattr(&file, ACL);
+        if self.mode & GROUP_READS != 0
+            && rustix::fs::fgetxattr(&file, ACL, &mut [0u8; 0]).is_err()
+            && fchown(&file, None, Some(self.group)).is_ok()
+        {
+            _ = file.set_permissions(Permissions::from_mode(OWNER | GROUP_READS));
+        }
+        Ok(file)
     }
 }

@@ -38,7 +38,7 @@ pub fn replace(path: &Path, bytes: &PutPayload, forerunner: &Path) -> io::Result
 
 /// The same for a copy of other files' bytes, whose readers it gets instead.
 pub fn replace_with(path: &Path, bytes: &PutPayload, access: Access) -> io::Result<()> {
-    through_draft(path, bytes, |draft| access.create(draft))
+    through_draft(path, bytes, |draft| access.create_in_same_store(draft))
 }
 
 /// A publisher that is still at work on one writes it again.

@@ -24,7 +24,7 @@ impl Store {
     }
 
     /// By the store itself, whatever a record says.
-    pub(crate) async fn has_pack(&self, version: Digest) -> Result<bool, StoreError> {
+    pub async fn has_pack(&self, version: Digest) -> Result<bool, StoreError> {
         match self.read(&index_path(version), 0, 1).await {
             Err(error) if !error.is_permanent() => Err(error),
             outcome => Ok(outcome.is_ok()),

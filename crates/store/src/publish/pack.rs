@@ -74,17 +74,19 @@ impl Packer<'_> {
         Ok(lens)
     }
 
-    /// In a directory, a pack is no more open than the most private of the files.
+    /// In a directory, a pack is no more open than the most private of the files, in any of their places.
     async fn access(&self) -> Access {
         let Backend::Directory(directory) = &*self.store.backend else { return Access::PUBLIC };
         let places = |file: &str| Vec::from_iter(self.record.places().map(|place| place.path_of(file)));
         let files = Vec::from_iter(self.manifest.files().iter().map(|file| places(&file.path)));
-        let root = directory.root().join(".");
+        let root = directory.root().to_owned();
         let access = blocking(move || {
             let at = |path: &String| {
-                if is_source(path) { Some(Access::PUBLIC) } else { Access::of(&root, path).ok() }
+                if is_source(path) { Some(Access::PUBLIC) } else { Access::below(&root, path).ok() }
             };
-            let each = files.iter().map(|places| places.iter().find_map(at).unwrap_or(Access::PRIVATE));
+            let each = files
+                .iter()
+                .map(|places| places.iter().filter_map(at).reduce(Access::and).unwrap_or(Access::PRIVATE));
             each.fold(Access::PUBLIC, Access::and)
         });
         let access = access.await;
