@@ -29,8 +29,15 @@ impl Store {
         if *attributes == Attributes::default() {
             return Ok(());
         }
-        self.write(&attributes_path(version), serde_json::to_vec(attributes).expect("its keys are text"))
-            .await
+        let bytes = serde_json::to_vec(attributes).expect("its keys are text");
+        match self.write(&attributes_path(version), bytes).await {
+            // Another publisher may have made the folder, and a model has no use for them.
+            Err(error @ StoreError::Denied { .. }) => {
+                tracing::warn!("the files' times, which only a compile cache needs, are not kept: {error}");
+                Ok(())
+            }
+            outcome => outcome,
+        }
     }
 }
 

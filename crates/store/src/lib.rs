@@ -34,6 +34,7 @@ mod source;
 mod tags;
 mod threads;
 mod trail;
+mod turn;
 
 use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 

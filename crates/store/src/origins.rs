@@ -4,7 +4,9 @@
 
 use chainload_model::{Digest, ModelRef};
 
-use crate::{Store, StoreError, backend::OWN_FOLDER, is_source, retry::retrying, source::canonical};
+use crate::{
+    Store, StoreError, backend::OWN_FOLDER, is_source, retry::retrying, source::canonical, turn::Turn,
+};
 
 const MAX_BYTES: usize = 1 << 20;
 
@@ -15,7 +17,14 @@ impl Store {
             return self.resolve(&text.parse()?).await;
         }
         let url = canonical(text)?;
-        let mut models = self.published_from(&url).await?;
+        let mut models = Vec::new();
+        for model in retrying(|| self.published_from(&url)).await? {
+            match retrying(|| self.record(&model)).await {
+                Err(StoreError::UnknownVersion(_)) => {} // It has been withdrawn.
+                Err(error) if !error.is_permanent() => return Err(error),
+                _ => models.push(model),
+            }
+        }
         let Some(last) = models.pop() else {
             let cause = format!("{url} has not been published; run `chainload publish {url} --name NAME`");
             return self.check_is_mounted().await.and(Err(StoreError::NotAtSource(cause)));
@@ -31,21 +40,26 @@ impl Store {
 
     pub(crate) async fn note_origin(&self, url: &str, model: &ModelRef) -> Result<(), StoreError> {
         let url = canonical(url)?;
-        let earlier = match self.published_from(&url).await {
-            Err(StoreError::Damaged { .. }) => Vec::new(),
-            earlier => earlier?,
-        };
-        let models = earlier.iter().filter(|it| it.name != model.name).chain([model]);
-        self.write(&origin_path(&url), String::from_iter(models.map(|it| format!("{it}\n"))).into()).await
+        retrying(|| async {
+            let turn = Turn::take(self, &origin_path(&url)).await?;
+            let earlier = match self.published_from(&url).await {
+                Err(StoreError::Damaged { .. }) => Vec::new(),
+                earlier => earlier?,
+            };
+            let models = earlier.iter().filter(|it| it.name != model.name).chain([model]);
+            turn.write(String::from_iter(models.map(|it| format!("{it}\n"))).into(), || {}).await
+        })
+        .await
     }
 
+    /// One attempt.
     async fn published_from(&self, url: &str) -> Result<Vec<ModelRef>, StoreError> {
         let path = origin_path(url);
         let decode = |bytes: &[u8]| {
             let parse = |line: &str| line.parse().map_err(|cause| StoreError::damaged(&path, cause));
             String::from_utf8_lossy(bytes).split_whitespace().map(parse).collect()
         };
-        match retrying(|| self.read_decoded(&path, MAX_BYTES, decode)).await {
+        match self.read_decoded(&path, MAX_BYTES, decode).await {
             Err(error) if error.is_not_found() => Ok(Vec::new()),
             models => models,
         }

@@ -3,11 +3,13 @@
 import io
 import os
 import tarfile
+from concurrent.futures import ThreadPoolExecutor
 from subprocess import PIPE
 
 import hub as hubs
 import pytest
 import test_hub
+from bucket import Bucket
 from checks import BAD_DATA, BAD_REQUEST, NO_SUCH_VERSION, assert_fails, checkpoint, load, read_folder
 from conftest import wait_until
 from server import Server, served
@@ -132,6 +134,23 @@ def test_a_load_goes_by_the_url_that_was_published_unless_that_is_in_doubt(hub, 
         assert chainload.resolve(url, socket=agent.socket) == ref
     part = cluster.index("hf://org/llama", "--include=b", name="part")
     assert_fails(agent.command("run", "hf://org/llama", "--", "true", stderr=PIPE), BAD_REQUEST, new, part)
+    for record in (cluster.store / ".chainload/versions").glob("part@*"):
+        record.unlink()
+    assert chainload.resolve("hf://org/llama", socket=agent.socket) == new
+
+
+@pytest.mark.parametrize("is_bucket", [True, False])
+def test_publishers_of_one_url_at_once_forget_no_name(hub, cluster, is_bucket):
+    hub.push("org/llama", files := {f"q{bits}": bytes([bits]) for bits in range(6)})
+    with Bucket({}, has_conditions=True) as bucket, ThreadPoolExecutor(len(files)) as pool:
+        store = bucket.store if is_bucket else None
+        refs = list(
+            pool.map(
+                lambda it: cluster.index("hf://org/llama", f"--include={it}", name=it, store=store), files
+            )
+        )
+    stored = bucket.objects or read_folder(cluster.store)
+    assert [sorted(it.decode().split()) for key, it in stored.items() if "/origins/" in key] == [refs, refs]
 
 
 def test_a_load_by_tag_says_its_version_and_outlasts_an_outage_of_the_store(cluster):

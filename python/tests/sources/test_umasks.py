@@ -178,3 +178,12 @@ def test_nothing_is_confirmed_on_a_file_system_that_has_failed(cluster):
     for words in ["tag", entries[1].name, "prod"], ["publish", "a", "--name=m"]:
         run = subprocess.run([launcher, BINARY, *words, "--store", cluster.store], capture_output=True)
         assert run.returncode == 77, run
+
+
+def test_a_publisher_who_may_not_keep_the_times_still_publishes(cluster):
+    publish(cluster, "a", 0o022)
+    (cluster.store / ".chainload/attributes").chmod(0o555)
+    launcher = [] if os.geteuid() else ["setpriv", "--bounding-set=-dac_override"]
+    argv = [*launcher, BINARY, "publish", "a", "--name=other", "--store", cluster.store]
+    published = subprocess.run(argv, capture_output=True, text=True)
+    assert published.returncode == 0 and "are not kept" in published.stderr, published.stderr

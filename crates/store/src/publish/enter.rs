@@ -1,8 +1,8 @@
 //! The last step of publishing: entering a version, or one more place of it, in the store.
 //!
-//! Publishers of a directory take turns, and those of a bucket write with a condition. NFS and some buckets honour
-//! neither, so one may overwrite the record that another has just written. Each therefore writes its notes first, and
-//! ends only once no note has appeared since before its last write. Whoever writes last has then seen every place.
+//! Where a [`Turn`] is not honoured, one publisher may overwrite the record that another has just written. Each therefore
+//! writes its notes first, and ends only once no note has appeared since before its last write. Whoever writes last has
+//! then seen every place.
 
 use std::{
     collections::BTreeSet,
@@ -11,15 +11,11 @@ use std::{
 };
 
 use chainload_model::{Manifest, ModelRef};
-use object_store::{ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
+use object_store::ObjectStoreExt;
 
 use crate::{
-    Location, Store, StoreError, VersionRecord,
-    backend::{Backend, parse_path},
-    catalog::manifest_path,
-    pack::FLOATS,
-    record::record_path,
-    retry::retrying,
+    Location, Store, StoreError, VersionRecord, backend::parse_path, catalog::manifest_path, pack::FLOATS,
+    record::record_path, retry::retrying, turn::Turn,
 };
 
 impl Store {
@@ -92,17 +88,8 @@ impl Store {
         notes: &BTreeSet<String>,
         has_had_turn: &AtomicBool,
     ) -> Result<(), StoreError> {
-        use object_store::Error::{AlreadyExists, NotFound, Precondition};
-        let (objects, path) = (self.objects()?, parse_path(&record_path(model))?);
-        let failed = |error| StoreError::from_objects(&path, error);
-        let (_turn, mode) = match &*self.backend {
-            Backend::Directory(directory) => (directory.lock().await, PutMode::Overwrite),
-            Backend::Remote(_) => match objects.head(&path).await {
-                Ok(it) => (None, PutMode::Update(UpdateVersion { e_tag: it.e_tag, version: it.version })),
-                Err(NotFound { .. }) => (None, PutMode::Create),
-                Err(error) => return Err(failed(error)),
-            },
-        };
+        let path = record_path(model);
+        let turn = Turn::take(self, &path).await?;
         let is_packed = self.has_pack(model.digest).await?;
         let old = match self.record(model).await {
             Ok(old)
@@ -136,26 +123,14 @@ impl Store {
         }
         let forgotten = record.add(others);
 
-        let payload = PutPayload::from(record.encode()?);
-        if let Backend::Directory(directory) = &*self.backend {
-            directory.write(&path, payload, &path).await?;
-            directory.sync(&[path.as_ref()]).await?;
-        } else {
-            let outcome = match objects.put_opts(&path, payload.clone(), mode.into()).await {
-                Err(error) if StoreError::is_unsupported(&error) => objects.put(&path, payload).await,
-                outcome => outcome,
-            };
-            has_had_turn
-                .fetch_or(matches!(outcome, Err(AlreadyExists { .. } | Precondition { .. })), Relaxed);
-            outcome.map_err(failed)?;
-        }
+        turn.write(record.encode()?, || has_had_turn.store(true, Relaxed)).await?;
         has_had_turn.store(true, Relaxed);
         for place in forgotten {
             tracing::warn!(
                 "the version lies in too many places, so loads will no longer look in {}",
                 place.folder
             );
-            _ = objects.delete(&parse_path(&place.note(model).0)?).await;
+            _ = self.objects()?.delete(&parse_path(&place.note(model).0)?).await;
         }
         Ok(())
     }

@@ -1,0 +1,57 @@
+//! Reading one of our files and writing it back, so that what another publisher wrote between is not lost.
+//!
+//! Publishers of a directory take turns, and those of a bucket write with a condition. NFS and some buckets honour neither.
+
+use std::fs::File;
+
+use object_store::{
+    Error::{AlreadyExists, NotFound, Precondition},
+    ObjectStoreExt, PutMode, PutPayload, UpdateVersion,
+    path::Path,
+};
+
+use crate::{
+    Store, StoreError,
+    backend::{Backend, parse_path},
+};
+
+pub struct Turn<'a> {
+    store: &'a Store,
+    path: Path,
+    mode: PutMode,
+    _lock: Option<File>,
+}
+
+impl<'a> Turn<'a> {
+    /// Due before the file is read.
+    pub async fn take(store: &'a Store, path: &str) -> Result<Self, StoreError> {
+        let (objects, path) = (store.objects()?, parse_path(path)?);
+        let (_lock, mode) = match &*store.backend {
+            Backend::Directory(directory) => (directory.lock().await, PutMode::Overwrite),
+            Backend::Remote(_) => match objects.head(&path).await {
+                Ok(it) => (None, PutMode::Update(UpdateVersion { e_tag: it.e_tag, version: it.version })),
+                Err(NotFound { .. }) => (None, PutMode::Create),
+                Err(error) => return Err(StoreError::from_objects(&path, error)),
+            },
+        };
+        Ok(Self { store, path, mode, _lock })
+    }
+
+    /// One attempt. If another has written first, it calls `on_overtaken`, and fails as in an outage.
+    pub async fn write(&self, bytes: Vec<u8>, on_overtaken: impl FnOnce()) -> Result<(), StoreError> {
+        let (path, payload) = (&self.path, PutPayload::from(bytes));
+        if let Backend::Directory(directory) = &*self.store.backend {
+            directory.write(path, payload, path).await?;
+            return directory.sync(&[path.as_ref()]).await;
+        }
+        let objects = self.store.objects()?;
+        let outcome = match objects.put_opts(path, payload.clone(), self.mode.clone().into()).await {
+            Err(error) if StoreError::is_unsupported(&error) => objects.put(path, payload).await,
+            outcome => outcome,
+        };
+        if let Err(AlreadyExists { .. } | Precondition { .. }) = outcome {
+            on_overtaken();
+        }
+        outcome.map(drop).map_err(|error| StoreError::from_objects(path, error))
+    }
+}
