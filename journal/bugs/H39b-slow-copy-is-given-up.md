@@ -11,6 +11,6 @@ Status: fixed
 
 **Test.** `python/tests/test_run_delays.py::test_a_slow_copy_of_a_compile_cache_is_whole_or_absent_and_holds_nothing_up`, which fails without the fix.
 
-**Cost.** A slow copy delays the command, as it did before H39. A home that hangs costs the whole of `--compile-cache-wait`, even after a late cache.
+**Cost.** A slow copy delayed the command, until [H39c](H39c-slow-copy-holds-the-model.md) was fixed. A home that hangs costs the whole of `--compile-cache-wait`, even after a late cache.
 
 **Review,** by a separate review. Slow copies of 4 to 8 s arrived whole, also after a late cache and with `--compile-cache-wait=1`, as did files of sizes around a MiB. A stalled copy, and one that reached `--timeout`, were given up with a warning.

@@ -216,5 +216,4 @@ def test_a_slow_copy_of_a_compile_cache_is_whole_or_absent_and_holds_nothing_up(
     assert {it.name: it.read_bytes() for it in place.iterdir() if it.is_file()} == (
         files if is_copied else {}
     )
-    if is_copied:
-        assert time.monotonic() - began < 6, "the model is held up"
+    assert time.monotonic() - began < (6 if is_copied else 9), "the model is held up"

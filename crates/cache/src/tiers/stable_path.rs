@@ -133,11 +133,12 @@ fn remove_links(links: &Path, is_gone: impl Fn(&Path) -> bool) {
         names.iter().partition(|name| name.to_string_lossy().starts_with(ALIAS_PREFIX));
     let (mut targets, mut kept) = (Vec::new(), HashSet::new());
     for name in others {
-        let Ok(target) = fs::read_link(links.join(name)) else { continue };
-        if name == DRAFT || target.parent().is_some_and(&is_gone) {
+        // One that cannot be read just now may have readers, whom the loss of their path would end.
+        let target = fs::read_link(links.join(name)).ok();
+        if target.as_ref().is_some_and(|it| name == DRAFT || it.parent().is_some_and(&is_gone)) {
             let _ = fs::remove_file(links.join(name));
         } else {
-            targets.push(target);
+            targets.extend(target);
             kept.insert(name);
         }
     }

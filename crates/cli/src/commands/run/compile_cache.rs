@@ -79,6 +79,7 @@ impl CompileCaches {
         let (began, limit) =
             (Instant::now(), self.flags.compile_cache_wait.min(time_left.unwrap_or(Duration::MAX)));
         let must_wait = !self.jobs.iter().all(Job::has_ended);
+        self.jobs.iter().for_each(|job| job.do_without_times_after(limit / 2));
         self.jobs.iter().for_each(|job| job.wait(limit.saturating_sub(began.elapsed())));
         self.jobs.retain(Job::leave_behind);
         must_wait

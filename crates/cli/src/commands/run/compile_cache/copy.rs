@@ -18,7 +18,7 @@ use chainload_paths::{open_dirs, unguessable};
 use chainload_store::{DRAFT_PREFIX, is_draft};
 use parking_lot::Mutex;
 use rustix::{
-    fs::{AtFlags, Dir, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat},
+    fs::{AtFlags, Dir, FileType, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat},
     io::Errno,
     process::geteuid,
 };
@@ -139,7 +139,12 @@ impl Copy<'_> {
     fn merge(&self, folder: &Path, draft: &File, to: &File, holds_draft: bool) -> io::Result<()> {
         for Entry { name, path, is_folder } in self.entries(folder)? {
             (self.step)()?;
-            let stays = !(self.may_replace)() && statat(to, &name, AtFlags::SYMLINK_NOFOLLOW).is_ok();
+            // An earlier copy may have the times that this one lacks.
+            let has_time = self.attributes.modified_unix_nanos.contains_key(&*path.to_string_lossy());
+            let stays = match (self.may_replace)() {
+                true => !is_folder && !has_time && self.is_there(&path, to, &name).unwrap_or(false),
+                false => statat(to, &name, AtFlags::SYMLINK_NOFOLLOW).is_ok(),
+            };
             match if stays { Err(Errno::EXIST) } else { renameat(draft, &name, to, &name) } {
                 // A volume is mounted here, and needs a draft of its own.
                 Err(Errno::XDEV) if !holds_draft => return self.install_in(folder, to),
@@ -151,6 +156,31 @@ impl Copy<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Whether `to` has a writable file of our own with the same bytes.
+    fn is_there(&self, path: &Path, to: &File, name: &OsStr) -> io::Result<bool> {
+        let (found, original) =
+            (statat(to, name, AtFlags::SYMLINK_NOFOLLOW)?, File::open(self.cache.join(path))?);
+        let len = original.metadata()?.len();
+        if !FileType::from_raw_mode(found.st_mode).is_file()
+            || !Mode::from(found.st_mode).contains(Mode::WUSR)
+            || (found.st_uid, found.st_size as u64) != (geteuid().as_raw(), len)
+        {
+            return Ok(false);
+        }
+        let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        let found = File::from(openat(to, name, flags, Mode::empty())?);
+        let next = |file: &File| {
+            let mut piece = Vec::with_capacity(STEP_BYTES.min(len) as usize);
+            file.take(STEP_BYTES).read_to_end(&mut piece).and((self.step)()).map(|()| piece)
+        };
+        for _ in 0..len.div_ceil(STEP_BYTES) {
+            if next(&found)? != next(&original)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn discard(&self, folder: &Path, draft: &File) -> io::Result<()> {

@@ -3,12 +3,12 @@
 use std::{
     io,
     path::PathBuf,
-    sync::{Arc, Weak, mpsc},
+    sync::{Arc, OnceLock, Weak, mpsc},
     time::{Duration, Instant},
 };
 
 use anyhow::Context;
-use chainload_client::{AnyRef, CancelOnDrop, Client, Lease, LoadOptions};
+use chainload_client::{AnyRef, Attributes, CancelOnDrop, Client, Lease, LoadOptions};
 use parking_lot::{Condvar, Mutex};
 
 use super::copy::Copy;
@@ -16,6 +16,7 @@ use crate::{commands::note_choice, output, signals};
 
 /// For a copy that makes no headway, however little the command waits.
 const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 
 /// Dropping it cancels the load or the copy, and ends the lease.
 pub struct Job {
@@ -29,6 +30,8 @@ struct Shared {
     has_ended: Condvar,
     /// Here, so that a copy which hangs does not keep it.
     lease: Mutex<Option<Arc<Lease>>>,
+    /// Set once the model is ready. Only the store has the files' times, and a cache must be of use while that is down.
+    times_are_due: OnceLock<Instant>,
 }
 
 enum State {
@@ -47,6 +50,7 @@ impl Job {
             state: Mutex::new(State::Loading),
             has_ended: Condvar::new(),
             lease: Mutex::default(),
+            times_are_due: OnceLock::new(),
         });
         let job = Arc::downgrade(&shared);
         let started = signals::spawn_deaf(move || {
@@ -62,6 +66,10 @@ impl Job {
 
     pub fn has_ended(&self) -> bool {
         matches!(*self.shared.state.lock(), State::Ended(_))
+    }
+
+    pub fn do_without_times_after(&self, wait: Duration) {
+        _ = Instant::now().checked_add(wait).map(|due| self.shared.times_are_due.set(due));
     }
 
     pub fn wait(&self, limit: Duration) {
@@ -112,6 +120,19 @@ fn lease_of(job: &Weak<Shared>) -> io::Result<Arc<Lease>> {
     job.upgrade().and_then(|job| job.lease.lock().clone()).ok_or_else(|| io::Error::other("it was given up"))
 }
 
+fn await_times(
+    answer: &mpsc::Receiver<Result<Attributes, chainload_client::Error>>,
+    job: &Weak<Shared>,
+) -> anyhow::Result<Attributes> {
+    let has_time = |job: Arc<Shared>| job.times_are_due.get().is_none_or(|&due| Instant::now() < due);
+    loop {
+        match answer.recv_timeout(BETWEEN_LOOKS) {
+            Err(mpsc::RecvTimeoutError::Timeout) if job.upgrade().is_some_and(has_time) => {}
+            answer => return Ok(answer.ok().context("the store does not answer")??),
+        }
+    }
+}
+
 fn work(
     client: &Client,
     cache: &AnyRef,
@@ -122,22 +143,18 @@ fn work(
     let place = place.context("there is no home directory; give --compile-cache-dir")?;
     let exact = client.resolve_any_retrying(cache, None, |_| {})?;
     note_choice(cache, &exact);
-    // A cache that peers or this node have must be of use while the store is down, so this gets only part of the time.
-    let ((tell, answer), began, asker, subject) =
-        (mpsc::channel(), Instant::now(), client.clone(), exact.clone());
+    let ((tell, answer), asker, subject) = (mpsc::channel(), client.clone(), exact.clone());
     signals::spawn_deaf(move || _ = tell.send(asker.attributes(&subject)))?;
     let lease = client.load(&exact, &LoadOptions { no_wait: true, ..LoadOptions::default() }, |_| {})?;
     let source = lease.path().to_owned();
     job.upgrade().context("it is no longer wanted")?.begin_to_copy(lease);
-    let attributes = answer.recv_timeout((wait / 2).saturating_sub(began.elapsed()));
-    let attributes =
-        attributes.ok().context("the store does not answer").and_then(|it| Ok(it?)).unwrap_or_else(|error| {
-            output::note(format_args!(
-                "warning: the files of the compile cache {} get new times: {error}",
-                exact.short()
-            ));
-            Default::default()
-        });
+    let attributes = await_times(&answer, &job).unwrap_or_else(|error| {
+        output::note(format_args!(
+            "warning: the files of the compile cache {} get new times: {error}",
+            exact.short()
+        ));
+        Default::default()
+    });
 
     let failure = format!("cannot copy it to {}", place.display());
     let copied = signals::deaf_within(wait.max(LEAST_PATIENCE), move |headway| {
