@@ -1,8 +1,6 @@
 # L14a. A version's only copy was evicted to make room for itself
 Status: fixed
 
-In 0.3.0 [a copy never moves](../copies-never-move.md). The move below is gone, so this is the stated rule again: with no room in any tier for a second copy, `--tier accel` evicts a spread version and loads it anew. `tests/promotion.rs` has each case. What follows is from before that.
-
 **How it showed.** A version lay whole over both memory tiers. `run --tier accel` evicted it and fetched it again. With storage down it then waited, and so did a plain `run`.
 
 **Found by.** A separate review of the cache, on real processes.

@@ -1,7 +1,5 @@
 # L14c. A pinned version that lies in both memory tiers waits for itself under `--tier accel`
-Status: fixed
-
-In 0.3.0 [a copy never moves](../copies-never-move.md). Such a load is refused at once, and told to unpin. The test is `a_pinned_one_is_copied_up_if_there_is_room_and_is_otherwise_refused_at_once`. What follows is from before that.
+Status: open
 
 **How it showed.** The accelerator had room for the version, but not for a second copy. The load waited for space "held by" that version until its timeout. No data is lost, and a plain `run` is served.
 

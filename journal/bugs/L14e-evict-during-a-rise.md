@@ -1,8 +1,6 @@
 # L14e. `evict` during a move to the accelerator blamed the disk, and removed only the copy there
 Status: fixed
 
-In 0.3.0 [a copy never moves](../copies-never-move.md). A promotion is an ordinary load, and leaves its source alone. `tests/promotion.rs` replaces the tests below. What follows is from before that.
-
 **How it showed.** `run --tier accel` of a spread version timed out, and the move went on. `evict` deleted the disk copy, and exited with 1 after 15 s, saying that the disk was slow. The version was soon ready again.
 
 **Found by.** A separate review of the cache, on real processes.

@@ -1,8 +1,6 @@
 # L14f. A move to the accelerator that ran out of space lost the version
 Status: fixed
 
-In 0.3.0 [a copy never moves](../copies-never-move.md). A promotion is an ordinary load, and leaves its source alone. `tests/promotion.rs` replaces the tests below. What follows is from before that.
-
 **How it showed.** The accelerator's file system was smaller than its cap. After `run --tier accel` of a spread version only half of it was left, and with storage down it could not be loaded.
 
 **Found by.** A separate review of the cache, by reading. Its fixer showed it on real processes.

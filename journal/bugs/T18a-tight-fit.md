@@ -1,7 +1,5 @@
 # T18a. A set that would only just fit over both memory tiers may be refused
-Status: fixed
-
-In 0.3.0 [a copy never moves](../copies-never-move.md). The search is replaced by a rule with a stated allowance: a set fits if RAM has its largest file to spare, and is otherwise placed or refused with 73. That closes this by the rule, and not by a better search: tight fits are refused more often than before. `any_files_are_shared_out_if_ram_has_the_largest_to_spare` replaces the tests of tighter fits. What follows is from before that.
+Status: partly fixed
 
 **How it showed.** Twenty files of 110 pages and twenty of 100, with caps that leave no page to spare. It proved far more common than that: see the table.
 

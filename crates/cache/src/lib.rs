@@ -10,7 +10,7 @@
 //!
 //! | word | meaning |
 //! | --- | --- |
-//! | replica | one copy of a version, which never moves |
+//! | replica | one copy of a version, whose files never change tiers |
 //! | part | the files of a replica that lie in one tier. Only a *spread* replica has two |
 //! | ledger | the list of replicas, with an *entry* for each and the space that it is *charged* |
 //! | claim | keeps a replica in place while the agent works on it; a [`Fill`] is a load's claim |
@@ -51,6 +51,7 @@ pub mod decisions {
             Demotion, Ledger,
             backend::{PendingRemoval, StoredReplica, TierBackend},
             contents::{Contents, ReplicaId},
+            rise::Rise,
             version::Claim,
         },
         space::Space,

@@ -70,16 +70,17 @@ pub enum AdmitError {
     )]
     NeverFits { needed_bytes: u64, largest_file_bytes: u64, caps: Vec<(Tier, u64)> },
     #[error(
+        "its {} would only just fit the two memory tiers, if at all, and no way was found to share its files between \
+         them; raise --ram-size by its largest file, {}",
+        size(*.needed_bytes), size(*.largest_file_bytes),
+    )]
+    TooTight { needed_bytes: u64, largest_file_bytes: u64 },
+    #[error(
         "it can never fit: it needs {}, and would have to be spread over {} of accel and {} of ram, but this node has no \
          gate to show a spread version as one folder; raise --ram-size, or run `chainload gate`",
         size(*.needed_bytes), size(*.accel_bytes), size(*.ram_bytes),
     )]
     NeedsGate { needed_bytes: u64, accel_bytes: u64, ram_bytes: u64 },
-    #[error(
-        "it is pinned where it lies, in both memory tiers, and the accelerator has no room for a second copy; unpin it, \
-         or raise --accel-size"
-    )]
-    PinnedInTheWay,
     #[error("it would have to wait for {0}")]
     WouldWait(WaitingFor),
     #[error("cannot write to its tier: {0}")]

@@ -54,12 +54,11 @@ impl World<'_> {
         let manifest = &self.manifests[model];
         let is_right = match refusal {
             AdmitError::NeverFits { .. } => !fits(manifest, reader, cache.tmpfs.kernel().caps),
-            AdmitError::PinnedInTheWay => !has_room(cache, manifest, reader),
             AdmitError::WouldWait(_) => {
                 reader.no_wait
                     && (lacked_room || queue(cache).len() > 1 || !has_room(cache, manifest, reader))
             }
-            AdmitError::NeedsGate { .. } | AdmitError::Io(_) => false,
+            AdmitError::TooTight { .. } | AdmitError::NeedsGate { .. } | AdmitError::Io(_) => false,
         };
         if !is_right {
             self.violate("promise 3", format!("host {host} had room for model {model}, but said {refusal}"));

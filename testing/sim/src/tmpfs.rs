@@ -132,6 +132,13 @@ impl Replica {
         self.set_held(id, true);
     }
 
+    /// From another folder in the same tier.
+    pub fn take_file(&self, source: &Self, file: usize) {
+        source.folder().contents.set_file_held(file, false);
+        source.folder().bytes[self.layout.tier_of(file)] -= self.manifest.files()[file].size;
+        self.manifest.chunks_of_file(file).for_each(|id| self.write(id));
+    }
+
     /// Copies in what the version's other folders hold.
     pub fn restore(&self) {
         let mut found = ChunkSet::default();

@@ -177,11 +177,9 @@ impl Load {
         });
         admitted.await.map_err(|error| {
             let kind = match error {
-                AdmitError::NeverFits { .. } | AdmitError::NeedsGate { .. } | AdmitError::PinnedInTheWay => {
-                    RefusalKind::TooLarge
-                }
+                AdmitError::NeverFits { .. } | AdmitError::NeedsGate { .. } => RefusalKind::TooLarge,
                 AdmitError::WouldWait(_) => RefusalKind::NoRoom,
-                AdmitError::Io(_) => RefusalKind::Failed,
+                AdmitError::TooTight { .. } | AdmitError::Io(_) => RefusalKind::Failed,
             };
             let others = if loads.len() > 1 { "with the versions that go with it, " } else { "" };
             first.loader.refusal(kind, &first.model, format_args!("{others}{error}"))

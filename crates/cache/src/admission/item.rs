@@ -62,14 +62,8 @@ impl Item {
         ledger.versions.get(&self.model.digest).is_some_and(|version| version.pinned)
     }
 
-    /// It wants the accelerator, which cannot hold it beside the part of it that a pin keeps there.
-    pub fn is_pinned_in_its_own_way<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
-        let spread =
-            self.entries(ledger).filter(|it| it.replica.layout.home == Tier::Ram && it.replica.is_complete());
-        let needed = spread.map(|it| it.charge).sum::<Space>() + self.sizes.whole(Tier::Accel);
-        self.placement == Placement::Only(Tier::Accel)
-            && self.is_pinned(ledger)
-            && needed[Tier::Accel] > ledger.tiers.caps()[Tier::Accel]
+    pub fn is_rising<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
+        self.entries(ledger).any(|entry| entry.is_claimed_for(Purpose::Rise))
     }
 
     pub fn is_only_prefetched<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {

@@ -16,12 +16,13 @@ use crate::{
         backend::{StoredReplica, TierBackend},
         contents::ReplicaId,
         credit::Credit,
-        packing::pack,
+        packing::{pack, rules_out},
         plan::{Hold, Need, RoomPlan, Spot, Step},
         ranking::Prefetch,
+        rise::Rise,
         version::{Claim, Purpose},
     },
-    queue::{Ahead, DEMOTING, Delay, MAKING_ROOM, Place, WaitKind},
+    queue::{Ahead, COPYING, Delay, MAKING_ROOM, Place, WaitKind},
     space::Space,
 };
 
@@ -49,6 +50,8 @@ pub struct Ticket {
     /// While this is false, it waits where it would have evicted.
     pub(crate) may_evict: bool,
     has_demoted: bool,
+    /// Each is tried once.
+    rises: Vec<ReplicaId>,
     waits_for_disk_since: Option<Duration>,
     waits_for_load_since: Option<Duration>,
 }
@@ -59,6 +62,8 @@ pub enum Decision<R: StoredReplica> {
     Wait(WaitingFor),
     /// Start this copy, and wait.
     Demote(Demotion<R>),
+    /// The same.
+    Rise(Rise<R>),
     Refuse(AdmitError),
 }
 
@@ -82,6 +87,7 @@ enum Move {
     Claim(Vec<ReplicaId>),
     Refuse(AdmitError),
     Demote(ReplicaId),
+    Rise(ReplicaId),
     Evict(Vec<ReplicaId>),
 }
 
@@ -110,6 +116,7 @@ impl Ticket {
             place: ledger.queue.join(&requests),
             may_evict: true,
             has_demoted: false,
+            rises: Vec::new(),
             waits_for_disk_since: None,
             waits_for_load_since: None,
         }
@@ -123,7 +130,7 @@ impl Ticket {
         is_on_its_way_to_disk: impl Fn(&mut Ledger<M>, ReplicaId) -> bool,
     ) -> Decision<M::Replica> {
         ledger.refresh();
-        self.has_demoted &= is_demoting(ledger);
+        self.has_demoted &= is_copying(ledger);
         let mut started = None;
         let delay = match self.attempt(ledger, now) {
             Ok(Move::Claim(ids)) => return self.enter(ledger, &ids),
@@ -131,7 +138,16 @@ impl Ticket {
             Ok(Move::Demote(id)) => {
                 self.has_demoted = true;
                 started = ledger.reserve_demotion(id).map(Decision::Demote);
-                if started.is_some() { DEMOTING } else { MAKING_ROOM }
+                if started.is_some() { COPYING } else { MAKING_ROOM }
+            }
+            Ok(Move::Rise(id)) if self.rises.contains(&id) => {
+                let cause = "the accelerator has failed to take the rest of it; see the agent's log";
+                return Decision::Refuse(AdmitError::Io(std::io::Error::other(cause)));
+            }
+            Ok(Move::Rise(id)) => {
+                started = ledger.reserve_rise(id).map(Decision::Rise);
+                self.rises.extend(started.is_some().then_some(id));
+                MAKING_ROOM
             }
             Ok(Move::Evict(_)) if !self.may_evict => MAKING_ROOM,
             Ok(Move::Evict(victims)) => {
@@ -223,8 +239,8 @@ impl Ticket {
         if !plan.could_ever_fit(&needs, self.placement) {
             return Ok(Move::Refuse(self.never_fits(&ledger.tiers)));
         }
-        if self.items.iter().any(|it| it.is_pinned_in_its_own_way(ledger)) {
-            return Ok(Move::Refuse(AdmitError::PinnedInTheWay));
+        if self.items.iter().any(|it| it.is_rising(ledger)) {
+            return Err(COPYING);
         }
         let is_behind_a_stuck_one = turn.as_ref().is_err_and(|(_, kind)| kind.is_stuck());
         let passing = is_behind_a_stuck_one.then(|| self.pass(ledger, &plan, &needs)).flatten();
@@ -243,11 +259,11 @@ impl Ticket {
         rivalled.try_for_each(|item| item.check_other_load(ledger, self.priority))?;
         turn.or_else(|delay| passing.as_ref().map(drop).ok_or(delay))?;
         let step = passing.unwrap_or_else(|| plan.admit(&needs, self.placement));
-        // A demotion is about to free room in the accelerator. A plain reader waits for that only if it must.
+        // A demotion or a rise is about to free room. A plain reader waits for that only if it must.
         let wants_that_room =
             self.has_demoted || !self.is_plain_reader() || matches!(step, Step::Wait { .. });
-        if wants_that_room && !self.placement.is_disk() && is_demoting(ledger) {
-            return Err(DEMOTING);
+        if wants_that_room && !self.placement.is_disk() && is_copying(ledger) {
+            return Err(COPYING);
         }
         self.review_drains(ledger, &plan, &needs, now);
         self.take_step(ledger, &plan, step)
@@ -305,7 +321,7 @@ impl Ticket {
         plan.used =
             plan.used - ledger.spare_unread(&Vec::from_iter(self.items.iter().map(|it| it.model.digest)));
         if self.is_plain_reader() {
-            plan.copy_budget_bytes = if is_demoting(ledger) { 0 } else { READER_COPY_BUDGET_BYTES };
+            plan.copy_budget_bytes = if is_copying(ledger) { 0 } else { READER_COPY_BUDGET_BYTES };
         }
         if let Some(prefetch) = self.as_prefetch() {
             ledger.heed_ranks(&mut plan, prefetch);
@@ -334,7 +350,7 @@ impl Ticket {
         match step {
             Step::Place(spots) => self.reserve(ledger, spots).map(Move::Claim).ok_or(MAKING_ROOM),
             Step::Demote(id) => Ok(Move::Demote(id)),
-            Step::Evict(victims) => Ok(Move::Evict(victims)),
+            Step::Evict(victims) => Ok(self.spare_own(ledger, victims)),
             Step::Preempt(victims) => {
                 for (version, _) in victims.into_iter().filter_map(|id| ledger.find(id)) {
                     version.preempt.send_replace(());
@@ -347,6 +363,19 @@ impl Ticket {
                 let kind = if is_open_ended { WaitKind::Aside } else { WaitKind::Blocked };
                 Err((self.explain(ledger, plan), kind))
             }
+        }
+    }
+
+    /// A version is not evicted to make room for itself in the accelerator. The other victims go, and then it rises.
+    fn spare_own<M: TierBackend>(&self, ledger: &Ledger<M>, victims: Vec<ReplicaId>) -> Move {
+        let is_asked_for = |digest| self.items.iter().any(|item| item.model.digest == digest);
+        let (own, others): (Vec<_>, Vec<_>) = victims.into_iter().partition(|&id| {
+            self.placement == Placement::Only(Tier::Accel)
+                && ledger.find(id).is_some_and(|(version, _)| is_asked_for(version.model.digest))
+        });
+        match others.is_empty() {
+            true => own.iter().copied().find(|&id| ledger.can_rise(id)).map_or(Move::Evict(own), Move::Rise),
+            false => Move::Evict(others),
         }
     }
 
@@ -397,6 +426,9 @@ impl Ticket {
                 ram_bytes: caps[Tier::Ram],
             };
         }
+        if tiers.can_spread() && !rules_out(&sizes, self.placement, caps) {
+            return AdmitError::TooTight { needed_bytes, largest_file_bytes };
+        }
         AdmitError::NeverFits {
             needed_bytes,
             largest_file_bytes,
@@ -429,6 +461,7 @@ impl Ticket {
     }
 }
 
-fn is_demoting<M: TierBackend>(ledger: &Ledger<M>) -> bool {
-    ledger.entries().any(|(_, entry)| entry.is_claimed_for(Purpose::Demotion))
+/// Between the memory tiers, to make room.
+fn is_copying<M: TierBackend>(ledger: &Ledger<M>) -> bool {
+    ledger.entries().any(|(_, it)| it.is_claimed_for(Purpose::Demotion) || it.is_claimed_for(Purpose::Rise))
 }

@@ -92,10 +92,6 @@ impl Sizes {
         self.manifest.files().len()
     }
 
-    pub fn total_bytes(&self) -> u64 {
-        self.manifest.total_bytes()
-    }
-
     pub fn size(&self, file: usize, tier: Tier) -> u64 {
         self.manifest.files()[file].size.next_multiple_of(self.granules[tier].max(DISK_ALIGN_BYTES))
     }

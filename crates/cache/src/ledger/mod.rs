@@ -8,6 +8,7 @@ pub(crate) mod layout;
 pub(crate) mod packing;
 pub(crate) mod plan;
 pub(crate) mod ranking;
+pub(crate) mod rise;
 pub(crate) mod version;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -200,7 +201,7 @@ impl<M: TierBackend> Ledger<M> {
             return Err(Obstacle::Leased);
         } else if version.pinned {
             return Err(Obstacle::Pinned);
-        } else if is_claimed_for(Purpose::Reader) || is_claimed_for(Purpose::Prefetch) {
+        } else if [Purpose::Reader, Purpose::Prefetch, Purpose::Rise].into_iter().any(is_claimed_for) {
             return Err(Obstacle::Loading);
         }
         // Memory goes first, which ends any copying down. What was being copied to goes next time round.

@@ -12,13 +12,10 @@ use crate::{
     ledger::{
         contents::ReplicaId,
         layout::{Layout, Sizes},
-        packing::pack,
+        packing::{pack, subsets},
     },
     space::Space,
 };
-
-/// Of so many cached versions in one load, every subset is tried.
-const MOST_CHOSEN: usize = 4;
 
 #[derive(Clone, Debug)]
 pub(crate) struct RoomPlan {
@@ -242,22 +239,13 @@ fn only_held<'a>(needs: &[Need<'a>]) -> Vec<Need<'a>> {
 
 /// Each way to do without some of the cached replicas, beginning with none.
 fn choices<'a>(needs: &[Need<'a>]) -> impl Iterator<Item = Vec<Need<'a>>> {
-    subsets(needs.iter().filter(|need| need.cached.is_some()).count()).map(|kept| {
+    subsets(needs.iter().filter(|need| need.cached.is_some()).count(), 0).map(|kept| {
         let mut kept = kept.into_iter();
         needs
             .iter()
             .map(|need| Need { cached: need.cached.filter(|_| kept.next() == Some(true)), ..*need })
             .collect()
     })
-}
-
-/// Ways to choose among `count` things, from all to none, preferring the earlier. Of more than a few, only all and none:
-/// each way costs a packing, on the agent's one thread.
-pub(crate) fn subsets(count: usize) -> impl Iterator<Item = Vec<bool>> {
-    let is_exhaustive = count <= MOST_CHOSEN;
-    let bit_of = move |at: usize| if is_exhaustive { count - 1 - at } else { 0 };
-    let ways: usize = if is_exhaustive { 1 << count } else { 2 };
-    (0..ways).rev().map(move |way| (0..count).map(|at| way >> bit_of(at) & 1 == 1).collect())
 }
 
 fn growth(needs: &[Need]) -> Space {

@@ -61,7 +61,7 @@ pub(crate) struct Entry<R: StoredReplica> {
     pub demoted_bytes: Option<u64>,
     /// Counted down from [`STAGED_SECONDS`], if it is on disk.
     pub staged_seconds_left: u64,
-    claims: [Weak<Claim<R>>; 4],
+    claims: [Weak<Claim<R>>; 5],
     opened: Weak<Opened<R>>,
 }
 
@@ -76,6 +76,7 @@ pub(crate) enum Purpose {
     Reader,
     Prefetch,
     Demotion,
+    Rise,
     Backup,
 }
 
@@ -193,7 +194,10 @@ impl<R: StoredReplica> Version<R> {
             |purpose| self.entries.iter().filter(draws_on_it).any(|other| other.is_claimed_for(purpose));
         if entry.is_leased() {
             Hold::Kept(Obstacle::Leased)
-        } else if [Purpose::Reader, Purpose::Demotion, Purpose::Backup].into_iter().any(used_for) {
+        } else if [Purpose::Reader, Purpose::Demotion, Purpose::Rise, Purpose::Backup]
+            .into_iter()
+            .any(used_for)
+        {
             Hold::Kept(Obstacle::Loading)
         } else if used_for(Purpose::Prefetch) {
             Hold::Prefetch

@@ -66,6 +66,10 @@ impl Admitter {
                     self.backups.demote(demotion);
                     WaitingFor::Eviction
                 }
+                Decision::Rise(rise) => {
+                    self.copier.start_rise(rise);
+                    WaitingFor::Eviction
+                }
             };
             // The quicker of two, since the agent may have been stopped during one.
             let took = std::mem::replace(&mut last_poll, polled.elapsed()).min(last_poll);
@@ -114,7 +118,8 @@ impl Admitter {
                 .iter_mut()
                 .filter(|it| is_lost && !it.replica.is_on_disk() && it.replica.is_complete());
             if let Some(entry) = whole.min_by_key(|it| it.replica.layout.home) {
-                let fill = Fill::new(self.copier.clone(), entry.claim(Purpose::Reader), None);
+                // Nobody has asked for a load, so `evict` waits for this as for a backup, and does not refuse.
+                let fill = Fill::new(self.copier.clone(), entry.claim(Purpose::Backup), None);
                 tokio::spawn(async move { fill.seal().await.map(|_| fill.show(View::Whole)) });
             }
         }

@@ -5,4 +5,5 @@ pub(crate) mod backup;
 pub(crate) mod fill;
 pub(crate) mod race;
 pub(crate) mod restore;
+pub(crate) mod rise;
 pub(crate) mod slot;

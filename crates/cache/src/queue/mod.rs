@@ -23,14 +23,14 @@ pub(crate) type Place = (Priority, u64);
 pub(crate) type Delay = (WaitingFor, WaitKind);
 
 pub(crate) const MAKING_ROOM: Delay = (WaitingFor::Eviction, WaitKind::Moving);
-pub(crate) const DEMOTING: Delay = (WaitingFor::Eviction, WaitKind::Demoting);
+pub(crate) const COPYING: Delay = (WaitingFor::Eviction, WaitKind::Copying);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum WaitKind {
     /// It will be in shortly.
     Moving,
-    /// It needs a demotion to end, which may take long.
-    Demoting,
+    /// It needs a demotion or a rise to end, which may take long.
+    Copying,
     /// It needs a lease or a load to end.
     Blocked,
     /// It needs something that may never come, such as an `unpin`, and others may pass.
@@ -40,12 +40,12 @@ pub(crate) enum WaitKind {
 impl WaitKind {
     /// Even a load that will not wait for others waits for this.
     pub fn ends_by_itself(self) -> bool {
-        matches!(self, Self::Moving | Self::Demoting)
+        matches!(self, Self::Moving | Self::Copying)
     }
 
     /// Those behind may pass it, into a tier that it cannot use.
     pub fn is_stuck(self) -> bool {
-        matches!(self, Self::Blocked | Self::Demoting)
+        matches!(self, Self::Blocked | Self::Copying)
     }
 }
 

@@ -21,6 +21,7 @@ use crate::{
         layout::Sizes,
         version::STAGED_SECONDS,
     },
+    load::rise::resume_rises,
     pins::Pins,
     shared::Ledger,
     space::Space,
@@ -91,6 +92,7 @@ pub(crate) fn recover(ledger: &mut Ledger, pins: &Arc<Pins>) -> io::Result<()> {
         tracing::info!(dir = ?replica.home(), "removing a copy that has no chunks, unless it is leased");
     }
     untie::settle(|| found.replicas.iter().filter_map(Replica::leases).for_each(Leases::untie_the_dead));
+    resume_rises(&found.replicas);
     pins.hold_in(ledger);
     found.hand_over(ledger);
     Ok(())

@@ -30,6 +30,7 @@ mod race;
 mod remount;
 mod review;
 mod rig;
+mod rising;
 mod rot;
 mod scribbles;
 mod spreading;

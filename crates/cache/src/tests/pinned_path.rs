@@ -110,3 +110,13 @@ async fn a_plain_reader_during_a_promotion_takes_the_path_from_no_early_reader()
     model.check(&path);
     assert_eq!(model.tiers(&cache), [Accel]);
 }
+
+#[tokio::test]
+async fn a_version_whose_path_is_being_put_back_is_not_said_to_be_loading() {
+    let (_node, cache, model, path) = pinned_in_ram().await;
+    fs::remove_file(path).unwrap();
+    _ = std::pin::pin!(cache.tend_gates())
+        .poll(&mut std::task::Context::from_waker(std::task::Waker::noop()));
+    cache.manage().unpin(model.digest()).unwrap();
+    assert_eq!(cache.ledger().evict_version(model.digest()), Ok(false));
+}

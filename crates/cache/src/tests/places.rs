@@ -11,7 +11,7 @@ use crate::{
     Tier::{Accel, Ram},
     ledger::{
         layout::Sizes,
-        packing::pack,
+        packing::{pack, rules_out},
         plan::{Candidate, Hold, Need, RoomPlan, Spot, Step},
     },
     space::Space,
@@ -31,6 +31,16 @@ async fn only_a_load_that_asks_for_the_accelerator_promotes() {
     }
     assert_eq!(model.load_in(&cache, ACCEL).await.fetched_chunks, 0);
     assert_eq!(model.tiers(&cache), [Accel]);
+}
+
+#[tokio::test]
+async fn a_pinned_version_is_not_promoted() {
+    let (node, model) = (Node::new([ONE, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    model.load_in(&cache, Only(Ram)).await;
+    cache.manage().pin(model.digest()).unwrap();
+    model.load(&cache).await;
+    assert_eq!(model.tiers(&cache), [Ram]);
 }
 
 #[tokio::test]
@@ -103,6 +113,35 @@ async fn a_load_that_needs_the_room_of_such_a_victim_lets_others_pass() {
     assert!(has_passed);
 }
 
+/// Fits only with the small files in the accelerator and the large ones in RAM, or a few mixtures, which a plain search tries last.
+fn tight_fit() -> (Model, [u64; 3]) {
+    let model = Model::sized("tight", &[[110 * PAGE; 20], [100 * PAGE; 20]].concat());
+    let sizes = Sizes::new(&model.manifest, Space([PAGE as u64; 3]));
+    let caps = sizes.layout(Ram, [[Ram; 20], [Accel; 20]].concat()).space.0;
+    (model, caps)
+}
+
+#[tokio::test]
+async fn what_would_fit_is_never_said_to_never_fit() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let draw = |_| {
+        let manifest = manifest_of(&Vec::from_iter((0..30).map(|_| random.u64(1..1_000_000))));
+        let sizes = Sizes::new(&manifest, PAGES);
+        let room = room_to_share(&mut random, &sizes);
+        pack(&[&sizes], Memory, room, true).is_none().then_some((manifest, room))
+    };
+    let (manifest, room) = (0..1000).find_map(draw).expect("the search gives up on some");
+    let (node, request) = (Node::new(room.0), Request { manifest, ..Model::new("tight").request(Memory) });
+    assert!(matches!(node.open().admit(request, |_| {}).await, Err(AdmitError::TooTight { .. })));
+}
+
+#[tokio::test]
+async fn what_would_only_just_fit_is_admitted() {
+    let (model, caps) = tight_fit();
+    let node = Node::new(caps);
+    model.load(&node.open()).await;
+}
+
 /// Files of these many pages, with no bytes behind them.
 fn manifest_of(pages: &[u64]) -> Arc<Manifest> {
     let entry =
@@ -151,6 +190,19 @@ fn any_files_are_shared_out_if_ram_has_the_largest_to_spare() {
 }
 
 #[test]
+fn shards_of_few_sizes_or_like_ones_are_shared_out_with_a_megabyte_to_spare() {
+    let mut random = fastrand::Rng::with_seed(1);
+    for (count, kinds) in [40, 200, 1200].into_iter().flat_map(|it| [(it, 3), (it, it)]).cycle().take(30) {
+        let (sizes, room) = shards(&mut random, count, kinds, 100_000..130_000, PAGES);
+        let room = room + Space::only(Ram, 1 << 20);
+        assert!(
+            pack(&[&sizes], Memory, room, true).is_some_and(|it| it[0].space.fits_in(room)),
+            "{count}, {kinds}"
+        );
+    }
+}
+
+#[test]
 fn the_search_leaves_no_branch_in_which_eleven_files_would_fit() {
     let mut random = fastrand::Rng::with_seed(1);
     for _ in 0..2000 {
@@ -162,9 +214,18 @@ fn the_search_leaves_no_branch_in_which_eleven_files_would_fit() {
 }
 
 #[test]
+fn files_of_unlike_sizes_are_shared_out_with_no_page_to_spare() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let all = Vec::from_iter((0..50).map(|_| shards(&mut random, 30, 30, 1..1_000_000, PAGES)));
+    assert!(!all.iter().any(|(sizes, room)| rules_out(&[sizes], Memory, *room)));
+    let are_placed = all.iter().all(|(sizes, room)| pack(&[sizes], Memory, *room, true).is_some());
+    chainload_abilities::known_bug("T18a", "no way was found", || assert!(are_placed, "no way was found"));
+}
+
+#[test]
 fn equal_shards_that_cannot_be_shared_out_are_known_never_to_fit() {
     let sizes = Sizes::new(&Model::sized("m", &[20 * PAGE; 100]).manifest, Space([PAGE as u64; 3]));
-    assert!(pack(&[&sizes], Memory, Space([1019, 999, 0].map(|pages| pages * PAGE as u64)), true).is_none());
+    assert!(rules_out(&[&sizes], Memory, Space([1019, 999, 0].map(|pages| pages * PAGE as u64))));
 }
 
 #[tokio::test]

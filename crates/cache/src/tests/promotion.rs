@@ -1,8 +1,7 @@
-//! A version that lies in both memory tiers is asked for in the accelerator. That is a load like any other.
+//! A version that lies in both memory tiers is asked for in the accelerator. With room for a second copy,
+//! that is a load like any other.
 
-use std::sync::Arc;
-
-use super::rig::*;
+use super::{rig::*, rising::restart_with_a_full_accelerator};
 use crate::{Tier::*, *};
 
 /// Some of its four files are in the accelerator, and the node holds nothing else. Its caps are then these, in chunks.
@@ -17,14 +16,14 @@ async fn spread(caps: [u64; 3]) -> (Node, Model) {
 }
 
 #[tokio::test]
-async fn it_fetches_nothing_if_any_tier_has_room_for_a_second_copy() {
-    for (caps, fetched) in [([28, 12, 0], 0), ([20, 28, 0], 0), ([20, 12, 20], 0), ([20, 12, 0], 16)] {
+async fn it_fetches_nothing_whichever_tier_has_room_for_a_second_copy_or_if_none_has() {
+    for caps in [[28, 12, 0], [20, 28, 0], [20, 12, 20], [20, 12, 0]] {
         for priority in [Priority::Reader, Priority::Prefetch] {
             let (node, model) = spread(caps).await;
             let cache = node.open();
             let fill = cache.admit(Request { priority, ..model.request(ACCEL) }, |_| {}).await.unwrap();
             assert_eq!(fill.tiers(), [Accel]);
-            assert_eq!(model.finish(fill).await.fetched_chunks, fetched, "with {caps:?}");
+            assert_eq!(model.finish(fill).await.fetched_chunks, 0, "with {caps:?}");
             settle(&cache);
             assert!(!model.tiers(&cache).contains(&Ram));
             node.check_ledger(&cache);
@@ -61,18 +60,8 @@ async fn a_restart_at_any_point_loses_nothing_even_if_it_is_then_pinned() {
 
 #[tokio::test]
 async fn an_accelerator_that_runs_out_of_space_leaves_the_version_as_it_was() {
-    struct Full;
-    impl Device for Full {
-        fn allocate(&self, _: &std::path::Path, _: u64, _: u32) -> std::io::Result<Arc<dyn Region>> {
-            Err(std::io::ErrorKind::StorageFull.into())
-        }
-    }
-    let ((node, model), mut cache) = (spread([28, 12, 0]).await, None);
-    wait_until(|| {
-        cache = Cache::open_with(node.config(), Parts { accel: Arc::new(Full), ..Parts::default() }).ok();
-        cache.is_some()
-    });
-    let cache = cache.unwrap();
+    let (node, model) = spread([28, 12, 0]).await;
+    let cache = restart_with_a_full_accelerator(&node, node.open());
     cache.admit(model.request(ACCEL), |_| {}).await.unwrap().restore().await.unwrap_err();
     settle(&cache);
     node.check_ledger(&cache);
@@ -80,14 +69,19 @@ async fn an_accelerator_that_runs_out_of_space_leaves_the_version_as_it_was() {
 }
 
 #[tokio::test]
-async fn a_pinned_one_is_copied_up_if_there_is_room_and_is_otherwise_refused_at_once() {
+async fn a_pinned_one_is_copied_up_if_there_is_room_and_otherwise_waits_for_unpin() {
     for accel in [28, 20] {
         let (node, model) = spread([accel, 12, 0]).await;
         let cache = node.open();
         cache.manage().pin(model.digest()).unwrap();
-        match cache.admit(model.request(ACCEL), |_| {}).await {
+        match cache.admit(Request { no_wait: true, ..model.request(ACCEL) }, |_| {}).await {
             Ok(fill) => assert_eq!((accel, model.finish(fill).await.fetched_chunks), (28, 0)),
-            Err(error) => assert!(accel == 20 && error.to_string().contains("unpin"), "{error}"),
+            Err(error) => {
+                assert!(accel == 20 && matches!(error, AdmitError::WouldWait(_)), "{error}");
+                assert_eq!(model.tiers(&cache), [Accel, Ram]);
+                cache.manage().unpin(model.digest()).unwrap();
+                assert_eq!(model.load_in(&cache, ACCEL).await.fetched_chunks, 0);
+            }
         }
         assert_eq!(model.load(&cache).await.fetched_chunks, 0);
     }

@@ -8,7 +8,10 @@ use super::rig::*;
 use crate::{
     Placement::{Memory, Only},
     Tier::{Accel, Ram},
-    ledger::{layout::Sizes, packing::pack, plan::subsets},
+    ledger::{
+        layout::Sizes,
+        packing::{pack, rules_out, subsets},
+    },
     space::Space,
     *,
 };
@@ -66,6 +69,7 @@ proptest! {
         let room = Space([all * accel_percent / 100, all - all * accel_percent / 100, 0]);
         let packed = pack(&Vec::from_iter(&versions), placement, room, true);
         prop_assert_eq!(packed.is_some(), fits_somehow(&versions, placement, room));
+        prop_assert!(packed.is_none() || !rules_out(&Vec::from_iter(&versions), placement, room));
         let whole = pack(&Vec::from_iter(&versions), placement, room, false);
         let unspread = packed.clone().filter(|all| all.iter().all(|layout| layout.tiers().count() == 1));
         prop_assert_eq!(whole, unspread, "nothing is spread unless it must be, and may be");
@@ -145,6 +149,7 @@ async fn answer(node: &Node, leased: &[&Model], idle: &[&Model], set: &[&Model])
         Ok(_) => "it fits",
         Err(AdmitError::WouldWait(_)) => "not now",
         Err(AdmitError::NeverFits { .. }) => "never",
+        Err(AdmitError::TooTight { .. }) => "too tight",
         Err(error) => panic!("{error}"),
     };
     (told, is_all_here)
@@ -178,7 +183,7 @@ async fn play(node: &Node, models: &[Model], loads: Vec<(Vec<usize>, Placement, 
 
 #[test]
 fn a_large_set_gets_no_more_tries_than_a_small_one() {
-    assert!(subsets(32).count() <= subsets(4).count());
+    assert!(subsets(32, 0).count() <= subsets(4, 0).count());
 }
 
 fn tight_node() -> (Node, Model, Model) {

@@ -201,6 +201,16 @@ impl ModelDir {
         })
     }
 
+    /// Moves a file here from another copy, and does not trust it.
+    pub fn take(&self, source: &Self, file: usize) -> io::Result<()> {
+        self.tracker.abandon(file);
+        self.folders.make_filling(file)?;
+        source.withdraw(file)?;
+        let from = source.place(file);
+        own_file(&from).ok_or(io::ErrorKind::NotFound)?;
+        rename(&from, &self.place(file))
+    }
+
     /// Lists the files that are not there yet, for an early reader that has no gate.
     pub fn list_missing(&self) -> io::Result<()> {
         let linker = Linker::default();

@@ -209,6 +209,18 @@ impl Replica {
         *self.is_created.lock() = true;
     }
 
+    /// Takes a whole file from another copy in the same tier. It is hashed before a reader gets it.
+    pub(crate) fn take_file(&self, source: &Self, file: usize) -> io::Result<()> {
+        let chunks = self.manifest.chunks_of_file(file);
+        // First, since the next agent forgets the marks of a file that is not there.
+        self.open_marks()?.write_all_at(&vec![1; chunks.len()], chunks.start.into())?;
+        source.allow_changes();
+        self.model_dir.take(&source.model_dir, file)?;
+        _ = source.open_marks().and_then(|it| it.write_all_at(&vec![0; chunks.len()], chunks.start.into()));
+        self.set_file_held(file, true);
+        Ok(())
+    }
+
     /// Whole and durable, if it is on disk.
     pub(crate) fn is_safely_whole(&self) -> bool {
         self.is_complete() && self.on_disk.as_ref().is_none_or(|copy| copy.is_synced())

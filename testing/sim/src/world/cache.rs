@@ -9,7 +9,7 @@ use std::{
 
 use chainload_cache::{
     AdmitError, Priority, Request,
-    decisions::{Admitted, Claim, Decision, Demotion, Ledger, POLL_INTERVAL, Ticket},
+    decisions::{Admitted, Claim, Decision, Demotion, Ledger, POLL_INTERVAL, Rise, Ticket},
 };
 use chainload_model::{ChunkId, ChunkSet};
 
@@ -213,6 +213,13 @@ impl World<'_> {
                 Decision::Demote(demotion) => {
                     cache.demotions.push((now + COPYING.mul_f64(self.rng.f64()), demotion));
                     self.note("cache: demotion");
+                    return false;
+                }
+                Decision::Rise(Rise { source, target, files }) => {
+                    files.into_iter().for_each(|file| target.0.take_file(&source.0, file));
+                    let rest = Demotion { source: source.0.clone(), claim: target };
+                    cache.demotions.push((now + COPYING.mul_f64(self.rng.f64()), rest));
+                    self.note("cache: a spread version rose");
                     return false;
                 }
                 Decision::Refuse(refusal) => self.refuse(host, number, &refusal),

@@ -1,0 +1,169 @@
+//! A version that lies in both memory tiers, and is asked for in the accelerator, which has no room for a second copy.
+
+use std::{fs, path::PathBuf};
+
+use super::{rig::*, rot::block_on};
+use crate::{Tier::*, *};
+
+/// Two of its four files are in the accelerator, and the node holds nothing else.
+async fn spread() -> (Node, Cache, Model, PathBuf) {
+    let (node, model) = (Node::new([20 * CHUNK as u64, 12 * CHUNK as u64, 0]), Model::new("a"));
+    let (cache, filler) = (node.open(), Model::sized("filler", &[9 * CHUNK]));
+    let reader = filler.load(&cache).await;
+    let dir = model.load(&cache).await.dir.clone();
+    drop(reader);
+    cache.manage().evict(filler.digest()).unwrap();
+    assert_eq!(model.tiers(&cache), [Accel, Ram]);
+    (node, cache, model, dir)
+}
+
+#[tokio::test]
+async fn a_spread_version_rises_without_fetching() {
+    for priority in [Priority::Reader, Priority::Prefetch] {
+        let (node, cache, model, _) = spread().await;
+        let fill = cache.admit(Request { priority, ..model.request(ACCEL) }, |_| {}).await.unwrap();
+        assert_eq!(model.finish(fill).await.fetched_chunks, 0);
+        settle(&cache);
+        assert_eq!(model.tiers(&cache), [Accel]);
+        node.check_ledger(&cache);
+        drop(cache);
+        let cache = node.open();
+        assert_eq!(model.load(&cache).await.fetched_chunks, 0);
+        node.check_nothing_leaked(&cache);
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_root_has_written_is_not_trusted_in_its_new_place() {
+    let (node, cache, model, dir) = spread().await;
+    let file = model.places(&dir).into_iter().find(|it| !it.starts_with(&dir)).unwrap();
+    tiers::files::set_mode(&file, 0o644).unwrap();
+    std::os::unix::fs::FileExt::write_at(&fs::File::options().write(true).open(file).unwrap(), b"wrong", 0)
+        .unwrap();
+    let fill = cache.admit(model.request(ACCEL), |_| {}).await.unwrap();
+    assert!(matches!(fill.seal().await, Err(SealError::Incomplete)));
+    assert_eq!(model.finish(fill).await.fetched_chunks, 1);
+    node.check_ledger(&cache);
+}
+
+/// Stops the agent once a rise has moved this many files, and copied `chunks` of the rest.
+async fn interrupted(files: usize, chunks: usize) -> (Node, Cache, Model) {
+    let (node, cache, model, _) = spread().await;
+    settle(&cache);
+    let id = cache.ledger().entries().next().unwrap().1.replica.id;
+    let rise = cache.ledger().reserve_rise(id).unwrap();
+    let (source, target) = (&rise.source.0, &rise.target.0);
+    target.create().unwrap();
+    rise.files[..files].iter().for_each(|&file| target.take_file(source, file).unwrap());
+    drop(rise);
+    if chunks > 0 {
+        let fill = cache.admit(model.request(ACCEL), |_| {}).await.unwrap();
+        model.write(&fill, fill.missing().iter().take(chunks));
+    }
+    drop(cache);
+    let cache = node.open();
+    (node, cache, model)
+}
+
+#[tokio::test]
+async fn a_restart_at_any_point_of_a_rise_loses_nothing_even_if_it_is_then_pinned() {
+    for (files, chunks) in [(0, 0), (1, 0), (2, 0), (2, 6)] {
+        for is_pinned in [false, true] {
+            let (node, cache, model) = interrupted(files, chunks).await;
+            if is_pinned {
+                cache.manage().pin(model.digest()).unwrap();
+            }
+            let request = Request { no_wait: true, ..model.request(Placement::Memory) };
+            let fill = cache.admit(request, |_| {}).await.unwrap();
+            assert_eq!(model.finish(fill).await.fetched_chunks, 0, "after {files} files");
+            settle(&cache);
+            node.check_ledger(&cache);
+        }
+    }
+}
+
+#[tokio::test]
+async fn evict_says_that_a_rising_version_is_loading() {
+    let (_node, cache, model, _) = spread().await;
+    settle(&cache);
+    let id = cache.ledger().entries().next().unwrap().1.replica.id;
+    let _rise = cache.ledger().reserve_rise(id).unwrap();
+    assert!(matches!(cache.manage().evict(model.digest()), Err(ManageError::Loading)));
+}
+
+#[tokio::test]
+async fn a_rise_holds_back_the_readers_of_its_own_version_and_lets_another_pass() {
+    let (_node, cache, model, _) = spread().await;
+    settle(&cache);
+    let mut ledger = cache.ledger();
+    let id = ledger.entries().next().unwrap().1.replica.id;
+    let _rise = ledger.reserve_rise(id).unwrap();
+    let small = Model::sized("small", &[CHUNK]);
+    let enters = [model.request(ACCEL), small.request(Placement::Memory), model.request(Placement::Memory)]
+        .map(|request| {
+            let mut ticket = decisions::Ticket::take(&mut ledger, vec![Request { no_wait: true, ..request }]);
+            match ticket.poll(&mut ledger, std::time::Duration::ZERO, |_, _| false) {
+                decisions::Decision::Refuse(error) => panic!("{error}"),
+                decision => matches!(decision, decisions::Decision::Enter(_)),
+            }
+        });
+    assert_eq!(enters, [false, true, false]);
+}
+
+/// An accelerator whose file system is full, below its cap.
+struct Full;
+
+impl Device for Full {
+    fn allocate(&self, _: &std::path::Path, _: u64, _: u32) -> std::io::Result<std::sync::Arc<dyn Region>> {
+        Err(std::io::ErrorKind::StorageFull.into())
+    }
+}
+
+pub(super) fn restart_with_a_full_accelerator(node: &Node, cache: Cache) -> Cache {
+    settle(&cache);
+    drop(cache);
+    let mut cache = None;
+    wait_until(|| {
+        cache =
+            Cache::open_with(node.config(), Parts { accel: std::sync::Arc::new(Full), ..Parts::default() })
+                .ok();
+        cache.is_some()
+    });
+    cache.unwrap()
+}
+
+#[tokio::test]
+async fn a_rise_that_is_cut_short_by_a_restart_needs_no_more_room_to_be_served() {
+    for (files, chunks) in [(1, 0), (2, 0), (2, 6)] {
+        let (node, cache, model) = interrupted(files, chunks).await;
+        let cache = restart_with_a_full_accelerator(&node, cache);
+        assert_eq!(model.load(&cache).await.fetched_chunks, 0, "after {files} files");
+        settle(&cache);
+        node.check_ledger(&cache);
+    }
+}
+
+#[tokio::test]
+async fn a_rise_that_runs_out_of_space_leaves_the_version_as_it_was() {
+    let (node, cache, model, _) = spread().await;
+    let cache = restart_with_a_full_accelerator(&node, cache);
+    if let Ok(fill) = cache.admit(model.request(ACCEL), |_| {}).await {
+        fill.restore().await.unwrap_err();
+    }
+    settle(&cache);
+    assert_eq!(cache.held(model.digest()).len(), 16);
+    node.check_ledger(&cache);
+    assert_eq!(model.load(&cache).await.fetched_chunks, 0);
+    drop(cache);
+    assert_eq!(model.load(&node.open()).await.fetched_chunks, 0);
+}
+
+#[test]
+fn a_pinned_version_rises_too() {
+    let test = async {
+        let (_node, cache, model, _) = spread().await;
+        cache.manage().pin(model.digest()).unwrap();
+        cache.admit(Request { no_wait: true, ..model.request(ACCEL) }, |_| {}).await.unwrap();
+    };
+    chainload_abilities::known_bug("L14c", "WouldWait", || block_on(test));
+}
