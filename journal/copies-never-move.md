@@ -1,5 +1,7 @@
 # A copy never moves
 
+[The review](#a-separate-review) put two things back: the search for a tight fit, and one exception to rule 1.
+
 ## The problem
 
 Moves between the memory tiers had bred 26 bugs, and five were open: [T18a](bugs/T18a-tight-fit.md), [L14c](bugs/L14c-rise-is-not-planned.md), [P24](bugs/P24-reader-waits-for-a-prefetchs-move.md),
@@ -52,3 +54,37 @@ that another covers, which stays right. And `Folders`, `Early` and the sentinel 
 
 An outside check's `tiers` scenario kept every limit, and so did its `swap` at a quarter of its size. Three of its stretches found no breach in 8,852 calls and 242 faults. A version that the real 0.2.0 had
 spread, pinned and leased was served and then promoted with storage gone, while its old reader went on. Each ran once, on a busy machine.
+
+## A separate review
+
+Three of the things given up were documented behaviour of 0.2.0. The first two rows ran on real agents: a version of 84 MB, spread over 100 MB of accelerator and 50 MB of RAM.
+
+| case | 0.2.0 | as first built | now |
+| --- | --- | --- | --- |
+| Storage is down. `run --tier accel`, and then a plain `run`. | both served | the only copy was evicted, and both timed out | both served |
+| The version is pinned, under `--tier accel --no-wait`. | 75 | 73, though an `unpin` would do | 75 |
+| The unit tests of tight fits. | three pass, and one is expected to fail | replaced by one with a whole file to spare | as in 0.2.0, and that one too |
+
+A pinned version was never lost.
+
+**The rise is back,** only in place of evicting a version for its own sake. No file changes tiers, and no layout changes, but the files in the accelerator pass to the new replica.
+Only its own readers, and loads that need its room or are behind them, wait for it. A subset must not rise unless the new copy wants all of its files.
+
+| dropped on paper | why |
+| --- | --- |
+| Refuse, and keep the copy. | A `run` that worked would fail. |
+| Evict only if storage answers. | It may fail a moment later, and an agent must serve what it has cached. |
+| Never spread what the accelerator's cap could hold. | A new version would wait for the lease of the one that it replaces. |
+
+**The search is back** as it was. So T18a and L14c are open again: they had been closed by refusing more. P24, P24a and H20f stay closed, and the circles stay cut.
+But the crate is now about as large as before this change.
+
+**Only `--tier accel` promotes.** That stays: a plain reader gets the same bytes at the same path, and sooner.
+
+By reading, the check that gives a pinned version its path back counted as a reader, so an `unpin` and an `evict` during it were told that the version was loading. `evict` now waits for it.
+
+**What held.** In each of 109 rounds on a real agent with storage gone, eight readers raced a promotion: plain, early, `--no-wait`, `--with` and `--tier accel`. About half of the rounds killed the agent, and two thirds pinned
+the version before or during it. In 48 the version was spread, and rose. Every reader got the right bytes, every `evict` succeeded, and nothing was left in the tiers.
+
+**Pins.** The test of two machines that share a home folder had been given two machine ids. Clones that have one id and one socket path, and share a state folder, are taken for one renamed machine: a new one inherits
+the other's pins and deletes its list, which the other writes again only if it is running. The manual says that they must differ. This was found by reading, and stays.
