@@ -88,3 +88,7 @@ the version before or during it. In 48 the version was spread, and rose. Every r
 
 **Pins.** The test of two machines that share a home folder had been given two machine ids. Clones that have one id and one socket path, and share a state folder, are taken for one renamed machine: a new one inherits
 the other's pins and deletes its list, which the other writes again only if it is running. The manual says that they must differ. This was found by reading, and stays.
+
+**Not explained.** In those 48 rounds the log said nine times that the spread copy's gate had died, though no reader failed. A shorter run did not show it again.
+
+The simulator's tests passed, and five stretches of an outside check found no breach in 9,686 calls and 255 faults.
