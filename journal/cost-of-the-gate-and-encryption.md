@@ -147,3 +147,19 @@ That is about 1.5% of the whole. Half of an agent's time is in user space, with 
 - **Events in place of `run`'s ten looks a second** would save about 1.5%. A spoilt lease would need inotify, and by default a user gets only 128 of those.
 - **The sentinel's search** costs under 1%, and guards against a wrong answer.
 - **Python's `isatty`** reaches the gate for each file. All of a reader's calls into FUSE are 1% together.
+
+## With all of that
+
+This was 04d2ee3c with the rule for standing aside, on a quiet machine, without LTO. It also has the hop's own TLS records. 0.2.0 did not run beside it.
+
+| | limit | runs |
+| --- | --: | --- |
+| 400 nodes with faults: the last healthy one serves (s) | 90 | 85.2, 85.3, 87.3, **111.7** |
+| agents' CPU for each GB | | 41.4, 43.1, 43.4, 46.2 |
+| the machine waited for its host (CPU-s) | | 1, 8, 13, 79 |
+| 1,008 nodes: the slowest wait (s) | 32 | **33.1, 32.6** |
+| choices of a planner there | | 8,074, 7,479 |
+
+**So the rule is not enough.** In the bad run a whole rack was late. Its worst node had again left a healthy planner for one that a fault had hit, 20 s into the run. We do not know why that one did not stand aside.
+Next try staying with a planner that works until the load is over, and keeping an early load in order unless a fault has hit its own node.
+At 1,008 nodes, the slowest changed planners only from the 40th second, when the first loads were ending.
