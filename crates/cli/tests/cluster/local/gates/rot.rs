@@ -67,11 +67,10 @@ fn a_file_that_is_withdrawn_after_its_gate_has_died_does_not_open_inside_that() 
         rig.agent = None;
         kill(&gate)?;
         fs::remove_file(gated.replace("/gates/", "/"))?;
-        assert_eq!(
-            fs::File::open(gated).err().map(|it| it.kind()),
-            Some(io::ErrorKind::NotConnected),
-            "{kind}"
-        );
+        // The second is for a call that the gate's last thread has yet to take down with it.
+        let deaths = [io::ErrorKind::NotConnected, io::ErrorKind::ConnectionAborted];
+        let opened = fs::File::open(gated);
+        assert!(opened.as_ref().is_err_and(|it| deaths.contains(&it.kind())), "{kind}: {opened:?}");
     }
     Ok(())
 }
