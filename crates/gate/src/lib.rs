@@ -16,6 +16,6 @@ mod service;
 
 pub use agent::{Gate, Hold};
 pub use bind::Bind;
-pub use mount::serve_if_started_as_a_gate;
-pub use order::{MODEL, Place, Plan, PlannedFile};
+pub use mount::{NAME, serve_if_started_as_a_gate};
+pub use order::{ALIVE, MODEL, Place, Plan, PlannedFile};
 pub use service::serve;

@@ -32,7 +32,19 @@ struct Process(File);
 
 impl Containers<'_> {
     pub fn kill(&self) {
-        self.processes().for_each(|(process, _)| _ = pidfd_send_signal(&process.0, Signal::KILL));
+        self.kill_if(|_| true);
+    }
+
+    pub fn kill_those_in_the_gate(&self) {
+        self.kill_if(Mounts::lead_into_a_gate);
+    }
+
+    /// All are stopped first, or one could see its child die, and exit with 0.
+    fn kill_if(&self, must_end: fn(&Mounts) -> bool) {
+        for signal in [Signal::STOP, Signal::KILL] {
+            let found = self.processes().filter(|(_, mounts)| must_end(mounts));
+            found.for_each(|(process, _)| _ = pidfd_send_signal(&process.0, signal));
+        }
     }
 
     /// Puts the version's real folder over the gate in each, so that they outlive the gate.

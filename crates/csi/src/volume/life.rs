@@ -20,6 +20,7 @@ use tonic::Status;
 use super::{
     calls::{Calls, Halt},
     containers::Containers,
+    guard::Guard,
     record::{Record, Shown},
     target::Target,
     watch::{Watch, identify_gate},
@@ -126,12 +127,14 @@ impl Volume {
             return Err(anyhow!("the model had failed before this plug-in started").into());
         };
         let watch = Watch::open(&lease, shown.gate)?;
+        let version = self.model().digest;
+        let _guard = Guard::start(&lease, self.record.request.pod.clone(), version)?;
         self.calls.answer(Ok(()));
         if shown.gate.is_some() {
             self.await_whole(&watch)?;
             self.leave_the_gate(shown)?;
         }
-        let (watch, version) = (Watch::open(&lease, None)?, self.model().digest);
+        let watch = Watch::open(&lease, None)?;
         let containers = Containers { pod: &self.record.request.pod, version };
         let (began, mut next_search) = (Instant::now(), Duration::ZERO);
         self.calls.until(|| {

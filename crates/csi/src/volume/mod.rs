@@ -2,6 +2,7 @@
 
 mod calls;
 mod containers;
+mod guard;
 mod life;
 mod mounts;
 mod record;

@@ -40,15 +40,24 @@ impl Mounts {
         self.0.iter().any(|it| it.is_the_versions)
     }
 
+    pub fn lead_into_a_gate(&self) -> bool {
+        self.gated().next().is_some()
+    }
+
     /// The volumes that still lead into a gate, each with its path in the version. One is left out if anything is
-    /// mounted on it or inside it, which a cover would hide, but for the version's own files.
+    /// mounted inside it, which a cover would hide, but for the version's own files.
     pub fn to_cover(&self) -> impl Iterator<Item = (&Mount, PathBuf)> {
-        let is_bare = |mount: &Mount| {
-            let mut inside = self.0.iter().filter(|it| it.parent == mount.id);
-            inside.all(|it| it.is_the_versions && it.point != mount.point)
-        };
-        let gated = self.0.iter().filter(move |it| it.is_a_gate && it.root.parent().is_some() && is_bare(it));
-        gated.map(|mount| (mount, mount.root.iter().skip(2).collect()))
+        let is_bare = |mount: &&Mount| self.on(mount).all(|it| it.is_the_versions);
+        self.gated().filter(is_bare).map(|mount| (mount, mount.root.iter().skip(2).collect()))
+    }
+
+    fn gated(&self) -> impl Iterator<Item = &Mount> {
+        let volumes = self.0.iter().filter(|it| it.is_a_gate && it.root.parent().is_some());
+        volumes.filter(|mount| self.on(mount).all(|it| it.point != mount.point))
+    }
+
+    fn on(&self, mount: &Mount) -> impl Iterator<Item = &Mount> {
+        self.0.iter().filter(|it| it.parent == mount.id)
     }
 }
 

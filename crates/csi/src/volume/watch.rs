@@ -35,8 +35,7 @@ impl Watch {
         if let Some(cause) = why_spoilt(&self.lease) {
             bail!("the model was spoilt while in use: {cause}");
         }
-        if self.gate.as_ref().is_some_and(|mut it| matches!(it.read(&mut [0]), Ok(0))) && !self.is_bypassed()
-        {
+        if self.gate.as_ref().is_some_and(has_no_writer) && !self.is_bypassed() {
             bail!(GATE_HAS_DIED);
         }
         Ok(())
@@ -52,7 +51,11 @@ pub fn identify_gate(lease: &Path) -> io::Result<u64> {
     Ok(sign_of_life(lease)?.metadata()?.ino())
 }
 
-fn sign_of_life(lease: &Path) -> io::Result<File> {
+pub fn has_no_writer(mut sign_of_life: &File) -> bool {
+    matches!(sign_of_life.read(&mut [0]), Ok(0))
+}
+
+pub fn sign_of_life(lease: &Path) -> io::Result<File> {
     let place = Place { root: lease.with_file_name(""), name: String::new() };
     let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
     Ok(rustix::fs::open(place.sign_of_life(), flags, Mode::empty())?.into())

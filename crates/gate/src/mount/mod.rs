@@ -31,7 +31,7 @@ use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use parking_lot::Mutex;
 
 /// What `ps` shows. It is not the agent's name, since whoever kills agents means to spare their readers.
-const NAME: &std::ffi::CStr = c"model-gate";
+pub const NAME: &std::ffi::CStr = c"model-gate";
 const ROLE_VARIABLE: &str = "_CHAINLOAD_GATE";
 
 /// Whether a reader leases the copy in a folder.

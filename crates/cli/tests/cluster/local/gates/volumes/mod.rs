@@ -2,10 +2,12 @@
 
 mod kubelet;
 
-use std::{fs, time::Duration};
+use std::{fs, os::unix::fs::MetadataExt, time::Duration};
 
 use anyhow::Result;
+use chainload_gate::ALIVE;
 use chainload_lab::wait_until;
+use chainload_paths::gate::BYPASSED;
 use rustix::mount::{UnmountFlags, unmount};
 
 use self::kubelet::Kubelet;
@@ -20,6 +22,12 @@ fn evict(node: &Kubelet) -> Result<String> {
 
 fn await_death(mut container: Shell) -> Result<()> {
     wait_until("the container is killed", || container.run.0.try_wait().is_ok_and(|it| it.is_some()))
+}
+
+fn has_stepped_aside(keeper: u32) -> bool {
+    let open = fs::read_dir(format!("/proc/{keeper}/fd")).unwrap().flatten().map(|it| it.path());
+    let mut signs = open.filter(|it| it.read_link().is_ok_and(|it| it.ends_with(ALIVE)));
+    signs.any(|it| it.metadata().is_ok_and(|it| it.mode() & BYPASSED != 0))
 }
 
 fn assert_recovers(node: &Kubelet) -> Result<()> {
@@ -100,15 +108,52 @@ fn the_death_of_a_gate_that_is_needed_ends_its_containers_even_if_the_plugin_was
 }
 
 #[test]
-fn a_file_that_is_spoilt_under_a_container_ends_it() -> Result<()> {
+fn no_call_fails_in_a_container_whose_gate_is_killed_in_mid_load() -> Result<()> {
+    for kind in KINDS {
+        let Some(mut node) = Kubelet::new(&[kind])? else { return Ok(()) };
+        node.publish(&node.rig.model)?;
+        let (mut job, went_on) = (node.container("private")?, node.rig.host.path("went-on"));
+        node.replace_plugin()?;
+        node.publish(&node.rig.model)?;
+        job.begin(&format!("sh -c 'true <$M/late.bin; : >{}'", went_on.display()))?;
+        kill(&node.rig.gate()?)?;
+        await_death(job)?;
+        assert!(!went_on.exists(), "{kind}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_container_that_was_left_in_a_dead_gate_is_ended_though_the_version_is_whole() -> Result<()> {
+    let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
+    node.publish(&node.rig.model)?;
+    let (mut left, mut covered) = (node.container("private")?, node.container("slave")?);
+    let gate = node.rig.gate()?;
+    node.plugin = None;
+    node.rig.let_the_weights_go()?;
+    wait_until("the gate has stepped aside", || has_stepped_aside(gate[0]))?;
+    node.rig.agent = None;
+    kill(&gate)?;
+    assert_eq!(left.ask("cat $M/late.bin >/dev/null 2>&1")?, "failed");
+    node.replace_plugin()?;
+    await_death(left)?;
+    assert_eq!(covered.ask(SAME)?, "same");
+    Ok(())
+}
+
+#[test]
+fn a_file_that_is_spoilt_under_a_container_ends_it_and_nobody_outside_its_pod() -> Result<()> {
     let Some(node) = Kubelet::new(&[])? else { return Ok(()) };
     node.rig.let_the_weights_go()?;
     let (folder, agent) = (node.rig.host.load(&node.rig.model)?, node.rig.agent.as_ref().unwrap());
     node.publish(&node.rig.model)?;
-    let container = node.container("private")?;
+    let (container, mut neighbour) = (node.container("private")?, node.container("private")?);
+    fs::write(node.rig.host.path("cgroups/cgroup.procs"), neighbour.run.0.id().to_string())?;
     while_paused(agent, &folder, || Ok(fs::write(folder.join("config.json"), "123456789")?))?;
     await_death(container)?;
-    assert_recovers(&node)
+    assert_recovers(&node)?;
+    assert_eq!(neighbour.ask("echo alive")?, "alive");
+    Ok(())
 }
 
 #[test]
