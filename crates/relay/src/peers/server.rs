@@ -155,6 +155,12 @@ async fn serve_chunks(
                 }
             }
             .inspect(|()| shared.departure.note_sent(version, request.chunk))
+            .inspect_err(|error| {
+                // Its file may be gone or cut short. Until the cache knows, we go on offering what we cannot send.
+                if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) {
+                    shared.cache.report_mismatch(version, request.chunk);
+                }
+            })
         })
         .await?;
     }

@@ -6,6 +6,7 @@ mod encryption;
 mod flood;
 mod frames;
 mod middleman;
+mod records;
 mod streams;
 mod throttle;
 mod twins;
