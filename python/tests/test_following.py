@@ -1,19 +1,22 @@
 """`run --follow` on real agents, with a stand-in for vLLM. `engines/test_follow.py` has the real one."""
 
 import asyncio
+import os
+import signal
 import socket
 import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from urllib.request import urlopen
 
 import numpy
 import pytest
 from conftest import make_mutable, wait_until
 from safetensors.numpy import save
-from traffic import FOLLOW, NAMED, Traffic, ask, leased, room_for_two, servers, swap_ten_times, tag
+from traffic import FOLLOW, NAMED, Traffic, ask, leased, room_for_two, servers, swap_ten_times, tag, write
 
 from chainload.vllm.turnstile import Turnstile
 
@@ -25,10 +28,7 @@ def files(weight):
 
 
 def publish(cluster, weight, more=None):
-    (folder := cluster.store / str(weight)).mkdir()
-    for name, content in (files(weight) | (more or {})).items():
-        (folder / name).write_bytes(content)
-    return cluster.index(folder)
+    return cluster.index(write(cluster, weight, files(weight) | (more or {})))
 
 
 @pytest.fixture
@@ -38,9 +38,35 @@ def expected(cluster):
     return answers
 
 
-def start(agent, *flags, name="m:prod"):
-    server = agent.spawn("run", name, *FOLLOW, *flags, "--", *STAND_IN, *NAMED)
+def start(agent, *flags, name="m:prod", behind=(), more=(), **how):
+    server = agent.spawn("run", name, *FOLLOW, *flags, "--", *behind, *STAND_IN, *NAMED, *more, **how)
     return server, int(server.stdout.readline())
+
+
+@contextmanager
+def long_request(cluster, port):
+    """It runs for as long as the block."""
+    sign = cluster.dir / "running"
+    with ThreadPoolExecutor() as client:
+        try:
+            answer = client.submit(ask, port, **{"while": str(sign)})
+            wait_until(sign.exists)
+            yield answer
+        finally:
+            sign.unlink()
+
+
+def folder_of(agent, ref):
+    return Path(agent.command("run", ref, "--", "echo", "{}").stdout.strip())
+
+
+def overwrite(file, content):
+    """Returns nothing if the agent was quicker to protect it again."""
+    make_mutable(file.parent)
+    with suppress(OSError):
+        file.chmod(0o644)
+        with file.open("r+b") as opened:
+            return opened.write(content)
 
 
 def is_noted(agent, phrase):
@@ -61,6 +87,7 @@ def test_a_canary_moves_first_and_status_names_the_version_to_go_back_to(cluster
     (_, canary), (_, other) = start(agent, name="m:canary"), start(agent)
     tag(cluster, new, "canary")
     wait_until(lambda: {"tag": "m:canary", "model": new, "before": old, "note": None} in servers(agent))
+    wait_until(lambda: len(servers(agent)) == 2)
     assert (ask(canary)[0], ask(other)[0], leased(agent)) == (new, old, {old, new})
     rows = [it.split() for it in agent.command("status").stdout.splitlines() if it.startswith("m:")]
     assert rows == [
@@ -140,16 +167,48 @@ def test_a_version_that_has_no_room_is_taken_once_it_has(cluster, expected):
         traffic.await_version(new)
 
 
-def test_a_long_request_puts_the_swap_off_and_a_stalled_upload_does_not(cluster, expected):
+def test_a_long_request_puts_the_swap_off(cluster, expected):
     (old, new, _), agent = expected, cluster.add_agent()
     _, port = start(agent, "--drain-timeout=300ms")
-    with Traffic(port, expected) as traffic, socket.create_connection(("127.0.0.1", port)):
-        long = ThreadPoolExecutor().submit(ask, port, seconds=10)
-        traffic.await_version(old)
+    with Traffic(port, expected) as traffic:
+        with long_request(cluster, port) as long:
+            tag(cluster, new)
+            traffic.until(lambda: is_noted(agent, "is put off"))
+            traffic.await_version(old)
+            assert not long.done()
+        assert long.result() == (old, expected[old])
+        traffic.await_version(new)
+
+
+def test_a_client_that_stops_sending_or_reading_holds_up_no_swap(cluster, expected):
+    (old, new, _), (_, port) = expected, start(cluster.add_agent())
+    with (
+        socket.create_connection(("127.0.0.1", port)),
+        urlopen(f"http://127.0.0.1:{port}", b'{"padding": 50000000}') as unread,
+    ):
         tag(cluster, new)
-        traffic.until(lambda: is_noted(agent, "is put off"))
-        traffic.await_version(old)
-        assert not long.done() and long.result() == (old, expected[old])
+        wait_until(lambda: ask(port)[0] == new)
+        assert unread.headers["x-model-version"] == old and len(unread.read()) > 50_000_000
+
+
+@pytest.mark.parametrize("is_agent_away", [False, True])
+@pytest.mark.parametrize("weight", [2, 9])
+def test_a_staged_version_that_is_written_to_is_mended_before_it_is_served(
+    cluster, expected, is_agent_away, weight
+):
+    (_, new, _), agent = expected, cluster.add_agent()
+    server, port = start(agent, "--drain-timeout=300ms", stderr=subprocess.PIPE)
+    with Traffic(port, expected) as traffic:
+        with long_request(cluster, port):
+            tag(cluster, new)
+            traffic.until(lambda: is_noted(agent, "is put off"))
+            shard = folder_of(agent, new) / "model.safetensors"
+            if is_agent_away:
+                agent.kill()
+            wait_until(lambda: overwrite(shard, files(weight)[shard.name]))
+        if is_agent_away:
+            assert "a try has failed" in next(it for it in server.stderr if "failed" in it or "pause" in it)
+            agent.start()
         traffic.await_version(new)
 
 
@@ -164,18 +223,22 @@ def test_a_swap_that_fails_half_way_ends_the_server_with_no_answer(cluster, expe
     wait_until(lambda: not leased(agent))
 
 
+def test_a_server_ends_if_its_engine_hangs_as_a_swap_begins(cluster, expected):
+    server, _ = start(cluster.add_agent(), more=[f"--hang-if={cluster.dir}/hung"])
+    (cluster.dir / "hung").touch()
+    tag(cluster, list(expected)[1])
+    assert server.wait() != 0
+
+
 @pytest.mark.parametrize("swaps", [0, 1])
 def test_a_server_ends_if_the_version_that_it_serves_is_spoilt(cluster, expected, swaps):
     ref, agent = list(expected)[swaps], cluster.add_agent()
     server, port = start(agent)
     tag(cluster, ref)
     wait_until(lambda: ask(port)[0] == ref)
-    folder = Path(agent.command("run", ref, "--", "echo", "{}").stdout.strip())
+    folder = folder_of(agent, ref)
     while server.poll() is None:
-        make_mutable(folder)
-        with suppress(OSError):
-            (folder / "config.json").chmod(0o644)
-            (folder / "config.json").write_bytes(b"[]")
+        overwrite(folder / "config.json", b"[]")
         time.sleep(0.2)
     assert server.returncode != 0
 
@@ -188,6 +251,24 @@ def test_run_keeps_the_first_lease_for_a_server_that_a_launcher_has_left(cluster
     assert leased(agent) == {old}
     run.stdin.close()
     assert run.wait() == 0
+
+
+def test_a_server_that_outlives_run_keeps_its_lease_and_still_follows(cluster, expected):
+    (old, new, _), agent = expected, cluster.add_agent()
+    run, port = start(
+        agent, "--drain-timeout=300ms", behind=["sh", "-c", '"$@"; :', "-"], start_new_session=True
+    )
+    try:
+        with long_request(cluster, port):
+            tag(cluster, new)
+            wait_until(lambda: is_noted(agent, "is put off"))
+            run.kill()
+            run.wait()
+            assert agent.command("evict", old).returncode != 0 and leased(agent) == {old, new}
+        wait_until(lambda: leased(agent) == {new})
+        assert ask(port) == (new, expected[new])
+    finally:
+        os.killpg(run.pid, signal.SIGKILL)
 
 
 @pytest.mark.parametrize(

@@ -30,6 +30,13 @@ def ask(port, **changes):
     return reply.headers["x-model-version"], numbers
 
 
+def write(cluster, label, files):
+    (folder := cluster.store / str(label)).mkdir()
+    for name, content in files.items():
+        (folder / name).write_bytes(content)
+    return folder
+
+
 def tag(cluster, ref, label="prod"):
     cluster.command("tag", ref, label, "--store", cluster.store, check=True)
 

@@ -29,13 +29,17 @@ class LastLook:
             if is_spoilt():
                 raise Spoilt("its mending is not waited for")
 
-        names = (self._names or self._list()) if self._has_true_times() and not is_spoilt() else []
-        if name := next(filter(self._seems_changed, names), None):
+        if not is_spoilt() and (name := self.changed_file()):
             try:
                 self._version._ask("ready", name, PATIENCE_SECONDS, look=look, op="load", has_lease=True)
             except Error:
                 return None if is_spoilt() else f"{name} has changed, and no agent could verify it"
         return None
+
+    def changed_file(self) -> str | None:
+        """One that is missing, or whose time shows a write. This asks no agent."""
+        names = (self._names or self._list()) if self._has_true_times() else []
+        return next(filter(self._seems_changed, names), None)
 
     def _has_true_times(self) -> bool:
         """A gate's never change."""

@@ -49,6 +49,12 @@ class Model(Version):
                 f"{self.ref} was spoilt while in use: {cause}; open it again, and the agent mends it"
             )
 
+    def _end_if_spoilt(self) -> None:
+        """From now on, as if it had been opened with that."""
+        if self._lock and (old := self._keeper):
+            self._keeper = Keeper(Version(self.ref, self._folder, self._socket), self._lock._path, True)
+            old.close()
+
     def close(self) -> None:
         """Ends the lease. Files that are already open or mapped keep their bytes."""
         # In one step, so that only one of several threads gets it.

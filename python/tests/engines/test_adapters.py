@@ -1,17 +1,18 @@
 """A real `vllm serve` that loads adapters as requests name them."""
 
 import json
+import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.error import HTTPError
-from urllib.request import urlopen
+from urllib.request import Request, urlopen
 
 import pytest
 import torch
 from cases import SIZES, small, trained
 from conftest import wait_until
-from safetensors.torch import save
+from safetensors.torch import load, save
 from server import Server
-from traffic import NAMED, ask, leased
+from traffic import NAMED, TOLERANCE, ask, leased
 
 pytestmark = pytest.mark.timeout(1800)
 
@@ -20,12 +21,22 @@ ALLOWED = ["--adapters=lora/*"]
 FLAGS = [*NAMED, "--enable-lora", "--max-cpu-loras=2", "--max-num-seqs=1", "--no-enable-prefix-caching"]
 
 
-def adapter(seed):
+def adapter(seed, layers="model.layers.0", size=SIZES["hidden_size"]):
     torch.manual_seed(seed)
-    layer, size = "base_model.model.model.layers.0.self_attn.o_proj", SIZES["hidden_size"]
+    layer = f"base_model.model.{layers}.self_attn.o_proj"
     weights = {f"{layer}.lora_A.weight": torch.randn(8, size), f"{layer}.lora_B.weight": torch.randn(size, 8)}
     settings = {"r": 8, "lora_alpha": 1, "target_modules": ["o_proj"], "peft_type": "LORA"}
     return {"adapter_config.json": json.dumps(settings).encode(), "adapter_model.safetensors": save(weights)}
+
+
+def adapter_of_every_layer(model):
+    weights = {}
+    for name, it in load(model["model.safetensors"]).items():
+        if name.endswith("_proj.weight") or name == "lm_head.weight":
+            layer = f"base_model.model.{name.removesuffix('.weight')}"
+            weights[f"{layer}.lora_A.weight"] = 0.1 * torch.randn(8, it.shape[1])
+            weights[f"{layer}.lora_B.weight"] = 0.1 * torch.randn(it.shape[0], 8)
+    return adapter(0) | {"adapter_model.safetensors": save(weights)}
 
 
 def status_of(call, *args, **kwargs):
@@ -79,6 +90,50 @@ def test_requests_load_adapters_whose_leases_end_as_vllm_drops_them(cluster):
         assert status_of(answer, lost) == 503
         wait_until(lambda: leased(agent) == kept)
         assert list(map(answer, refs)) == expected
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_each_request_of_a_batch_gets_its_own_adapter_or_none(cluster, ranks):
+    model, agent = trained(small("llama", shard_size="1GB"), 1), cluster.add_agent()
+    base = cluster.publish("m", model)
+    refs = [cluster.publish(f"lora/{seed}", adapter(seed)) for seed in range(2)]
+    refs.append(cluster.publish("lora/every", adapter_of_every_layer(model)))
+    misfits = [
+        adapter(0, size=128),
+        adapter(0, size=512),
+        adapter(0, "model.layers.7"),
+        adapter(0, "text.layers.0"),
+    ]
+    misfits = [cluster.publish(f"lora/misfit-{place}", it) for place, it in enumerate(misfits)]
+    flags = [*NAMED, "--enable-lora", "--max-loras=2", "--dtype=float32", "--max-model-len=2000"]
+    with Server(agent, base, ALLOWED, flags=[*flags, f"--tensor-parallel-size={ranks}"]) as server:
+
+        def answer(model):
+            return ask(server.port, model=model, max_tokens=20)[1]
+
+        server.answer()
+        expected = [pytest.approx(answer(it), abs=TOLERANCE) for it in ["m", *refs]]
+        with ThreadPoolExecutor(4) as clients:
+            answers = clients.map(answer, ["m", *refs] * 8)
+            assert list(answers) == expected * 8
+        assert [status_of(answer, it) for it in misfits] == [400] * 4
+
+        # A client stops reading until its buffers are full, and leaves. Its adapter is then evicted.
+        question = {
+            "prompt": "Hi",
+            "n": 16,
+            "max_tokens": 1900,
+            "logprobs": 20,
+            "ignore_eos": True,
+            "stream": True,
+        }
+        url, headers = f"http://127.0.0.1:{server.port}/v1/completions", {"Content-Type": "application/json"}
+        with urlopen(Request(url, json.dumps(question | {"model": refs[0]}).encode(), headers)):
+            time.sleep(20)
+        while refs[0] in leased(agent):
+            assert list(map(answer, refs[1:])) == expected[2:]
+        agent.command("evict", refs[0], check=True)
+        assert list(map(answer, refs[1:] * 2)) == expected[2:] * 2
 
 
 def test_a_server_that_cannot_take_adapters_does_not_start(cluster):

@@ -1,34 +1,35 @@
 """A real `vllm serve` that follows a tag. `../test_following.py` is the short form."""
 
-import json
 import re
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
-from urllib.request import Request, urlopen
 
 import pytest
 from cases import small, trained
 from conftest import wait_until
+from endpoints import QUESTIONS, post
 from server import ENVIRONMENT, Server
 from smollm import checkpoint
-from traffic import FOLLOW, NAMED, TOLERANCE, ask, leased, room_for_two, swap_ten_times, tag
+from traffic import FOLLOW, NAMED, TOLERANCE, ask, leased, room_for_two, servers, swap_ten_times, tag, write
 
 pytestmark = pytest.mark.timeout(1800)
 
 FLAGS = [*NAMED, "--dtype=float32"]
-CHAT = {"chat_template.jinja": b"{{ messages[0].content }}"}
+SETTINGS = {
+    "chat_template.jinja": b"{{ messages[0].content }}",
+    "generation_config.json": b'{"temperature": 0.0, "repetition_penalty": 1.5}',
+}
 
 
 def publish(cluster, kind="llama", count=3):
     """The versions, of which the first is tagged, and a tier's size that holds only two."""
     model = checkpoint() if kind == "smollm" else small(kind, shard_size="2MB", tie_word_embeddings=True)
-    files, refs = model | CHAT, []
+    files, refs = model | SETTINGS, []
     for seed in range(count):
-        (folder := cluster.store / str(seed)).mkdir()
-        for name, content in trained(files, seed).items():
-            (folder / name).write_bytes(content)
-        refs.append(cluster.index(folder))
+        refs.append(cluster.index(write(cluster, seed, trained(files, seed))))
     tag(cluster, refs[0])
     return refs, room_for_two(files)
 
@@ -60,15 +61,48 @@ def test_ten_swaps_answer_as_fresh_starts_do(gates, cluster, held, kind, is_comp
         swap_ten_times(cluster, [agent], server.port, expected)
         check_pauses(server)
 
+
+def test_every_endpoint_answers_as_a_fresh_start_on_the_version_that_it_names(cluster):
+    (first, *refs), _ = publish(cluster)
+    agent, stranger = cluster.add_agent(), cluster.add_agent(registry_dir=cluster.dir / "another fleet")
+    with Server(agent, "m:prod", FOLLOW, flags=FLAGS) as server:
+        expected = {}
+        with ExitStack() as stack:
+            for ref, fresh in [(it, stack.enter_context(Server(stranger, it, flags=FLAGS))) for it in refs]:
+                fresh.answer()
+                expected[ref] = [post(fresh.port, *it)[1] for it in QUESTIONS]
+        wait_until(server.is_healthy)
+
+        def ask_until(wanted, place):
+            ref = None
+            while ref != wanted:
+                ref, found = post(server.port, *QUESTIONS[place])
+                assert found == pytest.approx(expected[ref][place], abs=TOLERANCE), QUESTIONS[place]
+
+        def ask_all_until(wanted):
+            with ThreadPoolExecutor(len(QUESTIONS)) as clients:
+                list(clients.map(partial(ask_until, wanted), range(len(QUESTIONS))))
+
         # What vLLM readies on first use must not need the folder that it started on.
-        agent.command("evict", refs[0], check=True)
-        chat = {"messages": [{"role": "user", "content": "Hi"}], "structured_outputs": {"choice": ["a", "b"]}}
-        url, headers = (
-            f"http://127.0.0.1:{server.port}/v1/chat/completions",
-            {"Content-Type": "application/json"},
-        )
-        with urlopen(Request(url, json.dumps(chat).encode(), headers)) as reply:
-            assert json.load(reply)["choices"][0]["message"]["content"].strip() in ("a", "b")
+        tag(cluster, refs[0])
+        wait_until(lambda: leased(agent) == {refs[0]})
+        agent.command("evict", first, check=True)
+        for ref in refs * 4:
+            tag(cluster, ref)
+            ask_all_until(ref)
+
+        files = {it.name: it.read_bytes() for it in (cluster.store / "0").iterdir()}
+        for name, changes in {
+            "config.json": small("qwen2", shard_size="2MB", tie_word_embeddings=True),
+            "tokenizer.json": {"tokenizer.json": files["tokenizer.json"].replace(b"<300>", b"<abc>")},
+            "chat_template.jinja": {"chat_template.jinja": b"Q: {{ messages[0].content }}"},
+            "generation_config.json": {"generation_config.json": b"{}"},
+        }.items():
+            tag(cluster, unlike := cluster.index(write(cluster, name, files | changes)))
+            while not (note := servers(agent)[0]["note"] or "").startswith(f"{unlike[:14]} needs a restart"):
+                ask_all_until(refs[1])
+            assert name in note
+            ask_all_until(refs[1])
 
 
 def test_two_nodes_of_a_replica_that_start_on_different_versions_serve_one(cluster):

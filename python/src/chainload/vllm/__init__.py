@@ -33,7 +33,7 @@ def register() -> None:
         name_versions_in_configs()
     with _or_else("a compile cache serves only the version that built it"):
         share_between_versions(versions[0] if versions else None)
-    with _or_else("live swaps are refused"):
+    with _or_else("live swaps and --adapters are refused"):
         teach_workers()
     if versions:
         with _or_else("the weights come before the warm-up"):

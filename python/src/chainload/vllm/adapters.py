@@ -18,7 +18,7 @@ from .._client import open
 from .._errors import BadRequest, Error, NoSuchFile, UnknownVersion
 from .._model import Model
 from . import launch
-from .middleware import Message, Middleware, Receive, Send, log
+from .middleware import Message, Middleware, Receive, Send, greet_workers, log
 
 EXACT = re.compile(r"([\w./-]{1,128})@[0-9a-f]{64}", re.ASCII)
 SETTINGS_FILE = "adapter_config.json"
@@ -44,6 +44,7 @@ class Adapters(Middleware):
         )
         config = self._engine.vllm_config
         _refuse_unless_fit(config)
+        await greet_workers(self._engine, "chainload_take_adapters")
         self._capacity: int = config.lora_config.max_cpu_loras
         # The least recently used comes first.
         self._leases: dict[str, Model] = {}
@@ -71,8 +72,12 @@ class Adapters(Middleware):
             if not found:
                 return None
             self._leases[lora_name] = found
+        path = str(self._leases[lora_name].path)
+        for layers in await self._engine.collective_rpc("chainload_misfits", kwargs={"path": path}):
+            if layers:
+                raise _Misfit(f"it does not fit this model ({layers[0]})")
         # vLLM gives it its real number.
-        return LoRARequest(lora_name=lora_name, lora_int_id=1, lora_path=str(self._leases[lora_name].path))
+        return LoRARequest(lora_name=lora_name, lora_int_id=1, lora_path=path)
 
     def _ask_resolvers_for_our_names(self) -> None:
         """vLLM does so only under VLLM_ALLOW_RUNTIME_LORA_UPDATING, which also lets clients load any path."""
@@ -88,7 +93,9 @@ class Adapters(Middleware):
                         return outcome
                 except Error as cause:
                     log.warning("Chainload: cannot load the adapter %s: %s", ref, cause)
-                    words = f"The adapter `{ref}` cannot be loaded now; the server's log says why."
+                    words = f"The adapter `{ref}` cannot be loaded; the server's log says why."
+                    if isinstance(cause, _Misfit):
+                        return serving.create_error_response(words)
                     return serving.create_error_response(words, "Unavailable", HTTPStatus.SERVICE_UNAVAILABLE)
             return await check(serving, request)
 
@@ -118,6 +125,11 @@ class Adapters(Middleware):
     async def _drop(self, adapter: Any, lease: Model) -> None:
         try:
             if adapter:
+                # A request whose client has left may still run, and vLLM would read the folder for it.
+                running = self._engine.output_processor.request_states.items()
+                await self._engine.abort(
+                    [key for key, it in running if it.lora_request is adapter], internal=True
+                )
                 await self._engine.remove_lora(adapter.lora_int_id)
         finally:
             await asyncio.to_thread(lease.close)
@@ -126,6 +138,10 @@ class Adapters(Middleware):
         self._tasks.add(task := asyncio.create_task(work))
         task.add_done_callback(self._tasks.discard)
         return task
+
+
+class _Misfit(Error):
+    pass
 
 
 def is_allowed(ref: str, patterns: list[str]) -> bool:

@@ -7,13 +7,15 @@ switch together, however the tag moves. If a swap fails once loading has begun, 
 import asyncio
 import math
 import time
+from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any
 
 from .._errors import Error
 from . import launch
 from .liaison import Liaison
 from .live_swap import refuse_unproven
-from .middleware import Message, Middleware, Receive, Send, log, stop_server
+from .middleware import Message, Middleware, Receive, Send, greet_workers, log, stop_server
 from .staging import FAILED, READY, REFUSED
 from .turnstile import Turnstile
 
@@ -38,11 +40,7 @@ class Follower(Middleware):
         self._serving = self._launch.first.ref
         if not state.args.served_model_name:
             raise Error("give it --served-model-name, or every answer would be named after the first version")
-        try:
-            traits = await self._call("chainload_follow")
-        except Exception as cause:
-            raise Error(f"its workers lack the plug-in ({cause}); is `chainload` in VLLM_PLUGINS?") from cause
-        refuse_unproven(traits, "each version needs a restart")
+        refuse_unproven(await greet_workers(self._engine, "chainload_follow"), "each version needs a restart")
         # The tag may have moved between the starts of a replica's nodes.
         while not await self._is_staged(self._serving):
             await asyncio.sleep(BETWEEN_LOOKS_SECONDS)
@@ -52,7 +50,7 @@ class Follower(Middleware):
         log.info("Chainload: serving %s, and following %s", self._serving, self._launch.tag)
 
     async def handle(self, scope: Message, receive: Receive, send: Send) -> None:
-        async def receive_in_turn() -> Message:
+        async def receive_in_turn(enter: Callable[[], Awaitable[None]]) -> Message:
             """A request counts from the end of its body, so a slow upload holds up no swap."""
             message = await receive()
             if not message.get("more_body"):
@@ -65,20 +63,37 @@ class Follower(Middleware):
             if message["type"] == "http.response.start":
                 message["headers"] = [*message.get("headers", ()), (HEADER, self._serving.encode())]
             if not self._is_broken:
-                await send(message)
+                outbox.put_nowait(message)
 
-        # Probes and metrics compute nothing, and must be answered during a swap.
-        may_compute = scope.get("method") not in ("GET", "HEAD")
+        async def answer() -> None:
+            # Probes and metrics compute nothing, and must be answered during a swap.
+            may_compute = scope.get("method") not in ("GET", "HEAD")
+            try:
+                with self._turnstile.ticket() as enter:
+                    if not self._is_broken:
+                        await self.app(
+                            scope,
+                            partial(receive_in_turn, enter) if may_compute else receive,
+                            send_with_version,
+                        )
+            finally:
+                outbox.put_nowait(None)
+
+        # The engine never waits for a client, so one that has stopped reading holds up no swap.
+        outbox: asyncio.Queue[Message | None] = asyncio.Queue()
+        answering, has_begun = asyncio.create_task(answer()), False
         try:
-            with self._turnstile.ticket() as enter:
-                if not self._is_broken:
-                    await self.app(scope, receive_in_turn if may_compute else receive, send_with_version)
-        finally:
-            if self._is_broken and scope["type"] == "http":
+            while message := await outbox.get():
+                await send(message)
+                has_begun = True
+            if self._is_broken and not has_begun and scope["type"] == "http":
                 await send({"type": "http.response.start", "status": 503})
                 await send(
                     {"type": "http.response.body", "body": b"a swap has failed; this server is ending\n"}
                 )
+            await answering
+        finally:
+            answering.cancel()
 
     async def _follow(self) -> None:
         try:
@@ -105,17 +120,19 @@ class Follower(Middleware):
                     due = time.monotonic() + REST_PER_DRAIN * self._launch.drain_seconds
                     self._tell(f"{_short(ref)} is put off, since requests outlast --drain-timeout")
             except _NotStaged as failure:
+                self._turnstile.reopen()
                 await self._unstage()
                 due = time.monotonic() + (math.inf if failure.is_final else retry_seconds)
                 retry_seconds = min(2 * retry_seconds, LONGEST_RETRY_SECONDS)
-                self._tell(str(failure).replace(ref, _short(ref)))
+                note = str(failure) if failure.is_final else f"staging {ref}; a try has failed: {failure}"
+                self._tell(note.replace(ref, _short(ref)))
             await asyncio.sleep(BETWEEN_LOOKS_SECONDS)
 
     async def _swap_once_drained(self, ref: str) -> bool:
         """False if it must be tried again. No request is ever cut short for it."""
         began = time.monotonic()
         is_drained = await self._turnstile.drain(self._launch.drain_seconds)
-        if is_drained and self._liaison.wanted == ref:
+        if is_drained and self._liaison.wanted == ref and await self._is_staged(ref):
             drain = time.monotonic() - began
             await self._load(ref)
             self._before, self._serving = self._serving, ref
@@ -126,10 +143,10 @@ class Follower(Middleware):
 
     async def _load(self, ref: str) -> None:
         # All that is left to abort has lost its client. This empties the prefix cache too.
-        await self._engine.pause_generation(mode="abort", clear_cache=True)
+        await asyncio.wait_for(self._engine.pause_generation(mode="abort", clear_cache=True), STEP_SECONDS)
         await self._call("chainload_load_staged", ref=ref)
         await self._call("chainload_advance", ref=ref)
-        await self._engine.resume_generation()
+        await asyncio.wait_for(self._engine.resume_generation(), STEP_SECONDS)
 
     async def _is_staged(self, ref: str) -> bool:
         answers = dict(await self._call("chainload_stage", ref=ref))

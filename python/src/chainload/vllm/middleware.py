@@ -48,6 +48,13 @@ class Middleware(ABC):
         await self.app(scope, receive, send)
 
 
+async def greet_workers(engine: Any, step: str) -> list[Any]:
+    try:
+        return list(await engine.collective_rpc(step, kwargs={}))
+    except Exception as cause:
+        raise Error(f"its workers lack the plug-in ({cause}); is `chainload` in VLLM_PLUGINS?") from cause
+
+
 def stop_server(cause: str) -> None:
     log.error("Chainload: %s", cause)
     # vLLM takes SIGTERM for a clean end.

@@ -8,12 +8,13 @@ import socket
 import threading
 from collections.abc import Callable
 from concurrent.futures import CancelledError, Future, InvalidStateError
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from queue import SimpleQueue
 
 from .._client import open
-from .._errors import Error
+from .._errors import Error, Spoilt
+from .._last_look import LastLook
 from .._model import Model
 from .._progress import Progress
 from .launch import Launch
@@ -31,7 +32,10 @@ class Stage:
         run = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
         if run.connect_ex("\0" + launch.release["address"]):
             raise Error("it cannot reach `chainload run`; give both the same network namespace")
-        self._release: Callable[[], object] = partial(run.send, launch.release["word"].encode())
+        self._held = ExitStack()
+        """The served version's leases. Only chores touch it."""
+        self._held.callback(run.send, launch.release["word"].encode())
+        self._chores.put(partial(self._hold_first, launch.first.ref))
         threading.Thread(target=self._do_chores, daemon=True).start()
 
     def prepare(self, ref: str) -> tuple[str, str]:
@@ -47,20 +51,37 @@ class Stage:
             self._chores.put(partial(self._fetch, *self._next))
         if not self._next[1].done():
             return WAITING, ""
-        if cause := self._next[1].exception():
+        try:
+            self.staged(ref)
+        except Exception as cause:
             return REFUSED if isinstance(cause, SwapRefused) else FAILED, str(cause)
         return READY, ""
 
     def staged(self, ref: str) -> Model:
+        """Raises if it has failed, or its files have changed since it came."""
         if not self._next or self._next[0] != ref:
             raise RuntimeError(f"this worker has not staged {ref}")
-        return self._next[1].result(timeout=0)
+        model = self._next[1].result(timeout=0)
+        model.check()
+        # The agent takes a second to notice a write, and may be away.
+        if name := LastLook(model).changed_file():
+            raise Spoilt(f"{name} of {ref} has changed")
+        return model
 
     def advance(self, ref: str) -> None:
         """The staged version is now served, so the old one's lease ends."""
         model = self.staged(ref)
-        self._chores.put(self._release)
-        self.serving, self._release, self._next = model, model.close, None
+        self._chores.put(partial(self._hold_instead, model))
+        self.serving, self._next = model, None
+
+    def _hold_first(self, ref: str) -> None:
+        """`run` leaves its lease to nobody if it is killed, and a server behind a launcher outlives it."""
+        self._held.enter_context(open(ref, socket=self.serving._socket, tier=self._tier, wait_for_room=False))
+
+    def _hold_instead(self, model: Model) -> None:
+        with self._held:
+            self._held = ExitStack()
+            self._held.enter_context(model)._end_if_spoilt()
 
     def _fetch(self, ref: str, outcome: Future[Model]) -> None:
         def give_up_if_unwanted(_: Progress | None = None) -> None:
@@ -72,7 +93,12 @@ class Stage:
             give_up_if_unwanted()
             # The old lease is still held, so queueing for its room could wait for ever.
             model = open(
-                ref, socket=agent, tier=self._tier, wait_for_room=False, on_progress=give_up_if_unwanted
+                ref,
+                socket=agent,
+                tier=self._tier,
+                wait_for_room=False,
+                end_if_spoilt=False,
+                on_progress=give_up_if_unwanted,
             )
             refuse_unless_alike(self.serving, model)
             outcome.set_result(model)
@@ -84,6 +110,6 @@ class Stage:
 
     def _do_chores(self) -> None:
         while True:
-            # `run` stops listening once one of its workers has spoken.
-            with suppress(OSError):
+            # `run` stops listening once one of its workers has spoken, and its lease does if ours is refused.
+            with suppress(OSError, Error):
                 self._chores.get()()

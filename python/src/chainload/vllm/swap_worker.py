@@ -9,6 +9,7 @@ from typing import Any, NoReturn
 
 from .._errors import Error
 from . import launch
+from .adapter_worker import chainload_misfits, chainload_take_adapters
 from .loading import load_into
 from .staging import Stage
 from .traits import traits_of
@@ -19,7 +20,8 @@ def teach_workers() -> None:
     from vllm.v1.worker.worker_base import WorkerBase
 
     following = chainload_follow, chainload_stage, chainload_load_staged, chainload_advance
-    for step in chainload_traits, chainload_load, chainload_resume, *following:
+    adapters = chainload_take_adapters, chainload_misfits
+    for step in chainload_traits, chainload_load, chainload_resume, *following, *adapters:
         setattr(WorkerBase, step.__name__, step)
 
 
@@ -61,15 +63,13 @@ def chainload_stage(worker: Any, ref: str) -> list[str]:
 
 def chainload_load_staged(worker: Any, ref: str) -> None:
     if ref != worker.chainload_leases.serving.ref:
-        model = worker.chainload_leases.staged(ref)
-        chainload_load(worker, str(model.path))
-        model.check()
+        chainload_load(worker, str(worker.chainload_leases.staged(ref).path))
 
 
 def chainload_advance(worker: Any, ref: str) -> None:
     if ref != worker.chainload_leases.serving.ref:
-        chainload_resume(worker, str(worker.chainload_leases.staged(ref).path))
         worker.chainload_leases.advance(ref)
+        chainload_resume(worker, str(worker.chainload_leases.serving.path))
 
 
 def _holds(worker: Any, weights_path: str) -> bool:
