@@ -53,3 +53,31 @@ Real vLLM 0.32 on a crowded CPU, with four clients, a tier for two versions, and
 | SmolLM2-135M in FP32, with a load average near 70 on 32 cores | 0.96 to 1.99 s, of which 0.24 to 1.05 were the drain |
 
 SmolLM2 only just met the test's limit of 2 s. With the emptying of the prefix cache taken out, the test failed at its first swap, as it should.
+
+## A separate review
+
+It used real vLLM 0.32, and the stand-in on real agents for faults. Each of these has a test that fails without its fix.
+
+| what broke | cause | fix |
+| --- | --- | --- |
+| Under `--adapters`, a request for the base model got an adapter's answer, with 200. In all, 17 of 90 answers differed. | vLLM's kernels for a CPU read the slot -1, which means no adapter, as the last slot. 0.36 has mended that. The first test allowed no batches. | Workers mask those rows. |
+| An adapter for another model answered 200, as the base model or with padded weights. | vLLM skips layers that it cannot find, and pads small ones. | Workers check its layers and hidden size first, which reads it twice. Our first check refused a right `lm_head`, which vLLM pads. |
+| A staged version that was written to ended a server that did not serve it. With the agent away, it was swapped in. | Its keeper was armed from the start, and only the agent looked at its files. | The keeper is armed at the swap. Workers look at the files' times before and after loading, and lease it anew. |
+| A client that stopped reading put off every swap. | Its request waited to send. | Answers go through a queue. |
+| A server with a stopped worker never exited. | vLLM's shutdown waits for running requests, and the pause had no bound. | Every step has the bound, and the process exits 10 s after its SIGTERM. |
+| A server behind a shell lost its lease when `run` was killed. | That lease has no keeper. | Workers lease the first version too, in the background. |
+
+These held: ten kinds of request on eight endpoints, through swaps and with the first folder evicted; a tag that moved to another architecture, tokenizer,
+chat template or sampling defaults; and a client that left in mid-stream, whose adapter was then evicted. We expected its request to outlive the lease, but found none left to abort.
+
+A beam search did differ during swaps. But it differs on a plain server too, in 3 of 15 tries beside `/generative_scoring` and in none without, so the test keeps those two apart.
+The test of a long request slept for 10 s and raced with that; the request now runs until it is told to end.
+
+What is left:
+
+- A server that always has a request longer than `--drain-timeout` never swaps. A bounded pause, no failed request and a sure swap cannot all be had.
+- `/invocations` ignores `model` and answers as the base, with or without us.
+- An adapter for another model of the same shape is accepted. The layers of experts are not checked, and the check has run only on Llama.
+- By reading: gRPC that is turned on in a `--config` file is not refused, and such a server never follows.
+- `status` lists only servers that follow a tag.
+- `/inference/v1/generate`, `/v1/systemone` and `/cohere/v2/chat` were not tried. They pass the same turnstile.

@@ -227,7 +227,7 @@ def test_a_server_ends_if_its_engine_hangs_as_a_swap_begins(cluster, expected):
     server, _ = start(cluster.add_agent(), more=[f"--hang-if={cluster.dir}/hung"])
     (cluster.dir / "hung").touch()
     tag(cluster, list(expected)[1])
-    assert server.wait() != 0
+    assert server.wait() == 1
 
 
 @pytest.mark.parametrize("swaps", [0, 1])

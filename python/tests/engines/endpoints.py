@@ -1,4 +1,4 @@
-"""Every way to make `vllm serve` run its model, or use a file of it."""
+"""The usual ways to make `vllm serve` run its model, or use a file of it."""
 
 import json
 import threading

@@ -125,11 +125,6 @@ class Adapters(Middleware):
     async def _drop(self, adapter: Any, lease: Model) -> None:
         try:
             if adapter:
-                # A request whose client has left may still run, and vLLM would read the folder for it.
-                running = self._engine.output_processor.request_states.items()
-                await self._engine.abort(
-                    [key for key, it in running if it.lora_request is adapter], internal=True
-                )
                 await self._engine.remove_lora(adapter.lora_int_id)
         finally:
             await asyncio.to_thread(lease.close)

@@ -5,6 +5,7 @@ import logging
 import os
 import signal
 import sys
+import threading
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable
 from typing import Any
@@ -13,6 +14,8 @@ from .._errors import Error
 from . import launch
 
 log = logging.getLogger("vllm.chainload")
+
+GRACE_SECONDS = 10
 
 Message = dict[str, Any]
 Receive = Callable[[], Awaitable[Message]]
@@ -59,6 +62,10 @@ def stop_server(cause: str) -> None:
     log.error("Chainload: %s", cause)
     # vLLM takes SIGTERM for a clean end.
     atexit.register(os._exit, 1)
+    # It also waits for ever for a request that its engine will never finish.
+    last_resort = threading.Timer(GRACE_SECONDS, os._exit, [1])
+    last_resort.daemon = True
+    last_resort.start()
     os.kill(os.getpid(), signal.SIGTERM)
 
 
