@@ -10,6 +10,8 @@ mod progress;
 #[cfg(test)]
 mod reference;
 mod signals;
+#[cfg(target_env = "gnu")]
+mod static_names;
 mod units;
 
 use std::process::ExitCode;
@@ -25,6 +27,8 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    #[cfg(target_env = "gnu")]
+    static_names::use_no_modules();
     if commands::run::supervisor::helper::serve_if_started_as_one()
         || chainload_gate::serve_if_started_as_a_gate(chainload_cache::is_leased)
     {
