@@ -1,7 +1,7 @@
 //! The memory tiers are charged to the agent's cgroup. A load beyond its limit would get the agent killed, so the caps
 //! are lowered to fit, and such a load is refused or queued like any other.
 
-use chainload_cache::Config;
+use chainload_cache::{Config, TierConfig};
 use chainload_client::doctor::Finding;
 
 use super::{
@@ -14,19 +14,24 @@ const OWN_BYTES: u64 = 2 << 30;
 
 pub fn within_the_cgroup(mut tiers: Config) -> Config {
     let (Some(limit), _) = own_limits() else { return tiers };
+    lower([&mut tiers.accel, &mut tiers.ram].into_iter().flatten(), limit);
+    tiers
+}
+
+fn lower<'a>(tiers: impl Iterator<Item = &'a mut TierConfig>, limit: u64) {
     let mut room = room_for_tiers(limit);
-    for tier in [&mut tiers.accel, &mut tiers.ram].into_iter().flatten() {
+    for tier in tiers {
         if tier.cap_bytes > room {
             let (limit, dir, asked, left) =
                 (size(limit), tier.dir.display(), size(tier.cap_bytes), size(room));
             tracing::warn!(
                 "the agent's cgroup allows {limit}, so {dir} gets {left}, not {asked}; raise that limit"
             );
-            tier.cap_bytes = room;
+            // A cap of 0 would turn it off, with whatever is leased or pinned there.
+            tier.cap_bytes = room.max(1);
         }
-        room -= tier.cap_bytes;
+        room = room.saturating_sub(tier.cap_bytes);
     }
-    tiers
 }
 
 pub fn judge(machine: &Machine) -> Finding {
@@ -56,6 +61,13 @@ fn room_for_tiers(limit: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_tier_for_which_nothing_is_left_stays_on() {
+        let mut tiers = ["accel", "ram"].map(|dir| TierConfig { dir: dir.into(), cap_bytes: 1000 });
+        lower(tiers.iter_mut(), 1000);
+        assert_eq!(tiers.map(|it| it.cap_bytes), [800, 1]);
+    }
 
     #[test]
     fn the_tiers_get_the_most_that_the_doctor_would_pass() {
