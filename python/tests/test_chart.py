@@ -81,6 +81,11 @@ def test_a_value_that_has_no_default_is_asked_for(missing):
         render({key: value for key, value in LEAST.items() if key != missing})
 
 
+def test_the_values_of_an_older_chart_are_refused_with_the_remedy():
+    with pytest.raises(helm.HelmError, match="--reset-then-reuse-values"):
+        render(LEAST | {"gate": None, "volumes": None})
+
+
 def test_placement_is_the_operators_and_every_alternative_still_needs_a_domain():
     def terms(spec):
         return [

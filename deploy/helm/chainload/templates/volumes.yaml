@@ -1,3 +1,7 @@
+{{- /* Helm renders this file first. */}}
+{{- if not (and .Values.gate .Values.volumes) }}
+{{- fail "--reuse-values leaves out this chart's new defaults; upgrade with --reset-then-reuse-values" }}
+{{- end }}
 {{- if .Values.volumes.enabled }}
 {{- $aboveRam := dir .Values.tiers.ram.hostPath }}
 {{- $kubelet := .Values.volumes.kubeletDir }}
