@@ -55,7 +55,29 @@ and were done half a minute before the relay began. `kube` was not tried, for th
 
 ## What is left
 
-- A volume is nobody's parent. After a gate is killed in mid-load, its containers see files fail for up to 0.1 s, or until the plug-in is back. A Job could exit with 0 in that time.
+- A volume is nobody's parent. If its gate is killed in mid-load while the plug-in is down, a Job could exit with 0 ([W18](bugs/W18-gate-and-plugin-both-dead.md)).
 - While an agent's pod is replaced, its memory request is free. A pending pod can take that room, and is then preempted. To put the request on the gate's pod would close the gap,
   but would make the agent the first to be evicted.
 - Under `run`, `ls` still names a process, and not its pod.
+
+## A separate review
+
+| what broke | the fix |
+| --- | --- |
+| When a gate was killed in mid-load, a job's `open` failed, and it went on before the plug-in's next look. | The plug-in takes a copy of the gate's `/dev/fuse` (`pidfd_getfd`), so calls wait until it has killed their containers. To look more often would still have been a race. |
+| If a load ended while the plug-in was away, and the gate died next, the new plug-in covered a container that had already missed files, and let it run. | Whoever is still in a dead gate is killed first. |
+| From reading: processes were killed in the order of their ids, so a parent could see its child die, and exit with 0. | All are stopped first. No test forces this. |
+| A static glibc crashed with SIGSEGV on a name that `/etc` lacks, under Debian's usual `files systemd`. The agent makes such a call for `--admin-group`. | A static binary loads no modules, and `scripts/build-static` tries that. |
+| From reading: if the accelerator's tier took all that the cgroup allows, the RAM tier got a cap of 0, which turns it off with its pinned and leased copies. | It stays on. |
+| `helm upgrade --reuse-values` from 0.2.0 failed with a nil pointer. | The error names the flag that works. To take a missing value for "off" would have lost the gate in silence. |
+| The image had no notices, and the manual did not say that its binary contains glibc. | Both do, and the notice names glibc's source. The Dockerfile has still not been built. |
+
+The upgrade from 0.2.0's chart and binary held on a real kubelet, with the values given again and with `--reset-then-reuse-values`. A reader kept its process and its lease, and 0.2.0's
+`run` started another. After a reboot the pin was still there, and with the store's weights deleted, volumes showed the right bytes of a pinned, a leased and an idle version.
+A process outside the pod that has the same mount outlives the pod's kill, and that is now tested.
+
+The steps of a volume's life and the filter for `:authority` were only read, and nothing more was found. These stay:
+
+- Pods that name a tag resolve it each for itself.
+- Before Kubernetes 1.30 there is no admission policy, so the plug-in's account may patch any node.
+- `helm uninstall` takes idle copies from the disk too, since `evict` cannot spare one tier.

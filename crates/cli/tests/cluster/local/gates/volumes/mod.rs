@@ -107,19 +107,42 @@ fn the_death_of_a_gate_that_is_needed_ends_its_containers_even_if_the_plugin_was
     Ok(())
 }
 
+/// Kills the gate under a job that waits for a file. `meanwhile` comes just before.
+fn assert_no_job_goes_on(mut node: Kubelet, meanwhile: fn(&mut Kubelet) -> Result<()>) -> Result<()> {
+    node.publish(&node.rig.model)?;
+    let (mut job, went_on) = (node.container("private")?, node.rig.host.path("went-on"));
+    job.begin(&format!("sh -c 'true <$M/late.bin; : >{}'", went_on.display()))?;
+    let gate = node.rig.gate()?;
+    // It would end them too, a moment later.
+    node.rig.agent = None;
+    meanwhile(&mut node)?;
+    kill(&gate)?;
+    wait_until("the job ends", || went_on.exists() || job.run.0.try_wait().is_ok_and(|it| it.is_some()))?;
+    assert!(!went_on.exists(), "it went on without the file");
+    Ok(())
+}
+
 #[test]
 fn no_call_fails_in_a_container_whose_gate_is_killed_in_mid_load() -> Result<()> {
     for kind in KINDS {
-        let Some(mut node) = Kubelet::new(&[kind])? else { return Ok(()) };
-        node.publish(&node.rig.model)?;
-        let (mut job, went_on) = (node.container("private")?, node.rig.host.path("went-on"));
-        node.replace_plugin()?;
-        node.publish(&node.rig.model)?;
-        job.begin(&format!("sh -c 'true <$M/late.bin; : >{}'", went_on.display()))?;
-        kill(&node.rig.gate()?)?;
-        await_death(job)?;
-        assert!(!went_on.exists(), "{kind}");
+        let Some(node) = Kubelet::new(&[kind])? else { return Ok(()) };
+        assert_no_job_goes_on(node, |node| {
+            node.replace_plugin().and_then(|()| node.publish(&node.rig.model))
+        })?;
     }
+    Ok(())
+}
+
+#[test]
+fn no_call_fails_in_a_container_whose_gate_and_plugin_are_both_killed() -> Result<()> {
+    let Some(node) = Kubelet::new(&[])? else { return Ok(()) };
+    let kill_the_plugin = |node: &mut Kubelet| {
+        node.plugin = None;
+        Ok(())
+    };
+    chainload_abilities::known_bug("W18", "went on", || {
+        assert_no_job_goes_on(node, kill_the_plugin).unwrap()
+    });
     Ok(())
 }
 
@@ -134,7 +157,7 @@ fn a_container_that_was_left_in_a_dead_gate_is_ended_though_the_version_is_whole
     wait_until("the gate has stepped aside", || has_stepped_aside(gate[0]))?;
     node.rig.agent = None;
     kill(&gate)?;
-    assert_eq!(left.ask("cat $M/late.bin >/dev/null 2>&1")?, "failed");
+    assert_eq!(left.ask("ls $M >/dev/null 2>&1 && cat $M/late.bin >/dev/null 2>&1")?, "failed");
     node.replace_plugin()?;
     await_death(left)?;
     assert_eq!(covered.ask(SAME)?, "same");
