@@ -64,3 +64,46 @@ One mistake reached the main branch: in the clear, a bare chunk from a lender or
 
 On Zen 3 with 32 cores, before ring: the cipher 26%, hashing 17%, encoding 16%, decoding 8%, the sockets' copies 10% and zeroing 6%. No lock is over 3%.
 One hop from a holder cannot show coding once, since the holder encodes. A restore still uses eight threads, and reads a whole chunk before it decodes any.
+
+## A separate review
+
+**The records held.** The construction was read line by line, and nothing in it was changed.
+
+| question | finding |
+| --- | --- |
+| keys | Each direction has its own exporter label. The hand-over comes only after the secret's proofs, which cover the same session. |
+| nonces | A record is sealed once and then kept until the socket has it all. A write that must wait has sealed nothing. A new test gives up writes, flushes and reads on a full socket. |
+| one key | Both ends change it by the same count, at 64 GiB at most. |
+| lengths, and plaintext | A length is bounded before its record is awaited, and is the additional data. Bytes count as read only after their tag, and the first bad record ends the stream for good. |
+| no closing record | No reader takes a hang-up for the end of a message, a chunk or a manifest. |
+| the handshake's read-ahead | A new test has records arrive together with the last proof, and in parts of 1, 7 and 100 bytes, with and without certificates. |
+| downgrade | Both modes are under the proofs, and a dialer that encrypts never goes on in the clear. |
+| forwarding | A coding is kept only once its chunk has landed. The existing fake peers cover wrong, cut, repeated and oversized pieces, and new ones swap two, or edit an answer at random. Three followers on real agents got every byte, with and without encryption. |
+
+**ring stays.** These are CPU-s a GB for sealing and then opening records of 64 KiB, through `gcm.rs`, in turn on a busy Zen 5. `OPENSSL_ia32cap` hid AVX-512, which stands in for Zen 3.
+
+| | AWS-LC | ring |
+| --- | --- | --- |
+| with AVX-512 | 0.17, 0.13, 0.13 | 0.38, 0.34, 0.35 |
+| without | 0.63, 0.65, 0.60, 0.50, 0.72, 0.73 | 0.31, 0.41, 0.33, 0.37, 0.37, 0.30 |
+
+Coded BF16 puts two thirds of its bytes through the cipher. So AWS-LC alone would add about 0.2 to Zen 3's 1.3, and ring alone 0.15 to Zen 5's 1.0.
+
+**What broke.** Cutting a file while it is sent from a mapping harms neither end. But a holder with no reader went on offering a file that had been cut or deleted, and only closed each stream.
+A follower took 20 s for 8 MB. A send that finds its bytes missing now has the cache verify them, and the follower takes 1.5 s.
+
+**`several_models_load_at_once_with_no_throttle_in_between`** passed all of 172 runs on a crowded machine, some on two cores or at low priority. So one agent was paused in mid-load:
+
+| pause | runs that read a chunk twice |
+| --- | --- |
+| 0.4 s | 0 of 59 |
+| 0.8 s | 1 of 51 |
+| 1.5 s | 21 of 41 |
+| 3 s | 18 of 29 |
+
+At 0.8 s, the fleet's planner judged a rack's planner silent, and the other rack read its chunks too. Promise 5 allows that, and the test, which counts the whole fleet's reads, does not.
+One rack read a chunk twice only in two runs, both with 3 s. So starvation would explain the earlier failures, though this review had no logs of them.
+
+**The changed tests** are as strict as before, but for two rules that changed: a sender no longer stops coding on a crowded machine, and 32 cores get 24 busy streams, not 20.
+
+**Left.** An uncorrectable memory error under a mapped send would end the agent, where a read gave an error. That was not tried. `doctor`'s estimate was not checked against the new figures.

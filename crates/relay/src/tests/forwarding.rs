@@ -71,7 +71,7 @@ async fn a_coding_that_is_bloated_or_partly_bare_is_made_afresh() {
 }
 
 #[tokio::test]
-async fn nothing_goes_on_of_a_chunk_with_a_wrong_cut_repeated_or_oversized_piece() {
+async fn nothing_goes_on_of_a_chunk_with_a_wrong_cut_repeated_reordered_or_oversized_piece() {
     let (raw, [a, b, c]) = sample();
     let mut wrong = b.clone();
     wrong[1000] ^= 1;
@@ -79,5 +79,27 @@ async fn nothing_goes_on_of_a_chunk_with_a_wrong_cut_repeated_or_oversized_piece
     for second in [&wrong, &cut, &a, &oversized] {
         assert!(pass_on(&raw, &[&a, second, &c]).await == (Outcome::Corrupt, Default::default()));
     }
+    assert!(pass_on(&raw, &[&b, &a, &c]).await == (Outcome::Corrupt, Default::default()));
     assert!(pass_on(&raw, &[&a, &b, &c[..100]]).await == (Outcome::Failed, Default::default()));
+}
+
+#[tokio::test]
+async fn however_an_answer_is_edited_a_follower_gets_the_true_coding_or_nothing() {
+    let (raw, pieces) = sample();
+    let (sound, mut rng) = (pieces.concat(), fastrand::Rng::with_seed(1));
+    for case in 0..40 {
+        // Among a piece's headers, or anywhere.
+        let at = if rng.bool() { pieces[0].len() + rng.usize(..6) } else { rng.usize(..sound.len() - 200) };
+        let (mut answer, edited) = (sound.clone(), at..at + rng.usize(2..200));
+        match case % 4 {
+            0 => answer[at] ^= 1 << rng.u8(..8),
+            1 => drop(answer.drain(edited)),
+            2 => drop(answer.splice(at..at, sound[edited].to_vec())),
+            _ => answer[edited].rotate_left(1),
+        }
+        // So that a length which has grown is not waited for.
+        let (outcome, sent) = pass_on(&raw, &[&answer, &vec![0; raw.len()]]).await;
+        let due = if outcome == Outcome::Landed { &sound[..] } else { &[] };
+        assert!(sent == [due, due], "case {case}, at {at}: {outcome:?}");
+    }
 }

@@ -1,7 +1,7 @@
 //! AES-GCM, from whichever library is quicker on this processor. Both give the same bytes.
 //!
 //! AWS-LC uses the wide AES instructions only together with AVX-512, and ring only with AVX2. So ring is for processors
-//! such as AMD's Zen 3: see `journal/hop.md`.
+//! such as AMD's Zen 3. Either one alone would about double the cipher's cost on the other's: see `journal/hop.md`.
 
 use ::ring::aead as ring;
 use aws_lc_rs::aead as aws;
