@@ -142,6 +142,8 @@ pub enum Action {
     Fetch(Source, ChunkId),
     /// Give up every fetch from this peer or lender. Each still gets its [`Event::Fetched`].
     Abort(Source),
+    /// The same for one read of storage, our own or a lender's.
+    AbortRead(Source, ChunkId),
     /// A read of storage replaces an earlier one. A fetch from a peer or lender runs beside it, and replaces earlier ones
     /// beyond [`Source::manifest_fetches`].
     FetchManifest(Source),
@@ -166,6 +168,11 @@ pub enum Note {
     Steal {
         level: Level,
         victim: Addr,
+        chunks: u64,
+    },
+    /// This domain was granted chunks that another is late in reading.
+    Hedge {
+        domain: Addr,
         chunks: u64,
     },
     /// Chunks that this domain has now read from storage more than once.

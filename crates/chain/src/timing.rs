@@ -21,6 +21,8 @@ pub const PENALTY: Time = ms(20_000);
 pub const BEAT: Time = ms(250);
 /// How often a connection with nothing to say shows that it is alive.
 pub const IDLE_BEAT: Time = ms(1000);
+/// No read of storage is late before this. A bucket answers 99 in 100 in half the time.
+pub const LATE_READ: Time = ms(500);
 /// The first rest after a failure. It doubles with each.
 pub const RETRY: Time = ms(100);
 /// Beyond this round trip, windows and not links set the pace.

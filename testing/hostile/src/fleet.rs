@@ -217,7 +217,7 @@ impl Fleet {
                 let outcome = if self.serves(source, chunk) { Outcome::Landed } else { Outcome::Failed };
                 self.underway.push_back((node, Event::Fetched(source, chunk, outcome)));
             }
-            Action::Abort(source) => {
+            Action::Abort(source) | Action::AbortRead(source, _) => {
                 for (.., chunk) in self.overdue.extract_if(.., |it| (it.0, it.1) == (node, source)) {
                     self.underway.push_back((node, Event::Fetched(source, chunk, Outcome::Failed)));
                 }

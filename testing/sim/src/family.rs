@@ -10,6 +10,7 @@ use rayon::prelude::*;
 
 use crate::{
     Scenario,
+    bucket::draw_bucket,
     calm::{draw_churn, draw_held, draw_relayed, draw_tenth},
     crowded::draw_crowded,
     delayed::draw_delayed,
@@ -51,10 +52,12 @@ pub enum Family {
     Lopsided,
     /// Roomy, with many small versions besides, and planning takes time.
     Region,
+    /// Roomy, churn or held, with storage that jitters and has a long tail.
+    Bucket,
 }
 
 impl Family {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Roomy,
         Self::Crowded,
         Self::Wide,
@@ -68,6 +71,7 @@ impl Family {
         Self::Relayed,
         Self::Lopsided,
         Self::Region,
+        Self::Bucket,
     ];
 
     pub fn draw(self, seed: u64) -> Scenario {
@@ -85,6 +89,7 @@ impl Family {
             Self::Relayed => draw_relayed(seed),
             Self::Lopsided => draw_lopsided(seed),
             Self::Region => draw_region(seed),
+            Self::Bucket => draw_bucket(seed),
         }
     }
 

@@ -5,6 +5,7 @@
 //! promises. The same scenario always plays the same way.
 
 mod agenda;
+mod bucket;
 mod calm;
 mod crowded;
 mod delayed;
@@ -25,6 +26,7 @@ mod uneven;
 mod views;
 mod world;
 
+pub use bucket::Bucket;
 pub use chainload_chain::Time;
 pub use draw::draw;
 pub use family::Family;

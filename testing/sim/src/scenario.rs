@@ -3,7 +3,7 @@
 use chainload_cache::{Placement, Priority};
 use chainload_model::{Digest, FileEntry, Manifest};
 
-use crate::{HostId, ModelId, Sites, Time};
+use crate::{Bucket, HostId, ModelId, Sites, Time};
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -54,6 +54,8 @@ pub struct Fleet {
     /// Now and then a host's messages are held up, for this long at most. That is no failure.
     pub longest_hold: Time,
     pub storage_latency: Time,
+    /// With `None`, storage answers reads in the order asked.
+    pub bucket: Option<Bucket>,
     /// The fleet's storage budget.
     pub readers: u32,
     pub max_storage_rate: Option<u64>,
@@ -259,6 +261,7 @@ impl Fleet {
             far_hosts: Vec::new(),
             longest_hold: Time::ZERO,
             storage_latency: Time::from_millis(2),
+            bucket: None,
             readers: 32,
             stealing: true,
             max_storage_rate: None,

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 
 use chainload_model::{ChunkId, ChunkSet};
 
-use super::probe::Probe;
+use super::{depth::Depth, probe::Probe};
 use crate::{
     Action, Addr, Failure, Outcome, Source, Time, Traffic,
     health::Backoff,
     ms,
     talk::{ConnId, Lines, MAX_ADDRS, Permit},
-    timing::{BEAT, RETRY, STALL},
+    timing::{BEAT, DEAD, LATE_READ, PROOF, RETRY, STALL},
     transfer::{Contest, Needs, Window},
 };
 
@@ -21,9 +21,11 @@ const MIN_GRANT_CHUNKS: f64 = 6.0;
 /// For this long after storage last gave us a chunk, its errors are taken for passing ones, and loads that it refuses wait for us.
 /// With the inquiry that follows, they still fail within a minute.
 const OUTAGE: Time = ms(35_000);
-/// 64 reads of 4 MiB keep an object store's 80 MB/s streams at 5 GB/s.
-const MAX_READS: usize = 64;
-const MAX_READ_BYTES: f64 = (256 << 20) as f64;
+/// 512 reads of 4 MiB carry 10 GB/s if each takes 200 ms. Larger chunks count as several.
+const MAX_READS: usize = 512;
+const READ_BYTES: f64 = (4 << 20) as f64;
+/// A lender holds each in its own memory.
+const MAX_BORROWED_READS: usize = 64;
 
 pub struct Head {
     permit: Permit,
@@ -33,6 +35,12 @@ pub struct Head {
     pub returned: ChunkSet,
     /// Reads that we have stopped, for upstreams to supply. They count as read.
     abandoned: ChunkSet,
+    /// Reads in flight that the planner is to know are late, and those of them that it has yet to hear of.
+    late: ChunkSet,
+    pub newly_late: ChunkSet,
+    /// Late reads that we have taken back from lenders, and when. They stay ours until an upstream has supplied them, or
+    /// the lender has had time to tell the planner that they count as read.
+    recalled: BTreeMap<ChunkId, Time>,
     channels: BTreeMap<Source, Channel>,
     /// Chunks that our own storage has failed to give us once. It is blamed the second time, or if another's has failed too.
     doubted: ChunkSet,
@@ -57,6 +65,8 @@ pub struct Head {
 #[derive(Default)]
 struct Channel {
     window: Window,
+    /// Adds to the window, which suits only a source that answers promptly and evenly.
+    depth: Depth,
     backoff: Backoff,
     probe: Probe,
     /// The last read under a cap: since when it is being paid for, and its length.
@@ -64,6 +74,12 @@ struct Channel {
 }
 
 impl Channel {
+    fn fetch(&mut self, chunk: ChunkId, source: Source, needs: &mut Needs, lines: &mut Lines) -> u32 {
+        let len = needs.fetch(chunk, source, &mut self.window, lines);
+        self.depth.start(chunk, len, lines.now);
+        len
+    }
+
     /// When the next read is allowed. Only today's cap counts, since any planner may have set the last.
     fn paid_until(&self, cap: Option<u64>) -> Time {
         let (since, len) = self.owed;
@@ -80,6 +96,9 @@ impl Default for Head {
             granted,
             returned,
             abandoned,
+            late: ChunkSet::default(),
+            newly_late: ChunkSet::default(),
+            recalled: BTreeMap::new(),
             channels,
             doubted,
             only_borrows: false,
@@ -129,7 +148,7 @@ impl Head {
             && !own.backoff.is_resting(lines.now);
         if may_read {
             self.granted.remove(chunk);
-            needs.fetch(chunk, Source::Storage, &mut own.window, lines);
+            own.fetch(chunk, Source::Storage, needs, lines);
         }
         may_read
     }
@@ -170,7 +189,49 @@ impl Head {
 
     /// All that a planner must not grant to another.
     pub fn outstanding(&self) -> ChunkSet {
-        self.granted.iter().chain(self.windows().flat_map(Window::chunks).map(|(chunk, _)| chunk)).collect()
+        let begun = self.windows().flat_map(Window::chunks).map(|(chunk, _)| chunk);
+        self.granted.iter().chain(begun).chain(self.recalled.keys().copied()).collect()
+    }
+
+    pub fn handle_new_planner(&mut self) {
+        self.returned.clear();
+        self.newly_late.clone_from(&self.late);
+    }
+
+    /// What a whole chunk has lately taken on our own link to storage.
+    pub fn pace(&self, needs: &Needs) -> Option<Time> {
+        self.channels[&Source::Storage].depth.usual(needs.manifest.chunk_bytes())
+    }
+
+    /// Notes the reads that are late, so that another domain may make them too, and stops those that `can_replace` names.
+    pub fn watch_late(
+        &mut self,
+        needs: &Needs,
+        lines: &mut Lines,
+        can_replace: impl Fn((ChunkId, Time), &Window, &Lines) -> bool,
+    ) {
+        self.recalled.retain(|&chunk, _| !needs.have.contains(chunk));
+        for (chunk, _) in self.recalled.extract_if(.., |_, at| *at + PROOF < lines.now) {
+            self.returned.insert(chunk);
+        }
+        for (&source, Channel { window, depth, .. }) in &self.channels {
+            // Only the planner can tell whether what is usual here is slow.
+            let patience = depth.usual(0).map_or(DEAD, |usual| (usual * 3).clamp(LATE_READ, DEAD));
+            for (chunk, asked) in window.chunks() {
+                let is_late = self.late.contains(chunk) || lines.waited(depth.due_since(asked)) > patience;
+                if !is_late || self.abandoned.contains(chunk) {
+                    continue;
+                }
+                if self.late.insert(chunk) {
+                    self.newly_late.insert(chunk);
+                }
+                if can_replace((chunk, asked), window, lines) {
+                    self.abandoned.insert(chunk);
+                    self.recalled.extend((source != Source::Storage).then_some((chunk, lines.now)));
+                    lines.act(Action::AbortRead(source, chunk));
+                }
+            }
+        }
     }
 
     pub fn sources(&self) -> impl Iterator<Item = (Source, &Window)> {
@@ -275,8 +336,11 @@ impl Head {
             self.read(chunk, source, needs, lines);
         }
         // Grants come through the same queue as chunks, and we ask when a third is left.
-        let contested = self.own_reads().0.contested_bytes(now) / needs.mean_chunk_bytes() * 3.0;
-        let enough = needs.chunks_in(GRANT, rate).max(MIN_GRANT_CHUNKS).max(contested);
+        let contested = self.own_reads().0.contested_bytes(now) * 3.0;
+        // A depth that is opening runs ahead of the rate.
+        let opening = self.channels[&Source::Storage].depth.target_bytes() * 1.5;
+        let least = (contested.max(opening) / needs.mean_chunk_bytes()).max(MIN_GRANT_CHUNKS);
+        let enough = needs.chunks_in(GRANT, rate).max(least);
         let is_rested =
             self.channels.iter().any(|(&s, c)| self.may_use(s, true) && !c.backoff.is_resting(now));
         let is_busy = self.windows().any(|window| !window.is_empty());
@@ -288,13 +352,13 @@ impl Head {
     /// Whether our own link to storage could begin a read. Lenders might keep theirs for ever, so those do not count.
     pub fn can_read(&self, now: Time) -> bool {
         let own = &self.channels[&Source::Storage];
-        !self.only_borrows && !is_full(own.window.len(), own.window.bytes()) && self.is_free(own, now)
+        !self.only_borrows && !is_full([&own.window], MAX_READS) && self.is_free(own, now)
     }
 
     pub fn read(&mut self, chunk: ChunkId, source: Source, needs: &mut Needs, lines: &mut Lines) {
         let (cap, channel) = (self.cap(), self.channels.entry(source).or_default());
         self.granted.remove(chunk);
-        let len = needs.fetch(chunk, source, &mut channel.window, lines);
+        let len = channel.fetch(chunk, source, needs, lines);
         if cap.is_some() {
             channel.owed = (channel.paid_until(cap).max(lines.now.saturating_sub(RETRY)), len);
         }
@@ -342,7 +406,7 @@ impl Head {
         }
     }
 
-    pub fn abandon_reads(&mut self, lines: &mut Lines) {
+    fn abandon_reads(&mut self, lines: &mut Lines) {
         self.abandoned = self.own_reads().0.chunks().map(|(chunk, _)| chunk).collect();
         lines.act(Action::Abort(Source::Storage));
     }
@@ -370,11 +434,17 @@ impl Head {
     ) -> Option<Failure> {
         let channel = self.channels.get_mut(&source)?;
         channel.window.end(chunk, *outcome == Outcome::Landed, memory, now).then_some(())?;
+        let is_straggler = channel.depth.is_straggler(chunk);
+        channel.depth.end(chunk, *outcome == Outcome::Landed, now);
+        self.late.remove(chunk);
         let is_abandoned = self.abandoned.remove(chunk);
         if *outcome == Outcome::Landed {
             channel.backoff.succeed();
             channel.probe.note_speed(channel.window.speed(now));
             self.read_at = (source == Source::Storage).then_some(now).or(self.read_at);
+            return None;
+        }
+        if self.recalled.contains_key(&chunk) && is_abandoned {
             return None;
         }
         if is_abandoned { &mut self.returned } else { &mut self.granted }.insert(chunk);
@@ -383,7 +453,14 @@ impl Head {
         }
         // We gave it up ourselves. Planners take a failure for one of storage, and then use any domain's lenders.
         if is_abandoned {
-            self.give_back();
+            // While other reads go on, it was only this one that hung.
+            if channel.window.chunks().all(|(other, _)| self.abandoned.contains(other)) {
+                self.give_back();
+            }
+            return None;
+        }
+        // Many reads have landed since it began, so it is only tried again.
+        if is_straggler && self.permit.heads > 0 {
             return None;
         }
         // The chunk number is jitter enough to keep heads out of step.
@@ -404,11 +481,17 @@ impl Head {
     /// Our own link if it has room, else the least busy lender while our link can take more.
     fn free_channel(&self, use_lenders: bool, rate: f64, chunk_bytes: f64, now: Time) -> Option<Source> {
         let bytes = self.windows().map(Window::bytes).sum::<f64>();
-        if is_full(self.windows().map(Window::len).sum(), bytes) {
+        if is_full(self.windows(), MAX_READS) {
             return None;
         }
+        let borrowed = self.sources().filter(|(source, _)| *source != Source::Storage).map(|(_, it)| it);
+        let use_lenders = use_lenders && !is_full(borrowed, MAX_BORROWED_READS);
         // Lenders share our link, so together they get one window, with room for it to grow by a quarter.
-        let sustaining = self.windows().map(|window| window.bytes_for(rate)).fold(0.0, f64::max);
+        let sustaining = self
+            .channels
+            .values()
+            .map(|it| it.window.bytes_for(rate).max(it.depth.bytes_for(rate)))
+            .fold(0.0, f64::max);
         let use_lenders = use_lenders && bytes < MIN_GRANT_CHUNKS * chunk_bytes + sustaining.min(rate) * 1.25;
         let free = self
             .channels
@@ -419,8 +502,9 @@ impl Head {
     }
 
     fn is_free(&self, channel: &Channel, now: Time) -> bool {
-        let spare_chunks = if channel.backoff.failures() == 0 { 1.5 } else { 1.0 };
-        channel.window.has_room(spare_chunks, now)
+        let is_sound = channel.backoff.failures() == 0;
+        (channel.window.has_room(if is_sound { 1.5 } else { 1.0 }, now)
+            || (is_sound && channel.depth.has_room()))
             && !channel.backoff.is_resting(now)
             && channel.paid_until(self.cap()) <= now
     }
@@ -430,8 +514,9 @@ impl Head {
     }
 }
 
-fn is_full(reads: usize, bytes: f64) -> bool {
-    reads >= MAX_READS || bytes >= MAX_READ_BYTES
+fn is_full<'a>(windows: impl IntoIterator<Item = &'a Window>, most_reads: usize) -> bool {
+    let (reads, bytes) = windows.into_iter().fold((0, 0.0), |sum, it| (sum.0 + it.len(), sum.1 + it.bytes()));
+    reads >= most_reads || bytes >= most_reads as f64 * READ_BYTES
 }
 
 #[cfg(test)]

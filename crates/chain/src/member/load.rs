@@ -227,11 +227,10 @@ impl Load {
         }
         self.head.set_fallen(traffic.has_fallen || self.is_condemned, lines);
         // The backstop would only begin them again.
-        if !self.backstop.is_due(lines)
-            && self.downloader.can_replace(self.head.own_reads().0, &self.needs, lines)
-        {
-            self.head.abandon_reads(lines);
-        }
+        let may_replace = !self.backstop.is_due(lines);
+        self.head.watch_late(&self.needs, lines, |read, window, lines| {
+            may_replace && self.downloader.can_replace(read, window, &self.needs, lines)
+        });
 
         // Peers in other domains count as one, since they may all be behind one narrow uplink.
         let near = self.downloader.backlogged(lines).filter(|upstream| upstream.feed.distance == 0).count();

@@ -2,6 +2,7 @@
 
 mod backstop;
 mod blame;
+mod depth;
 mod gauge;
 mod head;
 mod load;
@@ -381,7 +382,7 @@ impl Member {
             self.is_sought |= mem::take(&mut self.follower.has_lost_planner);
             if self.follower.poll_election(directory, lines) {
                 let (have, permit) = self.load.as_mut().map_or_else(Default::default, |load| {
-                    load.head.returned.clear();
+                    load.head.handle_new_planner();
                     (load.needs.have.clone(), load.head.outstanding())
                 });
                 // To leave unbidden would look like a death, and our chunks would be written off.
@@ -401,6 +402,8 @@ impl Member {
             let wanted = load.pump(&self.traffic, lines);
             self.follower.ask(if has_lapsed { 0 } else { wanted });
             self.follower.news.returned.add_all(&mem::take(&mut load.head.returned));
+            self.follower.news.late.add_all(&mem::take(&mut load.head.newly_late));
+            self.follower.pace = load.head.pace(&load.needs);
             self.uploader.flush(load.is_running.then(|| load.needs.left()), load.needs.first.as_ref(), lines);
         }
         self.follower.set_state(self.state(lines));

@@ -74,6 +74,7 @@ impl DomainPlanner {
             self.layout.plans.remove(&joined);
             self.credit(self.roster.entries[&joined].have.without(&self.fleet_credit));
         }
+        self.roster.late.drain(..).for_each(|(_, late)| self.follower.news.late.add_all(&late));
         if has_returned && self.storage_failures() > 0 {
             // None of us could read them, and another domain may.
             self.roster.grants.pool.clear();
@@ -98,6 +99,7 @@ impl DomainPlanner {
             self.roster.tick(lines);
             self.has_declined = false;
             self.follower.set_stats(self.stats());
+            self.follower.pace = self.pace();
             self.border.watch(&self.route, lines);
         }
         // Bystanders who come after a dismissal must not start it all again.

@@ -8,6 +8,7 @@ use chainload_model::{ChunkSet, MAX_CHUNKS};
 use super::{
     grants::{
         handover::Handover,
+        hedges::{Hedges, Taker},
         inquiry::{Hope, Inquiry, Missing},
         lending::Lending,
         permits,
@@ -17,7 +18,7 @@ use super::{
     topology::{ring::Ring, sites},
 };
 use crate::{
-    Addr, Budget, Demand, Node, Source, Time, Want,
+    Addr, Budget, Demand, Node, Note, Source, Time, Want,
     health::Health,
     ms,
     talk::{Command, ConnId, Level, Lines, Message, Permit, Route},
@@ -39,6 +40,7 @@ pub struct FleetPlanner {
     dealt: Vec<Addr>,
     turns: Turns,
     handover: Handover,
+    hedges: Hedges,
     /// Chunks that a census has asked about. A domain that joins later may have imported them.
     missed: ChunkSet,
     inquiry: Inquiry,
@@ -80,6 +82,9 @@ impl FleetPlanner {
             self.roster.lost.add_all(&self.missed.common(&self.roster.grants.pool));
             self.lending.handle_joined(joined, &self.roster);
         }
+        for (domain, late) in self.roster.late.drain(..) {
+            self.hedges.handle_late(domain, &late, lines.now);
+        }
     }
 
     /// Returns false once there is nothing left to plan.
@@ -120,6 +125,9 @@ impl FleetPlanner {
         let may_wait = || lines.typical_round_trip() > FAR || self.roster.grants.granted().is_empty();
         if !(self.roster.roll_call.was_hasty(lines) && may_wait()) {
             self.grant(lines);
+        }
+        if is_tick && self.stealing && !self.hedges.is_idle() {
+            self.hedge(lines);
         }
         self.lending.poll(&self.routes, self.is_complete(lines), &self.roster, lines);
         true
@@ -165,6 +173,22 @@ impl FleetPlanner {
             if !chunks.is_empty() {
                 self.roster.command(domain, Command::Grant(chunks), lines);
             }
+        }
+    }
+
+    fn hedge(&mut self, lines: &mut Lines) {
+        let count = self.roster.chunk_count().unwrap_or(0);
+        let Roster { entries, grants, held, .. } = &mut self.roster;
+        let readers = self.routes.iter().filter(|(_, route)| route.permit.heads > 0);
+        // The late read may be one that a lending domain is making.
+        let takers: Vec<_> = readers
+            .filter_map(|(addr, _)| entries.get(addr))
+            .filter(|it| it.is_able() && !it.state.is_lending && it.state.storage_failures == 0)
+            .filter_map(|it| Some(Taker { addr: it.addr, pace: it.pace?, declined: &it.declined }))
+            .collect();
+        for (domain, chunks) in self.hedges.poll(&takers, (count, held), grants, lines.now) {
+            lines.note(Note::Hedge { domain, chunks: chunks.len() });
+            self.roster.command(domain, Command::Grant(chunks), lines);
         }
     }
 

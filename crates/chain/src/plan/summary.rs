@@ -6,7 +6,7 @@ use chainload_model::ChunkSet;
 
 use super::domain::DomainPlanner;
 use crate::{
-    Addr, Cause, Directory, PeakRates, Proof, Want,
+    Addr, Cause, Directory, PeakRates, Proof, Time, Want,
     health::{FALLEN, TRICKLE},
     talk::{Blame, FollowerState, Lines, LinkStats, MAX_FEW},
 };
@@ -57,6 +57,12 @@ impl DomainPlanner {
             is_far: all().any(|stats| stats.is_far),
             may_be_sending: false,
         }
+    }
+
+    /// That of its quickest head, who asks most often and so gets most of what the domain is granted.
+    pub(super) fn pace(&self) -> Option<Time> {
+        let heads = self.layout.plans.iter().filter(|(_, plan)| plan.permit.heads > 0);
+        heads.filter_map(|(addr, _)| self.roster.entries.get(addr)?.pace).min()
     }
 
     pub(super) fn storage_failures(&self) -> u32 {

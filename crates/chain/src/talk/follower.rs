@@ -25,6 +25,8 @@ pub struct Follower {
     reported: Time,
     /// Builds up until the next report.
     pub news: Report,
+    /// See [`Report::pace_ms`].
+    pub pace: Option<Time>,
     /// An ask is open until a grant answers it.
     pub has_asked: bool,
     /// Whether to go back to the others, instead of giving up alone.
@@ -179,11 +181,13 @@ impl Follower {
             || news.ask > 0
             || news.answers > 0
             || !news.returned.is_empty()
+            || !news.late.is_empty()
             || !news.unread.is_empty();
         let is_due = self.reported + beat * 3 / 4 <= lines.now && *news != Report::default();
         if is_urgent || is_due {
             self.reported = lines.now;
-            let news = mem::take(&mut self.news);
+            let pace_ms = self.pace.and_then(|pace| pace.as_millis().try_into().ok());
+            let news = Report { pace_ms, ..mem::take(&mut self.news) };
             self.send(Message::Report(news.into()), lines);
         }
     }

@@ -98,7 +98,7 @@ impl Message {
         let (mut sets, state) = match self {
             Self::Join { state, have, permit, spent, .. } => (vec![have, permit, spent], Some(&**state)),
             Self::Report(it) => {
-                (vec![&it.gained, &it.lost, &it.returned, &it.spent, &it.unread], it.state.as_ref())
+                (vec![&it.gained, &it.lost, &it.returned, &it.spent, &it.unread, &it.late], it.state.as_ref())
             }
             Self::Hurry(lacks) => (lacks.iter().map(|lack| &lack.chunks).collect(), None),
             Self::Subscribe { have: chunks, .. }
@@ -218,6 +218,10 @@ pub struct Report {
     pub spent: ChunkSet,
     /// Chunks that a member has called spent, here or before, and that storage then refused. A read of one is no second read.
     pub unread: ChunkSet,
+    /// Granted chunks whose reads have begun, and are late.
+    pub late: ChunkSet,
+    /// What a whole chunk from storage has lately taken it. Every report says so, and it is no news by itself.
+    pub pace_ms: Option<u32>,
     /// It has now answered this many more censuses.
     pub answers: u32,
     /// It would like this many chunks to read from storage.

@@ -390,15 +390,17 @@ impl Downloader {
             && others.any(|other| is_overdue(lines.waited(asked), &from.window, other, left, lines.now))
     }
 
-    /// Whether our reads of storage have stalled, and upstreams have every one of those chunks by now.
-    pub fn can_replace(&self, reads: &Window, needs: &Needs, lines: &Lines) -> bool {
-        let is_replaceable = |(chunk, asked)| {
-            let waited = lines.waited(asked);
-            let mut able =
-                self.upstreams.iter().filter(|up| up.is_usable(lines) && up.can_serve(chunk, needs));
-            waited > STALL && able.any(|up| is_overdue(waited, reads, &up.window, Time::ZERO, lines.now))
-        };
-        !reads.is_empty() && !lines.is_swamped() && reads.chunks().all(is_replaceable)
+    /// Whether an upstream has a chunk by now that we `asked` of storage, and would be much quicker.
+    pub fn can_replace(
+        &self,
+        (chunk, asked): (ChunkId, Time),
+        reads: &Window,
+        needs: &Needs,
+        lines: &Lines,
+    ) -> bool {
+        let mut able = self.upstreams.iter().filter(|up| up.is_usable(lines) && up.can_serve(chunk, needs));
+        !lines.is_swamped()
+            && able.any(|up| is_overdue(lines.waited(asked), reads, &up.window, Time::ZERO, lines.now))
     }
 
     /// Tells an upstream that is behind what it should fetch first.
@@ -499,7 +501,7 @@ mod tests {
     }
 
     #[test]
-    fn reads_of_hung_storage_are_given_up_once_an_upstream_has_them_all() {
+    fn a_read_of_hung_storage_is_given_up_once_an_upstream_has_its_chunk() {
         let (mut needs, mut lines) = (Needs::of_chunks(3), Lines::new(addr(0), Time::ZERO));
         let (mut downloader, mut reads, ring) =
             (Downloader::default(), Window::default(), Feed::in_ring(addr(1), 0));
@@ -512,9 +514,9 @@ mod tests {
         offer(&mut downloader, ring, of((0..2).collect()), &needs, &mut lines);
         downloader.pump(&mut needs, &traffic, &mut lines);
         downloader.handle_fetched(ring.from, 0, &Outcome::Landed, &traffic, lines.now + BEAT / 10);
-        assert!(!downloader.can_replace(&reads, &needs, &lines));
+        assert!(!downloader.can_replace((2, Time::ZERO), &reads, &needs, &lines));
         offer(&mut downloader, ring, of((2..3).collect()), &needs, &mut lines);
-        assert!(downloader.can_replace(&reads, &needs, &lines));
+        assert!(downloader.can_replace((2, Time::ZERO), &reads, &needs, &lines));
     }
 
     /// Whether we still hope for an import whose line has closed, if its last chunk took so long.

@@ -34,7 +34,7 @@ const IDLE: Duration = Duration::from_secs(5);
 pub struct Origin {
     own: Arc<Reader>,
     threads: Vec<Thread>,
-    aborts: BTreeMap<Source, watch::Sender<()>>,
+    aborts: BTreeMap<ChunkId, (Source, watch::Sender<()>)>,
 }
 
 /// What all of a load's readers share.
@@ -78,14 +78,19 @@ impl Origin {
     }
 
     pub fn abort(&self, source: Source) {
-        if let Some(abort) = self.aborts.get(&source) {
+        self.aborts.values().filter(|(of, _)| *of == source).for_each(|(_, abort)| abort.send_replace(()));
+    }
+
+    pub fn abort_read(&self, chunk: ChunkId) {
+        if let Some((_, abort)) = self.aborts.get(&chunk) {
             abort.send_replace(());
         }
     }
 
     pub fn read(&mut self, source: Source, file: String, job: Job) {
-        self.aborts.retain(|_, abort| !abort.is_closed());
-        let abort = self.aborts.entry(source).or_default().subscribe();
+        self.aborts.retain(|_, (_, abort)| !abort.is_closed());
+        let (sender, abort) = watch::channel(());
+        self.aborts.insert(job.id, (source, sender));
         let (len, read) = (job.chunk.len.into(), Read { source, file, job, abort });
         self.threads.retain(|thread| !thread.reads.is_closed());
         if self.threads.is_empty() && self.own.queued_bytes.load(Relaxed) + len < READER_BYTES {

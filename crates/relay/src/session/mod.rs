@@ -49,6 +49,8 @@ use crate::{
 
 /// Status, budget and idle inventory are refreshed five times a second.
 const CHORE_TICKS: u32 = 4;
+/// Chunks for the disk tier are gathered in our own memory, so reads of storage wait while this much is in flight.
+const MAX_GATHERED_BYTES: u64 = 384 << 20;
 
 /// What the rest of the agent sees of a session.
 pub struct Handle {
@@ -429,6 +431,7 @@ impl Session {
             Action::Fetch(source, chunk) => self.fetch(source, chunk),
             Action::Abort(Source::Peer(peer)) => _ = self.pipes.remove(&peer),
             Action::Abort(source) => self.origin.iter().for_each(|origin| origin.abort(source)),
+            Action::AbortRead(_, chunk) => self.origin.iter().for_each(|origin| origin.abort_read(chunk)),
             Action::FetchManifest(source) => {
                 let Some(model) = self.model.clone() else { return };
                 let fetch = tokio::spawn(async move {
@@ -472,9 +475,11 @@ impl Session {
         let (Some(fill), Some(origin)) = (self.waiters.fill(), &mut self.origin) else {
             return answer(Outcome::Failed);
         };
-        let is_left_to_disk = !matches!(source, Source::Peer(_))
-            && self.restorer.as_mut().is_some_and(|it| it.has_head_start(id));
-        let slot = match if is_left_to_disk { Err(SlotError::NoRoomYet) } else { fill.slot(id) } {
+        let gathered = || self.metered.values().map(|&(len, _)| u64::from(len)).sum::<u64>();
+        let must_wait = !matches!(source, Source::Peer(_))
+            && (self.restorer.as_mut().is_some_and(|it| it.has_head_start(id))
+                || (fill.is_for_disk() && gathered() >= MAX_GATHERED_BYTES));
+        let slot = match if must_wait { Err(SlotError::NoRoomYet) } else { fill.slot(id) } {
             Ok(slot) => slot,
             Err(SlotError::Present) => return answer(Outcome::Landed),
             Err(SlotError::Busy)

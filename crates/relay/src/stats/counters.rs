@@ -137,6 +137,10 @@ impl Counters {
                 info!(?version, scope = name(level), %victim, chunks, reason = "would finish last", "stole chunks");
                 self.add(Count::Steals(name(level)), 1)
             }
+            Note::Hedge { domain, chunks } => {
+                tracing::debug!(?version, %domain, chunks, "granted late reads to a second domain");
+                self.add(Count::Steals("hedge"), chunks)
+            }
             Note::Reread { chunks } => {
                 match self.dropped.lock().iter_mut().find(|(of, _)| *of == version) {
                     Some((_, left)) if *left >= chunks => *left -= chunks,

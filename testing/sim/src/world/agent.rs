@@ -304,6 +304,7 @@ impl World<'_> {
                     }
                 }
                 Action::Fetch(source, chunk) => self.fetch(host, model, source, chunk),
+                Action::AbortRead(source, chunk) => self.abort_read(host, model, source, chunk),
                 Action::Abort(source) => self.abort(host, model, source),
                 Action::FetchManifest(source) => self.fetch_manifest(host, model, source),
                 // Every host knows a model by the same name.
@@ -352,6 +353,7 @@ fn kind_of(note: &Note) -> String {
         Note::Following { level, .. } => format!("{level:?} election"),
         Note::Bypass { reason, .. } => format!("bypass: {}", reason.name()),
         Note::Steal { level, .. } => format!("{level:?} steal"),
+        Note::Hedge { .. } => "hedge".to_owned(),
         Note::Reread { .. } => "reread".to_owned(),
         Note::Proven { proof, .. } => {
             format!("proof: {}", format!("{:?}", proof.cause()).split('(').next().unwrap_or_default())

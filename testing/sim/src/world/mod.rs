@@ -106,6 +106,8 @@ pub enum Task {
         has_waited: bool,
     },
     Stream(u64),
+    /// A bucket begins to answer a read on that stream.
+    FirstByte(u64, chainload_model::ChunkId),
     /// Its storage has failed it on another's errand, by one bad chunk or altogether.
     LendingFailed(ModelId, Option<chainload_model::ChunkId>),
     /// It has begun a read for another, whatever comes of it.
@@ -266,6 +268,7 @@ impl<'a> World<'a> {
             Task::View => self.adopt_view(host),
             Task::Connection { number, side } => self.poll_connection(number, side),
             Task::Dialled { .. } => self.hear_kernel(host, task),
+            Task::FirstByte(number, chunk) => self.answer_read(number, chunk),
             Task::Stream(number) => self.poll_stream(number),
             Task::LendingFailed(model, chunk) if self.hosts[host].is_running => {
                 let failure = match chunk {

@@ -1,4 +1,4 @@
-//! Chunks and manifests on their way. Fetches from one source are served in the order asked.
+//! Chunks and manifests on their way. Fetches from one source are served in the order asked, unless it is a bucket.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -28,13 +28,15 @@ pub struct Stream {
     from_life: u32,
     reads_storage: bool,
     source: Source,
+    /// Reads that a bucket has yet to begin answering.
+    unanswered: BTreeSet<ChunkId>,
     waiting: VecDeque<Cargo>,
     flying: VecDeque<Flight>,
     stalled_since: Option<Time>,
     is_scheduled: bool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Cargo {
     Manifest,
     Chunk(ChunkId),
@@ -78,7 +80,45 @@ impl<'a> World<'a> {
         let known = self.transfer(host, model).streams.get(&key_of(source)).copied();
         let number = known.unwrap_or_else(|| self.add_stream(host, model, source));
         self.transfer(host, model).streams.insert(key_of(source), number);
-        self.stream(number).waiting.push_back(Cargo::Chunk(chunk));
+        self.stream(number).unanswered.insert(chunk);
+        match self.scenario.fleet.bucket.filter(|_| !matches!(source, Source::Peer(_))) {
+            Some(bucket) => {
+                let wait = bucket.draw_wait(&mut self.rng);
+                self.agenda.after(wait, Due::Agent(host, Task::FirstByte(number, chunk)));
+            }
+            None => self.answer_read(number, chunk),
+        }
+    }
+
+    pub(super) fn answer_read(&mut self, number: u64, chunk: ChunkId) {
+        if let Some(stream) = self.streams.get_mut(&number)
+            && stream.unanswered.remove(&chunk)
+        {
+            stream.waiting.push_back(Cargo::Chunk(chunk));
+            self.launch(number);
+        }
+    }
+
+    /// One that has yet to be answered counts in full, since the store may have answered it just then.
+    pub(super) fn abort_read(&mut self, host: HostId, model: ModelId, source: Source, chunk: ChunkId) {
+        let Some(&number) = self.transfer(host, model).streams.get(&key_of(source)) else { return };
+        let (cargo, now, stream) = (Cargo::Chunk(chunk), self.agenda.now, self.stream(number));
+        let waiting =
+            stream.waiting.iter().position(|it| *it == cargo).and_then(|at| stream.waiting.remove(at));
+        if stream.unanswered.remove(&chunk) || waiting.is_some() {
+            if self.is_path_open(&self.streams[&number]) {
+                self.serve(number, cargo);
+            }
+        } else if let Some(at) = stream.flying.iter().position(|it| it.cargo == cargo) {
+            // Alone on a stream that is dropped, it gives back what it had yet to send.
+            let flight = stream.flying.remove(at);
+            let alone = self.add_stream(host, model, source);
+            self.stream(alone).flying.extend(flight);
+            self.drop_stream(alone);
+        } else {
+            return;
+        }
+        self.stream(number).flying.push_front(Flight::failed(cargo, now));
         self.launch(number);
     }
 
@@ -187,6 +227,7 @@ impl<'a> World<'a> {
             from_life: from.map_or(0, |from| self.hosts[from].life),
             reads_storage,
             source,
+            unanswered: BTreeSet::new(),
             waiting: VecDeque::new(),
             flying: VecDeque::new(),
             stalled_since: None,
@@ -218,6 +259,7 @@ impl<'a> World<'a> {
                 sites.iter().for_each(|&site| self.site_bytes[site] -= unreceived);
             }
         }
+        stream.waiting.extend(std::mem::take(&mut stream.unanswered).into_iter().map(Cargo::Chunk));
         stream.flying.extend(stream.waiting.drain(..).map(|cargo| Flight::failed(cargo, now)));
         Some(stream)
     }

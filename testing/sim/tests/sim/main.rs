@@ -3,6 +3,7 @@
 
 mod absent_helpers;
 mod arrivals;
+mod buckets;
 mod budget;
 mod collapses;
 mod crawl;

@@ -34,6 +34,7 @@ mod a_thousand_random_fleets_keep_the_promises {
         relayed: Relayed,
         lopsided: Lopsided,
         region: Region,
+        bucket: Bucket,
     }
 
     fn check(family: Family, seeds: std::ops::Range<u64>) {

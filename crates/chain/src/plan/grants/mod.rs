@@ -1,7 +1,8 @@
-//! Who reads what from storage: permits, grants, stealing, and the inquiry when a chunk cannot be read.
+//! Who reads what from storage: permits, grants, stealing, hedges, and the inquiry when a chunk cannot be read.
 
 pub mod account;
 pub mod handover;
+pub mod hedges;
 pub mod inquiry;
 pub mod lending;
 pub mod permits;

@@ -1,11 +1,12 @@
 //! Who may read which chunks from storage, and work stealing between them.
 //!
 //! A chunk is in the pool or granted to one reader, never both. A steal only asks the victim to
-//! return chunks that it has not begun; they reach the thief through the pool. So nothing is read twice.
+//! return chunks that it has not begun; they reach the thief through the pool. So nothing is read twice,
+//! but for [hedges](super::hedges).
 
 use std::{collections::BTreeMap, mem};
 
-use chainload_model::ChunkSet;
+use chainload_model::{ChunkId, ChunkSet};
 
 use super::account::Account;
 use crate::{Addr, Time, talk::Command, timing::BEAT};
@@ -99,6 +100,16 @@ impl GrantTable {
             .get(&reader)
             .map(|it| it.granted.iter().chain(it.forgone.iter()).collect())
             .unwrap_or_default()
+    }
+
+    /// The same for one chunk.
+    pub fn is_granted(&self, reader: Addr, chunk: ChunkId) -> bool {
+        self.readers.get(&reader).is_some_and(|it| it.granted.contains(chunk) || it.forgone.contains(chunk))
+    }
+
+    /// Although another reader has begun it.
+    pub fn grant_too(&mut self, reader: Addr, chunk: ChunkId) {
+        self.readers.entry(reader).and_modify(|reader| _ = reader.granted.insert(chunk));
     }
 
     pub fn is_reading(&self, reader: Addr) -> bool {

@@ -18,6 +18,8 @@ pub struct Entry {
     pub state: FollowerState,
     pub have: ChunkSet,
     pub stats: LinkStats,
+    /// What a whole chunk from storage has lately taken it.
+    pub pace: Option<Time>,
     /// Its speed when it last had all the work that it could take.
     pub tested_speed: u64,
     /// What its link stats alone earn it.

@@ -49,6 +49,8 @@ pub struct Roster {
     /// From this node's own manifest, which no follower's word can outweigh.
     pub true_count: Option<u32>,
     pub grants: GrantTable,
+    /// Reads that followers have called late, until the planner takes them.
+    pub late: Vec<(Addr, ChunkSet)>,
     pub roll_call: RollCall,
     manifest_scheduler: ManifestScheduler,
     /// Something that plans depend on has changed.
@@ -116,6 +118,7 @@ impl Roster {
                 self.grants.first.add_all(&state.first);
                 let entry = Entry {
                     tested_speed: 0,
+                    pace: None,
                     addr,
                     conn,
                     is_closed: false,
@@ -276,6 +279,10 @@ impl Roster {
         } else {
             self.grants.account.handle_report(&report, lines);
             self.dropped_at = (!report.lost.is_empty()).then_some(lines.now).or(self.dropped_at);
+        }
+        entry.pace = report.pace_ms.map(|it| crate::ms(it.into()));
+        if !report.late.is_empty() {
+            self.late.push((entry.addr, report.late.common(&self.grants.granted_to(entry.addr))));
         }
         entry.stats = report.stats.unwrap_or(entry.stats);
         self.must_recount |= !report.lost.is_empty();
