@@ -21,6 +21,8 @@ const PROMPT: Time = ms(15);
 const ROUND_READS: f64 = 16.0;
 /// The first is over before much of a queue can form.
 const FIRST_ROUND_READS: f64 = 6.0;
+/// So few make no queue to speak of.
+const FEW_READS: f64 = 4.0;
 /// The speed goes by this many, or half of those in flight.
 const RECENT_READS: f64 = 4.0;
 /// A read that takes this many times the usual is a straggler. It takes no room, and says nothing of the others.
@@ -38,6 +40,8 @@ pub struct Depth {
     /// Reads in flight during the last round.
     last_depth: f64,
     base: Option<Base>,
+    /// Reads side by side have not slowed each other. Until then, their time may all be the link's.
+    has_overlapped: bool,
     has_queued: bool,
     /// When the latest read to have landed was asked for, and behind how much.
     newest_landed: (Time, u64),
@@ -97,14 +101,14 @@ impl Depth {
     }
 
     pub fn target_bytes(&self) -> f64 {
-        let Some(delay) = self.delay().filter(|delay| delay.mean > PROMPT.as_secs_f64()) else { return 0.0 };
+        let Some(delay) = self.store_delay() else { return 0.0 };
         let gain = if self.has_queued { GAIN } else { OPENING_GAIN };
         self.recent.speed() * (delay.mean * gain).min(delay.mean + delay.jitter() + MAX_QUEUE.as_secs_f64())
     }
 
     /// The bytes in flight that sustain this speed.
     pub fn bytes_for(&self, speed: f64) -> f64 {
-        self.delay().map_or(0.0, |delay| speed * delay.mean)
+        self.store_delay().map_or(0.0, |delay| speed * delay.mean)
     }
 
     /// How long a read of this length is likely to take. Going by shorter ones, it errs on the long side.
@@ -125,7 +129,7 @@ impl Depth {
 
     pub fn start(&mut self, chunk: ChunkId, len: u32, now: Time) {
         if len / 2 >= self.longest {
-            (self.recent, self.round, self.base, self.has_queued) = Default::default();
+            (self.recent, self.round, self.base, self.has_queued, self.has_overlapped) = Default::default();
             self.in_flight.values_mut().for_each(|read| read.is_in_round = false);
         }
         self.longest = self.longest.max(len);
@@ -168,12 +172,15 @@ impl Depth {
         let depth = read.behind as f64 / f64::from(self.longest);
         let landed = self.landed_bytes - read.landed_before;
         self.recent.add(seconds, landed, 1.0 - 1.0 / (depth / 2.0).max(RECENT_READS));
+        let is_overtaken = (read.asked, read.behind) < self.newest_landed;
+        let gap = seconds * f64::from(self.longest) / landed as f64;
+        self.has_overlapped |= is_overtaken || self.delay().is_some_and(|delay| gap < delay.quickest * 0.7);
         if read.is_in_round {
             let round = &mut self.round;
             round.sums.add(seconds, landed, 1.0);
             round.quickest = Some(round.quickest.map_or(seconds, |it| it.min(seconds)));
             round.deepest = round.deepest.max(read.behind);
-            round.is_shuffled |= (read.asked, read.behind) < self.newest_landed;
+            round.is_shuffled |= is_overtaken;
         }
         self.newest_landed = self.newest_landed.max((read.asked, read.behind));
     }
@@ -188,7 +195,8 @@ impl Depth {
     }
 
     fn revise_base(&mut self) {
-        self.has_queued |= self.base.is_some_and(|base| self.recent.mean() > base.first.mean * 2.0);
+        self.has_queued |= self.in_flight.len() as f64 > FEW_READS
+            && self.base.is_some_and(|base| self.recent.mean() > base.first.mean * 2.0);
         if !self.round.is_full || self.round.awaited > 0 {
             return;
         }
@@ -198,7 +206,7 @@ impl Depth {
         self.last_depth = bytes / f64::from(self.longest);
         // With so much less in flight than made no queue before, it is the store that has slowed down.
         self.base.take_if(|base| {
-            let is_shallow = bytes < base.bytes * 0.85 || (round.is_shuffled && self.last_depth <= 4.0);
+            let is_shallow = bytes < base.bytes * 0.85 || (round.is_shuffled && self.last_depth <= FEW_READS);
             is_shallow && round.sums.mean() > base.delay().mean * 1.25
         });
         if let Some(Base { first, least, .. }) = &mut self.base {
@@ -209,6 +217,11 @@ impl Depth {
         }
         let base = self.base.get_or_insert(Base { first: delay, least: None, bytes: 0.0 });
         base.bytes = base.bytes.max(round.sums.speed() * base.delay().mean.min(base.first.mean));
+    }
+
+    /// If there is one to make up for.
+    fn store_delay(&self) -> Option<Delay> {
+        self.delay().filter(|delay| self.has_overlapped && delay.mean > PROMPT.as_secs_f64())
     }
 
     fn delay(&self) -> Option<Delay> {

@@ -16,8 +16,8 @@ use crate::{
 
 /// How many times quicker that domain must be.
 const QUICKER: u32 = 4;
-/// The budget is one chunk in so many, and at least what one slow head begins before its pace is known.
-const BUDGET: (u32, u32) = (50, 2);
+/// The budget is one chunk in so many, and at least what one slow node begins, as head and lender, before its pace is known.
+const BUDGET: (u32, u32) = (50, 4);
 /// Several times what 32 heads of a bucket have late at once. A follower can name any number.
 const MAX_LATE: usize = 1024;
 
@@ -112,7 +112,7 @@ mod tests {
             grants.pool.insert(count);
             takers[1..].iter().for_each(|it| grants.adopt(it.addr, none.clone()));
             hedges.handle_late(addr(0), &late, Time::ZERO);
-            let budget = u64::from(count / 50).max(2);
+            let budget = u64::from(count / 50).max(4);
             let quickest = takers.iter().map(|it| it.pace).min().unwrap();
             for beat in 0..=30 {
                 if beat == 20 {
