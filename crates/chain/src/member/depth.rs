@@ -19,10 +19,8 @@ const MAX_QUEUE: Time = BEAT;
 const PROMPT: Time = ms(15);
 /// A round has this many reads, or as many as were in flight.
 const ROUND_READS: f64 = 16.0;
-/// The first is over before much of a queue can form.
-const FIRST_ROUND_READS: f64 = 6.0;
-/// So few make no queue to speak of.
-const FEW_READS: f64 = 4.0;
+/// So few make no queue to speak of. The first round has no more.
+const FEW_READS: f64 = 6.0;
 /// The speed goes by this many, or half of those in flight.
 const RECENT_READS: f64 = 4.0;
 /// A read that takes this many times the usual is a straggler. It takes no room, and says nothing of the others.
@@ -40,8 +38,8 @@ pub struct Depth {
     /// Reads in flight during the last round.
     last_depth: f64,
     base: Option<Base>,
-    /// Reads side by side have not slowed each other. Until then, their time may all be the link's.
-    has_overlapped: bool,
+    /// One read has overtaken another.
+    is_jittery: bool,
     has_queued: bool,
     /// When the latest read to have landed was asked for, and behind how much.
     newest_landed: (Time, u64),
@@ -129,7 +127,7 @@ impl Depth {
 
     pub fn start(&mut self, chunk: ChunkId, len: u32, now: Time) {
         if len / 2 >= self.longest {
-            (self.recent, self.round, self.base, self.has_queued, self.has_overlapped) = Default::default();
+            (self.recent, self.round, self.base, self.has_queued, self.is_jittery) = Default::default();
             self.in_flight.values_mut().for_each(|read| read.is_in_round = false);
         }
         self.longest = self.longest.max(len);
@@ -137,7 +135,7 @@ impl Depth {
         let (behind, round) = (self.bytes, &mut self.round);
         let is_in_round = !round.is_full && len > self.longest / 2;
         round.awaited += u32::from(is_in_round);
-        let size = if self.last_depth == 0.0 { FIRST_ROUND_READS } else { ROUND_READS.max(self.last_depth) };
+        let size = if self.last_depth == 0.0 { FEW_READS } else { ROUND_READS.max(self.last_depth) };
         round.is_full |= round.sums.reads + f64::from(round.awaited) >= size;
         self.in_flight
             .insert(chunk, Read { len, asked: now, behind, landed_before: self.landed_bytes, is_in_round });
@@ -173,8 +171,18 @@ impl Depth {
         let landed = self.landed_bytes - read.landed_before;
         self.recent.add(seconds, landed, 1.0 - 1.0 / (depth / 2.0).max(RECENT_READS));
         let is_overtaken = (read.asked, read.behind) < self.newest_landed;
-        let gap = seconds * f64::from(self.longest) / landed as f64;
-        self.has_overlapped |= is_overtaken || self.delay().is_some_and(|delay| gap < delay.quickest * 0.7);
+        self.is_jittery |= is_overtaken;
+        match &mut self.base {
+            // The first round was behind another's queue, which has gone.
+            Some(base) if !self.is_jittery && seconds < base.delay().mean => {
+                (base.first, base.least) = (Delay { quickest: seconds, mean: seconds }, None);
+            }
+            // It was lucky, and the depth has yet to open.
+            Some(base) if self.is_jittery && !self.has_queued && depth <= FEW_READS => {
+                (base.first.mean, base.least) = (base.first.mean.max(self.recent.mean()), None);
+            }
+            _ => {}
+        }
         if read.is_in_round {
             let round = &mut self.round;
             round.sums.add(seconds, landed, 1.0);
@@ -206,7 +214,7 @@ impl Depth {
         self.last_depth = bytes / f64::from(self.longest);
         // With so much less in flight than made no queue before, it is the store that has slowed down.
         self.base.take_if(|base| {
-            let is_shallow = bytes < base.bytes * 0.85 || (round.is_shuffled && self.last_depth <= FEW_READS);
+            let is_shallow = bytes < base.bytes * 0.85 || (round.is_shuffled && self.last_depth < FEW_READS);
             is_shallow && round.sums.mean() > base.delay().mean * 1.25
         });
         if let Some(Base { first, least, .. }) = &mut self.base {
@@ -219,9 +227,11 @@ impl Depth {
         base.bytes = base.bytes.max(round.sums.speed() * base.delay().mean.min(base.first.mean));
     }
 
-    /// If there is one to make up for.
+    /// If there is one to make up for. Reads that land in order, and no faster side by side, take only the link's time.
     fn store_delay(&self) -> Option<Delay> {
-        self.delay().filter(|delay| self.has_overlapped && delay.mean > PROMPT.as_secs_f64())
+        let overlap = |delay: &Delay| self.recent.speed() * delay.mean / f64::from(self.longest);
+        self.delay()
+            .filter(|delay| (self.is_jittery || overlap(delay) > 1.3) && delay.mean > PROMPT.as_secs_f64())
     }
 
     fn delay(&self) -> Option<Delay> {

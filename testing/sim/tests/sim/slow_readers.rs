@@ -35,13 +35,11 @@ fn assert_prompt(share: f64, scenario: Scenario) {
 
 #[test]
 fn what_a_slow_reader_has_begun_is_read_by_another_rack() {
-    known_bug("P23", "held up", || {
-        for shape in [&[3, 3][..], &[1, 1], &[2, 2, 1]] {
-            for share in [0.05, 0.01] {
-                assert_prompt(share, fleet(shape, 4096));
-            }
+    for shape in [&[3, 3][..], &[1, 1], &[2, 2, 1]] {
+        for share in [0.05, 0.01] {
+            assert_prompt(share, fleet(shape, 4096));
         }
-    });
+    }
 }
 
 #[test]
