@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use chainload_abilities::known_bug;
 use chainload_chain::{
     Action, Addr, Budget, Config, Directory, Event, Inventory, Meter, Node, Outcome, Time, Want,
 };
@@ -66,7 +65,7 @@ fn a_load_gets_a_third_of_its_share_of_a_flooded_link() {
 fn an_agent_that_has_never_seen_its_link_free_gets_as_much() {
     let mut reads = READS.into_iter().cycle().map(Time::from_secs);
     let (took, _) = load(0, |now| now + reads.next().unwrap());
-    known_bug("P13", "is too slow", || assert!(took <= LIMIT, "{took:?} is too slow"));
+    assert!(took <= LIMIT, "{took:?} is too slow");
 }
 
 #[test]

@@ -17,6 +17,8 @@ const GAIN: f64 = 1.5;
 const MAX_QUEUE: Time = BEAT;
 /// A store that answers sooner needs no more in flight than a peer does.
 const PROMPT: Time = ms(15);
+/// If it answers in order, a peer's window opens in a few rounds up to this.
+const EVENLY_PROMPT: Time = ms(100);
 /// A round has this many reads, or as many as were in flight.
 const ROUND_READS: f64 = 16.0;
 /// So few make no queue to speak of. The first round has no more.
@@ -229,9 +231,11 @@ impl Depth {
 
     /// If there is one to make up for. Reads that land in order, and no faster side by side, take only the link's time.
     fn store_delay(&self) -> Option<Delay> {
-        let overlap = |delay: &Delay| self.recent.speed() * delay.mean / f64::from(self.longest);
-        self.delay()
-            .filter(|delay| (self.is_jittery || overlap(delay) > 1.3) && delay.mean > PROMPT.as_secs_f64())
+        let delay = self.delay()?;
+        let overlap = self.recent.speed() * delay.mean / f64::from(self.longest);
+        let is_over = |prompt: Time| delay.mean > prompt.as_secs_f64();
+        (if self.is_jittery { is_over(PROMPT) } else { is_over(EVENLY_PROMPT) && overlap > 1.3 })
+            .then_some(delay)
     }
 
     fn delay(&self) -> Option<Delay> {
