@@ -24,8 +24,8 @@ const OUTAGE: Time = ms(35_000);
 /// 512 reads of 4 MiB carry 10 GB/s if each takes 200 ms. Larger chunks count as several.
 const MAX_READS: usize = 512;
 const READ_BYTES: f64 = (4 << 20) as f64;
-/// A lender holds each in its own memory.
-const MAX_BORROWED_READS: usize = 64;
+/// Only our own reads go beyond this, and only to make up for the store's delay. A lender holds each in its own memory.
+const USUAL_MAX_READS: usize = 64;
 
 pub struct Head {
     permit: Permit,
@@ -481,11 +481,10 @@ impl Head {
     /// Our own link if it has room, else the least busy lender while our link can take more.
     fn free_channel(&self, use_lenders: bool, rate: f64, chunk_bytes: f64, now: Time) -> Option<Source> {
         let bytes = self.windows().map(Window::bytes).sum::<f64>();
-        if is_full(self.windows(), MAX_READS) {
-            return None;
+        if is_full(self.windows(), USUAL_MAX_READS) {
+            let own = &self.channels[&Source::Storage];
+            return (own.depth.has_room() && self.can_read(now)).then_some(Source::Storage);
         }
-        let borrowed = self.sources().filter(|(source, _)| *source != Source::Storage).map(|(_, it)| it);
-        let use_lenders = use_lenders && !is_full(borrowed, MAX_BORROWED_READS);
         // Lenders share our link, so together they get one window, with room for it to grow by a quarter.
         let sustaining = self
             .channels
