@@ -216,7 +216,7 @@ impl Head {
         }
         for (&source, Channel { window, depth, .. }) in &self.channels {
             // Only the planner can tell whether what is usual here is slow.
-            let patience = depth.usual(0).map_or(DEAD, |usual| (usual * 3).clamp(LATE_READ, DEAD));
+            let patience = depth.usual(0).map_or(DEAD, |usual| (usual * 2).clamp(LATE_READ, DEAD));
             for (chunk, asked) in window.chunks() {
                 let is_late = self.late.contains(chunk) || lines.waited(depth.due_since(asked)) > patience;
                 if !is_late || self.abandoned.contains(chunk) {
