@@ -73,6 +73,7 @@ The code and its reviews were written by language models. A *separate review* is
 
 ## Storage and installing
 
+- [buckets](buckets.md): How many reads to keep in flight, and hedging those that are late.
 - [reading-storage](reading-storage.md): Publishing, reading, and when to give up on a read.
 - [packs](packs.md): A coded copy in the store, which the record names and no load depends on.
 - [storage-views](storage-views.md): A load fails only on its own node's evidence.
