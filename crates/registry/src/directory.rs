@@ -89,7 +89,6 @@ impl Directory {
         mut requests: mpsc::UnboundedReceiver<oneshot::Sender<()>>,
     ) {
         let (mut places, mut warned, mut waiting) = (Places::default(), false, Vec::new());
-        reporter.connected();
         loop {
             let mut fail = |error: io::Error| {
                 if !std::mem::replace(&mut warned, true) {

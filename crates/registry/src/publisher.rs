@@ -19,9 +19,9 @@ use crate::{MAX_PEERS, Peer, Rollouts, View, fleet_id::Allegiance, memory};
 
 /// Remembered peers are nearly always right, so there is little to gain by waiting for better.
 const WAIT_WITH_MEMORY: Duration = Duration::from_secs(1);
-/// An agent that thinks itself alone reads storage alone, so this is the last resort.
-const WAIT_UNREACHABLE: Duration = Duration::from_secs(3);
-const WAIT_SLOW: Duration = Duration::from_secs(15);
+/// Each agent that thinks itself alone reads a copy from storage. So this outlasts a registry that is restarting, or
+/// short of CPU in a mass start. To wait longer would gain nothing, since a load that is given nothing then reads anyway.
+const WAIT_WITHOUT: Duration = Duration::from_secs(30);
 /// After the registry has forgotten everyone, peers get three leases' time to come back.
 const LINGER: Duration = Duration::from_secs(30);
 
@@ -42,7 +42,6 @@ pub struct Reporter {
 }
 
 enum Report {
-    Connected,
     Failed,
     Listed {
         view: View,
@@ -108,11 +107,6 @@ async fn run(
 }
 
 impl Reporter {
-    /// The registry is reachable, though it has yet to answer.
-    pub fn connected(&self) {
-        _ = self.reports.send(Report::Connected);
-    }
-
     pub fn failed(&self) {
         self.current.store(false, Relaxed);
         self.set_stalled(false);
@@ -172,7 +166,6 @@ impl Reporter {
 
 struct Publisher {
     me: Peer,
-    started: Instant,
     /// What to publish if nothing has been listed by `give_up`.
     remembered: Option<View>,
     give_up: Instant,
@@ -185,10 +178,9 @@ struct Publisher {
 
 impl Publisher {
     fn new(me: Peer, remembered: Option<View>, now: Instant) -> Self {
-        let give_up = now + if remembered.is_some() { WAIT_WITH_MEMORY } else { WAIT_UNREACHABLE };
+        let give_up = now + if remembered.is_some() { WAIT_WITH_MEMORY } else { WAIT_WITHOUT };
         Self {
             me,
-            started: now,
             remembered,
             give_up,
             listed: None,
@@ -200,10 +192,8 @@ impl Publisher {
 
     fn handle_report(&mut self, report: Report, now: Instant) {
         match report {
-            Report::Connected if self.remembered.is_some() => {}
-            Report::Connected => self.give_up = self.started + WAIT_SLOW,
             Report::Failed if self.remembered.is_some() => self.give_up = now,
-            Report::Failed => self.give_up = self.give_up.min(now + WAIT_UNREACHABLE),
+            Report::Failed => {}
             Report::Flush(done) => _ = done.send(()),
             Report::Listed { view, term } => {
                 let rejoined = self.term.replace(term) != Some(term);
@@ -280,17 +270,16 @@ mod tests {
     }
 
     #[test]
-    fn a_slow_registry_is_awaited_longer_than_an_unreachable_one_unless_peers_are_remembered() {
+    fn a_slow_or_unreachable_registry_is_awaited_for_half_a_minute_unless_peers_are_remembered() {
         let (start, second) = (Instant::now(), Duration::from_secs(1));
         let wait = |remembered: bool, reports: Vec<Report>| {
             let mut publisher = Publisher::new(peer(1), remembered.then(View::default), start);
             reports.into_iter().for_each(|report| publisher.handle_report(report, start + second / 2));
             (publisher.deadline().unwrap() - start).as_secs_f64()
         };
-        assert_eq!(wait(false, vec![Report::Failed]), 3.0);
-        assert_eq!(wait(false, vec![Report::Connected]), 15.0);
-        assert_eq!(wait(false, vec![Report::Connected, Report::Failed]), 3.5);
-        assert_eq!(wait(true, vec![Report::Connected]), 1.0);
+        assert_eq!(wait(false, vec![Report::Failed]), 30.0);
+        assert_eq!(wait(false, vec![]), 30.0);
+        assert_eq!(wait(true, vec![]), 1.0);
         assert_eq!(wait(true, vec![Report::Failed]), 0.5);
     }
 

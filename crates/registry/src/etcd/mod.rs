@@ -174,7 +174,6 @@ impl Etcd {
     ) -> Result<Infallible, Status> {
         let (mut client, at) = self.connect(patience).await?;
         self.favourite.store(at, Relaxed);
-        reporter.connected();
         let mut admitted = self.admit(&mut client).await;
         if admitted.is_ok() && self.revision.load(Relaxed) > 0 {
             admitted = self.take_pulse(&client, reporter).await;
