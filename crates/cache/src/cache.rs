@@ -263,6 +263,11 @@ impl Cache {
         self.ledger().versions.get(&version).is_some_and(|version| version.in_memory().any(is_it))
     }
 
+    /// Every version that has a replica, however partial.
+    pub fn digests(&self) -> Vec<Digest> {
+        self.ledger().versions.keys().copied().collect()
+    }
+
     pub fn manifest(&self, version: Digest) -> Option<Arc<Manifest>> {
         self.ledger().versions.get(&version).map(|version| version.manifest.clone())
     }

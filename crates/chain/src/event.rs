@@ -5,7 +5,7 @@ use std::sync::Arc;
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, ConnId, Health, Level, Message, Proof, Traffic, Trouble};
+use crate::{Addr, ConnId, Health, Level, Message, Proof, Roll, Ticket, Traffic, Trouble};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -24,12 +24,31 @@ pub struct Budget {
     pub bytes_per_second: Option<u64>,
 }
 
+/// What a version needs of storage, by its fleet planner.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Demand {
+    /// Nodes that wait for it.
+    pub(crate) loaders: u32,
+    /// The most that could be reading it.
+    pub(crate) readers: u32,
+}
+
+/// From a node, for the agent's [`Index`](crate::Index).
+#[derive(Clone, Copy, Debug)]
+pub enum Request {
+    /// Answered by [`Event::Roll`].
+    Roll(Ticket),
+    /// Answered by [`Event::Budget`]. `None` once there is nothing to read.
+    Budget(Option<Demand>),
+}
+
 #[derive(Debug)]
 pub enum Event {
     /// Due every [`Node::TICK`](crate::Node::TICK).
     Tick,
     Directory(Arc<Directory>),
     Budget(Budget),
+    Roll(Roll),
     /// Due before every tick.
     Traffic(Traffic),
     /// The local cache or its readers changed, other than by a fetch.
@@ -139,6 +158,8 @@ pub enum Action {
     Send(ConnId, Message),
     /// What was sent before still arrives.
     Close(ConnId),
+    /// Its answer comes again whenever it changes.
+    Request(Request),
     Fetch(Source, ChunkId),
     /// Give up every fetch from this peer or lender. Each still gets its [`Event::Fetched`].
     Abort(Source),

@@ -3,10 +3,13 @@
 //! A [`Node`] is one agent's part in one version. Give it [`Event`]s and the time, and carry out
 //! its [`Action`]s. It sees chunk numbers only: the bytes travel around it, and are checked there,
 //! so no plan, however stale or wrong, can give a reader a wrong byte. All its state is soft.
+//!
+//! An agent also has one [`Index`], which tells its nodes who else has anything to do with their versions, and shares storage among them.
 
 pub mod council;
 mod event;
 mod health;
+mod index;
 mod lanes;
 mod member;
 mod node;
@@ -17,13 +20,16 @@ mod talk;
 mod timing;
 mod transfer;
 
-pub use event::{Action, Budget, Config, Directory, Event, Failure, Inventory, Note, Outcome, Source, Want};
+pub use event::{
+    Action, Budget, Config, Demand, Directory, Event, Failure, Inventory, Note, Outcome, Request, Source,
+    Want,
+};
 pub use health::{Health, Meter, PeakRates, Traffic};
+pub use index::Index;
 pub use node::Node;
-pub use plan::{Demand, share_budget};
 pub use proof::{Cause, Proof};
 pub use status::{Status, UpstreamStatus};
-pub use talk::{Command, ConnId, FollowerState, Level, Message, Report};
+pub use talk::{Command, ConnId, FollowerState, Level, Message, Report, Roll, Sample, Ticket};
 pub use transfer::{Trouble, WINDOW_SLACK};
 
 /// Where an agent listens, which is also its identity in a plan.

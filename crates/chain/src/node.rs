@@ -5,8 +5,8 @@ use std::{mem, sync::Arc};
 use chainload_model::{ChunkSet, Digest};
 
 use crate::{
-    Action, Addr, Config, ConnId, Demand, Directory, Event, Level, Message, Meter, Outcome, Source, Status,
-    Time, Traffic,
+    Action, Addr, Config, ConnId, Demand, Directory, Event, Level, Message, Meter, Outcome, Request, Source,
+    Status, Time, Traffic,
     health::Queue,
     member::Member,
     ms,
@@ -36,6 +36,8 @@ pub struct Node {
     deputy: Option<Addr>,
     /// When we last began a read for another node.
     lent_at: Option<Time>,
+    /// As the index was last told.
+    demand: Option<Demand>,
 }
 
 /// Which parts have had an event since they last acted.
@@ -71,6 +73,7 @@ impl Node {
             aside_until: Time::ZERO,
             deputy: None,
             lent_at: None,
+            demand: None,
         }
     }
 
@@ -111,9 +114,9 @@ impl Node {
         !self.member.is_active() && self.lines.is_empty()
     }
 
-    /// If this node is dealing out storage's budget, which versions then have to [share](crate::share_budget).
-    pub fn demand(&self) -> Option<Demand> {
-        self.fleet.as_ref()?.demand()
+    /// Whether it has done more than answer knocks. From then on, the agent's [`Index`](crate::Index) must list the version.
+    pub fn is_involved(&self) -> bool {
+        self.member.is_active() || !self.spent().is_empty() || self.rosters().next().is_some()
     }
 
     /// Whether our fetches from this peer compete with other people's traffic, and so need several connections.
@@ -137,7 +140,8 @@ impl Node {
         if sees_jam || sees_fall {
             meter.note_jam(sees_fall, now);
         }
-        let heard = meter.pool_heard(version, self.lines.silences(), now);
+        let absent = self.rosters().flat_map(|roster| roster.roll_call.absent());
+        let heard = meter.pool_heard(version, self.lines.silences(absent), now);
         let traffic = meter.read(version, now);
         // A link can heal unseen. So what another load saw of it is a reason for care, but no evidence in this one.
         let last = Some(self.member.traffic()).filter(|_| self.member.is_active());
@@ -167,10 +171,9 @@ impl Node {
     }
 
     pub fn status(&self) -> Status {
-        let rosters = self.domain.iter().map(|p| &p.roster).chain(self.fleet.iter().map(|p| &p.roster));
         Status {
             fleet_planner: self.domain.as_ref().and_then(|planner| planner.follower.planner()),
-            slow: rosters.flat_map(|roster| roster.suspects()).collect(),
+            slow: self.rosters().flat_map(|roster| roster.suspects()).collect(),
             ..self.member.status(self.lines.now)
         }
     }
@@ -254,6 +257,10 @@ impl Node {
         }
     }
 
+    fn rosters(&self) -> impl Iterator<Item = &Roster> {
+        [Level::Domain, Level::Fleet].into_iter().filter_map(|level| self.roster(level))
+    }
+
     fn plans_for_others(&self, level: Level) -> bool {
         self.roster(level).is_some_and(|roster| roster.entries.keys().any(|&addr| addr != self.config.me))
     }
@@ -301,6 +308,10 @@ impl Node {
             }
             self.domain.take_if(|planner| !planner.poll(due.tick, members, directory, lines));
             self.fleet.take_if(|planner| !planner.poll(due.tick, self.config.budget, seats, lines));
+            let demand = self.fleet.as_ref().and_then(|planner| planner.demand);
+            if mem::replace(&mut self.demand, demand) != demand {
+                lines.act(Action::Request(Request::Budget(demand)));
+            }
         }
     }
 
@@ -327,9 +338,19 @@ impl Node {
                 }
                 (self.directory, self.due.planners) = (Some(directory), true);
             }
+            Event::Budget(budget) if budget == self.config.budget => return,
             Event::Budget(budget) => {
                 self.config.budget = budget;
                 self.fleet.iter_mut().for_each(|planner| planner.roster.is_dirty = true);
+                self.due.planners = true;
+            }
+            Event::Roll(roll) => {
+                let roster = match roll.ticket.level {
+                    Level::Domain => self.domain.as_mut().map(|planner| &mut planner.roster),
+                    Level::Fleet => self.fleet.as_mut().map(|planner| &mut planner.roster),
+                };
+                self.due.planners = true;
+                return roster.map_or((), |roster| roster.roll_call.handle_roll(roll));
             }
             Event::Reached(conn) => return lines.handle_reached(conn),
             Event::Stopped(addr) => return lines.handle_stopped(addr),
@@ -337,10 +358,19 @@ impl Node {
                 lines.is_choked = traffic.is_choked;
                 lines.is_clogged = traffic.is_choked && traffic.inflow.is_some_and(|rate| rate > 0.0);
                 lines.peak = traffic.peaks.link;
+                lines.set_shared(&traffic.samples);
                 lines.note_backlog(&traffic);
                 traffic.heard.iter().for_each(|&(peer, ago)| lines.handle_word(peer, ago));
                 lines.is_jammed = traffic.is_jammed && !lines.is_cut_off();
-                return self.member.handle_traffic(traffic, lines.now);
+                let aside_until = lines.now + traffic.aside_for;
+                let is_news = self.aside_until <= lines.now && lines.now < aside_until;
+                self.member.handle_traffic(traffic, lines.now);
+                // Or we would plan new versions while another plans the rest, each with the whole budget.
+                if is_news {
+                    self.aside_until = aside_until;
+                    self.announce_standing();
+                }
+                return;
             }
             Event::Inventory(inventory) => self.member.handle_inventory(inventory, lines),
             Event::Fetched(source, chunk, outcome) => {

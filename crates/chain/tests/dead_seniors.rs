@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, net::Ipv4Addr, sync::Arc};
 
 use chainload_abilities::known_bug;
-use chainload_chain::{Action, Addr, Budget, Config, Directory, Event, Inventory, Node, Source, Time, Want};
+use chainload_chain::{
+    Action, Addr, Budget, Config, Directory, Event, Inventory, Node, Request, Roll, Source, Time, Want,
+};
 use chainload_model::{ChunkSet, Digest, FileEntry, Manifest};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -49,6 +51,9 @@ fn first_fetch(count: usize, gone: Gone, held: ChunkSet) -> (Source, Time) {
                         ),
                         Action::Close(conn) => {
                             events.extend(other_end.remove(&(at, conn)).map(|it| (other, Event::Closed(it))))
+                        }
+                        Action::Request(Request::Roll(it)) => {
+                            events.push((at, Event::Roll(Roll::of_all(it, &directory))))
                         }
                         Action::Fetch(source, _) => return (source, now),
                         _ => {}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use chainload_chain::{
     Action, Addr, Budget, Command, Config, Directory, Event, Inventory, Level, Message, Node, Outcome,
-    Source, Time, Want,
+    Request, Roll, Source, Time, Want,
 };
 use chainload_model::{Digest, FileEntry, Manifest};
 
@@ -17,7 +17,7 @@ fn a_planner_that_always_hangs_up_is_soon_passed_over() {
     let directory =
         Arc::new(Directory { members: vec![me], seats: vec![senior, me], ..Directory::default() });
     let inventory = Inventory { want: Want::Manifest, ..Inventory::default() };
-    let mut events = vec![Event::Directory(directory), Event::Inventory(inventory)];
+    let mut events = vec![Event::Directory(directory.clone()), Event::Inventory(inventory)];
     let mut hang_ups = 0;
     // The manifest is read unbidden after 5 s, so this much sooner shows that a planner has sent for it.
     for tick in 1..80 {
@@ -31,6 +31,9 @@ fn a_planner_that_always_hangs_up_is_soon_passed_over() {
                 Action::Send(conn, Message::Join { .. }) => {
                     hang_ups += 1;
                     events.push(Event::Closed(conn));
+                }
+                Action::Request(Request::Roll(ticket)) => {
+                    events.push(Event::Roll(Roll::of_all(ticket, &directory)))
                 }
                 Action::FetchManifest(Source::Storage) => return assert!(hang_ups > 1, "it never joined"),
                 _ => {}

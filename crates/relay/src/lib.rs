@@ -21,8 +21,8 @@ use std::{
 
 pub use background::Awaited;
 use chainload_cache::{Cache, Fill};
-use chainload_chain::Status;
 pub use chainload_chain::UpstreamStatus;
+use chainload_chain::{Budget, Status};
 use chainload_hop::{Kept, Sender, threads};
 use chainload_model::{Digest, Manifest, ModelRef};
 use chainload_registry::{Refresher, View};
@@ -51,7 +51,7 @@ use crate::{
         Handle,
         departure::Departure,
         hearing::{Debts, Upkeep},
-        input::Input,
+        input::{Inbox, Input},
     },
     stats::{counters::Counters, traffic::Link, trouble::Troubles},
 };
@@ -69,6 +69,12 @@ pub struct RelayConfig {
     pub coding: bool,
     /// Off, each domain reads storage for itself.
     pub cross_domain: bool,
+}
+
+impl RelayConfig {
+    fn budget(&self) -> Budget {
+        Budget { readers: self.storage_readers.max(1), bytes_per_second: self.max_storage_rate }
+    }
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -111,6 +117,7 @@ struct Shared {
     view: watch::Receiver<Option<View>>,
     refresher: OnceLock<Refresher>,
     sessions: Mutex<HashMap<Digest, Handle>>,
+    index: Inbox,
     loose: LooseManifests,
     /// One entry for each [`InOrder`].
     in_order: Mutex<Vec<Digest>>,
@@ -151,6 +158,7 @@ impl Relay {
             sent.add(Count::WireSentBytes, wire_bytes);
             sent.add(Count::SentBytes, raw_bytes);
         };
+        let (index, inputs) = tokio::sync::mpsc::unbounded_channel();
         let shared = Arc::new(Shared {
             sender: Sender::new(config.max_send_rate, config.coding, count_sent),
             kept: Mutex::default(),
@@ -164,6 +172,7 @@ impl Relay {
             view,
             refresher: OnceLock::new(),
             sessions: Mutex::default(),
+            index,
             loose: LooseManifests::default(),
             in_order: Mutex::default(),
             allowances: Allowances::default(),
@@ -179,6 +188,7 @@ impl Relay {
             link,
             answerer: OnceLock::new(),
         });
+        tokio::spawn(session::index::run(shared.clone(), inputs));
         let served = shared.clone();
         tokio::spawn(async move { server::serve(listener.await, served).await });
         Self(shared)

@@ -11,7 +11,7 @@ use std::{
 
 use chainload_chain::{
     Action, Addr, Budget, Command, Config, ConnId, Directory, Event, FollowerState, Inventory, Level,
-    Message, Node, Outcome, PeakRates, Source, Time, Traffic, Want,
+    Message, Node, Outcome, PeakRates, Request, Roll, Source, Time, Traffic, Want,
 };
 use chainload_model::{ChunkId, Manifest};
 use serde::{Deserialize, Serialize};
@@ -45,13 +45,32 @@ struct Scene {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Forgery {
-    tick: u8,
-    node: u8,
+pub struct Forgery {
+    pub tick: u8,
+    pub node: u8,
     /// One of the node's open connections, or a new one.
-    line: Option<u8>,
+    pub line: Option<u8>,
     /// `None` breaks the connection.
-    message: Option<Message>,
+    pub message: Option<Message>,
+}
+
+impl Forgery {
+    pub fn read_all(mut bytes: &[u8]) -> Vec<Self> {
+        let next = || {
+            let (forgery, rest) = postcard::take_from_bytes(bytes).ok()?;
+            bytes = rest;
+            Some(forgery)
+        };
+        std::iter::from_fn(next).take(MAX_FORGERIES).collect()
+    }
+
+    pub fn pick(&self, lines: &[ConnId]) -> Option<ConnId> {
+        Some(lines[usize::from(self.line?).checked_rem(lines.len())?])
+    }
+
+    pub fn event(&self, conn: ConnId) -> Event {
+        self.message.clone().map_or(Event::Closed(conn), |it| Event::Message(conn, it))
+    }
 }
 
 struct Fleet {
@@ -73,6 +92,11 @@ fn addr(node: usize) -> Addr {
     ([0, 0, 0, node as u8], 1).into()
 }
 
+fn directory_of(node: usize) -> Directory {
+    let members = (0..3).map(|at| addr(node / 3 * 3 + at)).collect();
+    Directory { members, seats: vec![addr(0), addr(3)], ..Directory::default() }
+}
+
 fn node_at(place: Addr) -> Option<usize> {
     (0..NODES).find(|&node| addr(node) == place)
 }
@@ -84,9 +108,7 @@ impl Fleet {
             let budget = Budget { readers: 4, bytes_per_second: None };
             let want = if node < scene.loaders { Want::Manifest } else { Want::Nothing };
             let inventory = Inventory { want, wall_ms: node as u64, ..Inventory::default() };
-            let members = (0..3).map(|at| addr(node / 3 * 3 + at)).collect();
-            let directory =
-                Arc::new(Directory { members, seats: vec![addr(0), addr(3)], ..Directory::default() });
+            let directory = Arc::new(directory_of(node));
             underway
                 .extend([(node, Event::Directory(directory)), (node, Event::Inventory(inventory.clone()))]);
             if !scene.lenders_deliver {
@@ -149,16 +171,9 @@ impl Fleet {
 
     fn forge(&mut self, forgery: &Forgery) {
         let node = usize::from(forgery.node) % NODES;
-        let lines = self.lines(node);
-        let conn = match forgery.line.filter(|_| !lines.is_empty()) {
-            Some(line) => lines[usize::from(line) % lines.len()],
-            None => self.nodes[node].0.accept(self.now),
-        };
+        let conn = forgery.pick(&self.lines(node)).unwrap_or_else(|| self.nodes[node].0.accept(self.now));
         self.ends.entry((node, conn)).or_insert(None);
-        self.deliver(
-            node,
-            forgery.message.clone().map_or(Event::Closed(conn), |it| Event::Message(conn, it)),
-        );
+        self.deliver(node, forgery.event(conn));
     }
 
     fn deliver(&mut self, node: usize, mut event: Event) {
@@ -226,6 +241,9 @@ impl Fleet {
                 self.nodes[node].1.manifest = Some(self.manifest.clone());
                 self.restock(node, Want::Chunks);
             }
+            Action::Request(Request::Roll(ticket)) => {
+                self.underway.push_back((node, Event::Roll(Roll::of_all(ticket, &directory_of(node)))));
+            }
             Action::Fail(_) => self.restock(node, Want::Nothing),
             _ => {}
         }
@@ -247,13 +265,8 @@ impl Fleet {
 }
 
 impl Scene {
-    fn run(self, mut bytes: &[u8]) -> bool {
-        let next = || {
-            let (forgery, rest) = postcard::take_from_bytes(bytes).ok()?;
-            bytes = rest;
-            Some(forgery)
-        };
-        let forgeries: Vec<Forgery> = std::iter::from_fn(next).take(MAX_FORGERIES).collect();
+    fn run(self, bytes: &[u8]) -> bool {
+        let forgeries = Forgery::read_all(bytes);
         Fleet::run(self, &forgeries);
         !forgeries.is_empty()
     }

@@ -9,6 +9,7 @@ mod codec;
 mod decoders;
 mod fleet;
 mod hop;
+mod indexes;
 mod loops;
 mod pack;
 mod questions;
@@ -32,7 +33,7 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 16] = [
+pub const TARGETS: [Target; 17] = [
     codec::CODEC,
     pack::PACK,
     decoders::MANIFEST,
@@ -48,6 +49,7 @@ pub const TARGETS: [Target; 16] = [
     questions::QUESTIONS,
     fleet::FLEET,
     fleet::LATE_LENDERS,
+    indexes::INDEXES,
     tiers::TIERS,
 ];
 

@@ -19,7 +19,7 @@ impl Target {
     /// The seeds of a target that acts on messages, each with one of its zeros or small numbers made huge.
     pub fn exaggerated_seeds(&self) -> Vec<Vec<u8>> {
         let exaggerate = match self.name {
-            "fleet" | "late-lenders" => exaggerate,
+            "fleet" | "late-lenders" | "indexes" => exaggerate,
             "relay" => exaggerate_last_frame,
             _ => return Vec::new(),
         };

@@ -3,6 +3,7 @@
 use std::{net::SocketAddr, time::Duration};
 
 use chainload_cache::{Placement, Tier};
+use chainload_chain::{Level, Message};
 use chainload_registry::View;
 use chainload_relay::{Hello, Relay};
 use chainload_store::Store;
@@ -123,6 +124,7 @@ fn relay(bytes: &[u8]) -> bool {
             // Most control messages get no answer, and nor does a report of rot.
             !exchange(connection, bytes).await.is_empty()
                 || bytes.starts_with(&framed(&Hello::Control(sample::manifest().digest())))
+                || bytes.starts_with(&framed(&Hello::Index))
                 || bytes == framed(&Hello::Rotten(sample::manifest().digest(), 0))
         })
     })
@@ -145,6 +147,9 @@ fn relay_seeds() -> Vec<Vec<u8>> {
     ];
     let control = |message| [framed(&Hello::Control(version)), framed(message)].concat();
     seeds.extend(fleet::sample_messages().iter().map(control));
+    let index =
+        |message| [framed(&Hello::Index), framed(&Message::Watch(Level::Fleet)), framed(message)].concat();
+    seeds.extend(crate::sorts::blanks::<Message>().iter().map(index));
     seeds
 }
 

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     Fault, HostId, ModelId, Step, Time, Violation, ms,
-    world::{World, addr_of},
+    world::{INDEX, World, addr_of},
 };
 
 /// A load fails only on what its own storage has done this lately.
@@ -69,7 +69,7 @@ impl World<'_> {
 
     pub fn check_message(&mut self, host: HostId, model: ModelId, message: &Message) {
         let (now, racks) = (self.agenda.now, self.uplink_bytes.len());
-        let allowance = self.manifests[model].chunk_count() as usize / 10;
+        let allowance = if model == INDEX { 0 } else { self.manifests[model].chunk_count() as usize / 10 };
         if self.hosts[host].burst.count(model, allowance, now) > BURST + 20 * racks {
             self.violate("keeping quiet", format!("host {host} is flooding its peers with {message:?}"));
         }

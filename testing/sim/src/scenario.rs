@@ -1,6 +1,7 @@
 //! What to simulate: a fleet, some models, and a script of loads and faults.
 
 use chainload_cache::{Placement, Priority};
+use chainload_chain::Budget;
 use chainload_model::{Digest, FileEntry, Manifest};
 
 use crate::{Bucket, HostId, ModelId, Sites, Time};
@@ -268,6 +269,10 @@ impl Fleet {
             cold_agents: false,
             cores: None,
         }
+    }
+
+    pub(crate) fn budget(&self) -> Budget {
+        Budget { readers: self.readers, bytes_per_second: self.max_storage_rate }
     }
 
     pub fn hosts(&self) -> usize {

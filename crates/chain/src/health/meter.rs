@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{FALLEN, Rate, SLOW, Speed, TRICKLE, first_byte::FirstByte, inflow::Inflow};
 use crate::{
-    Addr, Time, WINDOW_SLACK as SLACK,
+    Addr, Sample, Time, WINDOW_SLACK as SLACK,
     timing::{BEAT, IDLE_BEAT, PENALTY, PROOF, STALL},
 };
 
@@ -57,6 +57,12 @@ pub struct Meter {
     flowed: Time,
     /// When each peer was last heard, and about which version.
     heard: BTreeMap<Addr, (Time, Digest)>,
+    /// What the index's lines showed, and when.
+    pub(crate) samples: (Vec<Sample>, Time),
+    /// By the last reading, which counts for a beat.
+    pub(crate) choked_until: Time,
+    /// The agent has paused, and stands aside as planner until then.
+    pub(crate) aside_until: Time,
 }
 
 /// How many bytes of chunks each byte on the wire carries.
@@ -123,6 +129,10 @@ pub struct Traffic {
     pub has_fallen: bool,
     /// Peers that are quiet about the reader's version, and how long ago they were heard about another.
     pub heard: Vec<(Addr, Time)>,
+    /// What the index's lines show.
+    pub samples: Vec<Sample>,
+    /// How much longer the agent stands aside after a pause.
+    pub aside_for: Time,
 }
 
 /// What the buffer of a slow link is taken to hold.
@@ -263,6 +273,11 @@ impl Meter {
         self.jammed = Some((now, has_fallen || self.jammed.is_some_and(|(_, had)| had)));
     }
 
+    /// When any node last heard it.
+    pub(crate) fn heard(&self, peer: Addr) -> Option<Time> {
+        self.heard.get(&peer).map(|&(at, _)| at)
+    }
+
     /// Takes how long ago a node has heard its peers, and returns what others know better.
     pub(crate) fn pool_heard(
         &mut self,
@@ -319,6 +334,8 @@ impl Meter {
         }
         self.first_byte.note_share(receiving.min(by_chunk) / peak.max(1.0), now);
         let is_starved = self.flowed + BEAT.max(memory) * 2 < now;
+        let is_choked = is_starved || (is_trickling && (self.inward.in_flight() > 0 || sending > 0.0));
+        self.choked_until = if is_choked { now + BEAT } else { now };
         Traffic {
             speed,
             capacity: self.send_cap.map_or(capacity, |cap| cap.min(capacity)),
@@ -338,11 +355,13 @@ impl Meter {
             memory,
             peaks: self.coded_peaks(),
             is_trickling,
-            is_choked: is_starved || (is_trickling && (self.inward.in_flight() > 0 || sending > 0.0)),
+            is_choked,
             is_jammed: self.jammed.is_some(),
             has_seen_jam: false,
             has_fallen: self.jammed.is_some_and(|(_, has_fallen)| has_fallen),
             heard: Vec::new(),
+            aside_for: self.aside_until.saturating_sub(now),
+            samples: if now < self.samples.1 + BEAT { self.samples.0.clone() } else { Vec::new() },
         }
     }
 

@@ -171,7 +171,12 @@ impl Load {
         let read_ahead = self.needs.chunks_in(READ_AHEAD, self.rate(traffic, lines.now)).max(4.0);
         // Storage goes first: if a peer has a chunk that we were granted, it is one that cannot deliver.
         if backlog <= read_ahead || self.needs.first.is_some() || self.head.must_check() {
-            ask = self.head.pump(backlog <= 1.0, &mut self.needs, traffic, lines);
+            ask = self.head.pump(
+                backlog <= 1.0 && !self.outruns_lenders(lines.now),
+                &mut self.needs,
+                traffic,
+                lines,
+            );
             self.head
                 .windows()
                 .flat_map(Window::chunks)
@@ -334,6 +339,14 @@ impl Load {
             inflow,
             peak: traffic.peaks.link,
         })
+    }
+
+    /// Whether each lender has taken seconds over one chunk, and longer than our own reads need for all that is left.
+    fn outruns_lenders(&self, now: Time) -> bool {
+        let is_able = !self.head.only_borrows && self.head.own_failures() == 0 && !self.head.is_capped(now);
+        let Some(own) = self.head.own_reads().0.fastest().filter(|_| is_able) else { return false };
+        let rest = own.saturating_mul(self.needs.left()).max(STALL);
+        self.head.sources().all(|(source, window)| source == Source::Storage || window.fastest() > Some(rest))
     }
 
     /// Whether a chunk is on its way, or all who are to feed us answer and have done nothing wrong. After a failure

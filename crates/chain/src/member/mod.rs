@@ -21,8 +21,8 @@ use crate::{
     Action, Addr, Budget, Directory, Failure, Inventory, Note, Outcome, Proof, Source, Status, Time, Traffic,
     Want,
     health::{Complaints, Crawl, FALLEN},
-    talk::{Blame, Command, ConnId, Follower, FollowerState, Level, Lines, LinkStats, Message, Plan},
-    timing::{DEAD, IDLE_BEAT, PENALTY, STALL},
+    talk::{Blame, Command, ConnId, Follower, FollowerState, Level, Lines, LinkStats, Message, Plan, Report},
+    timing::{BEAT, DEAD, IDLE_BEAT, PENALTY, STALL},
     transfer::Uploader,
 };
 
@@ -55,6 +55,8 @@ pub struct Member {
     checked_at: Time,
     /// Another node is in the middle of a slow read, so no clock fails our load until then. Our storage is still tried.
     waits_until: Time,
+    /// A node that has just got the manifest wants nothing until its load is admitted, but is about to need its own link.
+    lends_from: Time,
     /// When a chunk last landed.
     gained_at: Option<Time>,
     /// We stay off duty as an importer for a while, after failing as one.
@@ -157,7 +159,10 @@ impl Member {
         }
         match (self.want == Want::Manifest, want == Want::Manifest) {
             (false, true) => self.manifest_fetcher.begin_again(lines.now),
-            (true, false) => self.manifest_fetcher.end(lines.now),
+            (true, false) => {
+                self.manifest_fetcher.end(lines.now);
+                self.lends_from = lines.now + BEAT;
+            }
             _ => {}
         }
         if want == Want::Chunks && self.want != Want::Chunks {
@@ -389,6 +394,11 @@ impl Member {
                 self.is_enlisted = true;
                 self.follower.join(self.state(lines), [have, permit, self.spent.clone()], lines);
                 self.follower.news.unread = self.unread.clone();
+                // A recruit is given a read at once, and a later report might wait behind that. Its borrower goes by its peak rate.
+                if self.want == Want::Nothing && self.traffic.peaks.link > 0 {
+                    let stats = Some(LinkStats { peaks: self.traffic.peaks, ..LinkStats::default() });
+                    self.follower.send(Message::Report(Report { stats, ..Report::default() }.into()), lines);
+                }
             }
         } else {
             self.follower.leave(lines);
@@ -579,7 +589,8 @@ impl Member {
                     && (fetcher.is_unanswered(lines.now) || fetcher.is_borrowing(lines.now))
             }
         };
-        let can_lend = self.want == Want::Nothing && self.blame.is_none() && is_fit;
+        let can_lend =
+            self.want == Want::Nothing && self.blame.is_none() && is_fit && self.lends_from <= lines.now;
         FollowerState {
             want: self.want,
             is_bystander: !self.is_sought,

@@ -6,7 +6,7 @@ use std::mem;
 use chainload_model::ChunkSet;
 
 use super::{
-    grants::permits,
+    grants::{permits, recruiting::Recruiting},
     roster::Roster,
     topology::{border::Border, layout::Layout},
 };
@@ -46,6 +46,11 @@ pub struct DomainPlanner {
     has_declined: bool,
     /// A load is about to fail for want of a reader, so a slow lender is better than none.
     pub(super) needs_any_lender: bool,
+    /// No loader in the fleet can read storage, or none could.
+    pub(super) is_recruited: bool,
+    recruiting: Recruiting,
+    /// As the fleet planner last said. A recruit may join after that.
+    is_lending: bool,
     is_sought: bool,
     is_dismissed: bool,
 }
@@ -72,6 +77,9 @@ impl DomainPlanner {
         }
         if let Some(joined) = self.roster.handle_message(conn, message, lines) {
             self.layout.plans.remove(&joined);
+            if self.is_lending {
+                self.roster.command(joined, Command::Lend(true), lines);
+            }
             self.credit(self.roster.entries[&joined].have.without(&self.fleet_credit));
         }
         self.roster.late.drain(..).for_each(|(_, late)| self.follower.news.late.add_all(&late));
@@ -110,7 +118,8 @@ impl DomainPlanner {
         if self.is_sought
             && (!(roll_call.is_over() && roll_call.is_complete()) || is_tick || self.roster.is_dirty)
         {
-            self.roster.call_roll(members, lines);
+            let recruits = self.recruiting.count(self.need(), lines.now);
+            self.roster.call_roll(members, recruits, lines);
         }
         self.roster.recount();
         // One who wants the version may still be on its way to us.
@@ -201,9 +210,12 @@ impl DomainPlanner {
                 self.needs_any_lender = true;
                 self.roster.tell_all(&Message::Command(command), lines)
             }
-            Command::GiveUp | Command::Wait | Command::Lend(_) => {
+            Command::Lend(is_lending) => {
+                self.is_lending = is_lending;
                 self.roster.tell_all(&Message::Command(command), lines)
             }
+            Command::GiveUp | Command::Wait => self.roster.tell_all(&Message::Command(command), lines),
+            Command::Recruit => (self.is_recruited, self.roster.is_dirty) = (true, true),
             Command::Plan(_) | Command::Covered { .. } => {}
         }
     }

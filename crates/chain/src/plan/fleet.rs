@@ -12,6 +12,7 @@ use super::{
         inquiry::{Hope, Inquiry, Missing},
         lending::Lending,
         permits,
+        recruiting::{Need, Recruiting},
         turns::Turns,
     },
     roster::{Roster, entry::Entry},
@@ -29,10 +30,14 @@ use crate::{
 const LINGER: Time = ms(2000);
 /// Each costs a connection between planners, and one for each lane.
 const MAX_STANDBYS: usize = 4;
+/// Idle domains that are summoned as soon as no loader can read storage.
+const FIRST_RECRUITS: usize = 2;
 
 #[derive(Default)]
 pub struct FleetPlanner {
     pub roster: Roster,
+    /// By the last plan or tick.
+    pub demand: Option<Demand>,
     stealing: bool,
     routes: BTreeMap<Addr, Route>,
     lending: Lending,
@@ -41,6 +46,9 @@ pub struct FleetPlanner {
     turns: Turns,
     handover: Handover,
     hedges: Hedges,
+    recruiting: Recruiting,
+    /// Domains have been told to recruit, and so is each that joins.
+    has_recruited: bool,
     /// Chunks that a census has asked about. A domain that joins later may have imported them.
     missed: ChunkSet,
     inquiry: Inquiry,
@@ -66,21 +74,14 @@ impl FleetPlanner {
             && self.roster.chunk_count().is_some_and(|n| self.roster.held.len() < n.into())
     }
 
-    pub fn demand(&self) -> Option<Demand> {
-        self.is_reading().then_some(())?;
-        let loading = || self.roster.present().filter(|entry| entry.is_loading()).map(|entry| &entry.state);
-        let loaders = loading().fold(0u32, |sum, it| sum.saturating_add(it.loaders));
-        let readers = loading().fold(loaders, |sum, it| sum.saturating_add(it.lenders.len() as u32));
-        let lacking = self.roster.chunk_count().unwrap_or(0).saturating_sub(self.roster.held.len() as u32);
-        // Each change of share costs a new plan, so the last chunks do not count down one by one.
-        Some(Demand { loaders, readers: readers.min(lacking.next_power_of_two()) })
-    }
-
     pub fn handle_domain(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
         if let Some(joined) = self.roster.handle_message(conn, message, lines) {
             self.routes.remove(&joined);
             self.roster.lost.add_all(&self.missed.common(&self.roster.grants.pool));
             self.lending.handle_joined(joined, &self.roster);
+            if self.has_recruited {
+                self.roster.command(joined, Command::Recruit, lines);
+            }
         }
         for (domain, late) in self.roster.late.drain(..) {
             self.hedges.handle_late(domain, &late, lines.now);
@@ -97,7 +98,7 @@ impl FleetPlanner {
         if is_wanted {
             self.last_wanted = lines.now;
             if is_tick || was_calling || self.roster.is_dirty {
-                self.roster.call_roll(seats, lines);
+                self.call_roll(seats, lines);
             }
         }
         // While seniority changes, domains come and go one by one. A new planner for each would summon everyone again.
@@ -118,6 +119,7 @@ impl FleetPlanner {
         if is_dirty || is_tick {
             self.roster.spread_manifest(self.manifest_source(budget), lines);
             self.refill_pool();
+            self.demand = self.is_reading().then(|| self.count_demand());
             self.take_turns(budget, lines.now);
             self.inquire(lines);
         }
@@ -131,6 +133,19 @@ impl FleetPlanner {
         }
         self.lending.poll(&self.routes, self.is_complete(lines), &self.roster, lines);
         true
+    }
+
+    fn call_roll(&mut self, seats: &[Addr], lines: &mut Lines) {
+        let domains = || self.roster.present().map(|entry| &entry.state);
+        let need = match () {
+            _ if self.can_anyone_read() || domains().all(|it| it.want == Want::Nothing) => Need::Nobody,
+            _ if domains().any(|it| it.blame.by_any) => Need::Everyone,
+            _ => Need::Access(FIRST_RECRUITS),
+        };
+        if need != Need::Nobody && !mem::replace(&mut self.has_recruited, true) {
+            self.roster.tell_all(&Message::Command(Command::Recruit), lines);
+        }
+        self.roster.call_roll(seats, self.recruiting.count(need, lines.now), lines);
     }
 
     fn is_complete(&self, lines: &Lines) -> bool {
@@ -289,6 +304,15 @@ impl FleetPlanner {
         blamed.or(lacking.min().filter(|_| !self.can_anyone_read())).map(Missing::Chunk)
     }
 
+    fn count_demand(&self) -> Demand {
+        let loading = || self.roster.present().filter(|entry| entry.is_loading()).map(|entry| &entry.state);
+        let loaders = loading().fold(0u32, |sum, it| sum.saturating_add(it.loaders));
+        let readers = loading().fold(loaders, |sum, it| sum.saturating_add(it.lenders.len() as u32));
+        let lacking = self.roster.chunk_count().unwrap_or(0).saturating_sub(self.roster.held.len() as u32);
+        // Each change of share costs a new plan, so the last chunks do not count down one by one.
+        Demand { loaders, readers: readers.min(lacking.next_power_of_two()) }
+    }
+
     fn refill_pool(&mut self) {
         let mut pool = ChunkSet::all(self.roster.chunk_count().unwrap_or(0)).without(&self.roster.held);
         pool.remove_all(&self.roster.grants.granted());
@@ -320,7 +344,8 @@ impl FleetPlanner {
         let room = (budget.readers - taken) as usize;
         let count = near.max((budget.readers / 2).saturating_sub(taken) as usize).min(room).max(least);
         let mut lenders: Vec<_> = lending.iter().flat_map(|entry| &entry.state.lenders).copied().collect();
-        lenders.sort_by_cached_key(|&lender| self.turns.rank(lender));
+        // Recruits come one by one, and one that was replaced would still be reading.
+        lenders.sort_by_cached_key(|lender| (self.turns.rank(*lender), !self.dealt.contains(lender)));
         lenders.truncate(count);
         self.dealt.clone_from(&lenders);
         self.turns.note(&lenders);

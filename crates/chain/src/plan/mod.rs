@@ -10,6 +10,5 @@ mod topology;
 
 pub use domain::DomainPlanner;
 pub use fleet::FleetPlanner;
-pub use grants::shares::{Demand, share_budget};
 pub use roster::{Census, Lapse, Roster, Verdict};
 pub use topology::ring::MESH_WIDTH;

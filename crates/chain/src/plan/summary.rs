@@ -4,15 +4,15 @@ use std::collections::BTreeSet;
 
 use chainload_model::ChunkSet;
 
-use super::domain::DomainPlanner;
+use super::{
+    domain::DomainPlanner,
+    grants::recruiting::{MAX_LENDERS, Need},
+};
 use crate::{
     Addr, Cause, Directory, PeakRates, Proof, Time, Want,
     health::{FALLEN, TRICKLE},
     talk::{Blame, FollowerState, Lines, LinkStats, MAX_FEW},
 };
-
-/// Enough to fill a link, when each lends a sixteenth of one. If a load is about to fail, as many are named as a message takes.
-const MAX_LENDERS: usize = 16;
 
 impl DomainPlanner {
     /// A loading domain is as fast as its fastest importer, and one that only holds as all its members together.
@@ -69,6 +69,23 @@ impl DomainPlanner {
         let want = self.want();
         let readers = self.roster.unblamed().filter(|state| state.want == want);
         readers.map(|state| state.storage_failures).min().unwrap_or(0)
+    }
+
+    pub(super) fn need(&self) -> Need {
+        let members = || self.roster.present().map(|entry| &entry.state);
+        let loaders = || self.roster.present().filter(|entry| entry.is_loading());
+        let lacking =
+            u64::from(self.roster.chunk_count().unwrap_or(0)).saturating_sub(self.roster.held.len());
+        match () {
+            _ if self.needs_any_lender || members().any(|it| it.blame.by_any) => Need::Everyone,
+            _ if self.is_recruited || members().any(|it| it.storage_failures > 0) => {
+                Need::Access(MAX_LENDERS)
+            }
+            _ if loaders().any(|it| self.roster.grants.is_reading(it.addr)) => {
+                Need::Speed(lacking.saturating_sub(loaders().count() as u64))
+            }
+            _ => Need::Nobody,
+        }
     }
 
     /// Loaders that can read storage. One whose link has fallen is left out, unless it may be another's that has.

@@ -14,6 +14,8 @@ use serde::{
 pub const MAX_ADDRS: usize = 1024;
 /// A domain usually offers 16 lenders, and a node hurries its upstream with 13 sets at most.
 pub const MAX_FEW: usize = 64;
+/// More versions than this are listed in several messages.
+pub const MAX_KEYS: usize = 1024;
 
 macro_rules! at_most {
     ($name:ident, $most:expr) => {
@@ -40,6 +42,7 @@ macro_rules! at_most {
 
 at_most!(addrs, MAX_ADDRS);
 at_most!(few, MAX_FEW);
+at_most!(keys, MAX_KEYS);
 
 /// The sites that a domain lies in. A planner keeps their names, and recurses once for each.
 pub mod site {

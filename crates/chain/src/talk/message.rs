@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use chainload_model::{ChunkId, ChunkSet};
 use serde::{Deserialize, Serialize};
 
-use super::bounds;
+use super::{Listing, bounds};
 use crate::{Addr, PeakRates, Proof, Source, Want, health::Crawl, lanes::Lane, transfer::Allowance};
 
 /// Members follow a domain planner, and domain planners follow the fleet planner.
@@ -90,6 +90,11 @@ pub enum Message {
     Alone(Proof),
     /// Ballast follows that suits a link with this peak rate. One that is far slower, or busy, answers ahead of it.
     Test(u64),
+
+    /// Between indexes: which versions have you anything to do with, or has your domain? Sent again, it asks for news.
+    Watch(Level),
+    /// Answers that, and follows each change.
+    Versions(Listing),
 }
 
 impl Message {
@@ -294,6 +299,8 @@ pub enum Command {
     GiveUp,
     /// Some node is in the middle of a slow read. Do not fail your load by the clock.
     Wait,
+    /// No loader can read storage. Summon idle members, so that they can lend.
+    Recruit,
 }
 
 /// A member's place in its domain.

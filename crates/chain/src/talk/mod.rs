@@ -5,11 +5,13 @@ mod election;
 mod follower;
 mod lines;
 mod message;
+mod roll;
 
 pub use bounds::{MAX_ADDRS, MAX_FEW};
 pub use follower::Follower;
-pub use lines::{ConnId, Hearing, Lines, Role};
+pub use lines::{ConnId, Hearing, Lines, Role, Sample};
 pub use message::{
     Blame, Command, Exit, Feed, FollowerState, Lack, Level, LinkStats, Message, Offer, Permit, Plan, Report,
     Route, Standing,
 };
+pub use roll::{Answer, Coverage, Key, Listing, Reply, Roll, Ticket};

@@ -22,7 +22,8 @@ const REMEMBERED: Duration = Duration::from_secs(10);
 /// Those of one control connection.
 pub struct Claims<'a> {
     shared: &'a Shared,
-    version: Digest,
+    /// `None` on a line between indexes.
+    version: Option<Digest>,
     claimed: Allowance,
     named: Allowance,
     /// As many chunks as it has ever taken the version to have.
@@ -43,7 +44,7 @@ struct Kept {
 }
 
 impl<'a> Claims<'a> {
-    pub fn new(connection: &Connection, version: Digest, shared: &'a Shared) -> io::Result<Self> {
+    pub fn new(connection: &Connection, version: Option<Digest>, shared: &'a Shared) -> io::Result<Self> {
         let claimed = shared.allowances.of(connection, Use::ClaimedChunks)?;
         let named = shared.allowances.of(connection, Use::NamedChunks)?;
         let room = shared.allowances.of(connection, Use::KeptBytes)?;
@@ -70,13 +71,14 @@ impl<'a> Claims<'a> {
     }
 
     fn true_size(&self) -> Option<u32> {
-        Some(self.shared.sessions.lock().get(&self.version)?.manifest.as_ref()?.chunk_count())
+        Some(self.shared.sessions.lock().get(&self.version?)?.manifest.as_ref()?.chunk_count())
     }
 }
 
 impl Drop for Claims<'_> {
     fn drop(&mut self) {
-        if let Some(session) = self.shared.sessions.lock().get_mut(&self.version)
+        if let Some(version) = self.version
+            && let Some(session) = self.shared.sessions.lock().get_mut(&version)
             && session.claim.as_ref().map_or(0, Share::num_permits) < self.held.num_permits()
         {
             session.claim = self.held.split(self.held.num_permits());

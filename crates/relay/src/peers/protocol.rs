@@ -32,6 +32,8 @@ pub enum Hello {
     Rotten(Digest, ChunkId),
     /// Like `Manifest`, but read from storage on the caller's behalf.
     LendManifest(ModelRef),
+    /// Like `Control`, but between the agents' indexes, and so for all versions.
+    Index,
 }
 
 /// From the top: a bit for whether the answer may be coded, one for whether it can wait, eight for the age of its

@@ -41,6 +41,7 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
     let _room = matches!(hello, Hello::Ask(_)).then_some(room);
     match hello {
         Hello::Control(version) => session::accept(&shared, version, connection, open)?,
+        Hello::Index => _ = shared.index.send(session::input::Input::Accepted(connection, open)),
         Hello::Chunks { version, by, is_bulk } => {
             let thread = shared.allowances.of(&connection, Use::Threads)?.try_one();
             let Some(thread) = thread.ok().filter(|_| is_bulk && check_room(connection.tcp()).is_ok()) else {

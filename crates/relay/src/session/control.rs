@@ -46,7 +46,7 @@ pub struct Control {
 
 impl Control {
     pub fn start(
-        (version, id): (Digest, ConnId),
+        (version, id): (Option<Digest>, ConnId),
         peer: IpAddr,
         connect: impl Future<Output = io::Result<Connection>> + Send + 'static,
         share: Share,
@@ -90,7 +90,7 @@ impl Control {
 }
 
 async fn converse(
-    (version, id, from): (Digest, ConnId, IpAddr),
+    (version, id, from): (Option<Digest>, ConnId, IpAddr),
     mut connection: Connection,
     mut queued: mpsc::UnboundedReceiver<Unsent>,
     backlog: &Backlog,

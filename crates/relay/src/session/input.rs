@@ -1,10 +1,10 @@
-//! Everything that a session can be told.
+//! Everything that a session or the index can be told.
 
 use std::sync::Arc;
 
 use chainload_cache::Fill;
-use chainload_chain::{Event, Source};
-use chainload_model::{ChunkId, Manifest, ModelRef};
+use chainload_chain::{Event, Request, Source};
+use chainload_model::{ChunkId, Digest, Manifest, ModelRef};
 use chainload_wire::Connection;
 use tokio::sync::mpsc;
 
@@ -30,6 +30,10 @@ pub enum Input {
     /// A fetch that could not have its slot yet.
     Refetch(Source, ChunkId),
     Fail(RelayError),
+    /// For the index, from that version's session.
+    Involved(Digest, Inbox),
+    /// The same, and only after that.
+    Request(Digest, Request),
     /// What local loads want has changed.
     Restock,
 }

@@ -3,14 +3,16 @@
 pub mod control;
 pub mod departure;
 pub mod hearing;
+pub mod index;
 pub mod input;
 pub mod job;
+mod lines;
 pub mod order;
 mod preemption;
 mod waiters;
 
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{HashMap, VecDeque},
     io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
@@ -19,11 +21,10 @@ use std::{
 
 use chainload_cache::SlotError;
 use chainload_chain::{
-    Action, Budget, Config, ConnId, Demand, Directory, Event, Failure, Inventory, Node, Outcome, Source,
-    Status, Want, share_budget,
+    Action, Config, Directory, Event, Failure, Inventory, Node, Outcome, Source, Status, Want,
 };
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
-use chainload_registry::{Peer, View};
+use chainload_registry::View;
 use chainload_wire::Connection;
 use tokio::{sync::mpsc, task::AbortHandle, time::MissedTickBehavior};
 
@@ -32,16 +33,14 @@ use crate::{
     origin::{lending, names::Names, restorer::Restorer, storage::Origin},
     peers::{
         allowance::{Share, Use},
-        call::Sign,
         manifests::fetch_manifest,
         pipe::Pipe,
-        protocol::Hello,
     },
     session::{
-        control::Control,
-        hearing::{Heard, Hearing, SLICE, Stopwatch},
+        hearing::{SLICE, Stopwatch},
         input::{Inbox, Input},
         job::Job,
+        lines::Lines,
         preemption::Preemption,
         waiters::Waiters,
     },
@@ -58,7 +57,6 @@ pub struct Handle {
     pub manifest: Option<Arc<Manifest>>,
     pub status: Option<TransferStatus>,
     pub names: Names,
-    demand: Option<Demand>,
     /// From the allowance of the peer that started it.
     _share: Option<Share>,
     /// The largest claim of any connection that has ended. A planner's own sets may have grown as large.
@@ -91,15 +89,7 @@ fn deliver(shared: &Arc<Shared>, version: Digest, input: Input, _share: Option<S
     let handle = sessions.entry(version).or_insert_with(|| {
         let (inbox, inputs) = mpsc::unbounded_channel();
         tokio::spawn(Session::new(shared.clone(), version, inbox.clone()).run(inputs));
-        Handle {
-            inbox,
-            manifest: None,
-            status: None,
-            names: Names::default(),
-            demand: None,
-            _share,
-            claim: None,
-        }
+        Handle { inbox, manifest: None, status: None, names: Names::default(), _share, claim: None }
     });
     _ = handle.inbox.send(input);
 }
@@ -119,16 +109,11 @@ pub fn send_if_running(shared: &Shared, version: Digest, input: Input) {
     }
 }
 
-fn whole_budget(Shared { config, .. }: &Shared) -> Budget {
-    Budget { readers: config.storage_readers.max(1), bytes_per_second: config.max_storage_rate }
-}
-
 struct Session {
     shared: Arc<Shared>,
     inbox: Inbox,
     began: Instant,
     node: Node,
-    budget: Budget,
     directory: Arc<Directory>,
     manifest: Option<Arc<Manifest>>,
     /// What the node was last told that we hold, and what has landed since.
@@ -143,8 +128,9 @@ struct Session {
     manifest_fetches: [VecDeque<AbortHandle>; 2],
     /// The latest calls that tell a lender our name for the version.
     name_calls: VecDeque<AbortHandle>,
-    controls: HashMap<ConnId, Control>,
-    hearing: Hearing,
+    lines: Lines,
+    /// The index has been told that we are involved.
+    is_listed: bool,
     /// Who called first. It pays for the session while nobody here wants the version.
     caller: Option<IpAddr>,
     pipes: HashMap<SocketAddr, Pipe>,
@@ -156,7 +142,7 @@ struct Session {
 impl Session {
     fn new(shared: Arc<Shared>, version: Digest, inbox: Inbox) -> Self {
         let config = &shared.config;
-        let budget = whole_budget(&shared);
+        let budget = config.budget();
         let mut node = Node::new(
             Config { me: shared.me, stealing: config.stealing, budget, spent: shared.link.recall(version) },
             Default::default(),
@@ -175,11 +161,11 @@ impl Session {
             chain: Status::default(),
         };
         Self {
+            lines: Lines::new(shared.clone(), inbox.clone(), Some(version)),
             shared,
             inbox,
             began: Instant::now(),
             node,
-            budget,
             directory: Arc::default(),
             manifest: None,
             have: ChunkSet::default(),
@@ -190,8 +176,7 @@ impl Session {
             restorer: None,
             manifest_fetches: Default::default(),
             name_calls: VecDeque::new(),
-            controls: HashMap::new(),
-            hearing: Hearing::default(),
+            is_listed: false,
             caller: None,
             pipes: HashMap::new(),
             metered: HashMap::new(),
@@ -221,10 +206,10 @@ impl Session {
                     self.restock();
                 },
                 _ = ticker.tick() => is_tick = payer.is_none_or(|payer| self.shared.upkeep.allows_tick(payer, ticked)),
-                () = std::future::ready(()), if self.hearing.is_behind => {}
+                () = std::future::ready(()), if self.lines.hearing.is_behind => {}
             }
             let (began, mut watch) = (Instant::now(), None);
-            let speakers = self.hear(&mut watch);
+            let speakers = self.lines.hear(&mut watch, |event| self.node.handle(self.began.elapsed(), event));
             watch = watch.or_else(|| is_tick.then(Stopwatch::start));
             if is_tick {
                 let Shared { link, counters, .. } = &*self.shared;
@@ -238,7 +223,9 @@ impl Session {
             if self.waiters.settle(self.manifest.as_ref()) {
                 self.restock();
             }
+            self.list_if_involved();
             while let Some(action) = self.node.poll_action() {
+                self.list_if_involved();
                 self.carry_out(action);
             }
             let work = watch.map_or(Duration::ZERO, |mut watch| watch.lap());
@@ -255,15 +242,15 @@ impl Session {
         }
     }
 
-    fn sponsor(&self) -> Option<IpAddr> {
-        self.caller.filter(|_| !self.status.loading)
+    fn list_if_involved(&mut self) {
+        if !self.is_listed && self.node.is_involved() {
+            self.is_listed = true;
+            _ = self.shared.index.send(Input::Involved(self.status.version, self.inbox.clone()));
+        }
     }
 
-    fn hear(&mut self, watch: &mut Option<Stopwatch>) -> Vec<IpAddr> {
-        self.hearing.take_turn(&self.shared.debts, watch, |Heard { conn, message, .. }| {
-            let event = message.map_or(Event::Closed(conn), |(message, ..)| Event::Message(conn, message));
-            self.node.handle(self.began.elapsed(), event);
-        })
+    fn sponsor(&self) -> Option<IpAddr> {
+        self.caller.filter(|_| !self.status.loading)
     }
 
     fn tell(&mut self, event: Event) {
@@ -293,21 +280,11 @@ impl Session {
                     return;
                 }
             }
-            Input::Heard(heard) => return self.hearing.push(heard),
+            Input::Heard(heard) => return self.lines.hearing.push(heard),
             Input::Accepted(connection, share) => {
                 let Ok(peer) = connection.tcp().peer_addr().map(|addr| addr.ip()) else { return };
                 self.caller.get_or_insert(peer);
-                let conn = self.node.accept(self.began.elapsed());
-                let control = Control::start(
-                    (self.status.version, conn),
-                    peer,
-                    async { Ok(connection) },
-                    share,
-                    self.inbox.clone(),
-                    self.shared.clone(),
-                );
-                self.controls.insert(conn, control);
-                return;
+                return self.lines.accept(self.node.accept(self.began.elapsed()), peer, connection, share);
             }
             Input::Seek(model, reply) => {
                 self.model = Some(model);
@@ -335,6 +312,7 @@ impl Session {
             Input::Refetch(source, chunk) => return self.fetch(source, chunk),
             Input::Fail(error) => self.waiters.fail(&error),
             Input::Restock => {}
+            Input::Involved(..) | Input::Request(..) => unreachable!("that is for the index"),
         }
         self.restock();
     }
@@ -349,11 +327,7 @@ impl Session {
 
     fn handle_view(&mut self, view: Option<&View>) {
         let Some(view) = view else { return };
-        let addrs = |peers: &[Peer]| peers.iter().map(|peer| peer.addr).collect();
-        let (all, none) = (addrs(&view.seats), Vec::new());
-        let (seats, unsought_seats) = if self.shared.config.cross_domain { (all, none) } else { (none, all) };
-        let site = view.members.first().map(Peer::site).unwrap_or_default();
-        self.directory = Arc::new(Directory { members: addrs(&view.members), seats, unsought_seats, site });
+        self.directory = index::directory_of(view, &self.shared);
         self.tell(Event::Directory(self.directory.clone()));
     }
 
@@ -399,35 +373,12 @@ impl Session {
     fn carry_out(&mut self, action: Action) {
         let (shared, inbox, version) = (self.shared.clone(), self.inbox.clone(), self.status.version);
         match action {
-            Action::Open(conn, peer) => {
-                // Where nobody here wants the version, we call only because a peer has told us to.
-                let allowance = match self.sponsor() {
-                    Some(caller) => shared.allowances.at(caller, Use::Connections),
-                    None => shared.allowances.at(shared.me.ip(), Use::OwnCalls),
-                };
-                let Ok(share) = allowance.try_one() else {
-                    return self.hearing.push(Heard { conn, from: peer.ip(), message: None });
-                };
-                let tell = inbox.clone();
-                let tell = move |sign| {
-                    _ = tell.send(Input::Event(match sign {
-                        Sign::Reached => Event::Reached(conn),
-                        Sign::Stopped => Event::Stopped(peer),
-                    }));
-                };
-                let connect =
-                    async move { shared.call_and_watch(peer, &Hello::Control(version), tell).await };
-                let control =
-                    Control::start((version, conn), peer.ip(), connect, share, inbox, self.shared.clone());
-                self.controls.insert(conn, control);
-            }
-            Action::Send(conn, message) => {
-                if self.controls.get(&conn).is_some_and(|control| control.send(&message).is_err()) {
-                    self.controls.remove(&conn);
-                    self.tell(Event::Closed(conn));
-                }
-            }
-            Action::Close(conn) => _ = self.controls.remove(&conn),
+            // Where nobody here wants the version, we call only because a peer has told us to.
+            Action::Open(conn, peer) => self.lines.open(conn, peer, self.sponsor()),
+            Action::Send(conn, message) if !self.lines.send(conn, &message) => self.tell(Event::Closed(conn)),
+            Action::Send(..) => {}
+            Action::Close(conn) => self.lines.close(conn),
+            Action::Request(request) => _ = shared.index.send(Input::Request(version, request)),
             Action::Fetch(source, chunk) => self.fetch(source, chunk),
             Action::Abort(Source::Peer(peer)) => _ = self.pipes.remove(&peer),
             Action::Abort(source) => self.origin.iter().for_each(|origin| origin.abort(source)),
@@ -562,15 +513,6 @@ impl Session {
             shared.link.remember(version, self.node.spent());
             return false;
         }
-        // In one order for every session, so that ties go the same way.
-        let demands: BTreeMap<_, _> =
-            sessions.iter().filter_map(|(&of, it)| Some((of, it.demand?))).collect();
-        let shares = share_budget(whole_budget(&shared), &Vec::from_iter(demands.values().copied()));
-        if let Some((_, budget)) = demands.into_keys().zip(shares).find(|&(of, _)| of == version)
-            && std::mem::replace(&mut self.budget, budget) != budget
-        {
-            self.tell(Event::Budget(budget));
-        }
         true
     }
 
@@ -580,7 +522,6 @@ impl Session {
             chain.waiting_for =
                 chain.waiting_for.map(|it| self.shared.troubles.explain_wait(self.status.version, it));
             handle.status = Some(TransferStatus { chain, ..self.status.clone() });
-            handle.demand = self.node.demand();
         }
     }
 }

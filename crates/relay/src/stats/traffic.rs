@@ -10,7 +10,7 @@ use std::{
     time::Instant,
 };
 
-use chainload_chain::{Meter, Node, Traffic};
+use chainload_chain::{Index, Meter, Node, Traffic};
 use chainload_model::{ChunkSet, Digest};
 use parking_lot::Mutex;
 
@@ -72,17 +72,29 @@ impl Link {
     /// A session begins. Returns what its forerunners read from storage.
     pub fn recall(&self, version: Digest) -> ChunkSet {
         self.meter.lock().forget_gain();
-        let mut spent = self.spent.lock();
-        let place = spent.iter().position(|(other, _)| *other == version);
-        place.and_then(|place| spent.remove(place)).map(|(_, chunks)| chunks).unwrap_or_default()
+        let spent = self.spent.lock();
+        spent
+            .iter()
+            .find(|(other, _)| *other == version)
+            .map(|(_, chunks)| chunks.clone())
+            .unwrap_or_default()
     }
 
     pub fn remember(&self, version: Digest, chunks: &ChunkSet) {
         let mut spent = self.spent.lock();
+        spent.retain(|(other, _)| *other != version);
         spent.extend((!chunks.is_empty()).then(|| (version, chunks.clone())));
         if spent.len() > MAX_REMEMBERED {
             spent.pop_front();
         }
+    }
+
+    pub fn remembered(&self) -> Vec<Digest> {
+        self.spent.lock().iter().map(|&(version, _)| version).collect()
+    }
+
+    pub fn inform(&self, index: &mut Index) {
+        index.consult(&mut self.meter.lock(), self.epoch.elapsed());
     }
 
     pub fn traffic(&self, version: Digest, node: &Node, counters: &Counters) -> Traffic {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use chainload_chain::{
-    Action, Budget, Config, ConnId, Directory, Event, Failure, Inventory, Meter, Node, Note, PeakRates,
-    Source, Traffic, Want,
+    Action, Config, ConnId, Directory, Event, Failure, Inventory, Meter, Node, Note, PeakRates, Source,
+    Traffic, Want,
 };
 use chainload_model::{ChunkId, ChunkSet};
 use rustc_hash::FxHashMap;
@@ -14,6 +14,7 @@ use super::{
     cache::Order,
     cpu::{Cpu, Work},
     host_of,
+    index::{INDEX, Indexer},
 };
 use crate::{Fault, HostId, ModelId, Scenario, Time, Wait, ms};
 
@@ -28,6 +29,7 @@ pub struct Host {
     pub paused_at: Time,
     pub parked: Vec<Task>,
     pub cpu: Cpu,
+    pub indexer: Option<Indexer>,
     /// Each with the number of its step.
     pub faults: Vec<(usize, Fault)>,
     /// The steps under which it is paused just now.
@@ -76,11 +78,14 @@ pub struct Copy {
 pub struct Transfer {
     number: u64,
     pub node: Node,
+    pub is_listed: bool,
     /// The number of each connection, and which side of it this is.
     pub connections: FxHashMap<ConnId, (u64, usize)>,
     pub streams: FxHashMap<SourceKey, u64>,
     /// From other hosts, and from its own storage.
     pub manifest_streams: [Vec<u64>; 2],
+    /// On their way from the index.
+    pub answers: Vec<Event>,
 }
 
 /// A [`Source`] that can be hashed.
@@ -136,6 +141,7 @@ impl World<'_> {
             copy.have.insert(chunk);
             self.accounts[model].first_held[chunk as usize] = Some(Time::ZERO);
         }
+        self.list_versions(host);
     }
 
     /// Tells the node what the cache holds and what the reader wants.
@@ -152,6 +158,7 @@ impl World<'_> {
             copy.have.clear();
             copy.has_manifest &= copy.transfer.is_some();
             self.note_loss(model);
+            self.list_versions(host);
         }
         let copy = &mut self.hosts[host].copies[model];
         let is_complete = copy.have.len() == u64::from(self.manifests[model].chunk_count());
@@ -214,7 +221,7 @@ impl World<'_> {
     pub(super) fn wake(&mut self, host: HostId, model: ModelId) -> &mut Transfer {
         if self.hosts[host].copies[model].transfer.is_none() {
             let (fleet, now, number) = (&self.scenario.fleet, self.agenda.now, self.next_number());
-            let budget = Budget { readers: fleet.readers, bytes_per_second: fleet.max_storage_rate };
+            let budget = fleet.budget();
             let spent = self.hosts[host].copies[model].spent.clone();
             let mut node =
                 Node::new(Config { me: addr_of(host), stealing: fleet.stealing, budget, spent }, now);
@@ -222,9 +229,16 @@ impl World<'_> {
             if let Some(view) = self.hosts[host].view.clone().filter(|_| self.hosts[host].has_view) {
                 node.handle(now, Event::Directory(view));
             }
-            let (connections, streams) = Default::default();
-            self.hosts[host].copies[model].transfer =
-                Some(Transfer { number, node, connections, streams, manifest_streams: Default::default() });
+            let (connections, streams, answers) = Default::default();
+            self.hosts[host].copies[model].transfer = Some(Transfer {
+                number,
+                node,
+                connections,
+                streams,
+                answers,
+                is_listed: false,
+                manifest_streams: Default::default(),
+            });
             let traffic = self.traffic(host, model);
             self.transfer(host, model).node.handle(now, Event::Traffic(traffic));
             self.agenda.after(Time::ZERO, Due::Agent(host, Task::Tick { model, transfer: number }));
@@ -282,27 +296,33 @@ impl World<'_> {
         for (number, side) in transfer.connections.into_values() {
             self.close(number, side, with_notice);
         }
+        self.hosts[host].indexer.iter_mut().for_each(|it| it.index.forget(self.manifests[model].digest()));
+        self.list_versions(host);
     }
 
     /// Gives the node an event, and carries out what it decides.
     pub(super) fn tell(&mut self, host: HostId, model: ModelId, event: Event) {
         if !matches!(event, Event::Tick | Event::Traffic(_) | Event::Inventory(_)) {
-            self.trace(|| format!("h{host} m{model} <- {event:?}"));
+            let name = || if model == INDEX { "index".to_owned() } else { format!("m{model}") };
+            self.trace(|| format!("h{host} {} <- {event:?}", name()));
         }
         let now = self.agenda.now;
+        if model == INDEX {
+            self.indexer(host).index.handle(now, event);
+            return self.poll_index(host);
+        }
         self.transfer(host, model).node.handle(now, event);
+        self.list_if_involved(host, model);
         while self.violation.is_none()
             && let Some(action) = self.transfer(host, model).node.poll_action()
         {
+            self.list_if_involved(host, model);
             self.trace(|| format!("h{host} m{model} -> {action:?}"));
             match action {
                 Action::Open(id, addr) => self.open(host, model, id, host_of(addr)),
                 Action::Send(id, message) => self.send(host, model, id, message),
-                Action::Close(id) => {
-                    if let Some((number, side)) = self.transfer(host, model).connections.remove(&id) {
-                        self.close(number, side, true);
-                    }
-                }
+                Action::Close(id) => self.hang_up(host, model, id),
+                Action::Request(request) => self.ask_index(host, model, request),
                 Action::Fetch(source, chunk) => self.fetch(host, model, source, chunk),
                 Action::AbortRead(source, chunk) => self.abort_read(host, model, source, chunk),
                 Action::Abort(source) => self.abort(host, model, source),

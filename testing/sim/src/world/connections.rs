@@ -3,8 +3,9 @@
 use std::{collections::VecDeque, mem};
 
 use chainload_chain::{ConnId, Event, Message, Node};
+use rustc_hash::FxHashMap;
 
-use super::{Due, Task, World, addr_of, cpu::Work};
+use super::{Due, INDEX, Task, World, addr_of, cpu::Work};
 use crate::{HostId, ModelId, Time, ms, network::Payload};
 
 const FIRST_RETRY: Time = ms(200);
@@ -42,6 +43,25 @@ enum State {
 }
 
 impl World<'_> {
+    /// Those of a node, or of the index, if it is there.
+    fn lines(&mut self, host: HostId, model: ModelId) -> Option<&mut FxHashMap<ConnId, (u64, usize)>> {
+        let agent = &mut self.hosts[host];
+        match model {
+            INDEX => agent.indexer.as_mut().map(|it| &mut it.connections),
+            _ => agent.copies[model].transfer.as_mut().map(|it| &mut it.connections),
+        }
+    }
+
+    fn open_lines(&mut self, host: HostId, model: ModelId) -> &mut FxHashMap<ConnId, (u64, usize)> {
+        self.lines(host, model).expect("it is awake")
+    }
+
+    pub(super) fn hang_up(&mut self, host: HostId, model: ModelId, id: ConnId) {
+        if let Some((number, side)) = self.open_lines(host, model).remove(&id) {
+            self.close(number, side, true);
+        }
+    }
+
     pub(super) fn open(&mut self, host: HostId, model: ModelId, id: ConnId, to: HostId) {
         let end =
             |host, state, retry| End { host, state, inbound: VecDeque::new(), is_scheduled: false, retry };
@@ -50,7 +70,7 @@ impl World<'_> {
         self.charge(host, Work::Call);
         self.report.calls += 1;
         self.connections.insert(number, Connection { model, ends, was_abandoned: false, hung_up: None });
-        self.transfer(host, model).connections.insert(id, (number, 0));
+        self.open_lines(host, model).insert(id, (number, 0));
         let round_trip = self.round_trip(host, to);
         self.agenda
             .after(round_trip, Due::Agent(host, Task::Dialled { model, number, id, to, has_waited: false }));
@@ -59,8 +79,8 @@ impl World<'_> {
     /// What the kernel of `to` makes known: that it is there, and a second later whether its agent has run.
     pub(super) fn hear_kernel(&mut self, host: HostId, task: Task) {
         let Task::Dialled { model, number, id, to, has_waited } = task else { return };
-        let Some(transfer) = &self.hosts[host].copies[model].transfer else { return };
-        let is_open = transfer.connections.get(&id) == Some(&(number, 0));
+        let Some(lines) = self.lines(host, model) else { return };
+        let is_open = lines.get(&id) == Some(&(number, 0));
         if !self.network.connects(host, to) || self.is_powerless(to) {
             return;
         }
@@ -107,7 +127,7 @@ impl World<'_> {
     }
 
     pub(super) fn send(&mut self, host: HostId, model: ModelId, id: ConnId, message: Message) {
-        let line = self.transfer(host, model).connections.get(&id).copied();
+        let line = self.open_lines(host, model).get(&id).copied();
         // A real caller waits for the handshake, so a thawed host never hears the calls given up meanwhile.
         let is_stale_answer = matches!(message, Message::Present(_))
             && line.is_some_and(|(number, _)| mem::take(&mut self.connection(number).was_abandoned));
@@ -178,9 +198,11 @@ impl World<'_> {
             State::Open(id) => id,
             State::Unaccepted if self.hosts[to].is_running => {
                 self.charge(to, Work::Call);
-                let transfer = self.wake(to, model);
-                let id = transfer.node.accept(now);
-                transfer.connections.insert(id, (number, side));
+                let id = match model {
+                    INDEX => self.indexer(to).index.accept(now),
+                    _ => self.wake(to, model).node.accept(now),
+                };
+                self.open_lines(to, model).insert(id, (number, side));
                 self.end(number, side).state = State::Open(id);
                 let hung_up = self.end(number, side).inbound.back().filter(|(_, message)| message.is_none());
                 let was_abandoned = hung_up.is_some_and(|&(at, _)| at + FAREWELL < now);
@@ -195,7 +217,7 @@ impl World<'_> {
             self.tell(to, model, Event::Message(id, message));
         } else {
             self.close(number, side, false);
-            self.transfer(to, model).connections.remove(&id);
+            self.open_lines(to, model).remove(&id);
             self.tell(to, model, Event::Closed(id));
         }
     }

@@ -177,6 +177,7 @@ impl World<'_> {
         host.off_turns.clear();
         host.meter = Default::default();
         self.resume(id);
+        self.drop_index(id, how == Fault::Crash);
         if self.scenario.memory.is_some() {
             self.kill_cache(id, how);
         }

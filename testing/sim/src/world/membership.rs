@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use chainload_chain::{Directory, Event};
 
-use super::{Due, Task, World, addr_of, host_of};
+use super::{Due, INDEX, Task, World, addr_of, host_of};
 use crate::{Fault, HostId, Time, ms};
 
 const POLL: Time = ms(100);
 /// With no word from etcd, an agent goes on with the peers that it remembers, or alone.
 const WAIT_WITH_MEMORY: Time = ms(1000);
-const WAIT_WITHOUT: Time = ms(3000);
+const WAIT_WITHOUT: Time = ms(30_000);
 
 impl World<'_> {
     pub(super) fn start_long_ago(&mut self) {
@@ -89,6 +89,9 @@ impl World<'_> {
 
     fn publish(&mut self, host: HostId, view: Arc<Directory>) {
         (self.hosts[host].view, self.hosts[host].has_view) = (Some(view.clone()), true);
+        if self.hosts[host].indexer.is_some() {
+            self.tell(host, INDEX, Event::Directory(view.clone()));
+        }
         for model in 0..self.manifests.len() {
             if self.hosts[host].copies[model].transfer.is_some() {
                 self.tell(host, model, Event::Directory(view.clone()));

@@ -5,6 +5,7 @@ mod cache;
 mod connections;
 mod cpu;
 mod faults;
+mod index;
 mod membership;
 mod readers;
 mod streams;
@@ -18,6 +19,7 @@ use rustc_hash::FxHashMap;
 use self::{agent::Host, cache::Order, connections::Connection, readers::Act, streams::Stream};
 pub use self::{
     cache::Cache,
+    index::INDEX,
     readers::{Process, Stage},
 };
 use crate::{
@@ -91,6 +93,7 @@ pub enum Task {
     /// The reader or the cache has done something.
     Restock(ModelId),
     Admit(ModelId),
+    Answers(ModelId),
     Cache,
     View,
     Connection {
@@ -261,6 +264,8 @@ impl<'a> World<'a> {
             return self.hosts[host].parked.push(task);
         }
         match task {
+            Task::Tick { model: INDEX, transfer } => self.tick_index(host, transfer),
+            Task::Answers(model) => self.hand_over_answers(host, model),
             Task::Tick { model, transfer } => self.tick(host, model, transfer),
             Task::Restock(model) => self.restock(host, model),
             Task::Admit(model) => self.admit(host, model),

@@ -1,21 +1,95 @@
 //! A region comes back with many versions at once, and planning takes time.
 
-use chainload_abilities::known_bug;
-use chainload_sim::{Fleet, Model, Scenario, run};
+use chainload_sim::{Fault, Fleet, Model, Report, Scenario, Step, Who, run};
 
-use crate::LOAD_ALL;
+use crate::{LOAD_ALL, for_seconds, load, play, racks};
 
-/// Of 64 racks that restart while so many of them also want an adapter, in floors.
-fn slowest_beside(adapters: usize) -> f64 {
-    let fleet = Fleet { cores: Some(1.0), ..Fleet::larkspur(vec![1; 64], 10_000.0) };
-    let restart = Scenario::new(fleet, Model { bytes: 32_000_000, files: 30, chunk_bytes: 32 << 10 });
-    let scenario =
-        (0..adapters).fold(restart.at(0.0, LOAD_ALL), |it, host| it.with_adapter(0.0, host, 20_000));
-    run(&scenario, false).unwrap().slowest(false) / scenario.floor()
+fn model(kb: u64) -> Model {
+    Model { bytes: kb * 1000, files: 8, chunk_bytes: 32 << 10 }
+}
+
+/// Links of 1.25 MB/s, and a model that takes them 25.6 s.
+fn region(racks: Vec<usize>) -> Scenario {
+    Scenario::new(Fleet { cores: Some(1.0), ..Fleet::larkspur(racks, 10_000.0) }, model(32_000))
+}
+
+/// 64 racks restart, and each also wants two adapters of its own.
+fn storm(at: f64) -> Scenario {
+    (0..128)
+        .fold(region(vec![1; 64]).at(0.0, LOAD_ALL), |it, number| it.with_adapter(at, number % 64, 20_000))
+}
+
+fn elections(report: &Report) -> u64 {
+    report.notes["Domain election"] + report.notes["Fleet election"]
 }
 
 #[test]
 fn adapters_hardly_delay_a_restart() {
-    assert!(slowest_beside(0) < 1.15);
-    known_bug("R16a", "held up", || assert!(slowest_beside(32) < 1.15, "held up"));
+    let report = run(&storm(0.0), false).unwrap();
+    // A chunk is a thousandth of it all, and a late read is made twice.
+    let hedged = report.notes.get("hedge").map_or(0.0, |&count| count.min(20) as f64 / 1000.0);
+    assert!(
+        report.slowest(false) < 25.6 * 1.15
+            && report.median() < 3.0
+            && report.storage_copies < 1.001 + hedged,
+        "{report}"
+    );
+}
+
+#[test]
+fn a_planner_that_pauses_amid_many_versions_costs_each_only_a_few_elections() {
+    let report = run(&storm(3.0).at(3.1, for_seconds(2.0, Who::FleetPlanner, Fault::Freeze)), false).unwrap();
+    assert!(elections(&report) < 129 * 16 && report.storage_copies < 1.05, "{report}");
+    assert!(report.slowest(false) < 25.6 * 1.3, "{report}");
+}
+
+#[test]
+fn a_small_version_costs_no_more_calls_in_a_large_fleet() {
+    let calls = |shape: &[usize], count: u32| {
+        let later = |it: Scenario, number| it.with_adapter(f64::from(number), 1, 20_000);
+        let reports = play((0..count).fold(racks(shape), later));
+        reports.iter().map(|report| report.calls).max().unwrap()
+    };
+    for shape in [&[2; 2][..], &[8; 12]] {
+        // One to each planner, and a summons from each that may cross it.
+        assert!(calls(shape, 11) - calls(shape, 1) <= 10 * 4, "in {shape:?}");
+    }
+}
+
+#[test]
+fn an_idle_holder_is_found_among_many_who_are_never_summoned() {
+    let scenario = racks(&[4; 8]).at(0.0, Step::Hold(Who::Host(30), 0, 1.0)).at(1.0, load(1));
+    for report in play(scenario) {
+        // The two, their planners, and the fleet's.
+        assert!(report.storage_copies == 0.0 && report.notes["Domain election"] <= 5, "{report}");
+    }
+}
+
+/// Storage needs 52.3 s for them all, and more than half of the servers want one of four.
+#[test]
+fn the_most_wanted_of_twenty_models_end_first() {
+    let sizes = [320, 140, 140, 32, 140, 140, 32, 140, 70, 140, 32, 70, 140, 32, 70, 140, 70, 32, 140, 70];
+    let mut scenario = Scenario { models: sizes.map(|it| model(it * 100)).into(), ..region(vec![8; 5]) };
+    let wanted =
+        [11, 5, 4, 3, 2].into_iter().chain([1; 15]).enumerate().flat_map(|(model, count)| vec![model; count]);
+    for (number, model) in wanted.enumerate() {
+        scenario = scenario.at(0.0, Step::Load(Who::Host(number * 17 % 40), model));
+    }
+    let report = run(&scenario, false).unwrap();
+    // The goal is 32 s. That needs versions to take turns, where each now keeps a reader.
+    assert!(report.median() < 36.0 && report.slowest(false) < 57.5, "{report}");
+}
+
+#[test]
+fn a_version_that_begins_after_the_planners_pause_shares_the_cap() {
+    let mut scenario =
+        racks(&[1; 4]).at(0.0, LOAD_ALL).at(1.0, for_seconds(1.5, Who::FleetPlanner, Fault::Freeze));
+    scenario.models.push(scenario.models[0]);
+    scenario.fleet.max_storage_rate = Some(5_000_000);
+    for report in play(scenario.at(3.0, Step::Load(Who::All, 1))) {
+        // The two take 20 s of the cap.
+        let end =
+            report.waits.iter().map(|it| it.took.as_secs_f64() + 3.0 * it.model as f64).fold(0.0, f64::max);
+        assert!(end > 19.0, "beyond the cap: {report}");
+    }
 }

@@ -6,6 +6,6 @@ pub mod hedges;
 pub mod inquiry;
 pub mod lending;
 pub mod permits;
-pub mod shares;
+pub mod recruiting;
 pub mod table;
 pub mod turns;

@@ -19,6 +19,7 @@ use self::{entry::Entry, manifest_scheduler::ManifestScheduler, roll_call::RollC
 use crate::{
     Addr, Note, Proof, Source, Time, Want,
     health::{Grade, Health},
+    lot,
     plan::grants::table::GrantTable,
     talk::{Command, ConnId, FollowerState, Level, Lines, LinkStats, Message, Report, Role},
 };
@@ -111,6 +112,9 @@ impl Roster {
                 }
                 let quarantine = self.remove(addr, lines).and_then(|old| old.quarantine);
                 self.roll_call.handle_joined(addr, conn);
+                if self.level == Level::Domain && addr != lines.me && !state.deposed.is_empty() {
+                    self.roll_call.ask_again();
+                }
                 self.grants.adopt(addr, permit);
                 self.grants.forgo(addr, &state.forgone);
                 self.by_conn.insert(conn, addr);
@@ -169,7 +173,15 @@ impl Roster {
         should
     }
 
-    pub fn call_roll(&mut self, known: &[Addr], lines: &mut Lines) {
+    /// Summons those who have anything to do with the version, and so many `recruits` who have not.
+    pub fn call_roll(&mut self, known: &[Addr], recruits: usize, lines: &mut Lines) {
+        // Each load begins at another place, or the same few would lend to all.
+        let loader = self.present().find(|entry| entry.is_loading());
+        let first =
+            loader.map_or(0, |it| lot(it.addr, it.state.since.unwrap_or(0)) as usize % known.len().max(1));
+        let others = known[first..].iter().chain(&known[..first]).copied();
+        self.roll_call
+            .recruit(recruits, others.filter(|&addr| addr != lines.me && !self.entries.contains_key(&addr)));
         // A domain answers for those who used to plan for it, even for one that is too jammed to have noticed.
         let deposed: Vec<_> = self
             .present()
@@ -186,8 +198,9 @@ impl Roster {
             self.entries.get(addr).is_none_or(|entry| entry.health == Health::Silent)
                 && !deposed.contains(*addr)
         };
-        let unlisted = self.entries.keys().filter(is_absent).filter(|addr| !known.contains(addr));
-        let absent: Vec<_> = known.iter().filter(is_absent).chain(unlisted).copied().collect();
+        let expected = self.roll_call.poll_expected(known, lines);
+        let absent = expected.iter().chain(self.entries.keys()).filter(is_absent);
+        let absent = absent.map(|addr| (*addr, self.entries.contains_key(addr))).collect();
         let detour = self.present().find_map(|entry| entry.state.detour);
         // Few know every seat. But a domain that follows us, though we have none, goes by an old list.
         let is_stale =

@@ -2,6 +2,8 @@
 //! reading it. That is how promise 5 survives staggered arrivals and a change of planner. It goes
 //! on summoning the absent, which is how groups merge when a partition heals, and how kernels get to speak.
 //!
+//! The agent's index says who that is. Those whom it has yet to hear are waited for, and not summoned.
+//!
 //! Planning begins once the call is *over*, which is a guess. A second read needs it to be *complete*: everyone has
 //! joined, or a proof of failure explains why not.
 
@@ -11,8 +13,8 @@ use std::{
 };
 
 use crate::{
-    Addr, Cause, Node, Note, Proof, Time,
-    talk::{ConnId, Level, Lines, Message, Role},
+    Addr, Cause, Node, Note, Proof, Roll, Ticket, Time,
+    talk::{Answer, ConnId, Level, Lines, Message, Reply, Role},
     timing::{ANSWER, BEAT, DEAD, FAR, IDLE_BEAT, PENALTY, PROOF, RETRY},
 };
 
@@ -28,6 +30,11 @@ pub struct RollCall {
     began: Option<Time>,
     is_over: bool,
     is_complete: bool,
+    question: Question,
+    /// The last roll from the index.
+    replies: BTreeMap<Addr, Reply>,
+    /// Those who have nothing to do with the version, and are summoned to lend.
+    recruits: BTreeSet<Addr>,
     absent: BTreeMap<Addr, Call>,
     /// Whom each of those calls is to. Thousands may end at once.
     by_conn: BTreeMap<ConnId, Addr>,
@@ -37,9 +44,19 @@ pub struct RollCall {
     unregistered: Option<(Addr, Time)>,
 }
 
+/// Ours to the index.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Question {
+    #[default]
+    Unasked,
+    Asked(Ticket),
+    Answered(Ticket),
+}
+
 #[derive(Clone, Copy)]
 struct Call {
-    conn: ConnId,
+    /// `None` while only the index is calling it.
+    conn: Option<ConnId>,
     first_at: Time,
     at: Time,
     is_present: Option<bool>,
@@ -58,6 +75,49 @@ impl RollCall {
     /// Whether everyone has joined us or has failed, so that no other planner can be granting.
     pub fn is_complete(&self) -> bool {
         self.is_complete
+    }
+
+    pub fn handle_roll(&mut self, roll: Roll) {
+        if [Question::Asked(roll.ticket), Question::Answered(roll.ticket)].contains(&self.question) {
+            (self.question, self.replies) = (Question::Answered(roll.ticket), roll.replies);
+            // One that has been heard begins any later silence afresh.
+            let is_unheard = |addr| self.replies.get(&addr).is_some_and(|reply| !reply.is_heard());
+            self.absent.retain(|&addr, call| call.conn.is_some() || is_unheard(addr));
+        }
+    }
+
+    /// One who has planned has joined. It may have granted reads to those who had nothing when we asked.
+    pub fn ask_again(&mut self) {
+        if !self.is_complete {
+            self.question = Question::Unasked;
+        }
+    }
+
+    /// Makes up the number of recruits from those who are `free`.
+    pub fn recruit(&mut self, count: usize, free: impl Iterator<Item = Addr>) {
+        let is_involved = |addr: &Addr| self.replies.get(addr).is_some_and(|reply| reply.is_involved);
+        let free = free.filter(|addr| !self.recruits.contains(addr) && !is_involved(addr));
+        self.recruits.extend(Vec::from_iter(free.take(count.saturating_sub(self.recruits.len()))));
+    }
+
+    /// Those of the `known` who must join or be excused.
+    pub fn poll_expected(&mut self, known: &[Addr], lines: &mut Lines) -> BTreeSet<Addr> {
+        let me = known.iter().filter(|&&addr| addr == lines.me).take(1).copied().collect();
+        if known.iter().all(|&addr| addr == lines.me) {
+            (self.question, self.replies, self.recruits) = Default::default();
+            return me;
+        }
+        if self.question == Question::Unasked {
+            self.question = Question::Asked(lines.call_roll(self.level));
+        }
+        self.recruits.retain(|addr| {
+            !self.absent.contains_key(addr) || self.replies.contains_key(addr) || known.contains(addr)
+        });
+        self.replies.keys().chain(&self.recruits).copied().chain(me).collect()
+    }
+
+    pub fn absent(&self) -> impl Iterator<Item = Addr> {
+        self.absent.keys().copied()
     }
 
     /// With an excuse or without.
@@ -138,16 +198,17 @@ impl RollCall {
         }
     }
 
-    pub fn poll(&mut self, absent: &[Addr], by_seniority: &[Addr], lines: &mut Lines) {
-        let waited = lines.waited_for_answer(*self.began.get_or_insert(lines.now));
-        let current = BTreeSet::from_iter(absent);
+    /// Each of the absent comes with whether it has been our follower.
+    pub fn poll(&mut self, absent: &BTreeMap<Addr, bool>, by_seniority: &[Addr], lines: &mut Lines) {
+        let began = *self.began.get_or_insert(lines.now);
         self.absent.retain(|addr, call| {
-            let is_current = current.contains(addr);
+            let is_current = absent.contains_key(addr);
+            let Some(conn) = call.conn else { return is_current };
             if !is_current {
-                lines.close(call.conn);
-                self.by_conn.remove(&call.conn);
+                lines.close(conn);
+                self.by_conn.remove(&conn);
             }
-            call.round_trip = call.round_trip.max(lines.round_trip_of(call.conn));
+            call.round_trip = call.round_trip.max(lines.round_trip_of(conn));
             is_current
         });
         let me = lines.me;
@@ -155,25 +216,45 @@ impl RollCall {
             let place = by_seniority.iter().position(|&other| other == me)?;
             Some(BTreeSet::from_iter(&by_seniority[..place]))
         });
-        for &addr in absent {
-            let last = self.absent.get(&addr);
+        for (&addr, &has_followed) in absent {
+            let (reply, at) = (self.replies.get(&addr), lines.now);
+            let (is_present, round_trip) =
+                reply.map(|it| (it.is_present(), it.round_trip)).unwrap_or_default();
+            let mut first = Call { conn: None, first_at: at, at, is_present, round_trip };
+            if let Some(call) = self.absent.get(&addr).filter(|_| reply.is_some_and(|it| !it.is_heard())) {
+                first.first_at = call.first_at;
+            }
+            let last = self.absent.get(&addr).filter(|call| call.conn.is_some());
+            let is_needed = has_followed || last.is_some() || self.recruits.contains(&addr);
+            if let Some(reply) = reply.filter(|reply| !reply.is_involved && !is_needed) {
+                if reply.answer == Answer::Stopped {
+                    lines.handle_stopped(addr);
+                }
+                self.absent.insert(addr, first);
+                continue;
+            }
             let gap = |call: &Call| match call.is_present {
                 // It may have had a late dismissal from its last planner.
                 Some(true) if !self.is_complete => BEAT * 2,
                 // A frozen node wakes to every call at once.
                 _ => ((call.at - call.first_at) / 16).clamp(ANSWER * 2, PENALTY / 2),
             };
-            if last.is_some_and(|call| lines.role(call.conn).is_some() || lines.now < call.at + gap(call)) {
+            if last.is_some_and(|call| {
+                call.conn.and_then(|it| lines.role(it)).is_some() || lines.now < call.at + gap(call)
+            }) {
                 continue;
             }
-            let is_senior = !current.contains(&me) && seniors.as_ref().is_some_and(|it| !it.contains(&addr));
+            let is_senior =
+                !absent.contains_key(&me) && seniors.as_ref().is_some_and(|it| !it.contains(&addr));
             let summon = Message::Summon { level: self.level, planner: lines.me, is_senior };
-            let (conn, at) = (lines.open(Role::Planner(self.level), addr, summon), lines.now);
+            let conn = lines.open(Role::Planner(self.level), addr, summon);
             lines.send(conn, Message::Present(lines.standing()));
-            let first = Call { conn, first_at: at, at, is_present: None, round_trip: Time::ZERO };
-            last.and_then(|last| self.by_conn.remove(&last.conn));
+            last.and_then(|last| self.by_conn.remove(&last.conn?));
             self.by_conn.insert(conn, addr);
-            self.absent.insert(addr, last.map_or(first, |&last| Call { conn, at, ..last }));
+            self.absent.insert(addr, Call { conn: Some(conn), at, ..*last.unwrap_or(&first) });
+        }
+        if let Question::Asked(_) = self.question {
+            return;
         }
         if !self.is_complete && self.missing(lines).next().is_none() {
             self.is_complete = true;
@@ -187,8 +268,14 @@ impl RollCall {
             Level::Domain => (IDLE_BEAT, PROOF, Time::ZERO),
             Level::Fleet => (ANSWER / 2 + Node::TICK, DEAD, RETRY),
         };
+        let waited = lines.waited_for_answer(began);
+        // We may have no line of our own that shows how far it is.
+        let has_had_time = |call: &Call| match call.conn {
+            Some(_) => lines.waited(call.first_at) > RETRY * 2,
+            None => lines.waited(began) > for_silent + call.round_trip * 4,
+        };
         self.is_over |= self.absent.values().all(|call| match call.is_present {
-            None => waited > for_silent && lines.waited(call.first_at) > RETRY * 2,
+            None => waited > for_silent && has_had_time(call),
             Some(true) => waited > for_present,
             Some(false) => waited >= for_refusing,
         });

@@ -7,9 +7,10 @@ mod queues;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::{Level, Message, Standing};
+pub use self::queues::Sample;
+use super::{Level, Message, Standing, Ticket};
 use crate::{
-    Action, Addr, Cause, Event, Node, Note, Proof, Time,
+    Action, Addr, Cause, Event, Node, Note, Proof, Request, Time,
     health::{BUFFER_BYTES, FALLEN, Liveness},
     timing::{BEAT, FARTHEST, IDLE_BEAT, PENALTY, PROOF},
 };
@@ -46,6 +47,8 @@ pub struct Lines {
     pub is_jammed: bool,
     /// The most bytes a second that it has carried.
     pub peak: u64,
+    /// What the index's lines show.
+    shared: Vec<Sample>,
     /// Until then, what others say may be waiting behind our chunks.
     clogged_until: Time,
     swamped_until: Time,
@@ -100,6 +103,7 @@ impl Lines {
             is_choked: false,
             is_clogged: false,
             peak: 0,
+            shared: Vec::new(),
             clogged_until: Time::ZERO,
             swamped_until: Time::ZERO,
             peaks: BTreeMap::new(),
@@ -126,6 +130,18 @@ impl Lines {
         let faded = self.lag.saturating_sub(step.min(BEAT) / 8);
         self.lag = faded.max(step.saturating_sub(Node::TICK).min(BEAT * 2));
         step
+    }
+
+    /// Passes over a time with no lines, which is no lateness of ours.
+    pub fn skip_to(&mut self, outer_now: Time) {
+        (self.outer_now, self.lag) = (outer_now, Time::ZERO);
+    }
+
+    pub fn call_roll(&mut self, level: Level) -> Ticket {
+        self.next_id += 1;
+        let ticket = Ticket { level, number: self.next_id };
+        self.act(Action::Request(Request::Roll(ticket)));
+        ticket
     }
 
     /// How long someone has kept us waiting since `then`, less the allowance.
@@ -247,9 +263,12 @@ impl Lines {
         *at = self.now.saturating_sub(ago).max(*at);
     }
 
-    /// How long ago each that we have a line to was heard, if it ever was.
-    pub fn silences(&self) -> impl Iterator<Item = (Addr, Option<Time>)> {
-        let peers = self.conns.values().filter_map(|conn| conn.peer);
+    /// How long ago each that we have a line to was heard, and each of `others`, if it ever was.
+    pub fn silences(
+        &self,
+        others: impl IntoIterator<Item = Addr>,
+    ) -> impl Iterator<Item = (Addr, Option<Time>)> {
+        let peers = self.conns.values().filter_map(|conn| conn.peer).chain(others);
         peers.map(|peer| (peer, self.spoke.get(&peer).map(|&at| self.now - at)))
     }
 
@@ -396,8 +415,7 @@ impl Lines {
         for (id, message) in Vec::from_iter(due) {
             self.send(id, message);
         }
-        let remote = self.conns.values().filter(|conn| conn.twin.is_none());
-        let mut all: Vec<_> = remote.filter_map(|conn| conn.liveness.round_trip()).collect();
+        let mut all: Vec<_> = self.samples().filter_map(|it| it.round_trip).collect();
         if let Some(last) = all.len().checked_sub(1) {
             self.round_trip = *all.select_nth_unstable(last / 2).1;
         }
@@ -465,7 +483,8 @@ mod tests {
             }
             for (version, lines) in (0..).zip(&mut nodes) {
                 lines.advance(now);
-                let heard = meter.pool_heard(chainload_model::Digest::of(&[version]), lines.silences(), now);
+                let heard =
+                    meter.pool_heard(chainload_model::Digest::of(&[version]), lines.silences([]), now);
                 heard.into_iter().for_each(|(peer, ago)| lines.handle_word(peer, ago));
             }
             nodes[1].failure(peer, Time::ZERO, Time::ZERO).is_some()

@@ -4,29 +4,79 @@ use std::collections::BTreeSet;
 
 use super::{Conn, ConnId, Lines, Role};
 use crate::{
-    Addr, Time, Traffic,
+    Addr, Cause, Time, Traffic,
     health::{Liveness, Queue},
     timing::{BEAT, DEAD, FAR, IDLE_BEAT, PROOF, QUEUE},
 };
 
+/// More would tell little more about our own link, and every node goes through them.
+const MAX_SHARED: usize = 16;
+
+/// What one line shows. A node has lines only to those who share its version, so it also goes by the index's.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    peer: Option<Addr>,
+    is_near: bool,
+    was_pinged: bool,
+    delay: Time,
+    queue: Queue,
+    silence: Time,
+    pub(super) round_trip: Option<Time>,
+}
+
 impl Lines {
+    /// Of the lines that have reached their peers. One from a caller, who has no name, can only show that we are far away.
+    pub fn share_samples(&self) -> Vec<Sample> {
+        let all = self.conns.values().map(|conn| self.sample(conn));
+        let is_of_use =
+            |it: &Sample| it.round_trip.is_some_and(|took| it.peer.is_some() || (took > FAR && !it.is_near));
+        all.filter(is_of_use).take(MAX_SHARED).collect()
+    }
+
+    /// A line of our own is pinged more often, so the index's to the same peer would only be older news.
+    pub fn set_shared(&mut self, samples: &[Sample]) {
+        let measured =
+            || self.conns.values().filter(|conn| conn.twin.is_none() && conn.liveness.least().is_some());
+        let is_news = |it: &&Sample| !measured().any(|conn| it.peer.is_none() || conn.peer == it.peer);
+        self.shared = samples.iter().filter(is_news).copied().collect();
+    }
+
+    fn sample(&self, Conn { peer, liveness, .. }: &Conn) -> Sample {
+        let is_near = liveness.is_near() == Some(true);
+        let queue = Queue {
+            delay: self.waited(self.now - liveness.standing_delay(self.now)),
+            age: liveness.queue_age(self.now),
+        };
+        Sample {
+            peer: *peer,
+            is_near,
+            was_pinged: liveness.last_ping().is_some(),
+            delay: liveness.delay(self.now),
+            queue: if is_near { queue } else { Queue::default() },
+            round_trip: liveness.round_trip(),
+            silence: self.waited(liveness.heard()),
+        }
+    }
+
+    pub(super) fn samples(&self) -> impl Iterator<Item = Sample> {
+        let remote = self.conns.values().filter(|conn| conn.twin.is_none());
+        remote.map(|conn| self.sample(conn)).chain(self.shared.iter().copied())
+    }
+
     /// A cut makes every peer late, as a jam does. But a queue lets something through: a word, or the bytes of a chunk.
     pub fn is_cut_off(&self) -> bool {
-        !self.is_clogged && self.spoke.iter().all(|(&addr, &at)| addr == self.me || self.waited(at) > DEAD)
+        !self.is_clogged
+            && self.spoke.iter().all(|(&addr, &at)| addr == self.me || self.waited(at) > DEAD)
+            && self.shared.iter().all(|it| it.silence > DEAD)
     }
 
     pub fn note_backlog(&mut self, traffic: &Traffic) {
         if traffic.backlog() > PROOF / 2 {
             self.clogged_until = self.now + IDLE_BEAT * 2;
         }
-        let is_late = |conn: &Conn| {
-            conn.twin.is_none()
-                && conn.liveness.is_near() == Some(true)
-                && conn.liveness.delay(self.now) > QUEUE
-        };
         if traffic.is_overbooked()
             && !self.has_prompt_peer_besides(self.me)
-            && self.conns.values().any(is_late)
+            && self.samples().any(|it| it.is_near && it.delay > QUEUE)
         {
             // The queue goes for a moment whenever TCP waits for a lost packet.
             self.swamped_until = self.now + DEAD;
@@ -72,21 +122,12 @@ impl Lines {
 
     /// The same, as far as it has lasted, on a line that was once near.
     pub fn standing_queue(&self, id: ConnId) -> Queue {
-        let near = self.conns.get(&id).filter(|conn| conn.liveness.is_near() == Some(true));
-        near.map_or_else(Queue::default, |conn| Queue {
-            delay: self.waited(self.now - conn.liveness.standing_delay(self.now)),
-            age: conn.liveness.queue_age(self.now),
-        })
+        self.conns.get(&id).map_or_else(Queue::default, |conn| self.sample(conn).queue)
     }
 
     /// The standing queue that all our near peers are behind, if there are several.
     pub fn own_queue(&self) -> Queue {
-        let near = self
-            .conns
-            .iter()
-            .filter(|(_, conn)| conn.twin.is_none() && conn.liveness.is_near() == Some(true));
-        let least =
-            || near.map(|(&id, _)| self.standing_queue(id)).filter(|queue| !queue.delay.is_zero()).min();
+        let least = || self.samples().map(|it| it.queue).filter(|queue| !queue.delay.is_zero()).min();
         self.are_peers_late(QUEUE).then(least).flatten().unwrap_or_default()
     }
 
@@ -97,18 +138,22 @@ impl Lines {
     /// Whether peers that were near are now late by this much: most of them, and at least two.
     /// The queue is then at our own end.
     pub fn are_peers_late(&self, by: Time) -> bool {
-        let near = || {
-            self.conns.values().filter(|conn| conn.twin.is_none() && conn.liveness.is_near() == Some(true))
-        };
-        let delays = || near().map(|conn| (conn.peer, conn.liveness.delay(self.now)));
+        let near =
+            || self.samples().filter(|it| it.is_near && !it.peer.is_some_and(|peer| self.has_stopped(peer)));
         let peers = |by| {
-            let late = delays().filter(|&(_, delay)| self.waited(self.now - delay) >= by);
-            late.map(|(peer, _)| peer).collect::<BTreeSet<_>>().len()
+            let late = near().filter(|it| it.delay.saturating_sub(self.lag * 4) >= by);
+            // A caller that has not said who it is may be one that we have counted.
+            late.filter_map(|it| it.peer).collect::<BTreeSet<_>>().len()
         };
         // Our own queue would spare nobody. If one gets through, the others are cut off.
-        let is_prompt =
-            |conn: &Conn| conn.liveness.last_ping().is_some() && conn.liveness.delay(self.now) < BEAT / 2;
+        let is_prompt = |it: Sample| it.was_pinged && it.delay < BEAT / 2;
         !near().any(is_prompt) && peers(by) > (peers(Time::ZERO) / 2).max(1)
+    }
+
+    /// Its kernel has said so since it last spoke, so its lateness shows no queue.
+    fn has_stopped(&self, peer: Addr) -> bool {
+        let failure = self.known_failure(peer, self.spoke.get(&peer).copied().unwrap_or_default());
+        failure.is_some_and(|proof| proof.cause() == Cause::Stopped(peer))
     }
 
     /// Whether anyone else answers at once, so that no queue is at our own end.
@@ -118,8 +163,7 @@ impl Lines {
 
     /// `None` is one that has not said who it is.
     pub fn prompt_peers(&self) -> impl Iterator<Item = Option<Addr>> {
-        let pinged = self.conns.values().filter(|it| it.twin.is_none() && it.liveness.last_ping().is_some());
-        pinged.filter(|conn| conn.liveness.delay(self.now) < BEAT / 8).map(|conn| conn.peer)
+        self.samples().filter(|it| it.was_pinged && it.delay < BEAT / 8).map(|it| it.peer)
     }
 }
 

@@ -2,21 +2,46 @@
 //!
 //! Each has one reader, so that none starves. The rest go where they start the most servers, as far as they can be used.
 
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 
-use crate::Budget;
+use chainload_model::Digest;
 
-/// What a version needs of storage, by its fleet planner.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Demand {
-    /// Nodes that wait for it.
-    pub(crate) loaders: u32,
-    /// The most that could be reading it.
-    pub(crate) readers: u32,
+use crate::{Budget, Demand};
+
+#[derive(Default)]
+pub struct Scheduler {
+    /// Each with the share that it was last told.
+    demands: BTreeMap<Digest, (Demand, Option<Budget>)>,
+    is_dirty: bool,
 }
 
-/// Each version's part of the `whole`. Ties go by the order of the demands.
-pub fn share_budget(whole: Budget, demands: &[Demand]) -> Vec<Budget> {
+impl Scheduler {
+    pub fn set_demand(&mut self, version: Digest, demand: Option<Demand>) {
+        let told = self.demands.remove(&version).and_then(|(_, told)| told);
+        self.demands.extend(demand.map(|demand| (version, (demand, told))));
+        self.is_dirty = true;
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.demands.is_empty()
+    }
+
+    /// Returns the shares that have changed, and adds what that took to `work`.
+    pub fn poll(&mut self, whole: Budget, work: &mut usize) -> Vec<(Digest, Budget)> {
+        if !std::mem::take(&mut self.is_dirty) {
+            return Vec::new();
+        }
+        *work += self.demands.len();
+        let shares = share(whole, &Vec::from_iter(self.demands.values().map(|&(demand, _)| demand)));
+        let all = self.demands.iter_mut().zip(shares);
+        all.filter_map(|((&version, (_, told)), new)| {
+            (told.replace(new) != Some(new)).then_some((version, new))
+        })
+        .collect()
+    }
+}
+
+fn share(whole: Budget, demands: &[Demand]) -> Vec<Budget> {
     let (count, mut readers) = (demands.len() as u32, vec![1; demands.len()]);
     // The square lets the most wanted end first, which costs the others nothing once they have. In plain proportion all end late.
     let claim = |at: usize, has: u32| {
@@ -59,7 +84,7 @@ mod tests {
             let demands = Vec::from_iter(
                 (0..count).map(|_| Demand { loaders: rng.u32(0..50), readers: rng.u32(0..20) }),
             );
-            let shares = share_budget(whole, &demands);
+            let shares = share(whole, &demands);
             assert!(count > 1 || shares == [whole]);
             assert!(shares.iter().map(|it| it.readers).sum::<u32>() <= whole.readers.max(count));
             assert!(shares.iter().filter_map(|it| it.bytes_per_second).sum::<u64>() <= rate);

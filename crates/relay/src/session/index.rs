@@ -1,0 +1,145 @@
+//! The agent's one [`Index`], and the task that feeds it and carries out its actions.
+
+use std::{collections::HashMap, sync::Arc, time::Instant};
+
+use chainload_chain::{Action, Directory, Event, Index, Node};
+use chainload_model::Digest;
+use chainload_registry::{Peer, View};
+use tokio::{sync::mpsc, time::MissedTickBehavior};
+
+use crate::{
+    Shared,
+    session::{
+        hearing::SLICE,
+        input::{Inbox, Input},
+        lines::Lines,
+    },
+};
+
+struct Indexer {
+    shared: Arc<Shared>,
+    began: Instant,
+    index: Index,
+    lines: Lines,
+    /// Those that are involved in their versions.
+    sessions: HashMap<Digest, Inbox>,
+    /// Our versions may have changed since the index was told them.
+    is_stale: bool,
+}
+
+/// Runs for as long as the agent does, and sleeps while no version is being planned.
+pub async fn run(shared: Arc<Shared>, mut inputs: mpsc::UnboundedReceiver<Input>) {
+    let (mut view, mut losses) = (shared.view.clone(), shared.cache.losses());
+    let mut it = Indexer {
+        began: Instant::now(),
+        index: Index::new(shared.me, shared.config.budget(), Default::default()),
+        lines: Lines::new(shared.clone(), shared.index.clone(), None),
+        sessions: HashMap::new(),
+        is_stale: true,
+        shared,
+    };
+    let (mut ticker, mut batch) = (tokio::time::interval(Node::TICK), Vec::new());
+    ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    view.mark_changed();
+    loop {
+        let mut is_tick = false;
+        tokio::select! {
+            _ = inputs.recv_many(&mut batch, 256) => {}
+            Ok(()) = view.changed(), if !it.index.is_idle() => view.mark_changed(),
+            _ = losses.recv() => it.is_stale = true,
+            _ = ticker.tick(), if !it.index.is_idle() => is_tick = true,
+            () = std::future::ready(()), if it.lines.hearing.is_behind => {}
+        }
+        // We may be about to answer for a mate that has only just started.
+        if let Some(refresher) = it.shared.refresher.get()
+            && it.index.is_idle()
+            && batch.iter().any(|input| matches!(input, Input::Accepted(..)))
+        {
+            refresher.refresh().await;
+        }
+        // A roll must not be made from an older view than its caller has seen.
+        let directory = Some(view.borrow_and_update())
+            .filter(|view| view.has_changed())
+            .and_then(|view| view.as_ref().map(|view| directory_of(view, &it.shared)));
+        directory.into_iter().for_each(|directory| it.tell(Event::Directory(directory)));
+        let began = Instant::now();
+        batch.drain(..).for_each(|input| it.handle_input(input));
+        it.take_turn(is_tick);
+        if began.elapsed() >= SLICE {
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+pub fn directory_of(view: &View, shared: &Shared) -> Arc<Directory> {
+    let addrs = |peers: &[Peer]| peers.iter().map(|peer| peer.addr).collect();
+    let (all, none) = (addrs(&view.seats), Vec::new());
+    let (seats, unsought_seats) = if shared.config.cross_domain { (all, none) } else { (none, all) };
+    let site = view.members.first().map(Peer::site).unwrap_or_default();
+    Arc::new(Directory { members: addrs(&view.members), seats, unsought_seats, site })
+}
+
+impl Indexer {
+    fn tell(&mut self, event: Event) {
+        self.index.handle(self.began.elapsed(), event);
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        match input {
+            Input::Event(event) => self.tell(event),
+            Input::Heard(heard) => self.lines.hearing.push(heard),
+            Input::Accepted(connection, share) => {
+                let Ok(peer) = connection.tcp().peer_addr() else { return };
+                self.lines.accept(self.index.accept(self.began.elapsed()), peer.ip(), connection, share);
+                self.is_stale = true;
+            }
+            Input::Involved(version, session) => {
+                self.sessions.insert(version, session);
+                self.index.forget(version);
+                self.is_stale = true;
+            }
+            Input::Request(version, _) if !self.sessions.contains_key(&version) => {}
+            Input::Request(version, request) => {
+                self.index.handle_request(self.began.elapsed(), version, request)
+            }
+            _ => unreachable!("that is for a version's session"),
+        }
+    }
+
+    fn take_turn(&mut self, is_tick: bool) {
+        let Shared { cache, link, debts, .. } = &*self.shared.clone();
+        if is_tick || self.is_stale {
+            for (version, _) in self.sessions.extract_if(|_, session| session.is_closed()) {
+                self.index.forget(version);
+                self.is_stale = true;
+            }
+        }
+        if self.index.is_watched() && std::mem::take(&mut self.is_stale) {
+            self.index
+                .set_versions(self.sessions.keys().copied().chain(link.remembered()).chain(cache.digests()));
+        }
+        let mut watch = None;
+        let speakers = self.lines.hear(&mut watch, |event| self.index.handle(self.began.elapsed(), event));
+        if is_tick {
+            link.inform(&mut self.index);
+            self.tell(Event::Tick);
+        }
+        while let Some(action) = self.index.poll_action() {
+            match action {
+                Action::Open(conn, peer) => self.lines.open(conn, peer, None),
+                Action::Send(conn, message) if !self.lines.send(conn, &message) => {
+                    self.tell(Event::Closed(conn))
+                }
+                Action::Send(..) => {}
+                Action::Close(conn) => self.lines.close(conn),
+                other => unreachable!("an index does not {other:?}"),
+            }
+        }
+        for (version, answer) in self.index.take_answers() {
+            _ = self.sessions[&version].send(Input::Event(answer));
+        }
+        if let Some(mut watch) = watch.filter(|_| !is_tick) {
+            debts.charge(speakers.into_iter(), watch.lap());
+        }
+    }
+}
