@@ -11,7 +11,7 @@ use crate::{
     member::Member,
     ms,
     plan::{DomainPlanner, FleetPlanner, Roster},
-    talk::{Follower, Lines, Role, Standing},
+    talk::{Follower, Lines, Proxy, Role, Standing},
     timing::{self, ANSWER, BEAT, FARTHEST, IDLE_BEAT, PENALTY, PROOF},
 };
 
@@ -27,6 +27,7 @@ pub struct Node {
     member: Member,
     domain: Option<DomainPlanner>,
     fleet: Option<FleetPlanner>,
+    proxy: Proxy,
     due: Due,
     /// Since the last event.
     rounds: u32,
@@ -68,6 +69,7 @@ impl Node {
             member,
             domain: None,
             fleet: None,
+            proxy: Proxy::default(),
             due: Due::default(),
             rounds: 0,
             aside_until: Time::ZERO,
@@ -274,6 +276,19 @@ impl Node {
                 .is_some_and(|planner| planner != self.config.me)
     }
 
+    /// The planner to whom we would pass on this follower's line.
+    fn proxy_target(&self, follower: Addr, conn: ConnId) -> Option<Addr> {
+        let planner = self.proxy.target(self.follower(Level::Fleet)?.line(), &self.lines)?;
+        (follower != planner && !self.lines.is_local(conn) && self.lines.proxies(conn) < Proxy::MAX_IN_A_ROW)
+            .then_some(planner)
+    }
+
+    /// Whether those who follow us for the fleet came before we knew of a better planner.
+    fn should_proxy(&self) -> bool {
+        let followers = || self.fleet.iter().flat_map(|it| it.roster.present());
+        followers().next().is_some() && followers().all(|it| self.proxy_target(it.addr, it.conn).is_some())
+    }
+
     fn act(&mut self) {
         let flapping = self.member.flapping(&self.lines);
         // A node that keeps stopping would only leave the others again.
@@ -288,6 +303,8 @@ impl Node {
         }
         // Once our own node has left us, another planner can complete its roll call.
         self.resign_if(|node, level| node.is_alone(level) || node.has_left_itself(level));
+        self.resign_if(|node, level| level == Level::Fleet && node.should_proxy());
+        self.proxy.follow(self.follower(Level::Fleet).and_then(Follower::planner), &mut self.lines);
         let alone = [Level::Domain, Level::Fleet].map(|level| self.follower(level)?.why_alone());
         let (directory, is_chosen) = (self.directory.as_deref(), self.plans_for_others(Level::Fleet));
         let (due, lines) = (mem::take(&mut self.due), &mut self.lines);
@@ -406,6 +423,9 @@ impl Node {
             Some(message) => lines.handle_message(conn, message),
             None => lines.close(conn),
         }
+        if role == Role::Proxy {
+            return self.proxy.handle_message(conn, message, lines);
+        }
         if let Some(Message::Ping) = message {
             lines.send(conn, Message::Pong);
         }
@@ -431,6 +451,9 @@ impl Node {
                 domain.roster.is_dirty |= domain.border.handle_message(conn, m, lines);
             }
             (Role::Border, None, Some(domain), _) => domain.border.handle_closed(conn),
+            (Role::Planner(Level::Fleet), Some(Message::Reaches(planner)), Some(domain), _) => {
+                domain.follower.election.handle_offer(conn, planner, lines)
+            }
             (Role::Planner(Level::Fleet), Some(m), _, Some(fleet)) => fleet.handle_domain(conn, m, lines),
             (Role::Planner(Level::Fleet), None, _, Some(fleet)) => fleet.roster.handle_closed(conn),
             _ => {}
@@ -446,9 +469,27 @@ impl Node {
             self.lines.send(conn, Message::Alone(proof));
             return self.lines.close(conn);
         }
+        match *first {
+            Message::Join { level: Level::Fleet, follower, .. } => {
+                if let Some(planner) = self.proxy_target(follower, conn) {
+                    return self.proxy.begin(conn, planner, &mut self.lines);
+                }
+                self.domain.iter_mut().for_each(|domain| domain.follower.election.forget_proxy(follower));
+            }
+            Message::Summon { level: Level::Fleet, planner: by, .. } => {
+                // Or it may only be the first to have noticed a failure.
+                let heard = self.follower(Level::Fleet).and_then(|it| self.lines.heard(it.line()?.1));
+                if let Some(planner) = self.proxy_target(by, conn)
+                    && heard.is_some_and(|at| self.lines.now < at + ANSWER)
+                {
+                    self.lines.send(conn, Message::Reaches(planner));
+                }
+            }
+            _ => {}
+        }
         let (lines, stealing) = (&mut self.lines, self.config.stealing);
         match *first {
-            Message::Heartbeat { .. } | Message::Ping | Message::Pong => {}
+            Message::Heartbeat { .. } | Message::Ping | Message::Pong | Message::Proxied(_) => {}
             Message::Probe(rate) if self.member.may_have_fallen_under(rate as f64) => {}
             Message::Test(peak) if self.member.can_take_test(peak) => {}
             Message::Probe(_) | Message::Test(_) | Message::Ballast(_) => {

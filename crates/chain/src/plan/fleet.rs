@@ -112,6 +112,9 @@ impl FleetPlanner {
         if !self.roster.roll_call.is_over() {
             return true;
         }
+        if is_tick || self.roster.is_dirty {
+            self.roster.refuse_stranded(lines);
+        }
         let is_dirty = self.roster.take_dirty();
         if is_dirty || (is_tick && self.handover.poll(&self.roster)) {
             self.reroute(budget, lines);

@@ -28,6 +28,10 @@ pub struct Election {
     stranger: Option<Addr>,
     /// In the order of the seats that have named them.
     deputies: Vec<Addr>,
+    /// A senior who does not answer us, and one who has offered to be our [proxy](super::Proxy) to it.
+    proxy: Option<(Addr, Addr)>,
+    /// Everyone makes that offer, and the planner may refuse each.
+    takes_offers_from: Time,
     widened: Time,
     /// How often each has answered and soon hung up, with no command in between, and when we last knocked.
     hang_ups: BTreeMap<Addr, (u32, Time)>,
@@ -66,6 +70,18 @@ impl Election {
         }
     }
 
+    pub fn handle_offer(&mut self, conn: ConnId, senior: Addr, lines: &Lines) {
+        let is_unheard = self.knocks.get(&senior).is_some_and(|knock| knock.live(lines).is_none());
+        if let Some(by) = lines.peer(conn).filter(|_| is_unheard && self.takes_offers_from <= lines.now) {
+            (self.proxy, self.takes_offers_from) = (Some((senior, by)), lines.now + PENALTY);
+        }
+    }
+
+    /// It follows us now.
+    pub fn forget_proxy(&mut self, addr: Addr) {
+        self.proxy.take_if(|(_, proxy)| *proxy == addr);
+    }
+
     /// Whether someone senior to our planner may have been too far away to answer yet.
     pub fn expects_answer(&self) -> bool {
         self.knocks
@@ -90,6 +106,7 @@ impl Election {
             knock.conn.take_if(|line| *line == conn).is_some() && knock.answer.is_some()
         };
         for (addr, knock) in self.knocks.extract_if(.., had_answered) {
+            self.proxy.take_if(|(_, proxy)| *proxy == addr);
             self.hang_ups.retain(|_, (_, at)| knock.at < *at + PENALTY);
             let (count, at) = self.hang_ups.entry(addr).or_default();
             (*count, *at) = (if knock.at < *at + DEAD { *count + 1 } else { 1 }, knock.at);
@@ -118,7 +135,10 @@ impl Election {
         self.note_deputies(seniors, lines);
         let last_resort = self.deputies.clone().into_iter().chain([me]).filter(|it| !seniors.contains(it));
         let stranger = self.stranger.filter(|stranger| !seniors.contains(stranger));
-        let candidates = stranger.into_iter().chain(seniors.iter().copied()).chain(last_resort);
+        let proxy = self.proxy;
+        let with_proxy =
+            |&it: &Addr| [it].into_iter().chain(proxy.filter(|&(to, _)| to == it).map(|(_, by)| by));
+        let candidates = stranger.into_iter().chain(seniors.iter().flat_map(with_proxy)).chain(last_resort);
         let (mut aside, mut winner, mut is_open, mut considered) = (Vec::new(), None, false, BTreeSet::new());
         // While nobody answers, knock on twice as many doors each time.
         let (mut doors, may_widen) = (self.knocks.len() + 1, lines.waited(self.widened) >= RETRY);

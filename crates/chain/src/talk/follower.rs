@@ -18,7 +18,7 @@ const MAX_CANDIDATES: usize = 1024;
 pub struct Follower {
     level: Level,
     planner: Option<(Addr, ConnId)>,
-    election: Election,
+    pub election: Election,
     alone_until: Option<(Time, Proof)>,
     told: FollowerState,
     reported_stats: LinkStats,
@@ -41,6 +41,10 @@ impl Follower {
 
     pub fn planner(&self) -> Option<Addr> {
         self.planner.map(|(addr, _)| addr)
+    }
+
+    pub fn line(&self) -> Option<(Addr, ConnId)> {
+        self.planner
     }
 
     pub fn is_alone(&self) -> bool {

@@ -95,6 +95,11 @@ pub enum Message {
     Watch(Level),
     /// Answers that, and follows each change.
     Versions(Listing),
+
+    /// To the fleet's planner: what follows is passed on, by so many in a row, for a domain that cannot reach you.
+    Proxied(u8),
+    /// Answers a summons for the fleet: we follow this planner, and could pass your conversation on to it.
+    Reaches(Addr),
 }
 
 impl Message {

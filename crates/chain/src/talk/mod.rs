@@ -5,6 +5,7 @@ mod election;
 mod follower;
 mod lines;
 mod message;
+mod proxy;
 mod roll;
 
 pub use bounds::{MAX_ADDRS, MAX_FEW};
@@ -14,4 +15,5 @@ pub use message::{
     Blame, Command, Exit, Feed, FollowerState, Lack, Level, LinkStats, Message, Offer, Permit, Plan, Report,
     Route, Standing,
 };
+pub use proxy::Proxy;
 pub use roll::{Answer, Coverage, Key, Listing, Reply, Roll, Ticket};

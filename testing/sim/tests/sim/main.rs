@@ -15,6 +15,7 @@ mod many_versions;
 mod model;
 mod orders;
 mod rereads;
+mod rifts;
 mod seeds;
 mod sites;
 mod slow_links;

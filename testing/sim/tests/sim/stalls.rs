@@ -160,7 +160,7 @@ fn a_domain_that_follows_one_who_has_lost_its_seat_does_not_wait_for_the_backsto
 
 #[test]
 fn a_domain_that_follows_one_who_has_a_newer_seat_does_not_wait_for_the_backstop() {
-    known_bug("R10c", "backstop", || assert_no_backstop_by_an_old_list_of_seats(&[1, 2, 2]));
+    assert_no_backstop_by_an_old_list_of_seats(&[1, 2, 2]);
 }
 
 /// Only one loader at a time is sent to a holder, and each goes alone as soon as it has accused it.

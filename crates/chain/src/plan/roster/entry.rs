@@ -12,6 +12,7 @@ use crate::{
 pub struct Entry {
     pub addr: Addr,
     pub conn: ConnId,
+    pub reach: Reach,
     pub is_closed: bool,
     /// When it last spoke.
     pub heard: Time,
@@ -44,7 +45,21 @@ pub struct Entry {
     pub unanswered_censuses: u32,
 }
 
+/// How a follower's words come to its planner.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reach {
+    /// It is the planner's own node.
+    Home,
+    Direct,
+    /// Through another, so it probably cannot trade chunks with the planner's domain either.
+    Proxied,
+}
+
 impl Entry {
+    pub fn reaches(&self, other: &Self) -> bool {
+        !matches!((self.reach, other.reach), (Reach::Home, Reach::Proxied) | (Reach::Proxied, Reach::Home))
+    }
+
     pub fn is_loading(&self) -> bool {
         self.state.want == Want::Chunks
     }

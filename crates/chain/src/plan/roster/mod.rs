@@ -15,7 +15,11 @@ use std::{
 use chainload_model::{ChunkSet, MAX_CHUNKS};
 
 pub use self::{census::Census, roll_call::Lapse, verdicts::Verdict};
-use self::{entry::Entry, manifest_scheduler::ManifestScheduler, roll_call::RollCall};
+use self::{
+    entry::{Entry, Reach},
+    manifest_scheduler::ManifestScheduler,
+    roll_call::RollCall,
+};
 use crate::{
     Addr, Note, Proof, Source, Time, Want,
     health::{Grade, Health},
@@ -125,6 +129,11 @@ impl Roster {
                     pace: None,
                     addr,
                     conn,
+                    reach: match () {
+                        _ if lines.is_local(conn) => Reach::Home,
+                        _ if lines.proxies(conn) > 0 => Reach::Proxied,
+                        _ => Reach::Direct,
+                    },
                     is_closed: false,
                     heard: lines.now,
                     state: *state,
@@ -211,6 +220,21 @@ impl Roster {
         self.roll_call.poll(&absent, known, lines);
     }
 
+    /// Chunks go round a rift only through a domain on each side of the ring. With fewer, each side had better plan for itself.
+    pub fn refuse_stranded(&mut self, lines: &mut Lines) {
+        let of = |reach| self.present().filter(move |entry| entry.reach == reach);
+        let is_wanting = |entry: &Entry| entry.state.want != Want::Nothing;
+        if of(Reach::Home).any(|it| is_wanting(it) || !it.have.is_empty())
+            && of(Reach::Direct).filter(|it| is_wanting(it)).nth(1).is_none()
+            && !of(Reach::Direct).any(Entry::is_complete)
+        {
+            for conn in Vec::from_iter(of(Reach::Proxied).map(|entry| entry.conn)) {
+                lines.close(conn);
+                self.handle_closed(conn);
+            }
+        }
+    }
+
     /// Brings `held` up to date. Call it before granting anything.
     pub fn recount(&mut self) {
         // A reader drops chunks that do not exist, and would at once be granted more of them.
@@ -236,8 +260,10 @@ impl Roster {
         let is_seeking = |state: &FollowerState| state.want == Want::Manifest && state.manifest_at.is_none();
         let mut fetchers: Vec<_> = self.present().filter(|entry| is_seeking(&entry.state)).collect();
         fetchers.sort_by_key(|entry| (entry.state.blame.by_all, entry.state.storage_failures));
+        let is_split = fetchers.iter().any(|entry| entry.reach == Reach::Proxied);
         let fetchers: Vec<_> = fetchers.iter().map(|entry| (entry.addr, entry.state.blame.by_all)).collect();
-        let able = self.present().filter(|entry| entry.is_able());
+        let able =
+            self.present().filter(|entry| entry.is_able() && !(is_split && entry.reach == Reach::Home));
         let holders: Vec<_> = able.filter_map(|entry| entry.state.manifest_at).collect();
         for (fetcher, source) in self.manifest_scheduler.poll(&fetchers, &holders, outside, lines.now) {
             self.command(fetcher, Command::ManifestFrom(source), lines);

@@ -6,7 +6,11 @@
 //! That leaves no slack, which suits equal links. Where many are slow, each node takes from several before it at
 //! once, and TCP finds the shares. Such a mesh costs equal links about a tenth, so it is used only where needed.
 
-use crate::{Addr, health::Health, plan::roster::entry::Entry};
+use crate::{
+    Addr,
+    health::Health,
+    plan::roster::entry::{Entry, Reach},
+};
 
 /// The healthy standbys of a place in a ring. The planner names more if it finds any slow.
 const STANDBYS: usize = 2;
@@ -54,6 +58,7 @@ impl<'a> Ring<'a> {
         let shuffle = |entry: &Entry| if ring.seeds.is_empty() { entry.lot() % SHUFFLE_MS } else { 0 };
         let turn = |entry: &Entry| entry.state.since.map(|since| since.saturating_add(shuffle(entry)));
         ring.places.sort_by_cached_key(|entry| (turn(entry), entry.addr));
+        ring.part_rift();
         ring.is_meshed = ring.has_many_slow();
         ring
     }
@@ -73,10 +78,15 @@ impl<'a> Ring<'a> {
         if relays.is_empty() {
             return all;
         }
+        let relays_from = |first: usize, holder: &'a Entry| {
+            let in_turn = relays[first..].iter().chain(&relays[..first]).copied();
+            in_turn.filter(|&relay| self.places[loaders[relay]].reaches(holder))
+        };
         // Each seed heads a stretch of the ring, and so sends one copy, however many are loading.
         let seeds = &self.seeds[..self.seeds.len().min(relays.len())];
         for (number, seed) in seeds.iter().enumerate() {
-            let upstreams = &mut all[relays[number * relays.len() / seeds.len()]].1;
+            let Some(relay) = relays_from(number * relays.len() / seeds.len(), seed).next() else { continue };
+            let upstreams = &mut all[relay].1;
             let next_seed = self.seeds[(number + seeds.len()) % self.seeds.len()].addr;
             let displaced = std::mem::replace(&mut upstreams.primaries, vec![seed.addr]);
             upstreams
@@ -86,7 +96,7 @@ impl<'a> Ring<'a> {
         }
         for (number, holder) in self.partial.iter().enumerate().filter(|_| seeds.is_empty()) {
             // One accuser cannot cast a holder out, so get a second opinion.
-            for &relay in relays.iter().cycle().skip(number % relays.len()).take(relays.len().min(2)) {
+            for relay in relays_from(number % relays.len(), holder).take(2) {
                 all[relay].1.primaries.push(holder.addr);
                 if !self.places[loaders[relay]].state.accused.contains(&holder.addr) {
                     break;
@@ -94,6 +104,14 @@ impl<'a> Ring<'a> {
             }
         }
         all
+    }
+
+    /// Moves those who cannot reach the planner's domain to the far side of the ring from it.
+    fn part_rift(&mut self) {
+        let proxied = Vec::from_iter(self.places.extract_if(.., |entry| entry.reach == Reach::Proxied));
+        let home = self.places.iter().position(|entry| entry.reach == Reach::Home).unwrap_or(0);
+        let far = (home + self.places.len().div_ceil(2)) % self.places.len().max(1);
+        self.places.splice(far..far, proxied);
     }
 
     fn width(&self) -> usize {
@@ -125,7 +143,7 @@ impl<'a> Ring<'a> {
         };
         let mut standbys = Vec::new();
         for (distance, entry) in back.chain(&self.seeds).take(MESH_WIDTH * 2).enumerate() {
-            if wanted > 0 && (!is_slow(entry) || distance <= STANDBYS) {
+            if wanted > 0 && entry.reaches(self.places[place]) && (!is_slow(entry) || distance <= STANDBYS) {
                 standbys.push(entry.addr);
                 wanted -= usize::from(!is_slow(entry));
             }

@@ -32,6 +32,8 @@ pub enum Role {
     Border,
     /// To a lender that is late.
     Probe,
+    /// Either half of a conversation that we only [pass on](super::Proxy).
+    Proxy,
 }
 
 /// The witness to what a peer or its kernel has said, and to its silence.
@@ -82,6 +84,8 @@ struct Conn {
     peer: Option<Addr>,
     /// The other end, when that is in this node too.
     twin: Option<ConnId>,
+    /// Its peer speaks through so many other agents.
+    proxies: u8,
     liveness: Liveness,
 }
 
@@ -292,7 +296,7 @@ impl Lines {
 
     pub fn add(&mut self, role: Role) -> ConnId {
         self.next_id += 1;
-        let conn = Conn { role, peer: None, twin: None, liveness: Liveness::new(self.now) };
+        let conn = Conn { role, peer: None, twin: None, proxies: 0, liveness: Liveness::new(self.now) };
         self.conns.insert(ConnId(self.next_id), conn);
         ConnId(self.next_id)
     }
@@ -349,6 +353,10 @@ impl Lines {
         self.conns.get(&id).is_some_and(|conn| conn.twin.is_some())
     }
 
+    pub fn proxies(&self, id: ConnId) -> u8 {
+        self.conns.get(&id).map_or(0, |conn| conn.proxies)
+    }
+
     /// Whom we called, or who the caller first said that it was.
     pub fn peer(&self, id: ConnId) -> Option<Addr> {
         self.conns.get(&id)?.peer
@@ -361,6 +369,12 @@ impl Lines {
     pub fn handle_message(&mut self, id: ConnId, message: &Message) {
         let Some(conn) = self.conns.get_mut(&id) else { return };
         conn.liveness.handle_heard(message, self.now);
+        if let Message::Proxied(count) = *message {
+            conn.proxies = count;
+        }
+        if conn.role == Role::Proxy {
+            return;
+        }
         if let Message::Join { follower: peer, .. }
         | Message::Summon { planner: peer, .. }
         | Message::Subscribe { by: peer, .. } = *message
@@ -409,9 +423,10 @@ impl Lines {
         if !self.is_choked {
             self.conns.values_mut().for_each(|conn| conn.liveness.note_distance());
         }
-        let due = self.conns.iter_mut().filter_map(|(&id, conn)| {
-            Some((id, conn.liveness.poll(self.is_choked && conn.twin.is_none(), self.now)?))
-        });
+        let due =
+            self.conns.iter_mut().filter(|(_, conn)| conn.role != Role::Proxy).filter_map(|(&id, conn)| {
+                Some((id, conn.liveness.poll(self.is_choked && conn.twin.is_none(), self.now)?))
+            });
         for (id, message) in Vec::from_iter(due) {
             self.send(id, message);
         }

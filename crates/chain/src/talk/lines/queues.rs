@@ -59,7 +59,7 @@ impl Lines {
     }
 
     pub(super) fn samples(&self) -> impl Iterator<Item = Sample> {
-        let remote = self.conns.values().filter(|conn| conn.twin.is_none());
+        let remote = self.conns.values().filter(|conn| conn.twin.is_none() && conn.role != Role::Proxy);
         remote.map(|conn| self.sample(conn)).chain(self.shared.iter().copied())
     }
 
