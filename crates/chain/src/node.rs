@@ -33,7 +33,7 @@ pub struct Node {
     rounds: u32,
     /// After a pause we stand aside, or a node that keeps stopping would be elected whenever it woke.
     aside_until: Time,
-    /// Who plans for our domain while we stand aside after a pause, if there are other domains to tell.
+    /// Who plans for our domain while we stand aside after a pause or on a swamped link, if there are other domains to tell.
     deputy: Option<Addr>,
     /// When we last began a read for another node.
     lent_at: Option<Time>,
@@ -199,13 +199,14 @@ impl Node {
 
     fn announce_standing(&mut self) {
         let Traffic { is_jammed, has_fallen, .. } = *self.member.traffic();
+        let stays_aside = self.lines.now < self.aside_until || self.lines.was_lately_swamped();
         self.lines.set_standing(match () {
             _ if has_fallen => Standing::Fallen,
-            _ if is_jammed || self.lines.now < self.aside_until => Standing::Aside,
+            _ if is_jammed || stays_aside => Standing::Aside,
             _ => Standing::Ready,
         });
         let has_other_domains = self.directory.as_ref().is_some_and(|it| it.seats.len() > 1);
-        let is_needed = has_other_domains && self.lines.now < self.aside_until;
+        let is_needed = has_other_domains && stays_aside;
         let deputy = self.member.follower.planner().filter(|&it| is_needed && it != self.config.me);
         if mem::replace(&mut self.deputy, deputy) != deputy
             && let Some(referral) = self.referral()

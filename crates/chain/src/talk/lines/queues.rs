@@ -6,7 +6,7 @@ use super::{Conn, ConnId, Lines, Role};
 use crate::{
     Addr, Cause, Time, Traffic,
     health::{Liveness, Queue},
-    timing::{BEAT, DEAD, FAR, IDLE_BEAT, PROOF, QUEUE},
+    timing::{BEAT, DEAD, FAR, IDLE_BEAT, PENALTY, PROOF, QUEUE},
 };
 
 /// More would tell little more about our own link, and every node goes through them.
@@ -87,6 +87,11 @@ impl Lines {
     /// Another fetch would then only take from those, and none would be quicker from another source.
     pub fn is_swamped(&self) -> bool {
         self.now < self.swamped_until
+    }
+
+    /// Such a link's jam ends with each chunk that lands, since that is its full rate, and begins again with the next.
+    pub fn was_lately_swamped(&self) -> bool {
+        !self.swamped_until.is_zero() && self.now < self.swamped_until + PENALTY
     }
 
     /// Whether a queue lies between us and a peer that is still heard. It may drop so many packets that calls and fetches time out.
