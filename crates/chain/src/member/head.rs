@@ -18,6 +18,10 @@ use crate::{
 /// We ask for this much work at a time: few messages, and little to recover if we die.
 const GRANT: Time = ms(1000);
 const MIN_GRANT_CHUNKS: f64 = 6.0;
+/// As many as one head may have in flight, even from a prompt store.
+const SMALL_LOAD_CHUNKS: u32 = 64;
+/// A silent one takes seconds to fail, so once this many have, the rest are tried together.
+const LENDERS_IN_TURN: usize = 4;
 /// For this long after storage last gave us a chunk, its errors are taken for passing ones, and loads that it refuses wait for us.
 /// With the inquiry that follows, they still fail within a minute.
 const OUTAGE: Time = ms(35_000);
@@ -325,6 +329,14 @@ impl Head {
                 Some(chunk) == self.checked || (!self.only_borrows && self.doubted.contains(chunk))
             };
             let use_lenders = use_lenders && !self.windows().flat_map(Window::chunks).any(is_checked);
+            // A small load gains little by borrowing before its first chunk. If that is late for a narrow uplink or a bad source, it loses much.
+            let is_untried = needs.manifest.chunk_count() <= SMALL_LOAD_CHUNKS
+                && self.windows().all(|it| it.fastest().is_none())
+                && self.channels.values().filter(|it| it.backoff.failures() > 0).count() < LENDERS_IN_TURN;
+            let own = self.own_reads().0;
+            let may_be_narrow = self.own_failures() == 0 && (!own.is_empty() || !self.doubted.is_empty());
+            let use_lenders =
+                use_lenders && (!(is_untried && may_be_narrow) || self.windows().all(Window::is_empty));
             let Some(source) = self.free_channel(use_lenders, rate, needs.mean_chunk_bytes(), now) else {
                 break;
             };
