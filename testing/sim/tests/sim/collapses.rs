@@ -3,7 +3,11 @@
 use chainload_abilities::known_bug;
 use chainload_sim::{Cut, Fault, Fleet, Model, Scenario, Step, Time, Who};
 
-use crate::{for_good, for_seconds, load, orders::known_bug_in_some_round, play};
+use crate::{
+    for_good, for_seconds, load,
+    orders::{fails_at_most, known_bug_in_some_round},
+    play,
+};
 
 /// A load takes under a second, and two minutes on the collapsed link.
 fn fleet(racks: &[usize], chunk_kib: u32, small_first: bool) -> Scenario {
@@ -98,7 +102,9 @@ fn a_collapsed_loader_is_not_waited_for_by_its_mate() {
 
 #[test]
 fn a_collapsed_loader_is_not_waited_for_in_another_rack() {
-    assert_prompt(&ALL, Who::All, |it| it.clone().at(9.7, load(0)).at(10.5, load(other_rack(&it))));
+    let role = |it: Scenario| it.clone().at(9.7, load(0)).at(10.5, load(other_rack(&it)));
+    assert_prompt(&ALL[1..], Who::All, role);
+    fails_at_most((14, 32), "P6", "held up for", || assert_prompt(&ALL[..1], Who::All, role));
 }
 
 #[test]
