@@ -5,10 +5,9 @@ Status: partly fixed
 **Cause.** It followed the restarted agent, which no longer had a seat, while the rest followed another. That planner's roll call needed a proof to end without them.
 [R10a](R10a-planner-without-a-proof.md) gave one only within a domain.
 **Fix.** A domain that for 5 s follows a fleet planner with no seat has been silent to the registry, too (`plan/roster/mod.rs`). The slowest load of that seed now takes 41 s.
-**Still open.** An agent that is alone in its domain gets a seat back, though not the senior one. Whoever still follows it is left to the backstop: 33 s for a lone loader, and up to five minutes for several.
-A jammed senior is passed over in just the same way with nothing failed, so that cannot count as a proof.
-If etcd is emptied and then goes out of reach, two mates may each take itself for the senior. Their roll call never ends either, and a load took 322 s (`crowded` 21007013).
-**Test.** `testing/sim/tests/sim/stalls.rs::a_domain_that_follows_one_who_has_lost_its_seat_does_not_wait_for_the_backstop`, which fails without the fix. The one after it is expected to fail, and so is that seed.
+An agent that is alone in its domain gets a seat back, though not the senior one. Whoever still follows it is now [passed on](../rifts.md) to the true planner.
+**Still open.** If etcd is emptied and then goes out of reach, two mates may each take itself for the senior. Their roll call never ends either, and a load took 322 s (`crowded` 21007013).
+**Test.** `testing/sim/tests/sim/stalls.rs::a_domain_that_follows_one_who_has_lost_its_seat_does_not_wait_for_the_backstop`, which fails without the fix. So does the one after it. That seed is expected to fail.
 **Cost.** None seen.
 
 **Review.** Its test fails without the fix. It was read for a way to this proof with nothing failed, and none was found. It was not tried on real agents.

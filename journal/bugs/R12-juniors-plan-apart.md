@@ -17,7 +17,7 @@ Two other rules were tried, and each was played on 30,000 `lopsided` seeds:
 | A seat that is jammed names its deputy too | 20 | 28 | Tests of collapsed and of far links failed. A narrower form still took 10.6 s in one, against its 10. They were not traced. |
 | As kept | 10 | 16 | |
 
-**Still open.** Seniors that stand aside because their links are jammed name nobody. Nor do dead ones, whose seats last until their leases end.
+**Still open.** Seniors that stand aside because their links are jammed name nobody, unless a chunk takes seconds at their best rate. Nor do dead ones, whose seats last until their leases end.
 **Test.** `testing/sim/tests/sim/rereads.rs::racks_whose_seniors_have_all_paused_share_one_copy` and the two after it, which fail without the fix.
 `racks_whose_seniors_have_all_collapsed_share_one_copy` is expected to fail.
 **Cost.** A deputy is named by a `Summon` on a line that is open already, which earlier builds of this protocol ignore. No message's definition changes.

@@ -11,4 +11,4 @@ They read 95 to 129 MB for 60, mostly on a busy machine. All loads ended well. I
 **Fix.** [R16](R16-refresh-is-quadratic.md) removed the quadratic part. The rest needs a ledger that keeps its totals and its order of eviction, or planners that share the versions out. Neither was tried.
 
 **Test.** `crates/cache/src/tests/polling.rs::a_load_costs_the_thread_no_more_beside_many_versions` is expected to fail. It shows the cost of an admission, and not the second reads, which depend on the machine.
-`testing/sim/tests/sim/many_versions.rs::adapters_hardly_delay_a_restart` is too, and shows the cost of planning. [One control plane](../one-control-plane.md) is the cure for that.
+[The index](../one-control-plane.md) has ended the cost of planning on agents that have nothing to do with a version.

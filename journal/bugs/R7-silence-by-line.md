@@ -17,7 +17,7 @@ An exit can change faster than a call gets through, so that an importer gets not
 On real links of 25 kB/s, lost packets can silence a node, or a read of storage, for over 5 s. A handshake that they hold up can also be taken for a pause.
 After [R7c](R7c-lost-packets-taken-for-errors.md), a slow planner still went alone for "errors" in 1 of 20 plays of `calm-uneven`, and read nothing twice. That was not traced.
 **Test.** `talk/lines/mod.rs::a_peer_that_is_heard_about_another_version_is_not_silent`, and `testing/sim/tests/sim/seeds.rs::seeds_that_once_read_a_chunk_twice_pass`,
-whose seeds fail without the fix. `no_seed_reads_a_chunk_twice`, `reads_a_chunk_twice_because_messages_fill_its_planners_link` and `goes_alone_behind_its_own_uplinks_queue` are expected to fail.
+whose seeds fail without the fix. `no_seed_reads_a_chunk_twice` and `reads_a_chunk_twice_because_messages_fill_its_planners_link` are expected to fail.
 **Cost.** Going alone because of a node that is still heard takes 12 s instead of 6. On links under 2 MB/s, a node that vanishes may be waited for 30 s.
 
 **Review.** That seed came to pass by chance, after the fix of [P6a](P6a-cut-taken-for-a-jam.md). Over 40 orders of messages its fleet failed 33 times before that fix and 34 after, so its test now plays eight.

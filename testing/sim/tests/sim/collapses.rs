@@ -96,6 +96,7 @@ fn a_collapsed_holder_is_not_waited_for_in_another_rack() {
 #[test]
 fn a_collapsed_loader_is_not_waited_for_by_its_mate() {
     assert_prompt(&[(128, false), (1024, true), (4096, true), (4096, false)], Who::All, fellow_loader);
+    assert_prompt(&[(4096, true)], Who::Host(0), fellow_loader);
     assert_prompt(&ALL, Who::All, earlier_loader);
     assert_prompt(&ALL[1..], Who::Host(0), earlier_loader);
 }
@@ -163,9 +164,6 @@ fn a_first_load_waits_for_no_holder_however_it_has_fallen_and_whatever_else_has_
 
 #[test]
 fn a_collapsed_loader_or_lender_is_never_waited_for() {
-    known_bug_in_some_round("P6", "held up for", || {
-        assert_prompt(&[(4096, true)], Who::Host(0), fellow_loader)
-    });
     known_bug_in_some_round("P6", "held up for", || assert_prompt(&[(1024, false)], Who::All, fellow_loader));
     known_bug_in_some_round("P6", "held up for", || {
         assert_prompt(&[(4096, false)], Who::All, |it| it.at(10.5, load(1)))

@@ -59,15 +59,11 @@ fn assert_pass_in_order(family: Family, seed: u64, order: u64) {
 }
 
 /// Some order must show this bug. These scenarios are harsh, and other orders may meet another open bug first.
-fn expect_breach(bug: &str, reason: &str, scenario: Scenario) {
+fn expect_failure(bug: &str, reason: &str, family: Family, seed: u64) {
     known_bug_in_some_round(bug, reason, || {
-        let breach = run(&Scenario { seed: scenario.seed + round(), ..scenario.clone() }, false).err();
+        let breach = run(&family.draw_in_order(seed, round()), false).err();
         breach.filter(|it| it.to_string().contains(reason)).inspect(|breach| panic!("{breach}"));
     });
-}
-
-fn expect_failure(bug: &str, reason: &str, family: Family, seed: u64) {
-    expect_breach(bug, reason, family.draw(seed));
 }
 
 #[test]
@@ -96,6 +92,7 @@ fn a_lender_does_not_take_the_reads_that_it_cannot_see_for_a_fall() {
 #[test]
 fn a_domain_does_not_go_alone_while_its_own_chunks_fill_its_uplink() {
     assert_pass(&[(Family::Tenth, 5_004_847), (Family::Tenth, 20_006_315)]);
+    run(&Scenario { seed: 8, ..Family::Tenth.draw(20_006_315) }, false).unwrap();
 }
 
 #[test]
@@ -196,11 +193,6 @@ mod no_fresh_seed {
     }
 
     #[test]
-    fn goes_alone_behind_its_own_uplinks_queue() {
-        expect_breach("R7", "Fleet secession", Scenario { seed: 8, ..Tenth.draw(20_006_315) });
-    }
-
-    #[test]
     fn goes_a_minute_without_a_chunk() {
         expect_failure("P12", "promise 4 broken", Lopsided, 20_071_187);
         expect_failure("P12", "promise 4 broken", Views, 20_004_371);
@@ -212,11 +204,11 @@ mod no_fresh_seed {
         expect_failure("R9", "no stampede broken", Delayed, 20_003_667);
         expect_failure("R9", "crossing once broken", Held, 20_003_959);
     }
+}
 
-    #[test]
-    fn keeps_planning_long_after_its_last_load() {
-        expect_failure("R9b", "going idle broken", Lopsided, 20_004_718);
-    }
+#[test]
+fn planning_ends_soon_after_the_last_load() {
+    (0..400).for_each(|order| assert_pass_in_order(Family::Lopsided, 20_004_718, order));
 }
 
 #[test]
@@ -237,8 +229,10 @@ fn loads_of_a_bad_source_behind_a_slow_uplink_can_end_within_a_minute() {
 }
 
 #[test]
-fn no_seed_wastes_work() {
-    expect_failure("R9", "no stampede broken", Family::Tenth, 20_000_745);
+fn orders_that_once_read_what_peers_held_pass() {
+    for seed in [20_000_745, 57, 65, 82] {
+        run(&Scenario { seed, ..Family::Tenth.draw(20_000_745) }, false).unwrap();
+    }
 }
 
 /// Each of these once broke promise 4 or 5, in a way of its own.
