@@ -53,6 +53,10 @@ Real agents on a busy machine, one run each, against a floor of 20 s. Delays inc
 | 50-100 ms, and 1% take 5-30 s | 78, 80 | 21.6 |
 | 25-200 ms, and the same tail | | 22.6 |
 
+**The last build did worse with a tail,** on a machine at a load of 30 to 85. The first four rows took 22.6, 23.3, 23.1 and 25.2 s, and the last 23.0, 24.6, 24.9, 29.1 and 34.8 s.
+Its logs show late reads that were dropped after 8 s, so no hedge had replaced them. That was not traced. Our guess is that the budget went on reads that were hardly late:
+the last change cut a head's patience from three times the usual to twice, and a hedge is charged even if the first read lands before it begins.
+
 The first three rows are the depth's own gain, since they read one copy. With the tail and the budget spent early, simulated loads took up to 48 s, against 21.3 with hedges.
 In the simulator one host reads 100 GB at 25-200 ms in 8.5 to 8.9 s, over a link of 12.5 GB/s. A head at a twentieth of the others' rate no longer holds up another rack for 10 s.
 
@@ -61,5 +65,5 @@ In the simulator one host reads 100 GB at 25-200 ms in 8.5 to 8.9 s, over a link
 - If 3% of reads take 5 to 30 s, the budget runs out, and simulated loads take 46 to 49 s. The simulator never drops a read after 8 s, as an agent does.
 - A head begins with one read. If that one is late, the head idles until another domain has read it.
 - A slow node with the only permit still reads everything.
-- Two seeds of open bugs fail in more orders of 32: P12's Crowded 191762 in 24 for 20, and R9's Sited 1004763 in 21 for 19. Neither was traced.
+- Seeds 0 to 999 of all 14 families pass. But two seeds of open bugs fail in more orders of 32: P12's Crowded 191762 in 24 for 20, and R9's Sited 1004763 in 21 for 19. Neither was traced.
   Uneven 20007480 breaks promise 5 in 3 orders of 40, for 10 before, but its own order is now one of them.
