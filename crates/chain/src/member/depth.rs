@@ -201,6 +201,7 @@ impl Depth {
         let passed = self.in_flight.iter().filter(|(_, read)| read.asked + lead < self.newest_landed.0);
         for chunk in Vec::from_iter(passed.map(|(&chunk, _)| chunk)) {
             self.forget(chunk);
+            self.is_jittery = true;
         }
     }
 
