@@ -323,7 +323,8 @@ impl Head {
             // Nothing is hoped for from reads of storage that we blame, so they are not waited for.
             let spoilt = if self.only_borrows { self.own_reads().0.bytes() } else { 0.0 };
             let seconds_asked = (self.windows().map(Window::bytes).sum::<f64>() - spoilt) / traffic.capacity;
-            let use_lenders = use_lenders && (traffic.capacity == 0.0 || seconds_asked < GRANT.as_secs_f64());
+            let has_time = traffic.capacity == 0.0 || seconds_asked < GRANT.as_secs_f64();
+            let use_lenders = use_lenders && has_time;
             // So would it hold up the check that other loads are waiting for, or the second try of a doubted chunk.
             let is_checked = |(chunk, _)| {
                 Some(chunk) == self.checked || (!self.only_borrows && self.doubted.contains(chunk))
@@ -340,6 +341,11 @@ impl Head {
             let Some(source) = self.free_channel(use_lenders, rate, needs.mean_chunk_bytes(), now) else {
                 break;
             };
+            // A store that shares a low rate among our reads looks slow to answer. More of them would keep lenders out for good.
+            let is_deepening = !self.channels[&source].window.has_room(1.5, now);
+            if is_deepening && !has_time && !self.permit.lenders.is_empty() {
+                break;
+            }
             // While the load hangs on one chunk, a lender that has failed would only be in its way with another.
             let is_aside = self.checked.is_some_and(|it| it != chunk && needs.wanted.contains(it));
             if is_aside && source != Source::Storage && self.channels[&source].backoff.failures() > 0 {
@@ -508,8 +514,10 @@ impl Head {
             .channels
             .iter()
             .filter(|(source, c)| self.may_use(**source, use_lenders) && self.is_free(c, now));
-        free.min_by_key(|(source, c)| (c.backoff.failures(), **source != Source::Storage, c.window.len()))
-            .map(|(&source, _)| source)
+        free.min_by_key(|(source, c)| {
+            (c.backoff.failures(), !c.window.has_room(1.5, now), **source != Source::Storage, c.window.len())
+        })
+        .map(|(&source, _)| source)
     }
 
     fn is_free(&self, channel: &Channel, now: Time) -> bool {
