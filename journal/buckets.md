@@ -65,5 +65,5 @@ In the simulator one host reads 100 GB at 25-200 ms in 8.5 to 8.9 s, over a link
 - If 3% of reads take 5 to 30 s, the budget runs out, and simulated loads take 46 to 49 s. The simulator never drops a read after 8 s, as an agent does.
 - A head begins with one read. If that one is late, the head idles until another domain has read it.
 - A slow node with the only permit still reads everything.
-- Seeds 0 to 999 of all 14 families pass. But two seeds of open bugs fail in more orders of 32: P12's Crowded 191762 in 24 for 20, and R9's Sited 1004763 in 21 for 19. Neither was traced.
-  Uneven 20007480 breaks promise 5 in 3 orders of 40, for 10 before, but its own order is now one of them.
+- Two seeds of open bugs failed in more orders. [Their counts](orders.md) are back at or under the earlier ones.
+- A store that shares a low rate among our reads looks slow to answer, and the depth then settles at two seconds of reads. That shut lenders out, so they now come first. A head with no lenders still goes that deep.

@@ -112,7 +112,8 @@ lenders that refused them, and now began a read. The rack then needs that chunk 
 | that, take the others back, and blame storage for one bad read during a check | 66 |
 | **a version of up to 64 chunks borrows only when idle, until a chunk has landed** | 51 |
 
-The last applies only while our own storage is being tried, or has served wrong bytes. Without that condition, silent lenders were tried one by one, for over a minute.
+The last applies only while our own storage is being tried or has refused a chunk, and until four lenders have failed. Without those conditions, silent lenders were tried one by one, for over a minute.
+The second of them was added later, and raised the count in the first 32 orders from 17 to 20.
 
 ## What lost, and wrong guesses
 
