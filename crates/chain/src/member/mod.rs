@@ -572,7 +572,10 @@ impl Member {
             }
             _ => None,
         };
-        let is_behind = self.traffic.is_jammed || (self.traffic.is_trickling && self.traffic.in_flight > 0);
+        // Its link and its storage are in use for another version.
+        let is_busy = load.is_none() && self.traffic.in_flight > 0;
+        let is_behind =
+            is_busy || self.traffic.is_jammed || (self.traffic.is_trickling && self.traffic.in_flight > 0);
         // Once a load is about to fail for want of a reader, a slow lender is better than none.
         let is_fit = !is_behind || self.checked.is_some();
         let is_reading = match (running, is_blaming) {
