@@ -324,7 +324,10 @@ impl Head {
             let spoilt = if self.only_borrows { self.own_reads().0.bytes() } else { 0.0 };
             let seconds_asked = (self.windows().map(Window::bytes).sum::<f64>() - spoilt) / traffic.capacity;
             let has_time = traffic.capacity == 0.0 || seconds_asked < GRANT.as_secs_f64();
-            let use_lenders = use_lenders && has_time;
+            // A window that opened while storage was crowded keeps its own queue, so only a lender can show that more is to be had.
+            let own_reads = self.own_reads().0.len();
+            let borrows_little = self.windows().map(Window::len).sum::<usize>() - own_reads < own_reads / 4;
+            let use_lenders = use_lenders && (has_time || borrows_little);
             // So would it hold up the check that other loads are waiting for, or the second try of a doubted chunk.
             let is_checked = |(chunk, _)| {
                 Some(chunk) == self.checked || (!self.only_borrows && self.doubted.contains(chunk))
