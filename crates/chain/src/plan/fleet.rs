@@ -299,7 +299,11 @@ impl FleetPlanner {
         let mut lacking = ChunkSet::all(count.min(MAX_CHUNKS));
         // One that others cannot fetch from, even after a second chance, is no reason to go on waiting.
         let holders = self.roster.present().filter(|it| it.quarantine.is_none() || it.quarantines < 2);
-        holders.for_each(|entry| lacking.remove_all(&entry.have));
+        for entry in holders {
+            lacking.remove_all(&entry.have);
+            // A member that is only slow still delivers these.
+            lacking.remove_all(&entry.state.trapped.without(&entry.state.forgone));
+        }
         let is_lacking = |chunk: &u32| lacking.contains(*chunk);
         let blamed = domains().filter_map(|domain| domain.blame.chunk).filter(is_lacking).min();
         // Loads that come and go blame different chunks, and one inquiry must see its end.

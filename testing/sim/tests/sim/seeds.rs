@@ -167,11 +167,6 @@ mod no_fresh_seed {
     }
 
     #[test]
-    fn fails_a_refused_load_because_the_only_holder_is_judged_slow() {
-        expect_failure("P9e", "host 0 failed, though 4 can read storage", Views, 25_002_125);
-    }
-
-    #[test]
     fn reads_a_chunk_twice_after_a_false_fall() {
         expect_failure("R1", "proof: Fallen", Tenth, 20_007_653);
         expect_failure("R1", "all but stopped", Tenth, 22_003_935);
@@ -204,6 +199,11 @@ mod no_fresh_seed {
         expect_failure("R9", "no stampede broken", Delayed, 20_003_667);
         expect_failure("R9", "crossing once broken", Held, 20_003_959);
     }
+}
+
+#[test]
+fn a_refused_load_waits_for_the_only_holder_although_that_is_judged_slow() {
+    (0..32).for_each(|order| assert_pass_in_order(Family::Views, 25_002_125, order));
 }
 
 #[test]
