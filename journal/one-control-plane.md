@@ -81,16 +81,18 @@ On real processes under an outside check, on a machine with a load of 30 to 100 
 | shares alone, in the clear | 54.7 | 31.4 | 1.00 |
 | shares and an early index, encrypted | 55.5 | 34.7 | 1.00 |
 | the index, encrypted, before the bucket's reads | 55.7 | 30.8 | 1.00 |
+| the same with them (the goal is a median of 32) | 54.9 | 32.1 | 1.00 |
 | 64 racks and 128 adapters, 0.2.0 (27 alone) | 114, 118 | 46 for adapters | 1.7, 2.3 |
 | an early index, encrypted (33.8 and 35.5 alone) | 36.4, 37.0 | 1.4, 1.6 | 1.00 |
 | the index, encrypted, before the bucket's reads (27.7 alone) | 28.6 | 0.9 | 1.00 |
+| the same with them, before the last mends to lending (27.8 alone) | 28.3 | 2.2 | 1.01 |
 
 Encryption cost the early build a quarter on these links: alone and in the clear it took 27.4 s, and 0.2.0 took 27.1.
 With shares alone, in the clear, that check's scenarios of four racks, stragglers and partitions kept their limits.
 
 ## What the index made worse
 
-Any new message reorders a run, and many of the simulator's tests passed or failed by the luck of one order. Those now [play many](orders.md). Two cases were truly worse.
+Any new message reorders a run, and many of the simulator's tests passed or failed by the luck of one order. Those now [play many](orders.md). Three cases were truly worse.
 
 **Fast nodes beside swamped mates** waited 11.5 s on average over 288 runs, against 8.8. We had blamed the index's pings. In fact slow nodes used to waste their first moments on
 lenders that refused them, and now began a read. The rack then needs that chunk from the other, but the seats of both stood aside, and their deputies planned apart ([R12](bugs/R12-juniors-plan-apart.md)).
@@ -114,6 +116,21 @@ lenders that refused them, and now began a read. The rack then needs that chunk 
 
 The last applies only while our own storage is being tried or has refused a chunk, and until four lenders have failed. Without those conditions, silent lenders were tried one by one, for over a minute.
 The second of them was added later, and raised the count in the first 32 orders from 17 to 20.
+
+**A false fall** (`tenth` 5003300) broke promise 5 in 18 of 1,500 orders, against 9. A link at a tenth is tested while it sends flat out, so its requests wait in its own queue.
+Three versions share that link, and its node also lent to them. Why the index made that commoner was not traced.
+
+| tried | orders of 1,500 |
+| --- | --: |
+| summon every mate, as before | 14 |
+| **a node that is fetching, and has nothing of this version, does not lend to it** | 2 |
+| do not test a link that sends over a twentieth of both ends' peaks | 4 |
+
+The last also takes a link at 6% from 5 rounds of 32 to none, and passed the simulator's tests and 14,000 seeds, but for the pinned order of `uneven` 3303. It changes a rule that proves a fall, and those are frozen.
+So it is not in the product: see [sending-link.patch](sending-link.patch).
+
+**A lone loader stayed at one node's rate,** and took 88 s among twenty models that ended by 56. It kept ten reads in flight, over a second's work, which barred borrowing. We infer that its window had been sized while storage was crowded.
+A head may now always borrow one read for every four of its own. No test shows this, since the simulator's store answers in order.
 
 ## What lost, and wrong guesses
 

@@ -12,7 +12,7 @@ In each shift two to five tests failed that should pass, and about a dozen tests
 | --- | --- | --- | --: | --: |
 | `rereads::a_link_at_six_or_seven_percent_is_no_failure` | a rack of four, six orders a round | [R1](bugs/R1-false-fall.md) | 5 | 5 |
 | `seeds::latecomers_need_not_bring_a_version_into_a_site_twice` | `sited` 1004763 | [R9](bugs/R9-wasted-work.md) | 19 | 12 |
-| `seeds::loads_of_a_bad_source_behind_a_slow_uplink_can_end_within_a_minute` | `crowded` 191762 | [P12](bugs/P12-a-minute-without-a-chunk.md) | 20 | 20 |
+| `seeds::loads_of_a_bad_source_behind_a_slow_uplink_can_end_within_a_minute` | `crowded` 191762 | [P12](bugs/P12-a-minute-without-a-chunk.md) | 20 | 18 |
 | `collapses::a_collapsed_loader_is_not_waited_for_in_another_rack` | chunks of 128 KiB and small messages first, twelve runs a round | [P6](bugs/P6-collapsed-loader.md) | 14 | 8 |
 
 With the index, four cases of known bugs became too rare to find, and now must pass: `lopsided` 20004718 (R9b), `tenth` 20000745 (R9), `tenth` 20006315 in order 8 (R7), and a first load beside a collapsed fellow with chunks of 4 MiB (P6).
