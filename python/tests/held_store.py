@@ -17,7 +17,7 @@ class HeldStore:
         class Handler(BaseHTTPRequestHandler):
             def do_GET(self):
                 path = root / unquote(self.path).lstrip("/")
-                if path.suffix in (".safetensors", ".gguf"):
+                if path.suffix in (".safetensors", ".gguf", ".bin"):
                     gate = gates[path.name]
                     _ = store._is_open or gate.wait()
                 if not path.is_file():

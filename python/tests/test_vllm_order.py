@@ -4,6 +4,7 @@ import os
 import random
 import subprocess
 import sys
+import threading
 from types import SimpleNamespace
 
 import numpy
@@ -11,8 +12,13 @@ import pytest
 from safetensors.numpy import save
 
 import chainload
-from chainload.vllm import proofs, weights_last
+from chainload.vllm import proofs, swap_worker, weights_last
+from chainload.vllm.cache_key import architecture
 from chainload.vllm.coverage import Coverage
+from chainload.vllm.proofs import LOOKUP_SECONDS
+
+SHARD = save({"w": numpy.zeros(8)})
+INDEX = {"model.safetensors.index.json": b'{"weight_map": {"w": "model.safetensors"}}'}
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -32,7 +38,7 @@ def test_coverage_counts_each_written_byte_once(seed):
 
 
 @pytest.fixture
-def engine(cluster, held, monkeypatch, caplog):
+def engine(cluster, held, monkeypatch, caplog, request):
     """One with an untested trait, whose weights have not arrived. `start()` says why it loaded them first."""
 
     class Loader:
@@ -53,21 +59,77 @@ def engine(cluster, held, monkeypatch, caplog):
     monkeypatch.setitem(sys.modules, "vllm.model_executor.model_loader.default_loader", loader)
     monkeypatch.setattr(weights_last, "unprovable", lambda _: [])
     monkeypatch.setattr(proofs, "traits_of", lambda *_: ["vLLM 0.32", "the device cuda"])
-    monkeypatch.setattr(proofs, "_describe", lambda *_: {})
-    ref = cluster.publish("m", {"model.safetensors": save({"w": numpy.zeros(8)})})
+    monkeypatch.setattr(proofs, "_describe", lambda *args: architecture(args[-1]) and {})
+    monkeypatch.setattr(proofs, "LOOKUP_SECONDS", 1000)  # A busy machine may take longer than it allows.
+    ref = cluster.publish("m", {"model.safetensors": SHARD} | getattr(request, "param", {}))
     agent = cluster.add_agent(store=held.url)
     with chainload.open(ref, socket=agent.socket, early=True) as version:
-        config = SimpleNamespace(model_config=SimpleNamespace(model=str(version.path)))
-        yield SimpleNamespace(start=start, config=config, agent=agent)
+        config = SimpleNamespace(
+            model_config=SimpleNamespace(model=str(version.path)),
+            parallel_config=SimpleNamespace(nnodes=1, distributed_executor_backend="uni"),
+        )
+        yield SimpleNamespace(start=start, config=config, agent=agent, version=version)
 
 
 def test_an_untested_engine_is_told_what_is_untested_and_how_to_prove_it(engine):
     assert "not proven with the device cuda; `python -m chainload.vllm.prove`" in engine.start()
 
 
-def test_an_engine_does_not_wait_for_a_proof_that_cannot_be_looked_up(engine):
+def test_an_engine_does_not_wait_for_a_proof_that_cannot_be_looked_up(engine, monkeypatch):
+    monkeypatch.setattr(proofs, "LOOKUP_SECONDS", LOOKUP_SECONDS)
     engine.agent.kill()
     assert "cannot be looked up" in engine.start()
+
+
+def test_an_engine_whose_weights_are_there_needs_no_agent(engine, held):
+    held.release_all()
+    engine.version.wait()
+    engine.agent.kill()
+    assert engine.start() == "they have arrived already"
+
+
+def test_a_look_up_ends_when_the_weights_arrive(engine, held, monkeypatch):
+    answered = threading.Event()
+    monkeypatch.setattr(proofs, "resolve", lambda *_, **__: held.release_all() or answered.wait())
+    assert engine.start() == "they have arrived already"
+    answered.set()
+
+
+@pytest.mark.parametrize(
+    ("engine", "reason"),
+    [
+        ({"patch.safetensors": SHARD}, "they have w in both model.safetensors and patch.safetensors"),
+        ({"stale.safetensors": SHARD} | INDEX, "the other order is not proven"),
+        ({"draft/model.safetensors": SHARD}, "the other order is not proven"),
+        ({"training_args.bin": b"arguments"}, "the other order is not proven"),
+        ({"unknown.bin": b"settings"}, "unknown.bin may hold settings"),
+    ],
+    indirect=["engine"],
+)
+def test_the_order_is_chosen_without_waiting_for_a_file(engine, reason):
+    assert engine.start().startswith(reason)
+
+
+def test_a_tensor_that_is_stored_twice_also_rules_out_a_swap(tmp_path, monkeypatch):
+    monkeypatch.setattr(swap_worker, "traits_of", lambda *_: [])
+    config = SimpleNamespace(model_config=SimpleNamespace(model=str(tmp_path)))
+    worker = SimpleNamespace(vllm_config=config, get_model=lambda: None)
+    for shard, traits in ("a", []), ("b", ["w in both a.safetensors and b.safetensors"]):
+        (tmp_path / f"{shard}.safetensors").write_bytes(SHARD)
+        assert swap_worker.chainload_traits(worker, str(tmp_path)) == traits
+
+
+def test_a_header_that_the_manifest_lacks_is_not_awaited(engine, monkeypatch):
+    monkeypatch.setattr(engine.version, "_header_in_manifest", lambda *_: None)
+    assert engine.start() == "the manifest lacks the header of model.safetensors"
+
+
+def test_a_rank_takes_the_first_ranks_word(engine, monkeypatch):
+    ranks = SimpleNamespace(is_first_rank=False, broadcast_object=lambda _: "the first rank says so")
+    monkeypatch.setitem(sys.modules, "vllm.distributed", SimpleNamespace(get_tp_group=lambda: ranks))
+    engine.config.parallel_config.distributed_executor_backend = "mp"
+    engine.agent.kill()
+    assert engine.start() == "the first rank says so"
 
 
 def test_a_proof_that_failed_later_does_not_count(cluster, engine):

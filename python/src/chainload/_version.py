@@ -97,13 +97,14 @@ class Version:
 
     def header(self, name: str, timeout: float | None = None) -> dict[str, Any]:
         """A safetensors file's verified header. It waits for the file only if the manifest lacks it."""
-        text = None
-        if not within(timeout, lambda: self.has_arrived(name)):
-            text = self._ask("file", name, timeout, op="describe", file=name)["header"]
-        if text is None:
-            with self.wait_for(name, timeout).open("rb") as file:
-                text = file.read(min(int.from_bytes(file.read(8), "little"), self.size(name)))
-        return dict(json.loads(text))
+        is_late = not within(timeout, lambda: self.has_arrived(name))
+        if is_late and (text := self._header_in_manifest(name, timeout)) is not None:
+            return dict(json.loads(text))
+        return read_header(self.wait_for(name, timeout))
+
+    def _header_in_manifest(self, name: str, timeout: float | None) -> str | None:
+        text: str | None = self._ask("file", name, timeout, op="describe", file=name)["header"]
+        return text
 
     def _wait_until(
         self,
@@ -158,6 +159,12 @@ class Version:
 
     def __repr__(self) -> str:
         return f"<chainload.{type(self).__name__} {self.ref} at {self._folder}>"
+
+
+def read_header(shard: Path) -> dict[str, Any]:
+    with shard.open("rb") as file:
+        length = min(int.from_bytes(file.read(8), "little"), os.fstat(file.fileno()).st_size)
+        return dict(json.loads(file.read(length)))
 
 
 def inherited() -> list[Version]:

@@ -59,6 +59,8 @@ def test_a_proof_serves_other_nodes_and_versions_but_no_other_engine(cluster, he
     other = cluster.publish("other", small(kind, tie_word_embeddings=True, num_hidden_layers=4))
     assert "not proven" in reason_for_loading_first(agent, other, **options)
     assert "not proven" in reason_for_loading_first(agent, new, variables=RELEASES[release])
+    switched = RELEASES[release] | {"VLLM_USE_DEEP_GEMM": "0"}
+    assert "not proven" in reason_for_loading_first(agent, new, flags=flags, variables=switched)
     with Server(agent, new, EARLY, **options) as last:
         last.await_warm_up(2)
         held.release_all()

@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 from cases import CASES, COMPILED, ODD_LAYERS, TIED, TWO_RANKS, small, trained, without
+from safetensors.torch import load, save
 from server import FIRST, Server
 
 pytestmark = pytest.mark.timeout(1800)
@@ -65,6 +66,18 @@ def test_so_does_a_trained_model(cluster, held):
     from smollm import checkpoint  # The short form does not install it.
 
     check(cluster, held, checkpoint())
+
+
+def test_a_tensor_that_is_stored_twice_has_the_value_of_a_plain_start(cluster, held):
+    files = trained(small("qwen3_moe", shard_size="1GB"), 1)
+    newer = load(trained(files, 2)["model.safetensors"])
+    files["patch.safetensors"] = save({name: it for name, it in newer.items() if "experts.1.up_proj" in name})
+    ref, agent = cluster.publish("m", files), cluster.add_agent(store=held.url)
+    with Server(agent, ref, EARLY) as early:
+        early.await_line("Loading safetensors checkpoint shards")
+        held.release_all()
+        with Server(agent, ref) as plain:
+            assert early.log_probabilities() == plain.log_probabilities()
 
 
 @pytest.mark.parametrize(

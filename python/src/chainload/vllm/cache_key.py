@@ -26,6 +26,12 @@ IRRELEVANT = [
     "generation_config.json",
     "tokenizer*",
     "trainer_state.json",
+    # These also count as weights, so to hash them would be to wait for the end of the transfer.
+    "optimizer.pt",
+    "rng_state*.pth",
+    "scaler.pt",
+    "scheduler.pt",
+    "training_args.bin",
 ]
 # More than settings or code would take: probably weights, in a format whose shapes we cannot see.
 MAX_HASHED_BYTES = 16 << 20
@@ -83,11 +89,15 @@ def architecture(version: Version) -> str | None:
             header.pop("__metadata__", None)
             folder = os.path.dirname(name)
             tensors |= {f"{folder}/{key}": [it["dtype"], it["shape"]] for key, it in header.items()}
-        elif not any(fnmatch.fnmatch(name, pattern) for pattern in IRRELEVANT):
+        elif may_shape_graphs(name):
             if version.size(name) > MAX_HASHED_BYTES:
                 return None
             others[name] = hashlib.sha256(version.wait_for(name).read_bytes()).hexdigest()
     return hashlib.sha256(json.dumps([tensors, others], sort_keys=True).encode()).hexdigest()
+
+
+def may_shape_graphs(name: str) -> bool:
+    return not any(fnmatch.fnmatch(name, pattern) for pattern in IRRELEVANT)
 
 
 def may_freeze_weights(config: Any) -> bool:

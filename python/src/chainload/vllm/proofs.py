@@ -7,12 +7,14 @@ version in the store, named for the engine. The proof holds while its tags `trie
 import hashlib
 import json
 import os
+import time
 from pathlib import Path
 from typing import Any
 
 from .._client import resolve
-from .._errors import Error, UnknownVersion
+from .._errors import UnknownVersion
 from .._version import Version
+from . import checkpoint
 from .cache_key import architecture, graph_key
 from .loading import RELOAD_MODE
 from .traits import PROVEN, traits_of
@@ -25,24 +27,29 @@ LOOKUP_SECONDS = 2
 
 
 def doubt(config: Any, model: Any, version: Version) -> str | None:
-    """Why it is not known, if it is not."""
+    """Why it is not known, if it is not. Raises `Error` if the agent or the store cannot tell in time."""
+    unknown = ", ".join(untested(config, model))
+    if obstacle := checkpoint.obstacle(version, LOOKUP_SECONDS if unknown and not is_being_made() else None):
+        return obstacle
     if is_being_made():
         description = _describe(config, model, version)
         Path(os.environ[PROVING_VARIABLE], f"{os.getpid()}.json").write_text(json.dumps(description))
         return None
-    if not (untested := ", ".join(sorted(set(traits_of(config, model)) - PROVEN))):
+    if not unknown:
         return None
-    name = name_of(_describe(config, model, version))
+    name, deadline = name_of(_describe(config, model, version)), time.monotonic() + LOOKUP_SECONDS
     try:
         passed, tried = (
-            resolve(f"{name}:{tag}", socket=version._socket, timeout=LOOKUP_SECONDS)
+            resolve(f"{name}:{tag}", socket=version._socket, timeout=round(deadline - time.monotonic(), 2))
             for tag in (PASSED, TRIED)
         )
     except UnknownVersion:
-        return f"the other order is not proven with {untested}; `python -m chainload.vllm.prove` can prove it"
-    except Error as error:
-        return f"a proof for {untested} cannot be looked up ({error})"
+        return f"the other order is not proven with {unknown}; `python -m chainload.vllm.prove` can prove it"
     return None if passed == tried else f"the last try to prove the other order failed; see {tried}"
+
+
+def untested(config: Any, model: Any) -> list[str]:
+    return sorted(set(traits_of(config, model)) - PROVEN)
 
 
 def is_being_made() -> bool:
@@ -56,7 +63,7 @@ def name_of(description: dict[str, Any]) -> str:
 def _describe(config: Any, model: Any, version: Version) -> dict[str, Any]:
     """All that a proof depends on. The node and the weights' values are not part of that."""
     import torch
-    import vllm
+    import vllm.envs
     from vllm.platforms import current_platform
 
     from .. import __version__
@@ -71,6 +78,8 @@ def _describe(config: Any, model: Any, version: Version) -> dict[str, Any]:
         "device": device,
         "model": architecture(version) or version.ref,
         "settings": graph_key(config, version),
+        # These choose kernels inside a layer. The other variables may name a node's cores or addresses.
+        "switches": {name: it for name, it in vllm.envs.compile_factors().items() if isinstance(it, bool)},
         "reload": os.environ.get(RELOAD_MODE),
         "kernels": sorted({name for layer in model.modules() for name in _kernels(layer)}),
     }

@@ -5,11 +5,13 @@ dies in between, on any rank or in the caller, no answer comes from a mix of two
 """
 
 import os
+from pathlib import Path
 from typing import Any, NoReturn
 
 from .._errors import Error
 from . import launch
 from .adapter_worker import chainload_misfits, chainload_take_adapters
+from .checkpoint import stored_twice
 from .loading import load_into
 from .staging import Stage
 from .traits import traits_of
@@ -30,6 +32,8 @@ def chainload_traits(worker: Any, weights_path: str) -> list[str]:
     traits = traits_of(worker.vllm_config, worker.get_model())
     if not _holds(worker, weights_path):
         traits.append(f"an engine that was loaded from {worker.vllm_config.model_config.model}")
+    elif twice := stored_twice(Path(weights_path)):
+        traits.append(twice)
     return traits
 
 

@@ -1,8 +1,7 @@
 """Has a worker compile and warm up on placeholders while its weights arrive, and take them last.
 
 The load ends the worker's own warm-up, or else the start of its front end (`front_end.py`). So vLLM is not
-ready until every rank has its weights, and a load that fails is a start that fails. Each rank chooses its
-order alone, since neither order waits for another rank.
+ready until every rank has its weights, and a load that fails is a start that fails.
 """
 
 import functools
@@ -14,7 +13,7 @@ from typing import Any, NoReturn
 from unittest.mock import patch
 
 from .._version import Version
-from . import front_end, proofs
+from . import front_end, order, proofs
 from .loading import load_into, prepare_for_loads
 from .traits import unprovable
 
@@ -43,7 +42,7 @@ def _load_model(wrapper: Any, version: Version, *args: Any, **kwargs: Any) -> An
     def load_weights(loader: Any, model: Any, settings: Any) -> None:
         _load_or_defer(wrapper, version, model, lambda: load_plainly(loader, model, settings))
 
-    if obstacle := _or_doubt(lambda: _obstacle(config, version)):
+    if obstacle := order.or_doubt(lambda: _obstacle(config, version)):
         _explain(obstacle)
         return wrapper.worker.load_model(*args, **kwargs)
     with patch.object(DefaultModelLoader, "load_weights", load_weights):
@@ -58,20 +57,18 @@ def _obstacle(config: Any, version: Version) -> str | None:
         return f"the model is not the directory of {version.ref}"
     if traits := unprovable(config):
         return f"no test can show that the other order is right with {', '.join(traits)}"
-    if not any("/" not in name and name.endswith(".safetensors") for name in version.names()):
-        return "they are not safetensors"
     return None
 
 
 def _load_or_defer(wrapper: Any, version: Version, model: Any, load_plainly: Callable[[], None]) -> None:
-    if doubt := _or_doubt(lambda: proofs.doubt(wrapper.vllm_config, model, version)):
-        _explain(doubt)
-        return load_plainly()
+    config = wrapper.vllm_config
+    if reason := order.reason_to_load_first(config, model, version):
+        _explain(reason)
+        if order.or_doubt(lambda: ", ".join(proofs.untested(config, model))):
+            return load_plainly()
 
-    from .audit import audited
+        from .audit import audited
 
-    if all(map(version.has_arrived, version.names())) and not proofs.is_being_made():
-        _explain("they have arrived already")
         # Otherwise a server that has refused a checkpoint would serve it after its restart.
         with audited(model):
             return load_plainly()
@@ -115,14 +112,6 @@ def _load_after_warm_up(wrapper: Any, version: Version) -> None:
     wrapper.execute_model, wrapper.chainload_take_weights = refuse, load
     if not front_end.will_ask():
         wrapper.compile_or_warm_up_model = warm_up_and_load
-
-
-def _or_doubt(question: Callable[[], str | None]) -> str | None:
-    """A vLLM that we cannot describe must still start."""
-    try:
-        return question()
-    except Exception as error:
-        return f"Chainload does not know a part of this vLLM ({error!r})"
 
 
 def _explain(reason: str) -> None:
