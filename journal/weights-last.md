@@ -68,3 +68,27 @@ The script now holds the last shard until the engine waits for it.
 
 We asked for an H200 five times, and none could be started. So the experiments on the last hop have still not run, and neither has any of this on a GPU.
 Untried there are captured graphs, the direct reload, the audit on FP8, and whether two compilations agree bit for bit, which a proof needs.
+
+## A separate review
+
+It ran real `vllm serve` on a CPU, and read vLLM's reload to aim.
+
+| what broke | how it was found | the rule now |
+| --- | --- | --- |
+| **A wrong answer with HTTP 200.** One expert's tensor was in two shards. The audit passed, and the log-probabilities differed from a plain start's. A repeated `q_proj` failed a start that succeeds in the plain order. | real servers | The shards' headers are read first. A tensor in two shards that vLLM reads keeps the plain order, and refuses a swap. |
+| The keys of the proof and of the compile cache hashed `training_args.bin`, which counts as weights and so arrives last. An unlisted engine then loaded nothing, and a listed one compiled nothing, until the transfer's end. | reading | A trainer's state is not hashed, and the choice of order waits for no file. |
+| An unlisted engine asked the store even when its weights were all there, and each of two reads had 2 s. | reading | The look-up ends when the weights arrive, and both reads share 2 s. |
+| One slow read made one rank choose the other order. | reading | Where one process starts them all, tensor-parallel ranks take the first one's answer. |
+| A proof held across vLLM's switches, such as `VLLM_USE_DEEP_GEMM`, and across its two model runners. | reading | Both are in the key. |
+
+These held: SIGTERM and SIGINT while the front end waits (1 s, and no process left), a worker killed then (exit 1 after 11 s), an adapter from `--lora-modules`
+that is loaded before the weights, and the second model runner on 0.32, which is the default wherever `triton-cpu` is installed. So did the kernel that small dense layers
+get on AMX, eager and compiled, though forced on a processor without AMX.
+
+These are left:
+
+- If the store is down while the weights come from a disk or peers, an unlisted engine begins to copy them up to 2 s late. Giving up at the agent's first complaint gained nothing,
+  since the agent tries again for 6 s before it complains.
+- A version that lacks a tensor is outside an operator's proof, and vLLM may serve it, as it does without Chainload. We did not audit every plain load, since a wrong refusal on an untested engine would stop a fleet.
+- A proof compares one version's values. A value that an engine freezes during its warm-up, such as a KV cache's scale, goes unnoticed if that version has the default. We had no engine on which to try that.
+- Variables that are not on or off are not in the key, since some name a node's cores or addresses.

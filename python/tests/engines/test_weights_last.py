@@ -1,11 +1,12 @@
 """A real `vllm serve` that warms up first. `scripts/test-engines` runs this, and `scripts/test` a part."""
 
 import itertools
+import sys
 
 import pytest
 from cases import CASES, COMPILED, ODD_LAYERS, TIED, TWO_RANKS, small, trained, without
 from safetensors.torch import load, save
-from server import FIRST, Server
+from server import FIRST, RELEASES, Server
 
 pytestmark = pytest.mark.timeout(1800)
 
@@ -21,11 +22,12 @@ def shards(files):
     return sorted(name for name in files if name.endswith(".safetensors"))
 
 
-def check(cluster, held, files, ranks=1, dtype="auto", is_compiled=False, flags=()):
+def check(cluster, held, files, ranks=1, dtype="auto", is_compiled=False, flags=(), variables=None):
     ref, agent = cluster.publish("m", files), cluster.add_agent(store=held.url, ram_size="700MB")
     options = {
         "is_compiled": is_compiled,
         "flags": [f"--dtype={dtype}", f"--tensor-parallel-size={ranks}", *flags],
+        "variables": variables,
     }
     stranger = cluster.add_agent(registry_dir=cluster.dir / "another fleet", ram_size="700MB")
     with Server(agent, ref, EARLY, **options) as last, Server(stranger, ref, **options) as plain:
@@ -37,6 +39,7 @@ def check(cluster, held, files, ranks=1, dtype="auto", is_compiled=False, flags=
         held.release_all()
         assert last.log_probabilities() == expected
         assert last.log().count(f"every parameter is from {ref}") == ranks
+        return last.log()
 
 
 @pytest.mark.parametrize(
@@ -60,6 +63,15 @@ def test_so_do_layers_that_are_biased_uneven_or_mixed(cluster, held, kind):
 
 def test_so_does_an_engine_whose_front_ends_do_not_ask_for_the_weights(cluster, held):
     check(cluster, held, trained(small("llama"), 1), flags=["--api-server-count=2"])
+
+
+def test_so_does_the_runner_that_vllm_uses_where_it_has_triton(cluster, held, tmp_path):
+    # vLLM accepts an interpreted Triton only if its own version does not say "cpu".
+    (tmp_path / "vllm-0.32.0.dist-info").mkdir()
+    (tmp_path / "vllm-0.32.0.dist-info/METADATA").write_text("Name: vllm\nVersion: 0.32.0\n")
+    variables = RELEASES["0.36"] | {"PYTHONPATH": ":".join([str(tmp_path), *sys.path])}
+    files = trained(small("qwen3_moe", tie_word_embeddings=True), 1)
+    assert "Using V2 Model Runner" in check(cluster, held, files, variables=variables)
 
 
 def test_so_does_a_trained_model(cluster, held):

@@ -80,6 +80,7 @@ def _describe(config: Any, model: Any, version: Version) -> dict[str, Any]:
         "settings": graph_key(config, version),
         # These choose kernels inside a layer. The other variables may name a node's cores or addresses.
         "switches": {name: it for name, it in vllm.envs.compile_factors().items() if isinstance(it, bool)},
+        "runner": 2 if getattr(config, "use_v2_model_runner", True) else 1,  # 0.36 has only the second.
         "reload": os.environ.get(RELOAD_MODE),
         "kernels": sorted({name for layer in model.modules() for name in _kernels(layer)}),
     }
