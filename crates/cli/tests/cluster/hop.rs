@@ -28,11 +28,13 @@ fn in_the_clear_bare_chunks_are_lent_and_served_from_disk() -> Result<()> {
 
 /// Gives the first node a copy with no reader, and returns its largest file.
 fn idle_copy(cluster: &Cluster, model: &Model) -> Result<PathBuf> {
-    assert!(cluster.cli(0, &["prefetch", &model.reference, "--tier=ram"])?.status.success());
+    cluster.load(0, model)?.served()?;
+    // The agent watches a reader's files by itself, and nothing shows when it has stopped.
+    std::thread::sleep(std::time::Duration::from_secs(3));
     let mut entries = WalkDir::new(&cluster.nodes[0].ram_dir).into_iter().flatten();
     let entry = entries.find(|it| it.metadata().is_ok_and(|it| it.len() > model.bytes / 2));
     let path = entry.context("the holder has no such file")?.into_path();
-    fs::set_permissions(&path, Permissions::from_mode(0o644))?;
+    wait_until("it may be changed", || fs::set_permissions(&path, Permissions::from_mode(0o644)).is_ok())?;
     Ok(path)
 }
 
