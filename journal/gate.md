@@ -132,3 +132,26 @@ So both kinds now ask the tier at each `open`, and the bell matters only for spe
 
 If a gate has stepped aside and is then stopped, paths lead to the tier's own folder. The agent tells the readers at once, gives the gate 5 s to come back,
 and then withdraws the file anyway. An `open` then fails, instead of waiting.
+
+### A separate review of that, and of the spared system calls
+
+Each of these has a test on real processes that failed before its fix.
+
+| what broke | the fix |
+| --- | --- |
+| The agent warned that a gate had died, though it had only ended for want of readers. Its unmount ended the main thread, and so the process, before the other thread had removed the bell. On a spread version, the agent then also spoils every lease. | The process waits for that thread. 24 readers of a spread version, one after another, gave 20 warnings before and none after. |
+| A file that root had given away and written stayed in its place, so whoever ignored its lease could open it. | Once the sentinel has found it wrong, it is withdrawn like any other. |
+| An early load replaced a sound file that root had given away, and did not tell its readers, to whom it was then absent. | It tells them first, as other loads do. |
+| The agent forgot a gate that it had given up as frozen. If somebody then killed that, those inside lived on. | The agent keeps its hold, and clears the gate away as usual. |
+
+These were only read, and seem sound:
+
+- **The watcher's list of folders.** The kernel reports that a watch has gone before the inode's number can be used again, and that report is read before the list is. After an overflow no entry counts.
+- **`Binds::update`.** A bind that loses a race with a withdrawal lands on the old life's name, which the next walk drops.
+
+The notes took eight times the memory that they needed, since their index still counted bytes.
+
+What is left is rare:
+
+- The sentinel looks only at versions that have a lease. So if root gives away and writes a file that has none, it stays in its place until the next load. Only a program that uses a pinned path with no lease can open it.
+- In a tier with no room for a second copy of such a file, it may not be mended until its readers have ended, and they are told to. We saw that under binds.

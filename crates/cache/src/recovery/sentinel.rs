@@ -92,6 +92,8 @@ impl Sentinel {
         notes.next_file += FILES_PER_ROUND;
         for (file, flaw) in files.into_iter().filter_map(|file| Some((file, notes.examine(replica, file)?))) {
             replica.tell_readers(file, flaw);
+            replica.allow_changes();
+            _ = replica.model_dir.discard_if_given_away(file);
             let last = replica.manifest.chunks_of_file(file).next_back();
             let chunk = if let Flaw::Changed(id) = flaw { Some(id) } else { last };
             chunk.inspect(|&id| self.verifier.suspect(replica, id));

@@ -36,6 +36,7 @@ use crate::{
 /// A gate ends or changes its mounts in milliseconds, unless it has been stopped.
 const FOR_A_CHANGE: Duration = Duration::from_secs(5);
 const BETWEEN_TRIES: Duration = Duration::from_millis(2);
+const SILENT: &str = "the gate does not answer";
 
 /// What a reader must know of a path that leads to a gate's mount point.
 pub struct Gated {
@@ -62,6 +63,8 @@ pub(crate) struct ReplicaGate {
 enum State {
     Shut,
     Held(Hold),
+    /// It has been stopped, and paths may lead past it. It may yet wake, or die.
+    Silent(Hold),
     Failed(String),
     /// A gate has died, and is still mounted.
     Abandoned,
@@ -117,18 +120,23 @@ impl ReplicaGate {
             }
         };
         let mut state = self.state.lock();
-        if let (Err(cause), false) = (&hold, matches!(*state, State::Failed(_))) {
+        if let (Err(cause), false) = (&hold, matches!(*state, State::Failed(_) | State::Silent(_))) {
             tracing::warn!(model = %self.contents.model().short(), %cause, "a version has no gate");
         }
         self.is_stuck.fetch_and(hold.is_err(), Relaxed);
         let hold = hold.inspect(|hold| hold.set_pinned(self.is_pinned.load(Relaxed)));
-        *state = hold.map_or_else(|cause| State::Failed(cause.to_string()), State::Held);
+        *state = match (hold, std::mem::replace(&mut *state, State::Shut)) {
+            (Ok(hold), _) => State::Held(hold),
+            (Err(_), State::Held(hold) | State::Silent(hold)) if hold.is_mounted() => State::Silent(hold),
+            (Err(cause), _) => State::Failed(cause.to_string()),
+        };
         Ok(())
     }
 
     pub fn describe(&self) -> Gated {
         let gate = match &*self.state.lock() {
             State::Held(_) => Ok(self.place().sign_of_life()),
+            State::Silent(_) => Err(SILENT.into()),
             State::Failed(cause) => Err(cause.clone()),
             State::Shut | State::Abandoned | State::Vacated => Err("the gate has ended".into()),
         };
@@ -167,7 +175,15 @@ impl ReplicaGate {
                 }
                 None
             }
-            State::Held(_) | State::Abandoned if Hold::has_a_trace(&self.place()) => {
+            State::Silent(hold) if hold.is_mounted() => {
+                if is_pinned || is_in_use() {
+                    *state = State::Silent(hold)
+                } else {
+                    hold.dismiss()
+                }
+                is_pinned.then_some(Repair::Open)
+            }
+            State::Held(_) | State::Silent(_) | State::Abandoned if Hold::has_a_trace(&self.place()) => {
                 Some(match is_pinned || is_in_use() {
                     true if self.is_spread() || !self.contents.is_complete() => Repair::Open,
                     is_in_use => Repair::Clear { unmounts: !(is_in_use && self.place().is_bypassed()) },
@@ -180,7 +196,7 @@ impl ReplicaGate {
                 }
                 Some(Repair::Clear { unmounts: true })
             }
-            State::Held(_) | State::Abandoned => None,
+            State::Held(_) | State::Silent(_) | State::Abandoned => None,
             other => {
                 *state = other;
                 let is_stuck = self.is_stuck.load(Relaxed);
@@ -296,7 +312,7 @@ fn patiently<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
             outcome => return outcome,
         }
     }
-    attempt().map_err(|_| io::Error::other("the gate does not answer"))
+    attempt().map_err(|_| io::Error::other(SILENT))
 }
 
 fn place_of(replica: &TierPath) -> Place {

@@ -4,7 +4,7 @@
 //! chunks are verified, and moved out again as soon as one is found rotten. In `model/` it is read-only. That
 //! stops every accident but root's, and [`super::tracking`] notices those.
 
-use std::{io, sync::Arc};
+use std::{io, path::Path, sync::Arc};
 
 use chainload_gate::MODEL;
 use parking_lot::Mutex;
@@ -180,8 +180,7 @@ impl ModelDir {
             return Ok(());
         }
         let (from, to) = (self.folders.in_model(file), self.folders.in_filling(file));
-        // A link to itself gives ELOOP, where ENOENT would tell a reader with no gate that the model has no such file.
-        let knot = std::path::Path::new(from.file_name().expect("a file has a name"));
+        let knot = knot(&from);
         if own_file(&from).is_none() {
             if stat(&from).is_err() && is_beneath_own_folders(&from) {
                 _ = make_link(knot, &from);
@@ -199,6 +198,23 @@ impl ModelDir {
             let exchange = || Ok(rustix::fs::renameat_with(CWD, &*from, CWD, &*to, RenameFlags::EXCHANGE)?);
             self.folders.relocate(file, false, exchange)
         })
+    }
+
+    /// Whether readers still find a file that has been withdrawn.
+    pub fn is_left_to_readers(&self, file: usize) -> bool {
+        let _moving = self.moving.lock();
+        !self.folders.is_in_model(file)
+            && stat(&self.folders.in_model(file)).is_ok_and(|it| kind(&it).is_file())
+    }
+
+    /// For a file that has proved wrong, and that [`Self::withdraw`] would leave.
+    pub fn discard_if_given_away(&self, file: usize) -> io::Result<()> {
+        let (_moving, place) = (self.moving.lock(), self.folders.in_model(file));
+        if stat(&place).is_ok_and(|found| !is_own(&found)) {
+            self.tree
+                .in_own_folders(self.contents.layout.tier_of(file), || make_link(knot(&place), &place))?;
+        }
+        Ok(())
     }
 
     /// Moves a file here from another copy, and does not trust it.
@@ -274,6 +290,11 @@ impl ModelDir {
     fn size(&self, file: usize) -> u64 {
         self.contents.manifest.files()[file].size
     }
+}
+
+/// A link to itself gives ELOOP, where ENOENT would tell a reader with no gate that the model has no such file.
+fn knot(place: &TierPath) -> &Path {
+    Path::new(place.file_name().expect("a file has a name"))
 }
 
 fn is_unseen(error: io::Error) -> bool {

@@ -300,6 +300,12 @@ impl Replica {
     }
 
     pub(crate) fn open_early(&self) -> io::Result<()> {
+        // Placeholders are about to replace those.
+        if self.is_leased()
+            && let Some(file) = self.layout.files().find(|&file| self.model_dir.is_left_to_readers(file))
+        {
+            self.tell_readers(file, Flaw::GivenAway);
+        }
         self.model_dir.tree.open().and_then(|()| self.model_dir.list_missing())?;
         self.gate.open()?;
         // A short load may have ended meanwhile.

@@ -57,7 +57,7 @@ impl Notes {
 
 impl Note {
     fn index(self) -> usize {
-        8 * match self {
+        match self {
             Self::KernelResends => 0,
             Self::Passthrough => 1,
             Self::File(file) => 2 + 2 * file,

@@ -20,6 +20,7 @@ use std::{
 
 use chainload_paths::gate::{BYPASSED, GATED, UNUSED};
 use fuser::{Config, InitFlags, RequestId, Session, SessionACL};
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 
 use super::{
@@ -56,12 +57,14 @@ pub(super) struct Server {
     binds: Binds,
     pub kernel_resends: Once,
     waiting: Waiting,
+    /// Held from our own unmount until the bell has gone. A bell that is left behind tells the agent of a death.
+    ending: Mutex<()>,
 }
 
 /// Returns once nothing is left of the mount. The first server tells `line` whether the gate is up.
 pub(super) fn run(gate: Inheritance, line: &UnixStream) -> io::Result<()> {
-    let (backings, binds, waiting) = Default::default();
-    let server = Arc::new(Server { gate, backings, binds, waiting, kernel_resends: Once::new() });
+    let (backings, binds, waiting, ending) = Default::default();
+    let server = Arc::new(Server { gate, backings, binds, waiting, ending, kernel_resends: Once::new() });
     let is_first = !server.gate.notes.has(Note::KernelResends);
     let session = if is_first { begin(&server) } else { resume(&server) }.and_then(|session| {
         let server = server.clone();
@@ -73,8 +76,9 @@ pub(super) fn run(gate: Inheritance, line: &UnixStream) -> io::Result<()> {
         }
         order::answer(line, &session);
     }
-    session?.run()?;
-    let copy = &server.gate.copy;
+    let outcome = session?.run();
+    let (_ending, copy) = (server.ending.lock(), &server.gate.copy);
+    outcome?;
     // Otherwise any reader that is left has lost it.
     if copy.has_declared(BYPASSED) {
         copy.declare(BYPASSED | UNUSED);
@@ -240,7 +244,7 @@ impl Server {
     }
 
     fn end(&self) {
-        let copy = &self.gate.copy;
+        let (_ending, copy) = (self.ending.lock(), &self.gate.copy);
         if copy.point.unmount().is_ok() {
             copy.remove_bell();
         }

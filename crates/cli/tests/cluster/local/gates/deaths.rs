@@ -237,3 +237,24 @@ fn a_rust_reader_ends_when_its_gate_is_lost() -> Result<()> {
     assert_eq!(reader.run.exit_code()?, 1);
     Ok(())
 }
+
+#[test]
+fn a_gate_that_ends_for_want_of_readers_is_not_taken_for_dead() -> Result<()> {
+    let Some(rig) = Rig::new(&SPREAD)?.filter(|_| chainload_abilities::can_trace()) else { return Ok(()) };
+    rig.let_the_weights_go()?;
+    let mut shell = rig.shell(&[], &[])?;
+    shell.ask("echo")?;
+    let gate = rig.gate()?;
+    // The unmount ends the thread that answers the kernel, and the one that made it is slow to go on.
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "-o/dev/null", "-etrace=umount2", "-einject=umount2:delay_exit=300000"]);
+    let mut strace = Background(strace.arg(format!("-p{}", gate[1])).stderr(Stdio::piped()).spawn()?);
+    let mut said = BufReader::new(strace.0.stderr.take().context("it was piped")?).lines();
+    // It has attached, or else may trace only its children, which leaves the race to chance.
+    said.next().context("strace said nothing")??;
+    assert_eq!(shell.end()?, 0);
+    end(&gate)?;
+    rig.host.load(&rig.model)?;
+    assert!(!rig.host.log().contains("a gate has died"), "{}", rig.host.log());
+    Ok(())
+}

@@ -97,3 +97,67 @@ fn a_frozen_gate_that_has_stepped_aside_does_not_keep_a_rotten_file_in_its_place
     }
     Ok(())
 }
+
+#[test]
+fn a_gate_that_was_given_up_as_frozen_is_cleared_away_once_it_has_died() -> Result<()> {
+    let Some(rig) = Rig::new(&[])? else { return Ok(()) };
+    let mut first = rig.early()?;
+    let gated = first.ask("realpath $M")?;
+    let mut inside = Background(Command::new("sleep").arg("600").current_dir(&gated).spawn()?);
+    let reader = Reader::new(&rig)?;
+    wait_until("it has stepped aside", || first.ask(&format!("stat -fc %T {gated}/")).unwrap() == "tmpfs")?;
+    first.end()?;
+    rig.while_frozen(|| reader.rot().and_then(|()| kill(&rig.gate()?)))?;
+    wait_until("whoever is inside has ended", || inside.0.try_wait().unwrap().is_some())?;
+    drop(reader);
+    rig.let_the_weights_go()?;
+    rig.leaves_no_mount()
+}
+
+#[test]
+fn a_file_that_root_has_given_away_and_written_does_not_open_until_it_is_right() -> Result<()> {
+    for (kind, levels) in KINDS.into_iter().flat_map(|kind| [(kind, 1), (kind, 2)]) {
+        let Some(rig) = for_root(&[&SPREAD[..], &[kind]].concat())? else { return Ok(()) };
+        let reader = Reader::new(&rig)?;
+        reader.real.ancestors().take(levels).try_for_each(give_away)?;
+        reader.rot()?;
+        assert!(io::read_to_string(&reader.lease)?.contains("late.bin was written"), "{kind}");
+        let read = thread::spawn(move || fs::read(reader.path));
+        thread::sleep(Duration::from_millis(500));
+        assert!(!read.is_finished(), "{kind}");
+        // The old file may count against the tier for as long as this lives, and there is no room for two.
+        drop(reader.lease);
+        rig.let_the_weights_go()?;
+        rig.host.load(&rig.model)?;
+        assert!(read.join().unwrap()? == fs::read(rig.host.path("store/m/late.bin"))?, "{kind}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_reader_is_told_before_an_early_load_replaces_a_file_that_root_has_given_away() -> Result<()> {
+    let Some(rig) = for_root(&[])? else { return Ok(()) };
+    let reader = Reader::new(&rig)?;
+    give_away(&reader.real)?;
+    // This one finds that out, and leaves the file until its first chunk has come.
+    let _first = rig.shell(&[], &[])?;
+    wait_until("it is fetched again", || rig.host.log().matches("INFO fetching").count() > 1)?;
+    assert!(reader.real.exists());
+    let mut early = rig.shell(&[], &["--early"])?;
+    wait_until("it is replaced", || !reader.real.exists())?;
+    assert!(io::read_to_string(&reader.lease)?.contains("late.bin is no longer the agent's"));
+    rig.let_the_weights_go()?;
+    assert_eq!((&*early.ask(SAME)?, early.end()?), ("same", 0));
+    Ok(())
+}
+
+fn for_root(flags: &[&str]) -> Result<Option<Rig>> {
+    if chainload_abilities::has_root() { Rig::new(flags) } else { Ok(None) }
+}
+
+fn give_away(file: &Path) -> Result<()> {
+    wait_until("the file is given away", || {
+        _ = Command::new("chattr").args(["-f", "-i"]).arg(file).status();
+        std::os::unix::fs::chown(file, Some(12345), None).is_ok()
+    })
+}
