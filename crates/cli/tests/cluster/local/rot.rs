@@ -206,7 +206,8 @@ fn so_is_one_whose_reader_started_early_if_it_loses_a_file_between_two_agents() 
     // Or it would end, and its lease with it.
     kill_process(Pid::from_child(&reader.0), Signal::STOP)?;
     drop(agent);
-    let place = file.canonicalize()?;
+    // A gate that has stepped aside shows the same folder, but only for reading.
+    let place = PathBuf::from_iter(file.canonicalize()?.iter().filter(|&name| name != "gates"));
     make_mutable(&place.with_file_name("."));
     fs::set_permissions(place.with_file_name("."), Permissions::from_mode(0o755))?;
     fs::remove_file(place)?;
