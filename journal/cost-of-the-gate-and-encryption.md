@@ -125,7 +125,7 @@ Each run below had three such racks, on a busy machine. On time is 39.5 to 40.1 
 | A member stands aside for 20 s after another planner has called it slow | 39.5, 39.8, 39.6, 39.5 | Two tests of links that were always slow failed. |
 | **The same, but only while its link is choked and not jammed** | 40.1, 39.9, 39.7, 39.6 | Those two pass. |
 
-That rule is **not in the product**. It is [stand-aside.patch](stand-aside.patch), with its test. It [proved not to be enough](#with-all-of-that),
+That rule is **not in the product**. It is [stand-aside.patch](stand-aside.patch), with its test, and applies to a506d6af. It [proved not to be enough](#with-all-of-that),
 and with it one of the simulator's 259 tests failed, for a cause that we have not traced: seed 3303 of `Uneven` stalled.
 
 This does not help if the link slows and the planner fails within a second of each other, since no verdict comes in time. We did not run 0.2.0 on these faults,
