@@ -114,3 +114,4 @@ The code and its reviews were written by language models. A *separate review* is
 - [baseline](baseline.md): The first commit that did the whole job.
 - [earlier-benchmarks](earlier-benchmarks.md): The figures of earlier commits.
 - [names-and-copies](names-and-copies.md): A name in the path, loads by tag or URL, and copying a source into the store.
+- [lost-rack](lost-rack.md): A lost rack costs a little more since the index and the deeper reads.

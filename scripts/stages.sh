@@ -59,7 +59,7 @@ stage_vllm() {
     fi
     source scripts/prepare.sh
     source scripts/prepare-vllm.sh
-    pytest -p no:cacheprovider --numprocesses 2 -m short python/tests/engines/test_weights_last.py
+    nice -n 10 pytest -p no:cacheprovider --numprocesses 2 -m short python/tests/engines/test_weights_last.py
 }
 
 # Runs the stages, one for every four cores at a time. Shows each one's output as it ends, and fails if any did.

@@ -1,0 +1,12 @@
+# A lost rack costs a little more since the index and the deeper reads
+
+`node_faults::a_lost_rack_does_not_stop_the_other` reboots four of six nodes once one has a quarter of the model, and allows 1.5 copies from storage.
+At a load average of about 100 on 32 cores, it failed 5 of 104 runs at aaab87ab, with up to 1.63 copies, and none of 104 at 6c2e7f1a. The test is unchanged, and this is not mended.
+
+| 24 runs each, side by side | copies: median, worst | read from storage when the fault is called for | time that the reboots take |
+| --- | --- | --- | --- |
+| 6c2e7f1a | 1.34, 1.39 | about 69% | about 230 ms |
+| aaab87ab | 1.37, 1.52 | about 74% | about 300 ms |
+
+Storage is over twice as fast as a link there, so most of the model has been read, and a third of it is lost with the rack. In the worst of these runs the other rack had only 8% by then, where 28% is usual.
+Our guess is that it joined late, since a list and then a summons take two handshakes. We did not separate the index from the depth.
