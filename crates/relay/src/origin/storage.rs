@@ -21,6 +21,7 @@ use tokio::{
 use crate::{
     Count, Shared, StorageFault,
     origin::{crew::Crew, lending::Lenders, pack::Pack, whereabouts::Whereabouts},
+    peers::allowance::Use,
     session::job::Job,
     threads,
 };
@@ -166,6 +167,7 @@ impl Reader {
     }
 
     async fn read_own(&self, file: &str, job: &mut Job) -> Result<(), Option<Failure>> {
+        let _room = self.shared.allowances.at(self.shared.me.ip(), Use::OwnReads).take(1).await;
         let attempt = Attempt { version: self.load.model.digest, chunk: job.id, shared: &self.shared };
         let found = self.load.found.get_or_try_init(|| self.look_up()).await;
         let (whereabouts, pack) = found.map_err(|error| attempt.failed(&error))?;

@@ -42,6 +42,8 @@ pub enum Use {
     OwnCalls,
     /// Our others: for chunks, to tell of rot, and to see whether an agent has stopped. One with a thread counts for four.
     OwnStreams,
+    /// Our reads of storage, for all versions, each of which may need a connection. One more waits.
+    OwnReads,
     /// Ours, for chunks from all upstreams that are gathered outside the tiers. One more waits.
     OwnBufferBytes,
     /// Control messages to it that the socket has yet to take. A connection that is sent one more is closed.
@@ -106,6 +108,7 @@ impl Use {
             Self::Connections => one_in(2, 8192),
             Self::OwnCalls => one_in(8, 8192) * 3,
             Self::OwnStreams => one_in(4, 8192),
+            Self::OwnReads => one_in(128, 8192),
             Self::OwnBufferBytes => 512 << 20,
             // Twice what a user of that peer may start at once.
             Self::Sessions => 256,
