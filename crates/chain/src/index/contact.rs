@@ -20,7 +20,7 @@ pub struct Contact {
     dialled: Option<(Time, Round)>,
     /// An open line cannot show that an agent has stopped. A new call can.
     probe: Option<(ConnId, Time)>,
-    /// The worst on its line.
+    /// The worst of late. A line outlasts many loads, and the queues that they met.
     pub round_trip: Time,
 }
 
@@ -74,6 +74,7 @@ impl Contact {
                 if self.dialled.is_none_or(|(at, last)| at + gap(at, last < round) <= lines.now) {
                     let conn = lines.open(Role::Planner(level), addr, Message::Watch(level));
                     (self.state, self.dialled) = (State::Calling(conn, round), Some((lines.now, round)));
+                    self.round_trip = Time::ZERO;
                     // If it had woken, it would have answered on the line that has just ended.
                     self.stopped_at.take_if(|_| !has_ended);
                 }
@@ -82,7 +83,7 @@ impl Contact {
             State::Listed { conn, answered, asked, .. } => {
                 self.since = lines.heard(*conn).expect("its line is open");
                 self.stopped_at.take_if(|at| *at < self.since);
-                self.round_trip = self.round_trip.max(lines.round_trip_of(*conn));
+                self.round_trip = lines.round_trip_of(*conn);
                 if level == Level::Domain && *answered < round && asked.is_none() {
                     lines.send(*conn, Message::Watch(level));
                     *asked = Some((round, lines.now));

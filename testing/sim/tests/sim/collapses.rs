@@ -169,3 +169,15 @@ fn a_collapsed_loader_or_lender_is_never_waited_for() {
         assert_prompt(&[(4096, false)], Who::All, |it| it.at(10.5, load(1)))
     });
 }
+
+/// The index's lines outlast a load.
+#[test]
+fn a_queue_that_has_gone_does_not_excuse_a_mates_later_silence() {
+    let scenario = fleet(&[2, 2], 1024, false).at(0.0, Step::Load(Who::All, 1));
+    let scenario = scenario.at(0.3, for_seconds(8.0, Who::Host(0), Fault::Slow(1.0 / 160.0)));
+    let scenario = scenario.at(19.1, load(1));
+    for report in play(scenario.at(19.0, for_good(Who::Host(0), Fault::Cut(Cut::Both)))) {
+        let wait = report.waits.iter().find(|wait| (wait.host, wait.model) == (1, 0)).unwrap();
+        assert!(wait.took.as_secs_f64() <= 10.0, "held up: {wait:?}");
+    }
+}

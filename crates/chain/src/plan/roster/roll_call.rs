@@ -244,6 +244,8 @@ impl RollCall {
             }) {
                 continue;
             }
+            // Only this call's own round trip can excuse a member's silence.
+            first.round_trip = if self.level == Level::Domain { Time::ZERO } else { first.round_trip };
             let is_senior =
                 !absent.contains_key(&me) && seniors.as_ref().is_some_and(|it| !it.contains(&addr));
             let summon = Message::Summon { level: self.level, planner: lines.me, is_senior };
