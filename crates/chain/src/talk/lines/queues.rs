@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::{Conn, ConnId, Lines, Role};
 use crate::{
-    Addr, Cause, Time, Traffic,
+    Addr, Time, Traffic,
     health::{Liveness, Queue},
     timing::{BEAT, DEAD, FAR, IDLE_BEAT, PENALTY, PROOF, QUEUE},
 };
@@ -143,8 +143,7 @@ impl Lines {
     /// Whether peers that were near are now late by this much: most of them, and at least two.
     /// The queue is then at our own end.
     pub fn are_peers_late(&self, by: Time) -> bool {
-        let near =
-            || self.samples().filter(|it| it.is_near && !it.peer.is_some_and(|peer| self.has_stopped(peer)));
+        let near = || self.samples().filter(|it| it.is_near);
         let peers = |by| {
             let late = near().filter(|it| it.delay.saturating_sub(self.lag * 4) >= by);
             // A caller that has not said who it is may be one that we have counted.
@@ -153,12 +152,6 @@ impl Lines {
         // Our own queue would spare nobody. If one gets through, the others are cut off.
         let is_prompt = |it: Sample| it.was_pinged && it.delay < BEAT / 2;
         !near().any(is_prompt) && peers(by) > (peers(Time::ZERO) / 2).max(1)
-    }
-
-    /// Its kernel has said so since it last spoke, so its lateness shows no queue.
-    fn has_stopped(&self, peer: Addr) -> bool {
-        let failure = self.known_failure(peer, self.spoke.get(&peer).copied().unwrap_or_default());
-        failure.is_some_and(|proof| proof.cause() == Cause::Stopped(peer))
     }
 
     /// Whether anyone else answers at once, so that no queue is at our own end.
