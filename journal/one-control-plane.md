@@ -81,7 +81,8 @@ On real processes under an outside check, on a machine with a load of 30 to 100 
 | shares alone, in the clear | 54.7 | 31.4 | 1.00 |
 | shares and an early index, encrypted | 55.5 | 34.7 | 1.00 |
 | the index, encrypted, before the bucket's reads | 55.7 | 30.8 | 1.00 |
-| the same with them (the goal is a median of 32) | 54.9 | 32.1 | 1.00 |
+| the same with them (the goal is a median of 32) | 54.9, 54.7, 54.8, 56.6 | 32.1, 31.2, 30.0, 30.8 | 1.00 |
+| and no head deeper than a second of reads (not kept) | 55.1, 55.9, 55.6 | 31.9, 32.7, 30.9 | 1.00 |
 | 64 racks and 128 adapters, 0.2.0 (27 alone) | 114, 118 | 46 for adapters | 1.7, 2.3 |
 | an early index, encrypted (33.8 and 35.5 alone) | 36.4, 37.0 | 1.4, 1.6 | 1.00 |
 | the index, encrypted, before the bucket's reads (27.7 alone) | 28.6 | 0.9 | 1.00 |
@@ -132,6 +133,11 @@ So it is not in the product: see [sending-link.patch](sending-link.patch).
 **A lone loader stayed at one node's rate,** and took 88 s among twenty models that ended by 56. It kept ten reads in flight, over a second's work, which barred borrowing. We infer that its window had been sized while storage was crowded.
 A head may now always borrow one read for every four of its own. No test shows this, since the simulator's store answers in order.
 
+**Promise 6 regressed on real links,** as a separate review found: 11 of 44 collapses held a mate up for over 10 s, against none. The index kept the worst round trip that a line had ever had, and each roll call allowed
+a silent member eight times that. Its lines outlast loads, so one collapse spoilt the next, and the simulator's tests had only one each. The index now keeps the recent round trip, and a summons to a member measures its own.
+`collapses::a_queue_that_has_gone_does_not_excuse_a_mates_later_silence` took 17 s without that. On real links, 88 trials of a debug build then all held.
+A first form, in which only a former follower's summons measured its own, missed in 5 of 80 in racks of two.
+
 ## What lost, and wrong guesses
 
 - **To ask everyone about each version, in batches.** It needs no lists, but is still versions times agents. Not built.
@@ -146,12 +152,13 @@ A head may now always borrow one read for every four of its own. No test shows t
 
 The index came with mends for three older faults. A node that waited for admission was used as a lender, so slow storage was read
 1.09 times in 7 of 10 sets of orders, and now in none. A lender that had taken 10 s for a chunk was given the last ones. And a caller with no name counted as a second late peer, so that a node beside a pausing
-planner took itself for jammed. It leaves stopped peers out of that count too, which by itself gained nothing.
+planner took itself for jammed. That count, which is a term of the rule by which a node sees its own link fall, also takes in the index's samples. To leave stopped peers out of it gained nothing, and could add a proof, so that was undone.
 
 ## What remains, in order
 
 1. One election, and then one line. Today each new version waits 700 ms for a silent senior, and `chain` is 1,500 lines longer than it was.
 2. Turns, and the cost of an admission (R16a). While storage is down for long, every version still recruits the whole fleet: let the index allow that to a few at a time.
 3. Parts of a version.
-4. Not begun: 100,000 fresh seeds; lossy mates (P6f); many disks feeding one chain;
+4. Of 9,800 fresh seeds from 41,000,000, five failed, none on promise 5 and none traced: `uneven` 329, `delayed` 159 and 643, and `region` 132 and 478. All but 159 fail without the index too.
+5. Not begun: lossy mates (P6f); many disks feeding one chain;
    a node short of CPU being judged slow; keeping `Meter::peaks` across restarts; and 2,400 real agents.

@@ -15,7 +15,7 @@ A rare seed, of a site that took chunks in twice, passes now, but nothing was do
 Far nodes and late messages still waste work in 9 of 8,700 fresh `delayed` seeds, and 4 seeds of other families do. Up to 2.1 copies were read that peers held (`delayed` 20003667), or crossed one uplink (`held` 20003959 has 1.9).
 Those were not traced.
 **Test.** `testing/sim/tests/sim/seeds.rs::a_thousand_random_fleets_keep_the_promises` and `seeds_that_once_wasted_work_pass` fail without the fix.
-`tenth` 20000745 wasted reads in 6 of 100 orders of messages. With [the index](../one-control-plane.md) it does in none of 40, and `orders_that_once_read_what_peers_held_pass` holds it to that.
+`tenth` 20000745 wasted reads in 6 of 100 orders of messages. With [the index](../one-control-plane.md) it does in 1 of 100, order 88. `orders_that_once_read_what_peers_held_pass` holds only its four old orders to passing.
 **Cost.** A slow holder that is far away is waited for, unless its link has fallen or it answers a second late.
 
 **Review.** No family's draw has changed, no seed was dropped, and the test of `delayed` has lost its excuse. The burst of summonses came back, and is now fixed: [R9a](R9a-a-planner-for-each-joiner.md).

@@ -68,6 +68,17 @@ fn an_agent_that_has_never_seen_its_link_free_gets_as_much() {
     assert!(took <= LIMIT, "{took:?} is too slow");
 }
 
+/// It passes the test above by the luck of its first reads.
+#[test]
+fn such_an_agent_gets_as_much_in_whatever_order_the_delays_come() {
+    let play = |seed| {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        load(0, |now| now + Time::from_secs(READS[rng.usize(..READS.len())])).0
+    };
+    let worst = (0..40).map(play).max().unwrap();
+    chainload_abilities::known_bug("P13", "is too slow", || assert!(worst <= LIMIT, "{worst:?} is too slow"));
+}
+
 #[test]
 fn a_flood_is_noticed_if_it_begins_in_the_middle_of_a_load() {
     let mut reads = [Node::TICK; 10].into_iter().chain(READS.into_iter().cycle().map(Time::from_secs));
