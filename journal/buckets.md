@@ -60,6 +60,20 @@ the last change cut a head's patience from three times the usual to twice, and a
 The first three rows are the depth's own gain, since they read one copy. With the tail and the budget spent early, simulated loads took up to 48 s, against 21.3 with hedges.
 In the simulator one host reads 100 GB at 25-200 ms in 8.5 to 8.9 s, over a link of 12.5 GB/s. A head at a twentieth of the others' rate no longer holds up another rack for 10 s.
 
+### On a machine of its own
+
+aaab87ab ran with seeds 1 and 2, without LTO, on 32 virtual cores of a Zen 3 that ran nothing else. That was before reads had a budget of descriptors.
+**The runs were not alternated with 0.2.0,** and there was no time for a third. Misses are in bold.
+
+| first byte | slowest, s | limit | median, s | copies (limit 1.05) |
+| --- | --- | --: | --- | --- |
+| always 150 ms | 23.4, 23.0 | 24.5 | 23.4, 22.8 | 1.000, 1.000 |
+| 100-200 ms | 23.0, **24.7** | 24.5 | 22.8, 23.2 | 1.000, 1.000 |
+| 25-200 ms | 23.0, **24.6** | 24.5 | 23.0, 22.9 | 1.002, 1.000 |
+| 50-100 ms, and 1% take 5-30 s | **39.8**, 24.1 | 25 | 39.8, 22.6 | 1.002, 1.003 |
+
+So other work on the machine does not explain the misses with a tail. In the run of 39.8 s the median node waited as long as the slowest. Its logs were not kept.
+
 ## What it costs, and what is left
 
 - If 3% of reads take 5 to 30 s, the budget runs out, and simulated loads take 46 to 49 s. The simulator never drops a read after 8 s, as an agent does.

@@ -31,6 +31,35 @@ An outside check moved 16 GB over shaped links, once each. At 50 Gb/s an earlier
 On a Zen 5 that others were using heavily, with 2.4 GB, 8 cores gave 1.3, 5.8 and 4.6 GB/s (2.33, 0.86, 1.10) against 0.2.0's 1.2, 2.7 and 3.8 (1.56, 1.32, 1.24).
 16 gave 2.3, 8.1 and 5.8 against 1.8, 3.3 and 3.9. That is too noisy to settle anything.
 
+## Beside Gloo, NIXL and Mooncake
+
+**We are not twice the best peer.** In the clear we have 0.82 of Gloo's rate on 8 cores and 1.01 on 16, and encrypted 0.39 and 0.61. The peers neither verify nor encrypt.
+
+[The manual](../docs/sizing.md#beside-gloo-nixl-and-mooncake) has the method and the commands. 0.2.0, 7d61005d and the peers ran in that order, three times, with 8 GB. Both builds were without LTO.
+The processor was an AMD EPYC of family 25, model 1, which is Zen 3: it has VAES and no AVX-512. The machine waited under 5 CPU-s for its host in every turn.
+
+| GB/s (CPU-s a GB) | 8 cores | 16 cores |
+| --- | --- | --- |
+| 0.2.0, encrypted | 3.8, 4.2, 4.4 (1.92, 1.72, 1.68) | 5.7, 6.7, 6.8 (2.37, 2.08, 1.92) |
+| new, encrypted | 5.7, 6.1, 5.7 (1.31, 1.21, 1.32) | 10.2, 11.0, 9.1 (1.40, 1.27, 1.59) |
+| 0.2.0, in the clear | 7.8, 11.5, 10.8 (0.88, 0.62, 0.66) | 13.8, 14.0, 15.9 (0.74, 0.73, 0.64) |
+| new, in the clear | 11.9, 13.0, 12.2 (0.60, 0.57, 0.61) | 16.5, 18.0, 16.9 (0.73, 0.65, 0.72) |
+| 0.2.0, in the clear, coding off | 8.7, 9.9, 10.8 (0.81, 0.74, 0.66) | 13.9, 15.0, 13.4 (0.72, 0.66, 0.74) |
+| new, in the clear, coding off | 12.1, 12.7, 11.7 (0.61, 0.58, 0.62) | 17.2, 16.9, 17.4 (0.70, 0.71, 0.71) |
+| Gloo | 15.3, 14.8, 14.1 (0.42, 0.46, 0.47) | 16.7, 15.8, 17.5 (0.67, 0.65, 0.54) |
+| NIXL | 13.8, 12.7, 9.4 (0.49, 0.58, 0.68) | 12.9, 12.9, 12.0 (1.06, 1.06, 1.06) |
+| Mooncake | 9.8, 9.7, 11.3 (0.72, 0.75, 0.67) | 12.4, 12.7, 13.0 (1.07, 0.99, 1.07) |
+
+Encrypted, the new build had 1.36 and 1.52 times 0.2.0's median. In the clear it had 1.13 and 1.21, and the first of those is less than 0.2.0's own spread.
+The fastest transfers last half a second, so fixed costs count, and only our time includes them. The peers gain little from 16 cores, and we did not look for why: other settings might suit them better.
+
+An outside check then alternated the new build, in the clear, with a bare and unverified copy of 8 GB. It allows 1.5 times the bare median.
+
+| | ours, s | bare, s | ratio of medians |
+| --- | --- | --- | --- |
+| two hops | 0.77, 0.80, 0.79 | 0.57, 0.58, 0.57 | 1.39 |
+| swapping one version for another | 0.54, 0.74 | 0.40, 0.34 | none: we ran out of time before the third pair. These two are 1.35 and **2.16**. |
+
 ## Each change
 
 All these figures are from the busy Zen 5, and most are single profiles.

@@ -91,6 +91,27 @@ On real processes under an outside check, on a machine with a load of 30 to 100 
 Encryption cost the early build a quarter on these links: alone and in the clear it took 27.4 s, and 0.2.0 took 27.1.
 With shares alone, in the clear, that check's scenarios of four racks, stragglers and partitions kept their limits.
 
+## On a machine of its own
+
+The same outside check ran aaab87ab, encrypted and without LTO, on 32 virtual cores of a Zen 3 that ran nothing else. That build is from before the mend of promise 6, below, and before reads of storage had a budget of descriptors.
+**The runs were not alternated with 0.2.0.** Each figure is another seed, from 1 up, and there was time for three only with the adapters. Every load got the right bytes. Misses are in bold.
+
+| | slowest, s | limit | median, s | limit | copies | limit |
+| --- | --- | --: | --- | --: | --- | --: |
+| 64 racks, the model alone | 27.6, 27.7, 27.7 | 30 | 26.9, 27.0, 27.0 | | 1.004, 1.001, 1.000 | 1.05 |
+| and 128 adapters | 28.6, 28.2, 28.1 | 30 | 0.9, 1.9, 1.6 | 3 | 1.004, 1.002, 1.012 | 1.05 |
+| twenty models | 55.5, 55.4 | 57.5 | 30.8, 30.5 | 32 | 1.005, 1.000 | 1.05 |
+| a rack cannot reach the planner's | 27.5, 27.7 | 29.3 | 27.3, 27.4 | | 1.008, 1.008 | 1.1 |
+| one spine link of eight is dead | 28.3, 28.1 | 29.3 | | | 1.020, 1.015 | 1.1 |
+| the senior rack's uplink loses 30% for 30 s: the other racks | **33.6, 33.6** | 29.3 | 33.5, 31.2 | | 1.035, 1.070 | 1.1 |
+| every agent is stopped for two sevenths of the time | **62.2, 75.5** | 50.5 | | | **1.106, 1.403** | 1.1 |
+| 400 cold agents in 25 racks | **62.5** | 58 | 58.0 | | 1.005 | 1.05 |
+
+The lossy rack itself took 49.2 and 48.4 s. None of the misses was traced.
+
+The 400 agents did not repeat [the run of 101 s and two copies](packs.md): no rack read a chunk twice, and no agent warned of a peer or of storage. But they missed too.
+The machine waited 125 CPU-s for its host during the first seed's runs, which included that one, and 8 during the second's, which did not. So the host may be to blame, but one run with no old build beside it cannot show that.
+
 ## What the index made worse
 
 Any new message reorders a run, and many of the simulator's tests passed or failed by the luck of one order. Those now [play many](orders.md). Three cases were truly worse.
