@@ -16,6 +16,8 @@ use crate::{
 
 /// How many times quicker that domain must be.
 const QUICKER: u32 = 4;
+/// A node's first reads include its login and its handshakes, which on a busy machine take most of this.
+const LEAST_WAIT: Time = crate::ms(1000);
 /// The budget is one chunk in so many, and at least what one slow node begins, as head and lender, before its pace is known.
 const BUDGET: (u32, u32) = (50, 4);
 /// Several times what 32 heads of a bucket have late at once. A follower can name any number.
@@ -71,7 +73,7 @@ impl Hedges {
             // One that was declined or stolen has cost nothing, and is offered again.
             let is_open = match late.hedged {
                 Some((taker, at)) => !grants.is_granted(taker, chunk) && at + BEAT < now,
-                None => self.spent < budget,
+                None => self.spent < budget && now - late.heard + LATE_READ >= LEAST_WAIT,
             };
             let waited = now - late.heard + LATE_READ;
             let is_fit = |it: &&Taker| {
