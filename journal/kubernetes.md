@@ -55,7 +55,6 @@ and were done half a minute before the relay began. `kube` was not tried, for th
 
 ## What is left
 
-- A volume is nobody's parent. If its gate is killed in mid-load while the plug-in is down, a Job could exit with 0 ([W18](bugs/W18-gate-and-plugin-both-dead.md)).
 - While an agent's pod is replaced, its memory request is free. A pending pod can take that room, and is then preempted. To put the request on the gate's pod would close the gap,
   but would make the agent the first to be evicted.
 - Under `run`, `ls` still names a process, and not its pod.
@@ -81,3 +80,21 @@ The steps of a volume's life and the filter for `:authority` were only read, and
 - Pods that name a tag resolve it each for itself.
 - Before Kubernetes 1.30 there is no admission policy, so the plug-in's account may patch any node.
 - `helm uninstall` takes idle copies from the disk too, since `evict` cannot spare one tier.
+
+## A guard in the pod
+
+If a gate was killed in mid-load while the plug-in was down, a Job went on without a file, and exited with 0 ([W18](bugs/W18-gate-and-plugin-both-dead.md)).
+The plug-in's copy of `/dev/fuse` broke our own rule, that nothing a server needs lives in the plug-in's process.
+
+| option | outcome |
+| --- | --- |
+| The agent keeps a copy too | Weighed. Deleting our namespace ends all three pods at once. |
+| Jobs wait for the whole version | Weighed. A server could still start on part of one, and a spread version needs its gate for good. |
+| The kernel keeps the device | We found no way. A descriptor in a socket's queue is collected once no process has the socket. |
+| The kernel kills the container when a pipe closes (`F_SETSIG`) | Weighed. It misses a container that starts later, and the runtime makes one on a dead gate, since `stat` is cached. |
+| **A process in the pod's cgroup keeps the device** | Built. Kubernetes cannot end it without ending the pod. |
+
+The guard is in place before the target shows a gate, or the mount fails. When the gate dies, it kills the containers, bars the target, and only then exits.
+It also kills one whose working directory is in a gate that has been covered, which used to wait for the agent. A running plug-in replaces a guard that dies in mid-load.
+
+What is left takes root on the node: to kill the guard by hand, and then the gate before a plug-in has replaced the guard.

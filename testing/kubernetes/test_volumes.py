@@ -171,6 +171,27 @@ def test_a_gate_that_is_killed_in_mid_load_costs_a_restart() -> None:
     assert_restarted(pods, model)
 
 
+def test_a_job_never_succeeds_on_part_of_a_model_though_all_our_pods_are_killed() -> None:
+    model = Model("llama", 40)
+    spec = server(model.version, "None") | {"restartPolicy": "Never"}
+    spec["containers"][0]["command"] = ["sh", "-c", "cat /models/llama/w0039.bin >/dev/null; true"]
+    job = Pod("job", spec)
+    until(job.is_running)
+    ours = {name: daemon(name) for name in ["chainload-csi", "chainload", "chainload-gate"]}
+    containers = [pod.status()["containerID"].split("//")[1] for pod in ours.values()]
+    # While the kubelet is stopped, none of them comes back.
+    kubelet = on_node("pidof", "kubelet")
+    on_node("kill", "-STOP", kubelet)
+    try:
+        for container in containers:
+            on_node("ctr", "--namespace=k8s.io", "tasks", "kill", "--all", "--signal=KILL", container)
+        until(lambda: "w0039.bin" not in on_node("ps", "-eo", "args"))
+    finally:
+        on_node("kill", "-CONT", kubelet)
+    assert until(lambda: job.status()["state"].get("terminated"))["exitCode"] == 137
+    replace(*ours)
+
+
 def test_a_pod_keeps_its_version_through_a_reboot_though_its_tag_has_moved() -> None:
     old, new = Model("llama", 2), Model("llama", 2)
     pod = Pod("rebooted", server(old.tag()))

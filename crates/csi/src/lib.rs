@@ -1,7 +1,7 @@
 //! `chainload csi`: a node plug-in for the kubelet, whose volume is a version's folder, read-only.
 //!
 //! It is a client of the agent, and nothing that a pod relies on lives in its process: a volume is a mount, a named
-//! lease and a record on disk. So it can be killed at any moment, and its successor carries on.
+//! lease, a guard in the pod and a record on disk. So it can be killed at any moment, and its successor carries on.
 //!
 //! `grpc/` speaks to the kubelet, `volume/` looks after one volume, and `cluster/` tells the API server.
 
@@ -15,6 +15,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Context;
 use chainload_client::Client;
+pub use volume::serve_if_started_as_a_guard;
 
 use crate::{
     cluster::{Api, Events, Labeller},
@@ -28,6 +29,7 @@ pub struct Config {
     pub driver: String,
     pub namespaces: Vec<String>,
     pub kubelet_dir: PathBuf,
+    pub cgroup_dir: PathBuf,
     pub api_server: Option<String>,
     pub service_account: PathBuf,
     pub agent: Client,
@@ -35,11 +37,17 @@ pub struct Config {
 
 /// Serves the kubelet for ever.
 pub fn serve(config: Config) -> anyhow::Result<()> {
-    let Config { node, driver, namespaces, kubelet_dir, api_server, service_account, agent } = config;
+    let Config { node, driver, namespaces, kubelet_dir, cgroup_dir, api_server, service_account, agent } =
+        config;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let api = Api::new(api_server, &service_account)?;
         let records = kubelet_dir.join("plugins").join(&driver);
-        let volumes = Volumes::resume(&records, agent.clone().checking_itself(), Events::start(api.clone()));
+        let volumes = Volumes::resume(
+            &records,
+            cgroup_dir,
+            agent.clone().checking_itself(),
+            Events::start(api.clone()),
+        );
         let volumes = Arc::new(volumes.with_context(|| format!("cannot use {}", records.display()))?);
         tokio::spawn(volumes.clone().sweep());
         tokio::spawn(Labeller { api, agent, node: node.clone(), driver: driver.clone() }.run());

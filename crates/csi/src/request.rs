@@ -87,6 +87,13 @@ fn model_of(asked: &Publish) -> Result<String, String> {
     model.parse::<AnyRef>().map(|_| model.clone()).map_err(|cause| format!("{advice}: {cause}"))
 }
 
+impl Pod {
+    /// With systemd's driver, the name has underscores for dashes.
+    pub fn owns_cgroup(&self, path: &str) -> bool {
+        path.replace('_', "-").contains(&format!("pod{}", self.uid))
+    }
+}
+
 impl fmt::Display for Pod {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}/{}", self.namespace, self.name)

@@ -23,6 +23,7 @@ const BETWEEN_SWEEPS: Duration = Duration::from_secs(2);
 
 pub struct Volumes {
     records: PathBuf,
+    cgroups: PathBuf,
     /// Keeps a second plug-in away from the records.
     _lock: File,
     agent: Client,
@@ -32,14 +33,14 @@ pub struct Volumes {
 
 impl Volumes {
     /// Takes up those that an earlier plug-in has left.
-    pub fn resume(records: &Path, agent: Client, events: Events) -> anyhow::Result<Self> {
+    pub fn resume(records: &Path, cgroups: PathBuf, agent: Client, events: Events) -> anyhow::Result<Self> {
         let lock = fs::create_dir_all(records).and_then(|()| File::open(records))?;
         lock.try_lock().context("another `chainload csi` with this --driver is running")?;
         let mut handles = HashMap::new();
         for record in Record::all_in(records)? {
-            handles.insert(record.request.target.clone(), Handle::start(record, &agent, &events)?);
+            handles.insert(record.request.target.clone(), Handle::start(record, &agent, &events, &cgroups)?);
         }
-        Ok(Self { records: records.into(), _lock: lock, agent, events, handles: handles.into() })
+        Ok(Self { records: records.into(), cgroups, _lock: lock, agent, events, handles: handles.into() })
     }
 
     /// It waits until the kubelet gives up, since that calls again at once, but pauses for up to two minutes after an
@@ -69,7 +70,7 @@ impl Volumes {
         let (mut handles, target) = (self.handles.lock(), request.target.clone());
         if handles.get(&target).is_none_or(Handle::has_gone) {
             let record = Record::new(&self.records, request);
-            handles.insert(target.clone(), Handle::start(record, &self.agent, &self.events)?);
+            handles.insert(target.clone(), Handle::start(record, &self.agent, &self.events, &self.cgroups)?);
         }
         Ok(handles[&target].clone())
     }

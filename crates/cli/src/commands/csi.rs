@@ -18,6 +18,9 @@ pub struct Args {
     /// The kubelet's folder, which must be at the same path here
     #[arg(long, env = "CHAINLOAD_KUBELET_DIR", value_name = "PATH", default_value = "/var/lib/kubelet")]
     kubelet_dir: PathBuf,
+    /// Where the node's cgroups are mounted, for writing. A pod that starts early gets a small process of ours
+    #[arg(long, env = "CHAINLOAD_CGROUP_DIR", value_name = "PATH", default_value = "/sys/fs/cgroup")]
+    cgroup_dir: PathBuf,
     /// Where to send events and the node's labels [default: the API server of this pod's cluster]
     #[arg(long, env = "CHAINLOAD_API_SERVER", value_name = "URL")]
     api_server: Option<String>,
@@ -30,8 +33,18 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { node, driver, namespaces, kubelet_dir, api_server, service_account, socket } = args;
+    let Args { node, driver, namespaces, kubelet_dir, cgroup_dir, api_server, service_account, socket } =
+        args;
     tracing_subscriber::fmt().with_writer(|| crate::output::Log).with_ansi(false).with_target(false).init();
     let agent = socket.client();
-    chainload_csi::serve(Config { node, driver, namespaces, kubelet_dir, api_server, service_account, agent })
+    chainload_csi::serve(Config {
+        node,
+        driver,
+        namespaces,
+        kubelet_dir,
+        cgroup_dir,
+        api_server,
+        service_account,
+        agent,
+    })
 }

@@ -1,6 +1,7 @@
 //! The running containers that have a volume. Each got a copy of its mount, which later mounts need not reach.
 
 use std::{
+    ffi::CStr,
     fs::{self, File},
     io,
     os::fd::AsRawFd,
@@ -10,6 +11,7 @@ use std::{
 
 use chainload_gate::Bind;
 use chainload_model::Digest;
+use chainload_paths::gate::works_in;
 use nix::sched::{CloneFlags, setns, unshare};
 use rustix::{
     fs::{AtFlags, StatxFlags, statx},
@@ -22,6 +24,9 @@ use super::{
 };
 use crate::request::Pod;
 
+/// What `ps` shows for a guard, which is in the pod but in none of its containers.
+pub const GUARDS_NAME: &CStr = c"volume-guard";
+
 pub struct Containers<'a> {
     pub pod: &'a Pod,
     pub version: Digest,
@@ -32,17 +37,19 @@ struct Process(File);
 
 impl Containers<'_> {
     pub fn kill(&self) {
-        self.kill_if(|_| true);
+        self.kill_if(|_, _| true);
     }
 
     pub fn kill_those_in_the_gate(&self) {
-        self.kill_if(Mounts::lead_into_a_gate);
+        self.kill_if(|process, mounts| {
+            mounts.lead_into_a_gate() || mounts.gates().any(|gate| works_in(&process.path("."), gate))
+        });
     }
 
     /// All are stopped first, or one could see its child die, and exit with 0.
-    fn kill_if(&self, must_end: fn(&Mounts) -> bool) {
+    fn kill_if(&self, must_end: fn(&Process, &Mounts) -> bool) {
         for signal in [Signal::STOP, Signal::KILL] {
-            let found = self.processes().filter(|(_, mounts)| must_end(mounts));
+            let found = self.processes().filter(|(process, mounts)| must_end(process, mounts));
             found.for_each(|(process, _)| _ = pidfd_send_signal(&process.0, signal));
         }
     }
@@ -60,12 +67,11 @@ impl Containers<'_> {
     }
 
     fn processes(&self) -> impl Iterator<Item = (Process, Mounts)> {
-        let cgroup = format!("pod{}", self.pod.uid);
         fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(move |entry| {
             entry.file_name().to_str()?.parse::<u32>().ok()?;
             let process = Process(File::open(entry.path()).ok()?);
-            // With systemd's driver, the name has underscores for dashes.
-            process.read("cgroup")?.replace('_', "-").contains(&cgroup).then_some(())?;
+            self.pod.owns_cgroup(&process.read("cgroup")?).then_some(())?;
+            (process.read("comm")?.trim_end().as_bytes() != GUARDS_NAME.to_bytes()).then_some(())?;
             let mounts = Mounts::parse(&process.read("mountinfo")?, self.version);
             mounts.have_the_version().then_some((process, mounts))
         })

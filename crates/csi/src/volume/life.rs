@@ -6,6 +6,7 @@
 
 use std::{
     convert::Infallible,
+    path::Path,
     time::{Duration, Instant},
 };
 
@@ -23,7 +24,7 @@ use super::{
     guard::Guard,
     record::{Record, Shown},
     target::Target,
-    watch::{Watch, identify_gate},
+    watch::{Watch, has_no_writer, identify_gate, sign_of_life},
 };
 use crate::cluster::{PodEvents, Reason};
 
@@ -37,6 +38,7 @@ const FUSE_MAGIC: u64 = 0x6573_5546;
 
 pub struct Volume {
     pub record: Record,
+    pub guard: Guard,
     pub calls: Calls,
     pub events: PodEvents,
     pub agent: Client,
@@ -63,7 +65,7 @@ impl Volume {
     /// It fails only while nothing is mounted, which the kubelet reports and retries by itself.
     fn serve(&mut self) -> Result<Infallible, Halt> {
         if !self.target().is_mounted() {
-            _ = self.release();
+            _ = self.release().and(self.guard.remove());
             self.calls.await_publish()?;
             self.resolve()?;
             let lease = self.load(true)?;
@@ -115,6 +117,10 @@ impl Volume {
         self.record.save().context("cannot record the volume")?;
         let holder = format!("pod {}", self.record.request.pod);
         named_lease::begin(lease.file(), &holder).context("cannot keep the lease")?;
+        if is_gated {
+            self.guard.ensure(&self.record, lease.file())?;
+            Watch::open(lease.file(), gate)?.check()?;
+        }
         self.target().show(folder).context("cannot mount the model")?;
         self.events.post(Reason::Mounted, format!("mounted {}", self.model()));
         Ok(())
@@ -128,10 +134,13 @@ impl Volume {
         };
         let watch = Watch::open(&lease, shown.gate)?;
         let version = self.model().digest;
-        let _guard = Guard::start(&lease, self.record.request.pod.clone(), version)?;
+        // One that is still in a dead gate may have missed a file.
+        if !sign_of_life(&lease).is_ok_and(|it| !has_no_writer(&it)) {
+            Containers { pod: &self.record.request.pod, version }.kill_those_in_the_gate();
+        }
         self.calls.answer(Ok(()));
         if shown.gate.is_some() {
-            self.await_whole(&watch)?;
+            self.await_whole(&watch, &lease)?;
             self.leave_the_gate(shown)?;
         }
         let watch = Watch::open(&lease, None)?;
@@ -147,16 +156,13 @@ impl Volume {
         })
     }
 
-    fn await_whole(&mut self, watch: &Watch) -> Result<(), Halt> {
+    fn await_whole(&mut self, watch: &Watch, lease: &Path) -> Result<(), Halt> {
+        let check = || watch.check().and_then(|()| self.guard.ensure(&self.record, lease));
         if !watch.is_bypassed() {
             let (model, on_progress) = (self.model(), self.events.of_waits());
-            self.calls.ask(
-                &self.agent,
-                move |agent| agent.await_whole(&model, on_progress),
-                || watch.check(),
-            )?;
+            self.calls.ask(&self.agent, move |agent| agent.await_whole(&model, on_progress), check)?;
         }
-        self.calls.until(|| watch.check().map(|()| watch.is_bypassed().then_some(())))
+        self.calls.until(|| check().map(|()| watch.is_bypassed().then_some(())))
     }
 
     fn leave_the_gate(&mut self, shown: Shown) -> anyhow::Result<()> {
@@ -185,7 +191,9 @@ impl Volume {
                 if began.elapsed() <= FIRST_PAUSE || !Target(&self.record.request.target).is_barred() {
                     containers.kill();
                 }
-                Ok((began.elapsed() >= pause).then_some(()))
+                // It must not bar what is shown next.
+                self.guard.dismiss();
+                Ok((began.elapsed() >= pause && !self.guard.is_running()).then_some(()))
             })?;
             match self.load(false).inspect(|_| containers.kill()).and_then(|lease| Ok(self.show(&lease)?)) {
                 Err(Halt::Failed(next)) => (cause, pause) = (next, (pause * 2).min(LONGEST_PAUSE)),
@@ -204,7 +212,7 @@ impl Volume {
         self.calls.answer(Err(Status::aborted("the pod has gone")));
         self.target().remove().context("cannot unmount the model")?;
         self.record.lease.as_deref().map_or(Ok(()), named_lease::end).context("cannot end the lease")?;
-        Ok(self.record.remove()?)
+        Ok(self.guard.remove().and_then(|()| self.record.remove())?)
     }
 
     fn model(&self) -> ModelRef {

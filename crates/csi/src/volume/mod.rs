@@ -11,18 +11,20 @@ mod watch;
 
 use std::{
     io,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
 };
 
 use chainload_client::Client;
+pub use guard::serve_if_started_as_a_guard;
 pub use record::Record;
 use tokio::sync::oneshot;
 use tonic::Status;
 
 use self::{
     calls::{Call, Caller, Calls},
+    guard::Guard,
     life::Volume,
 };
 use crate::cluster::Events;
@@ -35,10 +37,11 @@ pub struct Handle {
 }
 
 impl Handle {
-    pub fn start(record: Record, agent: &Client, events: &Events) -> io::Result<Self> {
+    pub fn start(record: Record, agent: &Client, events: &Events, cgroups: &Path) -> io::Result<Self> {
         let ((sender, calls), events) = (Calls::new(), events.of(&record.request.pod));
         let pods_folder = record.request.pods_folder().map(PathBuf::from);
-        let volume = Volume { record, calls, events, agent: agent.clone() };
+        let volume =
+            Volume { guard: Guard::of(&record, cgroups), record, calls, events, agent: agent.clone() };
         let thread = thread::Builder::new().name("volume".into()).spawn(|| volume.live())?;
         Ok(Self { calls: sender, thread: thread.into(), pods_folder })
     }

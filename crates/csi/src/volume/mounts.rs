@@ -3,12 +3,14 @@
 use std::path::PathBuf;
 
 use chainload_model::Digest;
+use chainload_paths::gate::Device;
 
 pub struct Mounts(Vec<Mount>);
 
 pub struct Mount {
     pub id: u64,
     parent: u64,
+    device: Device,
     /// What it shows of its file system.
     root: PathBuf,
     pub point: PathBuf,
@@ -22,11 +24,15 @@ impl Mounts {
         let copy = format!("{version}.");
         let parse = |line: &str| {
             let (own, shared) = line.split_once(" - ")?;
-            let [id, parent, _, root, point, ..] = Vec::from_iter(own.split(' '))[..] else { return None };
+            let [id, parent, device, root, point, ..] = Vec::from_iter(own.split(' '))[..] else {
+                return None;
+            };
             let is_a_gate = shared.strip_prefix("fuse.chainload ").is_some_and(|it| it.starts_with(&copy));
+            let (major, minor) = device.split_once(':')?;
             Some(Mount {
                 id: id.parse().ok()?,
                 parent: parent.parse().ok()?,
+                device: (major.parse().ok()?, minor.parse().ok()?),
                 root: unescape(root),
                 point: unescape(point),
                 is_the_versions: is_a_gate || root.contains(&copy),
@@ -38,6 +44,11 @@ impl Mounts {
 
     pub fn have_the_version(&self) -> bool {
         self.0.iter().any(|it| it.is_the_versions)
+    }
+
+    /// Covered ones too.
+    pub fn gates(&self) -> impl Iterator<Item = Device> {
+        self.0.iter().filter(|it| it.is_a_gate).map(|it| it.device)
     }
 
     pub fn lead_into_a_gate(&self) -> bool {

@@ -50,6 +50,10 @@ impl Record {
         Ok(files.into_iter().filter(|it| it.extension() == Some("json".as_ref())).filter_map(read).collect())
     }
 
+    pub fn file(&self) -> &Path {
+        &self.file
+    }
+
     pub fn save(&self) -> io::Result<()> {
         let draft = self.file.with_extension("draft");
         let mut file = File::create(&draft)?;

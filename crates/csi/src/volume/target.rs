@@ -12,12 +12,14 @@ use std::{
 };
 
 use chainload_gate::Bind;
+use chainload_model::Digest;
+use chainload_paths::gate::device_of_folder;
 use rustix::{
     fs::{AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags, statx},
     mount::{MountFlags, UnmountFlags, mount, unmount},
 };
 
-use super::record::unless_absent;
+use super::{mounts::Mounts, record::unless_absent};
 
 pub struct Target<'a>(pub &'a Path);
 
@@ -26,6 +28,12 @@ impl Target<'_> {
     pub fn is_mounted(&self) -> bool {
         let found = statx(CWD, self.0, AtFlags::STATX_DONT_SYNC, StatxFlags::empty());
         found.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+    }
+
+    /// Nor does this.
+    pub fn leads_into_a_gate(&self, version: Digest) -> bool {
+        let (ours, shown) = (fs::read("/proc/self/mountinfo").unwrap_or_default(), device_of_folder(self.0));
+        Mounts::parse(&String::from_utf8_lossy(&ours), version).gates().any(|gate| Some(gate) == shown)
     }
 
     pub fn show(&self, folder: Bind) -> io::Result<()> {

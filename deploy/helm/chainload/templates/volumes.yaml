@@ -42,6 +42,7 @@ spec:
             - --node=$(NODE)
             - --driver={{ .Release.Name }}
             - --kubelet-dir={{ $kubelet }}
+            - --cgroup-dir=/run/cgroups
             {{- range .Values.volumes.namespaces }}
             - --namespaces={{ . }}
             {{- end }}
@@ -53,12 +54,14 @@ spec:
             - { name: pods, mountPath: {{ $kubelet }}/pods, mountPropagation: Bidirectional }
             - { name: registry, mountPath: {{ $kubelet }}/plugins_registry }
             - { name: records, mountPath: {{ $kubelet }}/plugins/{{ .Release.Name }} }
+            - { name: cgroups, mountPath: /run/cgroups }
             - { name: socket, mountPath: /run/chainload, readOnly: true }
             - { name: above-ram, mountPath: {{ $aboveRam }}, mountPropagation: HostToContainer }
       volumes:
         - { name: pods, hostPath: { path: {{ $kubelet }}/pods, type: Directory } }
         - { name: registry, hostPath: { path: {{ $kubelet }}/plugins_registry, type: Directory } }
         - { name: records, hostPath: { path: {{ $kubelet }}/plugins/{{ .Release.Name }}, type: DirectoryOrCreate } }
+        - { name: cgroups, hostPath: { path: /sys/fs/cgroup, type: Directory } }
         - { name: socket, hostPath: { path: {{ .Values.socket.hostPath }}, type: DirectoryOrCreate } }
         - { name: above-ram, hostPath: { path: {{ $aboveRam }}, type: DirectoryOrCreate } }
 {{- end }}

@@ -57,7 +57,7 @@ impl Kubelet {
         self.plugin = None;
         wait_until("the last has gone", || UnixStream::connect(self.socket()).is_err())?;
         let mut plugin = self.rig.host.command(&["csi", "--node=n", "--namespaces=team", &self.api_server]);
-        plugin.args(["--service-account=.", "--kubelet-dir=kubelet"]);
+        plugin.args(["--service-account=.", "--kubelet-dir=kubelet", "--cgroup-dir=cgroups"]);
         self.plugin = Some(self.rig.host.start(plugin, &self.socket().to_string_lossy())?);
         Ok(())
     }
@@ -111,7 +111,13 @@ impl Kubelet {
         self.rig.host.path(&format!("kubelet/pods/{}/mount", self.uid))
     }
 
-    fn cgroup(&self) -> PathBuf {
+    /// Those that are in the pod's cgroup, and so outlive the plug-in's container.
+    pub fn guards(&self) -> Vec<u32> {
+        let listed = fs::read_to_string(self.cgroup().join("volume-guard/cgroup.procs")).unwrap_or_default();
+        listed.lines().flat_map(str::parse).collect()
+    }
+
+    pub fn cgroup(&self) -> PathBuf {
         self.rig.host.path(&format!("cgroups/pod{}", self.uid))
     }
 
@@ -136,6 +142,7 @@ impl Drop for Kubelet {
         (self.plugin, self.rig.agent) = (None, None);
         _ = fs::write(self.cgroup().join("cgroup.kill"), "1");
         _ = wait_until("the pod has ended", || {
+            _ = fs::remove_dir(self.cgroup().join("volume-guard"));
             fs::remove_dir(self.cgroup()).is_ok() || !self.cgroup().exists()
         });
         _ = unmount(self.rig.host.path(""), UnmountFlags::DETACH);

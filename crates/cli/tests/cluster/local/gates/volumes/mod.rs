@@ -119,6 +119,8 @@ fn assert_no_job_goes_on(mut node: Kubelet, meanwhile: fn(&mut Kubelet) -> Resul
     kill(&gate)?;
     wait_until("the job ends", || went_on.exists() || job.run.0.try_wait().is_ok_and(|it| it.is_some()))?;
     assert!(!went_on.exists(), "it went on without the file");
+    wait_until("the guard has ended", || node.guards().is_empty())?;
+    assert!(node.container("private").is_err(), "the next container started in a dead gate");
     Ok(())
 }
 
@@ -135,14 +137,55 @@ fn no_call_fails_in_a_container_whose_gate_is_killed_in_mid_load() -> Result<()>
 
 #[test]
 fn no_call_fails_in_a_container_whose_gate_and_plugin_are_both_killed() -> Result<()> {
+    for kind in KINDS {
+        let Some(node) = Kubelet::new(&[kind])? else { return Ok(()) };
+        assert_no_job_goes_on(node, |node| {
+            node.plugin = None;
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_guard_that_is_killed_is_replaced() -> Result<()> {
     let Some(node) = Kubelet::new(&[])? else { return Ok(()) };
-    let kill_the_plugin = |node: &mut Kubelet| {
+    assert_no_job_goes_on(node, |node| {
+        let first = node.guards();
+        kill(&first)?;
+        wait_until("the pod has another", || node.guards().iter().any(|it| !first.contains(it)))?;
         node.plugin = None;
         Ok(())
-    };
-    chainload_abilities::known_bug("W18", "went on", || {
-        assert_no_job_goes_on(node, kill_the_plugin).unwrap()
-    });
+    })
+}
+
+#[test]
+fn no_gate_is_shown_to_a_pod_that_cannot_have_a_guard_and_the_guard_ends_with_the_volume() -> Result<()> {
+    let Some(node) = Kubelet::new(&[])? else { return Ok(()) };
+    fs::remove_dir(node.cgroup())?;
+    assert!(node.publish(&node.rig.model).unwrap_err().to_string().contains("--cgroup-dir"));
+    assert!(!node.target().exists());
+    fs::create_dir(node.cgroup())?;
+    node.publish(&node.rig.model)?;
+    assert_eq!(node.guards().len(), 1);
+    node.unpublish()?;
+    wait_until("the guard has ended", || node.guards().is_empty())
+}
+
+#[test]
+fn one_that_works_in_a_covered_gate_is_ended_with_it_while_the_plugin_and_the_agent_are_down() -> Result<()> {
+    let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
+    node.publish(&node.rig.model)?;
+    let (mut inside, mut outside) = (node.container("slave")?, node.container("slave")?);
+    inside.ask("cd $M && echo")?;
+    let gate = node.rig.gate()?;
+    node.rig.let_the_weights_go()?;
+    wait_until("the gate has stepped aside", || has_stepped_aside(gate[0]))?;
+    (node.plugin, node.rig.agent) = (None, None);
+    kill(&gate)?;
+    await_death(inside)?;
+    wait_until("the guard has ended", || node.guards().is_empty())?;
+    assert_eq!(outside.ask(SAME)?, "same");
     Ok(())
 }
 
@@ -156,6 +199,8 @@ fn a_container_that_was_left_in_a_dead_gate_is_ended_though_the_version_is_whole
     node.rig.let_the_weights_go()?;
     wait_until("the gate has stepped aside", || has_stepped_aside(gate[0]))?;
     node.rig.agent = None;
+    kill(&node.guards())?;
+    wait_until("the guard has ended", || node.guards().is_empty())?;
     kill(&gate)?;
     assert_eq!(left.ask("ls $M >/dev/null 2>&1 && cat $M/late.bin >/dev/null 2>&1")?, "failed");
     node.replace_plugin()?;

@@ -1,0 +1,118 @@
+//! Ends the containers in a gate that dies, before any of their calls can fail.
+//!
+//! The kernel fails a gate's calls only once nobody has its `/dev/fuse` open. So each volume that leads into a gate has
+//! a *guard*, a process that keeps a copy of that descriptor. It runs in the cgroup of the volume's own pod, and so
+//! outlives our pods, however they end. No container is shown a gate before its guard is in place.
+//!
+//! The guard reads a FIFO beside the volume's record. By that, any plug-in can tell whether it lives, and dismiss it.
+
+mod cgroups;
+mod duty;
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    os::{
+        fd::OwnedFd,
+        unix::{fs::MetadataExt, process::CommandExt},
+    },
+    path::{Path, PathBuf},
+    process::Command,
+    thread,
+};
+
+use anyhow::Context;
+use chainload_gate::{ALIVE, NAME};
+pub use duty::serve_if_started_as_a_guard;
+use rustix::{
+    fs::{CWD, Mode, OFlags, mkfifoat},
+    process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open},
+};
+
+use super::{
+    containers::GUARDS_NAME,
+    record::{Record, unless_absent},
+    watch::{has_no_writer, sign_of_life},
+};
+
+/// A plug-in's handle on a volume's guard, which need not be running.
+#[derive(Clone)]
+pub struct Guard {
+    line: PathBuf,
+    cgroups: PathBuf,
+}
+
+impl Guard {
+    pub fn of(record: &Record, cgroups: &Path) -> Self {
+        Self { line: record.file().with_extension("guard"), cgroups: cgroups.into() }
+    }
+
+    /// Starts one, unless one is running or the gate is not.
+    pub fn ensure(&self, record: &Record, lease: &Path) -> anyhow::Result<()> {
+        if self.is_running() {
+            return Ok(());
+        }
+        let Some(alive) = sign_of_life(lease).ok().filter(|it| !has_no_writer(it)) else { return Ok(()) };
+        let device = copy_device(&alive).context(
+            "cannot reach the gate's process; run this plug-in as root, in the host's pid namespace",
+        )?;
+        self.remove()?;
+        mkfifoat(CWD, &self.line, Mode::RUSR | Mode::WUSR)?;
+        let line = File::options().read(true).write(true).open(&self.line)?;
+        let mut guard = Command::new("/proc/self/exe")
+            .arg0(&*GUARDS_NAME.to_string_lossy())
+            .env(duty::RECORD_VARIABLE, serde_json::to_string(record)?)
+            .current_dir("/")
+            .process_group(0)
+            .stdin(line)
+            .stdout(device)
+            .stderr(alive)
+            .spawn()
+            .context("cannot start the volume's guard")?;
+        _ = fs::write(format!("/proc/{}/oom_score_adj", guard.id()), "-1000");
+        let moved = cgroups::move_into_pod(guard.id(), &record.request.pod, &self.cgroups);
+        if moved.is_err() {
+            _ = guard.kill().and_then(|()| guard.wait());
+        }
+        _ = thread::Builder::new().name("guard".into()).spawn(move || guard.wait());
+        moved.with_context(|| format!("cannot join the pod's cgroup under --cgroup-dir {:?}", self.cgroups))
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.call().is_ok()
+    }
+
+    /// It ends a moment later.
+    pub fn dismiss(&self) {
+        _ = self.call().and_then(|mut line| line.write(b"."));
+    }
+
+    pub fn remove(&self) -> io::Result<()> {
+        self.dismiss();
+        unless_absent(fs::remove_file(&self.line))
+    }
+
+    fn call(&self) -> io::Result<File> {
+        let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        Ok(rustix::fs::open(&self.line, flags, Mode::empty())?.into())
+    }
+}
+
+/// From the gate's process that has this sign of life open.
+fn copy_device(alive: &File) -> Option<OwnedFd> {
+    let identify = |it: fs::Metadata| (it.dev(), it.ino());
+    let wanted = alive.metadata().map(identify).ok()?;
+    fs::read_dir("/proc").ok()?.flatten().find_map(|entry| {
+        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
+        let name = fs::read(entry.path().join("comm")).ok()?;
+        (name.trim_ascii_end() == NAME.to_bytes()).then_some(())?;
+        let process = pidfd_open(pid, PidfdFlags::empty()).ok()?;
+        let descriptor = |name: &str| {
+            let mut open = fs::read_dir(entry.path().join("fd")).ok()?.flatten();
+            open.find(|it| it.path().read_link().is_ok_and(|it| it.ends_with(name)))
+        };
+        (descriptor(ALIVE)?.path().metadata().map(identify).ok()? == wanted).then_some(())?;
+        let number = descriptor("/dev/fuse")?.file_name().to_str()?.parse().ok()?;
+        pidfd_getfd(process, number, PidfdGetfdFlags::empty()).ok()
+    })
+}
