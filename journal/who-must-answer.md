@@ -51,3 +51,17 @@ So those three name an agent that is known to have ended, and succeed. The comma
 At first `prefetch` did so at once, and a test caught it saying "staged" in the middle of a restart. It now waits its usual minute first.
 
 The retired test for an agent that never joined was expected to fail, and nothing could have made it pass, since no message ever reaches the fleet. It stays a stated limit.
+
+## Ten minutes were a wrong answer too
+
+A node that was away for a repair came back with a version that `evict --fleet` had called gone. A note on standard error does not help a script.
+So an agent now counts until an operator forgets it, or it is back under its name. Listings and `prefetch` only name it after ten minutes, as before.
+
+| option | outcome |
+| --- | --- |
+| Count every entry of the roster | Weighed. Deleting the mark under `recent/`, which 0.2.0's manual tells operators to do, would no longer dismiss a node. |
+| Excuse a node that has no disk tier | Weighed. Its memory and its pins outlast its agent, and nobody can tell from outside that it has rebooted. |
+| Excuse a node that did not hold the version | Weighed. etcd knows nothing of versions, and a node that is cut off can load one. |
+| **A second key beside the mark, with no lease** | Built. It costs one more write in the transaction that joins. |
+
+A dead machine that nobody forgets costs every listing the 3 s of a call to it.

@@ -9,7 +9,7 @@ use std::{
 use crate::{
     AnyRef, Attributes, CachedVersion, Error, Lease, ModelRef, Progress, Refusal, RefusalKind, ShortRef,
     Stage, Tier,
-    command::{Action, Outcome, Report},
+    command::{Action, Forgotten, Outcome, Report},
     connection::Connection,
     doctor::Diagnosis,
     early::gate::Sight,
@@ -261,6 +261,14 @@ impl Client {
     /// Makes this node give up the tier folders that are away, and its list of pins if that is lost.
     pub fn forget(&self) -> Result<(), Error> {
         self.command(Request::Forget).map(drop)
+    }
+
+    /// Takes those of the targets that are absent out of the fleet, so that they fail no command.
+    pub fn forget_nodes(&self, targets: &Targets) -> Result<Forgotten, Error> {
+        match self.ask(Request::ForgetNodes { targets: targets.clone() })? {
+            Reply::Forgotten(forgotten) => Ok(forgotten),
+            other => Err(unexpected(&other)),
+        }
     }
 
     /// Pins, unpins or evicts a version on this node. One that is in use is not evicted.

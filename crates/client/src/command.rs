@@ -33,11 +33,16 @@ pub enum Outcome {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub outcomes: Vec<(Member, Outcome)>,
-    /// Agents that were not told, since they have been away for too long to be of the fleet.
-    #[serde(default)]
-    pub former: Vec<Member>,
     /// Those that stage this version on any of these nodes.
     pub rollouts: Vec<Rollout>,
     /// Why this may have reached only part of the fleet.
     pub registry_error: Option<String>,
+}
+
+/// What came of a request to forget some nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forgotten {
+    pub forgotten: Vec<Member>,
+    /// These are registered or answer, and so still count.
+    pub running: Vec<Member>,
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CachedVersion, Progress, Refusal,
-    command::{Action, Report},
+    command::{Action, Forgotten, Report},
     doctor::Diagnosis,
     status::{FleetStatus, Rollout, Server, Targets},
 };
@@ -93,6 +93,10 @@ pub enum Request {
     },
     /// Gives up the tier folders that are away, and the list of pins if that is lost.
     Forget,
+    /// Takes those of the targets that are absent out of the fleet.
+    ForgetNodes {
+        targets: Targets,
+    },
     Evict {
         model: ModelRef,
         #[serde(default)]
@@ -164,6 +168,7 @@ pub enum Reply {
     Diagnosis(Diagnosis),
     Status(FleetStatus),
     Report(Report),
+    Forgotten(Forgotten),
     Rollout(Rollout),
     Done {
         /// Of a pin, on a node that has no disk tier to keep it in.

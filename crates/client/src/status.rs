@@ -19,6 +19,9 @@ pub struct FleetStatus {
     /// Agents that were stopped within the last ten minutes. Their nodes may still have copies.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stopped: Vec<Member>,
+    /// Agents that have been absent for longer, and have not been forgotten.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub away: Vec<Member>,
     /// Members whose registration has run out. Those that answer are alive, but hear of no rollout.
     #[serde(default)]
     pub lapsed: Vec<Member>,

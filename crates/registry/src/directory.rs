@@ -140,9 +140,13 @@ impl Directory {
         outcome.map_err(|cause| self.error(cause))
     }
 
-    /// Those who have been members within the last ten minutes.
-    pub async fn recent(&self) -> Result<Vec<Peer>, RegistryError> {
+    /// Those who are members, or have been.
+    pub async fn recent(&self) -> Result<Vec<(Peer, crate::Trace)>, RegistryError> {
         self.read(recent::list).await
+    }
+
+    pub async fn forget(&self, gone: Vec<Peer>) -> Result<(), RegistryError> {
+        self.read(move |root| gone.iter().try_for_each(|peer| recent::forget(root, peer))).await
     }
 
     pub async fn all_members(&self) -> Result<Vec<Peer>, RegistryError> {

@@ -174,8 +174,8 @@ impl Registry {
             Service::Directory(directory) => {
                 let roster = only(directory.all_members().await?, directory.rollouts().await?);
                 let present = HashSet::<_>::from_iter(&roster.registered);
-                let gone = directory.recent().await?.into_iter().filter(|peer| !present.contains(peer));
-                Roster { absent: gone.map(|peer| (peer, Trace::Stopped)).collect(), ..roster }
+                let gone = directory.recent().await?.into_iter().filter(|(peer, _)| !present.contains(peer));
+                Roster { absent: gone.collect(), ..roster }
             }
             Service::Alone => {
                 only(vec![self.0.me.clone()], self.watch_rollouts().borrow().clone().unwrap_or_default())
@@ -202,7 +202,7 @@ impl Registry {
         matches!(self.0.service, Service::Etcd(_))
     }
 
-    /// Puts an agent that cannot register on the roster, as [old](Trace::Old).
+    /// Puts an agent that cannot register on the roster, as [forgotten](Trace::Forgotten).
     pub async fn enrol(&self, peer: &Peer) -> Result<(), RegistryError> {
         check_label("a node's name", &peer.node)?;
         check_label("a domain's name", &peer.domain)?;
@@ -214,11 +214,20 @@ impl Registry {
         }
     }
 
-    /// Takes [old](Trace::Old) members off the roster.
+    /// Takes members that no longer count off the roster, unless they have been registered lately.
     pub async fn strike(&self, gone: &[Peer]) -> Result<(), RegistryError> {
         match &self.0.service {
             Service::Etcd(etcd) => etcd.strike(gone).await,
-            Service::Directory(_) | Service::Alone => Ok(()),
+            Service::Directory(_) | Service::Alone => self.forget(gone).await,
+        }
+    }
+
+    /// These count no longer, until they register again.
+    pub async fn forget(&self, gone: &[Peer]) -> Result<(), RegistryError> {
+        match &self.0.service {
+            Service::Etcd(etcd) => etcd.forget(gone).await,
+            Service::Directory(directory) => directory.forget(gone.into()).await,
+            Service::Alone => Ok(()),
         }
     }
 

@@ -1,8 +1,8 @@
 //! Who must answer, before a request to the fleet may succeed.
 //!
-//! **An agent must answer if it is registered, if it is found alive, or if it was lately in the fleet and has not
-//! come back in another place.** It makes no difference why it went, since its node keeps its copies and pins either way.
-//! A listing speaks only of running agents, so it may do without one that has [ended](Roster::ended).
+//! **An agent must answer if it is registered, if it is found alive, or if it was in the fleet, and has neither been forgotten nor
+//! come back in another place.** It makes no difference why it went or when, since its node keeps its copies and pins either way.
+//! A listing speaks only of running agents, so it may do without one that has [ended](Roster::ended) or is [away](Trace::Away).
 
 use std::collections::{HashMap, HashSet};
 
@@ -24,8 +24,9 @@ impl Roster {
         for peer in self.registered.iter().chain(self.absent.iter().map(|(peer, _)| peer)) {
             *bearers.entry(&peer.node).or_default() += 1;
         }
-        let unsure =
-            self.absent.iter().filter(|(peer, trace)| *trace == Trace::Old || bearers[&peer.node] > 1);
+        let unsure = self.absent.iter().filter(|(peer, trace)| {
+            matches!(trace, Trace::Away | Trace::Forgotten) || bearers[&peer.node] > 1
+        });
         unsure.map(|(peer, _)| peer).collect()
     }
 
@@ -43,10 +44,12 @@ impl Roster {
         };
         let must = |(peer, trace): &&(Peer, Trace)| match (trace, echo(peer)) {
             (_, Echo::Alive) => true,
-            (Trace::Old, _) => false,
+            (Trace::Forgotten, _) => false,
             // It may be paused, and its name borrowed.
             (Trace::Lapsed, Echo::Silence) => true,
-            (Trace::Lapsed | Trace::Stopped, _) => self.namesakes.contains(peer) || !has_successor(peer),
+            (Trace::Lapsed | Trace::Stopped | Trace::Away, _) => {
+                self.namesakes.contains(peer) || !has_successor(peer)
+            }
         };
         self.absent.iter().filter(must).map(|(peer, _)| peer).collect()
     }
@@ -80,6 +83,7 @@ mod tests {
         Start(usize, u16, bool),
         Become(usize, State),
         TenMinutesPass,
+        Forget(usize),
     }
 
     /// What really happens to three nodes, and what the registry keeps of it.
@@ -87,8 +91,8 @@ mod tests {
     struct World {
         nodes: [Option<(Peer, State)>; 3],
         traces: HashMap<Peer, Trace>,
-        /// Whether each has been registered within ten minutes.
-        is_recent: [bool; 3],
+        /// Whether each has been registered since it was last forgotten.
+        is_known: [bool; 3],
     }
 
     impl World {
@@ -113,14 +117,19 @@ mod tests {
                 }
                 Event::Become(..) => {}
                 Event::TenMinutesPass => {
-                    self.traces.values_mut().for_each(|trace| *trace = Trace::Old);
-                    self.is_recent = [false; 3];
+                    let known = self.traces.values_mut().filter(|trace| **trace != Trace::Forgotten);
+                    known.for_each(|trace| *trace = Trace::Away);
+                }
+                Event::Forget(node) => {
+                    let its = self.traces.iter_mut().filter(|(peer, _)| peer.node == node.to_string());
+                    its.for_each(|(_, trace)| *trace = Trace::Forgotten);
+                    self.is_known[node] = false;
                 }
             }
-            for (node, is_recent) in self.nodes.iter().zip(&mut self.is_recent) {
+            for (node, is_known) in self.nodes.iter().zip(&mut self.is_known) {
                 if let Some((peer, State::Registered)) = node {
                     self.traces.insert(peer.clone(), Trace::Lapsed);
-                    *is_recent = true;
+                    *is_known = true;
                 }
             }
         }
@@ -154,6 +163,7 @@ mod tests {
             5 => (0..3usize, 0..4u16, any::<bool>()).prop_map(|(node, port, it)| Event::Start(node, port, it)),
             5 => (0..3usize, state).prop_map(|(node, state)| Event::Become(node, state)),
             1 => Just(Event::TenMinutesPass),
+            1 => (0..3usize).prop_map(Event::Forget),
         ]
     }
 
@@ -161,7 +171,7 @@ mod tests {
         #![proptest_config(ProptestConfig::with_cases(2000))]
 
         #[test]
-        fn a_command_succeeds_only_if_every_recent_node_obeys_and_does_once_all_are_back(
+        fn a_command_succeeds_only_if_every_known_node_obeys_and_does_once_all_are_back(
             history in prop::collection::vec(event(), 0..40),
             if_vacant in prop::sample::select(&[Echo::Gone, Echo::Silence]),
         ) {
@@ -175,12 +185,12 @@ mod tests {
 
                 let told = Vec::from_iter(roster.registered.iter().chain(absent));
                 let succeeds = told.iter().all(|peer| echo(peer) == Echo::Alive);
-                let recent = world.nodes.iter().zip(world.is_recent).filter(|it| it.1).flat_map(|it| it.0);
+                let known = world.nodes.iter().zip(world.is_known).filter(|it| it.1).flat_map(|it| it.0);
                 if succeeds {
-                    prop_assert!(recent.clone().all(|(peer, _)| told.contains(&peer)));
+                    prop_assert!(known.clone().all(|(peer, _)| told.contains(&peer)));
                 }
                 // Unless an address that one of them has left gives no sign.
-                if recent.clone().all(|(_, state)| *state == State::Registered) {
+                if known.clone().all(|(_, state)| *state == State::Registered) {
                     let is_unclear = |it: &(Peer, Trace)| (it.1, echo(&it.0)) == (Trace::Lapsed, Echo::Silence);
                     prop_assert_eq!(succeeds, !roster.absent.iter().any(is_unclear));
                 }

@@ -1,14 +1,13 @@
 //! Who is in the fleet, as far as the registry can tell.
 //!
 //! Membership lapses within seconds, so that nobody plans around a dead agent. But a live agent's lapses too,
-//! whenever it or etcd is in trouble. So an agent also stays on a roster, until it is found gone.
+//! whenever it or etcd is in trouble. So an agent also stays on a roster, until an operator forgets it.
 
 use std::{collections::HashSet, time::Duration};
 
 use crate::{Peer, Rollouts};
 
-/// For this long, an agent that has gone fails the commands that should reach it. It outlasts a reboot or
-/// a switch's, and a machine that has gone for good should not fail them for ever.
+/// For this long, an agent that has fallen silent fails listings too. It outlasts a reboot, or a switch's.
 pub(crate) const LATELY: Duration = Duration::from_secs(600);
 
 /// The registry at one moment.
@@ -27,14 +26,17 @@ pub struct Roster {
     pub cut: Option<String>,
 }
 
-/// What the registry knows of an agent that is not registered. All but the last were, within the last ten minutes.
+/// What the registry knows of an agent that is not registered. The first two were, within the last ten minutes.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Trace {
     /// Dead, paused or cut off.
     Lapsed,
     /// Its process is known to have ended.
     Stopped,
-    Old,
+    /// For longer than that.
+    Away,
+    /// It counts only while it answers.
+    Forgotten,
 }
 
 impl Roster {

@@ -49,8 +49,9 @@ impl Commander {
             let outcome = until_in_order(|| self.tell(&member, action, model)).await;
             (member, outcome.unwrap_or(Outcome::NoAnswer))
         });
-        let outcomes = commands.buffer_unordered(MAX_QUESTIONS_AT_ONCE).collect().await;
-        Report { outcomes, former: fleet.former, rollouts: fleet.rollouts, registry_error: fleet.doubt }
+        let mut outcomes: Vec<_> = commands.buffer_unordered(MAX_QUESTIONS_AT_ONCE).collect().await;
+        outcomes.extend(fleet.away.into_iter().map(|member| (member, Outcome::NoAnswer)));
+        Report { outcomes, rollouts: fleet.rollouts, registry_error: fleet.doubt }
     }
 
     /// A peer's word is enough, since only an administrator of its node can have made it ask.

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use super::question::{Identity, MAX_QUESTIONS_AT_ONCE, Question};
 use crate::rollout;
 
-const REGISTRY_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const REGISTRY_TIMEOUT: Duration = Duration::from_secs(5);
 /// For an agent that is probably gone.
 const HAIL_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -26,8 +26,8 @@ pub struct Fleet {
     pub lapsed: Vec<Member>,
     /// Agents whose process ended. Some may be back, and unable to register.
     pub ended: HashSet<Member>,
-    /// Those that have been away for too long to count, and do not answer.
-    pub former: Vec<Member>,
+    /// Those that have been absent for over ten minutes, and do not answer. They are not among the members.
+    pub away: Vec<Member>,
     pub rollouts: Vec<Rollout>,
     /// Why there may be live agents that are not among the members.
     pub doubt: Option<String>,
@@ -45,14 +45,19 @@ impl Fleet {
         let listed = roster.registered.iter().chain(roster.absent.iter().map(|(peer, _)| peer));
         let listed: HashSet<_> = listed.cloned().collect();
         let unlisted: HashSet<_> = known.into_iter().filter(|peer| !listed.contains(peer)).collect();
-        roster.absent.extend(unlisted.iter().map(|peer| (peer.clone(), Trace::Old)));
+        roster.absent.extend(unlisted.iter().map(|peer| (peer.clone(), Trace::Forgotten)));
         roster.absent.retain(|(peer, _)| targets.include(&member(peer)) && member(peer) != *me);
 
         let calls = roster.to_hail().into_iter().map(async |peer| (peer, hail(peer, registry, relay).await));
         let heard: HashMap<_, _> =
             stream::iter(Vec::from_iter(calls)).buffer_unordered(MAX_QUESTIONS_AT_ONCE).collect().await;
         let echo = |peer: &Peer| heard.get(peer).map_or(Echo::Silence, |(echo, _)| *echo);
-        let absent = roster.must_answer(echo);
+        let is_old = |it: &&(Peer, Trace)| {
+            matches!(it.1, Trace::Away | Trace::Forgotten) && echo(&it.0) != Echo::Alive
+        };
+        let mut gone: HashSet<_> = roster.absent.iter().filter(is_old).map(|(peer, _)| peer).collect();
+        let (away, absent): (Vec<_>, Vec<_>) =
+            roster.must_answer(echo).into_iter().partition(|it| gone.remove(it));
 
         // It may be of another fleet, so it is not commanded.
         let mut others = heard.values().filter_map(|(_, other)| other.as_ref());
@@ -63,17 +68,8 @@ impl Fleet {
             || registry.was_lately_forgotten()
             || unlisted.iter().any(|peer| echo(peer) == Echo::Alive);
         let doubt = doubt(&roster, targets, is_lost).or(stranger);
-        let is_gone =
-            |it: &&(Peer, Trace)| it.1 == Trace::Old && listed.contains(&it.0) && echo(&it.0) != Echo::Alive;
-        let gone = Vec::from_iter(roster.absent.iter().filter(is_gone).map(|(peer, _)| peer.clone()));
-        let is_back = |old: &Peer| {
-            roster.registered.iter().any(|it| (&it.node, &it.domain) == (&old.node, &old.domain))
-        };
-        let former = Vec::from_iter(gone.iter().filter(|it| !is_back(it)).map(member));
+        let gone = Vec::from_iter(gone.into_iter().filter(|peer| listed.contains(peer)).cloned());
         if doubt.is_none() && !gone.is_empty() {
-            for Member { node, domain, .. } in &former {
-                tracing::warn!(%node, %domain, "striking an agent off the roster; commands will pass it over");
-            }
             let registry = registry.clone();
             tokio::spawn(async move { registry.strike(&gone).await });
         }
@@ -84,7 +80,7 @@ impl Fleet {
             members: among(targets, members),
             lapsed: among(targets, lapsed()),
             ended: roster.ended().into_iter().map(member).collect(),
-            former,
+            away: away.into_iter().map(member).collect(),
             rollouts: rollout::decode(&roster.rollouts),
             // It does not keep us from striking names off, which is how a roster that is too long gets shorter.
             doubt: roster.cut.clone().or(doubt),
@@ -98,7 +94,7 @@ impl Fleet {
             members: among(targets, members),
             lapsed: Vec::new(),
             ended: HashSet::new(),
-            former: Vec::new(),
+            away: Vec::new(),
             rollouts: Vec::new(),
             doubt: Some(doubt),
         }
@@ -137,6 +133,6 @@ fn among(targets: &Targets, members: impl Iterator<Item = Member>) -> Vec<Member
     members.filter(|member| targets.include(member) && seen.insert(member.clone())).collect()
 }
 
-fn member(peer: &Peer) -> Member {
+pub(super) fn member(peer: &Peer) -> Member {
     Member { node: peer.node.clone(), domain: peer.domain.clone(), addr: peer.addr }
 }

@@ -2,6 +2,7 @@
 
 mod command;
 mod enrol;
+mod forget;
 mod members;
 mod packing;
 mod question;

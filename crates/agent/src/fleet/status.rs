@@ -62,11 +62,12 @@ impl Default for SpareCalls {
 
 impl Surveyor {
     pub async fn survey(&self, targets: &Targets, with_versions: bool) -> FleetStatus {
-        let Fleet { members, lapsed, ended, rollouts, doubt, .. } =
+        let Fleet { members, lapsed, ended, away, rollouts, doubt } =
             Fleet::find(&self.me, &self.registry, &self.relay, targets).await;
         let mut status = FleetStatus {
             asked: self.me.node.clone(),
             lapsed,
+            away,
             registry_error: doubt,
             ..FleetStatus::default()
         };

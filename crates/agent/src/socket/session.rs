@@ -150,6 +150,9 @@ impl Session<'_> {
             }
             Request::Unpin { model } => _ = self.obey(agent.manager.manage(Action::Unpin, &model)).await??,
             Request::Forget => self.obey(agent.manager.forget()).await??,
+            Request::ForgetNodes { targets } => {
+                return Ok(Some(Reply::Forgotten(self.obey(agent.commander.forget(&targets)).await??)));
+            }
             Request::Evict { model, dry_run } => {
                 let action = if dry_run { Action::EvictDryRun } else { Action::Evict };
                 self.obey(agent.manager.manage(action, &model)).await??;

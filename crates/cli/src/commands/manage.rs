@@ -60,12 +60,6 @@ pub fn run(args: Args, action: Action) -> anyhow::Result<()> {
             "on {fleeting} of them the pin lasts only until a reboot, for want of a lasting --state-dir"
         ));
     }
-    if !report.former.is_empty() {
-        let names = Vec::from_iter(report.former.iter().map(|it| &*it.node)).join(",");
-        output::note(format_args!(
-            "not told, after over 10 minutes away: {names}; repeat this if they return"
-        ));
-    }
     judge(&report, action, &targets)
 }
 
@@ -126,6 +120,10 @@ fn judge(report: &Report, action: Action, targets: &Targets) -> anyhow::Result<(
         Some(Outcome::Leased | Outcome::Pinned | Outcome::Loading) => {
             (RefusalKind::InUse, "stop its readers or unpin it there, and repeat this")
         }
+        Some(Outcome::NoAnswer) => (
+            RefusalKind::Failed,
+            "repeat this once they can, or use `chainload forget --nodes` for those that have gone for good",
+        ),
         Some(_) => (RefusalKind::Failed, "nothing is remembered, so repeat this once they can"),
     };
     let (count, nodes) = (failures.len(), report.outcomes.len());

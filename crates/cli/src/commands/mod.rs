@@ -4,6 +4,7 @@ mod agent;
 mod completions;
 mod csi;
 mod doctor;
+mod forget;
 mod gate;
 mod ls;
 mod manage;
@@ -65,12 +66,15 @@ pub enum Command {
     ///
     /// A copy that is leased, pinned or loading stays.
     Evict(manage::EvictArgs),
-    /// Give up a disk that has left this node for good, or a lost list of pins
+    /// Give up nodes or a disk that have gone for good, or a lost list of pins
     ///
-    /// While a disk tier that the node has used is off or not mounted, `evict` fails. While its list of pins is
+    /// A node that is absent may come back with its copies, so it fails `pin`, `unpin` and `evict` until you forget it
+    /// with --nodes or --domains. It counts again if it returns.
+    ///
+    /// Without those, this is about the local node. While a disk tier that it has used is off or not mounted, `evict` fails. While its list of pins is
     /// missing, `pin` and `unpin` fail too, and nothing that may be pinned is evicted. If you cannot bring them back,
     /// run this, and pin again what `ls` no longer shows as pinned. It deletes no copy, and no pin that is known.
-    Forget(Socket),
+    Forget(forget::Args),
     /// Print a script that completes these commands in a shell
     Completions(completions::Args),
 }
@@ -97,7 +101,7 @@ impl Command {
             Self::Pin(args) => manage::run(args, Action::Pin),
             Self::Unpin(args) => manage::run(args, Action::Unpin),
             Self::Evict(args) => manage::evict(args),
-            Self::Forget(socket) => Ok(socket.client().forget()?),
+            Self::Forget(args) => forget::run(args),
             Self::Completions(args) => completions::run(args),
         }
     }

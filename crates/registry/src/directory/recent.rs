@@ -1,4 +1,4 @@
-//! Who has lately been in a directory's fleet, and which fleet that is.
+//! Who has been in a directory's fleet, and which fleet that is.
 
 use std::{
     fs,
@@ -12,13 +12,13 @@ use std::{
 use chainload_model::Digest;
 
 use super::{new_draft, paths_in};
-use crate::{FleetId, Peer, escape, roster::LATELY};
+use crate::{FleetId, Peer, Trace, escape, roster::LATELY};
 
 const RENEW_EVERY: Duration = Duration::from_secs(60);
 
 /// Leaves a mark that outlasts us, or renews it if that is due.
 pub fn mark(root: &Path, me: &Peer) -> io::Result<()> {
-    let folder = root.join("recent").join(escape(&me.domain)).join(escape(&me.node));
+    let folder = folder(root, me);
     let path = folder.join(me.addr.to_string());
     if age(&path)?.is_some_and(|age| age < RENEW_EVERY) {
         return Ok(());
@@ -28,8 +28,20 @@ pub fn mark(root: &Path, me: &Peer) -> io::Result<()> {
     written.inspect_err(|_| _ = fs::remove_file(draft))
 }
 
-/// Those who were here lately. Older marks are deleted.
-pub fn list(root: &Path) -> io::Result<Vec<Peer>> {
+/// An agent that is running makes its mark again.
+pub fn forget(root: &Path, peer: &Peer) -> io::Result<()> {
+    match fs::remove_file(folder(root, peer).join(peer.addr.to_string())) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
+    }
+}
+
+fn folder(root: &Path, peer: &Peer) -> PathBuf {
+    root.join("recent").join(escape(&peer.domain)).join(escape(&peer.node))
+}
+
+/// All who have a mark, each with its trace in case it is absent.
+pub fn list(root: &Path) -> io::Result<Vec<(Peer, Trace)>> {
     let within = |folders: Vec<PathBuf>| {
         folders
             .iter()
@@ -40,10 +52,12 @@ pub fn list(root: &Path) -> io::Result<Vec<Peer>> {
     };
     let mut peers = Vec::new();
     for path in within(within(paths_in(&root.join("recent"))?)?)? {
-        match age(&path)? {
-            Some(age) if age < LATELY => peers.extend(serde_json::from_slice::<Peer>(&fs::read(path)?)),
-            _ => _ = fs::remove_file(path),
-        }
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            read => read?,
+        };
+        let trace = if age(&path)?.is_some_and(|age| age < LATELY) { Trace::Stopped } else { Trace::Away };
+        peers.extend(serde_json::from_slice(&bytes).map(|peer| (peer, trace)));
     }
     Ok(peers)
 }

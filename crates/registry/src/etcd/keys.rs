@@ -10,6 +10,7 @@
 //! /chainload/fleet                  CLUSTER ID             which fleet this is
 //! /chainload/roster/DOMAIN/NODE     ADDRESS                until the agent is found gone
 //! /chainload/recent/DOMAIN/NODE     MARK                   under the agent's long lease
+//! /chainload/recent/DOMAIN/NODE known                      until an operator forgets the node
 //! ```
 //!
 //! After NODE may come a tab, and something that tells two agents of one name apart.
@@ -60,6 +61,11 @@ pub fn put_on_roster(peer: &Peer) -> Put {
 
 pub fn put_mark(peer: &Peer, mark: &str, lease: i64) -> Put {
     Put { key: on(RECENT, peer), value: mark.to_owned(), lease }
+}
+
+/// It lies beside the mark, so one prefix forgets a node.
+pub fn put_known(peer: &Peer) -> Put {
+    Put { key: on(RECENT, peer) + "\tknown", ..Put::default() }
 }
 
 pub fn of_rollout(key: &str) -> String {

@@ -24,9 +24,9 @@ use crate::{LEAVE_TIMEOUT, Peer, RegistryError, Roster, Trace, View, publisher::
 const MAX_STEPS: usize = 100;
 /// Well inside the 30 s for which the roster is in doubt after a loss.
 const RESTORE_EVERY: Duration = Duration::from_secs(5);
-/// While an agent knows of one that has left. One that is dismissed in this time before a loss must be dismissed again.
+/// While an agent knows of one that has lately left. One that is forgotten in this time before a loss must be forgotten again.
 const CHECK_LEAVERS_EVERY: Duration = Duration::from_secs(15);
-/// A script that removes a node dismisses it at once.
+/// A script that removes a node forgets it at once.
 const FIRST_CHECK: Duration = Duration::from_secs(2);
 
 impl Etcd {
@@ -54,7 +54,8 @@ impl Etcd {
             let mark = marks.get(keys::on(keys::RECENT, &peer).as_bytes()).map(|mark| str::from_utf8(mark));
             namesakes.extend((mark == Some(Ok(keys::NAMESAKE))).then(|| peer.clone()));
             let trace = match mark {
-                None => Trace::Old,
+                None if marks.contains_key(keys::put_known(&peer).key.as_bytes()) => Trace::Away,
+                None => Trace::Forgotten,
                 Some(Ok(keys::STOPPED)) => Trace::Stopped,
                 Some(_) => Trace::Lapsed,
             };
@@ -96,8 +97,8 @@ impl Etcd {
         }
     }
 
-    /// One that left shortly before the loss is in no view by then. Whoever saw it go vouches for it, for the time that it has left,
-    /// unless an operator had dismissed it.
+    /// One that left shortly before the loss is in no view by then. Whoever saw it go vouches for it, unless an operator
+    /// had forgotten it.
     pub async fn restore_leavers(
         &self,
         me: &Peer,
@@ -113,7 +114,7 @@ impl Etcd {
                 members.into_iter().chain(seats).map(|it| ((it.domain.clone(), it.node.clone()), it));
             let before = std::mem::replace(&mut known, by_name.collect());
             leavers.extend(before.into_iter().map(|(name, peer)| (name, (peer, now + LATELY))));
-            leavers.retain(|name, (_, until)| now < *until && !known.contains_key(name));
+            leavers.retain(|name, _| !known.contains_key(name));
             if !is_lost && leavers.values().any(|(_, until)| *until == now + LATELY) {
                 due = due.into_iter().chain([now + FIRST_CHECK]).min();
             }
@@ -129,8 +130,12 @@ impl Etcd {
                     leavers.retain(|_, (peer, _)| !dismissed.contains(peer));
                 }
             }
-            due = due.or((is_lost || !leavers.is_empty())
-                .then(|| Instant::now() + if is_lost { RESTORE_EVERY } else { CHECK_LEAVERS_EVERY }));
+            let pause = match leavers.values().any(|(_, until)| now < *until) {
+                _ if is_lost => RESTORE_EVERY,
+                true => CHECK_LEAVERS_EVERY,
+                false => LATELY,
+            };
+            due = due.or((is_lost || !leavers.is_empty()).then(|| Instant::now() + pause));
             tokio::select! {
                 Ok(()) = view.changed() => {}
                 Ok(()) = losses.changed() => (due, is_lost) = (None, true),
@@ -159,10 +164,11 @@ impl Etcd {
 
     /// Puts those that the roster lacks on it, with this mark.
     async fn vouch_for(&self, peers: &[Peer], mark: &str, lasting: Duration) -> Result<(), RegistryError> {
-        let lease: Lease = self.send(GRANT, Grant { ttl_seconds: lasting.as_secs() as i64 }).await?;
+        let lease: Lease = self.send(GRANT, Grant { ttl_seconds: lasting.as_secs().max(1) as i64 }).await?;
         let vouch = |peer| {
             let (entry, mark) = (keys::put_on_roster(peer), keys::put_mark(peer, mark, lease.id));
-            Step::from(Txn::only_if(Compare::modified(&entry.key, 0), vec![entry.into(), mark.into()]))
+            let is_lacking = Compare::modified(&entry.key, 0);
+            Step::from(Txn::only_if(is_lacking, [entry, mark, keys::put_known(peer)].map(Step::from).into()))
         };
         self.send_steps(peers.iter().map(vouch).collect()).await
     }
@@ -178,10 +184,21 @@ impl Etcd {
     pub async fn strike(&self, gone: &[Peer]) -> Result<(), RegistryError> {
         let strike = |peer| {
             let is_not_recent = Compare::leased(&keys::on(keys::RECENT, peer), 0);
-            let delete = Delete { key: keys::on(keys::ROSTER, peer) };
-            Step::from(Txn::only_if(is_not_recent, vec![delete.into()]))
+            Step::from(Txn::only_if(is_not_recent, erase(peer)))
         };
         self.send_steps(gone.iter().map(strike).collect()).await
+    }
+
+    /// Takes these off the roster, unless they are registered now.
+    pub async fn forget(&self, gone: &[Peer]) -> Result<(), RegistryError> {
+        let forget = |peer| {
+            let Put { key, value, .. } = keys::put_member(peer, 0);
+            Step::from(Txn {
+                otherwise: erase(peer),
+                ..Txn::only_if(Compare::holds(&key, &value), Vec::new())
+            })
+        };
+        self.send_steps(gone.iter().map(forget).collect()).await
     }
 
     /// Our mark stays, and tells our successor at another address from a namesake. If this fails, we look as if we had crashed.
@@ -194,4 +211,9 @@ impl Etcd {
         let revoke = self.send::<_, ()>(REVOKE, LeaseId { id: leases.short });
         _ = timeout(LEAVE_TIMEOUT, futures::future::join(self.send::<_, ()>(TXN, mark), revoke)).await;
     }
+}
+
+fn erase(peer: &Peer) -> Vec<Step> {
+    let its = [keys::on(keys::ROSTER, peer), keys::on(keys::RECENT, peer), keys::put_known(peer).key];
+    its.map(|key| Delete { key }.into()).into()
 }

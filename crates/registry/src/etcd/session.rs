@@ -113,7 +113,8 @@ impl<'a> Session<'a> {
         let seat = keys::put_seat(self.me, self.lease).into();
         let chair = self.claim(keys::chair("", fastrand::usize(..council::SIZE)), 0).into();
         let lists: Vec<_> = prefixes(self.me).map(|prefix| Step::from(Range::under(&prefix))).collect();
-        let join = [self.put_entry().into(), keys::put_on_roster(self.me).into()];
+        let join =
+            [self.put_entry().into(), keys::put_on_roster(self.me).into(), keys::put_known(self.me).into()];
         let txn = Txn {
             condition: Some(Compare::nothing_under(&domain)),
             then: [&join, &[seat, chair][..], &lists].concat(),

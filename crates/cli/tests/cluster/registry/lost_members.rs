@@ -25,7 +25,8 @@ fn evict_everywhere(cluster: &Cluster, model: &Model) -> Result<(i32, String)> {
     Ok(last)
 }
 
-fn pass_ten_minutes(cluster: &Cluster) -> Result<()> {
+/// Forgets every node, as `etcdctl` can.
+fn delete_the_marks(cluster: &Cluster) -> Result<()> {
     let [key, end] = ["/chainload/recent/", "/chainload/recent0"].map(|key| STANDARD.encode(key));
     etcd(cluster, "kv/deleterange", &json!({"key": key, "range_end": end})).map(drop)
 }
@@ -67,7 +68,7 @@ fn an_agent_that_has_lost_etcd_is_still_listed_and_commanded() -> Result<()> {
     assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
     assert!(cached(&cluster, 2, &model).is_null());
 
-    pass_ten_minutes(&cluster)?;
+    delete_the_marks(&cluster)?;
     assert!(printed(&cluster, 0, &["status"])?.contains("alive, but not registered"));
     drop(cut_off);
     assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
@@ -121,15 +122,14 @@ fn nor_does_one_that_has_moved_to_a_folder_to_no_registry_or_to_an_etcd_that_it_
     let _moved = start_with(&cluster, 1, &in_folder)?;
     wait_until("it knows where it is", || is_connected(&cluster, 1))?;
     await_keys(&cluster, "members", 1)?;
-    pass_ten_minutes(&cluster)?;
+    delete_the_marks(&cluster)?;
     assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
     assert!(!cached(&cluster, 1, &model).is_null());
     await_keys(&cluster, "roster", 1)
 }
 
 #[test]
-fn a_silent_agent_fails_a_command_after_its_lease_too_and_for_ten_minutes_so_does_one_that_has_left()
--> Result<()> {
+fn a_silent_agent_fails_a_command_after_its_lease_too_and_so_does_one_that_has_left() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1, 1]))?;
     let model = held_by(&cluster, &[1])?;
     let pause = cluster.strike(Fault::Freeze, &[1])?;
@@ -141,7 +141,7 @@ fn a_silent_agent_fails_a_command_after_its_lease_too_and_for_ten_minutes_so_doe
     stop(&cluster, 1)?;
     let (code, said) = evict_everywhere(&cluster, &model)?;
     assert!(code == 1 && said.contains("node-1-0"), "{said}");
-    pass_ten_minutes(&cluster)?;
+    delete_the_marks(&cluster)?;
     assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
     await_keys(&cluster, "roster", 1)
 }
@@ -211,7 +211,7 @@ fn an_agent_that_is_restarted_under_another_name_and_cannot_register_is_missed_a
     let cluster = start_joined(with_etcd(&[1, 1]))?;
     let model = held_by(&cluster, &[1])?;
     stop(&cluster, 1)?;
-    pass_ten_minutes(&cluster)?;
+    delete_the_marks(&cluster)?;
     std::fs::remove_dir_all(flag(&cluster, 1, "--state-dir")).ok();
     let _renamed = start_with(&cluster, 1, &[("--etcd", "http://127.0.0.1:1"), ("--node", "renamed")])?;
     let mut last = Default::default();
@@ -226,7 +226,7 @@ fn an_agent_that_is_restarted_under_another_name_and_cannot_register_is_missed_a
 #[test]
 fn an_agent_that_was_struck_off_and_comes_back_without_etcd_is_commanded_again() -> Result<()> {
     let (cluster, model, gate) = stopped_and_shut_out()?;
-    pass_ten_minutes(&cluster)?;
+    delete_the_marks(&cluster)?;
     assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
     await_keys(&cluster, "roster", 1)?;
     let _shut_out = start_with(&cluster, 1, &[("--etcd", &gate.url)])?;
@@ -311,7 +311,7 @@ fn but_not_one_that_had_been_dismissed() -> Result<()> {
     wait_until("it is known", is_known)?;
     let _away = cluster.strike(Fault::Crash, &[1])?;
     wait_until("it has lapsed", || !is_known())?;
-    pass_ten_minutes(&cluster)?;
+    delete_the_marks(&cluster)?;
     // Nothing shows that its mate has looked at the marks, which it does every 15 s.
     std::thread::sleep(std::time::Duration::from_secs(17));
     cluster.strike(Fault::EtcdEmptied, &[])?.heal()?;
@@ -320,12 +320,56 @@ fn but_not_one_that_had_been_dismissed() -> Result<()> {
     Ok(())
 }
 
+/// What ten minutes do to the mark of the second node's agent.
+fn age_its_mark(cluster: &Cluster, registry: Registry) -> Result<()> {
+    if matches!(registry, Registry::Embedded) {
+        let folder = format!("{}/recent/rack-1/node-1-0", flag(cluster, 0, "--registry-dir"));
+        let mark = std::fs::read_dir(folder)?.next().context("it has no mark")??;
+        return Ok(std::fs::File::open(mark.path())?.set_modified(std::time::UNIX_EPOCH)?);
+    }
+    let key = format!("/chainload/recent/rack-1/node-1-0\t{}", flag(cluster, 1, "--advertise"));
+    let mark = etcd(cluster, "kv/range", &json!({"key": STANDARD.encode(key)}))?;
+    etcd(cluster, "lease/revoke", &json!({"ID": mark["kvs"][0]["lease"]})).map(drop)
+}
+
 #[test]
-fn a_command_names_an_agent_that_has_been_away_for_too_long_to_count() -> Result<()> {
-    let (cluster, model, _gate) = stopped_and_shut_out()?;
-    pass_ten_minutes(&cluster)?;
-    let (code, said) = evict_everywhere(&cluster, &model)?;
-    assert!(code == 0 && said.contains("over 10 minutes away: node-1-0"), "{said}");
+fn an_agent_fails_commands_however_long_it_is_away_until_it_is_forgotten_or_back_at_any_address() -> Result<()>
+{
+    for (registry, is_back) in
+        [Registry::Etcd, Registry::Embedded].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let cluster = start_joined(Spec { registry, ..Spec::new(BINARY, &[1, 1]) })?;
+        let (model, forget) =
+            (held_by(&cluster, &[1])?, || outcome(&cluster, 0, &["forget", "--nodes=node-1-0"]));
+        assert!(matches!(forget()?, (1, said) if said.contains("are running")));
+        stop(&cluster, 1)?;
+        age_its_mark(&cluster, registry)?;
+        for _ in 0..2 {
+            let (code, said) = outcome(&cluster, 0, &["status"])?;
+            assert!(code == 0 && said.contains("10 minutes, and not counted: node-1-0"), "{said}");
+            let (code, said) = evict_everywhere(&cluster, &model)?;
+            assert!(code == 1 && said.contains("node-1-0") && said.contains("chainload forget"), "{said}");
+        }
+        if !is_back {
+            assert_eq!([forget()?.0, forget()?.0, evict_everywhere(&cluster, &model)?.0], [0; 3]);
+        }
+        let _back = start_with(&cluster, 1, &[("--listen", "127.0.0.1:0"), ("--advertise", "")])?;
+        wait_until("it has joined", || is_connected(&cluster, 1))?;
+        assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+        assert!(cached(&cluster, 1, &model).is_null());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_can_be_forgotten_as_soon_as_it_has_died() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1, 2]))?;
+    let model = held_by(&cluster, &[0, 2])?;
+    cluster.nodes[1].kill_agent();
+    let said = printed(&cluster, 0, &["forget", "--domains=rack-1"])?;
+    assert!(said.contains("node-1-0") && !said.contains("node-1-1"), "{said}");
+    assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+    assert!(cached(&cluster, 2, &model).is_null());
     Ok(())
 }
 
