@@ -87,7 +87,7 @@ By reading, the check that gives a pinned version its path back counted as a rea
 the version before or during it. In 48 the version was spread, and rose. Every reader got the right bytes, every `evict` succeeded, and nothing was left in the tiers.
 
 **Pins.** The test of two machines that share a home folder had been given two machine ids. Clones that have one id and one socket path, and share a state folder, are taken for one renamed machine: a new one inherits
-the other's pins and deletes its list, which the other writes again only if it is running. The manual says that they must differ. This was found by reading, and stays.
+the other's pins and deletes its list, which the other writes again only if it is running. This was found by reading, and has [since been mended](pins-in-one-file.md#clones).
 
 **Not explained.** In those 48 rounds the log said nine times that the spread copy's gate had died, though no reader failed. A shorter run did not show it again.
 

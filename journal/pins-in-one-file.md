@@ -142,6 +142,19 @@ and so did the guard between `evict` and a remount. No design that we found save
 Two tests changed their set-up. Two machines that share a home folder now have two machine ids, since one id under two host names is a renamed machine. And the copies that are written apart now have
 a reboot between them, since memory would show the second agent that its list is old.
 
+## Clones
+
+Giving that test two machine ids had hidden a loss. Clones have one id and one socket path, so two that shared a state folder passed for one renamed machine, and each deleted the other's list.
+The machine's part of the name now includes the address of its first network card, and the test has one id again, with two cards.
+
+| dropped on paper | why |
+| --- | --- |
+| Copy the other list, and never delete it. | A node that gets its former name back would undo an `unpin`. |
+| The firmware's UUID. | Only root may read it. |
+| The addresses of all cards. | Clouds attach and detach cards under a running machine. |
+
+So a clone with a new name and no tier folder is a new node, and inherits no pins.
+
 ## What no design can know
 
 - **Every record is gone.** After a reboot, a disk and a spare that are both old look exactly like a node that was off for that time.

@@ -25,8 +25,7 @@ pub fn state_places(
     let (fixed, name) = (lasting_state_dir(socket), name_for(&std::path::absolute(socket)?));
     let dir = given.map(PathBuf::from).or(disk_dir.map(|it| it.join("state"))).unwrap_or(fixed.clone());
     // Machines may share a folder. Any one part may also change, and the cache finds the list by the other two.
-    let machine = fs::read_to_string("/etc/machine-id").unwrap_or_default();
-    let list = format!("pins-{name}-{}-{}.json", name_for(&machine), name_for(&node));
+    let list = format!("pins-{name}-{}-{}.json", name_for(&machine()), name_for(&node));
     let pins = PinFiles {
         list: std::path::absolute(dir.join(&list))?,
         spare: std::path::absolute(fixed.join(format!("spare-{list}")))?,
@@ -56,6 +55,14 @@ fn lasting_state_dir(socket: &Path) -> PathBuf {
                 .is_ok_and(|it| it.uid() == geteuid().as_raw())
     };
     places.map(|place| place.join("chainload/state").join(name)).find(is_usable).unwrap_or(beside)
+}
+
+/// Clones of one image have one id, but each has its own network card. Cards that are added later have later paths.
+fn machine() -> String {
+    let interfaces = fs::read_dir("/sys/class/net").into_iter().flatten().flatten().map(|it| it.path());
+    let cards = interfaces.filter(|it| it.join("device").exists());
+    let address = cards.flat_map(|it| it.join("address").canonicalize()).min();
+    [Some("/etc/machine-id".into()), address].into_iter().flatten().flat_map(fs::read_to_string).collect()
 }
 
 fn name_for(it: &impl AsRef<OsStr>) -> String {

@@ -258,12 +258,13 @@ fn a_list_that_was_begun_while_the_disk_was_off_does_not_replace_the_disks() -> 
 }
 
 #[test]
-fn machines_that_share_a_home_folder_keep_their_own_pins_even_once_it_is_read_only() -> Result<()> {
+fn clones_that_share_a_home_folder_keep_their_own_pins_even_once_it_is_read_only() -> Result<()> {
     let (host, home) = (Host::new()?, tempfile::TempDir::new_in(env!("CARGO_TARGET_TMPDIR"))?);
     symlink(host.folder("run", 0o755)?.join("trial.sock"), host.path("home/socket"))?;
     let boot = |name: &str, access: &str| {
         let script = format!(
-            r#"hostname {name} && echo {name} >id && mount --bind id /etc/machine-id &&
+            r#"hostname {name} && mkdir -p net/eth0/device && echo {name} >net/eth0/address &&
+            mount --bind net /sys/class/net &&
             mount --bind -o {access} "$HOME" "$HOME" && mount --bind run /run &&
             mount --rbind /var/lib /var/lib && mount -o remount,bind,ro /var/lib && exec "$0" agent"#
         );
