@@ -88,6 +88,8 @@ These held: odd names, empty files, 4,000 files under `--with`, a stranger, `run
 So did an upgrade under an early reader of 0.2.0, and 0.2.0's `run` on the new agent. 100 early starts of each kind, among evictions and six kills of the agent,
 were all right, and left no mount or process.
 
+The sentinel also looked only at versions that had a lease, so a file that root wrote stayed at a pinned path until the next load. It now looks at any version in which the kernel has reported a change.
+
 What is left is rare:
 
 - With binds, the server walks its own mount. By reading, a SIGKILL in the midst of that could leave it waiting for itself until `umount -f`. Twelve kills did not show it.
@@ -153,5 +155,4 @@ The notes took eight times the memory that they needed, since their index still 
 
 What is left is rare:
 
-- The sentinel looks only at versions that have a lease. So if root gives away and writes a file that has none, it stays in its place until the next load. Only a program that uses a pinned path with no lease can open it.
 - In a tier with no room for a second copy of such a file, it may not be mended until its readers have ended, and they are told to. We saw that under binds.

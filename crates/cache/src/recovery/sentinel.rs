@@ -1,5 +1,6 @@
 //! Looks after the replicas that have readers, once a second: it makes them [immutable](crate::tiers::immutable)
-//! where it can, and tells the readers of a file that has changed all the same.
+//! where it can, and tells the readers of a file that has changed all the same. A file that is written is withdrawn
+//! even if it has no reader, since a pinned version's path needs no lease.
 //!
 //! A file is hashed only if it shows a sign of a write, so `touch` and `chmod` end nobody. What is known here is
 //! only in memory, since the next agent hashes everything.
@@ -30,7 +31,7 @@ const RESTS_PER_HASH: u32 = 9;
 
 pub struct Sentinel {
     verifier: Verifier,
-    leased: HashMap<ReplicaId, Notes>,
+    notes: HashMap<ReplicaId, Notes>,
 }
 
 #[derive(Default)]
@@ -46,16 +47,16 @@ type Signs = Option<(u64, i64, [i64; 2], u32)>;
 
 impl Sentinel {
     pub(crate) fn new(verifier: Verifier) -> Self {
-        Self { verifier, leased: HashMap::new() }
+        Self { verifier, notes: HashMap::new() }
     }
 
     pub fn has_work(&self) -> bool {
-        self.replicas().iter().any(|replica| !replica.immutable.is(false) || replica.is_leased())
+        self.replicas().iter().any(|it| !it.immutable.is(false) || it.is_leased() || is_touched(it))
     }
 
     /// Blocks.
     pub fn round(&mut self) {
-        let mut earlier = std::mem::take(&mut self.leased);
+        let mut earlier = std::mem::take(&mut self.notes);
         for replica in self.replicas() {
             let mut notes = earlier.remove(&replica.id).unwrap_or_default();
             // Whoever is checking it tells the readers too.
@@ -63,13 +64,11 @@ impl Sentinel {
                 let leases = replica.lease_ids();
                 immutable::is_wanted(&leases, &notes.leases).inspect(|&on| make_immutable(&replica, on));
                 notes.leases = leases;
-                if !notes.leases.is_empty() {
+                if !notes.leases.is_empty() || is_touched(&replica) {
                     self.look_for_writes(&replica, &mut notes);
                 }
             }
-            if !notes.leases.is_empty() {
-                self.leased.insert(replica.id, notes);
-            }
+            self.notes.insert(replica.id, notes);
         }
     }
 
@@ -129,6 +128,10 @@ impl Notes {
         }
         flaw
     }
+}
+
+fn is_touched(replica: &Replica) -> bool {
+    !replica.model_dir.tracker.touched().is_empty()
 }
 
 /// Blocks. Due before a reader is given a replica that has another, since either might write to it at once.

@@ -135,6 +135,24 @@ fn a_file_that_root_has_given_away_and_written_does_not_open_until_it_is_right()
 }
 
 #[test]
+fn a_written_file_is_withdrawn_though_nobody_has_a_lease() -> Result<()> {
+    for is_given_away in [true, false] {
+        let Some(rig) = for_root(&["--scrub-every", "0s"])? else { return Ok(()) };
+        let Reader { lease, path, real } = Reader::new(&rig)?;
+        drop(lease);
+        if is_given_away {
+            give_away(&real)?;
+        }
+        wait_until("root has written it", || fs::write(&real, "wrong").is_ok())?;
+        wait_until("it is withdrawn", || fs::read(&path).is_err())?;
+        rig.let_the_weights_go()?;
+        rig.host.load(&rig.model)?;
+        assert!(fs::read(&path)? == fs::read(rig.host.path("store/m/late.bin"))?);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_reader_is_told_before_an_early_load_replaces_a_file_that_root_has_given_away() -> Result<()> {
     let Some(rig) = for_root(&[])? else { return Ok(()) };
     let reader = Reader::new(&rig)?;
