@@ -70,14 +70,24 @@ It used real vLLM 0.32, and the stand-in on real agents for faults. Each of thes
 These held: ten kinds of request on eight endpoints, through swaps and with the first folder evicted; a tag that moved to another architecture, tokenizer,
 chat template or sampling defaults; and a client that left in mid-stream, whose adapter was then evicted. We expected its request to outlive the lease, but found none left to abort.
 
-A beam search did differ during swaps. But it differs on a plain server too, in 3 of 15 tries beside `/generative_scoring` and in none without, so the test keeps those two apart.
+A beam search did differ during swaps. But it differs on a plain server too, in 3 of 15 tries beside `/generative_scoring` and in none without, so the test kept those two apart until the mend below.
 The test of a long request slept for 10 s and raced with that; the request now runs until it is told to end.
 
 What is left:
 
 - A server that always has a request longer than `--drain-timeout` never swaps. A bounded pause, no failed request and a sure swap cannot all be had.
-- `/invocations` ignores `model` and answers as the base, with or without us.
-- An adapter for another model of the same shape is accepted. The layers of experts are not checked, and the check has run only on Llama.
-- By reading: gRPC that is turned on in a `--config` file is not refused, and such a server never follows.
+- The shapes of an adapter's experts are not checked, and that check has run only on Llama.
+- A server that speaks gRPC and lacks our package runs none of our code, so nothing refuses it. It never follows, and names no version.
 - `status` lists only servers that follow a tag.
 - `/inference/v1/generate`, `/v1/systemone` and `/cohere/v2/chat` were not tried. They pass the same turnstile.
+
+## The last wrong answers
+
+That review left four ways to a wrong answer with 200. The first three are plain vLLM's too, but a user cannot tell whose they are.
+
+| what | cause | rule |
+| --- | --- | --- |
+| A beam search beside scoring | It had nothing to do with swaps. If one request names tokens, `Sampler.forward` throws away the most likely tokens of the whole batch. | Each row keeps what it asked for. Keeping such requests apart would have cost throughput. |
+| `/invocations` answered as the base | It overwrites `model` with a header, even an absent one. `VLLM_SKIP_MODEL_NAME_VALIDATION` had the same effect on any endpoint. | The middleware notes what the client named, and `add_request`, where every endpoint ends, refuses any other adapter. |
+| An adapter for another model of the same shape | Nothing read `base_model_name_or_path`. | It must hold our digest, or be one of our names. Asking for a digest alone would refuse nearly every adapter there is. |
+| gRPC from a `--config` file | We looked at the words of the command. | We look at the parsed flags. And `add_request` refuses whatever the middleware has not seen, so a new front end fails instead of mixing versions. |

@@ -30,7 +30,7 @@ vLLM's check goes by name, and exempts every layer that has a post-load step, wh
 For 6,291 tensors in 1.6 GB, a reload took 4.5 to 5.6 CPU-s, and 5.2 to 6.4 with the audit, before we stopped it from watching safetensors' own calls.
 Packing experts was 1.5 s of that, and came after the last byte, so each layer is now packed as it arrives. A plain load took 2.6 s without packing.
 
-The audit also watches the plain order when the weights are there already. Otherwise a pod that refused a checkpoint would serve it after its restart.
+The plain order needs a check too. Otherwise a pod that refused a checkpoint would serve it after its restart.
 
 ## The audit is not enough
 
@@ -45,7 +45,21 @@ With W8A8 weights on a CPU the audit passed, and the engine then gave NaN. Only 
 
 For the fleet's record we weighed a variable, a file, and the store. The first two need every deployment changed. A tag needs nothing new, and costs each worker
 of an unlisted engine one or two small reads of the store as it starts. There is no `untag`, so a failure moves a second tag away from the first.
-The key includes the tensors' names, since an extra scale can change what a reload must do. So a version that lacks a tensor is not covered by a proof, and gets only vLLM's checks.
+The key includes the tensors' names, since an extra scale can change what a reload must do. So a version that lacks a tensor is not covered by a proof, and starts in the plain order, whose check is below.
+
+## A missing tensor in the plain order
+
+A version that lacks a tensor fell outside an operator's proof, and vLLM then served it from unwritten memory. So did every engine under a plain `run`.
+
+| option | result |
+| --- | --- |
+| A second proof, whose key leaves out the tensors | Not built. It guards nothing while the store is down, and nothing on an unproven engine. |
+| The audit on every load | Not built. By the figures above it costs 10 s for 90,000 tensors, and a loader that it cannot see through would stop a fleet. |
+| Refuse a layer that gets fewer bytes than its siblings | Not built. It misses the output layer, and Gemma's layers rightly differ. |
+| **Mark up to some 8,000 words of each parameter that vLLM exempts, and look for a mark that is left** | Chosen, and it replaces the audit in this order. A mark that is left proves that the memory was never written. The objection to NaN does not hold here, since the kernels take the weights only afterwards. |
+
+We built a small random model of each text architecture that both transformers and vLLM 0.32 know. 68 of them loaded on a CPU. None was refused, and each was once a matrix had been taken out.
+The others could not be made small, or failed in vLLM for other reasons. No quantised checkpoint was among them.
 
 ## The newest vLLM
 
@@ -89,6 +103,5 @@ These are left:
 
 - If the store is down while the weights come from a disk or peers, an unlisted engine begins to copy them up to 2 s late. Giving up at the agent's first complaint gained nothing,
   since the agent tries again for 6 s before it complains.
-- A version that lacks a tensor is outside an operator's proof, and vLLM may serve it, as it does without Chainload. We did not audit every plain load, since a wrong refusal on an untested engine would stop a fleet.
 - A proof compares one version's values. A value that an engine freezes during its warm-up, such as a KV cache's scale, goes unnoticed if that version has the default. We had no engine on which to try that.
 - Variables that are not on or off are not in the key, since some name a node's cores or addresses.

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 import chainload
-from chainload.vllm.adapters import is_allowed, lease_adapter
+from chainload.vllm.adapters import doubt_of_base, is_allowed, lease_adapter
 
 DIGEST = "a" * 64
 
@@ -25,6 +25,24 @@ DIGEST = "a" * 64
 )
 def test_only_an_exact_version_of_a_listed_name_is_allowed(ref):
     assert is_allowed(f"lora/a@{DIGEST}", ["b", "lora/*"]) and not is_allowed(ref, ["b", "lora/*"])
+
+
+@pytest.mark.parametrize(
+    ("base", "doubt"),
+    [
+        ("org/m", None),
+        (f"any@{DIGEST}", None),
+        (f"/dev/shm/chainload-ram/{DIGEST}/", None),
+        (f"org/m@{'b' * 64}", "another version"),
+        ("org/m-instruct", "add it to --served-model-name"),
+        ("", "add it to --served-model-name"),
+        (None, "has no base_model_name_or_path"),
+    ],
+)
+def test_an_adapter_must_say_that_it_is_for_this_model(tmp_path, base, doubt):
+    (tmp_path / "adapter_config.json").write_text(json.dumps({"base_model_name_or_path": base}))
+    found = doubt_of_base(tmp_path, ["org/m"], f"chainload-{DIGEST}")
+    assert doubt in found if doubt else found is None
 
 
 @pytest.mark.parametrize("is_http", [False, True])

@@ -16,6 +16,8 @@ HOOKS = [
     "name_versions_in_configs",
     "share_between_versions",
     "teach_workers",
+    "check_plain_loads",
+    "keep_log_probabilities_apart",
     "take_weights_last",
     "read_headers_early",
 ]

@@ -1,11 +1,13 @@
 """The usual ways to make `vllm serve` run its model, or use a file of it."""
 
 import json
-import threading
-from contextlib import nullcontext
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
+SETTINGS = {
+    "chat_template.jinja": b"{{ messages[0].content }}",
+    "generation_config.json": b'{"temperature": 0.0, "repetition_penalty": 1.5}',
+}
 TEXT = "The capital of France is"
 MESSAGES = [{"role": "user", "content": TEXT}]
 SHORT = {"max_tokens": 6}
@@ -24,16 +26,13 @@ QUESTIONS = [
     ("/tokenize", {"messages": MESSAGES}),
 ]
 TELLING = {"text", "content", "logprob", "token_logprobs", "score", "tokens", "finish_reason"}
-# Even on a plain start, vLLM 0.32 changes a beam search that shares a batch with generative scoring.
-_APART = threading.Lock()
 
 
-def post(port, path, question):
+def post(port, path, question, headers=()):
     """The version that the answer names, and all in it that the model decides."""
-    url, headers = f"http://127.0.0.1:{port}{path}", {"Content-Type": "application/json"}
-    turn = _APART if question.keys() & {"use_beam_search", "label_token_ids"} else nullcontext()
+    url, headers = f"http://127.0.0.1:{port}{path}", {"Content-Type": "application/json"} | dict(headers)
     try:
-        with turn, urlopen(Request(url, json.dumps({"model": "m"} | question).encode(), headers)) as reply:
+        with urlopen(Request(url, json.dumps({"model": "m"} | question).encode(), headers)) as reply:
             found = list(_telling(json.load(reply)))
     except HTTPError as refusal:
         raise AssertionError((path, refusal.code, refusal.read())) from None

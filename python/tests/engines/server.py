@@ -51,7 +51,9 @@ def await_the_gate(process):
 
 
 class Server:
-    def __init__(self, agent, ref, run_flags=(), is_compiled=False, launcher=(), flags=(), variables=None):
+    def __init__(
+        self, agent, ref, run_flags=(), is_compiled=False, launcher=(), flags=(), variables=None, wrapper=()
+    ):
         # vLLM binds its port much later. Holding it, without listening, keeps it from others.
         self._reserved = socket.socket()
         self._reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
@@ -60,7 +62,15 @@ class Server:
         # Compilers keep caches of their own there, which a new node would not have.
         self._scratch = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
         self._log = tempfile.NamedTemporaryFile("a")
-        engine = ["vllm", "serve", "{}", "--host=127.0.0.1", f"--port={self.port}", "--max-model-len=256"]
+        engine = [
+            *wrapper,
+            "vllm",
+            "serve",
+            "{}",
+            "--host=127.0.0.1",
+            f"--port={self.port}",
+            "--max-model-len=256",
+        ]
         self.launched = time.monotonic()
         self.process = agent.spawn(
             *["run", ref, *run_flags, "--", *engine, *flags, *([] if is_compiled else ["--enforce-eager"])],

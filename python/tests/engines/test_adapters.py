@@ -10,6 +10,7 @@ import pytest
 import torch
 from cases import SIZES, small, trained
 from conftest import wait_until
+from endpoints import CHAT, QUESTIONS, SETTINGS, post
 from safetensors.torch import load, save
 from server import Server
 from traffic import NAMED, TOLERANCE, ask, leased
@@ -21,11 +22,17 @@ ALLOWED = ["--adapters=lora/*"]
 FLAGS = [*NAMED, "--enable-lora", "--max-cpu-loras=2", "--max-num-seqs=1", "--no-enable-prefix-caching"]
 
 
-def adapter(seed, layers="model.layers.0", size=SIZES["hidden_size"]):
+def adapter(seed, layers="model.layers.0", size=SIZES["hidden_size"], base="m"):
     torch.manual_seed(seed)
     layer = f"base_model.model.{layers}.self_attn.o_proj"
     weights = {f"{layer}.lora_A.weight": torch.randn(8, size), f"{layer}.lora_B.weight": torch.randn(size, 8)}
-    settings = {"r": 8, "lora_alpha": 1, "target_modules": ["o_proj"], "peft_type": "LORA"}
+    settings = {
+        "r": 8,
+        "lora_alpha": 1,
+        "target_modules": ["o_proj"],
+        "peft_type": "LORA",
+        "base_model_name_or_path": base,
+    }
     return {"adapter_config.json": json.dumps(settings).encode(), "adapter_model.safetensors": save(weights)}
 
 
@@ -96,13 +103,16 @@ def test_requests_load_adapters_whose_leases_end_as_vllm_drops_them(cluster):
 def test_each_request_of_a_batch_gets_its_own_adapter_or_none(cluster, ranks):
     model, agent = trained(small("llama", shard_size="1GB"), 1), cluster.add_agent()
     base = cluster.publish("m", model)
-    refs = [cluster.publish(f"lora/{seed}", adapter(seed)) for seed in range(2)]
+    refs = [cluster.publish(f"lora/{seed}", adapter(seed, base=base)) for seed in range(2)]
     refs.append(cluster.publish("lora/every", adapter_of_every_layer(model)))
     misfits = [
         adapter(0, size=128),
         adapter(0, size=512),
         adapter(0, "model.layers.7"),
         adapter(0, "text.layers.0"),
+        adapter(0, base="m-instruct"),
+        adapter(0, base=f"m@{'0' * 64}"),
+        adapter(0, base=None),
     ]
     misfits = [cluster.publish(f"lora/misfit-{place}", it) for place, it in enumerate(misfits)]
     flags = [*NAMED, "--enable-lora", "--max-loras=2", "--dtype=float32", "--max-model-len=2000"]
@@ -116,7 +126,7 @@ def test_each_request_of_a_batch_gets_its_own_adapter_or_none(cluster, ranks):
         with ThreadPoolExecutor(4) as clients:
             answers = clients.map(answer, ["m", *refs] * 8)
             assert list(answers) == expected * 8
-        assert [status_of(answer, it) for it in misfits] == [400] * 4
+        assert [status_of(answer, it) for it in misfits] == [400] * 7
 
         # A client stops reading until its buffers are full, and leaves. Its adapter is then evicted.
         question = {
@@ -134,6 +144,32 @@ def test_each_request_of_a_batch_gets_its_own_adapter_or_none(cluster, ranks):
             assert list(map(answer, refs[1:])) == expected[2:]
         agent.command("evict", refs[0], check=True)
         assert list(map(answer, refs[1:] * 2)) == expected[2:] * 2
+
+
+def test_every_endpoint_answers_with_the_adapter_that_is_named_or_refuses(cluster):
+    base, agent = cluster.publish("m", trained(small("llama"), 1) | SETTINGS), cluster.add_agent()
+    ref, other = (cluster.publish(f"lora/{seed}", adapter(seed)) for seed in range(2))
+    # With this, vLLM gives the base model's answer for any name that it does not know.
+    variables = {"VLLM_SKIP_MODEL_NAME_VALIDATION": "1"}
+    with Server(agent, base, ALLOWED, flags=FLAGS, variables=variables) as server:
+
+        def answer(path, model, header=None, question=CHAT):
+            headers = {"X-Amzn-SageMaker-Adapter-Identifier": header} if header else {}
+            return post(server.port, path, question | {"model": model}, headers)
+
+        server.answer()
+        expected = answer("/v1/chat/completions", ref)
+        assert answer("/invocations", ref) == answer("/invocations", "m", header=ref) == expected
+        for path, question in QUESTIONS:
+            if path != "/tokenize":
+                assert answer(path, ref, question=question) != answer(path, "m", question=question), path
+        for wrong in (
+            ("/invocations", ref, other),
+            ("/v1/chat/completions", "m", ref),
+            ("/v1/chat/completions", ref[:-1]),
+        ):
+            with pytest.raises(AssertionError, match="400.*is not the model that would answer"):
+                answer(*wrong)
 
 
 def test_a_server_that_cannot_take_adapters_does_not_start(cluster):

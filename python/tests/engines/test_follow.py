@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from cases import small, trained
 from conftest import wait_until
-from endpoints import QUESTIONS, post
+from endpoints import QUESTIONS, SETTINGS, post
 from server import ENVIRONMENT, Server
 from smollm import checkpoint
 from traffic import FOLLOW, NAMED, TOLERANCE, ask, leased, room_for_two, servers, swap_ten_times, tag, write
@@ -18,10 +18,6 @@ from traffic import FOLLOW, NAMED, TOLERANCE, ask, leased, room_for_two, servers
 pytestmark = pytest.mark.timeout(1800)
 
 FLAGS = [*NAMED, "--dtype=float32"]
-SETTINGS = {
-    "chat_template.jinja": b"{{ messages[0].content }}",
-    "generation_config.json": b'{"temperature": 0.0, "repetition_penalty": 1.5}',
-}
 
 
 def publish(cluster, kind="llama", count=3):
@@ -105,6 +101,36 @@ def test_every_endpoint_answers_as_a_fresh_start_on_the_version_that_it_names(cl
             ask_all_until(refs[1])
 
 
+def test_a_request_that_goes_around_the_middleware_is_refused(cluster):
+    publish(cluster, count=1)
+    # The last that is given comes first, and `run` adds ours to the end.
+    launcher = ["sh", "-c", 'exec "$@" --middleware=side_door.SideDoor', "sh"]
+    variables = {"PYTHONPATH": f"{Path(__file__).parent}:{ENVIRONMENT.get('PYTHONPATH', '')}"}
+    with Server(
+        cluster.add_agent(), "m:prod", FOLLOW, flags=FLAGS, variables=variables, wrapper=launcher
+    ) as server:
+        server.answer()
+        with pytest.raises(AssertionError, match="500"):
+            post(server.port, "/side", {})
+        server.await_line("has gone around Chainload's middleware")
+
+
+def test_scoring_does_not_change_the_rest_of_its_batch(cluster):
+    (ref,), _ = publish(cluster, count=1)
+    long = {"prompt": "Hi", "max_tokens": 200, "ignore_eos": True, "logprobs": 2, "logprob_token_ids": [5, 6]}
+    with Server(cluster.add_agent(), ref, flags=FLAGS) as server, ThreadPoolExecutor(1) as beside:
+        server.answer()
+        ask_beams, score = (
+            partial(post, server.port, *QUESTIONS[1]),
+            partial(post, server.port, QUESTIONS[0][0], long),
+        )
+        beams, scores = ask_beams(), pytest.approx(score()[1], abs=TOLERANCE)
+        scoring = beside.submit(score)
+        while not scoring.done():
+            assert ask_beams() == beams
+        assert scoring.result()[1] == scores
+
+
 def test_two_nodes_of_a_replica_that_start_on_different_versions_serve_one(cluster):
     refs, room = publish(cluster)
     agents = [cluster.add_agent(ram_size=room) for _ in range(2)]
@@ -145,6 +171,7 @@ def test_a_swap_that_fails_on_one_rank_ends_the_server_with_no_answer(cluster):
         (["--pipeline-parallel-size=2"], {}, "shown to be right with pipeline parallelism"),
         ([], {"VLLM_PLUGINS": ""}, "is `chainload` in VLLM_PLUGINS?"),
         (["--grpc"], {}, "do not work with --grpc"),
+        (["--config", str(Path(__file__).with_name("grpc.yaml"))], {}, "do not work with --grpc"),
     ],
 )
 def test_what_cannot_follow_is_refused_at_the_start(cluster, flags, variables, cause):

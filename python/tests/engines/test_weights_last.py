@@ -116,3 +116,15 @@ def test_a_withheld_tensor_is_refused_also_after_a_restart(
         assert any("the checkpoint leaves all or part of" in it for it in refusal(server))
     with Server(agent, ref, EARLY, flags=flags) as server:
         assert refusal(server) and FIRST + "they have arrived" in server.log()
+
+
+@pytest.mark.parametrize(
+    ("kind", "tensor", "parameter"),
+    [
+        ("gemma2", "model.layers.1.self_attn.k_proj.weight", "model.layers.1.self_attn.qkv_proj.weight"),
+        ("granite", "lm_head.weight", "lm_head.weight"),
+    ],
+)
+def test_it_is_refused_in_a_plain_start_of_an_unproven_engine_too(cluster, kind, tensor, parameter):
+    with Server(cluster.add_agent(), cluster.publish("m", without(small(kind), tensor))) as server:
+        assert f"leaves all or part of {parameter} without values" in server.await_failure()

@@ -5,17 +5,21 @@ Importing this package does not import vLLM.
 
 import functools
 import logging
+import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 from .._errors import Error
 from .._version import Version, inherited
+from . import launch
 from .cache_key import share_between_versions
+from .entrance import guard_entrance
 from .front_end import ask_before_listening
 from .headers import read_headers_early
 from .live_swap import Engine, SwapFailed, SwapRefused, swap
-from .middleware import refuse_ways_around
+from .marks import check_plain_loads
 from .revision import name_versions_in_configs
+from .sampler import keep_log_probabilities_apart
 from .swap_worker import teach_workers
 from .weights_last import take_weights_last
 
@@ -27,7 +31,8 @@ log = logging.getLogger("vllm.chainload")
 @functools.cache
 def register() -> None:
     """vLLM calls this in each of its processes, before it looks at the model."""
-    refuse_ways_around()
+    if launch.VARIABLE in os.environ:
+        guard_entrance()
     versions = inherited()
     with _or_else("`vllm preload` cannot tell versions apart; give each its own --weight-cache-socket-dir"):
         name_versions_in_configs()
@@ -35,6 +40,10 @@ def register() -> None:
         share_between_versions(versions[0] if versions else None)
     with _or_else("live swaps and --adapters are refused"):
         teach_workers()
+    with _or_else("a checkpoint that lacks a tensor may be served"):
+        check_plain_loads()
+    with _or_else("a request that scores given tokens may change the others in its batch"):
+        keep_log_probabilities_apart()
     if versions:
         with _or_else("the weights come before the warm-up"):
             take_weights_last(versions[0])

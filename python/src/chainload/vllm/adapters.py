@@ -5,12 +5,17 @@ as vLLM knows its name. vLLM forgets no name by itself, so we have it drop idle 
 """
 
 import asyncio
+import json
 import re
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from contextvars import ContextVar
+from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
+from functools import partial
 from http import HTTPStatus
+from pathlib import Path
 from typing import Any
 
 from .._agent import ask
@@ -18,17 +23,28 @@ from .._client import open
 from .._errors import BadRequest, Error, NoSuchFile, UnknownVersion
 from .._model import Model
 from . import launch
+from .entrance import check_request
 from .middleware import Message, Middleware, Receive, Send, greet_workers, log
+from .revision import revision_of
 
 EXACT = re.compile(r"([\w./-]{1,128})@[0-9a-f]{64}", re.ASCII)
+DIGEST = re.compile(r"[0-9a-f]{64}")
+SAGEMAKER_HEADER = b"x-amzn-sagemaker-adapter-identifier"
 SETTINGS_FILE = "adapter_config.json"
 # For each step of a load. It outlasts a restart of the agent.
 LOAD_SECONDS = 60
 # More wait their turn, and take none of the threads that vLLM's own requests need.
 LOADS_AT_ONCE = 16
 
-# The adapters that the current HTTP request has named.
-_named: ContextVar[list[str]] = ContextVar("adapters")
+
+@dataclass
+class _Request:
+    asked: list[str]
+    """The models that the client has named, before any of vLLM's endpoints could change that."""
+    used: list[str] = field(default_factory=list)
+
+
+_request: ContextVar[_Request] = ContextVar("request")
 
 
 class Adapters(Middleware):
@@ -45,6 +61,11 @@ class Adapters(Middleware):
         config = self._engine.vllm_config
         _refuse_unless_fit(config)
         await greet_workers(self._engine, "chainload_take_adapters")
+        self._revision = revision_of(config.model_config.model) or ""
+        name, _, digest = self._launch.first.ref.partition("@")
+        self._base_names = [it.name for it in self._models.base_model_paths] + [name] * (
+            digest in self._revision
+        )
         self._capacity: int = config.lora_config.max_cpu_loras
         # The least recently used comes first.
         self._leases: dict[str, Model] = {}
@@ -55,12 +76,33 @@ class Adapters(Middleware):
         self._ask_resolvers_for_our_names()
 
     async def handle(self, scope: Message, receive: Receive, send: Send) -> None:
-        _named.set(named := list[str]())
+        async def receive_and_note() -> Message:
+            message = await receive()
+            body.extend(message.get("body", b""))
+            if body and not message.get("more_body"):
+                with suppress(ValueError, LookupError, TypeError, RecursionError):
+                    if model := json.loads(body)["model"]:
+                        request.asked.append(str(model))
+                body.clear()
+            return message
+
+        body, headers = bytearray(), scope["headers"]
+        request = _Request([it.decode("latin-1") for name, it in headers if it and name == SAGEMAKER_HEADER])
+        _request.set(request)
+        check_request.set(partial(self._refuse_unless_asked, request))
         try:
-            await self.app(scope, receive, send)
+            await self.app(scope, receive_and_note, send)
         finally:
-            for ref in named:
+            for ref in request.used:
                 self._end_use(ref)
+
+    def _refuse_unless_asked(self, request: _Request, adapter: str | None) -> None:
+        from vllm.exceptions import VLLMValidationError
+
+        for asked in request.asked:
+            # A client of SageMaker may name the base model in the body, and an adapter in the header.
+            if asked != adapter and not self._models.is_base_model(asked):
+                raise VLLMValidationError(f"`{asked}` is not the model that would answer this request.")
 
     async def resolve_lora(self, base_model_name: str, lora_name: str) -> Any:
         from vllm.lora.request import LoRARequest
@@ -73,6 +115,8 @@ class Adapters(Middleware):
                 return None
             self._leases[lora_name] = found
         path = str(self._leases[lora_name].path)
+        if doubt := doubt_of_base(Path(path), self._base_names, self._revision):
+            raise _Misfit(doubt)
         for layers in await self._engine.collective_rpc("chainload_misfits", kwargs={"path": path}):
             if layers:
                 raise _Misfit(f"it does not fit this model ({layers[0]})")
@@ -86,6 +130,9 @@ class Adapters(Middleware):
         check = BaseServing._check_model
 
         async def resolve_and_check(serving: Any, request: Any) -> Any:
+            # `/invocations` drops the body's.
+            if not request.model and (asked := _request.get().asked):
+                request.model = asked[0]
             ref = request.model or ""
             if is_allowed(ref, self._launch.adapters) and not self._models.is_base_model(ref):
                 try:
@@ -103,7 +150,7 @@ class Adapters(Middleware):
 
     async def _use(self, ref: str) -> Any:
         # The request is one user. The load is another, since it goes on if the client leaves.
-        _named.get().append(ref)
+        _request.get().used.append(ref)
         self._users[ref] += 2
         load = self._spawn(self._models.resolve_lora(ref))
         load.add_done_callback(lambda _: self._end_use(ref))
@@ -142,6 +189,18 @@ class _Misfit(Error):
 def is_allowed(ref: str, patterns: list[str]) -> bool:
     exact = EXACT.fullmatch(ref)
     return exact is not None and any(fnmatchcase(exact[1], it) for it in patterns)
+
+
+def doubt_of_base(adapter: Path, names: list[str], revision: str) -> str | None:
+    """Why it is not known to be made for the model of these names. Its shapes would fit many others too."""
+    try:
+        base = json.loads((adapter / SETTINGS_FILE).read_bytes())["base_model_name_or_path"].rstrip("/")
+    except (AttributeError, LookupError, TypeError, ValueError):
+        return f"its {SETTINGS_FILE} has no base_model_name_or_path; make that one of {names}"
+    if digest := DIGEST.search(base):
+        return None if digest[0] in revision else f"it was made for another version, {base}"
+    advice = "if that is this model, add it to --served-model-name"
+    return None if base in names else f"it was made for {base!r}, which is none of {names}; {advice}"
 
 
 def lease_adapter(ref: str, settings: launch.Launch) -> Model | None:

@@ -18,16 +18,11 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 from vllm.model_executor.layers.quantization.kv_cache import BaseKVCacheMethod
 
-from .._errors import Error
 from .coverage import Coverage
+from .missing import refuse_unfilled
 
 Weights = Iterable[tuple[str, Any]]
 COPY, FILL = torch.ops.aten.copy_, torch.ops.aten.fill_
-MOST_NAMES_SHOWN = 5
-
-
-class WeightsMissing(Error):
-    """Some of the model does not come from the checkpoint, so it must not answer."""
 
 
 @contextmanager
@@ -40,13 +35,7 @@ def audited(model: Any) -> Iterator[None]:
         audit,
     ):
         yield
-    if unfilled := audit.unfilled():
-        raise WeightsMissing(f"the checkpoint leaves all or part of {some_of(unfilled)} without values")
-
-
-def some_of(names: list[str]) -> str:
-    more = len(names) - MOST_NAMES_SHOWN
-    return ", ".join(names[:MOST_NAMES_SHOWN]) + (f" and {more} more" if more > 0 else "")
+    refuse_unfilled(audit.unfilled())
 
 
 def stored_parameters(model: Any) -> Iterator[tuple[Any, str, Any]]:

@@ -12,6 +12,7 @@ from functools import partial
 from typing import Any
 from unittest.mock import patch
 
+from .missing import WeightsMissing, some_of
 from .revision import revision_of
 
 RELOAD_MODE = "VLLM_RELOAD_MODE"
@@ -25,7 +26,7 @@ def prepare_for_loads(config: Any) -> None:
 
 def load_into(worker: Any, weights_path: str) -> None:
     """Takes each shard as it opens. Raises unless every parameter then comes from `weights_path`."""
-    from .audit import WeightsMissing, audited, some_of
+    from .audit import audited
 
     config, model = worker.vllm_config, worker.get_model()
     before = _addresses(model)

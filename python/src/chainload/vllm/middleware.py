@@ -4,14 +4,13 @@ import atexit
 import logging
 import os
 import signal
-import sys
 import threading
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable
 from typing import Any
 
 from .._errors import Error
-from . import launch
+from .entrance import check_request
 
 log = logging.getLogger("vllm.chainload")
 
@@ -39,6 +38,7 @@ class Middleware(ABC):
 
     async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
         if scope["type"] != "lifespan":
+            check_request.set(lambda _: None)
             return await self.handle(scope, receive, send)
         try:
             state = scope["app"].state
@@ -67,11 +67,3 @@ def stop_server(cause: str) -> None:
     last_resort.daemon = True
     last_resort.start()
     os.kill(os.getpid(), signal.SIGTERM)
-
-
-def refuse_ways_around() -> None:
-    """With these, requests would reach the engine unseen by any middleware, or outlast it."""
-    variables = ["VLLM_USE_RUST_FRONTEND", "VLLM_ENABLE_RESPONSES_API_STORE"]
-    found = [it for it in variables if os.environ.get(it, "0") != "0"] + list({"--grpc"} & set(sys.argv))
-    if found and launch.VARIABLE in os.environ:
-        sys.exit(f"error: `chainload run --follow` and `--adapters` do not work with {found[0]}")

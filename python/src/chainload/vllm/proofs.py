@@ -28,7 +28,7 @@ LOOKUP_SECONDS = 2
 
 def doubt(config: Any, model: Any, version: Version) -> str | None:
     """Why it is not known, if it is not. Raises `Error` if the agent or the store cannot tell in time."""
-    unknown = ", ".join(untested(config, model))
+    unknown = ", ".join(sorted(set(traits_of(config, model)) - PROVEN))
     if obstacle := checkpoint.obstacle(version, LOOKUP_SECONDS if unknown and not is_being_made() else None):
         return obstacle
     if is_being_made():
@@ -46,10 +46,6 @@ def doubt(config: Any, model: Any, version: Version) -> str | None:
     except UnknownVersion:
         return f"the other order is not proven with {unknown}; `python -m chainload.vllm.prove` can prove it"
     return None if passed == tried else f"the last try to prove the other order failed; see {tried}"
-
-
-def untested(config: Any, model: Any) -> list[str]:
-    return sorted(set(traits_of(config, model)) - PROVEN)
 
 
 def is_being_made() -> bool:

@@ -13,7 +13,7 @@ from typing import Any, NoReturn
 from unittest.mock import patch
 
 from .._version import Version
-from . import front_end, order, proofs
+from . import front_end, order
 from .loading import load_into, prepare_for_loads
 from .traits import unprovable
 
@@ -64,14 +64,7 @@ def _load_or_defer(wrapper: Any, version: Version, model: Any, load_plainly: Cal
     config = wrapper.vllm_config
     if reason := order.reason_to_load_first(config, model, version):
         _explain(reason)
-        if order.or_doubt(lambda: ", ".join(proofs.untested(config, model))):
-            return load_plainly()
-
-        from .audit import audited
-
-        # Otherwise a server that has refused a checkpoint would serve it after its restart.
-        with audited(model):
-            return load_plainly()
+        return load_plainly()
     log.info("Chainload: warming up on placeholders, and taking the weights last")
     _fill_with_placeholders(model)
     prepare_for_loads(wrapper.vllm_config)

@@ -1,7 +1,7 @@
 //! The flags that only `vllm serve` can act on. Each adds a middleware of our Python package to the command, so a
 //! server that lacks the package fails to start, and does not ignore the flag.
 
-use std::{ffi::OsString, path::Path, process::Command, time::Duration};
+use std::{env, ffi::OsString, path::Path, process::Command, time::Duration};
 
 use chainload_client::{AnyRef, Arriving, Tier};
 use clap::builder::BoolishValueParser;
@@ -31,6 +31,8 @@ pub struct Flags {
     #[arg(long, env = "CHAINLOAD_DRAIN_TIMEOUT", value_name = "TIME", default_value = "30s")]
     #[arg(value_parser = units::parse_duration)]
     drain_timeout: Duration,
+    // A new adapter needs no restart, and a node holds only those in use. Off, since clients can then make the node
+    // load and evict. Turn it on for names that only adapters are published under. See journal/following.md.
     /// Let requests to `vllm serve` load LoRA adapters as NAME@DIGEST, if NAME matches, as in 'lora/*'
     #[arg(long, env = "CHAINLOAD_ADAPTERS", value_name = "GLOB", value_delimiter = ',')]
     adapters: Vec<String>,
@@ -45,6 +47,8 @@ impl Flags {
             Some(
                 "--follow and --adapters need a command with the words `vllm serve`, to which they add a flag",
             )
+        } else if self.middleware().is_some() && is_plug_in_left_out() {
+            Some("--follow and --adapters need the plug-in; is `chainload` in VLLM_PLUGINS?")
         } else if !self.follow {
             None
         } else if tag(model).is_none() {
@@ -73,6 +77,11 @@ impl Flags {
     fn middleware(&self) -> Option<&'static str> {
         self.follow.then_some(FOLLOWER).or(self.adapters.first().map(|_| ADAPTERS))
     }
+}
+
+/// Only the plug-in keeps a front end from going around the middleware.
+fn is_plug_in_left_out() -> bool {
+    env::var("VLLM_PLUGINS").is_ok_and(|names| names.split(',').all(|name| name != "chainload"))
 }
 
 fn tag(model: &AnyRef) -> Option<&str> {
