@@ -32,3 +32,9 @@ A head with no number was written by 0.2.0 or by hand, and wins, so an old `tag`
 The real 0.2.0 still resolves and lists the new tags. The tests that replaced those of conditional writes are stricter: they replay every write, with and without conditions.
 Taking a 403 for "absent" gives at worst the head, which is all that 0.2.0 gave. A cache can give an old head, as before.
 A head that is restored from a backup cannot be told from a late request, so it is passed over. The manual says both.
+
+## A source's URL
+
+`origins/HASH` had kept the old fault, and a worse one: it lists a version for each name, so a publisher of one name could write back another's old line. It now uses the same numbers (`store/src/moves.rs`).
+Those order writes, but do not make a read and a write one step. So a publisher reads the last move only after taking its number, and tries again if the next number is taken by the time its own move has landed.
+A log of one line a move would need no second try, but every `run` of the URL would then read all of it.

@@ -55,4 +55,20 @@ It used real agents. Each fault has a test in `python/tests/sources/test_packs.p
 What held: packs of a hub's and a registry's models, in place and with `--upload`, in a stand-in bucket, and one in SeaweedFS; and loads into memory and onto disk while the pack was spoilt and rewritten, and an agent was killed every 3 s.
 By reading only: a mount's thread writes to a lent slot under the lock that its owner takes to have it back, and that comes before the chunk is verified or given up. So no late write can land.
 
-Left as it is: `--max-storage-rate` counts raw bytes, which errs on the store's side. In a bucket, a policy for the files' prefix does not cover their pack, as the manual says.
+Left as it is: `--max-storage-rate` counts raw bytes, which errs on the store's side. In a bucket, a policy for the files' prefix did not cover their pack.
+
+## Seals
+
+That last point was a leak, and a line in the manual is no fix. `publish` writes only under `.chainload/`, so the copy must guard itself. Only the last row was built.
+
+| where the key comes from | why not |
+| --- | --- |
+| The fleet's secret | A publisher does not have it, and it says nothing of who may read which model. |
+| The files' ETags | A listing shows them, and a web server in front of a directory makes up others. |
+| Any one raw chunk, with the key wrapped once for each | It costs no request, but the tokenizer or a frozen embedding of a public base opens everything. |
+| A sample of each chunk, for that chunk | It doubles the requests, and leaks each chunk whose sample falls in a frozen tensor. |
+| **All of a few samples** | It holds if even one is unknown. |
+
+Even steps alone were the first plan. A merged adapter changes about a tenth of the bytes, so 16 of them would all miss in one case of five. Hence a sample from each kind of tensor.
+The index lists the samples, so the choice can improve with no new format. That costs a head one more round trip, inside the half second that it already allowed the index.
+Each head reads the same samples, so a count of bytes shows a few kilobytes read twice in a domain. And a pack no longer loads once its files are gone, which is the point.

@@ -159,6 +159,12 @@ impl Manifest {
         self.first_chunks[file]..self.first_chunks.get(file + 1).copied().unwrap_or(self.chunk_count())
     }
 
+    /// The chunk that holds this byte of a file, and the byte's offset in that.
+    pub fn chunk_at(&self, file: usize, offset: u64) -> (ChunkId, u32) {
+        let size = u64::from(self.chunk_bytes());
+        (self.chunks_of_file(file).start + (offset / size) as ChunkId, (offset % size) as u32)
+    }
+
     /// # Panics
     /// If `id` is not below [`Self::chunk_count`]. Check numbers that come from outside.
     pub fn chunk(&self, id: ChunkId) -> Chunk {

@@ -10,7 +10,7 @@
 //! .chainload/tags/NAME@TAG               the digest that a tag points to
 //! .chainload/tags/NAME@TAG@...           its numbered moves
 //! .chainload/attributes/DIGEST           the times of the version's files
-//! .chainload/origins/HASH                what was published from a hub's or a registry's URL
+//! .chainload/origins/HASH                what was published from a hub's or a registry's URL, in numbered moves too
 //! .chainload/packs/DIGEST/CODING/        a coded copy, if one was asked for
 //! ```
 //!
@@ -23,11 +23,13 @@ mod catalog;
 mod checkpoint;
 mod error;
 mod lookup;
+mod moves;
 mod origins;
 mod pack;
 mod publish;
 mod record;
 mod retry;
+mod seal;
 mod selection;
 mod sink;
 mod source;
@@ -42,10 +44,11 @@ pub use buffer::ManifestBuffer;
 pub use catalog::{Catalog, PublishedVersion};
 pub use error::StoreError;
 use object_store::ObjectStore;
-pub use pack::{PackIndex, Unpacker, pack_chunk};
+pub use pack::{PackIndex, Packing, Unpacker, pack_chunk};
 pub use publish::DEFAULT_CHUNK_BYTES;
 pub use record::{Location, VersionRecord};
 pub use retry::retrying;
+pub use seal::{Key, Sample, Seal};
 pub use selection::{DRAFT_PREFIX, Selection, is_draft};
 pub use sink::{Sink, Stretch};
 pub use source::is_source;

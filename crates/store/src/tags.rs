@@ -1,31 +1,12 @@
-//! Tags. Each move has a number, and the highest wins, so a request that lands late overwrites nothing newer.
-//!
-//! ```text
-//! tags/NAME@TAG           the head: a recent move's digest and number. Readers start here, and go up.
-//! tags/NAME@TAG@N.taken   number N is used up. These have no gaps.
-//! tags/NAME@TAG@N         the digest of move N. It is sent once, and is absent if its writer lost or died.
-//! tags/NAME@TAG@turn      a random word from whoever last tried for a number
-//! ```
-//!
-//! Only `GET` and `PUT` are used, with no listing, lock or condition, since some stores lack or ignore each of those.
+//! Tags. Each is a series of [`Moves`], whose head is `tags/NAME@TAG`. A move holds a digest, and the head a recent one too.
 
-use std::{fmt, str::FromStr, time::Duration};
+use std::{fmt, str::FromStr};
 
 use chainload_model::{Digest, ModelRef, check_name};
 
-use crate::{
-    Store, StoreError,
-    backend::{Backend, OWN_FOLDER},
-    record::record_path,
-    retry::retrying,
-};
+use crate::{Store, StoreError, backend::OWN_FOLDER, moves::Moves, record::record_path, retry::retrying};
 
 const MAX_TAG_BYTES: usize = 4096;
-/// A try for a number is lost only to a rival.
-const MAX_TRIES: u32 = 100;
-const LONGEST_PAUSE: Duration = Duration::from_secs(5);
-/// Above the head. It stops a server that claims to have every file.
-const MAX_MOVES_AHEAD: u64 = 100_000;
 
 /// `NAME:TAG`: a movable pointer to one version of that name.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,16 +35,8 @@ impl Store {
         self.objects()?;
         self.vouch_for_version(model, &record).await?;
         self.sync(&record_path(model)).await?;
-        for tries in 1..=MAX_TRIES {
-            let began = tokio::time::Instant::now();
-            if let Some(number) = retrying(|| self.try_to_move(&tag, model.digest)).await? {
-                let head = Head::encode(&tag, model.digest, number);
-                return self.write(&tag.path(), head.into()).await.map(|()| tag);
-            }
-            let pause = (began.elapsed() * tries * tries).min(LONGEST_PAUSE);
-            tokio::time::sleep(pause.mul_f64(fastrand::f64())).await;
-        }
-        Err(StoreError::Unavailable { path: tag.path(), cause: "it keeps changing while we set it".into() })
+        let number = tag.moves(self).contend(|| self.try_to_move(&tag, model.digest)).await?;
+        self.write(&tag.path(), Head::encode(&tag, model.digest, number).into()).await.map(|()| tag)
     }
 
     pub async fn resolve(&self, tag: &Tag) -> Result<ModelRef, StoreError> {
@@ -71,8 +44,9 @@ impl Store {
             return self.check_is_mounted().await.and(Err(StoreError::UnknownTag(tag.to_string())));
         };
         if let Some(known) = number {
-            for number in (known + 1..=retrying(|| self.last_taken(tag, known)).await?).rev() {
-                if let Some(later) = retrying(|| self.read_head(tag, tag.part(number))).await? {
+            let moves = tag.moves(self);
+            for number in (known + 1..=retrying(|| moves.last_taken(known)).await?).rev() {
+                if let Some(later) = retrying(|| self.read_head(tag, moves.path(number))).await? {
                     digest = later.digest;
                     break;
                 }
@@ -81,64 +55,15 @@ impl Store {
         Ok(ModelRef { name: tag.name.clone(), digest })
     }
 
-    /// Returns the move's number, or `None` if a rival was in the way. No write is ever sent twice.
-    ///
-    /// At most one writer wins a number, as in Lamport's fast mutual exclusion. Of two that both saw it free, each wrote
-    /// its word before either marked it taken, so the one whose word landed first reads another's.
+    /// Returns the move's number, or `None` if a rival was in the way.
     async fn try_to_move(&self, tag: &Tag, digest: Digest) -> Result<Option<u64>, StoreError> {
-        let known = match self.read_head(tag, tag.path()).await {
+        let known = match retrying(|| self.read_head(tag, tag.path())).await {
             Err(error) if error.is_permanent() => None,
             head => head?.and_then(|head| head.number),
         };
-        let mut number = self.last_taken(tag, known.unwrap_or(0)).await? + 1;
-        // Someone may have deleted the oldest files. To close such a gap would lead readers on to the old moves above it.
-        while self.is_taken(tag, number + 1).await? {
-            number = self.last_taken(tag, number + 1).await? + 1;
-        }
-        let write = async |path: String, text: String| {
-            self.write_once(&path, text.into(), &tag.path()).await?;
-            self.sync(&path).await
-        };
-        let mut word = [0; 16];
-        aws_lc_rs::rand::fill(&mut word).expect("the kernel gives random bytes");
-        let word = u128::from_le_bytes(word).to_string();
-        write(tag.part("turn"), word.clone()).await?;
-        if self.is_taken(tag, number).await? {
-            return Ok(None);
-        }
-        write(tag.taken(number), "\n".into()).await?;
-        match self.read_whole(&tag.part("turn"), MAX_TAG_BYTES).await {
-            Ok(last) if *last != *word.as_bytes() => return Ok(None),
-            Ok(_) | Err(StoreError::Missing(_)) => {}
-            Err(error) => return Err(error),
-        }
-        write(tag.part(number), format!("{digest}\n")).await.map(|()| Some(number))
-    }
-
-    async fn last_taken(&self, tag: &Tag, known: u64) -> Result<u64, StoreError> {
-        for number in known..known + MAX_MOVES_AHEAD {
-            if !self.is_taken(tag, number + 1).await? {
-                return Ok(number);
-            }
-        }
-        Err(StoreError::Invalid(format!(
-            "the moves of {tag} have no end; the store must answer 404 for what it lacks"
-        )))
-    }
-
-    async fn is_taken(&self, tag: &Tag, number: u64) -> Result<bool, StoreError> {
-        match self.read_whole(&tag.taken(number), MAX_TAG_BYTES).await {
-            Err(error) if self.may_mean_absent(&error) => Ok(false),
-            // Another publisher's umask may hide what is in it.
-            Err(StoreError::Denied { .. }) => {
-                let path = tag.taken(number);
-                let (folder, name) = path.rsplit_once('/').expect("it is in our folder");
-                Ok(self.names_in(folder).await?.iter().any(|it| it == name))
-            }
-            // Some web servers answer with a page for what they lack.
-            Err(StoreError::Damaged { .. }) => Ok(false),
-            read => read.map(|bytes| bytes.trim_ascii().is_empty()),
-        }
+        let moves = tag.moves(self);
+        let Some(number) = moves.take_number(known.unwrap_or(0)).await? else { return Ok(None) };
+        moves.write(number, format!("{digest}\n")).await.map(|()| Some(number))
     }
 
     /// The head, or a move.
@@ -152,17 +77,9 @@ impl Store {
         };
         match self.read_decoded(&path, MAX_TAG_BYTES, decode).await {
             Err(StoreError::Missing(_)) => Ok(None),
-            Err(error) if path != tag.path() && self.may_mean_absent(&error) => Ok(None),
+            Err(error) if path != tag.path() && tag.moves(self).may_mean_absent(&error) => Ok(None),
             head => head.map(Some),
         }
-    }
-
-    /// S3 answers 403 for what it lacks, to a login that may not list.
-    fn may_mean_absent(&self, error: &StoreError) -> bool {
-        matches!(
-            (error, &*self.backend),
-            (StoreError::Missing(_), _) | (StoreError::Denied { .. }, Backend::Remote(_))
-        )
     }
 }
 
@@ -171,12 +88,8 @@ impl Tag {
         format!("{OWN_FOLDER}/tags/{}@{}", self.name, self.label)
     }
 
-    fn part(&self, part: impl fmt::Display) -> String {
-        format!("{}@{part}", self.path())
-    }
-
-    fn taken(&self, number: u64) -> String {
-        self.part(number) + ".taken"
+    fn moves<'a>(&self, store: &'a Store) -> Moves<'a> {
+        Moves { store, head: self.path() }
     }
 }
 

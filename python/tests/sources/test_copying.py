@@ -1,8 +1,11 @@
 """`publish --upload` of a hub's or a registry's model, and loads that go by a tag or by that URL."""
 
 import io
+import itertools
 import os
+import re
 import tarfile
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from subprocess import PIPE
 
@@ -139,10 +142,10 @@ def test_a_load_goes_by_the_url_that_was_published_unless_that_is_in_doubt(hub, 
     assert chainload.resolve("hf://org/llama", socket=agent.socket) == new
 
 
-@pytest.mark.parametrize("is_bucket", [True, False])
-def test_publishers_of_one_url_at_once_forget_no_name(hub, cluster, is_bucket):
+@pytest.mark.parametrize(("is_bucket", "has_conditions"), [(True, True), (True, False), (False, False)])
+def test_publishers_of_one_url_at_once_forget_no_name(hub, cluster, is_bucket, has_conditions):
     hub.push("org/llama", files := {f"q{bits}": bytes([bits]) for bits in range(6)})
-    with Bucket({}, has_conditions=True) as bucket, ThreadPoolExecutor(len(files)) as pool:
+    with Bucket({}, has_conditions=has_conditions) as bucket, ThreadPoolExecutor(len(files)) as pool:
         store = bucket.store if is_bucket else None
         refs = list(
             pool.map(
@@ -150,7 +153,52 @@ def test_publishers_of_one_url_at_once_forget_no_name(hub, cluster, is_bucket):
             )
         )
     stored = bucket.objects or read_folder(cluster.store)
-    assert [sorted(it.decode().split()) for key, it in stored.items() if "/origins/" in key] == [refs, refs]
+    moves = filter(None, (re.fullmatch(r"(.*/origins/.*)@(\d+)", key) for key in stored))
+    last = {move[1]: stored[move[0]] for move in sorted(moves, key=lambda move: int(move[2]))}
+    assert [sorted(it.decode().split()) for it in last.values()] == [refs, refs]
+
+
+def writes_origin(exchange):
+    return exchange.method == "PUT" and "/origins/" in exchange.path
+
+
+def test_a_url_stays_on_its_version_though_any_earlier_request_lands_late(hub, cluster):
+    with Bucket({}) as bucket:
+        for content in b"old", b"new":
+            hub.push("org/llama", {"w": content})
+            ref = cluster.index("hf://org/llama", store=bucket.store)
+        for write in list(filter(writes_origin, bucket.log)):
+            bucket.answer(write)
+            found = cluster.command("resolve", "hf://org/llama", "--store", f"{bucket.url}/bucket")
+            assert found.stdout.strip() == ref
+
+
+@pytest.mark.parametrize("held", range(4))
+def test_a_slow_publisher_of_a_url_moves_no_other_name_back(hub, cluster, held):
+    is_held, may_land, writes = threading.Event(), threading.Event(), itertools.count()
+
+    def hold(exchange):
+        if writes_origin(exchange) and next(writes) == held:
+            is_held.set()
+            may_land.wait()
+
+    def publish(name):
+        return cluster.index("hf://org/llama", f"--include={name}", name=name, store=bucket.store)
+
+    hub.push("org/llama", {"a": b"old", "b": b"b"})
+    with Bucket({}) as bucket, ThreadPoolExecutor(1) as pool:
+        publish("a")
+        bucket.before = hold
+        slow = pool.submit(publish, "b")
+        try:
+            assert is_held.wait(60)
+            hub.push("org/llama", {"a": b"new", "b": b"b"})
+            new = publish("a")
+        finally:
+            may_land.set()
+        other = slow.result()
+        found = cluster.command("resolve", "hf://org/llama", "--store", bucket.store)
+    assert_fails(found, BAD_REQUEST, new, other)
 
 
 def test_a_load_by_tag_says_its_version_and_outlasts_an_outage_of_the_store(cluster):

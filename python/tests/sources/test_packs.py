@@ -4,6 +4,7 @@ import os
 import stat
 import struct
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -26,7 +27,9 @@ def bf16(size):
 
 @pytest.mark.parametrize("flags", [[], ["--upload"]])
 @pytest.mark.parametrize("is_hub", [True, False])
-def test_a_sources_model_loads_from_its_pack_alone(hub, registry, cluster, is_hub, flags):
+def test_a_sources_model_loads_from_its_pack_and_the_samples_that_seal_it(
+    hub, registry, cluster, is_hub, flags
+):
     files = {"a.bin": bf16(12_000_000), "b.bin": bf16(1 << 20)}
     hub.push("org/llama", files)
     registry.layers = [(None, archive(files))]
@@ -34,9 +37,11 @@ def test_a_sources_model_loads_from_its_pack_alone(hub, registry, cluster, is_hu
         ref = cluster.index(
             "hf://org/llama" if is_hub else registry.artifact, "--pack", *flags, store=bucket.store
         )
-        bucket.objects = {key: it for key, it in bucket.objects.items() if key.startswith(".chainload/")}
-        hub.withheld, registry.layers = 404, []
+        began = time.monotonic()
         assert load(cluster.add_agent(store=bucket.store), ref) == files
+    servers = [bucket, hub.site, hub.cdn, registry]
+    others = [it for server in servers for it in server.log if it.at > began and ".chainload/" not in it.path]
+    assert 2 << 12 <= sum(it.sent_bytes for it in others) < 3 << 12
     assert ref == cluster.publish("m", files)
 
 

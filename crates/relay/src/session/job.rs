@@ -118,7 +118,7 @@ impl Job {
             (is_private.then(|| slot.make_private().err()).flatten(), self.arrived.clone());
         let (Filling { slot, failure, .. }, mut outcome) =
             store.read_into(stretch, Filling { slot, arrived, failure }).await;
-        if outcome.is_ok() && stretch.unpacks_to.is_some() && failure.is_none() && !slot.is_right() {
+        if outcome.is_ok() && stretch.packing.is_some() && failure.is_none() && !slot.is_right() {
             outcome = Err(StoreError::Changed(stretch.path.clone()));
         }
         match (&outcome, failure) {

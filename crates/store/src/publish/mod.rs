@@ -4,6 +4,9 @@ mod download;
 mod enter;
 mod headers;
 mod pack;
+mod published;
+mod samples;
+mod tensors;
 mod upload;
 
 use std::time::Duration;

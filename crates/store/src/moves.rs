@@ -1,0 +1,132 @@
+//! An entry that changes, such as a tag. Each move has a number, and the highest wins, so a request that lands late
+//! overwrites nothing newer.
+//!
+//! ```text
+//! HEAD           has a recent move's number. Readers start there, and go up.
+//! HEAD@N.taken   number N is used up. These have no gaps.
+//! HEAD@N         move N. Only its number's winner writes it, and may have died first.
+//! HEAD@turn      a random word from whoever last tried for a number
+//! ```
+//!
+//! Only `GET` and `PUT` are used, with no listing, lock or condition, since some stores lack or ignore each of those.
+
+use std::{fmt, time::Duration};
+
+use crate::{Store, StoreError, backend::Backend, retry::retrying};
+
+const MAX_MARK_BYTES: usize = 4096;
+/// A try for a number is lost only to a rival.
+const MAX_TRIES: u32 = 100;
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// Above the head. It stops a server that claims to have every file.
+const MAX_MOVES_AHEAD: u64 = 100_000;
+
+pub struct Moves<'a> {
+    pub store: &'a Store,
+    /// The head's path.
+    pub head: String,
+}
+
+impl Moves<'_> {
+    pub fn path(&self, part: impl fmt::Display) -> String {
+        format!("{}@{part}", self.head)
+    }
+
+    /// Repeats an attempt that gives `None` when a rival is in the way.
+    pub async fn contend<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, StoreError>
+    where
+        F: Future<Output = Result<Option<T>, StoreError>>,
+    {
+        for tries in 1..=MAX_TRIES {
+            let began = tokio::time::Instant::now();
+            if let Some(won) = attempt().await? {
+                return Ok(won);
+            }
+            let pause = (began.elapsed() * tries * tries).min(LONGEST_PAUSE);
+            tokio::time::sleep(pause.mul_f64(fastrand::f64())).await;
+        }
+        let cause = "it keeps changing while we set it".into();
+        Err(StoreError::Unavailable { path: self.head.clone(), cause })
+    }
+
+    /// The next number above `known`, or `None` if a rival was in the way.
+    ///
+    /// At most one writer wins a number, as in Lamport's fast mutual exclusion. Of two that both saw it free, each wrote
+    /// its word before either marked it taken, so the one whose word landed first reads another's.
+    pub async fn take_number(&self, known: u64) -> Result<Option<u64>, StoreError> {
+        let Some((number, word)) = retrying(|| self.try_for_free_number(known)).await? else {
+            return Ok(None);
+        };
+        self.write(taken(number), "\n".into()).await?;
+        let turn = self.path("turn");
+        match retrying(|| self.store.read_whole(&turn, MAX_MARK_BYTES)).await {
+            Ok(last) if *last != *word.as_bytes() => Ok(None),
+            Ok(_) | Err(StoreError::Missing(_)) => Ok(Some(number)),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Writes a new word, and gives a number that was free after that. A word that landed twice could win twice.
+    async fn try_for_free_number(&self, known: u64) -> Result<Option<(u64, String)>, StoreError> {
+        let mut number = self.last_taken(known).await? + 1;
+        // Someone may have deleted the oldest files. To close such a gap would lead readers on to the old moves above it.
+        while self.is_taken(number + 1).await? {
+            number = self.last_taken(number + 1).await? + 1;
+        }
+        let mut word = [0; 16];
+        aws_lc_rs::rand::fill(&mut word).expect("the kernel gives random bytes");
+        let word = u128::from_le_bytes(word).to_string();
+        self.write_once("turn", word.clone()).await?;
+        Ok((!self.is_taken(number).await?).then_some((number, word)))
+    }
+
+    /// For a file that can only ever have this text.
+    pub async fn write(&self, part: impl fmt::Display, text: String) -> Result<(), StoreError> {
+        retrying(|| self.write_once(&part, text.clone())).await
+    }
+
+    async fn write_once(&self, part: impl fmt::Display, text: String) -> Result<(), StoreError> {
+        let path = self.path(part);
+        self.store.write_once(&path, text.into(), &self.head).await?;
+        self.store.sync(&path).await
+    }
+
+    pub async fn last_taken(&self, known: u64) -> Result<u64, StoreError> {
+        for number in known..known + MAX_MOVES_AHEAD {
+            if !self.is_taken(number + 1).await? {
+                return Ok(number);
+            }
+        }
+        Err(StoreError::Invalid(format!(
+            "the moves of {} have no end; the store must answer 404 for what it lacks",
+            self.head
+        )))
+    }
+
+    pub async fn is_taken(&self, number: u64) -> Result<bool, StoreError> {
+        let path = self.path(taken(number));
+        match self.store.read_whole(&path, MAX_MARK_BYTES).await {
+            Err(error) if self.may_mean_absent(&error) => Ok(false),
+            // Another publisher's umask may hide what is in it.
+            Err(StoreError::Denied { .. }) => {
+                let (folder, name) = path.rsplit_once('/').expect("it is in our folder");
+                Ok(self.store.names_in(folder).await?.iter().any(|it| it == name))
+            }
+            // Some web servers answer with a page for what they lack.
+            Err(StoreError::Damaged { .. }) => Ok(false),
+            read => read.map(|bytes| bytes.trim_ascii().is_empty()),
+        }
+    }
+
+    /// S3 answers 403 for what it lacks, to a login that may not list.
+    pub fn may_mean_absent(&self, error: &StoreError) -> bool {
+        matches!(
+            (error, &*self.store.backend),
+            (StoreError::Missing(_), _) | (StoreError::Denied { .. }, Backend::Remote(_))
+        )
+    }
+}
+
+fn taken(number: u64) -> String {
+    format!("{number}.taken")
+}

@@ -1,0 +1,82 @@
+//! Reading a published version back, in order to derive something from it.
+
+use std::sync::Arc;
+
+use chainload_model::{Chunk, Manifest, ModelRef};
+use object_store::PutPayload;
+
+use crate::{
+    Store, StoreError, VersionRecord,
+    backend::{Backend, modes::Access, parse_path},
+    blocking, is_source,
+    retry::retrying,
+};
+
+pub struct Published<'a> {
+    pub store: &'a Store,
+    pub record: VersionRecord,
+    pub manifest: Arc<Manifest>,
+}
+
+impl<'a> Published<'a> {
+    pub async fn open(store: &'a Store, model: &ModelRef) -> Result<Self, StoreError> {
+        let record = retrying(|| store.record(model)).await?;
+        Ok(Self { store, record, manifest: retrying(|| store.manifest(model)).await?.into() })
+    }
+
+    /// Neighbouring chunks of one file, from the first place whose bytes `take` accepts. That may block.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        span: &[Chunk],
+        take: impl FnOnce(Vec<u8>) -> Option<T> + Clone + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let (file, len) = (&self.manifest.files()[span[0].file].path, span.iter().map(|it| it.len).sum());
+        let mut first_error = None;
+        for path in self.record.places().map(|place| place.path_of(file)) {
+            let taken = async {
+                let bytes = retrying(|| self.store.read(&path, span[0].offset, len)).await?;
+                let take = take.clone();
+                blocking(move || take(bytes)).await.ok_or_else(|| StoreError::Changed(path.clone()))
+            };
+            match taken.await {
+                Ok(taken) => return Ok(taken),
+                Err(error) => _ = first_error.get_or_insert(error),
+            }
+        }
+        Err(first_error.expect("a record names a place"))
+    }
+
+    pub async fn write(&self, path: &str, payload: PutPayload, access: Access) -> Result<(), StoreError> {
+        retrying(|| async {
+            match &*self.store.backend {
+                Backend::Directory(it) => it.write_with(&parse_path(path)?, payload.clone(), access).await,
+                Backend::Remote(_) => self.store.write_once(path, payload.clone(), path).await,
+            }
+        })
+        .await
+    }
+
+    /// In a directory, what is derived is no more open than the most private of the files, in any of their places.
+    pub async fn access(&self) -> Access {
+        let Backend::Directory(directory) = &*self.store.backend else { return Access::PUBLIC };
+        let places = |file: &str| Vec::from_iter(self.record.places().map(|place| place.path_of(file)));
+        let files = Vec::from_iter(self.manifest.files().iter().map(|file| places(&file.path)));
+        let root = directory.root().to_owned();
+        let access = blocking(move || {
+            let at = |path: &String| {
+                if is_source(path) { Some(Access::PUBLIC) } else { Access::below(&root, path).ok() }
+            };
+            let each = files
+                .iter()
+                .map(|places| places.iter().filter_map(at).reduce(Access::and).unwrap_or(Access::PRIVATE));
+            each.fold(Access::PUBLIC, Access::and)
+        });
+        let access = access.await;
+        if !access.is_public() {
+            tracing::warn!(
+                "not everyone may read the files, so what is derived from them is as private; check that agents can read it"
+            );
+        }
+        access
+    }
+}
