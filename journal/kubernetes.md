@@ -98,3 +98,6 @@ The guard is in place before the target shows a gate, or the mount fails. When t
 It also kills one whose working directory is in a gate that has been covered, which used to wait for the agent. A running plug-in replaces a guard that dies in mid-load.
 
 What is left takes root on the node: to kill the guard by hand, and then the gate before a plug-in has replaced the guard.
+
+The first build passed every test without a kubelet, and on a real one the Job still exited with 0. With cgroup v1 the kubelet makes no cgroup for a pod under `devices`,
+so the guard stayed in the plug-in's there, and that is the tree by which runc kills a container. It now makes the pod's cgroup in every tree.
