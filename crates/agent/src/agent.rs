@@ -76,10 +76,11 @@ impl Agent {
         });
         let registry = Registry::start(RegistryConfig {
             me: Peer { node: node.clone(), domain: domain.clone(), addr },
+            labels: config.labels.clone(),
             backend: config.registry.clone(),
             state_dir: state_dir.ok(),
         })?;
-        let (me, security) = (Member { node, domain, addr }, &config.security);
+        let (me, security) = (Member { node, domain, addr, labels: config.labels.clone() }, &config.security);
         let relay = Relay::start(
             addr,
             config.relay.clone(),

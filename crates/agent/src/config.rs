@@ -19,6 +19,7 @@ pub type TieKeeper = Arc<dyn Fn(u32, Tie) -> io::Result<()> + Send + Sync>;
 pub struct Config {
     pub node: String,
     pub domain: String,
+    pub labels: chainload_client::labels::Labels,
     pub listen: SocketAddr,
     pub advertise: Option<SocketAddr>,
     pub trust_proxy: bool,

@@ -102,7 +102,7 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
     early::resume(&agent.loader);
     tokio::spawn(crate::loads::mend_leased(agent.loader.clone()));
     upkeep::start(agent.cache.clone(), agent.relay.clone(), agent.loader.table.clone(), config.scrub_period);
-    let Member { node, domain, addr } = &agent.me;
+    let Member { node, domain, addr, .. } = &agent.me;
     info!(%node, %domain, %addr, socket = %config.socket.display(), "serving");
 
     tokio::select! {

@@ -297,6 +297,7 @@ impl Client {
         model: &ModelRef,
         targets: &Targets,
     ) -> Result<Report, Error> {
+        self.ensure_understood(targets)?;
         let request = Request::CommandFleet { action, model: model.clone(), targets: targets.clone() };
         match self.ask_within(FLEET_COMMAND_TIMEOUT, request)? {
             Reply::Report(report) => Ok(report),
@@ -322,6 +323,7 @@ impl Client {
         targets: &Targets,
         lifetime: Duration,
     ) -> Result<Rollout, Error> {
+        self.ensure_understood(targets)?;
         let (model, targets, lifetime_seconds) = (model.clone(), targets.clone(), lifetime.as_secs());
         match self.ask(Request::Prefetch { model, tier, targets, lifetime_seconds })? {
             Reply::Rollout(rollout) => Ok(rollout),
@@ -383,7 +385,12 @@ impl Client {
         }
     }
 
+    fn ensure_understood(&self, targets: &Targets) -> Result<(), Error> {
+        if targets.select.is_empty() { Ok(()) } else { self.command(Request::CanSelect).map(drop) }
+    }
+
     fn survey(&self, targets: &Targets, with_versions: bool) -> Result<FleetStatus, Error> {
+        self.ensure_understood(targets)?;
         match self.ask(Request::Status { targets: targets.clone(), with_versions })? {
             Reply::Status(status) => Ok(status),
             other => Err(unexpected(&other)),

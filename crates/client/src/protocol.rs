@@ -58,6 +58,8 @@ pub enum Request {
         whole_process: bool,
     },
     List,
+    /// Answered with [`Reply::Done`]. An agent that refuses this would ignore [`Targets::select`], and so act on too many.
+    CanSelect,
     /// Asks which exact version a short digest means.
     Resolve {
         model: ShortRef,

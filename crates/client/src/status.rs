@@ -1,12 +1,20 @@
 //! What the fleet is doing. Agents pass these to each other too, as JSON. A new field needs
 //! `#[serde(default)]`, since an older agent will not send it.
 
-use std::{collections::BTreeSet, net::SocketAddr, ops::AddAssign};
+use std::{
+    collections::BTreeSet,
+    hash::{Hash, Hasher},
+    net::SocketAddr,
+    ops::AddAssign,
+};
 
 use chainload_model::ModelRef;
 use serde::{Deserialize, Serialize};
 
-use crate::{CachedVersion, Progress, Refusal, Tier};
+use crate::{
+    CachedVersion, Progress, Refusal, Tier,
+    labels::{Condition, Labels},
+};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FleetStatus {
@@ -32,11 +40,14 @@ pub struct FleetStatus {
     pub registry_error: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub node: String,
     pub domain: String,
     pub addr: SocketAddr,
+    /// No part of who it is, since they may change at a restart.
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    pub labels: Labels,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -163,6 +174,9 @@ pub struct Rollout {
 pub struct Targets {
     pub domains: Vec<String>,
     pub nodes: Vec<String>,
+    /// Of those, only the nodes whose labels meet all of these.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub select: Vec<Condition>,
 }
 
 /// How far one node has come with one rollout.
@@ -176,14 +190,31 @@ pub enum Staging {
 
 impl Targets {
     pub fn include(&self, member: &Member) -> bool {
-        *self == Self::default()
+        self.have_the_place_of(member) && self.select.iter().all(|it| it.is_met_by(&member.labels))
+    }
+
+    /// Whatever its labels.
+    pub fn have_the_place_of(&self, member: &Member) -> bool {
+        self.are_everywhere()
             || self.domains.iter().any(|domain| member.is_within(domain))
             || self.nodes.contains(&member.node)
     }
 
+    /// As `--select` takes it.
+    pub fn selector(&self) -> Option<String> {
+        self.select.iter().map(Condition::to_string).reduce(|all, next| format!("{all},{next}"))
+    }
+
+    fn are_everywhere(&self) -> bool {
+        self.domains.is_empty() && self.nodes.is_empty()
+    }
+
     /// Whether they [include](Self::include) any of those members.
     pub fn include_any(&self, places: &Places) -> bool {
-        (*self == Self::default() && !places.nodes.is_empty())
+        if !self.select.is_empty() {
+            return places.members.iter().any(|it| self.include(it));
+        }
+        (self.are_everywhere() && !places.nodes.is_empty())
             || self.domains.iter().any(|path| places.has_one_within(path))
             || self.nodes.iter().any(|node| places.nodes.contains(&**node))
     }
@@ -191,6 +222,7 @@ impl Targets {
 
 /// The names and domains of many members, for comparing with many targets.
 pub struct Places<'a> {
+    members: &'a [Member],
     nodes: BTreeSet<&'a str>,
     domains: BTreeSet<&'a str>,
 }
@@ -198,7 +230,7 @@ pub struct Places<'a> {
 impl<'a> Places<'a> {
     pub fn of(members: &'a [Member]) -> Self {
         let (nodes, domains) = members.iter().map(|it| (&*it.node, &*it.domain)).unzip();
-        Self { nodes, domains }
+        Self { members, nodes, domains }
     }
 
     fn has_one_within(&self, path: &str) -> bool {
@@ -213,6 +245,18 @@ impl Member {
     pub fn is_within(&self, path: &str) -> bool {
         let rest = self.domain.strip_prefix(path);
         rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('/') || path.ends_with('/'))
+    }
+}
+
+impl PartialEq for Member {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.node, &self.domain, self.addr) == (&other.node, &other.domain, other.addr)
+    }
+}
+
+impl Hash for Member {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.node, &self.domain, self.addr).hash(state);
     }
 }
 
@@ -238,8 +282,12 @@ mod tests {
 
     #[test]
     fn a_target_names_whole_levels_of_a_path() {
-        let member =
-            Member { node: "n".into(), domain: "zone-a/rack-17".into(), addr: ([10, 0, 0, 1], 1).into() };
+        let member = Member {
+            node: "n".into(),
+            domain: "zone-a/rack-17".into(),
+            addr: ([10, 0, 0, 1], 1).into(),
+            labels: Labels::new(),
+        };
         let paths = ["zone-a", "zone-a/", "zone-a/rack-17", "zone", "zone-a/rack-1", "rack-17"];
         assert_eq!(paths.map(|path| member.is_within(path)), [true, true, true, false, false, false]);
     }
@@ -247,13 +295,17 @@ mod tests {
 
 #[test]
 fn targets_include_any_of_many_just_if_they_include_one() {
-    let member =
-        |domain: &str| Member { node: "n".into(), domain: domain.into(), addr: ([127, 0, 0, 1], 1).into() };
+    let member = |domain: &str| Member {
+        node: "n".into(),
+        domain: domain.into(),
+        addr: ([127, 0, 0, 1], 1).into(),
+        labels: Labels::new(),
+    };
     let names = ["", "/", "a", "a/", "a-", "a/b", "a/b/", "a//b", "a/bc", "/a", "n"];
     for (name, domain) in names.iter().flat_map(|name| names.map(|domain| (name, domain))) {
         let (members, names) = ([member(domain), member("a-b")], vec![name.to_string()]);
         for (domains, nodes) in [(names.clone(), vec![]), (vec![], names), (vec![], vec![])] {
-            let targets = Targets { domains, nodes };
+            let targets = Targets { domains, nodes, select: Vec::new() };
             let expected = members.iter().any(|it| targets.include(it));
             assert_eq!(targets.include_any(&Places::of(&members)), expected, "{targets:?}, {domain}");
         }

@@ -19,7 +19,7 @@ pub use etcd::{EtcdConfig, EtcdLogin};
 pub use fleet_id::FleetId;
 pub use roll_call::Echo;
 pub use rollouts::{Choice, NewRollout, Rollouts};
-pub use roster::{Roster, Trace};
+pub use roster::{Labels, Roster, Trace};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -58,6 +58,7 @@ pub struct View {
 #[derive(Clone, Debug)]
 pub struct RegistryConfig {
     pub me: Peer,
+    pub labels: Labels,
     pub backend: Backend,
     /// Where the last view is remembered across restarts.
     pub state_dir: Option<PathBuf>,
@@ -109,11 +110,11 @@ enum Service {
 impl Registry {
     /// Joins in the background, on the current runtime. Fails only for a bad configuration.
     pub fn start(config: RegistryConfig) -> Result<Self, RegistryError> {
-        let RegistryConfig { me, backend, state_dir } = config;
+        let RegistryConfig { me, labels, backend, state_dir } = config;
         check_label("a node's name", &me.node)?;
         check_label("a domain's name", &me.domain)?;
         let state_dir = state_dir.filter(|_| matches!(backend, Backend::Etcd(_)));
-        let (reporter, view) = publisher::start(me.clone(), state_dir.clone());
+        let (reporter, view) = publisher::start(me.clone(), labels, state_dir.clone());
         let (refresher, requests) = mpsc::unbounded_channel();
         let (service, task) = match backend {
             Backend::Etcd(config) => {
@@ -174,13 +175,15 @@ impl Registry {
             Service::Directory(directory) => {
                 let roster = only(directory.all_members().await?, directory.rollouts().await?);
                 let present = HashSet::<_>::from_iter(&roster.registered);
-                let gone = directory.recent().await?.into_iter().filter(|(peer, _)| !present.contains(peer));
-                Roster { absent: gone.collect(), ..roster }
+                let mut marked = directory.recent().await?;
+                marked.absent.retain(|(peer, _)| !present.contains(peer));
+                Roster { absent: marked.absent, labels: marked.labels, ..roster }
             }
             Service::Alone => {
                 only(vec![self.0.me.clone()], self.watch_rollouts().borrow().clone().unwrap_or_default())
             }
         };
+        roster.labels.insert(self.0.me.clone(), self.0.reporter.labels.clone());
         roster.registered.sort_by(|a, b| a.domain.cmp(&b.domain));
         Ok(roster)
     }

@@ -32,6 +32,7 @@ pub struct Reporter {
     reports: mpsc::UnboundedSender<Report>,
     rollouts: watch::Sender<Option<Rollouts>>,
     pub allegiance: Allegiance,
+    pub labels: crate::Labels,
     current: Arc<AtomicBool>,
     /// We are registered, but hear no news.
     stalled: Arc<AtomicBool>,
@@ -58,7 +59,11 @@ pub struct Term {
     pub entry: i64,
 }
 
-pub fn start(me: Peer, state_dir: Option<PathBuf>) -> (Reporter, watch::Receiver<Option<View>>) {
+pub fn start(
+    me: Peer,
+    labels: crate::Labels,
+    state_dir: Option<PathBuf>,
+) -> (Reporter, watch::Receiver<Option<View>>) {
     let (reports, inbox) = mpsc::unbounded_channel();
     let (views, view) = watch::channel(None);
     let remembered = state_dir.as_deref().and_then(|dir| memory::recall(dir, &me));
@@ -71,6 +76,7 @@ pub fn start(me: Peer, state_dir: Option<PathBuf>) -> (Reporter, watch::Receiver
     (
         Reporter {
             allegiance: Allegiance::default(),
+            labels,
             reports,
             rollouts,
             current,

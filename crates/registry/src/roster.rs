@@ -3,12 +3,17 @@
 //! Membership lapses within seconds, so that nobody plans around a dead agent. But a live agent's lapses too,
 //! whenever it or etcd is in trouble. So an agent also stays on a roster, until an operator forgets it.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    time::Duration,
+};
 
 use crate::{Peer, Rollouts};
 
 /// For this long, an agent that has fallen silent fails listings too. It outlasts a reboot, or a switch's.
 pub(crate) const LATELY: Duration = Duration::from_secs(600);
+
+pub type Labels = BTreeMap<String, String>;
 
 /// The registry at one moment.
 #[derive(Clone, Debug, Default)]
@@ -19,6 +24,8 @@ pub struct Roster {
     pub absent: Vec<(Peer, Trace)>,
     /// Those, registered or not, that have run beside another of their name. Neither of the two is the other's successor.
     pub namesakes: HashSet<Peer>,
+    /// As each last registered them. Nobody else can vouch for an agent's labels, so some may be unknown.
+    pub labels: HashMap<Peer, Labels>,
     pub rollouts: Rollouts,
     /// Why agents cannot register.
     pub alarm: Option<String>,

@@ -48,6 +48,7 @@ impl Rig {
         let config = Config {
             node: "n".into(),
             domain: "d".into(),
+            labels: Default::default(),
             listen: ([127, 0, 0, 1], 0).into(),
             advertise: None,
             trust_proxy: false,

@@ -82,7 +82,7 @@ impl Commander {
         if *member == self.me {
             return Ok(self.obey(action, model, Instant::now()).await);
         }
-        let Member { node, domain, addr } = member.clone();
+        let Member { node, domain, addr, .. } = member.clone();
         let fleet = self.registry.fleet_id();
         let question = Question::Command { fleet, action, model: model.clone(), node, domain }.encode();
         let call = || timeout(PICK_UP_TIMEOUT, self.relay.ask(addr, question.clone()));

@@ -36,7 +36,7 @@ impl Enroller {
     }
 
     /// Never returns, if there is a roster.
-    pub async fn make_known(self, Member { node, domain, addr }: Member) {
+    pub async fn make_known(self, Member { node, domain, addr, .. }: Member) {
         let question = Question::Enrol { node, domain, addr }.encode();
         while self.registry.has_roster() {
             sleep(BETWEEN_ROUNDS.mul_f64(0.5 + fastrand::f64() / 2.0)).await;

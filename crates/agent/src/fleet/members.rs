@@ -6,7 +6,10 @@ use std::{
     time::Duration,
 };
 
-use chainload_client::status::{Member, Rollout, Targets};
+use chainload_client::{
+    labels::Labels,
+    status::{Member, Rollout, Targets},
+};
 use chainload_registry::{Echo, Peer, Registry, Roster, Trace};
 use chainload_relay::Relay;
 use futures::{StreamExt, stream};
@@ -42,11 +45,13 @@ impl Fleet {
             Ok(Err(error)) => return Self::remembered(me, registry, targets, error.to_string()),
             Err(_) => return Self::remembered(me, registry, targets, "the registry does not answer".into()),
         };
+        let labels = std::mem::take(&mut roster.labels);
+        let member = |peer: &Peer| labelled(peer, &labels);
         let listed = roster.registered.iter().chain(roster.absent.iter().map(|(peer, _)| peer));
         let listed: HashSet<_> = listed.cloned().collect();
         let unlisted: HashSet<_> = known.into_iter().filter(|peer| !listed.contains(peer)).collect();
         roster.absent.extend(unlisted.iter().map(|peer| (peer.clone(), Trace::Forgotten)));
-        roster.absent.retain(|(peer, _)| targets.include(&member(peer)) && member(peer) != *me);
+        roster.absent.retain(|(peer, _)| targets.have_the_place_of(&member(peer)) && member(peer) != *me);
 
         let calls = roster.to_hail().into_iter().map(async |peer| (peer, hail(peer, registry, relay).await));
         let heard: HashMap<_, _> =
@@ -74,22 +79,34 @@ impl Fleet {
             tokio::spawn(async move { registry.strike(&gone).await });
         }
 
+        let mut counted = roster.registered.iter().chain(absent.iter().chain(&away).copied());
+        let unlabelled = counted
+            .find(|it| {
+                !targets.select.is_empty()
+                    && !labels.contains_key(it)
+                    && targets.have_the_place_of(&member(it))
+            })
+            .map(|it| {
+                format!("the labels of {} are unknown; restart or upgrade its agent, or forget it", it.node)
+            });
         let lapsed = || absent.iter().copied().map(member);
         let members = [me.clone()].into_iter().chain(roster.registered.iter().map(member)).chain(lapsed());
         Self {
             members: among(targets, members),
             lapsed: among(targets, lapsed()),
             ended: roster.ended().into_iter().map(member).collect(),
-            away: away.into_iter().map(member).collect(),
+            away: among(targets, away.into_iter().map(member)),
             rollouts: rollout::decode(&roster.rollouts),
             // It does not keep us from striking names off, which is how a roster that is too long gets shorter.
-            doubt: roster.cut.clone().or(doubt),
+            doubt: roster.cut.clone().or(doubt).or(unlabelled),
         }
     }
 
     fn remembered(me: &Member, registry: &Registry, targets: &Targets, doubt: String) -> Self {
         let view = registry.view().borrow().clone().unwrap_or_default();
-        let members = [me.clone()].into_iter().chain(view.members.iter().chain(&view.seats).map(member));
+        // Only the registry has their labels.
+        let others = view.members.iter().chain(&view.seats).filter(|_| targets.select.is_empty());
+        let members = [me.clone()].into_iter().chain(others.map(member));
         Self {
             members: among(targets, members),
             lapsed: Vec::new(),
@@ -103,7 +120,7 @@ impl Fleet {
 
 /// `is_lost` if the registry has lost track of one live agent, and so perhaps of others.
 fn doubt(roster: &Roster, targets: &Targets, is_lost: bool) -> Option<String> {
-    let is_meant = |(a, b): &(&Peer, &Peer)| targets.include(&member(a)) || targets.include(&member(b));
+    let is_meant = |(a, b): &(&Peer, &Peer)| [a, b].iter().any(|it| targets.have_the_place_of(&member(it)));
     let clash = roster.shared_addresses().into_iter().find(is_meant).map(|(a, b)| {
         format!("{} and {} have both registered {}; give each its own --listen", a.node, b.node, a.addr)
     });
@@ -133,6 +150,10 @@ fn among(targets: &Targets, members: impl Iterator<Item = Member>) -> Vec<Member
     members.filter(|member| targets.include(member) && seen.insert(member.clone())).collect()
 }
 
-pub(super) fn member(peer: &Peer) -> Member {
-    Member { node: peer.node.clone(), domain: peer.domain.clone(), addr: peer.addr }
+pub(super) fn labelled(peer: &Peer, labels: &HashMap<Peer, Labels>) -> Member {
+    Member { labels: labels.get(peer).cloned().unwrap_or_default(), ..member(peer) }
+}
+
+fn member(peer: &Peer) -> Member {
+    Member { node: peer.node.clone(), domain: peer.domain.clone(), addr: peer.addr, labels: Labels::new() }
 }

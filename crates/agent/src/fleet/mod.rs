@@ -34,7 +34,7 @@ pub fn answer_peers(relay: &Relay, surveyor: Surveyor, commander: Commander) {
                     serde_json::to_vec(&outcome).expect("it is plain data")
                 }
                 Some(Question::Identity) => {
-                    let (Member { node, domain, addr }, registry) = (commander.me, commander.registry);
+                    let (Member { node, domain, addr, .. }, registry) = (commander.me, commander.registry);
                     let fleet = registry.fleet_id().filter(|_| registry.is_connected());
                     serde_json::to_vec(&Identity { peer: Peer { node, domain, addr }, fleet })
                         .expect("it is plain data")

@@ -13,7 +13,10 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::{Rollouts, decode, stored::key_of};
+use super::{
+    Rollouts, decode,
+    stored::{encode, key_of},
+};
 use crate::{fleet::Surveyor, refusal};
 
 /// Together, these are inside the time for which a client awaits an answer.
@@ -77,7 +80,7 @@ impl Rollouts {
             let highest = live.values().filter_map(|it| it["number"].as_u64()).max();
             let number = highest.unwrap_or(0).saturating_add(1);
             let expires_unix_seconds = unix_seconds().saturating_add(lifetime.as_secs());
-            Some(json!(Rollout { expires_unix_seconds, previous, number, ..wish.clone() }))
+            Some(encode(&Rollout { expires_unix_seconds, previous, number, ..wish.clone() }))
         };
         let replaces = &|old: &Value| Rollout::deserialize(old).is_ok_and(|old| key_of(&old) == *key);
         let written = self.registry.start_rollout(NewRollout { key, lifetime, value, replaces }).await;

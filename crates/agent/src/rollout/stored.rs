@@ -13,10 +13,21 @@ use serde_json::{Value, json};
 
 /// Rollouts with one key replace each other. Stored rollouts rest on it, so it must never change.
 pub fn key_of(rollout: &Rollout) -> String {
-    let Targets { domains, nodes } = &rollout.targets;
-    let place =
+    let Targets { domains, nodes, select } = &rollout.targets;
+    let mut place =
         json!([rollout.model.name, rollout.tier, BTreeSet::from_iter(domains), BTreeSet::from_iter(nodes)]);
+    if !select.is_empty() {
+        place = json!([place, BTreeSet::from_iter(select)]);
+    }
     Digest::of(place.to_string().as_bytes()).to_string()
+}
+
+pub fn encode(rollout: &Rollout) -> Value {
+    let mut value = json!(rollout);
+    if !rollout.targets.select.is_empty() {
+        value["needs"] = json!(["select"]);
+    }
+    value
 }
 
 /// Newest first.
@@ -27,7 +38,8 @@ pub fn decode(entries: &Rollouts) -> Vec<Rollout> {
     // 0.2.0 kept a replaced rollout for a while, beside a longer-lived entry that `ends` it.
     let ended = entries.values().filter_map(|value| value["ends"].as_array()).flatten();
     let mut taken: HashSet<_> = ended.filter_map(Value::as_str).map(str::to_owned).collect();
-    let known = entries.values().filter(|value| value["needs"].as_array().is_none_or(Vec::is_empty));
+    let is_known = |value: &&Value| value["needs"].as_array().into_iter().flatten().all(|it| it == "select");
+    let known = entries.values().filter(is_known);
     let mut rollouts = Vec::from_iter(known.filter_map(|value| Rollout::deserialize(value).ok()));
     rollouts.sort_by_key(|it| Reverse(it.number));
     rollouts.retain(|it| taken.insert(it.id.clone()));

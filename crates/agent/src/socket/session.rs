@@ -105,6 +105,7 @@ impl Session<'_> {
             && !matches!(
                 request,
                 Request::List
+                    | Request::CanSelect
                     | Request::Resolve { .. }
                     | Request::ResolveTag { .. }
                     | Request::Attributes { .. }
@@ -127,6 +128,7 @@ impl Session<'_> {
             Request::Describe { model, file } => return self.describe(model, &file).await.map(|()| None),
             Request::Leased { .. } => return Err(bad_request("`leased` only follows `ready`").into()),
             Request::List => return Ok(Some(Reply::Versions { versions: agent.manager.list().await })),
+            Request::CanSelect => {}
             Request::Resolve { model } => {
                 return Ok(Some(Reply::Resolved { model: agent.resolver.resolve(&model).await? }));
             }

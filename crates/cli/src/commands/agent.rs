@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use chainload_agent::{Config, RelayConfig};
 use chainload_cache::TierConfig;
-use chainload_client::DEFAULT_SOCKET;
+use chainload_client::{DEFAULT_SOCKET, labels};
 use chainload_registry::{Backend, EtcdConfig, EtcdLogin};
 use chainload_wire::{Secret, Security, TlsFiles};
 use clap::{ArgAction, builder::BoolishValueParser, value_parser};
@@ -36,6 +36,9 @@ pub struct Args {
     /// Its affinity domain: the nodes that share an uplink, such as rack-17 or zone-a/rack-17
     #[arg(long, env = "CHAINLOAD_DOMAIN", value_name = "PATH", default_value = "default")]
     domain: String,
+    /// Its labels, by which commands can --select it, such as pool=h100,canary=yes
+    #[arg(long, env = "CHAINLOAD_LABELS", value_name = "KEY=VALUE,...", value_parser = labels::parse)]
+    labels: Option<labels::Labels>,
     #[command(flatten)]
     store: StoreLocation,
     // Keeps whoever can publish from sending agents, with their tokens, to any source; there is no gain to measure.
@@ -253,6 +256,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     chainload_agent::run(Config {
         node,
         domain: args.domain,
+        labels: args.labels.unwrap_or_default(),
         listen: args.listen,
         advertise: args.advertise,
         trust_proxy: args.trust_proxy,

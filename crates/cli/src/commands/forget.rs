@@ -3,6 +3,7 @@
 use anyhow::bail;
 use chainload_client::{
     command::Forgotten,
+    labels::Condition,
     status::{Member, Targets},
 };
 
@@ -17,17 +18,20 @@ pub struct Args {
     /// Forget the absent nodes of these domains or sites
     #[arg(long, env = "CHAINLOAD_DOMAINS", value_name = "NAMES", value_delimiter = ',')]
     domains: Vec<String>,
+    /// Forget the absent nodes with all these labels; it narrows --domains and --nodes
+    #[arg(long, env = "CHAINLOAD_SELECT", value_name = "LABELS", value_delimiter = ',')]
+    select: Vec<Condition>,
     #[command(flatten)]
     socket: Socket,
 }
 
-pub fn run(Args { nodes, domains, socket }: Args) -> anyhow::Result<()> {
-    let (client, targets) = (socket.client(), Targets { domains, nodes });
+pub fn run(Args { nodes, domains, select, socket }: Args) -> anyhow::Result<()> {
+    let (client, targets) = (socket.client(), Targets { domains, nodes, select });
     if targets == Targets::default() {
         return Ok(client.forget()?);
     }
     let Forgotten { forgotten, running } = client.forget_nodes(&targets)?;
-    for Member { node, domain, addr } in &forgotten {
+    for Member { node, domain, addr, .. } in &forgotten {
         output::line(format_args!("forgot {node} in {domain}, which was at {addr}"))?;
     }
     // So that a script may repeat it.

@@ -10,7 +10,7 @@ use chainload_client::{
 };
 use clap::builder::BoolishValueParser;
 
-use super::{Scope, VersionOnNode, absent};
+use super::{Scope, Share, VersionOnNode, absent};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -19,6 +19,8 @@ pub struct Args {
     version: VersionOnNode,
     #[command(flatten)]
     scope: Scope,
+    #[command(flatten)]
+    share: Share,
 }
 
 #[derive(clap::Args)]
@@ -60,7 +62,7 @@ pub fn run(args: Args, action: Action) -> anyhow::Result<()> {
             "on {fleeting} of them the pin lasts only until a reboot, for want of a lasting --state-dir"
         ));
     }
-    judge(&report, action, &targets)
+    judge(&report, action, &targets, args.share)
 }
 
 /// Nodes that obeyed are only counted.
@@ -105,7 +107,7 @@ fn is_obeyed(outcome: &Outcome, action: Action) -> bool {
 }
 
 /// Succeeds only if every node that was meant is known to have obeyed.
-fn judge(report: &Report, action: Action, targets: &Targets) -> anyhow::Result<()> {
+fn judge(report: &Report, action: Action, targets: &Targets, share: Share) -> anyhow::Result<()> {
     if let Some(why) = &report.registry_error {
         bail!("this may have reached only part of the fleet, so repeat it later: {why}");
     }
@@ -128,6 +130,10 @@ fn judge(report: &Report, action: Action, targets: &Targets) -> anyhow::Result<(
     };
     let (count, nodes) = (failures.len(), report.outcomes.len());
     let verb = if action == Action::EvictDryRun { "would" } else { "did" };
-    Err(Error::Refused(Refusal::new(kind, format!("{count} of {nodes} nodes {verb} not obey; {advice}")))
-        .into())
+    let cause = format!("{count} of {nodes} nodes {verb} not obey; {advice}");
+    if share.excuses_the_rest(nodes - count, nodes) {
+        output::note(cause);
+        return Ok(());
+    }
+    Err(Error::Refused(Refusal::new(kind, cause)).into())
 }

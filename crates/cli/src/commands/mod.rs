@@ -13,6 +13,7 @@ mod publish;
 mod resolve;
 pub mod run;
 mod scope;
+mod share;
 mod status;
 mod tag;
 mod versions;
@@ -22,10 +23,11 @@ use std::path::PathBuf;
 use chainload_client::{
     AnyRef, Client, DEFAULT_SOCKET, ModelRef, ShortRef,
     command::Action,
+    labels::Condition,
     status::{Member, Targets},
 };
 
-use self::scope::Scope;
+use self::{scope::Scope, share::Share};
 use chainload_store::{Store, StoreError, retrying};
 use tracing::Level;
 use tracing_subscriber::{filter, layer::SubscriberExt, util::SubscriberInitExt};
@@ -151,7 +153,10 @@ fn absent<'a>(targets: &Targets, members: impl Iterator<Item = &'a Member> + Clo
     let nodes = targets.nodes.iter().filter(|&name| members.clone().all(|it| it.node != *name));
     let (domains, nodes) =
         (domains.map(|it| format!("domain `{it}`")), nodes.map(|it| format!("node `{it}`")));
-    domains.chain(nodes).reduce(|all, next| format!("{all}, {next}"))
+    let names = domains.chain(nodes).reduce(|all, next| format!("{all}, {next}"));
+    let Some(selector) = targets.selector() else { return names };
+    let names = names.or_else(|| members.clone().next().is_none().then(|| "node".into()))?;
+    Some(format!("{names} with `{selector}`"))
 }
 
 #[derive(clap::Args)]
@@ -162,13 +167,17 @@ struct TargetFlags {
     /// Only these nodes, besides any --domains
     #[arg(long, env = "CHAINLOAD_NODES", value_name = "NAMES", value_delimiter = ',')]
     nodes: Vec<String>,
+    /// Of those, only the nodes with all these labels, as in pool=h100,canary!=yes
+    #[arg(long, env = "CHAINLOAD_SELECT", value_name = "LABELS", value_delimiter = ',')]
+    select: Vec<Condition>,
 }
 
 impl From<TargetFlags> for Targets {
-    fn from(TargetFlags { mut domains, mut nodes }: TargetFlags) -> Self {
+    fn from(TargetFlags { mut domains, mut nodes, mut select }: TargetFlags) -> Self {
         domains.sort();
         nodes.sort();
-        Self { domains, nodes }
+        select.sort();
+        Self { domains, nodes, select }
     }
 }
 

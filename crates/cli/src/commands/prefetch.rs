@@ -10,12 +10,12 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use chainload_client::{
     Client, Error, Progress, Refusal, RefusalKind, Stage, Tier,
-    status::{FleetStatus, Rollout},
+    status::{FleetStatus, Rollout, Staging},
 };
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
 use self::attendance::Attendance;
-use super::{AnyVersionOnNode, TargetFlags, absent, note_choice, status};
+use super::{AnyVersionOnNode, Share, TargetFlags, absent, note_choice, status};
 use crate::{output, progress::Meter, units::parse_duration};
 
 #[derive(clap::Args)]
@@ -24,6 +24,8 @@ pub struct Args {
     version: AnyVersionOnNode,
     #[command(flatten)]
     targets: TargetFlags,
+    #[command(flatten)]
+    share: Share,
     /// Where to stage it [default: the best memory tier with room]
     #[arg(long, env = "CHAINLOAD_TIER")]
     #[arg(value_parser = PossibleValuesParser::new(["accel", "ram", "disk"]).try_map(|tier| tier.parse::<Tier>()))]
@@ -58,8 +60,9 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
         error => error.into(),
     }
     };
-    if args.cancel && args.targets.domains.iter().chain(&args.targets.nodes).any(|it| !it.is_empty()) {
-        let cause = "--cancel ends every rollout of the version, so it takes no --domains or --nodes";
+    let names_places = args.targets.domains.iter().chain(&args.targets.nodes).any(|it| !it.is_empty());
+    if args.cancel && (names_places || !args.targets.select.is_empty()) {
+        let cause = "--cancel ends every rollout of the version, so it takes no --domains or --nodes, and no --select";
         return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
     }
     let model = client.resolve_any(&args.version.model).map_err(explain)?;
@@ -73,10 +76,12 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
     if args.detach {
         return Ok(output::line(format_args!("{label}: rollout started"))?);
     }
-    let (fleet, lost) = watch(&client, &mut rollout, deadline)?;
+    let (fleet, lost) = watch(&client, &mut rollout, args.share, deadline)?;
     let tally = status::Tally::of(&rollout, &fleet);
     output::line(format_args!("{label}: {tally}"))?;
-    if let Some(&refusal) = tally.failures.first() {
+    if args.share.excuses_the_rest(tally.staged, tally.nodes) {
+        name_the_rest(&fleet, &rollout)?;
+    } else if let Some(&refusal) = tally.failures.first() {
         if let Some(command) = way_back(&rollout) {
             output::note(format_args!(
                 "the rollout that this one replaced is over; to go back, run `{command}`"
@@ -84,15 +89,31 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
         }
         let failed = format!("{} of {} nodes could not stage it", tally.failures.len(), tally.nodes);
         return Err(Error::Refused(refusal.clone())).context(failed);
-    }
-    if let Some(names) = lost {
+    } else if let Some(names) = lost {
         bail!("{names} dropped out, or cannot hear the registry; the rollout goes on, for any that return");
     }
     status::note_stopped(&fleet);
-    if let Some(names) = absent(&rollout.targets, fleet.nodes.iter().map(|node| &node.member)) {
+    if let Some(names) =
+        absent(&rollout.targets, fleet.nodes.iter().map(|node| &node.member).chain(&fleet.silent))
+    {
         bail!("the fleet has no {names}; check the name, or it will be staged on joining");
     }
     Ok(())
+}
+
+fn name_the_rest(fleet: &FleetStatus, rollout: &Rollout) -> std::io::Result<()> {
+    let mut behind = Vec::new();
+    for node in &fleet.nodes {
+        match node.staging(rollout) {
+            Some(Staging::Staged) => {}
+            Some(Staging::Failed(refusal)) => output::line(format_args!("Failed: {refusal}"))?,
+            Some(Staging::Running) | None => behind.push(&*node.member.node),
+        }
+    }
+    let silent = fleet.silent.iter().map(|it| &*it.node).collect();
+    let mut groups =
+        [("Still staging", behind), ("Not answering", silent)].into_iter().filter(|it| !it.1.is_empty());
+    groups.try_for_each(|(what, names)| output::line(format_args!("{what}: {}", names.join(","))))
 }
 
 /// The command that puts the replaced version back in this rollout's place.
@@ -102,14 +123,16 @@ fn way_back(Rollout { previous, tier, targets, .. }: &Rollout) -> Option<String>
     for (flag, names) in [("--domains", &targets.domains), ("--nodes", &targets.nodes)] {
         command.extend((!names.is_empty()).then(|| format!(" {flag} {}", names.join(","))));
     }
+    command.extend(targets.selector().map(|it| format!(" --select '{it}'")));
     Some(command)
 }
 
-/// Until every target has staged the version, failed to, or stayed away. Also names the last kind.
+/// Until enough targets have staged the version, or every one has, or has failed to, or stayed away. Also names the last kind.
 /// If someone repeats the same command meanwhile, `rollout` becomes theirs.
 fn watch(
     client: &Client,
     rollout: &mut Rollout,
+    share: Share,
     deadline: Option<Instant>,
 ) -> anyhow::Result<(FleetStatus, Option<String>)> {
     let mut attendance = Attendance::default();
@@ -132,7 +155,7 @@ fn watch(
                 rollout.model.short()
             );
             let lost = attendance.lost(Instant::now());
-            if tally.pending() == lost.len() {
+            if tally.pending() == lost.len() || share.excuses_the_rest(tally.staged, tally.nodes) {
                 return Ok((fleet, (!lost.is_empty()).then(|| lost.join(","))));
             }
         }

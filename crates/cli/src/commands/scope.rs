@@ -1,6 +1,6 @@
 //! The nodes of a command that stays on this one unless told otherwise.
 
-use chainload_client::status::Targets;
+use chainload_client::{labels::Condition, status::Targets};
 use clap::{
     ArgMatches, Args, Command, Error, FromArgMatches, builder::BoolishValueParser, error::ErrorKind,
     parser::ValueSource,
@@ -19,6 +19,9 @@ struct Flags {
     /// These nodes, besides any --domains
     #[arg(long, env = "CHAINLOAD_NODES", value_name = "NAMES", value_delimiter = ',')]
     nodes: Vec<String>,
+    /// The nodes with all these labels, as in pool=h100,canary!=yes; it narrows --domains and --nodes
+    #[arg(long, env = "CHAINLOAD_SELECT", value_name = "LABELS", value_delimiter = ',')]
+    select: Vec<Condition>,
 }
 
 impl Scope {
@@ -31,15 +34,15 @@ impl Scope {
 /// By hand, since to clap a variable is in conflict whatever its value, and even with a flag that overrides it.
 impl FromArgMatches for Scope {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Self, Error> {
-        let Flags { fleet, domains, nodes } = Flags::from_arg_matches(matches)?;
-        let targets = Targets { domains, nodes };
-        let is_narrowed = targets != Targets::default();
+        let Flags { fleet, domains, nodes, select } = Flags::from_arg_matches(matches)?;
+        let is_narrowed = !domains.is_empty() || !nodes.is_empty();
+        let targets = Targets { domains, nodes, select };
         let is_flag = |id| matches.value_source(id) == Some(ValueSource::CommandLine);
         if fleet && is_narrowed && (is_flag("fleet") || !(is_flag("domains") || is_flag("nodes"))) {
             let cause = "--fleet cannot be used with --domains or --nodes, or with their variables";
             return Err(Error::raw(ErrorKind::ArgumentConflict, cause));
         }
-        Ok(Self((fleet || is_narrowed).then_some(targets)))
+        Ok(Self((fleet || targets != Targets::default()).then_some(targets)))
     }
 
     fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), Error> {

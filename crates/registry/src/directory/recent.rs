@@ -10,21 +10,31 @@ use std::{
 };
 
 use chainload_model::Digest;
+use serde::{Deserialize, Serialize};
 
 use super::{new_draft, paths_in};
-use crate::{FleetId, Peer, Trace, escape, roster::LATELY};
+use crate::{FleetId, Labels, Peer, Roster, Trace, escape, roster::LATELY};
 
 const RENEW_EVERY: Duration = Duration::from_secs(60);
 
+#[derive(Serialize, Deserialize)]
+struct Mark {
+    #[serde(flatten)]
+    peer: Peer,
+    #[serde(default)]
+    labels: Labels,
+}
+
 /// Leaves a mark that outlasts us, or renews it if that is due.
-pub fn mark(root: &Path, me: &Peer) -> io::Result<()> {
+pub fn mark(root: &Path, me: &Peer, labels: &Labels, is_joining: bool) -> io::Result<()> {
     let folder = folder(root, me);
     let path = folder.join(me.addr.to_string());
-    if age(&path)?.is_some_and(|age| age < RENEW_EVERY) {
+    if !is_joining && age(&path)?.is_some_and(|age| age < RENEW_EVERY) {
         return Ok(());
     }
     let (draft, mut file) = new_draft(&folder)?;
-    let written = file.write_all(&serde_json::to_vec(me)?).and_then(|()| fs::rename(&draft, path));
+    let mark = Mark { peer: me.clone(), labels: labels.clone() };
+    let written = file.write_all(&serde_json::to_vec(&mark)?).and_then(|()| fs::rename(&draft, path));
     written.inspect_err(|_| _ = fs::remove_file(draft))
 }
 
@@ -40,8 +50,8 @@ fn folder(root: &Path, peer: &Peer) -> PathBuf {
     root.join("recent").join(escape(&peer.domain)).join(escape(&peer.node))
 }
 
-/// All who have a mark, each with its trace in case it is absent.
-pub fn list(root: &Path) -> io::Result<Vec<(Peer, Trace)>> {
+/// All who have a mark, as if they were absent.
+pub fn list(root: &Path) -> io::Result<Roster> {
     let within = |folders: Vec<PathBuf>| {
         folders
             .iter()
@@ -50,16 +60,19 @@ pub fn list(root: &Path) -> io::Result<Vec<(Peer, Trace)>> {
             .collect::<io::Result<Vec<_>>>()
             .map(|it| it.concat())
     };
-    let mut peers = Vec::new();
+    let mut roster = Roster::default();
     for path in within(within(paths_in(&root.join("recent"))?)?)? {
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
             read => read?,
         };
         let trace = if age(&path)?.is_some_and(|age| age < LATELY) { Trace::Stopped } else { Trace::Away };
-        peers.extend(serde_json::from_slice(&bytes).map(|peer| (peer, trace)));
+        if let Ok(Mark { peer, labels }) = serde_json::from_slice(&bytes) {
+            roster.labels.insert(peer.clone(), labels);
+            roster.absent.push((peer, trace));
+        }
     }
-    Ok(peers)
+    Ok(roster)
 }
 
 /// `None` if it is not there.

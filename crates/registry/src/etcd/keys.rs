@@ -10,14 +10,14 @@
 //! /chainload/fleet                  CLUSTER ID             which fleet this is
 //! /chainload/roster/DOMAIN/NODE     ADDRESS                until the agent is found gone
 //! /chainload/recent/DOMAIN/NODE     MARK                   under the agent's long lease
-//! /chainload/recent/DOMAIN/NODE known                      until an operator forgets the node
+//! /chainload/recent/DOMAIN/NODE known    LABELS            until an operator forgets the node
 //! ```
 //!
 //! After NODE may come a tab, and something that tells two agents of one name apart.
 //! Entries that do not parse are passed over.
 
 use super::messages::{KeyValue, Put};
-use crate::{Peer, escape, rollouts::has_expired, unescape};
+use crate::{Labels, Peer, escape, rollouts::has_expired, unescape};
 
 pub const MEMBERS: &str = "/chainload/members/";
 pub const SEATS: &str = "/chainload/seats/";
@@ -66,6 +66,10 @@ pub fn put_mark(peer: &Peer, mark: &str, lease: i64) -> Put {
 /// It lies beside the mark, so one prefix forgets a node.
 pub fn put_known(peer: &Peer) -> Put {
     Put { key: on(RECENT, peer) + "\tknown", ..Put::default() }
+}
+
+pub fn put_labels(peer: &Peer, labels: &Labels) -> Put {
+    Put { value: serde_json::json!(labels).to_string(), ..put_known(peer) }
 }
 
 pub fn of_rollout(key: &str) -> String {

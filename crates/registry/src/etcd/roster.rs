@@ -49,12 +49,14 @@ impl Etcd {
         let registered: Vec<_> = members.iter().filter_map(keys::member).collect();
         let marks: HashMap<_, _> = recent.iter().map(|entry| (&*entry.key, &*entry.value)).collect();
         let present: HashSet<_> = registered.iter().collect();
-        let (mut absent, mut namesakes) = (Vec::new(), HashSet::new());
+        let (mut absent, mut namesakes, mut labels) = (Vec::new(), HashSet::new(), HashMap::new());
         for peer in all.iter().filter_map(keys::on_roster) {
             let mark = marks.get(keys::on(keys::RECENT, &peer).as_bytes()).map(|mark| str::from_utf8(mark));
             namesakes.extend((mark == Some(Ok(keys::NAMESAKE))).then(|| peer.clone()));
+            let known = marks.get(keys::put_known(&peer).key.as_bytes());
+            labels.extend(known.and_then(|it| Some((peer.clone(), serde_json::from_slice(it).ok()?))));
             let trace = match mark {
-                None if marks.contains_key(keys::put_known(&peer).key.as_bytes()) => Trace::Away,
+                None if known.is_some() => Trace::Away,
                 None => Trace::Forgotten,
                 Some(Ok(keys::STOPPED)) => Trace::Stopped,
                 Some(_) => Trace::Lapsed,
@@ -64,7 +66,7 @@ impl Etcd {
         let alarm = errors.iter().find_map(|error| error.split_once("alarm:")).map(|(_, alarm)| {
             format!("etcd has raised the alarm {}, so agents cannot register", alarm.trim())
         });
-        Ok(Roster { registered, absent, namesakes, rollouts: live(&rollouts), alarm, cut })
+        Ok(Roster { registered, absent, namesakes, labels, rollouts: live(&rollouts), alarm, cut })
     }
 
     /// Writes only if it is not there. A late copy brings back a name that the next command strikes off.

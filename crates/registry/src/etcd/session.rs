@@ -65,7 +65,7 @@ impl<'a> Session<'a> {
             };
             *leases.lock() = Some(held);
             let mut session = Self::new(client, me, held, created);
-            match session.register().await {
+            match session.register(reporter).await {
                 Err(status) if status.code() == Code::NotFound && earlier.take().is_some() => {
                     reporter.forgotten();
                 }
@@ -76,7 +76,7 @@ impl<'a> Session<'a> {
         let following = async {
             loop {
                 session.follow(revision, reporter).await?;
-                revision = session.register().await?;
+                revision = session.register(reporter).await?;
             }
         };
         tokio::select! {
@@ -108,13 +108,16 @@ impl<'a> Session<'a> {
     /// Joins and lists in one transaction, in which the first member of a domain also takes its seat and
     /// tries for a chair on the council. So the council of a new fleet is never seen empty.
     /// Writing over our own key keeps its creation revision, so a quick restart costs no seniority.
-    async fn register(&mut self) -> Result<i64, Status> {
+    async fn register(&mut self, reporter: &Reporter) -> Result<i64, Status> {
         let domain = keys::domain_prefix(&self.me.domain);
         let seat = keys::put_seat(self.me, self.lease).into();
         let chair = self.claim(keys::chair("", fastrand::usize(..council::SIZE)), 0).into();
         let lists: Vec<_> = prefixes(self.me).map(|prefix| Step::from(Range::under(&prefix))).collect();
-        let join =
-            [self.put_entry().into(), keys::put_on_roster(self.me).into(), keys::put_known(self.me).into()];
+        let join = [
+            self.put_entry().into(),
+            keys::put_on_roster(self.me).into(),
+            keys::put_labels(self.me, &reporter.labels).into(),
+        ];
         let txn = Txn {
             condition: Some(Compare::nothing_under(&domain)),
             then: [&join, &[seat, chair][..], &lists].concat(),

@@ -28,8 +28,12 @@ fn view(members: &[&str], seats: &[&str]) -> View {
 }
 
 fn start(backend: &Backend, node: &str, state_dir: Option<&Path>) -> Registry {
-    let config =
-        RegistryConfig { me: peer(node), backend: backend.clone(), state_dir: state_dir.map(Into::into) };
+    let config = RegistryConfig {
+        me: peer(node),
+        labels: Default::default(),
+        backend: backend.clone(),
+        state_dir: state_dir.map(Into::into),
+    };
     Registry::start(config).unwrap()
 }
 

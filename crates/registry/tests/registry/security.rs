@@ -86,7 +86,11 @@ async fn certificates_are_never_silently_ignored() {
         ca_file: Some("ca.pem".into()),
         ..Default::default()
     };
-    let started =
-        Registry::start(RegistryConfig { me: peer("a1"), backend: Backend::Etcd(config), state_dir: None });
+    let started = Registry::start(RegistryConfig {
+        me: peer("a1"),
+        labels: Default::default(),
+        backend: Backend::Etcd(config),
+        state_dir: None,
+    });
     assert!(started.is_err_and(|error| error.to_string().contains("https://")));
 }

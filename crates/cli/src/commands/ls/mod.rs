@@ -3,7 +3,7 @@ mod fleet;
 use chainload_client::{CachedVersion, ShortRef, Tier};
 use clap::builder::BoolishValueParser;
 
-use super::{Scope, Socket, status::ensure_whole};
+use super::{Scope, Share, Socket, status::ensure_whole};
 use crate::{output, units::size};
 
 #[derive(clap::Args)]
@@ -15,6 +15,8 @@ pub struct Args {
     socket: Socket,
     #[command(flatten)]
     scope: Scope,
+    #[command(flatten)]
+    share: Share,
     /// Print JSON
     #[arg(long, env = "CHAINLOAD_JSON", value_parser = BoolishValueParser::new())]
     json: bool,
@@ -31,7 +33,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let fleet = client.list_fleet(&targets)?;
     let listing = fleet::Listing::of(&fleet, only.as_ref());
     if args.json { output::json(&listing) } else { output::line(&listing) }?;
-    ensure_whole(&fleet, &targets)
+    ensure_whole(&fleet, &targets, args.share)
 }
 
 fn show_local(versions: &[CachedVersion], json: bool) -> anyhow::Result<()> {

@@ -60,7 +60,12 @@ mod tests {
     use super::*;
 
     fn member(node: &str, port: u16) -> Member {
-        Member { node: node.into(), domain: "rack".into(), addr: ([127, 0, 0, 1], port).into() }
+        Member {
+            node: node.into(),
+            domain: "rack".into(),
+            addr: ([127, 0, 0, 1], port).into(),
+            labels: Default::default(),
+        }
     }
 
     /// Shows it a fleet whose members are all staging the rollout, and returns how many count and who is lost.

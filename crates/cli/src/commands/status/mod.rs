@@ -16,7 +16,7 @@ use clap::builder::BoolishValueParser;
 pub use report::some_of;
 pub use tally::Tally;
 
-use super::{Socket, TargetFlags, absent};
+use super::{Share, Socket, TargetFlags, absent};
 use crate::output;
 
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
@@ -27,6 +27,8 @@ pub struct Args {
     socket: Socket,
     #[command(flatten)]
     targets: TargetFlags,
+    #[command(flatten)]
+    share: Share,
     /// Keep showing it, until interrupted
     #[arg(long, env = "CHAINLOAD_WATCH", value_parser = BoolishValueParser::new())]
     watch: bool,
@@ -44,7 +46,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut fleet = client.status(&targets)?;
     if !args.watch {
         output::line(show(&fleet)?)?;
-        return ensure_whole(&fleet, &targets);
+        return ensure_whole(&fleet, &targets, args.share);
     }
     let before = match (args.json, io::stdout().is_terminal()) {
         (true, _) => "",
@@ -60,7 +62,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// Fails if a listing lacks, or may lack, a node that it was meant to have.
-pub fn ensure_whole(fleet: &FleetStatus, targets: &Targets) -> anyhow::Result<()> {
+pub fn ensure_whole(fleet: &FleetStatus, targets: &Targets, share: Share) -> anyhow::Result<()> {
     note_stopped(fleet);
     // An agent needs no registry to speak of itself.
     let is_local = targets.domains.is_empty() && targets.nodes == [&*fleet.asked];
@@ -72,7 +74,9 @@ pub fn ensure_whole(fleet: &FleetStatus, targets: &Targets) -> anyhow::Result<()
     }
     let mut silent: Vec<_> = fleet.silent.iter().map(|member| member.node.clone()).collect();
     silent.sort();
-    if !silent.is_empty() {
+    if share.excuses_the_rest(fleet.nodes.len(), fleet.nodes.len() + silent.len()) {
+        output::note(format_args!("no answer from {}", silent.join(",")));
+    } else if !silent.is_empty() {
         bail!("this listing is not known to be whole: no answer from {}", some_of(&silent));
     }
     Ok(())

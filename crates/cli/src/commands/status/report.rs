@@ -167,7 +167,8 @@ impl Report<'_> {
     fn rollouts(&self) -> String {
         let rows = self.fleet.rollouts.iter().map(|rollout| {
             let names = [&rollout.targets.domains[..], &rollout.targets.nodes].concat();
-            let to = if names.is_empty() { "the fleet".into() } else { some_of(&names) };
+            let mut to = if names.is_empty() { "the fleet".into() } else { some_of(&names) };
+            to.extend(rollout.targets.selector().map(|it| format!(", where {it}")));
             let tier = rollout.tier.map_or("memory".into(), |tier| tier.to_string());
             format!("{}\t{to}\t{tier}\t{}", rollout.model.short(), Tally::of(rollout, self.fleet))
         });

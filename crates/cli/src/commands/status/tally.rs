@@ -15,7 +15,7 @@ pub struct Tally<'a> {
     pub held_bytes: u64,
     /// Zero while no node is loading it.
     pub total_bytes: u64,
-    staged: usize,
+    pub staged: usize,
     silent: usize,
     /// Of the slowest node, if all that are loading are moving.
     seconds_left: Option<u64>,

@@ -4,6 +4,7 @@ mod abandoned;
 mod carried_over;
 mod floods;
 mod gate;
+mod large_fleets;
 mod listings;
 mod logins;
 mod lost_members;

@@ -10,7 +10,12 @@ const GB: u64 = 1_000_000_000;
 
 fn member(rack: u8, place: u8) -> Member {
     let addr = ([10, 0, rack, place], 7400).into();
-    Member { node: format!("gpu-{rack:03}-{place:02}"), domain: format!("rack-{rack:03}"), addr }
+    Member {
+        node: format!("gpu-{rack:03}-{place:02}"),
+        domain: format!("rack-{rack:03}"),
+        addr,
+        labels: Default::default(),
+    }
 }
 
 fn model(name: &str) -> ModelRef {

@@ -1,0 +1,69 @@
+//! Shares and labels.
+
+use chainload_lab::{Fault, Shape};
+
+use super::*;
+use crate::{cli::cached, rollouts::start_joined};
+
+#[test]
+fn a_share_excuses_a_frozen_node_and_still_names_it() -> Result<()> {
+    let cluster = start_joined(Spec::new(BINARY, &[2, 2]))?;
+    let model = cluster.publish("llama", Shape::of(100_000))?;
+    let _frozen = cluster.strike(Fault::Freeze, &[3])?;
+    let version = &*model.reference;
+    let expect = |words: &[&str], share: &str, expected| {
+        let (code, said) = outcome(&cluster, 0, &[words, &["--at-least", share]].concat()).unwrap();
+        assert!(code == expected && said.contains("node-1-1"), "{words:?} {share}: {code}, {said}");
+    };
+    expect(&["prefetch", version], "75%", 0);
+    assert!((0..3).all(|node| cached(&cluster, node, &model)["ready"] == true));
+    let commands = [&["status"][..], &["ls", "--fleet"], &["pin", version, "--fleet"]];
+    std::thread::scope(|threads| {
+        for words in commands {
+            threads.spawn(move || expect(words, "75%", 0));
+            threads.spawn(move || expect(words, "76%", 1));
+        }
+    });
+    Ok(())
+}
+
+#[test]
+fn commands_and_rollouts_reach_just_the_selected_nodes_and_miss_none_that_is_absent() -> Result<()> {
+    for registry in [Registry::Etcd, Registry::Embedded] {
+        let cluster = Cluster::without_agents(Spec { registry, ..Spec::new(BINARY, &[2, 2]) })?;
+        let start = |node, labels| {
+            let agent = start_with(&cluster, node, &[("--labels", labels)])?;
+            wait_until("it has joined", || is_connected(&cluster, node)).map(|()| agent)
+        };
+        let _agents = [start(0, "")?, start(1, "pool=a")?, start(2, "pool=a,canary=yes")?];
+        let (last, model) = (start(3, "pool=b")?, cluster.publish("llama", Shape::of(100_000))?);
+        let run = |verb, flags: &[&str]| outcome(&cluster, 0, &[&[verb, &*model.reference], flags].concat());
+        let holders =
+            || Vec::from_iter(cluster.all().filter(|&it| cached(&cluster, it, &model)["ready"] == true));
+
+        assert_eq!((run("prefetch", &["--select=pool=a"])?.0, holders()), (0, vec![1, 2]));
+        assert!(matches!(run("evict", &["--select=pool=typo"])?, (1, said) if said.contains("no node with")));
+        drop(last);
+        assert_eq!((run("evict", &["--select=pool=a,canary!=yes"])?.0, holders()), (0, vec![2]));
+        assert_eq!((run("evict", &["--select=pool=a", "--domains=rack-0"])?.0, holders()), (0, vec![2]));
+        assert!(matches!(run("evict", &["--select=pool=b"])?, (1, said) if said.contains("node-1-1")));
+
+        let _relabelled = start(3, "pool=a")?;
+        wait_until("it has joined the rollout", || holders() == [2, 3])?;
+        assert_eq!((run("evict", &["--select=pool=a"])?.0, holders()), (0, vec![]));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_whose_labels_are_unknown_is_neither_commanded_nor_passed_over() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[2]))?;
+    let model = cluster.publish("llama", Shape::of(100_000))?;
+    cluster.load(1, &model)?.served()?;
+    let key = format!("/chainload/recent/rack-0/node-0-1\t{}\tknown", flag(&cluster, 1, "--advertise"));
+    etcd(&cluster, "kv/deleterange", &json!({"key": STANDARD.encode(key)}))?;
+    let (code, said) = outcome(&cluster, 0, &["evict", &model.reference, "--select=pool!=a"])?;
+    assert!(code == 1 && said.contains("labels of node-0-1"), "{said}");
+    assert_eq!(cached(&cluster, 1, &model)["ready"], true);
+    Ok(())
+}
