@@ -21,6 +21,7 @@ use crate::{
     access::{Access, find_group},
     doctor::{Doctor, within_the_cgroup},
     fleet::{Commander, Surveyor},
+    history::Recorder,
     loads::{Loader, SlowDisk, early::EarlyLoads},
     manage::Manager,
     order::Order,
@@ -70,7 +71,9 @@ impl Agent {
             make_own_dir(dir).with_context(|| format!("cannot use {} (--registry-dir)", dir.display()))?;
         }
         let state_dir = config.state_dir.clone();
-        let state_dir = chainload_watchdog::within(STATE_TIMEOUT, move || make_own_dir(&state_dir));
+        let state_dir = chainload_watchdog::within(STATE_TIMEOUT, move || {
+            make_own_dir(&state_dir).map(|dir| (dir.clone(), Recorder::read(&dir)))
+        });
         let state_dir = state_dir.context("it hangs").and_then(|made| made).inspect_err(|error| {
             warn!(%error, dir = %config.state_dir.display(), "peers will not be remembered across restarts");
         });
@@ -78,7 +81,7 @@ impl Agent {
             me: Peer { node: node.clone(), domain: domain.clone(), addr },
             labels: config.labels.clone(),
             backend: config.registry.clone(),
-            state_dir: state_dir.ok(),
+            state_dir: state_dir.as_ref().ok().map(|(dir, _)| dir.clone()),
         })?;
         let (me, security) = (Member { node, domain, addr, labels: config.labels.clone() }, &config.security);
         let relay = Relay::start(
@@ -98,6 +101,7 @@ impl Agent {
             relay.clone(),
             store.clone(),
             slow_disk,
+            Recorder::start(cache.clone(), state_dir.ok()),
             config.restore_from_peers,
         ));
         let order = Order::default();

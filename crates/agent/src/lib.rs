@@ -8,6 +8,7 @@ mod agent;
 mod config;
 mod doctor;
 mod fleet;
+mod history;
 mod loads;
 mod manage;
 mod monitoring;

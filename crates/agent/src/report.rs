@@ -9,6 +9,7 @@ use chainload_client::{
 };
 use chainload_relay::{Count, Relay, Supplier, TransferStatus};
 use chainload_wire::Security;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     loads::{LoadState, Loader},
@@ -28,6 +29,15 @@ pub struct Reporter {
     pub servers: Servers,
 }
 
+/// What a status is to be about.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Detail {
+    Loads,
+    Versions,
+    /// Past loads, perhaps of only the model with this name.
+    History(Option<String>),
+}
+
 impl Reporter {
     pub fn status(&self) -> NodeStatus {
         let received = |supplier| self.relay.count(Count::ReceivedBytes(supplier));
@@ -44,6 +54,7 @@ impl Reporter {
                 .collect(),
             loads: by_version(self.loader.table.states(), &self.relay.transfers()),
             versions: Vec::new(),
+            history: None,
             servers: self.servers.list(),
             received: Sources {
                 tier: self.cache.manage().counters().restored_bytes,
@@ -80,8 +91,19 @@ impl Reporter {
         ))
     }
 
+    pub async fn status_with(&self, detail: &Detail) -> NodeStatus {
+        match detail {
+            Detail::Loads => self.status(),
+            Detail::Versions => self.status_with_versions().await,
+            Detail::History(name) => {
+                let history = Some(self.loader.recorder.tell(name.as_deref()));
+                NodeStatus { loads: Vec::new(), staging: Vec::new(), history, ..self.status() }
+            }
+        }
+    }
+
     /// Without its loads, which are most of a busy node's status.
-    pub async fn status_with_versions(&self) -> NodeStatus {
+    async fn status_with_versions(&self) -> NodeStatus {
         self.cache.untie_dead_readers().await;
         NodeStatus {
             loads: Vec::new(),

@@ -101,7 +101,7 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
     tokio::spawn(crate::doctor::warn_of_setup(config.clone()));
     early::resume(&agent.loader);
     tokio::spawn(crate::loads::mend_leased(agent.loader.clone()));
-    upkeep::start(agent.cache.clone(), agent.relay.clone(), agent.loader.table.clone(), config.scrub_period);
+    upkeep::start(agent.cache.clone(), agent.relay.clone(), &agent.loader, config.scrub_period);
     let Member { node, domain, addr, .. } = &agent.me;
     info!(%node, %domain, %addr, socket = %config.socket.display(), "serving");
 
@@ -119,7 +119,7 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
     }
     agent.cache.untie_dead_readers().await;
     agent.cache.sentinel().stand_down();
-    agent.registry.leave().await;
+    tokio::join!(agent.registry.leave(), agent.loader.recorder.save_before_exit());
     Ok(())
 }
 

@@ -6,7 +6,10 @@ use chainload_cache::{Cache, Sentinel};
 use chainload_relay::{Count, Relay};
 use tokio::time::sleep;
 
-use crate::{blocking, loads::LoadTable};
+use crate::{
+    blocking,
+    loads::{LoadTable, Loader},
+};
 
 const TICK: Duration = Duration::from_secs(1);
 /// With no chunk moved for this long, the node counts as idle.
@@ -14,7 +17,8 @@ const QUIET: Duration = Duration::from_secs(1);
 /// While there is nothing to scrub. Each look takes a thread for a moment.
 const BETWEEN_LOOKS: Duration = Duration::from_secs(60);
 
-pub fn start(cache: Cache, relay: Relay, loads: LoadTable, scrub_period: Duration) {
+pub fn start(cache: Cache, relay: Relay, loader: &Loader, scrub_period: Duration) {
+    let (loads, recorder) = (loader.table.clone(), loader.recorder.clone());
     if !scrub_period.is_zero() {
         tokio::spawn(scrub(cache.clone(), scrub_period, move || bytes_moved(&relay, &loads)));
     }
@@ -27,6 +31,13 @@ pub fn start(cache: Cache, relay: Relay, loads: LoadTable, scrub_period: Duratio
         }
     });
     tokio::spawn(guard_readers(cache.sentinel()));
+    // Apart too, since to it any wait would look like a pause of the whole agent.
+    tokio::spawn(async move {
+        loop {
+            sleep(TICK).await;
+            recorder.beat();
+        }
+    });
     tokio::spawn(async move {
         loop {
             sleep(TICK).await;

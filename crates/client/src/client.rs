@@ -315,6 +315,19 @@ impl Client {
         self.survey(targets, true)
     }
 
+    /// The same, with the latest loads of each, or with those of the named model.
+    pub fn history(&self, targets: &Targets, name: Option<String>) -> Result<FleetStatus, Error> {
+        match self.ask(Request::History { targets: targets.clone(), name })? {
+            Reply::Status(status) => Ok(status),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// Records when the engine that loaded this version began to answer.
+    pub fn note_engine_ready(&self, model: &ModelRef, ago: Duration) -> Result<(), Error> {
+        self.command(Request::EngineReady { model: model.clone(), seconds_ago: ago.as_secs_f64() }).map(drop)
+    }
+
     /// Starts a rollout, and returns at once. It replaces any of the same name, tier and targets.
     pub fn prefetch(
         &self,

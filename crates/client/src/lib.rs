@@ -17,6 +17,7 @@ mod connection;
 pub mod doctor;
 mod early;
 mod error;
+pub mod history;
 pub mod labels;
 mod last_look;
 mod lease;

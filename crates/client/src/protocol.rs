@@ -116,6 +116,20 @@ pub enum Request {
         #[serde(default)]
         with_versions: bool,
     },
+    /// Answered with a [`Reply::Status`] in which each node has its latest loads.
+    History {
+        #[serde(default)]
+        targets: Targets,
+        /// Only those of the model with this name.
+        #[serde(default)]
+        name: Option<String>,
+    },
+    /// For the record of the version's latest load.
+    EngineReady {
+        model: ModelRef,
+        #[serde(default)]
+        seconds_ago: f64,
+    },
     Prefetch {
         model: ModelRef,
         #[serde(default)]

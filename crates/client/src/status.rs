@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CachedVersion, Progress, Refusal, Tier,
+    history::History,
     labels::{Condition, Labels},
 };
 
@@ -60,6 +61,9 @@ pub struct NodeStatus {
     /// Only if they were asked for, in place of `loads`, and without their `holders`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub versions: Vec<CachedVersion>,
+    /// Only if it was asked for, in place of `loads` and `staging`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history: Option<History>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub servers: Vec<Server>,
     /// Since the agent started.

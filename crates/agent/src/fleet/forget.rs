@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Commander,
-    members::{REGISTRY_TIMEOUT, hail, labelled},
+    members::{REGISTRY_TIMEOUT, choose, hail, member},
     question::MAX_QUESTIONS_AT_ONCE,
 };
 
@@ -24,11 +24,9 @@ impl Commander {
         loop {
             let Roster { mut registered, absent, labels, .. } =
                 timeout(REGISTRY_TIMEOUT, self.registry.roster()).await.map_err(failed)?.map_err(failed)?;
-            let member = |peer: &Peer| labelled(peer, &labels);
-            let is_known = |peer: &Peer| targets.select.is_empty() || labels.contains_key(peer);
             let mut absent = Vec::from_iter(absent.into_iter().map(|(peer, _)| peer));
             for peers in [&mut registered, &mut absent] {
-                peers.retain(|peer| is_known(peer) && targets.include(&member(peer)));
+                peers.retain(|peer| choose(peer, targets, &labels).is_some());
             }
             let alive = self.those_alive([&registered[..], &absent].concat()).await;
             if registered.iter().any(|peer| !alive.contains(peer)) && began.elapsed() < FOR_A_LAPSE {
@@ -47,7 +45,7 @@ impl Commander {
 
     async fn those_alive(&self, peers: Vec<Peer>) -> HashSet<Peer> {
         let calls = stream::iter(peers).map(|peer| async move {
-            let is_me = (&peer.node, peer.addr) == (&self.me.node, self.me.addr);
+            let is_me = member(&peer) == self.me;
             (is_me || hail(&peer, &self.registry, &self.relay).await.0 == Echo::Alive).then_some(peer)
         });
         calls.buffer_unordered(MAX_QUESTIONS_AT_ONCE).flat_map(stream::iter).collect().await

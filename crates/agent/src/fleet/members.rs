@@ -46,7 +46,6 @@ impl Fleet {
             Err(_) => return Self::remembered(me, registry, targets, "the registry does not answer".into()),
         };
         let labels = std::mem::take(&mut roster.labels);
-        let member = |peer: &Peer| labelled(peer, &labels);
         let listed = roster.registered.iter().chain(roster.absent.iter().map(|(peer, _)| peer));
         let listed: HashSet<_> = listed.cloned().collect();
         let unlisted: HashSet<_> = known.into_iter().filter(|peer| !listed.contains(peer)).collect();
@@ -79,23 +78,22 @@ impl Fleet {
             tokio::spawn(async move { registry.strike(&gone).await });
         }
 
-        let mut counted = roster.registered.iter().chain(absent.iter().chain(&away).copied());
-        let unlabelled = counted
-            .find(|it| {
-                !targets.select.is_empty()
-                    && !labels.contains_key(it)
-                    && targets.have_the_place_of(&member(it))
-            })
-            .map(|it| {
-                format!("the labels of {} are unknown; restart or upgrade its agent, or forget it", it.node)
-            });
-        let lapsed = || absent.iter().copied().map(member);
-        let members = [me.clone()].into_iter().chain(roster.registered.iter().map(member)).chain(lapsed());
+        let chosen =
+            |peers: &[&Peer]| Vec::from_iter(peers.iter().filter_map(|it| choose(it, targets, &labels)));
+        let registered = Vec::from_iter(&roster.registered);
+        let mut unlabelled =
+            registered.iter().chain(&absent).chain(&away).filter(|it| !labels.contains_key(it));
+        let unlabelled =
+            unlabelled.find(|it| !targets.select.is_empty() && targets.have_the_place_of(&member(it)));
+        let unlabelled = unlabelled.map(|it| {
+            format!("the labels of {} are unknown; restart or upgrade its agent, or forget it", it.node)
+        });
+        let members = [me.clone()].into_iter().chain(chosen(&registered)).chain(chosen(&absent));
         Self {
             members: among(targets, members),
-            lapsed: among(targets, lapsed()),
+            lapsed: chosen(&absent),
             ended: roster.ended().into_iter().map(member).collect(),
-            away: among(targets, away.into_iter().map(member)),
+            away: chosen(&away),
             rollouts: rollout::decode(&roster.rollouts),
             // It does not keep us from striking names off, which is how a roster that is too long gets shorter.
             doubt: roster.cut.clone().or(doubt).or(unlabelled),
@@ -150,10 +148,12 @@ fn among(targets: &Targets, members: impl Iterator<Item = Member>) -> Vec<Member
     members.filter(|member| targets.include(member) && seen.insert(member.clone())).collect()
 }
 
-pub(super) fn labelled(peer: &Peer, labels: &HashMap<Peer, Labels>) -> Member {
-    Member { labels: labels.get(peer).cloned().unwrap_or_default(), ..member(peer) }
+/// No selector chooses one whose labels are unknown.
+pub(super) fn choose(peer: &Peer, targets: &Targets, labels: &HashMap<Peer, Labels>) -> Option<Member> {
+    let labels = labels.get(peer).cloned().or(targets.select.is_empty().then(Labels::new))?;
+    Some(Member { labels, ..member(peer) }).filter(|it| targets.include(it))
 }
 
-fn member(peer: &Peer) -> Member {
+pub(super) fn member(peer: &Peer) -> Member {
     Member { node: peer.node.clone(), domain: peer.domain.clone(), addr: peer.addr, labels: Labels::new() }
 }

@@ -26,9 +26,7 @@ pub fn answer_peers(relay: &Relay, surveyor: Surveyor, commander: Commander) {
         let (surveyor, commander, enroller) = (surveyor.clone(), commander.clone(), enroller.clone());
         async move {
             match Question::decode(&question) {
-                Some(Question::Status { others, with_versions }) => {
-                    surveyor.answer_peer(others, with_versions).await
-                }
+                Some(Question::Status { others, detail }) => surveyor.answer_peer(others, &detail).await,
                 Some(Question::Command { fleet, action, model, node, domain }) => {
                     let outcome = commander.obey_peer(action, &model, &node, &domain, fleet, picked_up).await;
                     serde_json::to_vec(&outcome).expect("it is plain data")

@@ -4,6 +4,8 @@ use chainload_client::{ModelRef, command::Action};
 use chainload_registry::{FleetId, Peer};
 use serde::{Deserialize, Serialize};
 
+use crate::report::Detail;
+
 /// Each is a descriptor. A second round would queue behind the answers to the first.
 pub const MAX_QUESTIONS_AT_ONCE: usize = 1024;
 /// An honest one has about a kilobyte. Its list takes five times the room once it is decoded.
@@ -13,7 +15,7 @@ const MAX_BYTES: usize = 64 << 10;
 #[derive(Serialize, Deserialize)]
 pub enum Question {
     /// Answered with a packed `Vec<NodeStatus>`: the asked agent's own, and those of `others` that answered it.
-    Status { others: Vec<SocketAddr>, with_versions: bool },
+    Status { others: Vec<SocketAddr>, detail: Detail },
     /// Answered with an `Outcome`, in JSON. It names its fleet and node, since another may have taken the address.
     Command { fleet: Option<FleetId>, action: Action, model: ModelRef, node: String, domain: String },
     /// Answered with the asked agent's `Identity`, in JSON.

@@ -27,7 +27,7 @@ use super::{
     packing::{Quotas, Ration, pack},
     question::{MAX_QUESTIONS_AT_ONCE, Question},
 };
-use crate::report::Reporter;
+use crate::report::{Detail, Reporter};
 
 /// An answer may queue behind chunks on a full link.
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -61,7 +61,7 @@ impl Default for SpareCalls {
 }
 
 impl Surveyor {
-    pub async fn survey(&self, targets: &Targets, with_versions: bool) -> FleetStatus {
+    pub async fn survey(&self, targets: &Targets, detail: &Detail) -> FleetStatus {
         let Fleet { members, lapsed, ended, away, rollouts, doubt } =
             Fleet::find(&self.me, &self.registry, &self.relay, targets).await;
         let mut status = FleetStatus {
@@ -78,7 +78,7 @@ impl Surveyor {
         }
         let groups = domains.values().flat_map(|addrs| addrs.chunks(MAX_NODES_PER_DELEGATE));
         let quotas = Quotas::default();
-        let questions: Vec<_> = groups.map(|group| self.ask_group(group, with_versions, &quotas)).collect();
+        let questions: Vec<_> = groups.map(|group| self.ask_group(group, detail, &quotas)).collect();
         status.nodes = stream::iter(questions).buffer_unordered(MAX_QUESTIONS_AT_ONCE).concat().await;
         // An address may lead to another node than the one that registered it.
         let mut unheard: HashSet<_> = members.iter().collect();
@@ -95,15 +95,15 @@ impl Surveyor {
         status
     }
 
-    pub(super) async fn answer_peer(&self, others: Vec<SocketAddr>, with_versions: bool) -> Vec<u8> {
-        pack(&self.speak_for(others, with_versions, |_, answer| self.ration.unpack(answer)).await)
+    pub(super) async fn answer_peer(&self, others: Vec<SocketAddr>, detail: &Detail) -> Vec<u8> {
+        pack(&self.speak_for(others, detail, |_, answer| self.ration.unpack(answer)).await)
     }
 
-    async fn ask_group(&self, group: &[SocketAddr], with_versions: bool, quotas: &Quotas) -> Vec<NodeStatus> {
+    async fn ask_group(&self, group: &[SocketAddr], detail: &Detail, quotas: &Quotas) -> Vec<NodeStatus> {
         let unpack = |from, answer: &[u8]| quotas.unpack(from, answer);
         let others = |delegate| group.iter().copied().filter(|&it| it != delegate).collect();
         if group.contains(&self.me.addr) {
-            return self.speak_for(others(self.me.addr), with_versions, unpack).await;
+            return self.speak_for(others(self.me.addr), detail, unpack).await;
         }
         let mut delegates = group;
         for _ in 0..MAX_DELEGATES {
@@ -115,7 +115,7 @@ impl Surveyor {
                     sleep(HEAD_START * turn.min(MAX_DELEGATES) as u32).await;
                     let _call =
                         if turn < MAX_DELEGATES { None } else { Some(self.spare_calls.0.acquire().await) };
-                    self.ask(addr, others(addr), with_versions).await.map(|answer| (turn, answer))
+                    self.ask(addr, others(addr), detail).await.map(|answer| (turn, answer))
                 })
             });
             let first = select_ok(calls).map_ok(|(first, _others)| first);
@@ -134,18 +134,17 @@ impl Surveyor {
     async fn speak_for(
         &self,
         others: Vec<SocketAddr>,
-        with_versions: bool,
+        detail: &Detail,
         unpack: impl Fn(SocketAddr, &[u8]) -> Option<Vec<NodeStatus>>,
     ) -> Vec<NodeStatus> {
         let unpack = &unpack;
         let ask = |addr| async move {
-            let answer = self.ask(addr, Vec::new(), with_versions).await.ok()?.await.ok()?;
+            let answer = self.ask(addr, Vec::new(), detail).await.ok()?.await.ok()?;
             unpack(addr, &answer)?.into_iter().find(|node| node.member.addr == addr)
         };
         let others = others.into_iter().take(MAX_NODES_PER_DELEGATE);
         let answers = join_all(others.map(|addr| timeout(NODE_TIMEOUT, ask(addr)))).await;
-        let own =
-            if with_versions { self.reporter.status_with_versions().await } else { self.reporter.status() };
+        let own = self.reporter.status_with(detail).await;
         answers.into_iter().flatten().flatten().chain([own]).collect()
     }
 
@@ -154,9 +153,9 @@ impl Surveyor {
         &self,
         addr: SocketAddr,
         others: Vec<SocketAddr>,
-        with_versions: bool,
+        detail: &Detail,
     ) -> io::Result<impl Future<Output = io::Result<Vec<u8>>> + use<>> {
-        let question = Question::Status { others, with_versions }.encode();
+        let question = Question::Status { others, detail: detail.clone() }.encode();
         self.relay.ask(addr, question).await
     }
 }

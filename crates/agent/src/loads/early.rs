@@ -101,7 +101,7 @@ impl EarlyLoad {
 /// Takes up the early loads that an earlier agent left.
 pub fn resume(loader: &Arc<Loader>) {
     for model in loader.cache.leased_early() {
-        let load = Arc::new(Load::begin(loader, model, Priority::Reader));
+        let load = Arc::new(Load::begin(loader, model, Priority::Reader).recorded());
         tokio::spawn(async move {
             if finish(&load, wait(&load, Until::Whole)).await {
                 // Its readers may have had all the files once, and so wait for none.

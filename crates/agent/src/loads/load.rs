@@ -18,6 +18,7 @@ use super::{
     loader::Loader,
     table::{LoadState, Step},
 };
+use crate::history::Recording;
 
 const BETWEEN_SAMPLES: Duration = Duration::from_millis(200);
 /// A prefetch's rests double from the first to the longest, so a job that keeps evicting it wastes about 30 tries a day.
@@ -34,6 +35,7 @@ pub struct Load {
     pub is_follower: bool,
     pub has_lease: bool,
     counted: Once,
+    recording: Option<Recording>,
     _awaited: Option<Awaited>,
 }
 
@@ -59,13 +61,33 @@ impl Load {
         };
         let id = loader.table.add(state);
         let (loader, asked, counted) = (loader.clone(), Instant::now(), Once::new());
-        Self { loader, id, asked, model, priority, is_follower, has_lease: false, counted, _awaited }
+        Self {
+            loader,
+            id,
+            asked,
+            model,
+            priority,
+            is_follower,
+            has_lease: false,
+            counted,
+            recording: None,
+            _awaited,
+        }
+    }
+
+    /// Puts it in this node's history.
+    pub(super) fn recorded(mut self) -> Self {
+        self.recording = Some(self.loader.recorder.begin(&self.model));
+        self
     }
 
     /// Completes a version in memory, and makes its stable path lead there.
     pub async fn show_whole(&self, fill: &Arc<Fill>) -> Result<(), Refusal> {
         self.complete(fill).await?;
         self.counted.call_once(|| self.loader.metrics.completed(self.asked.elapsed()));
+        if let Some(recording) = &self.recording {
+            recording.note_whole(fill.manifest().total_bytes(), || self.loader.relay.transfers());
+        }
         self.show(fill)
     }
 
@@ -195,8 +217,9 @@ impl Load {
                 Err(SealError::Incomplete) => self.enter(Step::Filling(Arc::downgrade(fill))),
             }
             tokio::select! {
-                moved = self.loader.fill(&self.model, self.asked, fill.clone()) => moved?,
+                biased;
                 never = self.measure_speed() => match never {},
+                moved = self.loader.fill(&self.model, self.asked, fill.clone()) => moved?,
             }
         }
     }
@@ -213,8 +236,11 @@ impl Load {
 
     async fn measure_speed(&self) -> Infallible {
         loop {
-            let held_bytes = self.progress().held_bytes;
-            self.loader.table.state(self.id).speed.lock().record(held_bytes, Instant::now());
+            let (state, transfers) = (self.loader.table.state(self.id), self.loader.relay.transfers());
+            let progress = state.progress(&transfers);
+            state.speed.lock().record(progress.held_bytes, Instant::now());
+            self.recording.iter().for_each(|it| it.note_progress(&progress, Some(&transfers)));
+            drop((state, transfers));
             sleep(BETWEEN_SAMPLES).await;
         }
     }
@@ -225,6 +251,9 @@ impl Load {
 
     fn enter(&self, step: Step) {
         self.loader.table.change(self.id, |state| state.step = step);
+        if let Some(recording) = &self.recording {
+            recording.note_progress(&self.loader.table.state(self.id).progress(&[]), None);
+        }
     }
 }
 

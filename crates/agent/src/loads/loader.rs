@@ -18,7 +18,7 @@ use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
 use super::{metrics::LoadMetrics, shared::SharedWork, slow_disk::SlowDisk, table::LoadTable};
-use crate::refusal;
+use crate::{history::Recorder, refusal};
 
 const NAME_LOOKUPS: usize = 16;
 const NAME_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -27,6 +27,7 @@ pub struct Loader {
     pub table: LoadTable,
     pub metrics: LoadMetrics,
     pub slow_disk: SlowDisk,
+    pub recorder: Arc<Recorder>,
     pub(super) cache: Cache,
     pub(super) relay: Relay,
     me: Member,
@@ -55,10 +56,23 @@ impl Loader {
         relay: Relay,
         store: Store,
         slow_disk: SlowDisk,
+        recorder: Arc<Recorder>,
         restore_from_peers: bool,
     ) -> Self {
         let (table, metrics, manifests, transfers) = Default::default();
-        Self { table, metrics, slow_disk, cache, relay, me, store, restore_from_peers, manifests, transfers }
+        Self {
+            table,
+            metrics,
+            slow_disk,
+            recorder,
+            cache,
+            relay,
+            me,
+            store,
+            restore_from_peers,
+            manifests,
+            transfers,
+        }
     }
 
     /// Whether a load of it would have to search for its manifest, and be the first to.
@@ -210,6 +224,7 @@ impl Loader {
     }
 
     pub(super) fn refusal(&self, kind: RefusalKind, model: &ModelRef, cause: impl Display) -> Refusal {
+        self.recorder.note_refusal(model.digest, cause.to_string());
         refusal(&self.me, kind, model, cause)
     }
 }

@@ -37,7 +37,7 @@ impl Reader {
         let begin = |model| {
             let mut load = Load::begin(loader, model, Priority::Reader);
             load.has_lease = has_lease;
-            Arc::new(load)
+            Arc::new(load.recorded())
         };
         Self { loads: [model].into_iter().chain(with).map(begin).collect(), pid }
     }

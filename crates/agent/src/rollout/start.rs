@@ -17,7 +17,7 @@ use super::{
     Rollouts, decode,
     stored::{encode, key_of},
 };
-use crate::{fleet::Surveyor, refusal};
+use crate::{fleet::Surveyor, refusal, report::Detail};
 
 /// Together, these are inside the time for which a client awaits an answer.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -103,7 +103,7 @@ impl Rollouts {
         }
         let (files, fleet) = tokio::join!(
             timeout(SURVEY_TIMEOUT, self.store.check_files(&new.model, manifest)),
-            timeout(SURVEY_TIMEOUT, surveyor.survey(&new.targets, false)),
+            timeout(SURVEY_TIMEOUT, surveyor.survey(&new.targets, &Detail::Loads)),
         );
         if let Ok(Err(loss)) = files {
             return Err((RefusalKind::Failed, loss.to_string()));

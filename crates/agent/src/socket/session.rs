@@ -37,9 +37,12 @@ use crate::{
     agent::Agent,
     loads::{Load, Offered, Reader, early},
     refusal,
+    report::Detail,
 };
 
 const MAX_REQUEST_BYTES: usize = 64 << 10;
+/// A name in a question is sent to every node.
+const MAX_NAME_BYTES: usize = 512;
 /// A connection that says nothing, or reads nothing, gives up its place.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const BETWEEN_REPORTS: Duration = Duration::from_millis(250);
@@ -112,6 +115,8 @@ impl Session<'_> {
                     | Request::Published { .. }
                     | Request::Serving(_)
                     | Request::Status { .. }
+                    | Request::History { .. }
+                    | Request::EngineReady { .. }
             )
         {
             agent.access.require_admin(self.client).await?;
@@ -167,7 +172,19 @@ impl Session<'_> {
                 )));
             }
             Request::Status { targets, with_versions } => {
-                return Ok(Some(Reply::Status(agent.surveyor.survey(&targets, with_versions).await)));
+                let detail = if with_versions { Detail::Versions } else { Detail::Loads };
+                return Ok(Some(Reply::Status(agent.surveyor.survey(&targets, &detail).await)));
+            }
+            Request::History { name: Some(name), .. } if name.len() > MAX_NAME_BYTES => {
+                return Err(bad_request("no model has so long a name").into());
+            }
+            Request::History { targets, name } => {
+                return Ok(Some(Reply::Status(
+                    agent.surveyor.survey(&targets, &Detail::History(name)).await,
+                )));
+            }
+            Request::EngineReady { model, seconds_ago } => {
+                agent.loader.recorder.note_engine_ready(model.digest, seconds_ago)
             }
             Request::Prefetch { model, tier, targets, lifetime_seconds } => {
                 let start = agent.rollouts.start(model, tier, targets, lifetime_seconds, &agent.surveyor);

@@ -6,6 +6,7 @@ mod csi;
 mod doctor;
 mod forget;
 mod gate;
+mod history;
 mod ls;
 mod manage;
 mod prefetch;
@@ -54,6 +55,8 @@ pub enum Command {
     Prefetch(prefetch::Args),
     /// Show what the fleet is loading, from where, and who is slow
     Status(status::Args),
+    /// Show the fleet's last restart, its slowest servers, and why they were slow
+    History(history::Args),
     /// Check whether this node will be fast, and say what to change
     Doctor(doctor::Args),
     /// List the versions that this node holds, or the fleet
@@ -98,6 +101,7 @@ impl Command {
             Self::Resolve(args) => resolve::run(args),
             Self::Prefetch(args) => prefetch::run(args),
             Self::Status(args) => status::run(args),
+            Self::History(args) => history::run(args),
             Self::Doctor(args) => doctor::run(args),
             Self::Ls(args) => ls::run(args),
             Self::Pin(args) => manage::run(args, Action::Pin),

@@ -4,6 +4,7 @@
 mod compile_cache;
 mod early;
 mod held;
+mod readiness;
 pub mod supervisor;
 mod vllm;
 mod words;
@@ -22,6 +23,7 @@ use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 use self::{
     compile_cache::CompileCaches,
     held::{Held, Release},
+    readiness::Readiness,
     words::{Labelled, substitute},
 };
 use super::{AnyVersionOnNode, note_choice};
@@ -60,6 +62,11 @@ pub struct Args {
     /// Exit with 124 if the model is not ready in this time, such as 90 or 5m
     #[arg(long, env = "CHAINLOAD_TIMEOUT", value_name = "TIME", value_parser = units::parse_duration)]
     timeout: Option<Duration>,
+    // Shows whether a slow start was the engine's doing; there is no speed to measure. Off, since only the operator
+    // knows where the engine answers. Give it to every server. See journal/large-fleets.md.
+    /// Ask this URL of the command's until it answers with success, and record that time for `chainload history`
+    #[arg(long, env = "CHAINLOAD_READY_URL", value_name = "URL", value_parser = readiness::parse_url)]
+    ready_url: Option<reqwest::Url>,
     #[command(flatten)]
     compile_cache: compile_cache::Flags,
     #[command(flatten)]
@@ -148,7 +155,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             awaited = arriving;
         }
     }
-    Err(supervisor::supervise(command, words.len(), Held { leases, release }, awaited, time_left()))
+    let readiness = args.ready_url.map(|url| Readiness { url, agent: client, model: models[0].clone() });
+    Err(supervisor::supervise(
+        command,
+        words.len(),
+        Held { leases, release },
+        awaited,
+        time_left(),
+        readiness,
+    ))
 }
 
 /// Leaves a copy open for all that we start. Its number is beyond those that shell scripts redirect.

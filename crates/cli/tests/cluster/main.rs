@@ -17,6 +17,7 @@ mod early;
 mod fleet;
 mod greedy_peer;
 mod hanging_disk;
+mod history;
 mod hop;
 mod local;
 mod middleman;

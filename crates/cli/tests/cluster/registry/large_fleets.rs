@@ -38,8 +38,8 @@ fn commands_and_rollouts_reach_just_the_selected_nodes_and_miss_none_that_is_abs
         let _agents = [start(0, "")?, start(1, "pool=a")?, start(2, "pool=a,canary=yes")?];
         let (last, model) = (start(3, "pool=b")?, cluster.publish("llama", Shape::of(100_000))?);
         let run = |verb, flags: &[&str]| outcome(&cluster, 0, &[&[verb, &*model.reference], flags].concat());
-        let holders =
-            || Vec::from_iter(cluster.all().filter(|&it| cached(&cluster, it, &model)["ready"] == true));
+        let holds = |&node: &usize| outcome(&cluster, node, &["ls"]).unwrap().1.contains("ready");
+        let holders = || Vec::from_iter(cluster.all().filter(holds));
 
         assert_eq!((run("prefetch", &["--select=pool=a"])?.0, holders()), (0, vec![1, 2]));
         assert!(matches!(run("evict", &["--select=pool=typo"])?, (1, said) if said.contains("no node with")));

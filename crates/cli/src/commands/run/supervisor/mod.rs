@@ -23,7 +23,7 @@ use chainload_client::{Arriving, BETWEEN_CHECKS};
 use rustix::process::Signal;
 
 use self::{child::Child, descendants::Descendants};
-use super::{CannotStart, detail, explain, held::Held};
+use super::{CannotStart, detail, explain, held::Held, readiness::Readiness};
 use crate::{exit, output, progress::Meter};
 
 /// Between SIGTERM and SIGKILL.
@@ -42,6 +42,7 @@ pub fn supervise(
     mut held: Held,
     versions: Vec<Arriving>,
     timeout: Option<Duration>,
+    readiness: Option<Readiness>,
 ) -> anyhow::Error {
     let descendants = Descendants::from_now_on();
     let mut child = match Child::spawn(&mut command) {
@@ -65,6 +66,7 @@ pub fn supervise(
         }
     }
     drop(report);
+    readiness.into_iter().for_each(Readiness::watch);
     loop {
         let wait = if child.has_ended() { LATE_NEWS } else { Duration::ZERO };
         let news = failures.recv_timeout(wait);

@@ -62,6 +62,7 @@ fn fleet(racks: u8, rack_nodes: u8) -> FleetStatus {
         let too_small = Refusal::new(RefusalKind::TooLarge, "draft@0a1b on gpu-001-01: it can never fit");
         let staging = if (rack, place) == (1, 1) { Staging::Failed(too_small) } else { Staging::Staged };
         NodeStatus {
+            history: None,
             versions: Vec::new(),
             servers: Vec::new(),
             build: Build { version: "0.1.0".into(), protocol: 4, secrets: 1 },

@@ -1,0 +1,25 @@
+//! The records on disk. They only explain, so they are never synced, and no load waits for them or fails with them.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufReader, Read},
+    path::Path,
+};
+
+use chainload_client::history::LoadRecord;
+
+const NAME: &str = "loads.json";
+/// More than the records that are kept can take.
+const MOST_BYTES: u64 = 1 << 20;
+
+/// A file that is missing or damaged has none.
+pub fn read(folder: &Path) -> Vec<LoadRecord> {
+    let parse = |file: File| serde_json::from_reader(BufReader::new(file.take(MOST_BYTES))).ok();
+    File::open(folder.join(NAME)).ok().and_then(parse).unwrap_or_default()
+}
+
+pub fn write(folder: &Path, records: &[LoadRecord]) -> io::Result<()> {
+    let (file, draft) = (folder.join(NAME), folder.join(NAME).with_extension("draft"));
+    fs::write(&draft, serde_json::to_vec(records)?)?;
+    fs::rename(draft, file)
+}

@@ -1,0 +1,272 @@
+//! A bounded record of this node's loads for readers, which outlives the agent. `chainload history` gathers it.
+//!
+//! It takes no samples of its own, but is shown those that a load takes anyway.
+
+mod choice;
+mod course;
+mod file;
+mod open;
+
+use std::{
+    collections::HashMap,
+    mem,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use chainload_cache::Cache;
+use chainload_client::{
+    ModelRef, Progress,
+    history::{History, LoadRecord, unix_seconds},
+};
+use chainload_model::Digest;
+use chainload_relay::TransferStatus;
+use chainload_watchdog::Errand;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
+
+use self::{choice::is_companion, open::Open};
+
+/// [`Recorder::beat`] is called each second. A gap this long means that the agent did not run.
+const LEAST_PAUSE: Duration = Duration::from_secs(2);
+/// A request that is read this soon after a pause or a start may have been waiting through it.
+const JUST_AFTER: Duration = Duration::from_secs(1);
+/// News is gathered for this long before it is written, which is what a crash may lose.
+const BEFORE_A_WRITE: Duration = Duration::from_secs(1);
+/// While a load goes on with no news.
+const BETWEEN_WRITES: Duration = Duration::from_secs(10);
+/// A disk that hangs must not keep the next agent waiting.
+const FOR_THE_LAST_WRITE: Duration = Duration::from_millis(500);
+/// A load that is asked for this soon after our start goes on with the record that the last agent left open.
+const FOR_READERS_TO_RETURN: Duration = Duration::from_secs(10);
+const LONGEST_ABSENCE_SECONDS: f64 = 600.0;
+/// A server's workers each ask for the version that it has just loaded. Those are no new starts.
+const FOR_WORKERS_SECONDS: f64 = 120.0;
+
+const CUT_SHORT: &str = "its agent ended";
+
+pub struct Recorder {
+    book: Mutex<Book>,
+    cache: Cache,
+    folder: Option<PathBuf>,
+    started: Instant,
+    news: Notify,
+    writer: Errand<()>,
+}
+
+/// One load's hold on the record that the loads of its version share. That ends when one of them is whole, or else when the last has gone.
+pub struct Recording {
+    recorder: Arc<Recorder>,
+    number: u64,
+}
+
+struct Book {
+    /// In the order in which they ended.
+    ended: Vec<LoadRecord>,
+    open: HashMap<u64, Open>,
+    next_number: u64,
+    last_beat: Instant,
+    last_pause: Option<(Instant, Instant)>,
+}
+
+impl Recorder {
+    /// Blocks.
+    pub fn read(folder: &Path) -> Vec<LoadRecord> {
+        let mut records = file::read(folder);
+        let unfinished = records.iter_mut().filter(|it| it.course.last_byte_at.is_none());
+        unfinished.for_each(|it| _ = it.course.failure.get_or_insert(CUT_SHORT.into()));
+        records
+    }
+
+    pub fn start(cache: Cache, stored: Option<(PathBuf, Vec<LoadRecord>)>) -> Arc<Self> {
+        let ((folder, ended), started) = (stored.unzip(), Instant::now());
+        let (open, next_number, last_pause, news, writer) = Default::default();
+        let ended = ended.unwrap_or_default();
+        let book = Book { ended, open, next_number, last_beat: started, last_pause };
+        let recorder = Arc::new(Self { book: book.into(), cache, folder, started, news, writer });
+        tokio::spawn(recorder.clone().keep_saved());
+        recorder
+    }
+
+    pub fn begin(self: &Arc<Self>, model: &ModelRef) -> Recording {
+        let (mut book, now) = self.book();
+        let same = book.open.iter_mut().find(|(_, it)| it.model.digest == model.digest);
+        if let Some((&number, open)) = same {
+            open.loads += 1;
+            return Recording { recorder: self.clone(), number };
+        }
+        book.next_number += 1;
+        let recording = Recording { recorder: self.clone(), number: book.next_number };
+        let mut open = Open::new(model.clone(), now);
+        if now < self.started + FOR_READERS_TO_RETURN
+            && let Some(record) = book.take_cut_short(model.digest)
+        {
+            open.continue_from(record);
+        } else if let Some(pause) = book.last_pause.filter(|&(_, until)| now < until + JUST_AFTER) {
+            open.note_pause(pause);
+        }
+        book.open.insert(recording.number, open);
+        self.news.notify_one();
+        recording
+    }
+
+    pub fn beat(&self) {
+        drop(self.book());
+    }
+
+    /// It counts only if the load then ends unfinished.
+    pub fn note_refusal(&self, version: Digest, cause: String) {
+        if let Some(open) = self.book.lock().open.values_mut().find(|it| it.model.digest == version) {
+            open.refusal = Some(cause);
+        }
+    }
+
+    /// It goes to the version's latest load that began before then. The first word counts.
+    pub fn note_engine_ready(&self, version: Digest, seconds_ago: f64) {
+        let (mut book, ready) = (self.book.lock(), unix_seconds() - seconds_ago.max(0.0));
+        let Book { ended, open, .. } = &mut *book;
+        let ended = ended.iter_mut().map(|it| (it.model.digest, it.asked_unix_seconds, &mut it.course));
+        let open =
+            open.values_mut().map(|it| (it.model.digest, it.asked_unix_seconds, &mut it.tracker.course));
+        let latest = open.chain(ended.rev()).find(|&(digest, asked, _)| digest == version && asked <= ready);
+        if let Some((_, asked, course)) = latest.filter(|(.., course)| course.engine_ready_at.is_none()) {
+            course.engine_ready_at = Some(ready - asked);
+            self.news.notify_one();
+        }
+    }
+
+    pub fn tell(&self, name: Option<&str>) -> History {
+        History { now_unix_seconds: unix_seconds(), loads: choice::told(self.records(), name) }
+    }
+
+    pub async fn save_before_exit(&self) {
+        // The first may only join a write that began earlier.
+        let saves = async {
+            self.save().await;
+            self.save().await;
+        };
+        if self.book.lock().next_number > 0 {
+            _ = timeout(FOR_THE_LAST_WRITE, saves).await;
+        }
+    }
+
+    async fn keep_saved(self: Arc<Self>) {
+        loop {
+            let is_loading = !self.book.lock().open.is_empty();
+            tokio::select! {
+                () = self.news.notified() => sleep(BEFORE_A_WRITE).await,
+                () = sleep(BETWEEN_WRITES), if is_loading => {}
+            }
+            self.save().await;
+        }
+    }
+
+    async fn save(&self) {
+        let Some(folder) = self.folder.clone() else { return };
+        let mut records = self.records();
+        let write = move || {
+            choice::trim(&mut records);
+            if let Err(error) = file::write(&folder, &records) {
+                tracing::debug!(%error, "the record of loads will not outlast this agent");
+            }
+        };
+        self.writer.run(write).await;
+    }
+
+    fn records(&self) -> Vec<LoadRecord> {
+        let (mut book, now) = self.book();
+        book.open.values_mut().for_each(|it| it.tracker.advance(it.age(now)));
+        let mut open = Vec::from_iter(book.open.values().map(Open::record));
+        if let Some(least_bytes) = open.iter().map(|it| it.course.total_bytes).min() {
+            let largest_bytes = self.largest_leased(&book, least_bytes);
+            open.iter_mut().for_each(|it| it.course.is_companion = is_companion(&it.course, largest_bytes));
+        }
+        [book.ended.clone(), open].concat()
+    }
+
+    /// Those that could not make a companion of `beside_bytes` are not looked at.
+    fn largest_leased(&self, book: &Book, beside_bytes: u64) -> u64 {
+        let mut larger = Vec::from_iter(book.ended.iter().map(|it| (it.course.total_bytes, it.model.digest)));
+        larger.retain(|(bytes, _)| bytes / 10 > beside_bytes);
+        larger.sort();
+        larger.dedup();
+        larger.into_iter().rfind(|&(_, version)| self.cache.is_leased(version)).map_or(0, |(bytes, _)| bytes)
+    }
+
+    /// Whoever comes first after a pause tells every open record of it, before its own news.
+    fn book(&self) -> (MutexGuard<'_, Book>, Instant) {
+        let (mut book, now) = (self.book.lock(), Instant::now());
+        let pause = (mem::replace(&mut book.last_beat, now), now);
+        if now - pause.0 > LEAST_PAUSE {
+            book.last_pause = Some(pause);
+            book.open.values_mut().for_each(|open| open.note_pause(pause));
+        }
+        (book, now)
+    }
+}
+
+impl Recording {
+    pub fn note_progress(&self, progress: &Progress, transfers: Option<&[TransferStatus]>) {
+        let (mut book, now) = self.recorder.book();
+        if let Some(open) = book.open.get_mut(&self.number) {
+            open.tracker.handle_progress(open.age(now), progress);
+            transfers.into_iter().for_each(|it| open.note_transfers(it));
+        }
+    }
+
+    pub fn note_whole(&self, total_bytes: u64, transfers: impl FnOnce() -> Vec<TransferStatus>) {
+        self.end(|open, now| {
+            if open.received_before.is_some() {
+                open.note_transfers(&transfers());
+            }
+            open.tracker.handle_whole(now, total_bytes);
+        });
+    }
+
+    fn end(&self, how: impl FnOnce(&mut Open, f64)) {
+        let (recorder, (mut book, now)) = (&self.recorder, self.recorder.book());
+        let Some(mut open) = book.open.remove(&self.number) else { return };
+        let age = open.age(now);
+        how(&mut open, age);
+        let (mut record, version) = (open.record(), open.model.digest);
+        let is_recent = |it: &LoadRecord| {
+            let whole = it.course.last_byte_at.filter(|_| it.model.digest == version);
+            whole.is_some_and(|at| {
+                it.asked_unix_seconds + at + FOR_WORKERS_SECONDS > record.asked_unix_seconds
+            })
+        };
+        let was_there = record.course.last_byte_at.is_some() && record.course.first_byte_at.is_none();
+        if !(was_there && book.ended.iter().any(is_recent) && recorder.cache.is_leased(version)) {
+            let largest_bytes = recorder.largest_leased(&book, record.course.total_bytes);
+            record.course.is_companion = is_companion(&record.course, largest_bytes);
+            book.ended.push(record);
+            choice::trim(&mut book.ended);
+        }
+        recorder.news.notify_one();
+    }
+}
+
+impl Drop for Recording {
+    fn drop(&mut self) {
+        if let Some(shared) = self.recorder.book.lock().open.get_mut(&self.number).filter(|it| it.loads > 1) {
+            shared.loads -= 1;
+            return;
+        }
+        self.end(|open, now| {
+            open.tracker.handle_failure(now, open.refusal.as_deref().unwrap_or("its reader gave up"))
+        });
+    }
+}
+
+impl Book {
+    fn take_cut_short(&mut self, version: Digest) -> Option<LoadRecord> {
+        let at = self.ended.iter().rposition(|it| it.model.digest == version)?;
+        let LoadRecord { asked_unix_seconds, course, .. } = &mut self.ended[at];
+        let is_recent = unix_seconds() < *asked_unix_seconds + course.last_seen_at + LONGEST_ABSENCE_SECONDS;
+        course.failure.take_if(|it| is_recent && it == CUT_SHORT).map(|_| self.ended.remove(at))
+    }
+}
