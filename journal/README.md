@@ -30,6 +30,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [upgrades](upgrades.md): Protocol versions and secrets change without splitting the fleet.
 - [encrypting-by-default](encrypting-by-default.md): TLS bound to the secret, in one round trip; and how protocol 9 refuses 8.
 - [who-must-answer](who-must-answer.md): One rule for who a fleet command must reach, and an id for each fleet.
+- [large-fleets](large-fleets.md): Shares, labels, and the record of loads that explains a slow restart.
 - [errands](errands.md): A lender is told only a version and a chunk's number.
 - [fleet-commands](fleet-commands.md): `evict` and `pin` go straight to each node, once, and are stored nowhere.
 - [rollouts](rollouts.md): A rollout is one key, and a node's plan is a pure function of the keys.

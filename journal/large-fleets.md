@@ -1,0 +1,34 @@
+# Running a large fleet
+
+## The problem
+
+After `kill -9` of one agent, `status`, `ls --fleet` and `evict --fleet` failed, and so did a `prefetch` of 0.9 MB, after a minute. A fleet of 2,400 would seldom see a 0.
+Targets were only racks and names. And once a load had ended, nothing was left of it but one line in a log: to explain one took merging four logs.
+
+## A share
+
+It is judged by the command, from the answers that it already had, so agents know nothing of it. A rollout to a share of the nodes was weighed, and left to labels, since
+agents would have to agree on which share. The default stays at all nodes, or `evict` could exit with 0 past a copy. [Forgetting](who-must-answer.md#ten-minutes-were-a-wrong-answer-too) has its own entry.
+
+## Labels
+
+| where they live | outcome |
+| --- | --- |
+| Only in the agent, which is asked | Weighed. A dead node's labels would be unknown, so it would fail every selection or none. |
+| In etcd, set by a command | Weighed. etcd may be emptied at any time, and an operator's labels cannot be recomputed. |
+| In the member's entry | Weighed. Every mate watches those, and a mass start lists them all at once. |
+| **A flag of the agent, written in the key that keeps it known** | Built. It costs no further write, and only commands read it. |
+
+Our first build took unknown labels for none. Its own test then saw `evict --select pool!=a` evict from such a node, although the command failed. No selector now chooses one.
+An agent of 0.2.0 ignores a field that it does not know, and so would have evicted from the whole fleet. The client therefore first makes a request that such an agent refuses.
+
+## The record of loads
+
+| question | built | weighed, and not built |
+| --- | --- | --- |
+| Where is it kept? | On each node, and gathered as `status` is. | In etcd, which would take 2,400 writes at the worst moment. |
+| What samples a load? | The speedometer's own look, five times a second. | A hook for each chunk. |
+| How is a frozen agent told from a slow link? | A timer of one second, whose gaps are pauses. Whoever runs first after one notes it. | Gaps between samples, which miss a freeze in the queue, or before the request was read. |
+| Which records go? | The oldest of the commonest size. | The oldest: 128 adapters would push out the restart. |
+| When is the engine ready? | When its health check says so, by `--ready-url` or its pod. | When it listens on a port: vLLM's workers do so long before, and llama.cpp before it loads. |
+| What is a restart? | A burst among each node's last eight loads. | An id that the operator gives, which an outage would not have. |
