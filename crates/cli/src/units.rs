@@ -1,8 +1,11 @@
 //! Sizes and durations, as people write them.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
+
+/// The last second of the year 9999, beyond which a date cannot be shown.
+const LATEST_UNIX_SECONDS: u64 = 253_402_300_799;
 
 pub fn parse_size(text: &str) -> Result<u64, &'static str> {
     text.parse().map(|size: ByteSize| size.0).map_err(|_| "a size looks like 640GB, 4MiB or 4096")
@@ -15,6 +18,11 @@ pub fn parse_duration(text: &str) -> Result<Duration, &'static str> {
 
 pub fn size(bytes: u64) -> String {
     ByteSize(bytes).display().si().to_string()
+}
+
+pub fn date(unix_seconds: u64) -> String {
+    let since_epoch = Duration::from_secs(unix_seconds.min(LATEST_UNIX_SECONDS));
+    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + since_epoch).to_string()
 }
 
 pub fn time_left(seconds: u64) -> String {

@@ -54,6 +54,6 @@ pub fn of(folder: &Path, files: &[FileEntry]) -> Attributes {
     found
 }
 
-fn attributes_path(version: Digest) -> String {
+pub fn attributes_path(version: Digest) -> String {
     format!("{OWN_FOLDER}/attributes/{version}")
 }

@@ -144,7 +144,7 @@ impl Store {
     }
 
     /// The sorted paths under one of our folders, relative to it.
-    async fn entries(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+    pub(crate) async fn entries(&self, folder: &str) -> Result<Vec<String>, StoreError> {
         let (objects, folder) = (self.objects()?, parse_path(&format!("{OWN_FOLDER}/{folder}"))?);
         let list = || async {
             if let Backend::Directory(directory) = &*self.backend {

@@ -12,6 +12,7 @@
 //! .chainload/attributes/DIGEST           the times of the version's files
 //! .chainload/origins/HASH                what was published from a hub's or a registry's URL, in numbered moves too
 //! .chainload/packs/DIGEST/CODING/        a coded copy, if one was asked for
+//! .chainload/sweeps/                     what `gc` is changing, or lately has
 //! ```
 //!
 //! Nothing here is trusted: manifests are checked against their digest, and chunks by the caller.
@@ -21,18 +22,22 @@ mod backend;
 mod buffer;
 mod catalog;
 mod checkpoint;
+mod delete;
 mod error;
+mod gc;
 mod lookup;
 mod moves;
 mod origins;
 mod pack;
 mod publish;
 mod record;
+mod retirement;
 mod retry;
 mod seal;
 mod selection;
 mod sink;
 mod source;
+mod sweep;
 mod tags;
 mod threads;
 mod trail;
@@ -43,6 +48,7 @@ use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 pub use buffer::ManifestBuffer;
 pub use catalog::{Catalog, PublishedVersion};
 pub use error::StoreError;
+pub use gc::{Fate, Policy, Reason, Verdict};
 use object_store::ObjectStore;
 pub use pack::{PackIndex, Packing, Unpacker, pack_chunk};
 pub use publish::DEFAULT_CHUNK_BYTES;
@@ -52,7 +58,7 @@ pub use seal::{Key, Sample, Seal};
 pub use selection::{DRAFT_PREFIX, Selection, is_draft};
 pub use sink::{Sink, Stretch};
 pub use source::is_source;
-pub use tags::Tag;
+pub use tags::{Tag, TagMove};
 
 use crate::{
     backend::{Backend, credentials::Credential, directory::Directory, parse_path, remote::Remote},

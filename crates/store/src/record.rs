@@ -37,6 +37,8 @@ pub struct VersionRecord {
     pub files: usize,
     pub bytes: u64,
     pub published_unix_seconds: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retired_unix_seconds: Option<u64>,
     /// The codings in which the store also kept the version, when this was written.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub packs: BTreeSet<String>,

@@ -3,10 +3,19 @@
 use std::{fmt, str::FromStr};
 
 use chainload_model::{Digest, ModelRef, check_name};
+use object_store::ObjectStoreExt;
+use serde::Serialize;
 
-use crate::{Store, StoreError, backend::OWN_FOLDER, moves::Moves, record::record_path, retry::retrying};
+use crate::{
+    Store, StoreError,
+    backend::{OWN_FOLDER, parse_path},
+    moves::Moves,
+    retry::retrying,
+};
 
 const MAX_TAG_BYTES: usize = 4096;
+/// Stands in place of a digest. To delete the head instead would let a late request undo a later move.
+const REMOVED: &str = "removed";
 
 /// `NAME:TAG`: a movable pointer to one version of that name.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,11 +24,19 @@ pub struct Tag {
     pub(crate) label: String,
 }
 
+#[derive(Clone, Debug, Serialize)]
+pub struct TagMove {
+    /// `None` if the tag was removed.
+    pub model: Option<ModelRef>,
+    /// By the store's clock.
+    pub unix_seconds: u64,
+}
+
 /// The file is documented to hold a digest, and its readers trim white space. So the number is a second line, in binary,
 /// of spaces and tabs. A third ties it to this tag and digest, since a person may edit the file, or copy another tag's over it.
 #[derive(Debug, PartialEq)]
 struct Head {
-    digest: Digest,
+    digest: Option<Digest>,
     /// `None` if 0.2.0 or a person wrote it. Since every move ends by writing the head, that is then the last word.
     number: Option<u64>,
 }
@@ -28,21 +45,43 @@ impl Store {
     /// Points `NAME:label` at a published version whose files can be served, atomically.
     pub async fn tag(&self, model: &ModelRef, label: &str) -> Result<Tag, StoreError> {
         let tag: Tag = format!("{}:{label}", model.name).parse()?;
-        let record = match retrying(|| self.record(model)).await {
-            Err(error) if error.is_not_found() => return self.check_is_mounted().await.and(Err(error)),
-            other => other?,
-        };
+        self.restore(model).await?;
+        self.move_tag(&tag, Some(model.digest)).await.map(|()| tag)
+    }
+
+    /// Gives what it pointed to, unless it was damaged.
+    pub async fn untag(&self, tag: &Tag) -> Result<Option<ModelRef>, StoreError> {
         self.objects()?;
-        self.vouch_for_version(model, &record).await?;
-        self.sync(&record_path(model)).await?;
-        let number = tag.moves(self).contend(|| self.try_to_move(&tag, model.digest)).await?;
-        self.write(&tag.path(), Head::encode(&tag, model.digest, number).into()).await.map(|()| tag)
+        let was = match self.resolve(tag).await {
+            Err(StoreError::Invalid(_) | StoreError::Damaged { .. }) => None,
+            was => Some(was?),
+        };
+        self.move_tag(tag, None).await.map(|()| was)
+    }
+
+    /// Its latest moves, newest first.
+    pub async fn history(&self, tag: &Tag, most: usize) -> Result<Vec<TagMove>, StoreError> {
+        let (objects, moves, head) = (self.objects()?, tag.moves(self), self.head_of(tag).await?);
+        let last = retrying(|| moves.last_taken(head.number.unwrap_or(0))).await?;
+        let by_hand = head.number.is_none().then(|| tag.path());
+        let mut history = Vec::new();
+        for path in by_hand.into_iter().chain((1..=last).rev().map(|number| moves.path(number))) {
+            if history.len() == most {
+                break;
+            }
+            let Some(Head { digest, .. }) = retrying(|| self.read_head(tag, path.clone())).await? else {
+                continue;
+            };
+            let path = parse_path(&path)?;
+            let look = async || objects.head(&path).await.map_err(|it| StoreError::from_objects(&path, it));
+            let unix_seconds = retrying(look).await?.last_modified.timestamp().max(0) as u64;
+            history.push(TagMove { model: digest.map(|it| tag.version(it)), unix_seconds });
+        }
+        Ok(history)
     }
 
     pub async fn resolve(&self, tag: &Tag) -> Result<ModelRef, StoreError> {
-        let Some(Head { mut digest, number }) = retrying(|| self.read_head(tag, tag.path())).await? else {
-            return self.check_is_mounted().await.and(Err(StoreError::UnknownTag(tag.to_string())));
-        };
+        let Head { mut digest, number } = self.head_of(tag).await?;
         if let Some(known) = number {
             let moves = tag.moves(self);
             for number in (known + 1..=retrying(|| moves.last_taken(known)).await?).rev() {
@@ -52,18 +91,30 @@ impl Store {
                 }
             }
         }
-        Ok(ModelRef { name: tag.name.clone(), digest })
+        digest.map(|it| tag.version(it)).ok_or_else(|| StoreError::UnknownTag(tag.to_string()))
+    }
+
+    async fn head_of(&self, tag: &Tag) -> Result<Head, StoreError> {
+        match retrying(|| self.read_head(tag, tag.path())).await? {
+            Some(head) => Ok(head),
+            None => self.check_is_mounted().await.and(Err(StoreError::UnknownTag(tag.to_string()))),
+        }
+    }
+
+    async fn move_tag(&self, tag: &Tag, digest: Option<Digest>) -> Result<(), StoreError> {
+        let number = tag.moves(self).contend(|| self.try_to_move(tag, digest)).await?;
+        self.write(&tag.path(), Head::encode(tag, digest, number).into()).await
     }
 
     /// Returns the move's number, or `None` if a rival was in the way.
-    async fn try_to_move(&self, tag: &Tag, digest: Digest) -> Result<Option<u64>, StoreError> {
+    async fn try_to_move(&self, tag: &Tag, digest: Option<Digest>) -> Result<Option<u64>, StoreError> {
         let known = match retrying(|| self.read_head(tag, tag.path())).await {
             Err(error) if error.is_permanent() => None,
             head => head?.and_then(|head| head.number),
         };
         let moves = tag.moves(self);
         let Some(number) = moves.take_number(known.unwrap_or(0)).await? else { return Ok(None) };
-        moves.write(number, format!("{digest}\n")).await.map(|()| Some(number))
+        moves.write(number, word(digest) + "\n").await.map(|()| Some(number))
     }
 
     /// The head, or a move.
@@ -83,7 +134,15 @@ impl Store {
     }
 }
 
+fn word(digest: Option<Digest>) -> String {
+    digest.map_or(REMOVED.into(), |it| it.to_string())
+}
+
 impl Tag {
+    fn version(&self, digest: Digest) -> ModelRef {
+        ModelRef { name: self.name.clone(), digest }
+    }
+
     fn path(&self) -> String {
         format!("{OWN_FOLDER}/tags/{}@{}", self.name, self.label)
     }
@@ -117,13 +176,15 @@ impl fmt::Display for Tag {
 
 impl Head {
     fn decode(text: &str, tag: &Tag) -> Result<Self, String> {
-        let digest = text.trim().parse::<Digest>().map_err(|cause| cause.to_string())?;
+        let digest = (text.trim() != REMOVED).then(|| text.trim().parse::<Digest>());
+        let digest = digest.transpose().map_err(|cause| cause.to_string())?;
         let bits = text.lines().nth(1).unwrap_or_default().replace(' ', "0").replace('\t', "1");
         let number = u32::from_str_radix(&bits, 2).ok().map(u64::from);
         Ok(Self { digest, number: number.filter(|&number| text == Self::encode(tag, digest, number)) })
     }
 
-    fn encode(tag: &Tag, digest: Digest, number: u64) -> String {
+    fn encode(tag: &Tag, digest: Option<Digest>, number: u64) -> String {
+        let digest = word(digest);
         let seal = blake3::hash(format!("{tag} {digest}").as_bytes());
         let seal = u32::from_le_bytes(*seal.as_bytes().first_chunk().expect("a hash is longer"));
         format!("{digest}\n") + &format!("{number:b}\n{seal:b}\n").replace('0', " ").replace('1', "\t")
@@ -134,9 +195,9 @@ impl Head {
 proptest::proptest! {
     #[test]
     fn a_head_keeps_its_number_for_its_own_tag_and_is_a_digest_to_whoever_trims_it(number: u32) {
-        let (digest, [own, other]) = (Digest::of(b""), ["m:a", "m:b"].map(|it| it.parse().unwrap()));
+        let (digest, [own, other]) = (Some(Digest::of(b"")), ["m:a", "m:b"].map(|it| it.parse().unwrap()));
         let text = Head::encode(&own, digest, number.into());
-        assert_eq!(text.trim(), digest.to_string());
+        assert_eq!(text.trim(), digest.unwrap().to_string());
         assert_eq!(Head::decode(&text, &own), Ok(Head { digest, number: Some(number.into()) }));
         assert_eq!(Head::decode(&text, &other), Ok(Head { digest, number: None }));
     }

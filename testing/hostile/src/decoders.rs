@@ -135,6 +135,7 @@ fn catalog_seeds() -> Vec<Vec<u8>> {
         files: 1,
         bytes: 2,
         published_unix_seconds: 3,
+        retired_unix_seconds: Some(4),
         packs: ["floats-1".into()].into(),
     };
     let mut at_source = record.clone();

@@ -6,6 +6,7 @@ mod csi;
 mod doctor;
 mod forget;
 mod gate;
+mod gc;
 mod history;
 mod ls;
 mod manage;
@@ -17,6 +18,8 @@ mod scope;
 mod share;
 mod status;
 mod tag;
+mod tag_history;
+mod untag;
 mod versions;
 
 use std::path::PathBuf;
@@ -49,6 +52,15 @@ pub enum Command {
     Versions(versions::Args),
     /// Point a movable tag at a published version
     Tag(tag::Args),
+    /// Remove a tag, and print the version that it pointed to
+    Untag(untag::Args),
+    /// List the versions that a tag has pointed to, newest first
+    TagHistory(tag_history::Args),
+    /// Retire the versions in a store that nothing needs, and free those that have been retired for days
+    ///
+    /// It keeps each model's newest versions, and any that is tagged, rolled out, loading, leased or pinned. A retired
+    /// version still loads. To keep it, tag it or publish it again.
+    Gc(gc::Args),
     /// Print the exact version that a tag or a short digest stands for
     Resolve(resolve::Args),
     /// Stage a version on many nodes before any reader asks for it
@@ -98,6 +110,9 @@ impl Command {
             Self::Publish(args) => publish::run(args),
             Self::Versions(args) => versions::run(args),
             Self::Tag(args) => tag::run(args),
+            Self::Untag(args) => untag::run(args),
+            Self::TagHistory(args) => tag_history::run(args),
+            Self::Gc(args) => gc::run(args),
             Self::Resolve(args) => resolve::run(args),
             Self::Prefetch(args) => prefetch::run(args),
             Self::Status(args) => status::run(args),

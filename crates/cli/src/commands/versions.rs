@@ -1,13 +1,11 @@
-use std::time::{Duration, SystemTime};
-
 use chainload_store::{Catalog, PublishedVersion};
 use clap::builder::BoolishValueParser;
 
 use super::StoreLocation;
-use crate::{output, units::size};
-
-/// The last second of the year 9999, beyond which a date cannot be shown.
-const LATEST_UNIX_SECONDS: u64 = 253_402_300_799;
+use crate::{
+    output,
+    units::{date, size},
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,9 +38,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn row(PublishedVersion { model, tags, record }: &PublishedVersion) -> String {
-    let tags = if tags.is_empty() { "-".into() } else { tags.join(",") };
-    let since_epoch = Duration::from_secs(record.published_unix_seconds.min(LATEST_UNIX_SECONDS));
-    let published = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + since_epoch);
+    let untagged = if record.retired_unix_seconds.is_some() { "(retired)" } else { "-" };
+    let tags = if tags.is_empty() { untagged.into() } else { tags.join(",") };
+    let published = date(record.published_unix_seconds);
     let places = [&record.location].into_iter().chain(&record.fallbacks);
     let mut folders = Vec::from_iter(places.map(|it| if it.folder.is_empty() { "." } else { &it.folder }));
     folders.dedup();

@@ -15,6 +15,7 @@ mod disk_copies;
 mod doctor;
 mod early;
 mod fleet;
+mod gc;
 mod greedy_peer;
 mod hanging_disk;
 mod history;

@@ -7,21 +7,27 @@
 use std::{
     collections::BTreeSet,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::SystemTime,
 };
 
 use chainload_model::{Manifest, ModelRef};
 use object_store::ObjectStoreExt;
 
 use crate::{
-    Location, Store, StoreError, VersionRecord, backend::parse_path, catalog::manifest_path, pack::FLOATS,
-    record::record_path, retry::retrying, turn::Turn,
+    Location, Store, StoreError, VersionRecord,
+    backend::parse_path,
+    catalog::manifest_path,
+    pack::FLOATS,
+    record::record_path,
+    retry::retrying,
+    sweep::{Lookout, unix_seconds},
+    turn::Turn,
 };
 
 impl Store {
     /// The record goes last, so an interruption leaves only files that nothing names.
     pub(super) async fn enter(
         &self,
+        lookout: &Lookout<'_>,
         name: &str,
         manifest: &Manifest,
         location: Location,
@@ -33,22 +39,34 @@ impl Store {
             fallbacks: Vec::new(),
             files: manifest.files().len(),
             bytes: manifest.total_bytes(),
-            published_unix_seconds: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+            published_unix_seconds: unix_seconds(),
+            retired_unix_seconds: None,
             packs: BTreeSet::new(),
         };
         own.add(fallbacks);
         own.encode()?;
+        let mut needed = vec![record_path(&model), manifest_path(model.digest)];
+        needed.extend(manifest.files().iter().map(|file| own.location.path_of(&file.path)));
+        lookout.around(&needed, self.write_entries(&model, manifest, own)).await.map(|()| model)
+    }
+
+    async fn write_entries(
+        &self,
+        model: &ModelRef,
+        manifest: &Manifest,
+        own: VersionRecord,
+    ) -> Result<(), StoreError> {
         self.write(&manifest_path(model.digest), manifest.encode()).await?;
-        let mut new_notes = Vec::from_iter(own.places().map(|place| place.note(&model)));
-        new_notes.extend(self.missing_notes(&model).await?);
+        let mut new_notes = Vec::from_iter(own.places().map(|place| place.note(model)));
+        new_notes.extend(self.missing_notes(model).await?);
         for (path, bytes) in &new_notes {
             self.write(path, bytes.clone()).await?;
         }
-        let notes = retrying(|| self.notes(&model)).await?;
+        let notes = retrying(|| self.notes(model)).await?;
         for (path, _) in &new_notes {
-            self.lay_trail(&model, path, &notes).await?;
+            self.lay_trail(model, path, &notes).await?;
         }
-        self.rewrite_record(&model, own).await.map(|()| model)
+        self.rewrite_record(model, own).await
     }
 
     /// Writes `own`, with every other place and pack that the store knows of.

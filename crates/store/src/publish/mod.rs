@@ -21,6 +21,7 @@ use crate::{
     backend::{Backend, ListedFile, OWN_FOLDER, parse_path},
     blocking, is_source,
     retry::{Job, retrying},
+    sweep::Lookout,
 };
 
 /// A third of a millisecond on a 100 Gbit/s link, and a manifest of 5 MB for 640 GB.
@@ -139,6 +140,7 @@ impl Store {
             self.try_a_write(&job).await?;
         }
         let hashes = job.run(self.hash_files(&listed, chunk_bytes, progress)).await?;
+        let lookout = job.run(Lookout::post(self)).await?;
         check_unchanged(&listed, &job.run(self.list(&start, selection)).await?)?;
         if needs_second_look && hashes != job.run(self.hash_files(&listed, chunk_bytes, |_, _| {})).await? {
             return Err(changed(path));
@@ -166,7 +168,7 @@ impl Store {
             (None, Backend::Remote(_)) => Default::default(),
         };
         job.run(self.keep_attributes(manifest.digest(), &attributes)).await?;
-        job.run(self.enter(name, &manifest, location, by_links.collect())).await
+        job.run(self.enter(&lookout, name, &manifest, location, by_links.collect())).await
     }
 
     async fn publish_from_source(
@@ -192,7 +194,8 @@ impl Store {
         let manifest = Manifest::new(chunk_bytes, files, hashes)
             .map_err(|cause| StoreError::Invalid(format!("cannot index {url}: {cause}")))?;
         let manifest = job.run(self.add_headers(manifest, &location)).await?;
-        let model = job.run(self.enter(name, &manifest, location, Vec::new())).await?;
+        let lookout = job.run(Lookout::post(self)).await?;
+        let model = job.run(self.enter(&lookout, name, &manifest, location, Vec::new())).await?;
         for url in [url, &listing.folder] {
             job.run(self.note_origin(url, &model)).await?;
         }
@@ -231,7 +234,7 @@ impl Store {
         Ok(files)
     }
 
-    async fn hash_files(
+    pub(crate) async fn hash_files(
         &self,
         files: &[ListedFile],
         chunk_bytes: u32,

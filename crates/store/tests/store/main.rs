@@ -1,5 +1,6 @@
 mod catalog;
 mod directory;
+mod gc;
 mod http;
 mod pack;
 mod publish;

@@ -9,7 +9,7 @@ use tokio::net::TcpListener;
 use crate::*;
 
 /// Returns the store's URL, up to its secret key.
-async fn serve(root: &Path) -> String {
+pub async fn serve(root: &Path) -> String {
     let mut service = S3ServiceBuilder::new(s3s_fs::FileSystem::new(root).unwrap());
     service.set_auth(SimpleAuth::from_single("me", "right"));
     let (service, listener) = (service.build(), TcpListener::bind("127.0.0.1:0").await.unwrap());

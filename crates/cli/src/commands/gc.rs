@@ -1,0 +1,125 @@
+use std::{collections::BTreeSet, time::Duration};
+
+use anyhow::{Context, ensure};
+use chainload_client::{Client, ShortRef, status::Targets};
+use chainload_model::Digest;
+use chainload_store::{Fate, Policy, Reason, Verdict};
+use clap::builder::BoolishValueParser;
+
+use super::{Share, Socket, StoreLocation, status::ensure_whole};
+use crate::{
+    output,
+    units::{date, parse_duration, size},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only this model's versions
+    name: Option<String>,
+    /// How many of each model's newest versions to keep
+    #[arg(long, env = "CHAINLOAD_KEEP", value_name = "N", default_value_t = 3)]
+    keep: usize,
+    /// How long a version must have been retired before it is freed
+    #[arg(long, env = "CHAINLOAD_GRACE", value_name = "DURATION", default_value = "7d", value_parser = parse_duration)]
+    grace: Duration,
+    // Frees nearly all of a version's bytes. Off, since the files may be the only copy, and may have other users. Turn it
+    // on where checkpoints are written only to be served. See journal/gc.md.
+    /// Also delete a freed version's own files, unless another version has them or they have changed
+    #[arg(long, env = "CHAINLOAD_DELETE_FILES", value_parser = BoolishValueParser::new())]
+    delete_files: bool,
+    // Lets it run where there is no agent. Off, since a version that servers use by its digest would be freed. Turn it on
+    // where every version in use has a tag. See journal/gc.md.
+    /// Do not ask the fleet what it uses
+    #[arg(long, env = "CHAINLOAD_WITHOUT_FLEET", value_parser = BoolishValueParser::new())]
+    without_fleet: bool,
+    /// Only undo this version's retirement
+    #[arg(long, env = "CHAINLOAD_RESTORE", value_name = "NAME@DIGEST", conflicts_with = "name")]
+    restore: Option<ShortRef>,
+    /// Say what would be done, and change nothing
+    #[arg(long, env = "CHAINLOAD_DRY_RUN", value_parser = BoolishValueParser::new())]
+    dry_run: bool,
+    #[command(flatten)]
+    store: StoreLocation,
+    #[command(flatten)]
+    socket: Socket,
+    #[command(flatten)]
+    share: Share,
+    /// Print JSON
+    #[arg(long, env = "CHAINLOAD_JSON", value_parser = BoolishValueParser::new())]
+    json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    if let Some(model) = &args.restore {
+        ensure!(!args.dry_run, "--restore has no dry run");
+        let model = args.store.lengthen(model)?;
+        args.store.with(async |store| store.restore(&model).await)?;
+        return Ok(output::line(model)?);
+    }
+    let (in_use, is_known) = match args.without_fleet {
+        true => (BTreeSet::new(), Ok(())),
+        false => in_use(&args.socket.client(), args.share).context(
+            "cannot ask the fleet what it uses; run this beside an agent, or give --without-fleet",
+        )?,
+    };
+    let grace = is_known.is_ok().then_some(args.grace);
+    let policy =
+        Policy { name: args.name, keep_newest: args.keep, in_use, grace, deletes_files: args.delete_files };
+    let verdicts = args.store.with(async |store| match args.dry_run {
+        true => store.plan_gc(&policy).await,
+        false => store.gc(&policy).await,
+    })?;
+    if let Some(name) = &policy.name {
+        ensure!(
+            !verdicts.is_empty(),
+            "{name} has no version in this store; `chainload versions` lists what has"
+        );
+    }
+    if args.json {
+        output::json(&verdicts)?;
+    } else {
+        let rows = verdicts.iter().map(|it| row(it, args.grace, args.dry_run));
+        output::line(output::table("VERSION\tSIZE\tPUBLISHED\tFOLDER\tFATE", rows))?;
+    }
+    if !args.delete_files && verdicts.iter().any(|it| matches!(it.fate, Fate::Retire | Fate::Free)) {
+        output::note("a freed version's own files stay in its folder, unless you give --delete-files");
+    }
+    let failures = verdicts.iter().filter(|it| it.error.is_some()).count();
+    ensure!(failures == 0, "{failures} version(s) failed, as shown above; the next run tries again");
+    is_known.context("nothing was freed")
+}
+
+/// And whether enough of the fleet has answered.
+fn in_use(client: &Client, share: Share) -> anyhow::Result<(BTreeSet<Digest>, anyhow::Result<()>)> {
+    let everyone = Targets::default();
+    // In this order, since a load ends in a lease.
+    let (doing, holding) = (client.status(&everyone)?, client.list_fleet(&everyone)?);
+    let wanted = doing.rollouts.iter().map(|it| &it.model);
+    let loading = doing.nodes.iter().flat_map(|it| &it.loads).map(|it| &it.model);
+    let held = holding.nodes.iter().flat_map(|it| &it.versions).filter(|it| it.leased || it.pinned);
+    let in_use = wanted.chain(loading).chain(held.map(|it| &it.model)).map(|it| it.digest).collect();
+    Ok((in_use, ensure_whole(&holding, &everyone, share)))
+}
+
+fn row(Verdict { version, fate, freed_bytes, error }: &Verdict, grace: Duration, is_dry: bool) -> String {
+    let (record, mood) = (&version.record, if is_dry { "would be " } else { "" });
+    let why = |reason| match reason {
+        Reason::Tagged => format!("tagged {}", version.tags.join(",")),
+        Reason::InUse => "in use".into(),
+        Reason::Newest => "among the newest".into(),
+    };
+    let fate = match (*fate, error) {
+        (_, Some(error)) => format!("failed: {error}"),
+        (Fate::Keep(reason), _) => format!("kept: {}", why(reason)),
+        (Fate::Restore(reason), _) => format!("{mood}restored: {}", why(reason)),
+        (Fate::Retire | Fate::Wait, _) => match record.retired_unix_seconds {
+            Some(since) => format!("retired until {}", date(since.saturating_add(grace.as_secs()))),
+            None => format!("{mood}retired"),
+        },
+        (Fate::Free, _) if is_dry => format!("{mood}freed"),
+        (Fate::Free, _) => format!("freed {}", size(*freed_bytes)),
+    };
+    let folder = Some(&*record.location.folder).filter(|it| !it.is_empty()).unwrap_or(".");
+    let (model, published) = (version.model.short(), date(record.published_unix_seconds));
+    format!("{model}\t{}\t{published}\t{folder}\t{fate}", size(record.bytes))
+}

@@ -1,0 +1,140 @@
+//! A checkpoint's own files. They may be the only copy, so a file goes only if no version that stays has it, and if
+//! it and the others of its folder are, byte for byte, still those that were published.
+
+use std::collections::BTreeSet;
+
+use chainload_model::Manifest;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::{
+    Location, PublishedVersion, Store, StoreError,
+    backend::{Backend, ListedFile},
+    is_source,
+    retry::retrying,
+    sweep::Sweep,
+};
+
+const FILES_AT_ONCE: usize = 16;
+
+impl Store {
+    /// The paths in the store that those `going` have, and those `staying` do not.
+    pub(super) async fn files_of_only(
+        &self,
+        going: &[&PublishedVersion],
+        staying: &[&PublishedVersion],
+    ) -> Result<BTreeSet<String>, StoreError> {
+        let mut paths = BTreeSet::new();
+        for version in going {
+            if let Some(manifest) = self.manifest_unless_lost(version).await? {
+                let files = version.record.places().flat_map(|place| paths_at(place, &manifest));
+                paths.extend(files.filter(|it| !is_source(it)));
+            }
+        }
+        for version in staying {
+            if paths.is_empty() {
+                break;
+            }
+            let manifest = self.manifest_unless_lost(version).await?;
+            for place in self.all_places(version).await? {
+                let Some(manifest) = &manifest else {
+                    paths.retain(|it| !it.starts_with(&place.folder));
+                    place.targets.values().for_each(|it| _ = paths.remove(it));
+                    continue;
+                };
+                for path in paths_at(&place, manifest) {
+                    paths.remove(&self.behind_links(&path));
+                    paths.remove(&path);
+                }
+            }
+        }
+        Ok(paths)
+    }
+
+    /// Those of the version's files that are among `allowed`. Gives their bytes.
+    pub(super) async fn delete_files(
+        &self,
+        version: &PublishedVersion,
+        allowed: &BTreeSet<String>,
+        sweep: &Sweep<'_>,
+    ) -> Result<u64, StoreError> {
+        let Some(manifest) = self.manifest_unless_lost(version).await? else { return Ok(0) };
+        let mut bytes = 0;
+        for place in version.record.places() {
+            // A link such as `latest` may lead to another checkpoint by now.
+            let is_own =
+                |(_, path): &(usize, String)| allowed.contains(path) && self.behind_links(path) == *path;
+            let paths = Vec::from_iter(paths_at(place, &manifest).enumerate().filter(is_own));
+            let (numbers, files) = self.look_at(&paths).await?;
+            if files.is_empty() {
+                continue;
+            }
+            let model = version.model.short();
+            tracing::info!("checking and deleting {} file(s) of {model} in {}/", files.len(), place.folder);
+            let chunks = numbers.iter().flat_map(|&file| manifest.chunks_of_file(file));
+            let is_as_published =
+                numbers.iter().zip(&files).all(|(&at, it)| it.size == manifest.files()[at].size)
+                    && chunks
+                        .map(|id| manifest.chunk(id).hash)
+                        .eq(self.hash_files(&files, manifest.chunk_bytes(), |_, _| {}).await?)
+                    && self.look_at(&paths).await?.1 == files;
+            if !is_as_published {
+                tracing::warn!("leaving {}/, since its files are no longer those of {model}", place.folder);
+                continue;
+            }
+            let delete = async |file: &ListedFile| {
+                sweep.check()?;
+                self.delete(&file.path).await
+            };
+            let sizes: Vec<_> =
+                stream::iter(&files).map(delete).buffered(FILES_AT_ONCE).try_collect().await?;
+            bytes += sizes.iter().sum::<u64>();
+            files.iter().for_each(|file| self.delete_empty_folders(&file.path, &place.folder));
+        }
+        Ok(bytes)
+    }
+
+    /// Those that are there, and their numbers.
+    async fn look_at(&self, paths: &[(usize, String)]) -> Result<(Vec<usize>, Vec<ListedFile>), StoreError> {
+        let found = stream::iter(paths).map(|(_, path)| retrying(|| self.stat(path)));
+        let found: Vec<_> = found.buffered(FILES_AT_ONCE).try_collect().await?;
+        Ok(paths.iter().zip(found).filter_map(|((number, _), file)| Some((*number, file?))).unzip())
+    }
+
+    /// With those that only a note names.
+    async fn all_places(&self, version: &PublishedVersion) -> Result<Vec<Location>, StoreError> {
+        let PublishedVersion { model, record, .. } = version;
+        let mut places = Vec::from_iter(record.places().cloned());
+        for note in record.lacks(model, &retrying(|| self.notes(model)).await?) {
+            places.extend(retrying(|| self.read_note(note)).await?);
+        }
+        Ok(places)
+    }
+
+    async fn manifest_unless_lost(&self, version: &PublishedVersion) -> Result<Option<Manifest>, StoreError> {
+        match retrying(|| self.manifest(&version.model)).await {
+            Err(StoreError::UnknownVersion(_) | StoreError::Damaged { .. }) => Ok(None),
+            manifest => manifest.map(Some),
+        }
+    }
+
+    fn behind_links(&self, path: &str) -> String {
+        let Backend::Directory(directory) = &*self.backend else { return path.into() };
+        let follow = || {
+            let root = directory.root().canonicalize().ok()?;
+            Some(root.join(path).canonicalize().ok()?.strip_prefix(root).ok()?.to_str()?.to_owned())
+        };
+        follow().unwrap_or_else(|| path.into())
+    }
+
+    /// From a file's own up to `top`, but never the store's root.
+    fn delete_empty_folders(&self, file: &str, top: &str) {
+        if let Backend::Directory(directory) = &*self.backend {
+            let mut folders = file.rmatch_indices('/').take_while(|&(at, _)| at >= top.len());
+            _ = folders.try_for_each(|(at, _)| std::fs::remove_dir(directory.root().join(&file[..at])));
+        }
+    }
+}
+
+fn paths_at(place: &Location, manifest: &Manifest) -> impl Iterator<Item = String> {
+    manifest.files().iter().map(|file| place.path_of(&file.path))
+}

@@ -1,0 +1,292 @@
+//! `gc`, `untag` and a tag's history.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::poll_fn,
+    os::unix::fs::symlink,
+    pin::{Pin, pin},
+    task::Poll,
+    time::Duration,
+};
+
+use chainload_store::{Fate, Policy, StoreError};
+use proptest::{collection::vec, prelude::*};
+
+use crate::*;
+
+/// Keeps nothing that it need not.
+fn ruthless() -> Policy {
+    Policy { grace: Some(Duration::ZERO), deletes_files: true, ..Policy::default() }
+}
+
+/// All have one `config`.
+fn files_of(step: u8) -> Files {
+    vec![("config", vec![0; 10]), ("sub/weights", vec![step; 2500])]
+}
+
+async fn publish_step(store: &Store, root: &Path, folder: &str, name: &str, step: u8) -> ModelRef {
+    write(&root.join(folder), &files_of(step));
+    publish(store, folder, name).await
+}
+
+/// From any of its places, as an agent would.
+async fn loads(store: &Store, model: &ModelRef) -> bool {
+    let (Ok(manifest), Ok(record)) = (store.manifest(model).await, store.record(model).await) else {
+        return false;
+    };
+    let mut lacking = BTreeSet::from_iter(0..manifest.chunk_count());
+    for (place, id) in
+        record.places().flat_map(|place| (0..manifest.chunk_count()).map(move |id| (place, id)))
+    {
+        let chunk = manifest.chunk(id);
+        let read =
+            store.read(&place.path_of(&manifest.files()[chunk.file].path), chunk.offset, chunk.len).await;
+        if read.is_ok_and(|bytes| Digest::of(&bytes) == chunk.hash) {
+            lacking.remove(&id);
+        }
+    }
+    lacking.is_empty()
+}
+
+async fn fates(store: &Store, policy: &Policy) -> BTreeMap<ModelRef, Fate> {
+    let verdicts = store.gc(policy).await.unwrap();
+    assert!(verdicts.iter().all(|it| it.error.is_none()), "{verdicts:?}");
+    verdicts.into_iter().map(|it| (it.version.model, it.fate)).collect()
+}
+
+/// Of all but tags and sweeps.
+fn bytes_in(root: &Path) -> u64 {
+    let is_counted = |it: &walkdir::DirEntry| it.file_name() != "tags" && it.file_name() != "sweeps";
+    let all = walkdir::WalkDir::new(root).into_iter().filter_entry(is_counted).flatten();
+    all.flat_map(|it| it.metadata()).filter(|it| it.is_file()).map(|it| it.len()).sum()
+}
+
+/// Lets it wait for the store this many times, and leaves it frozen there.
+async fn advance<T>(mut work: Pin<&mut impl Future<Output = T>>, mut waits: usize) -> Option<T> {
+    poll_fn(|context| match waits.checked_sub(1) {
+        Some(left) => {
+            waits = left;
+            work.as_mut().poll(context).map(Some)
+        }
+        None => Poll::Ready(None),
+    })
+    .await
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Publish { folder: u8, name: u8, step: u8 },
+    Tag(usize, u8),
+    Untag(u8, u8),
+    Gc { in_use: Option<usize>, deletes_files: bool },
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    prop_oneof![
+        3 => (0..4_u8, 0..2_u8, 0..4_u8).prop_map(|(folder, name, step)| Step::Publish { folder, name, step }),
+        1 => (0..9_usize, 0..2_u8).prop_map(|(version, label)| Step::Tag(version, label)),
+        1 => (0..2_u8, 0..2_u8).prop_map(|(name, label)| Step::Untag(name, label)),
+        3 => any::<(Option<usize>, bool)>().prop_map(|(in_use, deletes_files)| Step::Gc { in_use, deletes_files }),
+    ]
+}
+
+async fn play(history: Vec<Step>) {
+    let root = tempfile::tempdir().unwrap();
+    let (root, store) = (root.path(), &open(root.path()));
+    publish_step(store, root, "first", "m0", 9).await;
+    let (mut tags, mut retired) = (BTreeMap::new(), BTreeSet::new());
+    for step in history {
+        let mut sound = Vec::new();
+        for version in store.versions(None).await.unwrap().versions {
+            sound.extend(loads(store, &version.model).await.then_some(version.model));
+        }
+        let pick = |number: usize| sound.get(number % sound.len().max(1));
+        match step {
+            Step::Publish { folder, name, step } => {
+                retired.remove(
+                    &publish_step(store, root, &format!("f{folder}"), &format!("m{name}"), step).await,
+                );
+            }
+            Step::Tag(version, label) => {
+                let Some(model) = pick(version) else { continue };
+                tags.insert(store.tag(model, &format!("t{label}")).await.unwrap().to_string(), model.clone());
+                retired.remove(model);
+            }
+            Step::Untag(name, label) => {
+                let tag = format!("m{name}:t{label}");
+                assert_eq!(store.untag(&tag.parse().unwrap()).await.ok().flatten(), tags.remove(&tag));
+            }
+            Step::Gc { in_use, deletes_files } => {
+                let in_use = BTreeSet::from_iter(in_use.and_then(pick).map(|it| it.digest));
+                let (policy, before) = (Policy { in_use, deletes_files, ..ruthless() }, bytes_in(root));
+                let fates = fates(store, &policy).await;
+                let is_needed = |model: &ModelRef| {
+                    policy.in_use.contains(&model.digest) || tags.values().any(|it| it == model)
+                };
+                for model in &sound {
+                    let stays = is_needed(model) || !retired.contains(model);
+                    assert_eq!(loads(store, model).await, stays, "{model}: {fates:?}");
+                }
+                if fates.values().any(|it| *it == Fate::Free) && fates.values().all(|it| *it != Fate::Retire)
+                {
+                    assert!(bytes_in(root) < before);
+                }
+                retired = fates.into_keys().filter(|it| !is_needed(it)).collect();
+            }
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+    #[test]
+    fn a_version_loads_until_two_runs_in_turn_have_found_it_needless(history in vec(step(), 5..20)) {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(play(history));
+    }
+}
+
+#[tokio::test]
+async fn every_byte_of_a_version_is_freed_in_a_directory_and_in_a_bucket() {
+    let top = tempfile::tempdir().unwrap();
+    let root = top.path().join("bucket/models");
+    for store in [open(&root), Store::open(&(s3::serve(top.path()).await + "right")).unwrap()] {
+        write(&root.join("m"), &[checkpoint(), vec![("packed", pack::weights(30_000))]].concat());
+        let model = publish(&store, "m", "org/m").await;
+        store.pack(&model, |_, _| {}).await.unwrap();
+        assert_eq!(fates(&store, &ruthless()).await[&model], Fate::Retire);
+        let patient = Policy { grace: Some(Duration::from_secs(3600)), ..ruthless() };
+        assert_eq!(fates(&store, &patient).await[&model], Fate::Wait);
+        assert_eq!(store.plan_gc(&ruthless()).await.unwrap()[0].fate, Fate::Free);
+        assert!(loads(&store, &model).await);
+        let before = bytes_in(&root);
+        assert_eq!((store.gc(&ruthless()).await.unwrap()[0].freed_bytes, bytes_in(&root)), (before, 0));
+    }
+}
+
+#[tokio::test]
+async fn the_newest_of_each_name_stay_and_other_models_are_left_alone() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, store, mut models) = (root.path(), &open(root.path()), Vec::new());
+    for (step, name) in [(1, "a"), (2, "b"), (3, "a"), (4, "a"), (5, "b")] {
+        let model = publish_step(store, root, &format!("f{step}"), name, step).await;
+        let mut record = store.record(&model).await.unwrap();
+        record.published_unix_seconds = step.into();
+        fs::write(root.join(format!(".chainload/versions/{model}")), serde_json::to_vec(&record).unwrap())
+            .unwrap();
+        models.push(model);
+    }
+    let retires = async |name: Option<&str>, keep_newest| {
+        let plan =
+            store.plan_gc(&Policy { name: name.map(Into::into), keep_newest, ..ruthless() }).await.unwrap();
+        Vec::from_iter(
+            (0..5).filter(|&at| {
+                plan.iter().any(|it| it.fate == Fate::Retire && it.version.model == models[at])
+            }),
+        )
+    };
+    assert_eq!(retires(None, 2).await, [0]);
+    assert_eq!(retires(None, 1).await, [0, 1, 2]);
+    assert_eq!(retires(Some("b"), 1).await, [1]);
+}
+
+#[tokio::test]
+async fn a_checkpoint_that_has_taken_an_old_ones_folder_or_link_is_not_deleted() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, store) = (root.path(), &open(root.path()));
+    publish_step(store, root, "reused", "m", 1).await;
+    write(&root.join("old"), &files_of(2));
+    symlink("old", root.join("latest")).unwrap();
+    publish(store, "latest", "m").await;
+    store.gc(&ruthless()).await.unwrap();
+
+    write(&root.join("reused"), &files_of(3));
+    write(&root.join("new"), &files_of(2));
+    fs::remove_file(root.join("latest")).and_then(|()| symlink("new", root.join("latest"))).unwrap();
+    assert!(fates(store, &ruthless()).await.into_values().eq([Fate::Free; 2]));
+    assert_eq!(["reused", "new"].map(|it| bytes_in(&root.join(it))), [2510; 2]);
+    assert!(!root.join("old").exists());
+}
+
+/// Freezes one of them at each of its requests in turn, while the other runs to its end.
+async fn race_with_gc(rival: impl AsyncFn(&Store, ModelRef) -> Result<ModelRef, StoreError>) {
+    let (mut wins, mut losses) = (0, 0);
+    for is_gc_frozen in [true, false] {
+        for waits in 0.. {
+            let root = tempfile::tempdir_in("/dev/shm").unwrap();
+            let store = &open(root.path());
+            let old = publish_step(store, root.path(), "f", "m", 1).await;
+            store.gc(&ruthless()).await.unwrap();
+            let policy = ruthless();
+            let (mut gc, mut rival) = (pin!(store.gc(&policy)), pin!(rival(store, old)));
+            let outcome = if is_gc_frozen {
+                let None = advance(gc.as_mut(), waits).await else { break };
+                // A frozen one may have the directory's lock, which the other outwaits.
+                let early = tokio::time::timeout(Duration::from_secs(1), rival.as_mut()).await;
+                gc.await.unwrap();
+                if let Ok(outcome) = early { outcome } else { rival.await }
+            } else {
+                let None = advance(rival.as_mut(), waits).await else { break };
+                gc.await.unwrap();
+                rival.await
+            };
+            *if outcome.is_ok() { &mut wins } else { &mut losses } += 1;
+            for model in outcome.into_iter().chain(store.resolve(&"m:prod".parse().unwrap()).await) {
+                assert!(loads(store, &model).await, "after {waits} requests; gc was frozen: {is_gc_frozen}");
+            }
+        }
+    }
+    assert!(wins > 0 && losses > 0, "{wins} wins and {losses} losses");
+}
+
+#[tokio::test]
+async fn a_publish_beside_gc_fails_or_else_loads() {
+    for (name, chunk_bytes) in [("m", CHUNK_BYTES), ("other", CHUNK_BYTES), ("other", 2 * CHUNK_BYTES)] {
+        race_with_gc(async |store, _| {
+            store.publish("f", name, &Selection::default(), chunk_bytes, |_, _| {}).await
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_tag_beside_gc_fails_or_else_loads() {
+    race_with_gc(async |store, model| store.tag(&model, "prod").await.map(|_| model)).await;
+}
+
+#[tokio::test]
+async fn the_next_run_finishes_what_a_killed_one_began() {
+    for waits in 0.. {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let (root, store) = (root.path(), &open(root.path()));
+        let kept = publish_step(store, root, "kept", "m", 1).await;
+        store.tag(&kept, "prod").await.unwrap();
+        let needed = bytes_in(root);
+        publish_step(store, root, "old", "m", 2).await;
+        store.gc(&ruthless()).await.unwrap();
+        let has_ended = advance(pin!(store.gc(&ruthless())), waits).await.is_some();
+        fates(store, &ruthless()).await;
+        assert!(loads(store, &kept).await && bytes_in(root) == needed, "killed after {waits} requests");
+        if has_ended {
+            break;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_late_untag_does_not_undo_a_later_tag_and_the_history_has_both() {
+    let root = tempfile::tempdir().unwrap();
+    let (head, store) = (root.path().join(".chainload/tags/m@prod"), &open(root.path()));
+    let old = publish_step(store, root.path(), "a", "m", 1).await;
+    let new = publish_step(store, root.path(), "b", "m", 2).await;
+    let tag = store.tag(&old, "prod").await.unwrap();
+    let set = fs::read(&head).unwrap();
+    store.untag(&tag).await.unwrap();
+    let removed = fs::read(&head).unwrap();
+    fs::write(&head, set).unwrap();
+    assert!(matches!(store.resolve(&tag).await, Err(StoreError::UnknownTag(_))));
+    store.tag(&new, "prod").await.unwrap();
+    fs::write(&head, removed).unwrap();
+    assert_eq!(store.resolve(&tag).await.unwrap(), new);
+    let history = store.history(&tag, 9).await.unwrap();
+    assert!(history.into_iter().map(|it| it.model).eq([Some(new), None, Some(old)]));
+}
