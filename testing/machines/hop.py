@@ -40,6 +40,8 @@ class Case:
     flow_mbit: int = 0
     # The option of the tiers' tmpfs.
     huge: str = "within_size"
+    # So many of the costliest functions are listed, each with its CPU-milliseconds a GB. Needs perf.
+    account: int = 0
 
     @classmethod
     def parse(cls, text: str) -> "Case":
@@ -140,6 +142,27 @@ def warm_memory(work: Path, size: int) -> Iterator[None]:
         file.unlink()
 
 
+@contextlib.contextmanager
+def sampled(agents: list[Agent], samples: Path) -> Iterator[None]:
+    pids = ",".join(str(agent.pid) for agent in agents)
+    with subprocess.Popen(["perf", "record", "-qN", "-ecpu-clock", "-F499", f"-p{pids}", "-o", samples]) as perf:
+        time.sleep(1)
+        try:
+            yield
+        finally:
+            perf.terminate()
+
+
+def costliest(samples: Path, count: int, cost: float) -> str:
+    report = ["perf", "report", "-q", "--stdio", "--sort=comm,sym", "-i", str(samples)]
+    lines = subprocess.check_output(report, text=True, stderr=subprocess.DEVNULL).strip().splitlines()
+    rows = (line.split(maxsplit=3) for line in lines[:count])
+    return " ".join(
+        f"{thread[:3]}:{name.split('  ')[0].split('::')[-1][:20]}={float(share[:-1]) * cost * 10:.0f}"
+        for share, thread, _, name in rows
+    )
+
+
 def limit_flows(mbit: int) -> None:
     """Each goes in one of 256 classes, by the port that it is bound for."""
     rules = ["qdisc replace dev lo root pfifo", "qdisc del dev lo root"]
@@ -174,7 +197,8 @@ def measure(binary: str, work: Path, case: Case, ref: str) -> str:
         loaders = [stack.enter_context(agent.running()) for agent in followers] or [holder]
         size = case.mb * 10**6 * len(loaders)
         time.sleep(1)
-        with warm_memory(work, size):
+        sampling = sampled(agents, work / "samples") if case.account else contextlib.nullcontext()
+        with sampling, warm_memory(work, size):
             began, spent = time.monotonic(), sum(agent.cpu_seconds() for agent in agents)
             folders = load_all(loaders, ref)
             took, spent = time.monotonic() - began, sum(agent.cpu_seconds() for agent in agents) - spent
@@ -192,6 +216,8 @@ def measure(binary: str, work: Path, case: Case, ref: str) -> str:
         shutil.rmtree(folder)
     speed, cost = case.mb / 1000 / took, spent / size * 1e9
     shares = f"{wire:.2f} on the wire, {forwarded:.2f} forwarded"
+    if case.account:
+        print(costliest(work / "samples", case.account, cost))
     return f"{speed:5.1f} GB/s, {cost:.2f} CPU-s/GB, {shares}, {memory // 1000} MB, {threads} threads"
 
 
