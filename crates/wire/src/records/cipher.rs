@@ -1,20 +1,41 @@
-//! The keys and nonces of one direction of a connection.
+//! The keys and nonces of one direction of a connection, and its cipher.
+//!
+//! That is AEGIS (RFC 10032), in two lanes. It uses the processor's AES instructions, and needs no multiplications, which are
+//! most of AES-GCM's cost: see `journal/hop-passes.md`.
 
+use aegis::{aegis128x2::Aegis128X2, aegis256x2::Aegis256X2};
 use aws_lc_rs::hkdf::{HKDF_SHA256, Prk};
 
-use super::gcm::{Forged, Gcm, Nonce};
+use super::{HEADER_BYTES, TAG_BYTES};
 
-/// At most 64 GiB. RFC 8446, section 5.5, allows AES-GCM about 360 GiB.
+/// At most 64 GiB.
 pub(super) const RECORDS_A_KEY: u64 = 1 << 20;
 
 /// It counts records, so a nonce is used once, and a record opens only in its own place. It must never be cloned.
 pub(crate) struct Cipher {
-    gcm: Gcm,
+    /// So many of `key` are used, and of `iv`: 16 or 32.
     key_bytes: usize,
-    iv: Nonce,
+    key: [u8; 32],
+    iv: [u8; 32],
     /// Under this key so far.
     records: u64,
     next_secret: [u8; 32],
+}
+
+pub struct Forged;
+
+/// Evaluates `$work` with `$aead` keyed for the next record. The library's two strengths share no trait.
+macro_rules! with_next {
+    ($cipher:ident, |$aead:ident| $work:expr) => {{
+        let nonce = $cipher.next_nonce();
+        if $cipher.key_bytes == 16 {
+            let $aead = Aegis128X2::<TAG_BYTES>::new(&$cipher.key.as_chunks().0[0], &nonce.as_chunks().0[0]);
+            $work
+        } else {
+            let $aead = Aegis256X2::<TAG_BYTES>::new(&$cipher.key, &nonce);
+            $work
+        }
+    }};
 }
 
 impl Cipher {
@@ -25,32 +46,49 @@ impl Cipher {
             secret.expand(&info, HKDF_SHA256).and_then(|it| it.fill(&mut bytes)).expect("one hash's length");
             bytes
         });
-        let (gcm, iv) = (Gcm::new(&key[..key_bytes]), *iv.first_chunk().expect("shorter"));
-        Self { gcm, key_bytes, iv, records: 0, next_secret }
+        Self { key_bytes, key, iv, records: 0, next_secret }
     }
 
-    /// Appends a whole record.
-    pub fn seal(&mut self, content: &[u8], records: &mut Vec<u8>) {
-        let nonce = self.next_nonce();
-        self.gcm.seal(nonce, content, records);
+    /// Writes a whole record at `start` in `records`, which grows if it must. Returns where that ends.
+    pub fn seal(&mut self, content: &[u8], records: &mut Vec<u8>, start: usize) -> usize {
+        let end = start + HEADER_BYTES + content.len() + TAG_BYTES;
+        records.resize(records.len().max(end), 0);
+        let (header, rest) = records[start..end].split_at_mut(HEADER_BYTES);
+        let (sealed, tag) = rest.split_at_mut(content.len());
+        header.copy_from_slice(&header_of(content));
+        tag.copy_from_slice(&with_next!(self, |aead| {
+            let mut encryptor = aead.encryptor(header);
+            encryptor.update(content, sealed);
+            encryptor.finalize()
+        }));
+        end
     }
 
-    /// In place, unless there is somewhere else for the `content`.
+    /// In place, unless there is somewhere else for the `content`. The library wipes what a forged record gave.
     pub fn open(&mut self, sealed: &mut [u8], tag: &[u8], content: Option<&mut [u8]>) -> Result<(), Forged> {
-        let nonce = self.next_nonce();
-        match content {
-            Some(content) => self.gcm.open(nonce, sealed, tag, content),
-            None => self.gcm.open_in_place(nonce, sealed, tag),
-        }
+        let (header, tag) = (header_of(sealed), tag.try_into().or(Err(Forged))?);
+        with_next!(self, |aead| match content {
+            Some(content) => {
+                let mut decryptor = aead.decryptor(&header, content);
+                decryptor.update(sealed).and_then(|()| decryptor.finalize(tag)).map(drop)
+            }
+            None => aead.decrypt_in_place(sealed, tag, &header),
+        })
+        .or(Err(Forged))
     }
 
-    fn next_nonce(&mut self) -> Nonce {
+    pub(super) fn next_nonce(&mut self) -> [u8; 32] {
         if self.records == RECORDS_A_KEY {
             *self = Self::new(self.key_bytes, &self.next_secret);
         }
         let mut nonce = self.iv;
-        nonce.iter_mut().rev().zip(self.records.to_le_bytes()).for_each(|(byte, count)| *byte ^= count);
+        let counted = nonce[..self.key_bytes].iter_mut().rev();
+        counted.zip(self.records.to_le_bytes()).for_each(|(byte, count)| *byte ^= count);
         self.records += 1;
         nonce
     }
+}
+
+fn header_of(content: &[u8]) -> [u8; HEADER_BYTES] {
+    (content.len() as u32).to_le_bytes()
 }

@@ -1,7 +1,7 @@
 //! What an encrypted connection carries once its TLS handshake is over.
 //!
 //! ```text
-//! record = its content's length in four bytes, the content under AES-GCM, a tag over both
+//! record = its content's length in four bytes, the encrypted content, a tag over both
 //! ```
 //!
 //! This is the record protection of TLS 1.3 (RFC 8446, sections 5.2 to 5.5 and 7.2), with keys that the handshake exports.
@@ -9,7 +9,6 @@
 //! to the reader's. `docs/security.md` gives the whole construction.
 
 mod cipher;
-mod gcm;
 mod opener;
 mod sealer;
 #[cfg(test)]

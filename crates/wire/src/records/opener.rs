@@ -8,7 +8,7 @@ use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 
-use super::gcm::Forged;
+use super::cipher::Forged;
 use super::{Cipher, HEADER_BYTES, MAX_CONTENT_BYTES, Stride, TAG_BYTES};
 
 thread_local! {

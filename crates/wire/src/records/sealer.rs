@@ -18,7 +18,9 @@ thread_local! {
 pub(crate) struct Sealer {
     cipher: Cipher,
     pub stride: Stride,
+    /// It keeps its length from one use to the next, so that it need not be zeroed. The records end at `sealed`.
     records: Vec<u8>,
+    sealed: usize,
     sent: usize,
     /// The socket has not been offered `records` yet.
     is_holding_back: bool,
@@ -26,17 +28,24 @@ pub(crate) struct Sealer {
 
 impl Sealer {
     pub fn new(cipher: Cipher) -> Self {
-        Self { cipher, stride: Stride::SHORT, records: Vec::new(), sent: 0, is_holding_back: false }
+        Self {
+            cipher,
+            stride: Stride::SHORT,
+            records: Vec::new(),
+            sealed: 0,
+            sent: 0,
+            is_holding_back: false,
+        }
     }
 
     /// They go with the next write or flush.
     pub fn write_ahead(&mut self, bytes: &[u8]) {
         if self.records.capacity() == 0 {
             self.records = SPARE.take();
-            self.records.reserve_exact(self.stride.buffer_bytes());
+            self.records.reserve_exact(self.stride.buffer_bytes().saturating_sub(self.records.len()));
         }
         for content in bytes.chunks(self.stride.record_bytes) {
-            self.cipher.seal(content, &mut self.records);
+            self.sealed = self.cipher.seal(content, &mut self.records, self.sealed);
         }
         self.is_holding_back = true;
     }
@@ -63,15 +72,14 @@ impl Sealer {
         cx: &mut Context,
     ) -> Poll<io::Result<()>> {
         self.is_holding_back = false;
-        while self.sent < self.records.len() {
-            match ready!(Pin::new(&mut *socket).poll_write(cx, &self.records[self.sent..]))? {
+        while self.sent < self.sealed {
+            match ready!(Pin::new(&mut *socket).poll_write(cx, &self.records[self.sent..self.sealed]))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 count => self.sent += count,
             }
         }
         if self.records.capacity() > 0 {
-            self.sent = 0;
-            self.records.clear();
+            (self.sealed, self.sent) = (0, 0);
             SPARE.set(std::mem::take(&mut self.records));
         }
         Poll::Ready(Ok(()))

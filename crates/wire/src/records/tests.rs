@@ -22,7 +22,7 @@ fn now<T>(poll: impl FnOnce(&mut Context) -> Poll<T>) -> T {
 
 fn records(contents: &[&[u8]]) -> Vec<Vec<u8>> {
     let (mut cipher, mut records) = (cipher(), vec![Vec::new(); contents.len()]);
-    contents.iter().zip(&mut records).for_each(|(content, record)| cipher.seal(content, record));
+    contents.iter().zip(&mut records).for_each(|(content, record)| _ = cipher.seal(content, record, 0));
     records
 }
 
@@ -98,23 +98,25 @@ fn an_empty_or_oversized_record_is_refused_by_its_header() {
     }
 }
 
-/// The expected bytes are from Python's `cryptography`, by the description in `docs/security.md`.
+/// The expected bytes are from a second implementation, in Python, of RFC 10032 and of the description in `docs/security.md`.
 #[test]
 fn records_are_as_documented_before_and_after_the_key_changes() {
-    let (mut cipher, mut record, mut found) = (cipher(), Vec::new(), Vec::new());
-    for count in 0..=RECORDS_A_KEY {
-        record.clear();
-        cipher.seal(b"hop", &mut record);
-        if [0, RECORDS_A_KEY - 1, RECORDS_A_KEY].contains(&count) {
-            found.push(String::from_iter(record.iter().map(|byte| format!("{byte:02x}"))));
+    let short = [
+        "03000000da73c189abf6fa7bebe749144cb6eb2f9b60c1",
+        "0300000040a70280adb566b84dce751e70fa8be1046c0a",
+        "0300000033dadc302f44e508fcbfcdf5bc197fab9d7710",
+    ];
+    let long = [
+        "03000000cec70a51fe42652e3bd2be10b8a338fa5a6de2",
+        "030000006521465b9582c61dfee7ffbe10993f25711a46",
+        "03000000941899a61215c07220b71c259785fa54b8f0a3",
+    ];
+    for (key_bytes, expected) in [(16, short), (32, long)] {
+        let (mut cipher, mut record) = (Cipher::new(key_bytes, &[1; 32]), Vec::new());
+        for (skipped, expected) in [0, RECORDS_A_KEY - 2, 0].into_iter().zip(expected) {
+            (0..skipped).for_each(|_| _ = cipher.next_nonce());
+            cipher.seal(b"hop", &mut record, 0);
+            assert_eq!(String::from_iter(record.iter().map(|byte| format!("{byte:02x}"))), expected);
         }
     }
-    assert_eq!(
-        found,
-        [
-            "030000001dfdcf8ee97d732569bd0b747c3f99d0b4c8b0",
-            "03000000865b18aabbca1620482d0a36525f7bc83bbb94",
-            "03000000a92368229c07013a9550517589a64e21cd72f6"
-        ]
-    );
 }
