@@ -6,12 +6,15 @@ A case is a list of changes to the defaults, as in `cores=8,followers=2,encrypt=
 
 import argparse
 import contextlib
+import ctypes
 import dataclasses
 import filecmp
 import functools
 import http.client
 import os
+import re
 import shutil
+import socket
 import subprocess
 import sys
 import tempfile
@@ -24,6 +27,7 @@ import models
 
 PORT = 7400
 FILES = 32
+SO_MAX_PACING_RATE = 47
 
 
 @dataclasses.dataclass
@@ -145,7 +149,9 @@ def warm_memory(work: Path, size: int) -> Iterator[None]:
 @contextlib.contextmanager
 def sampled(agents: list[Agent], samples: Path) -> Iterator[None]:
     pids = ",".join(str(agent.pid) for agent in agents)
-    with subprocess.Popen(["perf", "record", "-qN", "-ecpu-clock", "-F499", f"-p{pids}", "-o", samples]) as perf:
+    with subprocess.Popen(
+        ["perf", "record", "-qN", "-ecpu-clock", "-F499", f"-p{pids}", "-o", samples]
+    ) as perf:
         time.sleep(1)
         try:
             yield
@@ -163,25 +169,20 @@ def costliest(samples: Path, count: int, cost: float) -> str:
     )
 
 
-def limit_flows(mbit: int) -> None:
-    """Each goes in one of 256 classes, by the port that it is bound for."""
-    rules = ["qdisc replace dev lo root pfifo", "qdisc del dev lo root"]
-    if mbit:
-        add_filter = "filter add dev lo parent 1: prio 1 protocol ip"
-        rules += [
-            "qdisc add dev lo root handle 1: htb",
-            f"{add_filter} handle 2: u32 divisor 256",
-            f"{add_filter} u32 match ip sport {PORT} 0xffff hashkey mask 0x1fe at 20 link 2:",
-        ]
-        for at in range(256):
-            rate = f"rate {mbit}mbit burst 256k cburst 256k quantum 65536"
-            rules.append(f"class add dev lo parent 1: classid 1:{at + 1:x} htb {rate}")
-            rules.append(f"{add_filter} u32 ht 2:{at:x}: match u8 0 0 flowid 1:{at + 1:x}")
-    subprocess.run(["tc", "-batch", "-"], input="\n".join(rules), text=True, check=True)
+def limit_flows(agent: Agent, mbit: int) -> None:
+    """Has TCP pace each connection that the agent accepts. A shaper's one lock would be the limit instead."""
+    ss = ["ss", "-Htlnp", f"sport = {PORT}"]
+    while not (found := re.search(rf"pid={agent.pid},fd=(\d+)", subprocess.check_output(ss, text=True))):
+        time.sleep(0.1)
+    process = os.pidfd_open(agent.pid)
+    with socket.socket(fileno=ctypes.CDLL(None).pidfd_getfd(process, int(found[1]), 0)) as listener:
+        listener.setsockopt(
+            socket.SOL_SOCKET, SO_MAX_PACING_RATE, (mbit * 125_000).to_bytes(8, sys.byteorder)
+        )
+    os.close(process)
 
 
 def measure(binary: str, work: Path, case: Case, ref: str) -> str:
-    limit_flows(case.flow_mbit)
     subprocess.run(["mount", "-o", f"remount,huge={case.huge}", work / "tiers"], check=True)
     holder, *followers = agents = [Agent(binary, work, at, case) for at in range(case.followers + 1)]
     if not followers:
@@ -197,6 +198,8 @@ def measure(binary: str, work: Path, case: Case, ref: str) -> str:
         loaders = [stack.enter_context(agent.running()) for agent in followers] or [holder]
         size = case.mb * 10**6 * len(loaders)
         time.sleep(1)
+        for agent in agents if case.flow_mbit else []:
+            limit_flows(agent, case.flow_mbit)
         sampling = sampled(agents, work / "samples") if case.account else contextlib.nullcontext()
         with sampling, warm_memory(work, size):
             began, spent = time.monotonic(), sum(agent.cpu_seconds() for agent in agents)
