@@ -1,33 +1,44 @@
 //! A model's bytes lie in memory, far from the core. A cascade works in the core's own cache, so meanwhile it
 //! has the next raw block fetched.
 
+use std::ops::Range;
+
+use crate::BLOCK_BYTES;
+
 const LINE_BYTES: usize = 64;
 
-/// What is still to be fetched.
-pub struct Ahead<'a>(&'a [[u8; 2 * LINE_BYTES]]);
+/// What is still to be fetched. These addresses are only hints, and are never read.
+pub struct Ahead(Range<*const u8>);
 
-impl<'a> Ahead<'a> {
-    pub fn new(bytes: &'a [u8]) -> Self {
-        Self(bytes.as_chunks().0)
+impl Ahead {
+    pub fn new(bytes: &[u8]) -> Self {
+        Self(bytes.as_ptr_range())
+    }
+
+    /// What follows a whole block is likely to be coded next, by this call or another.
+    pub fn after(block: &[u8]) -> Self {
+        let end = block.as_ptr_range().end;
+        Self(end..end.wrapping_add(if block.len() == BLOCK_BYTES { BLOCK_BYTES } else { 0 }))
     }
 
     /// Due for each group of symbols, which stand for two lines of BF16.
     #[inline(always)]
     pub fn step(&mut self) {
-        if let Some(lines) = self.0.split_off_first() {
-            fetch(&lines[0]);
-            fetch(&lines[LINE_BYTES]);
+        if !self.0.is_empty() {
+            fetch(self.0.start);
+            fetch(self.0.start.wrapping_add(LINE_BYTES));
+            self.0.start = self.0.start.wrapping_add(2 * LINE_BYTES);
         }
     }
 }
 
 #[inline(always)]
 #[allow(unsafe_code, reason = "no safe function gives this hint")]
-fn fetch(_byte: &u8) {
+fn fetch(_byte: *const u8) {
     #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 processor has this instruction, and it changes no memory.
+    // SAFETY: every x86-64 processor has this instruction. It changes no memory, and takes any address.
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(_byte).cast());
+        _mm_prefetch::<_MM_HINT_T1>(_byte.cast());
     }
 }

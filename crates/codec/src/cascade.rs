@@ -8,21 +8,16 @@
 //! level   = three symbols, then for each group of 64: the codes' low bits, and their high bits
 //! ```
 
-use std::{cmp::Reverse, mem};
+use std::mem;
 
 use crate::{
-    BLOCK_BYTES, Malformed,
+    BLOCK_BYTES, Malformed, Output,
     ahead::Ahead,
-    grow,
     simd::{GROUP, Simd},
     take,
 };
 
-const MAX_LEVELS: usize = 8;
-/// Symbols are ranked by a sample: one in 31, and at least 512. Counting them all would take longer than
-/// coding them, and would save under 0.2%.
-const MAX_STRIDE: usize = 31;
-const MIN_SAMPLES: usize = 512;
+pub const MAX_LEVELS: usize = 8;
 
 /// A block's symbols, with a group to spare, since vectors are read and written whole.
 #[repr(align(64))]
@@ -31,130 +26,142 @@ pub struct Symbols(pub [u8; BLOCK_BYTES + GROUP]);
 /// Two bits for each symbol of a group: its place among the level's three, or 3 if it escapes.
 type Codes = [[u8; 8]; 2];
 
-/// Codes the first `count` of `symbols`, and leaves both buffers in disorder.
-#[inline(always)]
-pub fn encode<'a>(
-    simd: impl Simd,
-    mut symbols: &'a mut Symbols,
-    mut escapes: &'a mut Symbols,
-    mut count: usize,
-    coded: &mut Vec<u8>,
-    mut ahead: Ahead,
-) {
-    let ranking = rank(&symbols.0[..count]);
-    let header = coded.len();
-    coded.push(0);
-    for &common in ranking.as_chunks().0 {
-        let (start, padded) = (coded.len(), count.next_multiple_of(GROUP));
-        let [first, ..]: [u8; 3] = common;
-        symbols.0[count..padded].fill(first);
-        coded.extend(common);
-        let codes = grow(coded, padded / 4).as_chunks_mut().0.as_chunks_mut().0;
-        let escaped = encode_level(simd, common, &symbols.0[..padded], codes, escapes, &mut ahead);
-        if coded.len() - start + escaped >= count {
-            coded.truncate(start);
-            break;
-        }
-        coded[header] += 1;
-        count = escaped;
-        mem::swap(&mut symbols, &mut escapes);
-    }
-    coded.extend_from_slice(&symbols.0[..count]);
+pub struct LevelEncoder<'a, S: Simd> {
+    simd: S,
+    common: [S::Vector; 3],
+    escapes: &'a mut Symbols,
+    pub escaped: usize,
 }
 
-/// Returns the buffer that starts with the `count` symbols.
+pub struct LevelDecoder<'a, S: Simd> {
+    simd: S,
+    common: [S::Vector; 3],
+    escapes: &'a Symbols,
+    escaped: usize,
+}
+
+/// The first level, which is left to the caller, so that it can use each group of symbols at once.
+type FirstLevel<'a, 'c, S> = (LevelDecoder<'a, S>, &'c [Codes]);
+
+/// Of a level for so many symbols.
+pub fn level_len(count: usize) -> usize {
+    3 + count.next_multiple_of(GROUP) / 4
+}
+
+/// Ends a cascade that begins at `start`, and from whose first level `count` of `symbols` have escaped.
 #[inline(always)]
-pub fn decode<'a>(
+pub fn encode_later_levels<'a>(
     simd: impl Simd,
-    coded: &mut &[u8],
-    mut count: usize,
+    ranking: &[[u8; 3]],
     mut symbols: &'a mut Symbols,
     mut escapes: &'a mut Symbols,
-    mut ahead: Ahead,
-) -> Result<&'a mut Symbols, Malformed> {
+    mut count: usize,
+    coded: &mut Output,
+    start: usize,
+) {
+    coded.bytes[start] = 1;
+    for &common in ranking {
+        let padded = &mut symbols.0[..count.next_multiple_of(GROUP)];
+        padded[count..].fill(common[0]);
+        let (mut level, codes) = LevelEncoder::new(simd, common, coded.grow(level_len(count)), escapes);
+        for (group, codes) in padded.as_chunks().0.iter().zip(codes) {
+            level.encode(simd.load(group), codes);
+        }
+        if level_len(count) + level.escaped >= count {
+            coded.len -= level_len(count);
+            break;
+        }
+        coded.bytes[start] += 1;
+        count = level.escaped;
+        mem::swap(&mut symbols, &mut escapes);
+    }
+    coded.put(&symbols.0[..count]);
+}
+
+/// Of a cascade of `count` symbols. If it has no level at all, they are put in `spare`.
+#[inline(always)]
+pub fn decode_later_levels<'a, 'c, S: Simd>(
+    simd: S,
+    coded: &mut &'c [u8],
+    mut count: usize,
+    escapes: &'a mut Symbols,
+    spare: &mut Symbols,
+    ahead: &mut Ahead,
+) -> Result<Option<FirstLevel<'a, 'c, S>>, Malformed> {
     let mut levels: [([u8; 3], &[Codes]); MAX_LEVELS] = Default::default();
     let levels = levels.get_mut(..usize::from(take(coded, 1)?[0])).ok_or(Malformed)?;
     for (common, codes) in levels.iter_mut() {
-        common.copy_from_slice(take(coded, 3)?);
-        *codes = take(coded, count.next_multiple_of(GROUP) / 4)?.as_chunks().0.as_chunks().0;
-        count = 0;
+        let (three, bits) = take(coded, level_len(count))?.split_first_chunk().expect("in every level");
+        (*common, *codes, count) = (*three, bits.as_chunks().0.as_chunks().0, 0);
         for &[low, high] in *codes {
             count += (u64::from_le_bytes(low) & u64::from_le_bytes(high)).count_ones() as usize;
         }
     }
-    symbols.0[..count].copy_from_slice(take(coded, count)?);
-    for &(common, codes) in levels.iter().rev() {
-        mem::swap(&mut symbols, &mut escapes);
-        decode_level(simd, common, codes, escapes, symbols, &mut ahead);
+    // The buffers take turns, so that the second level's symbols end in `escapes`.
+    let (mut last, mut next) = (&mut *escapes, spare);
+    if levels.len() % 2 == 0 {
+        mem::swap(&mut last, &mut next);
     }
-    Ok(symbols)
+    last.0[..count].copy_from_slice(take(coded, count)?);
+    let Some((&(common, codes), later)) = levels.split_first() else { return Ok(None) };
+    for &(common, codes) in later.iter().rev() {
+        LevelDecoder::new(simd, common, last).decode_all(codes, &mut next.0, ahead);
+        mem::swap(&mut last, &mut next);
+    }
+    Ok(Some((LevelDecoder::new(simd, common, escapes), codes)))
 }
 
-/// Returns how many escaped.
-#[inline(always)]
-fn encode_level(
-    simd: impl Simd,
-    [first, second, third]: [u8; 3],
-    symbols: &[u8],
-    codes: &mut [Codes],
-    escapes: &mut Symbols,
-    ahead: &mut Ahead,
-) -> usize {
-    let (first, second, third) = (simd.splat(first), simd.splat(second), simd.splat(third));
-    let mut escaped = 0;
-    for (group, codes) in symbols.as_chunks().0.iter().zip(codes) {
-        let group = simd.load(group);
+impl<'a, S: Simd> LevelEncoder<'a, S> {
+    /// Also returns the places in `level` for each group's codes.
+    #[inline(always)]
+    pub fn new<'c>(
+        simd: S,
+        common: [u8; 3],
+        level: &'c mut [u8],
+        escapes: &'a mut Symbols,
+    ) -> (Self, &'c mut [Codes]) {
+        let (three, bits) = level.split_first_chunk_mut().expect("in every level");
+        *three = common;
+        let common = [simd.splat(common[0]), simd.splat(common[1]), simd.splat(common[2])];
+        (Self { simd, common, escapes, escaped: 0 }, bits.as_chunks_mut().0.as_chunks_mut().0)
+    }
+
+    #[inline(always)]
+    pub fn encode(&mut self, group: S::Vector, codes: &mut Codes) {
+        let Self { simd, common: [first, second, third], .. } = *self;
         let is_first = simd.equal(group, first);
         let (low, high) = (!(is_first | simd.equal(group, third)), !(is_first | simd.equal(group, second)));
         *codes = [low.to_le_bytes(), high.to_le_bytes()];
-        simd.compress(group, low & high, escapes.0[escaped..].first_chunk_mut().expect("a group to spare"));
-        escaped += (low & high).count_ones() as usize;
-        ahead.step();
+        simd.compress(
+            group,
+            low & high,
+            self.escapes.0[self.escaped..].first_chunk_mut().expect("a group to spare"),
+        );
+        self.escaped += (low & high).count_ones() as usize;
     }
-    escaped
 }
 
-#[inline(always)]
-fn decode_level(
-    simd: impl Simd,
-    [first, second, third]: [u8; 3],
-    codes: &[Codes],
-    escapes: &Symbols,
-    symbols: &mut Symbols,
-    ahead: &mut Ahead,
-) {
-    let (first, second, third) = (simd.splat(first), simd.splat(second), simd.splat(third));
-    let mut escaped = 0;
-    for (group, &[low, high]) in symbols.0.as_chunks_mut().0.iter_mut().zip(codes) {
+impl<'a, S: Simd> LevelDecoder<'a, S> {
+    #[inline(always)]
+    fn new(simd: S, common: [u8; 3], escapes: &'a Symbols) -> Self {
+        let common = [simd.splat(common[0]), simd.splat(common[1]), simd.splat(common[2])];
+        Self { simd, common, escapes, escaped: 0 }
+    }
+
+    #[inline(always)]
+    pub fn decode(&mut self, &[low, high]: &Codes) -> S::Vector {
+        let Self { simd, common: [first, second, third], escapes, escaped } = *self;
         let (low, high) = (u64::from_le_bytes(low), u64::from_le_bytes(high));
         let rare = simd.expand(escapes.0[escaped..].first_chunk().expect("a group to spare"), [low, high]);
-        simd.store(simd.select(high, simd.select(low, rare, third), simd.select(low, second, first)), group);
-        escaped += (low & high).count_ones() as usize;
-        ahead.step();
+        self.escaped += (low & high).count_ones() as usize;
+        simd.select(high, simd.select(low, rare, third), simd.select(low, second, first))
     }
-}
 
-/// Distinct symbols, the commonest in a sample first.
-fn rank(symbols: &[u8]) -> [u8; 3 * MAX_LEVELS] {
-    let stride = (symbols.len() / MIN_SAMPLES).min(MAX_STRIDE) | 1;
-    // Neighbours often agree, and in one table each would wait for the count before it.
-    let mut tables = [[0u16; 256]; 4];
-    let mut rounds = symbols.chunks_exact(stride * tables.len());
-    for round in &mut rounds {
-        for (number, table) in tables.iter_mut().enumerate() {
-            table[usize::from(round[number * stride])] += 1;
+    #[inline(always)]
+    pub fn decode_all(&mut self, codes: &[Codes], symbols: &mut [u8], ahead: &mut Ahead) {
+        for (group, codes) in symbols.as_chunks_mut().0.iter_mut().zip(codes) {
+            self.simd.store(self.decode(codes), group);
+            ahead.step();
         }
     }
-    rounds.remainder().iter().step_by(stride).for_each(|&symbol| tables[0][usize::from(symbol)] += 1);
-    let counts: [u16; 256] = std::array::from_fn(|symbol| tables.iter().map(|table| table[symbol]).sum());
-    let (mut seen, mut distinct) = ([0u8; 256], 0);
-    for (symbol, count) in (0..=u8::MAX).zip(counts) {
-        seen[distinct] = symbol;
-        distinct += usize::from(count > 0);
-    }
-    let seen = &mut seen[..distinct];
-    seen.sort_unstable_by_key(|&symbol| (Reverse(counts[usize::from(symbol)]), symbol));
-    let unseen = (0..=u8::MAX).filter(|&symbol| counts[usize::from(symbol)] == 0);
-    let mut ranked = seen.iter().copied().chain(unseen);
-    std::array::from_fn(|_| ranked.next().expect("there are 256 symbols"))
 }

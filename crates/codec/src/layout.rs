@@ -3,10 +3,13 @@
 //! A float is rotated left by one bit, which moves its sign to the bottom. Its top byte, the *symbol*,
 //! then begins with its exponent.
 
-use crate::Malformed;
+use crate::{Effort, Malformed, simd::Simd};
 
 /// Pairs of words that a guess compares.
 const PAIRS: usize = 256;
+/// Fewer are enough to know BF16, which saves about 0.33. Other formats, taken for it, save 0.17 at most.
+const FEW_PAIRS: usize = 64;
+const PLAINLY_BF16: f32 = 0.26;
 /// A smaller saving is within the error of a guess, and hardly worth the CPU.
 const MIN_SAVING: f32 = 0.04;
 
@@ -32,17 +35,17 @@ const FORMATS: [(usize, usize); 5] = [
 impl Layout {
     /// The layout that would save most, judged by how often nearby floats would have the same exponent.
     #[inline(always)]
-    pub fn guess(block: &[u8]) -> Option<Self> {
-        let (words, _) = block.as_chunks::<8>();
-        let pairs = PAIRS.min(words.len() / 2);
-        // Odd, so that the samples do not all fall in a few columns of a matrix.
-        let stride = (words.len().checked_div(pairs)? - 1) | 1;
-        let mut differences = [0; PAIRS];
-        let differences = &mut differences[..pairs];
-        for (pair, difference) in differences.iter_mut().enumerate() {
-            let at = pair * stride;
-            *difference = u64::from_le_bytes(words[at]) ^ u64::from_le_bytes(words[at + 1]);
+    pub fn guess(block: &[u8], effort: Effort) -> Option<Self> {
+        let mut few = [0; FEW_PAIRS];
+        let few = differences(block, &mut few)?;
+        for phase in 0..2 {
+            let layout = Self { width: 2, noise_bits: 0, phase };
+            if layout.saving(few) > PLAINLY_BF16 {
+                return Some(layout);
+            }
         }
+        let mut all = [0; PAIRS];
+        let differences = differences(block, &mut all)?;
         let (mut best, mut best_saving) = (None, MIN_SAVING);
         for (width, noise_bits) in FORMATS {
             for phase in 0..width {
@@ -53,7 +56,7 @@ impl Layout {
                 }
             }
         }
-        best
+        best.filter(|layout| effort == Effort::Full || layout.is_bf16())
     }
 
     /// As a share of the block. A cascade spends about 1 + n/3 bits on each of n equally likely exponents,
@@ -75,6 +78,10 @@ impl Layout {
         saved_bits / 32.0
     }
 
+    pub fn is_bf16(self) -> bool {
+        (self.width, self.noise_bits) == FORMATS[0]
+    }
+
     /// Never zero.
     pub fn to_byte(self) -> u8 {
         let format = FORMATS.iter().position(|&format| format == (self.width, self.noise_bits));
@@ -87,9 +94,9 @@ impl Layout {
         if phase < width { Ok(Self { width, noise_bits, phase }) } else { Err(Malformed) }
     }
 
-    /// `rest` gets the other bytes of each float. The compiler vectorises these loops.
+    /// `rest` gets the other bytes of each float. The floats come in whole groups.
     #[inline(always)]
-    pub fn split(self, floats: &[u8], symbols: &mut [u8], rest: &mut [u8]) {
+    pub fn split(self, simd: impl Simd, floats: &[u8], symbols: &mut [u8], rest: &mut [u8]) {
         match self.width {
             1 => {
                 for (float, symbol) in floats.iter().zip(symbols) {
@@ -97,9 +104,11 @@ impl Layout {
                 }
             }
             2 => {
-                for ((float, symbol), rest) in floats.as_chunks().0.iter().zip(symbols).zip(rest) {
-                    let bits = u16::from_le_bytes(*float).rotate_left(1);
-                    (*symbol, *rest) = ((bits >> 8) as u8, bits as u8);
+                let planes = symbols.as_chunks_mut().0.iter_mut().zip(rest.as_chunks_mut().0);
+                for (floats, (symbols, rest)) in floats.as_chunks().0.as_chunks().0.iter().zip(planes) {
+                    let [high, low] = simd.split(floats);
+                    simd.store(high, symbols);
+                    simd.store(low, rest);
                 }
             }
             _ => {
@@ -115,7 +124,7 @@ impl Layout {
     }
 
     #[inline(always)]
-    pub fn join(self, symbols: &[u8], rest: &[u8], floats: &mut [u8]) {
+    pub fn join(self, simd: impl Simd, symbols: &[u8], rest: &[u8], floats: &mut [u8]) {
         match self.width {
             1 => {
                 for (float, symbol) in floats.iter_mut().zip(symbols) {
@@ -123,8 +132,11 @@ impl Layout {
                 }
             }
             2 => {
-                for ((float, &symbol), &rest) in floats.as_chunks_mut().0.iter_mut().zip(symbols).zip(rest) {
-                    *float = (u16::from(symbol) << 8 | u16::from(rest)).rotate_right(1).to_le_bytes();
+                let planes = symbols.as_chunks().0.iter().zip(rest.as_chunks().0);
+                for (floats, (symbols, rest)) in
+                    floats.as_chunks_mut().0.as_chunks_mut().0.iter_mut().zip(planes)
+                {
+                    simd.join([simd.load(symbols), simd.load(rest)], floats);
                 }
             }
             _ => {
@@ -137,4 +149,18 @@ impl Layout {
             }
         }
     }
+}
+
+/// The bits in which neighbouring words differ, at places all over the block.
+#[inline(always)]
+fn differences<'a>(block: &[u8], room: &'a mut [u64]) -> Option<&'a [u64]> {
+    let (words, _) = block.as_chunks::<8>();
+    let pairs = room.len().min(words.len() / 2);
+    // Odd, so that the samples do not all fall in a few columns of a matrix.
+    let stride = (words.len().checked_div(pairs)? - 1) | 1;
+    for (pair, difference) in room[..pairs].iter_mut().enumerate() {
+        let at = pair * stride;
+        *difference = u64::from_le_bytes(words[at]) ^ u64::from_le_bytes(words[at + 1]);
+    }
+    Some(&room[..pairs])
 }

@@ -1,19 +1,31 @@
 //! Every test runs on each instruction set that the processor has. `scripts/test-arm` adds ARM64's.
 
 use chainload_codec::{
-    BLOCK_BYTES, SAMPLE_BYTES, available, best, max_coded_len,
+    BLOCK_BYTES, Codec, Effort, SAMPLE_BYTES, available, best, is_quick, max_coded_len, room_to_encode,
     synthetic::{Format, Weights},
 };
 use fastrand::Rng;
 
-/// Checks that every codec writes the same bytes, and reads them back. Returns them.
+/// Checks both efforts, and returns the full coding.
 fn round_trip(raw: &[u8]) -> Vec<u8> {
-    let mut portable = Vec::new();
-    available()[0].encode(raw, &mut portable);
+    let (full, mut appended) = (round_trip_with(Effort::Full, raw), vec![7]);
+    round_trip_with(Effort::Quick, raw);
+    best().encode(raw, &mut appended);
+    assert!(appended[0] == 7 && appended[1..] == full);
+    full
+}
+
+/// Checks that every codec writes the same bytes, and reads them back. Returns them.
+fn round_trip_with(effort: Effort, raw: &[u8]) -> Vec<u8> {
+    let encode = |codec: &dyn Codec, stale| {
+        let mut coded = vec![stale; room_to_encode(raw.len())];
+        let len = codec.encode_into(raw, effort, &mut coded);
+        coded[..len].to_vec()
+    };
+    let portable = encode(available()[0], 0);
     assert!(portable.len() <= max_coded_len(raw.len()));
-    for codec in available() {
-        let (mut coded, mut decoded) = (Vec::new(), vec![0xa5; raw.len()]);
-        codec.encode(raw, &mut coded);
+    for &codec in available() {
+        let (coded, mut decoded) = (encode(codec, 0xff), vec![0xa5; raw.len()]);
         assert!(coded == portable, "{} codes {} bytes differently", codec.name(), raw.len());
         assert_eq!(codec.decode(&coded, &mut decoded), Ok(&[][..]), "{}", codec.name());
         assert!(decoded == raw, "{} decodes {} bytes wrongly", codec.name(), raw.len());
@@ -65,8 +77,36 @@ fn every_format_shrinks_at_every_alignment_even_in_small_chunks() {
                 let left = chunks.clone().map(size_left).sum::<f64>() / chunks.len() as f64;
                 assert!(left < most, "{format:?} at {shift} in chunks of {chunk_bytes}: {left}");
             }
-            assert!(available().iter().all(|codec| codec.is_promising(&weights[shift..][..SAMPLE_BYTES])));
+            assert!(
+                available()
+                    .iter()
+                    .all(|codec| codec.is_promising(&weights[shift..][..SAMPLE_BYTES], Effort::Full))
+            );
         }
+    }
+}
+
+#[test]
+fn the_quick_coding_leaves_three_quarters_of_bf16_and_lets_the_rest_be() {
+    for format in Format::ALL {
+        for shift in 0..2 {
+            let raw = &Weights::new(format).draw(4 * BLOCK_BYTES, 1)[shift..];
+            let (coded, is_bf16) = (round_trip_with(Effort::Quick, raw), matches!(format, Format::Bf16));
+            let is_promising = best().is_promising(&raw[..SAMPLE_BYTES], Effort::Quick);
+            assert_eq!([is_promising, is_quick(&coded), coded.len() * 100 < raw.len() * 76], [is_bf16; 3]);
+        }
+    }
+}
+
+#[test]
+fn every_float_comes_back_from_every_row_of_a_quick_coding() {
+    let mut raw = Weights::new(Format::Bf16).draw(16 << 20, 1);
+    for row in 0..4 {
+        // One row in 128, so that each block still looks like BF16.
+        let floats = raw.chunks_mut(128 * 32).flat_map(|it| it[32 * row..][..32].as_chunks_mut().0);
+        floats.zip(0..=u16::MAX).for_each(|(float, bits)| *float = bits.to_le_bytes());
+        raw.rotate_right(128);
+        assert!(round_trip_with(Effort::Quick, &raw).len() < raw.len());
     }
 }
 
@@ -81,7 +121,7 @@ fn each_tensor_of_a_chunk_is_coded_in_its_own_way() {
 fn random_bytes_are_stored_as_they_are() {
     let raw = noise(2 << 20, &mut Rng::with_seed(3));
     assert_eq!(round_trip(&raw).len(), max_coded_len(raw.len()));
-    assert!(!raw.chunks(SAMPLE_BYTES).any(|sample| best().is_promising(sample)));
+    assert!(!raw.chunks(SAMPLE_BYTES).any(|sample| best().is_promising(sample, Effort::Full)));
 }
 
 #[test]
@@ -108,9 +148,9 @@ fn a_coding_can_be_decoded_block_by_block() {
 fn every_decoder_makes_the_same_of_a_damaged_coding() {
     let (weights, mut rng) = (Format::ALL.map(Weights::new), Rng::with_seed(6));
     let mut refused = 0;
-    for _ in 0..3000 {
+    for case in 0..4000 {
         let raw = medley(&weights, 4000, &mut rng);
-        let mut coded = round_trip(&raw);
+        let mut coded = round_trip_with(if case < 3000 { Effort::Full } else { Effort::Quick }, &raw);
         for _ in 0..rng.usize(1..4).min(coded.len()) {
             let at = rng.usize(..coded.len()) >> (rng.usize(..2) * 16);
             coded[at] = rng.u8(..) >> rng.usize(..8);

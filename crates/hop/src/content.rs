@@ -3,7 +3,7 @@
 use std::{cell::RefCell, io, ops::Range, os::unix::fs::FileExt};
 
 use chainload_cache::Extent;
-use chainload_codec::SAMPLE_BYTES;
+use chainload_codec::{Effort, SAMPLE_BYTES};
 
 use crate::PIECE_BYTES;
 
@@ -42,12 +42,12 @@ impl<'a> Raw<'a> {
     }
 
     /// Judged from samples, so that what will not shrink is still sent without being copied.
-    pub fn is_promising(self) -> io::Result<bool> {
+    pub fn is_promising(self, effort: Effort) -> io::Result<bool> {
         let len = self.len();
         for part in parts(0..len, len.div_ceil(MAX_SAMPLES).max(PIECE_BYTES)) {
             let start = part.start + part.len().saturating_sub(SAMPLE_BYTES) / 2;
             let sample = start..part.end.min(start + SAMPLE_BYTES);
-            if self.inspect(sample, |raw| chainload_codec::best().is_promising(raw))? {
+            if self.inspect(sample, |raw| chainload_codec::best().is_promising(raw, effort))? {
                 return Ok(true);
             }
         }
@@ -60,7 +60,7 @@ impl<'a> Raw<'a> {
             Content::Cached(extent) => extent,
         };
         if self.may_map
-            && range.len() >= PIECE_BYTES
+            && self.len() >= PIECE_BYTES
             && let Some(bytes) = extent.mapped()
         {
             return Ok(look(&bytes[range]));

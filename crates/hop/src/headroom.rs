@@ -1,21 +1,20 @@
 //! Whether a fast stream's thread has time to spare, by the kernel's count of its time.
 //!
 //! One that is busy is given the help of more streams. If it is still nearly always awake, then the agent has no more
-//! cores to give, and it takes a coding only where that saves CPU as well as bytes. Slower streams always take one.
+//! cores to give, and it asks for whatever costs least CPU. Slower streams always ask for the fewest bytes.
 
 use std::{
     fs,
     time::{Duration, Instant},
 };
 
+use chainload_codec::Effort;
 use rustix::time::{ClockId, clock_gettime};
 
 /// The share of its time that a thread may be awake before it needs help.
 const BUSY: f64 = 0.7;
-/// And before it stops decoding. One that the CPU limits is still asleep now and then, on a lock.
+/// And before it spares the CPU. One that the CPU limits is still asleep now and then, on a lock.
 const SATURATED: f64 = 0.8;
-/// A coding of this size, as BF16's, saves as much in the cipher and the sockets as it costs.
-const PAYS_FOR_ITSELF: f64 = 0.7;
 /// A reading costs about 10 µs.
 const INTERVAL: Duration = Duration::from_millis(10);
 /// Long enough that one late wake-up does not pass for a shortage.
@@ -28,20 +27,14 @@ pub struct Headroom {
     last: (Instant, Duration),
     /// The share of its time that it has lately spent running, or queueing for a core.
     demand: f64,
-    /// The least size that a coding has left of a chunk.
-    best_size: Option<f64>,
 }
 
 impl Headroom {
     pub fn new(is_encrypted: bool) -> Self {
-        Self { is_encrypted, last: (Instant::now(), time_awake()), demand: 1.0, best_size: None }
+        Self { is_encrypted, last: (Instant::now(), time_awake()), demand: 1.0 }
     }
 
-    /// `coded_size` is its bytes on the wire over its raw ones.
-    pub fn handle_chunk(&mut self, coded_size: f64) {
-        if coded_size < 1.0 {
-            self.best_size = Some(coded_size.min(self.best_size.unwrap_or(1.0)));
-        }
+    pub fn handle_chunk(&mut self) {
         if self.last.0.elapsed() >= INTERVAL {
             self.handle_reading(Instant::now(), time_awake());
         }
@@ -52,9 +45,9 @@ impl Headroom {
         self.demand < BUSY
     }
 
-    pub fn takes_coding(&self) -> bool {
-        self.demand < SATURATED
-            || self.is_encrypted && self.best_size.is_none_or(|size| size < PAYS_FOR_ITSELF)
+    /// The quick coding saves more in the cipher and the sockets than it costs. In the clear, bare bytes leave with no copy at all.
+    pub fn coding(&self) -> Option<Effort> {
+        if self.demand < SATURATED { Some(Effort::Full) } else { self.is_encrypted.then_some(Effort::Quick) }
     }
 
     fn handle_reading(&mut self, now: Instant, awake: Duration) {
@@ -77,23 +70,22 @@ fn time_awake() -> Duration {
 mod tests {
     use super::*;
 
-    /// Whether it takes a coding after each of some stretches: readings, and the share of them spent awake.
-    fn verdicts(is_encrypted: bool, coded_size: f64) -> [bool; 4] {
+    /// The coding that it asks for after each of some stretches: readings, and the share of them spent awake.
+    fn verdicts(is_encrypted: bool) -> [Option<Effort>; 4] {
         let mut headroom = Headroom::new(is_encrypted);
-        headroom.best_size = Some(coded_size);
         [(100, 0.9), (10, 0.4), (1, 1.0), (10, 1.0)].map(|(readings, share)| {
             for _ in 0..readings {
                 headroom
                     .handle_reading(headroom.last.0 + INTERVAL, headroom.last.1 + INTERVAL.mul_f64(share));
             }
-            headroom.takes_coding()
+            headroom.coding()
         })
     }
 
     #[test]
     fn a_thread_that_stays_saturated_takes_only_a_coding_that_saves_it_work() {
-        assert_eq!(verdicts(true, 0.67), [true; 4]);
-        assert_eq!([verdicts(true, 0.84), verdicts(false, 0.67)], [[false, true, true, false]; 2]);
+        let (full, quick) = (Some(Effort::Full), Some(Effort::Quick));
+        assert_eq!([verdicts(true), verdicts(false)], [[quick, full, full, quick], [None, full, full, None]]);
     }
 
     #[test]
@@ -103,7 +95,7 @@ mod tests {
             while headroom.is_waiting() != should_sleep {
                 assert!(began.elapsed() < Duration::from_secs(60));
                 std::thread::sleep(INTERVAL * u32::from(should_sleep));
-                headroom.handle_chunk(1.0);
+                headroom.handle_chunk();
             }
         }
     }

@@ -5,6 +5,7 @@
 
 use std::{collections::VecDeque, ops::Deref, sync::Arc};
 
+use chainload_codec::{Effort, is_quick};
 use chainload_model::{ChunkId, Digest};
 use parking_lot::Mutex;
 
@@ -47,6 +48,8 @@ pub struct Coding {
     pub(crate) buffer: Vec<u8>,
     pub(crate) len: usize,
     pub(crate) raw_len: usize,
+    /// Where the piece that blocks are being added to begins, after its header.
+    last_piece: usize,
     home: Arc<Mutex<Pool>>,
 }
 
@@ -60,7 +63,7 @@ impl Kept {
         // None is taken from an older chunk, which a follower that lags will ask for first.
         let buffer = self.pool.lock().take(needed)?;
         recent.credit = credit;
-        Some(Coding { buffer, len: 0, raw_len, home: self.pool.clone() })
+        Some(Coding { buffer, len: 0, raw_len, last_piece: 0, home: self.pool.clone() })
     }
 
     /// Due only once what the coding gave has matched the chunk's digest.
@@ -92,6 +95,33 @@ impl Pool {
         }
         self.total_bytes = Some(self.total_bytes + needed).filter(|&total| total <= MAX_BYTES)?;
         Some(vec![0; needed])
+    }
+}
+
+impl Coding {
+    /// Each with its header.
+    pub(crate) fn pieces(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self[..];
+        std::iter::from_fn(move || {
+            rest.split_off(..HEADER_BYTES + u32::from_le_bytes(*rest.first_chunk()?) as usize)
+        })
+    }
+
+    /// A quick one will not do for a follower that is short of bytes.
+    pub fn suits(&self, effort: Effort) -> bool {
+        effort == Effort::Quick || !self.pieces().any(|piece| is_quick(&piece[HEADER_BYTES..]))
+    }
+
+    /// Adds the coding of the chunk's block that begins at `offset`. They come in order, and none is longer than a stored block.
+    pub fn push_block(&mut self, offset: usize, coded: &[u8]) {
+        if offset.is_multiple_of(PIECE_BYTES) {
+            self.len += HEADER_BYTES;
+            self.last_piece = self.len;
+        }
+        self.buffer[self.len..][..coded.len()].copy_from_slice(coded);
+        self.len += coded.len();
+        let header = ((self.len - self.last_piece) as u32).to_le_bytes();
+        self.buffer[self.last_piece - HEADER_BYTES..self.last_piece].copy_from_slice(&header);
     }
 }
 

@@ -1,6 +1,6 @@
 //! One hop: a chunk's bytes on their way from one agent's tier to the next one's. Nothing here knows who should fetch what.
 //!
-//! A receiver says with each request whether it will take a coding. If it will, the answer is a series of
+//! A receiver says with each request whether it will take a coding, and of what [`Effort`]. If it will, the answer is a series of
 //! pieces, each after its coded length in four bytes. A length of zero means that the rest of the chunk
 //! follows bare, so either end can decline.
 //!
@@ -20,6 +20,7 @@ pub mod threads;
 
 use std::time::Duration;
 
+pub use chainload_codec::Effort;
 pub use content::Content;
 pub use decoder::Decoder;
 pub use headroom::Headroom;

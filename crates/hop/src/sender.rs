@@ -3,7 +3,7 @@
 use std::io;
 
 use chainload_cache::Extent;
-use chainload_codec::BLOCK_BYTES;
+use chainload_codec::{BLOCK_BYTES, Effort, room_to_encode};
 use chainload_wire::{Connection, Throttle};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
@@ -13,10 +13,8 @@ use crate::{
     content::{Raw, parts},
 };
 
-/// Chunks that are being sent coded at once; any more go bare. That bounds their buffers at 24 MiB.
-const MAX_BUFFERS: usize = 64;
-/// A block that turns out not to shrink overruns its place for a moment.
-const BUFFER_BYTES: usize = PIECE_BYTES + 2 * BLOCK_BYTES;
+/// Chunks that are being sent coded at once; any more go bare. That bounds their buffers at 40 MiB.
+const MAX_BUFFERS: usize = crate::streams::MAX_STREAMS;
 /// Under a rate cap, small enough that every stream keeps hearing from us.
 const CAPPED_WRITE_BYTES: usize = 32 << 10;
 
@@ -49,15 +47,15 @@ impl Sender {
         &self,
         connection: &mut Connection,
         content: Content<'_>,
-        takes_coding: bool,
+        coding: Option<Effort>,
     ) -> io::Result<()> {
         let raw = Raw::new(content, connection.has_long_stride());
-        if takes_coding {
+        if let Some(effort) = coding {
             if self.codes
-                && raw.is_promising()?
+                && raw.is_promising(effort)?
                 && let Some(mut buffer) = self.buffers.take()
             {
-                return self.send_afresh(connection, raw, &mut buffer.bytes).await;
+                return self.send_afresh(connection, raw, effort, &mut buffer.bytes).await;
             }
             self.pay(HEADER_BYTES, 0).await;
             connection.write_ahead(&[0; HEADER_BYTES]).await?;
@@ -84,10 +82,7 @@ impl Sender {
 
     /// For a receiver that takes a coding.
     pub async fn send_coding(&self, connection: &mut Connection, coding: &Coding) -> io::Result<()> {
-        let mut rest = &coding[..];
-        for piece in parts(0..coding.raw_len, PIECE_BYTES) {
-            let len = u32::from_le_bytes(*rest.first_chunk().expect("it has been decoded")) as usize;
-            let framed = rest.split_off(..HEADER_BYTES + len).expect("it has been decoded");
+        for (piece, framed) in parts(0..coding.raw_len, PIECE_BYTES).zip(coding.pieces()) {
             self.send_piece(connection, framed, piece.len()).await?;
         }
         Ok(())
@@ -101,14 +96,19 @@ impl Sender {
         &self,
         connection: &mut Connection,
         raw: Raw<'_>,
-        framed: &mut Vec<u8>,
+        effort: Effort,
+        buffer: &mut Vec<u8>,
     ) -> io::Result<()> {
+        let needed = HEADER_BYTES + room_to_encode(raw.len().min(PIECE_BYTES));
+        if buffer.len() < needed {
+            *buffer = vec![0; needed];
+        }
         for piece in parts(0..raw.len(), PIECE_BYTES) {
-            framed.resize(HEADER_BYTES, 0);
-            raw.inspect(piece.clone(), |raw| chainload_codec::best().encode(raw, framed))?;
-            let header = ((framed.len() - HEADER_BYTES) as u32).to_le_bytes();
-            framed[..HEADER_BYTES].copy_from_slice(&header);
-            self.send_piece(connection, framed, piece.len()).await?;
+            let (header, room) = buffer.split_at_mut(HEADER_BYTES);
+            let len =
+                raw.inspect(piece.clone(), |raw| chainload_codec::best().encode_into(raw, effort, room))?;
+            header.copy_from_slice(&(len as u32).to_le_bytes());
+            self.send_piece(connection, &buffer[..HEADER_BYTES + len], piece.len()).await?;
         }
         Ok(())
     }
@@ -149,10 +149,7 @@ impl Default for Buffers {
 
 impl Buffers {
     pub fn take(&self) -> Option<Buffer<'_>> {
-        let mut bytes = self.0.lock().pop()?;
-        bytes.clear();
-        bytes.reserve_exact(BUFFER_BYTES);
-        Some(Buffer { bytes, home: self })
+        Some(Buffer { bytes: self.0.lock().pop()?, home: self })
     }
 }
 

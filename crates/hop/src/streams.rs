@@ -19,7 +19,7 @@ const STREAMS_A_CORE: f64 = 0.75;
 /// Of those that the CPU holds back.
 const MAX_BUSY_STREAMS: RangeInclusive<usize> = 10..=40;
 /// Of those that the network holds back. Where it gives each 5 Gb/s, as a cloud does, 400 Gb/s needs eighty.
-const MAX_STREAMS: usize = 128;
+pub(crate) const MAX_STREAMS: usize = 128;
 /// Those are added only while each has this much queued, which is the window of 3 Gb/s.
 /// So they stop once the link is full, since each new one then takes from the others.
 const CAPPED_STREAM_BYTES: u64 = 12 << 20;

@@ -24,6 +24,11 @@ pub struct Stretch {
 /// Takes a chunk's bytes in order. It must not block.
 pub trait Sink: Send + 'static {
     fn take(&mut self, piece: &[u8]);
+
+    /// The same for one block of a pack, with the coding that it came in.
+    fn take_decoded(&mut self, block: &[u8], _coded: &[u8]) {
+        self.take(block);
+    }
 }
 
 /// A sink that is lent to a thread which may hang in the kernel. That thread holds it only between reads, so it

@@ -1,7 +1,7 @@
 //! Coded chunks, as a peer or a rotten disk might give them.
 
 use chainload_codec::{
-    available, best, max_coded_len,
+    Codec, Effort, available, best, max_coded_len, room_to_encode,
     synthetic::{Format, Weights},
 };
 
@@ -23,20 +23,27 @@ fn run(bytes: &[u8]) -> bool {
 }
 
 fn round_trip(raw: &[u8]) {
-    for codec in available() {
-        let (mut coded, mut decoded) = (Vec::new(), vec![0; raw.len()]);
-        codec.encode(raw, &mut coded);
+    for coded in available().iter().flat_map(|&codec| codings(codec, raw)) {
+        let mut decoded = vec![0; raw.len()];
         assert!(coded.len() <= max_coded_len(raw.len()));
         assert!(best().decode(&coded, &mut decoded) == Ok(&[]) && decoded == raw);
     }
 }
 
+fn codings(codec: &dyn Codec, raw: &[u8]) -> [Vec<u8>; 2] {
+    [Effort::Full, Effort::Quick].map(|effort| {
+        let mut coded = vec![0; room_to_encode(raw.len())];
+        let len = codec.encode_into(raw, effort, &mut coded);
+        coded[..len].to_vec()
+    })
+}
+
 fn seeds() -> Vec<Vec<u8>> {
-    let weights = Format::ALL.map(|format| Weights::new(format).draw(4000, 1).split_off(1));
-    let seed = |raw: Vec<u8>| {
-        let mut seed = (raw.len() as u16 - 1).to_le_bytes().to_vec();
-        best().encode(&raw, &mut seed);
-        seed
+    let mut weights = Format::ALL.map(|format| Weights::new(format).draw(4000, 1).split_off(1));
+    // A zero strays from the quick coding's exponents.
+    weights.iter_mut().for_each(|raw| raw[999..1003].fill(0));
+    let seeds = |raw: Vec<u8>| {
+        codings(best(), &raw).map(|it| [&(raw.len() as u16 - 1).to_le_bytes(), &it[..]].concat())
     };
-    weights.into_iter().chain([b"stored".to_vec(), vec![0; 9000]]).map(seed).collect()
+    weights.into_iter().chain([b"stored".to_vec(), vec![0; 9000]]).flat_map(seeds).collect()
 }

@@ -8,8 +8,7 @@ mod sync;
 pub(crate) mod threads;
 
 use std::{
-    fs,
-    io::{self, Write},
+    fs, io,
     sync::{Arc, atomic::Ordering::Relaxed},
     thread,
     time::{Duration, SystemTime},
@@ -24,13 +23,13 @@ use tokio::sync::{Semaphore, oneshot};
 use self::threads::PIECE_BYTES;
 pub(crate) use self::{
     sync::SYNC_TIMEOUT,
-    threads::{DiskThread, STALL_TIMEOUT, hangs, in_parallel},
+    threads::{DiskThread, READERS, STALL_TIMEOUT, hangs, in_parallel},
 };
 use crate::{
     Tier,
     shared::SharedLedger,
     tiers::{
-        coded::{Unpacked, Unpacker, read_stored},
+        coded::{Take, Unpacked, Unpacker, read_stored},
         files::{is_shortage, open_for_writing},
         folders::PREFETCHED,
         open::probe_granule,
@@ -74,7 +73,9 @@ impl Disk {
         helper: &mut DiskThread,
         call: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
+        let turn = helper.turn.as_deref().map(Mutex::lock);
         let answer = self.watchdog.attempt(&mut helper.thread, call);
+        turn.into_iter().for_each(MutexGuard::unlock_fair);
         if let Err(Unheard::BeganToHang) = answer {
             tracing::warn!("the disk tier hangs; carrying on without it until it answers");
             let mut ledger = self.ledger.lock();
@@ -117,7 +118,7 @@ impl Disk {
         replica: &Arc<Replica>,
         id: ChunkId,
         helper: &mut DiskThread,
-        mut take: impl FnMut(&[u8]) -> io::Result<()>,
+        mut take: impl Take,
     ) -> io::Result<bool> {
         let chunk = replica.manifest.chunk(id);
         let (len, mut unpacker) = (chunk.len as usize, Unpacker::new(chunk));
@@ -183,7 +184,13 @@ impl Disk {
     ) -> Option<VerifiedChunk> {
         let chunk = replica.manifest.chunk(id);
         let mut bytes = Vec::with_capacity(chunk.len as usize);
-        self.read(replica, id, helper, |piece| bytes.write_all(piece)).ok()?.then_some(())?;
+        let append = |len, write: &mut dyn FnMut(&mut [u8])| {
+            let start = bytes.len();
+            bytes.resize(start + len, 0);
+            write(&mut bytes[start..]);
+            Ok(())
+        };
+        self.read(replica, id, helper, append).ok()?.then_some(())?;
         let verified = VerifiedChunk::check(bytes, chunk.hash).ok();
         if verified.is_none() {
             self.report_rot(replica, id);

@@ -2,11 +2,18 @@
 
 use std::{
     io,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     thread,
     time::Duration,
 };
 
+use parking_lot::Mutex;
+
+/// Enough to keep an NVMe drive's queue full. More would only queue on a slow disk, and look like a hang.
+pub(crate) const READERS: usize = 8;
 /// For one piece. With eight readers, a disk is given up on below 8 x 4 MiB / 5 s = 7 MB/s.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) const PIECE_BYTES: usize = 4 << 20;
@@ -15,6 +22,8 @@ pub(super) const PIECE_BYTES: usize = 4 << 20;
 pub(crate) struct DiskThread {
     pub thread: chainload_watchdog::Helper,
     pub(super) buffer: Vec<u8>,
+    /// Held for each call, by callers that count as one of the [`READERS`].
+    pub(super) turn: Option<Arc<Mutex<()>>>,
 }
 
 impl Default for DiskThread {
@@ -25,7 +34,7 @@ impl Default for DiskThread {
 
 impl DiskThread {
     pub fn with_timeout(timeout: Duration) -> Self {
-        Self { thread: chainload_watchdog::Helper::with_patience(timeout), buffer: Vec::new() }
+        Self { thread: chainload_watchdog::Helper::with_patience(timeout), buffer: Vec::new(), turn: None }
     }
 
     /// For moving this much in one call.
@@ -40,20 +49,22 @@ pub(crate) fn in_parallel<T: Sync>(
     threads: usize,
     take: impl Fn(&T, &mut DiskThread) -> io::Result<()> + Sync,
 ) -> io::Result<()> {
-    let next = AtomicUsize::new(0);
-    let work = || -> io::Result<()> {
-        let mut helper = DiskThread::default();
+    let (next, turns) = (AtomicUsize::new(0), <[Arc<Mutex<()>>; READERS]>::default());
+    let work = |number: usize| -> io::Result<()> {
+        let mut helper = DiskThread { turn: Some(turns[number % READERS].clone()), ..DiskThread::default() };
         while let Some(item) = items.get(next.fetch_add(1, Relaxed)) {
             take(item, &mut helper).inspect_err(|_| next.store(items.len(), Relaxed))?;
         }
         Ok(())
     };
     thread::scope(|scope| {
-        let spawn = |_| thread::Builder::new().name("cache-copy".into()).spawn_scoped(scope, work).ok();
+        let spawn = |number| {
+            thread::Builder::new().name("cache-copy".into()).spawn_scoped(scope, move || work(number)).ok()
+        };
         let others: Vec<_> = (1..threads).filter_map(spawn).collect();
         others
             .into_iter()
-            .fold(work(), |result, other| result.and(other.join().expect("copying does not panic")))
+            .fold(work(0), |result, other| result.and(other.join().expect("copying does not panic")))
     })
 }
 

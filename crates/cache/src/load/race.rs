@@ -76,10 +76,10 @@ impl Race {
             return Ok(false);
         }
         let mut slot = None;
-        let was_read = disk.read(source, id, helper, |piece| {
+        let was_read = disk.read(source, id, helper, |len, write| {
             slot.get_or_insert_with(|| Slot::open(ledger, target, id))
                 .iter_mut()
-                .try_for_each(|slot| slot.write(piece))
+                .try_for_each(|slot| slot.write_with(len, &mut *write))
         })?;
         match slot.and_then(Result::ok).filter(|_| was_read).map(Slot::commit) {
             None => Ok(false),

@@ -17,14 +17,14 @@ use chainload_model::{ChunkId, ChunkSet, Manifest};
 use crate::{
     CommitError, Slot,
     admission::ticket::POLL_INTERVAL,
-    disk::{Disk, DiskThread, STALL_TIMEOUT, await_turn, in_parallel},
+    disk::{Disk, DiskThread, READERS, STALL_TIMEOUT, await_turn, in_parallel},
     recovery::reverify::Verifier,
     shared::{Claim, SharedLedger},
     tiers::replica::Replica,
 };
 
-/// Enough to keep an NVMe drive's queue full, within an agent's budget of about ten busy threads.
-const COPY_THREADS: usize = 8;
+/// A chunk from the page cache takes three times as long to decode and hash as to read.
+const MAX_THREADS: usize = 3 * READERS;
 /// Less than this is not worth another thread.
 const BYTES_PER_THREAD: u64 = 32 << 20;
 
@@ -143,7 +143,7 @@ impl Copier {
             Err(_) => return Ok(0),
         };
         let was_read = match source.is_on_disk() {
-            true => self.disk.read(source, pair.from, helper, |piece| slot.write(piece))?,
+            true => self.disk.read(source, pair.from, helper, |len, write| slot.write_with(len, write))?,
             false => self.read_memory(source, pair.from, &mut slot)?,
         };
         match was_read.then(|| slot.commit()) {
@@ -180,7 +180,10 @@ impl Copier {
 }
 
 pub(super) fn threads_for(chunks: usize, manifest: &Manifest) -> usize {
-    COPY_THREADS.min((chunks as u64 * u64::from(manifest.chunk_bytes()) / BYTES_PER_THREAD) as usize)
+    match (chunks as u64 * u64::from(manifest.chunk_bytes()) / BYTES_PER_THREAD) as usize {
+        few @ ..=READERS => few,
+        many => many.min(thread::available_parallelism().map_or(1, usize::from).clamp(READERS, MAX_THREADS)),
+    }
 }
 
 fn shared_chunks(source: &Replica, target: &Replica, missing: &ChunkSet) -> Vec<Pair> {

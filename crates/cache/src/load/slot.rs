@@ -90,12 +90,18 @@ impl Slot {
 
     /// Where the next bytes go. Empty when the chunk is all there. Fails if the tier is full.
     pub fn spare(&mut self) -> io::Result<&mut [u8]> {
+        self.at_least(1)
+    }
+
+    /// The same, with room for `len` bytes or for the rest of the chunk.
+    fn at_least(&mut self, len: usize) -> io::Result<&mut [u8]> {
+        let end = (self.filled + len).min(self.writer.chunk().len as usize);
         let failed = |error: &io::Error| self.writer.claim.0.handle_write_error(error);
         let window = match &mut self.window {
             Some(window) => window,
             unopened => unopened.insert(self.writer.open_window().inspect_err(failed)?),
         };
-        if window.bytes().len() == self.filled {
+        while window.bytes().len() < end {
             window.grow().inspect_err(failed)?;
         }
         Ok(&mut window.bytes()[self.filled..])
@@ -126,6 +132,12 @@ impl Slot {
             }
         }
         Ok(())
+    }
+
+    /// Takes in the next `len` bytes, which `write` puts straight in their place.
+    pub fn write_with(&mut self, len: usize, write: impl FnOnce(&mut [u8])) -> io::Result<()> {
+        write(self.at_least(len)?.get_mut(..len).ok_or_else(too_many_bytes)?);
+        self.advance(len)
     }
 
     /// Whether a mismatch could be root's doing, and so says nothing about the chunk's source.

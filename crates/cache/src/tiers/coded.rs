@@ -6,14 +6,14 @@
 
 use std::{fs::File, io, sync::Arc};
 
-use chainload_codec::BLOCK_BYTES;
+use chainload_codec::{BLOCK_BYTES, Effort};
 use chainload_model::{Chunk, ChunkId, Digest};
 
 use crate::{Window, ledger::layout::DISK_ALIGN_BYTES, tiers::disk_copy::DiskCopy};
 
 const TAG_BYTES: usize = 16;
 const HEADER_BYTES: usize = TAG_BYTES + size_of::<u32>();
-/// Decoded at a time: little enough to be copied and hashed while it is still in the CPU's cache.
+/// Decoded at a time: little enough to be hashed while it is still in the CPU's cache.
 const PIECE_BYTES: usize = 4 * BLOCK_BYTES;
 
 /// Gathers a chunk in a buffer, and writes it to the disk once it is verified.
@@ -32,6 +32,10 @@ pub(crate) struct Unpacker {
     /// Of a coding that is longer than one read.
     gathered: Vec<u8>,
 }
+
+/// Is told how many raw bytes come next, and is given a function that writes them wherever they are to lie.
+pub(crate) trait Take: FnMut(usize, &mut dyn FnMut(&mut [u8])) -> io::Result<()> {}
+impl<T: FnMut(usize, &mut dyn FnMut(&mut [u8])) -> io::Result<()>> Take for T {}
 
 pub(crate) enum Unpacked {
     Partly,
@@ -92,7 +96,7 @@ fn len_by_header(start: &[u8], chunk: Chunk) -> u64 {
 
 fn pack(raw: &[u8], hash: Digest) -> Option<Vec<u8>> {
     let codec = chainload_codec::best();
-    raw.chunks(PIECE_BYTES).any(|piece| codec.is_promising(piece)).then_some(())?;
+    raw.chunks(PIECE_BYTES).any(|piece| codec.is_promising(piece, Effort::Full)).then_some(())?;
     let mut coded = Vec::with_capacity(raw.len());
     coded.extend(&hash.0[..TAG_BYTES]);
     coded.resize(HEADER_BYTES, 0);
@@ -109,11 +113,7 @@ impl Unpacker {
     }
 
     /// `read` is the next part of the chunk's place. Only `take`'s errors are errors.
-    pub fn feed(
-        &mut self,
-        read: &[u8],
-        mut take: impl FnMut(&[u8]) -> io::Result<()>,
-    ) -> io::Result<Unpacked> {
+    pub fn feed(&mut self, read: &[u8], mut take: impl Take) -> io::Result<Unpacked> {
         let (raw_len, is_first) = (self.chunk.len as usize, self.read == 0);
         self.read += read.len();
         let mut bytes = read;
@@ -122,22 +122,23 @@ impl Unpacker {
             (self.coded_len, bytes) = (Some(u32::from_le_bytes(len) as usize), rest);
         }
         let Some(coded_len) = self.coded_len else {
-            take(bytes)?;
+            for piece in bytes.chunks(PIECE_BYTES) {
+                take(piece.len(), &mut |place| place.copy_from_slice(piece))?;
+            }
             return Ok(if self.read == raw_len { Unpacked::Wholly } else { Unpacked::Partly });
         };
         if bytes.len() < coded_len || !is_first {
             self.gathered.extend_from_slice(bytes);
             bytes = &self.gathered;
         }
-        let Some(mut coded) = bytes.get(..coded_len) else { return Ok(Unpacked::Partly) };
-        let mut piece = vec![0; raw_len.min(PIECE_BYTES)];
+        let Some(mut coded) = bytes.get(..coded_len).map(Ok) else { return Ok(Unpacked::Partly) };
         for start in (0..raw_len).step_by(PIECE_BYTES) {
-            let piece = &mut piece[..PIECE_BYTES.min(raw_len - start)];
-            match chainload_codec::best().decode(coded, piece) {
-                Ok(rest) => coded = rest,
-                Err(_) => return Ok(Unpacked::Malformed),
+            take(PIECE_BYTES.min(raw_len - start), &mut |place| {
+                coded = coded.and_then(|coded| chainload_codec::best().decode(coded, place));
+            })?;
+            if coded.is_err() {
+                return Ok(Unpacked::Malformed);
             }
-            take(piece)?;
         }
         Ok(Unpacked::Wholly)
     }

@@ -5,10 +5,7 @@
 
 use std::{arch::x86_64::*, mem::transmute};
 
-use super::{
-    GROUP, Simd,
-    shuffle::{self, Shuffle, Words},
-};
+use super::{GROUP, Simd};
 
 /// SAFETY, for this whole file: only `detect` makes one, so its methods run only on a processor that has
 /// their instructions. None of those takes a pointer, and any bits are a valid vector or array of integers.
@@ -17,9 +14,47 @@ pub struct Avx2(());
 
 type Vector = [__m256i; 2];
 
+/// To compress 16 bytes, the places of the upper eight are read so far into their entry that they follow those of the lower.
+static LOWER: [[u8; 16]; 256] = places(0);
+static UPPER: [[u8; 32]; 256] = places(8);
+
 impl Avx2 {
     pub fn detect() -> Option<Self> {
         (is_x86_feature_detected!("avx2") && is_x86_feature_detected!("popcnt")).then_some(Self(()))
+    }
+
+    #[inline(always)]
+    fn shuffle(self, vector: Vector, places: Vector) -> Vector {
+        unsafe { [_mm256_shuffle_epi8(vector[0], places[0]), _mm256_shuffle_epi8(vector[1], places[1])] }
+    }
+
+    #[inline(always)]
+    fn split_half(self, floats: &[u8; GROUP]) -> [__m256i; 2] {
+        let [a, b] = self.load(floats);
+        unsafe {
+            let apart = transmute::<[[u8; 16]; 2], __m256i>(
+                [[0, 2, 4, 6, 8, 10, 12, 14, 1, 3, 5, 7, 9, 11, 13, 15]; 2],
+            );
+            let lanes = [_mm256_permute2x128_si256::<0x20>(a, b), _mm256_permute2x128_si256::<0x31>(a, b)];
+            let [a, b] = self.shuffle(lanes, [apart; 2]);
+            let (low, high, zero) =
+                (_mm256_unpacklo_epi64(a, b), _mm256_unpackhi_epi64(a, b), _mm256_setzero_si256());
+            // Each is doubled, and takes the other's top bit.
+            [
+                _mm256_sub_epi8(_mm256_add_epi8(high, high), _mm256_cmpgt_epi8(zero, low)),
+                _mm256_sub_epi8(_mm256_add_epi8(low, low), _mm256_cmpgt_epi8(zero, high)),
+            ]
+        }
+    }
+
+    #[inline(always)]
+    fn join_half(self, high: __m256i, low: __m256i) -> Vector {
+        unsafe {
+            let (a, b) = (_mm256_unpacklo_epi8(low, high), _mm256_unpackhi_epi8(low, high));
+            let a = _mm256_or_si256(_mm256_srli_epi16::<1>(a), _mm256_slli_epi16::<15>(a));
+            let b = _mm256_or_si256(_mm256_srli_epi16::<1>(b), _mm256_slli_epi16::<15>(b));
+            [_mm256_permute2x128_si256::<0x20>(a, b), _mm256_permute2x128_si256::<0x31>(a, b)]
+        }
     }
 
     /// A byte of ones for each set bit.
@@ -112,7 +147,18 @@ impl Simd for Avx2 {
 
     #[inline(always)]
     fn compress(self, vector: Vector, mask: u64, packed: &mut [u8; GROUP]) {
-        shuffle::compress(self, vector, mask, packed);
+        let mut end = 0;
+        for (number, lane) in unsafe { transmute::<Vector, [__m128i; 4]>(vector) }.into_iter().enumerate() {
+            let mask = usize::from((mask >> (16 * number)) as u16);
+            let (lower, upper) = (mask % 256, mask / 256);
+            let upper =
+                UPPER[upper][8 - lower.count_ones() as usize..].first_chunk().expect("within an entry");
+            *packed[end..].first_chunk_mut().expect("within a group") = unsafe {
+                let [lower, upper] = transmute::<[[u8; 16]; 2], [__m128i; 2]>([LOWER[lower], *upper]);
+                transmute::<__m128i, [u8; 16]>(_mm_shuffle_epi8(lane, _mm_or_si128(lower, upper)))
+            };
+            end += mask.count_ones() as usize;
+        }
     }
 
     #[inline(always)]
@@ -124,16 +170,29 @@ impl Simd for Avx2 {
             self.expand_half(&packed[low.count_ones() as usize..], high, widened[1]),
         ]
     }
+
+    #[inline(always)]
+    fn split(self, floats: &[[u8; GROUP]; 2]) -> [Vector; 2] {
+        let ([a, b], [c, d]) = (self.split_half(&floats[0]), self.split_half(&floats[1]));
+        [[a, c], [b, d]]
+    }
+
+    #[inline(always)]
+    fn join(self, [high, low]: [Vector; 2], floats: &mut [[u8; GROUP]; 2]) {
+        self.store(self.join_half(high[0], low[0]), &mut floats[0]);
+        self.store(self.join_half(high[1], low[1]), &mut floats[1]);
+    }
 }
 
-impl Shuffle for Avx2 {
-    #[inline(always)]
-    fn join(self, words: Words) -> Vector {
-        unsafe { transmute(words) }
+/// For each mask of eight bits, from its `first` byte on: the places of its set bits, each plus `first`.
+const fn places<const BYTES: usize>(first: usize) -> [[u8; BYTES]; 256] {
+    let (mut table, mut bit) = ([[0; BYTES]; 256], 0usize);
+    while bit < 256 * 8 {
+        let (mask, place) = (bit / 8, bit % 8);
+        if mask >> place & 1 == 1 {
+            table[mask][first + (mask % (1 << place)).count_ones() as usize] = (first + place) as u8;
+        }
+        bit += 1;
     }
-
-    #[inline(always)]
-    fn shuffle(self, vector: Vector, places: Vector) -> Vector {
-        unsafe { [_mm256_shuffle_epi8(vector[0], places[0]), _mm256_shuffle_epi8(vector[1], places[1])] }
-    }
+    table
 }

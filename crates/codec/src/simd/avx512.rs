@@ -14,6 +14,19 @@ pub struct Avx512(());
 
 type Vector = __m512i;
 
+/// Places in a pair of vectors: every other byte, and the first bytes of each by turns.
+const EVEN: [u8; GROUP] = places(2, 4);
+const IN_TURN: [u8; GROUP] = places(GROUP, 1);
+
+const fn places(within_pair: usize, between_pairs: usize) -> [u8; GROUP] {
+    let (mut places, mut at) = ([0; GROUP], 0);
+    while at < GROUP {
+        places[at] = (at % 2 * within_pair + at / 2 * between_pairs) as u8;
+        at += 1;
+    }
+    places
+}
+
 impl Avx512 {
     pub fn detect() -> Option<Self> {
         (is_x86_feature_detected!("avx512f")
@@ -83,5 +96,24 @@ impl Simd for Avx512 {
     fn expand(self, packed: &[u8; GROUP], [a, b]: [u64; 2]) -> Vector {
         let packed = self.load(packed);
         unsafe { _mm512_mask_expand_epi8(packed, a & b, packed) }
+    }
+
+    #[inline(always)]
+    fn split(self, floats: &[[u8; GROUP]; 2]) -> [Vector; 2] {
+        let (a, b, even) = (self.load(&floats[0]), self.load(&floats[1]), self.load(&EVEN));
+        let odd = self.add(even, self.splat(1));
+        unsafe {
+            let (a, b) = (_mm512_shldi_epi16::<1>(a, a), _mm512_shldi_epi16::<1>(b, b));
+            [_mm512_permutex2var_epi8(a, odd, b), _mm512_permutex2var_epi8(a, even, b)]
+        }
+    }
+
+    #[inline(always)]
+    fn join(self, [high, low]: [Vector; 2], floats: &mut [[u8; GROUP]; 2]) {
+        for (half, floats) in floats.iter_mut().enumerate() {
+            let places = self.add(self.load(&IN_TURN), self.splat(32 * half as u8));
+            let joined = unsafe { _mm512_permutex2var_epi8(low, places, high) };
+            self.store(unsafe { _mm512_shrdi_epi16::<1>(joined, joined) }, floats);
+        }
     }
 }

@@ -10,15 +10,16 @@ mod avx512;
 #[cfg(all(target_arch = "aarch64", target_endian = "little"))]
 mod neon;
 mod portable;
-#[cfg(any(target_arch = "x86_64", all(target_arch = "aarch64", target_endian = "little")))]
+#[cfg(all(target_arch = "aarch64", target_endian = "little"))]
 mod shuffle;
 
 use std::{cell::RefCell, sync::LazyLock};
 
 use crate::{
-    BLOCK_BYTES, Malformed,
+    BLOCK_BYTES, Effort, Malformed, Output,
     block::{self, Scratch},
     layout::Layout,
+    room_to_encode,
 };
 
 /// Bytes in a vector. A mask has a bit for each, the first byte's lowest.
@@ -45,6 +46,27 @@ pub trait Simd: Copy {
     /// Spreads the first bytes of `packed` over the places that are in both masks, and leaves anything between them.
     /// AVX2 works on a mask only once it has widened it, which it can then share with [`Self::select`].
     fn expand(self, packed: &[u8; GROUP], masks: [u64; 2]) -> Self::Vector;
+
+    /// Rotates floats of two bytes left by one bit, and returns their high bytes and their low ones.
+    #[inline(always)]
+    fn split(self, floats: &[[u8; GROUP]; 2]) -> [Self::Vector; 2] {
+        let [mut high, mut low] = [[0; GROUP]; 2];
+        for (at, float) in floats.as_flattened().as_chunks().0.iter().enumerate() {
+            [low[at], high[at]] = u16::from_le_bytes(*float).rotate_left(1).to_le_bytes();
+        }
+        [self.load(&high), self.load(&low)]
+    }
+
+    /// Undoes [`Self::split`].
+    #[inline(always)]
+    fn join(self, planes: [Self::Vector; 2], floats: &mut [[u8; GROUP]; 2]) {
+        let [mut high, mut low] = [[0; GROUP]; 2];
+        self.store(planes[0], &mut high);
+        self.store(planes[1], &mut low);
+        for (at, float) in floats.as_flattened_mut().as_chunks_mut().0.iter_mut().enumerate() {
+            *float = u16::from_le_bytes([low[at], high[at]]).rotate_right(1).to_le_bytes();
+        }
+    }
 }
 
 /// The codec, in one instruction set.
@@ -52,10 +74,20 @@ pub trait Codec: Send + Sync {
     fn name(&self) -> &'static str;
 
     /// Whether data like `sample` would shrink.
-    fn is_promising(&self, sample: &[u8]) -> bool;
+    fn is_promising(&self, sample: &[u8], effort: Effort) -> bool;
 
-    /// Appends at most [`max_coded_len`](crate::max_coded_len) bytes to `coded`.
-    fn encode(&self, raw: &[u8], coded: &mut Vec<u8>);
+    /// Appends at most [`max_coded_len`](crate::max_coded_len) bytes to `coded`, with full effort.
+    fn encode(&self, raw: &[u8], coded: &mut Vec<u8>) {
+        let mut len = coded.len();
+        for raw in raw.chunks(BLOCK_BYTES) {
+            coded.resize(len + room_to_encode(raw.len()), 0);
+            len += self.encode_into(raw, Effort::Full, &mut coded[len..]);
+        }
+        coded.truncate(len);
+    }
+
+    /// The same with no need to zero anything first. `room` has [`room_to_encode`]. Returns the coding's length.
+    fn encode_into(&self, raw: &[u8], effort: Effort, room: &mut [u8]) -> usize;
 
     /// Fills `raw` from the start of `coded`, and returns what is left of that. A coding may be decoded in
     /// several calls, if all but the last ask for whole blocks.
@@ -96,24 +128,24 @@ impl<S: Simd + Send + Sync> Codec for S {
         S::NAME
     }
 
-    fn is_promising(&self, sample: &[u8]) -> bool {
+    fn is_promising(&self, sample: &[u8], effort: Effort) -> bool {
         self.enter(
             #[inline(always)]
-            || Layout::guess(sample).is_some(),
+            || Layout::guess(sample, effort).is_some(),
         )
     }
 
-    fn encode(&self, raw: &[u8], coded: &mut Vec<u8>) {
+    fn encode_into(&self, raw: &[u8], effort: Effort, room: &mut [u8]) -> usize {
+        let mut coded = Output { bytes: room, len: 0 };
         SCRATCH.with_borrow_mut(|scratch| {
-            let mut blocks = raw.chunks(BLOCK_BYTES).peekable();
-            while let Some(raw) = blocks.next() {
-                let next = blocks.peek().copied().unwrap_or_default();
+            for raw in raw.chunks(BLOCK_BYTES) {
                 self.enter(
                     #[inline(always)]
-                    || block::encode(*self, raw, next, scratch, coded),
+                    || block::encode(*self, raw, effort, scratch, &mut coded),
                 );
             }
         });
+        coded.len
     }
 
     fn decode<'a>(&self, mut coded: &'a [u8], raw: &mut [u8]) -> Result<&'a [u8], Malformed> {

@@ -25,7 +25,7 @@ impl Neon {
     /// Each byte's bit in its byte of a mask.
     #[inline(always)]
     fn bits(self) -> Vector {
-        self.join([u64::from_le_bytes([1, 2, 4, 8, 16, 32, 64, 128]); 8])
+        self.of_words([u64::from_le_bytes([1, 2, 4, 8, 16, 32, 64, 128]); 8])
     }
 }
 
@@ -81,8 +81,8 @@ impl Simd for Neon {
     #[inline(always)]
     fn select(self, mask: u64, set: Vector, clear: Vector) -> Vector {
         const ONES: u64 = u64::from_le_bytes([1; 8]);
-        let places = self.join([0, ONES, 2 * ONES, 3 * ONES, 4 * ONES, 5 * ONES, 6 * ONES, 7 * ONES]);
-        let (bytes, bits) = (self.shuffle(self.join([mask; 8]), places), self.bits());
+        let places = self.of_words([0, ONES, 2 * ONES, 3 * ONES, 4 * ONES, 5 * ONES, 6 * ONES, 7 * ONES]);
+        let (bytes, bits) = (self.shuffle(self.of_words([mask; 8]), places), self.bits());
         unsafe {
             [
                 vbslq_u8(vtstq_u8(bytes[0], bits[0]), set[0], clear[0]),
@@ -106,7 +106,7 @@ impl Simd for Neon {
 
 impl Shuffle for Neon {
     #[inline(always)]
-    fn join(self, words: Words) -> Vector {
+    fn of_words(self, words: Words) -> Vector {
         unsafe { transmute(words) }
     }
 

@@ -6,7 +6,7 @@ use super::{GROUP, Simd};
 pub type Words = [u64; 8];
 
 pub trait Shuffle: Simd {
-    fn join(self, words: Words) -> Self::Vector;
+    fn of_words(self, words: Words) -> Self::Vector;
     /// Each byte of `places` picks a byte from the same 16 of `vector`.
     fn shuffle(self, vector: Self::Vector, places: Self::Vector) -> Self::Vector;
 }
@@ -14,7 +14,6 @@ pub trait Shuffle: Simd {
 /// For each mask of eight bits: the places of its set bits, in order.
 static GATHER: [u64; 256] = table(true);
 /// For each mask of eight bits: at each set bit's place, how many come before it.
-#[cfg(target_arch = "aarch64")]
 static SPREAD: [u64; 256] = table(false);
 
 #[inline(always)]
@@ -26,14 +25,13 @@ pub fn compress<S: Shuffle>(simd: S, vector: S::Vector, mask: u64, packed: &mut 
     }
 }
 
-#[cfg(target_arch = "aarch64")]
 #[inline(always)]
 pub fn expand<S: Shuffle>(simd: S, packed: &[u8; GROUP], mask: u64) -> S::Vector {
     let mut words = Words::default();
     for (number, word) in words.iter_mut().enumerate() {
         *word = u64::from_le_bytes(*packed[start_of(number, mask)..].first_chunk().expect("within a group"));
     }
-    simd.shuffle(simd.join(words), places(simd, &SPREAD, mask))
+    simd.shuffle(simd.of_words(words), places(simd, &SPREAD, mask))
 }
 
 /// Where a word's masked bytes lie when packed.
@@ -49,7 +47,7 @@ fn places<S: Shuffle>(simd: S, table: &[u64; 256], mask: u64) -> S::Vector {
     for (word, bits) in words.iter_mut().zip(mask.to_le_bytes()) {
         *word = table[usize::from(bits)];
     }
-    simd.add(simd.join(words), simd.join([0, UPPER, 0, UPPER, 0, UPPER, 0, UPPER]))
+    simd.add(simd.of_words(words), simd.of_words([0, UPPER, 0, UPPER, 0, UPPER, 0, UPPER]))
 }
 
 const fn table(is_gather: bool) -> [u64; 256] {

@@ -12,7 +12,7 @@ use std::{
 };
 
 use chainload_chain::{Event, Failure, Node};
-use chainload_hop::{Content, Decoder};
+use chainload_hop::{Content, Decoder, Effort};
 use chainload_model::{Chunk, ChunkId, Digest, MAX_CHUNKS, Manifest, ModelRef, VerifiedChunk};
 use chainload_store::{Location, Store, StoreError, VersionRecord};
 use chainload_wire::{Connection, frame};
@@ -271,7 +271,10 @@ pub async fn lend(
         Ok((chunk, _room)) => {
             shared.link.serve(model.digest, by, len);
             frame::write(connection, if takes_coding { &Reply::ReadCoded } else { &Reply::Read }).await?;
-            shared.sender.send_chunk(connection, Content::Read(chunk.bytes()), takes_coding).await
+            shared
+                .sender
+                .send_chunk(connection, Content::Read(chunk.bytes()), takes_coding.then_some(Effort::Full))
+                .await
         }
         Err(failure) => {
             names::handle_failed(&model, failure, shared);

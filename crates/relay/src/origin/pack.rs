@@ -1,8 +1,8 @@
 //! Whether a chunk is read from its version's pack, or from its file.
 //!
 //! The record says whether there is a pack, so a version without one costs no request. Reads wait only a moment for the
-//! index and its key. A pack that fails is rested for many times what that cost, so the worst one wastes little, and a store that
-//! only hiccups is soon read packed again.
+//! index and its key. A pack that fails is rested for many times what that cost, so the worst one wastes little. But one that
+//! nearly always works is forgiven, since any bucket has a late read now and then, and its files would have them too.
 
 use std::{
     collections::HashMap,
@@ -21,6 +21,10 @@ use tokio::{
 /// Over twice a slow bucket's wait for the first byte.
 const INDEX_PATIENCE: Duration = Duration::from_millis(500);
 const REST_FACTOR: u32 = 20;
+/// One failure is forgiven for each so many reads that have ended well.
+const READS_A_PARDON: u32 = 20;
+/// As many as a part of a pack has chunks of the default size.
+const MAX_PARDONS: u32 = 8;
 const LEAST_REST: Duration = Duration::from_secs(1);
 /// A store that has kept a read this long in vain may be out, and gets as long again to show that it is not.
 const LONG_FAILURE: Duration = Duration::from_secs(1);
@@ -37,6 +41,9 @@ struct State {
     /// Their last read did not end well, so the next is of the file.
     tried: ChunkSet,
     rests_until: Option<Instant>,
+    /// Less those that have paid for a pardon.
+    good_reads: u32,
+    last_good_read: Option<Instant>,
 }
 
 /// The packs that a lender reads, each for as long as a connection uses it.
@@ -112,12 +119,18 @@ impl PackedRead<'_> {
         let (mut state, cost) = (self.pack.state.lock(), self.began.elapsed());
         let Err(error) = outcome else {
             state.tried.remove(self.chunk);
+            state.good_reads = (state.good_reads + 1).min(MAX_PARDONS * READS_A_PARDON);
+            state.last_good_read = Some(Instant::now());
             return outcome.map(Some);
         };
         if state.rests_until.is_none() {
             warn(self.pack.version, &error);
         }
-        state.rests_until = state.rests_until.max(Some(Instant::now() + LEAST_REST.max(cost * REST_FACTOR)));
+        let still_works = state.last_good_read.is_some_and(|last| last + LONG_FAILURE >= self.began);
+        let left = state.good_reads.checked_sub(READS_A_PARDON).filter(|_| still_works);
+        let rest = if left.is_some() { Duration::ZERO } else { LEAST_REST.max(cost * REST_FACTOR) };
+        state.good_reads = left.unwrap_or(0);
+        state.rests_until = state.rests_until.max(Some(Instant::now() + rest));
         if error.is_permanent() || cost < LONG_FAILURE { Ok(None) } else { Err(error) }
     }
 }
@@ -167,6 +180,24 @@ mod tests {
         assert_eq!(began.elapsed(), INDEX_PATIENCE);
         sleep(INDEX_PATIENCE * 10).await;
         assert!(pack.begin(2).await.is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_rare_late_read_rests_no_pack_but_one_that_stops_working_is_rested() {
+        let pack = pack(Duration::ZERO);
+        let hang = async |chunk| {
+            let read = pack.begin(chunk).await.expect("it is not resting");
+            sleep(LONG_FAILURE * 8).await;
+            _ = read.note::<()>(Err(StoreError::Unavailable { path: "0".into(), cause: "silent".into() }));
+        };
+        for chunk in 1..5 {
+            for _ in 0..100 {
+                pack.begin(0).await.expect("it is not resting").note(Ok(())).unwrap();
+            }
+            hang(chunk).await;
+        }
+        hang(5).await;
+        assert!(pack.begin(0).await.is_none());
     }
 
     #[tokio::test(start_paused = true)]

@@ -11,6 +11,7 @@ use std::{
 };
 
 use chainload_chain::{Failure, Outcome, Source};
+use chainload_hop::Kept;
 use chainload_model::{Chunk, ChunkId, Digest, Manifest, ModelRef};
 use chainload_store::{Store, StoreError, Stretch};
 use tokio::{
@@ -53,6 +54,8 @@ struct Reader {
     load: Arc<Load>,
     store: Store,
     lenders: Lenders,
+    /// For a pack's codings. A trickle is not worth their buffers.
+    kept: Option<Arc<Kept>>,
     queued_bytes: Arc<AtomicU64>,
     shared: Arc<Shared>,
 }
@@ -74,7 +77,7 @@ impl Origin {
     pub fn new(model: ModelRef, manifest: Arc<Manifest>, shared: Arc<Shared>, earlier: Option<Self>) -> Self {
         let (found, has_erred, lenders, queued_bytes) = Default::default();
         let load = Load { model, manifest, found, has_erred, crew: Crew::new(threads::cores()) }.into();
-        let own = Reader { load, store: shared.store.clone(), lenders, queued_bytes, shared };
+        let own = Reader { load, store: shared.store.clone(), lenders, kept: None, queued_bytes, shared };
         Self { own: own.into(), threads: Vec::new(), aborts: earlier.map(|it| it.aborts).unwrap_or_default() }
     }
 
@@ -122,7 +125,8 @@ impl Thread {
                 return;
             };
             let (load, shared) = (like.load.clone(), like.shared.clone());
-            let reader = Arc::new(Reader { load, store, lenders: Lenders::default(), queued_bytes, shared });
+            let (lenders, kept) = (Lenders::default(), Some(shared.keep_codings()));
+            let reader = Arc::new(Reader { load, store, lenders, kept, queued_bytes, shared });
             reader.load.crew.clock_in();
             let mut running = JoinSet::new();
             loop {
@@ -195,7 +199,11 @@ impl Reader {
     async fn read_packed(&self, pack: Option<&Pack>, job: &mut Job) -> Result<Option<u32>, StoreError> {
         let Some(pack) = pack else { return Ok(None) };
         let Some(read) = pack.begin(job.id).await else { return Ok(None) };
+        job.coding = self.kept.as_ref().and_then(|kept| kept.room_for(job.chunk.len));
         let outcome = job.read(&self.store, &read.stretch, false).await.map(|()| read.stretch.len);
+        if let Some(kept) = self.kept.as_ref().filter(|_| job.outcome == Outcome::Landed) {
+            kept.handle_verified((self.load.model.digest, job.id), job.coding.take());
+        }
         read.end(outcome, &self.store).await
     }
 

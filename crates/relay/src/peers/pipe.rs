@@ -10,7 +10,7 @@ use std::{
 
 use chainload_chain::{Outcome, WINDOW_SLACK};
 use chainload_hop::{
-    Decoder, Headroom, Kept, congestion,
+    Decoder, Effort, Headroom, Kept, congestion,
     streams::{self, Queue, STREAM_BYTES},
     threads,
 };
@@ -160,11 +160,11 @@ async fn stream(
                 shared.background.pace_fetch(version, job.chunk.len).await;
             }
             let urgency = shared.background.urgency(version);
-            let takes_coding =
-                shared.config.coding && headroom.as_ref().is_none_or(|it| it.lock().takes_coding());
-            let request = |job: &Job| Request { chunk: job.id, takes_coding, urgency }.to_bytes();
+            let coding = headroom.as_ref().map_or(Some(Effort::Full), |it| it.lock().coding());
+            let coding = coding.filter(|_| shared.config.coding);
+            let request = |job: &Job| Request { chunk: job.id, coding, urgency }.to_bytes();
             let requests: Vec<u8> = batch.iter().flat_map(request).collect();
-            batch.drain(..).for_each(|job| _ = asked.send((job, takes_coding, Instant::now())));
+            batch.drain(..).for_each(|job| _ = asked.send((job, coding.is_some(), Instant::now())));
             writer.write_all(&requests).await?;
             writer.flush().await?;
         }
@@ -207,7 +207,7 @@ async fn stream(
             }
             received?;
             if let Some(headroom) = &headroom {
-                headroom.lock().handle_chunk(wire_bytes as f64 / f64::from(job.chunk.len));
+                headroom.lock().handle_chunk();
                 best_speed = best_speed.max(f64::from(job.chunk.len) / asked_at.elapsed().as_secs_f64());
                 queue.set_room(best_speed, WINDOW_SLACK, headroom.lock().is_waiting());
                 drop(job);

@@ -3,6 +3,7 @@
 use std::{future::Future, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use chainload_chain::Node;
+use chainload_hop::Effort;
 use chainload_model::{ChunkId, Digest, MAX_CHUNKS, ModelRef};
 use serde::{Deserialize, Serialize};
 
@@ -36,28 +37,30 @@ pub enum Hello {
     Index,
 }
 
-/// From the top: a bit for whether the answer may be coded, one for whether it can wait, eight for the age of its
-/// urgency if it cannot, and the chunk's number.
+/// The chunk's number is in the low bits. Above it is one number for the other two fields.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Request {
     pub chunk: ChunkId,
-    pub takes_coding: bool,
+    pub coding: Option<Effort>,
     /// See [`Background::urgency`](crate::background::Background::urgency).
     pub urgency: Option<u8>,
 }
 
 const CHUNK_BITS: u32 = 22;
 const _: () = assert!(MAX_CHUNKS <= 1 << CHUNK_BITS);
+const CODINGS: [Option<Effort>; 3] = [None, Some(Effort::Quick), Some(Effort::Full)];
 
 impl Request {
     pub fn to_bytes(self) -> [u8; 4] {
-        let urgency = self.urgency.map_or(1 << 30, |age| u32::from(age) << CHUNK_BITS);
-        (self.chunk | urgency | u32::from(self.takes_coding) << 31).to_le_bytes()
+        let coding = CODINGS.iter().position(|&it| it == self.coding).expect("all are listed");
+        let both = self.urgency.map_or(256, usize::from) * CODINGS.len() + coding;
+        (self.chunk | (both as u32) << CHUNK_BITS).to_le_bytes()
     }
 
     pub fn from_bits(bits: u32) -> Self {
-        let urgency = (bits >> 30 & 1 == 0).then_some((bits >> CHUNK_BITS) as u8);
-        Self { chunk: bits % (1 << CHUNK_BITS), takes_coding: bits >> 31 == 1, urgency }
+        let both = (bits >> CHUNK_BITS) as usize;
+        let (coding, urgency) = (CODINGS[both % CODINGS.len()], u8::try_from(both / CODINGS.len()).ok());
+        Self { chunk: bits % (1 << CHUNK_BITS), coding, urgency }
     }
 }
 
@@ -97,8 +100,10 @@ mod tests {
     #[test]
     fn a_requests_fields_do_not_overlap() {
         for urgency in [None, Some(0), Some(u8::MAX)] {
-            let request = Request { chunk: MAX_CHUNKS - 1, takes_coding: true, urgency };
-            assert_eq!(Request::from_bits(u32::from_le_bytes(request.to_bytes())), request);
+            for coding in CODINGS {
+                let request = Request { chunk: MAX_CHUNKS - 1, coding, urgency };
+                assert_eq!(Request::from_bits(u32::from_le_bytes(request.to_bytes())), request);
+            }
         }
     }
 }

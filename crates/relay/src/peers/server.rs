@@ -189,7 +189,7 @@ async fn send_from_disk(
     let chunk = shared.cache.read_from_disk(version, request.chunk).await.ok_or(io::ErrorKind::NotFound)?;
     shared.link.note_disk_read();
     shared.link.serve(version, by, chunk.bytes().len() as u32);
-    shared.sender.send_chunk(connection, Content::Read(chunk.bytes()), request.takes_coding).await
+    shared.sender.send_chunk(connection, Content::Read(chunk.bytes()), request.coding).await
 }
 
 async fn send_extent(
@@ -199,15 +199,16 @@ async fn send_extent(
     request: Request,
     shared: &Shared,
 ) -> io::Result<()> {
-    let kept = shared.kept.lock().upgrade().filter(|_| request.takes_coding);
+    let kept = shared.kept.lock().upgrade().filter(|_| request.coding.is_some());
     let coding = kept.and_then(|kept| kept.take((version, request.chunk)));
+    let coding = coding.filter(|coding| request.coding.is_some_and(|effort| coding.suits(effort)));
     let send = async {
         match &coding {
             Some(coding) => {
                 shared.counters.add(Count::ForwardedBytes, extent.len.into());
                 shared.sender.send_coding(connection, coding).await
             }
-            None => shared.sender.send_chunk(connection, Content::Cached(extent), request.takes_coding).await,
+            None => shared.sender.send_chunk(connection, Content::Cached(extent), request.coding).await,
         }
     };
     tokio::select! {

@@ -13,7 +13,7 @@ use std::{
 use chainload_cache::{CommitError, Slot};
 use chainload_chain::{Event, Node, Outcome, Source};
 use chainload_codec::Malformed;
-use chainload_hop::Decoder;
+use chainload_hop::{Coding, Decoder};
 use chainload_model::{Chunk, ChunkId};
 use chainload_store::{Sink, Store, StoreError, Stretch};
 use chainload_wire::ReadHalf;
@@ -34,6 +34,8 @@ pub struct Job {
     is_second_try: bool,
     /// Counts bytes as they come off the wire.
     pub arrived: Arc<AtomicU64>,
+    /// Where the next read of a pack is to leave the chunk's coding. It stays only if the chunk lands.
+    pub coding: Option<Coding>,
     inbox: Inbox,
 }
 
@@ -42,12 +44,14 @@ struct Filling {
     slot: Slot,
     arrived: Arc<AtomicU64>,
     failure: Option<io::Error>,
+    coding: Option<Coding>,
+    taken: usize,
 }
 
 impl Job {
     pub fn new(source: Source, id: ChunkId, chunk: Chunk, slot: Slot, inbox: Inbox) -> Self {
         let (slot, outcome, arrived) = (Some(slot), Outcome::Failed, Arc::default());
-        Self { id, chunk, source, slot, outcome, is_second_try: false, arrived, inbox }
+        Self { id, chunk, source, slot, outcome, is_second_try: false, arrived, coding: None, inbox }
     }
 
     /// Whether the bytes that have just come were wrong, and the same source should send them again.
@@ -116,8 +120,9 @@ impl Job {
         let Some(mut slot) = self.slot.take() else { return Ok(()) };
         let (failure, arrived) =
             (is_private.then(|| slot.make_private().err()).flatten(), self.arrived.clone());
-        let (Filling { slot, failure, .. }, mut outcome) =
-            store.read_into(stretch, Filling { slot, arrived, failure }).await;
+        let (Filling { slot, failure, coding, .. }, mut outcome) = store
+            .read_into(stretch, Filling { slot, arrived, failure, coding: self.coding.take(), taken: 0 })
+            .await;
         if outcome.is_ok() && stretch.packing.is_some() && failure.is_none() && !slot.is_right() {
             outcome = Err(StoreError::Changed(stretch.path.clone()));
         }
@@ -126,6 +131,7 @@ impl Job {
             (Ok(()), Some(error)) => self.fail_cache(&error),
             (Ok(()), None) => self.commit(slot).await,
         }
+        self.coding = coding.filter(|_| self.outcome == Outcome::Landed);
         outcome
     }
 
@@ -167,6 +173,12 @@ impl Sink for Filling {
     fn take(&mut self, piece: &[u8]) {
         self.arrived.fetch_add(piece.len() as u64, Relaxed);
         self.failure = self.failure.take().or_else(|| self.slot.write(piece).err());
+        self.taken += piece.len();
+    }
+
+    fn take_decoded(&mut self, block: &[u8], coded: &[u8]) {
+        self.coding.iter_mut().for_each(|coding| coding.push_block(self.taken, coded));
+        self.take(block);
     }
 }
 

@@ -47,7 +47,7 @@ async fn fetch(from: &Shared, version: Digest, urgency: Option<u8>) {
         .call(from.me, &Hello::Chunks { version, by: ([127, 0, 0, 1], 1).into(), is_bulk: false })
         .await
         .unwrap();
-    connection.write_all(&Request { chunk: 0, takes_coding: false, urgency }.to_bytes()).await.unwrap();
+    connection.write_all(&Request { chunk: 0, coding: None, urgency }.to_bytes()).await.unwrap();
     let mut chunk = [0; CHUNK.len()];
     connection.read_exact(&mut chunk).await.unwrap();
     assert_eq!(chunk, CHUNK);

@@ -8,7 +8,7 @@ use chainload_codec::{
     best, max_coded_len,
     synthetic::{Format, Weights},
 };
-use chainload_hop::{Content, Decoder, PIECE_BYTES};
+use chainload_hop::{Content, Decoder, Effort, PIECE_BYTES};
 use chainload_model::{Digest, FileEntry, Manifest};
 use chainload_wire::{Dialer, Listener, Security};
 use tempfile::TempDir;
@@ -64,6 +64,10 @@ impl Loader {
 
     /// All that it sends for the chunk.
     pub async fn answer(&self, takes_coding: bool) -> Vec<u8> {
+        self.answer_with(takes_coding.then_some(Effort::Full)).await
+    }
+
+    pub async fn answer_with(&self, coding: Option<Effort>) -> Vec<u8> {
         let hello = Hello::Chunks {
             version: self.fill.manifest().digest(),
             by: ([127, 0, 0, 1], 1).into(),
@@ -71,7 +75,7 @@ impl Loader {
         };
         let (mut connection, mut answer) =
             (self.relay.call(self.relay.me, &hello).await.unwrap(), Vec::new());
-        connection.write_all(&Request { chunk: 0, takes_coding, urgency: Some(0) }.to_bytes()).await.unwrap();
+        connection.write_all(&Request { chunk: 0, coding, urgency: Some(0) }.to_bytes()).await.unwrap();
         connection.shutdown().await.unwrap();
         connection.read_to_end(&mut answer).await.unwrap();
         answer
@@ -90,6 +94,12 @@ pub fn coded(raw: &[u8]) -> Vec<u8> {
     let mut coded = Vec::new();
     best().encode(raw, &mut coded);
     coded
+}
+
+pub fn quick(raw: &[u8]) -> Vec<u8> {
+    let mut coded = vec![0; chainload_codec::room_to_encode(raw.len())];
+    let len = best().encode_into(raw, Effort::Quick, &mut coded);
+    coded[..len].to_vec()
 }
 
 pub fn bare(raw: &[u8]) -> Vec<u8> {
@@ -163,8 +173,10 @@ async fn every_kind_of_content_arrives_over_every_kind_of_stream() {
     let loader = Loader::new(&raw).await;
     assert_eq!(loader.receive(&bare(&raw)).await, Outcome::Landed);
     let extent = loader.relay.cache.chunk_in_memory(loader.fill.manifest().digest(), 0).unwrap();
-    for case in 0..16 {
-        let [is_cached, is_encrypted, is_coded, is_long] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+    for case in 0..32 {
+        let [is_cached, is_encrypted, is_coded, is_long, is_quick] =
+            [1, 2, 4, 8, 16].map(|bit| case & bit != 0);
+        let coding = is_coded.then_some(if is_quick { Effort::Quick } else { Effort::Full });
         let security =
             if is_encrypted { Security::default() } else { Security::default().trusting_the_network() };
         let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), security.clone()).unwrap();
@@ -183,7 +195,7 @@ async fn every_kind_of_content_arrives_over_every_kind_of_stream() {
             }
             Ok(())
         };
-        tokio::try_join!(loader.relay.sender.send_chunk(&mut far, content, is_coded), receive).unwrap();
+        tokio::try_join!(loader.relay.sender.send_chunk(&mut far, content, coding), receive).unwrap();
         assert!(got == raw, "{case:04b}");
         assert_eq!([near.is_encrypted(), decoder.wire_bytes() < raw.len() as u64], [is_encrypted, is_coded]);
     }

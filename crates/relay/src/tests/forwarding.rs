@@ -1,7 +1,7 @@
 //! What a bulk stream takes in, and what of it goes on as it came.
 
 use chainload_chain::{Event, Outcome, Source};
-use chainload_codec::{BLOCK_BYTES, max_coded_len};
+use chainload_codec::{BLOCK_BYTES, Effort, max_coded_len};
 use chainload_hop::PIECE_BYTES;
 use chainload_wire::frame;
 use tokio::{
@@ -10,7 +10,7 @@ use tokio::{
 };
 
 use super::{
-    coding::{Loader, bare, coded, framed, weights},
+    coding::{Loader, bare, coded, framed, quick, weights},
     listener,
 };
 use crate::{
@@ -21,6 +21,10 @@ use crate::{
 
 /// A relay that has a follower is sent `pieces` each time it asks. Returns the outcome, and what two followers are then sent.
 async fn pass_on(raw: &[u8], pieces: &[&[u8]]) -> (Outcome, [Vec<u8>; 2]) {
+    pass_on_with(Effort::Full, raw, pieces).await
+}
+
+async fn pass_on_with(effort: Effort, raw: &[u8], pieces: &[&[u8]]) -> (Outcome, [Vec<u8>; 2]) {
     let (loader, mut peer) = (Loader::new(raw).await, listener());
     let (addr, manifest, kept) = (peer.local_addr(), loader.fill.manifest(), loader.relay.keep_codings());
     kept.handle_verified((manifest.digest(), 1), None);
@@ -39,7 +43,7 @@ async fn pass_on(raw: &[u8], pieces: &[&[u8]]) -> (Outcome, [Vec<u8>; 2]) {
         std::io::Result::Ok(())
     });
     let Some(Input::Event(Event::Fetched(_, _, outcome))) = inputs.recv().await else { panic!("no outcome") };
-    (outcome, [loader.answer(true).await, loader.answer(true).await])
+    (outcome, [loader.answer_with(Some(effort)).await, loader.answer_with(Some(effort)).await])
 }
 
 /// A chunk, and its pieces as we would code them.
@@ -59,6 +63,15 @@ async fn a_verified_coding_goes_on_as_it_came_to_the_first_who_asks() {
     let (raw, [a, b, c]) = sample();
     let odd = [&a[..], &b, &stored(&raw[2 * PIECE_BYTES..])];
     assert!(pass_on(&raw, &odd).await == (Outcome::Landed, [odd.concat(), [&a[..], &b, &c].concat()]));
+}
+
+#[tokio::test]
+async fn a_quick_coding_goes_on_only_to_a_follower_that_asks_for_one_and_a_full_one_to_either() {
+    let (raw, [a, b, c]) = sample();
+    let ours = Vec::from_iter(raw.chunks(PIECE_BYTES).map(|piece| framed(&quick(piece))));
+    let (mixed, full) = ([&a[..], &ours[1], &c], [&a[..], &b, &c].concat());
+    assert!(pass_on_with(Effort::Quick, &raw, &mixed).await.1 == [mixed.concat(), ours.concat()]);
+    assert!(pass_on_with(Effort::Full, &raw, &mixed).await.1 == [full.clone(), full]);
 }
 
 #[tokio::test]

@@ -44,7 +44,7 @@ async fn fetch_beside_root(loader: &Loader, byte: u8) -> (Outcome, usize) {
         loop {
             let request = Request::from_bits(stream.read_u32_le().await.unwrap());
             asked += 1;
-            let header = if request.takes_coding { &[0; 4][..] } else { &[] };
+            let header = if request.coding.is_some() { &[0; 4][..] } else { &[] };
             let before = arrived.load(Relaxed);
             stream.write_all(&[header, &[byte; FIRST_BYTES]].concat()).await.unwrap();
             while arrived.load(Relaxed) < before + (header.len() + FIRST_BYTES) as u64 {

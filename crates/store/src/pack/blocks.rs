@@ -108,11 +108,14 @@ impl<S: Sink> Blocks<S> {
             block[HEADER_BYTES..].clone_into(coded);
             key.apply(id, (self.raw_done / BLOCK_BYTES) as u32, coded);
             raw.resize(BLOCK_BYTES.min(raw_len as usize - self.raw_done), 0);
-            if raw.is_empty() || !best().decode(coded, raw)?.is_empty() {
+            if raw.is_empty()
+                || coded.len() > max_coded_len(raw.len())
+                || !best().decode(coded, raw)?.is_empty()
+            {
                 return Err(Malformed);
             }
             self.raw_done += raw.len();
-            self.sink.take(raw);
+            self.sink.take_decoded(raw, coded);
             Ok(())
         })
     }
