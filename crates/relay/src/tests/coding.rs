@@ -1,6 +1,11 @@
 //! Peers that send odd codings, and what a relay sends on.
 
-use std::sync::Arc;
+use std::{
+    fs::Permissions,
+    os::{fd::AsRawFd, unix::fs::PermissionsExt},
+    sync::Arc,
+    time::Duration,
+};
 
 use chainload_cache::{Fill, Placement, Priority};
 use chainload_chain::{Outcome, Source};
@@ -15,6 +20,7 @@ use tempfile::TempDir;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     sync::mpsc,
+    time::timeout,
 };
 
 use super::{listener, relay};
@@ -199,4 +205,19 @@ async fn every_kind_of_content_arrives_over_every_kind_of_stream() {
         assert!(got == raw, "{case:04b}");
         assert_eq!([near.is_encrypted(), decoder.wire_bytes() < raw.len() as u64], [is_encrypted, is_coded]);
     }
+}
+
+/// The copy is not sealed, and no peer complains, so nothing but the send can notice.
+#[tokio::test]
+async fn a_chunk_that_a_send_finds_cut_short_is_no_longer_held() {
+    let raw = weights(50_000);
+    let loader = Loader::new(&raw).await;
+    assert_eq!(loader.receive(&bare(&raw)).await, Outcome::Landed);
+    let (cache, version) = (&loader.relay.cache, loader.fill.manifest().digest());
+    let (file, mut losses) = (cache.chunk_in_memory(version, 0).unwrap().file, cache.losses());
+    file.set_permissions(Permissions::from_mode(0o644)).unwrap();
+    std::fs::write(format!("/proc/self/fd/{}", file.as_raw_fd()), "").unwrap();
+    assert_eq!(loader.answer(true).await, b"");
+    timeout(Duration::from_secs(60), losses.recv()).await.expect("the cache was not told").unwrap();
+    assert!(cache.chunk_in_memory(version, 0).is_none());
 }

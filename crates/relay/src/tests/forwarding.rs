@@ -3,6 +3,7 @@
 use chainload_chain::{Event, Outcome, Source};
 use chainload_codec::{BLOCK_BYTES, Effort, max_coded_len};
 use chainload_hop::PIECE_BYTES;
+use chainload_store::{Stretch, pack_chunk};
 use chainload_wire::frame;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -114,5 +115,25 @@ async fn however_an_answer_is_edited_a_follower_gets_the_true_coding_or_nothing(
         let (outcome, sent) = pass_on(&raw, &[&answer, &vec![0; raw.len()]]).await;
         let due = if outcome == Outcome::Landed { &sound[..] } else { &[] };
         assert!(sent == [due, due], "case {case}, at {at}: {outcome:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_packs_blocks_go_on_as_pieces_but_only_if_the_chunk_is_right() {
+    let (raw, pieces) = sample();
+    for flip in [0, 1] {
+        let (loader, mut packed) = (Loader::new(&raw).await, Vec::new());
+        let len = pack_chunk(&raw, &mut packed);
+        packed[1000] ^= flip;
+        std::fs::write(loader.dir.path().join("pack"), packed).unwrap();
+        let (manifest, kept) = (loader.fill.manifest(), loader.relay.keep_codings());
+        kept.handle_verified((manifest.digest(), 1), None);
+        kept.take((manifest.digest(), 1));
+        let (slot, inbox) = (loader.fill.slot(0).unwrap(), mpsc::unbounded_channel().0);
+        let mut job = Job::new(Source::Storage, 0, manifest.chunk(0), slot, inbox);
+        job.coding = kept.room_for(job.chunk.len);
+        let stretch = Stretch { path: "pack".into(), offset: 0, len, unpacks_to: Some(job.chunk.len) };
+        assert_eq!(job.read(&loader.relay.store, &stretch, false).await.is_ok(), flip == 0);
+        assert!(job.coding.as_deref() == (flip == 0).then_some(&pieces.concat()[..]));
     }
 }
