@@ -35,6 +35,8 @@ class Case:
     cores: int = 16
     # They form a chain behind one holder. With none, the holder restores from its disk tier's page cache.
     followers: int = 1
+    # With "files" or "pack" there is no holder, and the followers read that from the store.
+    source: str = "holder"
     encrypt: str = "true"
     coding: str = "true"
     weights: str = "bf16"
@@ -122,6 +124,7 @@ def publish(binary: str, store: Path, name: str, case: Case) -> str:
     with ProcessPoolExecutor() as pool:
         list(pool.map(write, range(FILES)))
     flags = [f"--store={store}", f"--name={name}", f"--chunk-size={case.chunk_kib}KiB"]
+    flags += ["--pack"] * (case.source == "pack")
     published = subprocess.run([binary, "publish", name, *flags], text=True, capture_output=True, check=True)
     return published.stdout.split()[-1]
 
@@ -192,9 +195,11 @@ def measure(binary: str, work: Path, case: Case, ref: str) -> str:
             subprocess.run([binary, *prefetch], check=True, capture_output=True)
         holder.tier.mkdir()
     with contextlib.ExitStack() as stack:
-        stack.enter_context(holder.running())
-        if followers:
-            load_all([holder], ref)
+        if case.source != "holder":
+            agents = followers
+        else:
+            stack.enter_context(holder.running())
+            load_all([holder] if followers else [], ref)
         loaders = [stack.enter_context(agent.running()) for agent in followers] or [holder]
         size = case.mb * 10**6 * len(loaders)
         time.sleep(1)
@@ -246,7 +251,7 @@ def main() -> None:
     refs: dict[str, str] = {}
     for text in args.cases:
         case = Case.parse(text)
-        if (name := f"{case.weights}-{case.mb}-{case.chunk_kib}") not in refs:
+        if (name := f"{case.weights}-{case.mb}-{case.chunk_kib}-{case.source}") not in refs:
             refs[name] = publish(args.binary, work / "store", name, case)
         print(f"{measure(args.binary, work, case, refs[name])}: {text}", flush=True)
 
