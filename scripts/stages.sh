@@ -18,6 +18,7 @@ stage_lints() {
     ruff check --no-cache python testing
     ruff check --no-cache --config python/pyproject.toml scripts/links
     (cd python && nice -n 19 mypy --cache-dir "$target/mypy")
+    (cd testing/machines && nice -n 19 mypy --cache-dir "$target/mypy-machines")
     scripts/licences
     scripts/links
     # Cargo locks its folder while it works, and the other stages would wait for that.

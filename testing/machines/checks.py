@@ -10,6 +10,7 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import models
 from layout import CHECK_PORT, Kind
 from services import wait_for
 
@@ -26,7 +27,7 @@ def tier_bytes(plan, layout):
     wanted = defaultdict(set)
     for load in (load for phase in plan.phases for load in phase.loads):
         wanted[load.node].update(load.models)
-    sizes = (sum(plan.models[name].size for name in wanted[place.node]) for place in layout.here)
+    sizes = (sum(models.part_size(plan.models[name]) for name in wanted[place.node]) for place in layout.here)
     return sum(min(size, plan.tiers["accel"] + plan.tiers["ram"]) for size in sizes)
 
 

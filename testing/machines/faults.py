@@ -22,6 +22,15 @@ def slow_uplink(fault, agents, machine):
 
 
 @contextmanager
+def lossy(fault, agents, machine):
+    for agent in agents:
+        machine.network.lose(agent.node.name, fault.loss)
+    yield
+    for agent in agents:
+        machine.network.lose(agent.node.name, 0)
+
+
+@contextmanager
 def freeze(fault, agents, machine):
     for agent in agents:
         agent.send(signal.SIGSTOP)
@@ -34,6 +43,8 @@ def freeze(fault, agents, machine):
 def kill(fault, agents, machine):
     for agent in agents:
         agent.is_powered.clear()
+        agent.send(signal.SIGKILL)
+    for agent in agents:
         if fault.do == "crash":
             agent.kill()
         else:
@@ -62,6 +73,7 @@ def outside(fault, agents, machine):
 KINDS = {
     "slow": slow,
     "slow-uplink": slow_uplink,
+    "lossy": lossy,
     "freeze": freeze,
     "crash": kill,
     "reboot": kill,

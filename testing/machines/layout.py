@@ -3,20 +3,23 @@
 import enum
 import socket
 import sys
+from collections import Counter
 from dataclasses import dataclass
 
 from scenario import Node
 
 STORAGE_PORT, ETCD_PORT, ETCD_PEER_PORT, METRICS_PORT = 8080, 2379, 2380, 8400
 CHECK_PORT, FIRST_PORT = 7399, 7400
-FIRST_SOURCE_PORT, SOURCE_PORTS = 16384, 512
+# Storage tells a machine's nodes apart by the ports that they call from.
+FIRST_SOURCE_PORT, SOURCE_PORTS = 32768, 128
+MOST_NODES = (0x10000 - FIRST_SOURCE_PORT) // SOURCE_PORTS
 # Namespaces take their addresses from 198.18.0.0/15, which is set aside for benchmarks.
 ROOT, LOCAL_STORAGE = "198.19.255.1", "198.19.255.2"
 
 
 class Kind(enum.Enum):
     FLEET = "one machine holds the whole fleet"
-    RACK = "each machine holds a rack"
+    RACK = "each machine holds whole racks"
     NODE = "each machine is a node"
 
 
@@ -26,13 +29,13 @@ class Place:
     machine: str
     namespace: str | None
     listen: str
-    # What peers and storage see. A rack's nodes on one machine share it, and ports tell them apart.
+    # What peers and storage see. Where a machine holds racks, its nodes share it, and ports tell them apart.
     address: str
     port: int
 
     @property
     def source_ports(self):
-        first = FIRST_SOURCE_PORT + self.node.place * SOURCE_PORTS
+        first = FIRST_SOURCE_PORT + (self.port - FIRST_PORT) * SOURCE_PORTS
         return range(first, first + SOURCE_PORTS)
 
 
@@ -49,6 +52,11 @@ class Layout:
     @property
     def here(self):
         return [place for place in self.places if place.machine == self.me]
+
+    def caller(self, address, port):
+        """The node that storage sees at this address and port."""
+        slot = (port - FIRST_SOURCE_PORT) // SOURCE_PORTS if self.kind == Kind.RACK else 0
+        return next(it.node for it in self.places if (it.address, it.port) == (address, FIRST_PORT + slot))
 
     @property
     def has_storage(self):
@@ -75,19 +83,33 @@ def on_many_machines(plan, args):
         kind = Kind.NODE
         pairs = zip(plan.nodes, hosts, strict=True)
         places = [Place(node, host, None, host, host, FIRST_PORT) for node, host in pairs]
-    elif len(hosts) == len(plan.fleet.racks):
-        kind = Kind.RACK
-        pairs = [(node, hosts[node.rack]) for node in plan.nodes]
-        places = [
-            Place(it, host, namespace(it), inner(it), host, FIRST_PORT + it.place) for it, host in pairs
-        ]
+    elif 0 < len(hosts) <= len(plan.fleet.racks):
+        kind, places = Kind.RACK, list(whole_racks(plan, hosts))
     else:
         counts = f"{len(plan.nodes)} nodes in {len(plan.fleet.racks)} racks"
-        sys.exit(f"{len(hosts)} machines are left for {counts}; give one for each node, or for each rack")
+        sys.exit(
+            f"{len(hosts)} machines are left for {counts}; give one for each node, or at most for each rack"
+        )
     me = socket.gethostbyname(args.me)
     if me not in machines:
         sys.exit(f"{args.me} is not in {args.hosts}")
     return Layout(kind, me, machines, machines[0], etcd, places, args.capped_outside)
+
+
+def whole_racks(plan, hosts):
+    """The largest racks first, each on the machine that has the fewest nodes so far."""
+    taken, starts = Counter(), {}
+    for rack, size in sorted(enumerate(plan.fleet.racks), key=lambda it: -it[1]):
+        host = min(hosts, key=taken.__getitem__)
+        starts[rack] = host, FIRST_PORT + taken[host]
+        taken[host] += size
+    if max(taken.values()) > MOST_NODES:
+        sys.exit(
+            f"a machine would hold {max(taken.values())} nodes, and has ports for {MOST_NODES}; give more"
+        )
+    for node in plan.nodes:
+        host, port = starts[node.rack]
+        yield Place(node, host, namespace(node), inner(node), host, port + node.place)
 
 
 def namespace(node):

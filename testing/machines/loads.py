@@ -36,6 +36,8 @@ class Loader:
                 node=load.node.name,
                 model=model,
                 number=[self.phase.loads.index(load), number],
+                part=self.machine.plan.part(load, model),
+                asked=asked,
                 late=0 if number else asked - load.at,
                 floor=self.machine.plan.floor(self.phase, load.node, model),
                 struck=any(load.node in fault.nodes for fault in self.phase.faults),
@@ -44,12 +46,15 @@ class Loader:
 
     def through_agent(self, load, agent, model, asked):
         facts, engine = self.machine.models[model], load.engine
+        part = facts["parts"][self.machine.plan.part(load, model)]
         # The shell reports at once, so that a wait leaves out Python's start. A check yields to relaying.
         reader = [*PYTHON, READER]
         reader = [*reader, str(engine.boot), str(engine.ingest)] if engine else ["nice", "-n19", *reader]
         command = [self.machine.args.binary, "run", facts["ref"], f"--socket={agent.socket}", *load.flags]
+        command += [f"--only={glob}" for glob in part["only"]]
         command += ["--", "sh", "-c", 'echo ready; exec "$@"', "reader", *reader]
         if load.restart or self.machine.plan.fleet.cold_agents or self.machine.args.resume:
+            agent.is_powered.wait(self.time_left())
             agent.ensure_running()
         while True:
             with self.child(command, agent) as run:
@@ -62,7 +67,7 @@ class Loader:
         if not checksum:
             ending = "unfinished" if self.time_left() == 0 else f"exit {run.returncode}"
             return {"outcome": f"{ending} after starting" if has_started else ending}
-        result = {"outcome": "right" if checksum == facts["sha256"] else "WRONG", "wait": started - asked}
+        result = {"outcome": "right" if checksum == part["sha256"] else "WRONG", "wait": started - asked}
         if engine:
             result |= {"wait": checked - asked, "serving": checked - asked + engine.warm_up}
         elif "--early" in load.flags:

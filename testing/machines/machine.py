@@ -1,5 +1,6 @@
 """One machine's part in a run: it sets itself up, plays each phase in step with the others, and clears up."""
 
+import gzip
 import os
 import resource
 import secrets
@@ -13,6 +14,7 @@ from pathlib import Path
 
 import checks
 import faults
+import floors
 import meters
 import models
 import record
@@ -35,7 +37,7 @@ class Machine:
     def __init__(self, plan, layout, args):
         self.plan, self.layout, self.args = plan, layout, args
         self.network = Network(plan.fleet, layout)
-        self.storage = Storage(layout, args.work) if layout.has_storage else None
+        self.storage = Storage(layout, args.work, plan.bucket) if layout.has_storage else None
         self.etcd = Etcd(layout, args.work) if layout.me in layout.etcd else None
         self.agents = {place.node: Agent(place, plan, layout, args) for place in layout.here}
         self.meetings = Meetings(layout, self.storage, args.name)
@@ -101,7 +103,7 @@ class Machine:
     def make_models(self):
         used = {name for phase in self.plan.phases for load in phase.loads for name in load.models}
         where = self.plan.fleet.chunk_kib, self.storage.root, self.args.binary
-        made = {name: models.publish(name, self.plan.models[name], *where) for name in used}
+        made = models.publish_all({name: self.plan.models[name] for name in used}, *where)
         return {"models": made, "secret": secrets.token_hex(32)}
 
     def clear_up(self, keep_disk=False):
@@ -134,6 +136,8 @@ class Machine:
         yardstick = self.args.yardstick and yardsticks.KINDS[self.args.yardstick](self, phase)
         start = self.meetings.attend(f"{phase.name}.start", PATIENCE, self.choose_start)["start"]
         log = record.Record(self.record_path, phase.name, start)
+        if self.args.start and log.now() > 0 and not self.args.resume:
+            sys.exit(f"The machines were not ready until {log.now():.0f} s after --start.")
         gauges += [meters.Traffic(self.layout, self.network)] if self.agents else []
         if self.args.resume:
             log.add("resumed", nodes=[node.name for node in self.agents])
@@ -164,6 +168,8 @@ class Machine:
             gauge.finish(log, self.args.results)
 
     def choose_start(self):
+        if self.args.start:
+            return {"start": self.args.start}
         if self.args.wait_for_go:
             go = self.args.work / GO
             go.unlink(missing_ok=True)
@@ -183,9 +189,23 @@ class Machine:
         began, status = log.now(), subprocess.run(command, capture_output=True, text=True, check=False)
         log.add("status", took=log.now() - began, code=status.returncode, said=status.stdout + status.stderr)
 
+    def wants(self, load):
+        for name in load.models:
+            facts, part = self.models[name], self.plan.part(load, name)
+            shared, own = facts["shared_bytes"], facts["parts"][part]["bytes"] - facts["shared_bytes"]
+            for piece, size in ((name, shared), (f"{name} {part}", own)):
+                yield floors.Want(load.node.name, load.node.domain, piece, size, load.at)
+
     def describe(self, phase, log, first_read):
         """What the summary needs to know of the scenario, and storage's own count."""
-        wanted = [name for load in phase.loads for name in load.models]
+        wants = {load: list(self.wants(load)) for load in phase.loads}
+        wanted = [want for its in wants.values() for want in its]
+        struck = {node for fault in phase.faults for node in fault.nodes}
+        healthy = [want for load, its in wants.items() if load.node not in struck for want in its]
+        fleet = self.plan.fleet
+        rates = floors.Rates(fleet.nic, fleet.uplink, fleet.storage)
+        reads = "".join(" ".join(it) + "\n" for it in self.storage.requests("reads")[first_read:])
+        (self.args.results / f"{phase.name}.storage.log.gz").write_bytes(gzip.compress(reads.encode()))
         log.add(
             "phase",
             name=":".join(filter(None, [self.plan.name, self.args.yardstick])),
@@ -193,9 +213,12 @@ class Machine:
             seed=self.plan.seed,
             has_engine=any(load.engine for load in phase.loads),
             machines=self.layout.machines,
-            loads=len(wanted),
-            asked_bytes=sum(self.models[name]["bytes"] for name in wanted),
-            model_bytes=sum(self.models[name]["bytes"] for name in set(wanted)),
+            start=(start := time.time() - log.now()),
+            served=self.storage.bytes_by_second(first_read, start),
+            loads=sum(len(load.models) for load in phase.loads),
+            asked_bytes=sum(want.size for want in wanted),
+            model_bytes=sum({want.piece: want.size for want in wanted}.values()),
+            floors=phase.by_server and [floors.slowest(healthy, rates), floors.median(healthy, rates)],
             limits={} if self.args.yardstick else phase.limits,
             unlimited_uplink=self.plan.fleet.uplink if self.layout.kind == Kind.NODE else None,
             storage=None if self.args.yardstick else self.storage.count_reads(first_read),

@@ -10,6 +10,9 @@ from checks import processor
 from layout import Kind
 from names import FOLLOWING, FOLLOWING_FIELDS
 
+# A program's need for cores is taken over its busiest stretch of this length.
+BUSIEST_SECONDS = 5
+
 
 class Traffic:
     """Bytes that reach the nodes, and that enter or leave racks and sites."""
@@ -20,7 +23,7 @@ class Traffic:
         self.last = self.read()
 
     def sample(self, record):
-        if self.layout.kind != Kind.FLEET:
+        if self.layout.kind == Kind.NODE:
             self.add(record)
 
     def finish(self, record, _results):
@@ -28,13 +31,13 @@ class Traffic:
 
     def read(self):
         return Counter(
-            self.network.carried_inward() if self.layout.kind == Kind.FLEET else self.network.received()
+            self.network.received() if self.layout.kind == Kind.NODE else self.network.carried_inward()
         )
 
     def add(self, record):
         before, self.last = self.last, self.read()
         counts, into, out_of = self.last - before, Counter(), Counter()
-        if self.layout.kind == Kind.FLEET:
+        if self.layout.kind != Kind.NODE:
             into.update({name: count for name, count in counts.items() if not name.startswith("node")})
             return record.add("traffic", to_nodes=counts.total() - into.total(), into=into, out_of=out_of)
         here = self.layout.here[0].node
@@ -45,9 +48,7 @@ class Traffic:
                 out_of.update({sender.domain: count} if sender else {})
             if here.site_name and (not sender or sender.site != here.site):
                 into[here.site_name] += count
-        # What a rack's nodes send each other never leaves their machine.
-        to_nodes = counts.total() if self.layout.kind == Kind.NODE else None
-        record.add("traffic", to_nodes=to_nodes, into=into, out_of=out_of)
+        record.add("traffic", to_nodes=counts.total(), into=into, out_of=out_of)
 
 
 class Processor:
@@ -55,14 +56,25 @@ class Processor:
 
     def __init__(self, busy_before):
         self.first, self.busy_before = self.ticks(), busy_before
+        self.last, self.samples = self.first, []
 
     def sample(self, record):
-        pass
+        before, self.last = self.last, self.ticks()
+        self.samples.append([round(record.now()) - 1, self.busy(self.last - before)])
 
     def finish(self, record, _results):
-        ticks = self.ticks() - self.first
-        busy, cores = round(1 - ticks["idle"] / max(1, ticks["all"]), 3), len(os.sched_getaffinity(0))
-        record.add("machine", busy=busy, busy_before=self.busy_before, cores=cores, processor=processor())
+        record.add(
+            "machine",
+            busy=self.busy(self.ticks() - self.first),
+            samples=self.samples,
+            busy_before=self.busy_before,
+            cores=len(os.sched_getaffinity(0)),
+            processor=processor(),
+        )
+
+    @staticmethod
+    def busy(ticks):
+        return round(1 - ticks["idle"] / max(1, ticks["all"]), 3)
 
     @staticmethod
     def ticks():
@@ -75,16 +87,23 @@ class Usage:
 
     def __init__(self, daemon):
         self.daemon, (self.last_cpu, self.memory) = daemon, daemon.usage()
-        self.cpu = 0
+        # Each sample is a time, and the CPU seconds until then.
+        self.cpu, self.samples = 0, [(0, 0)]
 
-    def sample(self, _record):
+    def sample(self, record):
         cpu, memory = self.daemon.usage()
         # A restarted program's clock starts again.
         used, self.last_cpu = cpu - self.last_cpu if cpu >= self.last_cpu else cpu, cpu
         self.cpu, self.memory = self.cpu + used, max(self.memory, memory)
+        self.samples.append((record.now(), self.cpu))
+
+    def totals(self):
+        spans = zip(self.samples, self.samples[BUSIEST_SECONDS:], strict=False)
+        cores = max(((cpu - before) / (end - start) for (start, before), (end, cpu) in spans), default=0)
+        return {"cpu": self.cpu, "cores": cores, "memory": self.memory}
 
     def finish(self, record, _results):
-        record.add("etcd", cpu=self.cpu, memory=self.memory)
+        record.add("etcd", **self.totals())
 
 
 class AgentUsage(Usage):
@@ -102,8 +121,8 @@ class AgentUsage(Usage):
             "agent",
             address=f"{agent.place.address}:{agent.place.port}",
             has_died=agent.pid_file.exists() and not agent.pid,
-            cpu=self.cpu,
-            memory=self.memory,
+            node=agent.node.name,
+            **self.totals(),
             planners=dict(followed),
             counters=Counter(agent.counters()) - (self.counters if agent.pid == self.pid else Counter()),
         )

@@ -11,36 +11,62 @@ from statistics import NormalDist
 import reader
 
 BLOCK = 1 << 20
+# Of a split model's files, one in so many is needed by every part.
+SHARED_EVERY = 10
 
 
-def publish(name, model, chunk_kib, store, binary):
-    """Returns the version, and a checksum that owes nothing to Chainload's own."""
-    folder = store / name
+def publish_all(models, chunk_kib, store, binary):
+    """Returns each one's version, and for each part a checksum that owes nothing to Chainload's own."""
+    files = [file for name, model in models.items() for file in lay_out(store / name, model)]
+    # Each forked process seeds `random` anew.
+    with multiprocessing.get_context("fork").Pool(len(os.sched_getaffinity(0))) as pool:
+        pool.starmap(write, files)
+        facts = pool.starmap(publish, [(*it, chunk_kib, store, binary) for it in models.items()])
+        pool.close()
+        pool.join()
+    return dict(zip(models, facts, strict=True))
+
+
+def lay_out(folder, model):
     folder.mkdir()
-    config = json.dumps({"model_type": "stand-in", "name": name}).encode()
+    config = json.dumps({"model_type": "stand-in", "name": folder.name}).encode()
     (folder / "config.json").write_bytes(config)
     shares = [random.uniform(0.95, 1.05) for _ in range(model.files)]
     unit = (model.size - len(config)) / sum(shares)
-    # Each forked process seeds `random` anew.
-    with multiprocessing.get_context("fork").Pool(len(os.sched_getaffinity(0))) as pool:
-        pool.starmap(
-            write, [(folder, model.weights, at, int(share * unit)) for at, share in enumerate(shares)]
-        )
-        pool.close()
-        pool.join()
+    for at, share in enumerate(shares):
+        owner = "-shared" if at % SHARED_EVERY == 0 else f"-part{at * model.parts // model.files}"
+        yield folder, model.weights, at, int(share * unit), owner * (model.parts > 1)
+
+
+def part_size(model):
+    """Roughly, before the files exist."""
+    shared = model.size // SHARED_EVERY
+    return shared + (model.size - shared) // model.parts
+
+
+def publish(name, model, chunk_kib, store, binary):
     command = [binary, "publish", name, f"--store={store}", f"--name={name}", f"--chunk-size={chunk_kib}KiB"]
     published = subprocess.run(command, text=True, capture_output=True, check=False)
     if published.returncode:
         raise RuntimeError(published.stderr)
-    size = sum(path.stat().st_size for path in folder.iterdir())
-    return {"ref": published.stdout.split()[-1], "bytes": size, "sha256": reader.checksum(folder)}
+    folder, shared = store / name, ["config.json", "*-shared.*"] * (model.parts > 1)
+
+    def size(globs):
+        return sum(path.stat().st_size for glob in globs for path in folder.glob(glob))
+
+    def part(only):
+        paths = [str(path) for glob in only for path in folder.glob(glob)]
+        return {"only": only, "bytes": size(only or ["*"]), "sha256": reader.checksum(folder, paths=paths)}
+
+    parts = [part(shared and [*shared, f"*-part{at}.*"]) for at in range(model.parts)]
+    return {"ref": published.stdout.split()[-1], "shared_bytes": size(shared), "parts": parts}
 
 
-def write(folder, weights, number, size):
+def write(folder, weights, number, size, owner=""):
     suffix, blocks = (
         ("bin", noise(size)) if weights == "random" else ("safetensors", tensor(weights, number, size))
     )
-    with open(folder / f"model-{number:05}.{suffix}", "wb") as file:
+    with open(folder / f"model-{number:05}{owner}.{suffix}", "wb") as file:
         file.writelines(blocks)
 
 

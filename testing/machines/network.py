@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 import shaper
-from layout import LOCAL_STORAGE, ROOT, SOURCE_PORTS, Kind
+from layout import LOCAL_STORAGE, ROOT, SOURCE_PORTS, STORAGE_PORT, Kind
 
 LOCAL_MTU = 9000
 LEAST_QUEUE = 512 << 10
@@ -40,7 +40,7 @@ class Network:
         self.fleet, self.layout = fleet, layout
         # By the name of the node, rack or site that the link leads to.
         self.links = {}
-        self.scripts = defaultdict(list)
+        self.scripts, self.routers = defaultdict(list), set()
         self.device = None if layout.kind == Kind.FLEET else device_with(layout.me)
         self.mtu = LOCAL_MTU if layout.kind == Kind.FLEET else self.device_facts()["mtu"]
         if layout.kind == Kind.RACK:
@@ -55,6 +55,9 @@ class Network:
         elif self.layout.has_storage:
             self.scripts["ip", None].append(f"link set {self.device} {self.segments}")
             self.scripts["tc", None] += self.storage_limits(self.device)
+        elif self.layout.here and self.layout.kind == Kind.RACK:
+            self.add_racks()
+            self.add_translation()
         elif self.layout.here:
             self.add_own_link()
         for link in self.links.values():
@@ -65,7 +68,7 @@ class Network:
             for (its_tool, namespace), lines in self.scripts.items():
                 if its_tool == tool:
                     batch(tool, namespace, lines)
-        for router in {link.inward[0] for link in self.links.values() if link.inward[1] != INWARD}:
+        for router in self.routers:
             subprocess.run([*inside(router), "sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward"], check=True)
 
     def remove(self):
@@ -80,7 +83,7 @@ class Network:
             *(undo if was_shaped else []),
             f"ip link del {INWARD}",
             f"nft delete table {TABLE}",
-            *(f"ip -n {name} link del uplink" for name in ours),
+            *(f"ip -n {name} link del uplink" for name in ours if name.startswith(rack_namespace(""))),
             *(f"ip netns del {name}" for name in ours),
         ):
             subprocess.run(command.split(), stderr=subprocess.DEVNULL, check=False)
@@ -92,6 +95,18 @@ class Network:
             shape = replace(link.shape, rate=rate, burst=shaper.burst(rate, self.mtu))
             for namespace, device in (link.inward, link.outward):
                 batch("tc", namespace, shape.change(device))
+
+    def lose(self, name, share):
+        """Drops that share of the packets on a node's link, each way, unknown to their sender."""
+        if link := self.links.get(name):
+            namespace, device = link.inward
+            # A machine that is a node has no router here, so only what arrives is lost.
+            hook, ways = ("forward", "io") if device != INWARD else ("prerouting", "i")
+            chain, device = f"{TABLE} lossy-{name}", self.device if device == INWARD else device
+            lines = [f"add table {TABLE}", f"add chain {chain} {{ type filter hook {hook} priority 0; }}"]
+            lot = f"numgen random mod 1000 < {round(1000 * share)}"
+            rules = [f"add rule {chain} {way}ifname {device} {lot} drop" for way in ways]
+            batch("nft", namespace, [*lines, f"flush chain {chain}", *rules])
 
     def carried_inward(self):
         """Bytes so far, by the name of what each link leads to."""
@@ -107,14 +122,17 @@ class Network:
         return {it["elem"]["val"]: it["elem"]["counter"]["bytes"] for it in listed.get("elem", [])}
 
     def add_fleet(self):
-        root, sites = Router(None, ROOT), {}
         self.scripts["ip", None] += ["link set lo up", f"address add {ROOT} dev lo"]
-        self.attach(root, "storage", Router(STORAGE_NAMESPACE, LOCAL_STORAGE))
+        self.attach(Router(None, ROOT), "storage", Router(STORAGE_NAMESPACE, LOCAL_STORAGE))
         self.scripts["tc", STORAGE_NAMESPACE] += self.storage_limits("uplink")
-        for rack in range(len(self.fleet.racks)):
-            places, parent = [place for place in self.layout.places if place.node.rack == rack], root
+        self.add_racks()
+
+    def add_racks(self):
+        root, sites = Router(None, ROOT), {}
+        for rack in sorted({place.node.rack for place in self.layout.here}):
+            places, parent = [place for place in self.layout.here if place.node.rack == rack], root
             node, route = places[0].node, f"route add 198.18.{rack}.0/24 via"
-            if site := node.site_name:
+            if self.layout.kind == Kind.FLEET and (site := node.site_name):
                 if site not in sites:
                     sites[site] = Router(f"chainload-{site}", f"198.19.1.{node.site + 1}")
                     self.links[site] = Link(
@@ -122,8 +140,10 @@ class Network:
                     )
                 parent = sites[site]
                 self.scripts["ip", None].append(f"{route} {parent.address} dev {site} onlink")
-            name, router = f"rack-{rack}", Router(f"chainload-rack-{rack}", f"198.19.0.{rack + 1}")
-            self.links[node.domain] = Link(self.shape(self.fleet.uplink), *self.attach(parent, name, router))
+            name, router = f"rack-{rack}", Router(rack_namespace(rack), f"198.19.0.{rack + 1}")
+            ends = self.attach(parent, name, router)
+            if not self.layout.is_capped_outside:
+                self.links[node.domain] = Link(self.shape(self.fleet.uplink), *ends)
             self.scripts["ip", parent.namespace].append(f"{route} {router.address} dev {name} onlink")
             self.add_nodes(router, places)
 
@@ -135,14 +155,9 @@ class Network:
             f"add chain {TABLE} counting {{ type filter hook prerouting priority 0; }}",
             f"add rule {TABLE} counting iifname {device} add @senders {{ ip saddr counter }}",
         ]
-        is_rack = self.layout.kind == Kind.RACK
-        if is_rack:
-            self.add_nodes(Router(None, ROOT), self.layout.here)
-            self.scripts["nft", None] += self.translation()
         if self.layout.is_capped_outside:
             return
-        name, rate = (first.node.domain, self.fleet.uplink) if is_rack else (first.node.name, self.fleet.nic)
-        self.links[name] = Link(self.shape(rate), (None, INWARD), (None, device))
+        self.links[first.node.name] = Link(self.shape(self.fleet.nic), (None, INWARD), (None, device))
         self.scripts["ip", None] += [
             f"link set {device} {self.segments}",
             f"link add {INWARD} mtu {self.mtu} type ifb",
@@ -162,6 +177,7 @@ class Network:
     def attach(self, parent, device, child):
         """Makes the child's namespace, and a link to it. Returns the link's ends."""
         options = f"mtu {self.mtu} {self.segments}"
+        self.routers.add(parent.namespace)
         self.scripts["ip", None].append(f"netns add {child.namespace}")
         self.scripts["ip", parent.namespace] += [
             f"link add {device} {options} type veth peer name uplink netns {child.namespace} {options}",
@@ -190,23 +206,32 @@ class Network:
         matches = [match(place) for place in self.layout.places]
         return shaper.shared(device, self.mtu, self.fleet.storage, self.fleet.storage_per_node, matches)
 
-    def translation(self):
-        lines = [
-            f"add chain {TABLE} arriving {{ type nat hook prerouting priority -100; }}",
-            f"add chain {TABLE} leaving {{ type nat hook postrouting priority 100; }}",
-        ]
+    def add_translation(self):
+        """Each node is a port of this machine. Its rack's router knows that too, so mates need no uplink."""
+        for router in {None, *(rack_namespace(place.node.rack) for place in self.layout.here)}:
+            self.scripts["nft", router] += [
+                f"add table {TABLE}",
+                f"add chain {TABLE} arriving {{ type nat hook prerouting priority -100; }}",
+                f"add chain {TABLE} leaving {{ type nat hook postrouting priority 100; }}",
+            ]
         for place in self.layout.here:
             ports = place.source_ports
-            lines += [
-                f"add rule {TABLE} arriving ip daddr {place.address} tcp dport {place.port} "
-                f"dnat to {place.listen}",
-                f"add rule {TABLE} leaving oifname {self.device} ip saddr {place.listen} ip protocol tcp "
-                f"snat to {place.address}:{ports[0]}-{ports[-1]}",
+            called = f"ip daddr {place.address} tcp dport {place.port}"
+            arriving = f"add rule {TABLE} arriving {called} dnat to {place.listen}"
+            leaving = f"add rule {TABLE} leaving oifname {self.device} ip saddr {place.listen}"
+            self.scripts["nft", rack_namespace(place.node.rack)].append(arriving)
+            self.scripts["nft", None] += [
+                arriving,
+                f"{leaving} tcp dport {STORAGE_PORT} snat to {place.address}:{ports[0]}-{ports[-1]}",
+                f"{leaving} snat to {place.address}",
             ]
-        return lines
 
     def device_facts(self):
         return json.loads(output("ip", "-j", "link", "show", "dev", self.device))[0]
+
+
+def rack_namespace(rack):
+    return f"chainload-rack-{rack}"
 
 
 def device_with(address):

@@ -13,9 +13,9 @@ import time
 JITTER = 0.05
 
 
-def checksum(folder, rate=float("inf")):
+def checksum(folder, rate=float("inf"), paths=None):
     """Covers every file's name, size and bytes."""
-    paths = [os.path.join(parent, name) for parent, _, names in os.walk(folder) for name in names]
+    paths = paths or [os.path.join(parent, name) for parent, _, names in os.walk(folder) for name in names]
     digest, due = hashlib.sha256(), 0
     for path in sorted(paths):
         with open_once_there(path) as file:

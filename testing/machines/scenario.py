@@ -3,12 +3,15 @@
 Files give sizes in MB and rates in MB/s. From here on they are bytes, and bytes a second.
 """
 
+import math
 import random
 import sys
 import tomllib
 from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
+
+from bucket import Bucket
 
 MB = 1e6
 
@@ -53,6 +56,8 @@ class Model:
     size: int
     files: int
     weights: str = "random"
+    # Over how many servers a replica is split.
+    parts: int = 1
 
 
 @dataclass
@@ -71,6 +76,8 @@ class Load:
     flags: list[str] = field(default_factory=list)
     engine: Engine | None = None
     restart: bool = False
+    # How many nodes before this one drew the same first model. Neighbours thus take its parts in turn.
+    rank: int = 0
 
 
 @dataclass
@@ -80,6 +87,7 @@ class Fault:
     at: float
     lasts: float | None
     to: float = 0.05
+    loss: float = 0.1
 
 
 @dataclass
@@ -90,6 +98,8 @@ class Phase:
     limits: dict[str, float] = field(default_factory=dict)
     timeout: float = 120
     status_at: list[float] = field(default_factory=list)
+    # Whether a node waits for the last of its loads, and is judged by the floor of all loads together.
+    by_server: bool = False
 
     def speed(self, kind, node):
         """The share of its rate that a link has for the whole phase."""
@@ -110,8 +120,11 @@ class Plan:
             for place in range(size)
         ]
         self.tiers = {tier: int(text["tiers"].get(tier, 0) * self.unit) for tier in ("accel", "ram", "disk")}
-        self.models = {name: self.model(**model) for name, model in text["models"].items()}
-        self.phases = [self.phase(**phase) for phase in text["phase"]]
+        self.bucket = Bucket(**text["bucket"]) if "bucket" in text else None
+        self.models, self.families = {}, {}
+        for name, model in text["models"].items():
+            self.add_models(name, **model)
+        self.phases = [self.phase(**text.get("every_phase", {}) | phase) for phase in text["phase"]]
 
     def floor(self, phase, node, model):
         """Seconds for the model to cross the tightest link between storage and the node."""
@@ -131,40 +144,68 @@ class Plan:
                 return [kept[rack] for rack in sorted(kept)]
             case {"count": count, "size": size}:
                 return [size] * count
+            case {"nodes": nodes, "least": least, "most": most}:
+                sizes = []
+                while (left := nodes - sum(sizes)) > most:
+                    sizes.append(self.rng.randint(least, min(most, left - least)))
+                return [*sizes, left]
         return racks
 
-    def model(self, mb, **rest):
-        return Model(int(mb * self.unit), **rest)
+    def add_models(self, name, mb, count=None, **rest):
+        self.families[name] = [f"{name}-{number + 1}" for number in range(count)] if count else [name]
+        self.models |= dict.fromkeys(self.families[name], Model(int(mb * self.unit), **rest))
+
+    def part(self, load, model):
+        return load.rank % self.models[model].parts
 
     def phase(self, name, loads, faults=(), **rest):
         # So that a phase draws the same whichever others are played.
         self.rng = random.Random(f"{self.seed} {name}")
         loads = [load for table in loads for load in self.loads(**table)]
-        return Phase(name, loads, [self.fault(**table) for table in faults], **rest)
+        return Phase(name, loads, [self.fault(loads, **table) for table in faults], **rest)
 
-    def loads(self, model, nodes, at=0, spread=0, repeat=1, engine=None, **rest):
+    def loads(self, model, nodes, at=0, spread=0, repeat=1, engine=None, beside=None, **rest):
         names = [model] if isinstance(model, str) else model
-        popularity = [1 / rank for rank in range(1, len(names) + 1)]
+        names = [member for name in names for member in self.families[name]]
         engine = engine and Engine(**self.scaled(engine, "ingest"))
-        for node in self.pick(nodes):
-            models = self.rng.choices(names, popularity, k=repeat)
-            yield Load(node, models, at + self.rng.random() * spread, engine=engine, **rest)
+        nodes, drawn = self.pick(nodes), Counter()
+        others = self.deal(nodes, **beside) if beside else {}
+        for node in nodes:
+            models = self.rng.choices(names, popularity(names), k=repeat)
+            moment = at + self.rng.random() * spread
+            yield Load(node, models, moment, engine=engine, rank=drawn[models[0]], **rest)
+            yield from (Load(node, [other], moment) for other in others.get(node, []))
+            drawn[models[0]] += 1
 
-    def fault(self, do, at, nodes=None, **rest):
-        nodes, lasts = self.pick(nodes or []), rest.pop("for", None)
+    def deal(self, nodes, model, each):
+        """So many different ones of a family for each node. All go once, and then by popularity."""
+        names, hands = self.families[model], {node: [] for node in nodes}
+        for node, name in zip(self.rng.sample(nodes, len(nodes)) * each, names, strict=False):
+            hands[node].append(name)
+        weights = popularity(names)
+        for hand in hands.values():
+            while len(hand) < min(each, len(names)):
+                hand += [name for name in self.rng.choices(names, weights) if name not in hand]
+        return hands
+
+    def fault(self, loads, do, at, nodes=None, **rest):
+        arrived = list(dict.fromkeys(load.node for load in loads if load.at <= at - 1))
+        nodes, lasts = self.pick(nodes or [], arrived), rest.pop("for", None)
         if do == "slow-uplink":
             racks = {node.rack for node in nodes}
             nodes = [node for node in self.nodes if node.rack in racks]
         return Fault(do, nodes, at, lasts, **rest)
 
-    def pick(self, who):
+    def pick(self, who, arrived=()):
         if isinstance(who, list):
-            return list(dict.fromkeys(node for part in who for node in self.pick(part)))
+            return list(dict.fromkeys(node for part in who for node in self.pick(part, arrived)))
         match who.split(":"):
             case ["all"]:
                 found = self.nodes
             case ["rack", rack]:
                 found = [node for node in self.nodes if node.rack == int(rack)]
+            case ["arrived", share] if share.endswith("%"):
+                found = self.rng.sample(arrived, math.ceil(float(share[:-1]) * len(self.nodes) / 100))
             case ["random", count]:
                 found = self.rng.sample(self.nodes, int(count))
             case ["each-rack", count]:
@@ -173,6 +214,10 @@ class Plan:
             case _:
                 found = [node for node in self.nodes if f"{node.rack}.{node.place}" == who]
         return found or sys.exit(f"`{who}` names no node of this fleet")
+
+
+def popularity(names):
+    return [1 / rank for rank in range(1, len(names) + 1)]
 
 
 def read(args):

@@ -1,5 +1,6 @@
 """Storage, which is nginx with a log of every read, and the members of etcd."""
 
+import functools
 import http.client
 import re
 import time
@@ -12,23 +13,28 @@ from process import Daemon
 
 
 class Storage(Daemon):
-    def __init__(self, layout, work):
+    def __init__(self, layout, work, bucket=None):
         super().__init__(work / "storage")
-        self.layout, self.root = layout, self.home / "store"
+        self.layout, self.root, self.bucket = layout, self.home / "store", bucket
 
     def serve(self):
         home, spools = self.home, ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
         (self.root / "meet").mkdir(parents=True)
+        if self.bucket:
+            self.bucket.serve(home / "delay.sock")
         (home / "nginx.conf").write_text(f"""
             daemon off; user root; worker_processes 2; pid {home}/nginx.pid; worker_rlimit_nofile 16384;
             events {{ worker_connections 8192; }}
             http {{
-              log_format reads '$remote_addr $uri $status $body_bytes_sent $http_range';
+              log_format reads '$remote_addr $uri $status $body_bytes_sent $http_range '
+                '$remote_port $msec $request_time';
               access_log {home}/reads reads; sendfile on; keepalive_requests 1000000; max_ranges 1;
               {" ".join(f"{spool}_temp_path {home}/{spool};" for spool in spools)}
               server {{
                 listen {self.layout.storage}:{STORAGE_PORT} backlog=4096; root {self.root};
                 location /meet/ {{ access_log {home}/meetings reads; log_not_found off; }}
+                location / {{ auth_request {"/delay" if self.bucket else "off"}; log_not_found off; }}
+                location = /delay {{ internal; proxy_pass http://unix:{home}/delay.sock; }}
               }}
             }}""")
         for log in ("reads", "meetings"):
@@ -38,20 +44,26 @@ class Storage(Daemon):
         wait_for(lambda: get(f"{self.layout.storage_url}/meet/")[0], "storage answers")
 
     def requests(self, log):
-        """(address, path, status, bytes, range) for each that has ended."""
+        """(address, path, status, bytes, range, port, time, seconds) for each that has ended."""
         return [line.split() for line in (self.home / log).read_text().split("\n")[:-1]]
+
+    def bytes_by_second(self, first, start):
+        served = Counter()
+        for *_, length, _span, _port, ended, _took in self.requests("reads")[first:]:
+            served[int(float(ended) - start)] += int(length)
+        return list(served.items())
 
     def count_reads(self, first):
         """What storage's own log says, from this line on."""
-        racks = {place.address: place.node.rack for place in self.layout.places}
+        caller = functools.cache(self.layout.caller)
         counts, spans = Counter(bytes=0, reread_bytes=0, index_bytes=0), defaultdict(list)
-        for address, path, status, length, span in self.requests("reads")[first:]:
+        for address, path, status, length, span, port, *_ in self.requests("reads")[first:]:
             if path.startswith("/.chainload/"):
                 counts["index_bytes"] += int(length)
             elif status in ("200", "206"):
                 start = int(found[1]) if (found := re.match(r"bytes=(\d+)", span)) else 0
                 counts["bytes"] += int(length)
-                spans[racks[address], path].append((start, start + int(length)))
+                spans[caller(address, int(port)).rack, path].append((start, start + int(length)))
         for reads in spans.values():
             covered = 0
             for start, end in sorted(reads):

@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
+from itertools import zip_longest
 from statistics import median
 
 import names
@@ -12,6 +13,7 @@ SECONDS = [
     "median",
     "p99",
     "floor",
+    "median_floor",
     "slowest_hit",
     "serving",
     "serving_median",
@@ -19,6 +21,7 @@ SECONDS = [
     "status",
 ]
 UNITS = {**dict.fromkeys(SECONDS, "s"), "agent_mb": "MB"}
+STRETCH = 5
 
 
 def read_phases(folders):
@@ -111,7 +114,15 @@ def quantile(values, share):
     return sorted(values)[rank - 1 : rank]
 
 
+def servers(loads, floor):
+    """Each node's longest wait, counted from when it was due to ask."""
+    waits = [{**load, "wait": load["wait"] + load["late"], "floor": floor} for load in loads]
+    return list({load["node"]: load for load in sorted(waits, key=lambda it: it["wait"])}.values())
+
+
 def measure(phase, loads, events):
+    if floors := phase.get("floors") or []:
+        loads = servers(loads, floors[0])
     resumed = {node for event in events["resumed"] for node in event["nodes"]}
     struck = [load for load in loads if load["struck"] or load["node"] in resumed]
     healthy = [load for load in loads if not load["struck"] and load["node"] not in resumed]
@@ -126,6 +137,7 @@ def measure(phase, loads, events):
         "floor": [load["floor"] for load in healthy],
         "over_floor": [load["wait"] / load["floor"] for load in healthy],
         "median": quantile(waits, 0.5),
+        "median_floor": floors[1:],
         "p99": quantile(waits, 0.99),
         "serving": serving,
         "serving_median": quantile(serving, 0.5),
@@ -138,6 +150,8 @@ def measure(phase, loads, events):
         "received": [sum(to_nodes) / phase["asked_bytes"]] if to_nodes else [],
         "status": [status["took"] for status in events["status"]],
         "agent_mb": [agent["memory"] / 1e6 for agent in events["agent"] if agent["memory"]],
+        "agent_cores": [agent["cores"] for agent in events["agent"]],
+        "etcd_cores": [member["cores"] for member in events["etcd"]],
         "verdicts": [names.total(counters, names.VERDICTS)] if counters else [],
         "bypasses": [names.total(counters, names.BYPASSES)] if counters else [],
     }
@@ -145,12 +159,22 @@ def measure(phase, loads, events):
 
 
 def details(phase, loads, events):
-    worst = sorted((load for load in loads if "wait" in load), key=lambda load: -load["wait"])[:5]
+    waited = sorted((load for load in loads if "wait" in load), key=lambda load: load["wait"])
+    worst = waited[::-1][:5]
     yield "slowest nodes: " + ", ".join(f"{load['node']} {load['wait']:.2f} s" for load in worst)
     yield f"loads began up to {max((load['late'] for load in loads), default=0):.2f} s late"
     busy = [machine["busy"] for machine in events["machine"]] or [0]
     yield f"a machine's processors were {median(busy):.0%} busy (most {max(busy):.0%})"
+    machines = [by_stretch(machine["samples"]) for machine in events["machine"]]
+    busiest = " ".join(f"{100 * max(it):.0f}" for it in zip_longest(*machines, fillvalue=0))
+    yield f"the busiest machine in each {STRETCH} s, %: {busiest}"
+    last = {load["model"]: load["wait"] for load in waited if not load["struck"]}
+    yield "slowest models: " + ", ".join(
+        f"{name} {wait:.1f} s" for name, wait in Counter(last).most_common(6)
+    )
     if phase["storage"]:
+        rates = " ".join(f"{rate / 1e6:.1f}" for rate in by_stretch(phase["served"]))
+        yield f"storage in each {STRETCH} s, MB/s: {rates}"
         yield f"storage also served {phase['storage']['index_bytes'] / 1e6:.1f} MB of manifests"
     yield from uplinks(phase["unlimited_uplink"], events["traffic"])
     groups = {"agents": events["agent"]}
@@ -169,6 +193,14 @@ def details(phase, loads, events):
     for status in events["status"]:
         yield f"status at {status['at'] - status['took']:.0f} s took {status['took']:.2f} s:"
         yield from (f"  {line}" for line in status["said"].splitlines())
+
+
+def by_stretch(samples):
+    """The means of what was sampled each second."""
+    sums = Counter()
+    for moment, value in samples:
+        sums[int(moment // STRETCH)] += value
+    return [sums[at] / STRETCH for at in range(max(sums, default=-1) + 1)]
 
 
 def uplinks(unlimited_rate, traffic):

@@ -53,10 +53,10 @@ def test_only_bytes_that_the_same_rack_had_read_are_rereads(tmp_path):
     storage = Storage(layout.on_one_machine(plan("sites")), tmp_path)
     storage.home.mkdir()
     (storage.home / "reads").write_text(
-        "198.18.0.1 /m/a 206 100 bytes=0-99\n"
-        "198.18.1.1 /m/a 206 100 bytes=0-99\n"
-        "198.18.0.2 /m/a 206 30 bytes=90-189\n"
-        "198.18.0.2 /m/b 200 50 -\n"
+        "198.18.0.1 /m/a 206 100 bytes=0-99 40001\n"
+        "198.18.1.1 /m/a 206 100 bytes=0-99 40002\n"
+        "198.18.0.2 /m/a 206 30 bytes=90-189 40003\n"
+        "198.18.0.2 /m/b 200 50 - 40004\n"
     )
     assert storage.count_reads(0) == {"bytes": 280, "reread_bytes": 10, "index_bytes": 0}
 
@@ -69,7 +69,7 @@ def write_run(folder, loads, seed=0, counters=None):
     events = [
         {"event": "phase", "unlimited_uplink": None, **phase},
         {"event": "machine", "cores": 2, "processor": "Z80", "busy_before": 0},
-        {"event": "agent", "has_died": False, "memory": 1, "counters": counters or {}},
+        {"event": "agent", "has_died": False, "memory": 1, "cores": 0, "counters": counters or {}},
     ]
     for number, outcome, wait in loads:
         load = {"event": "load", "node": "n", "number": [number, 0], "floor": 8, "struck": False}

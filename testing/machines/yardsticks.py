@@ -52,7 +52,10 @@ class Torrent:
         [model] = {name for load in phase.loads for name in load.models}
         fleet, places = machine.plan.fleet, {place.node: place for place in machine.layout.places}
         self.places, self.seed_address = [places[load.node] for load in phase.loads], machine.layout.storage
-        self.file, self.checksum = machine.args.work / f"{model}.torrent", machine.models[model]["sha256"]
+        self.file, self.checksum = (
+            machine.args.work / f"{model}.torrent",
+            machine.models[model]["parts"][0]["sha256"],
+        )
         self.rng, self.timeout = random.Random(machine.plan.seed), phase.timeout
         # Enough to take all that storage can give.
         count = min(len(self.places), int(2 * fleet.storage / fleet.storage_per_node))
