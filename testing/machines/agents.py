@@ -7,7 +7,7 @@ import threading
 from layout import METRICS_PORT
 from names import METRIC_PREFIX
 from network import inside
-from process import Daemon, kill_group
+from process import HELD, Daemon, kill_group, release
 from services import get
 
 
@@ -38,9 +38,16 @@ class Agent(Daemon):
         words = [f"--{flag}={value}" for flag, value in flags.items()]
         self.command = [*inside(place.namespace), args.binary, "agent", *words, *plan.fleet.agent_flags]
 
+    def prepare(self):
+        if not self.pid:
+            self.memory.mkdir(parents=True, exist_ok=True)
+            self.start([*HELD, *self.command], subprocess.PIPE)
+
     def ensure_running(self):
         with self.lock:
-            if not self.pid:
+            if self.child and self.child.stdin and self.child.poll() is None:
+                release(self.child)
+            elif not self.pid:
                 self.memory.mkdir(parents=True, exist_ok=True)
                 self.start(self.command)
 

@@ -2,25 +2,23 @@
 
 import subprocess
 import sys
-import threading
-from contextlib import contextmanager
-from dataclasses import dataclass
 from pathlib import Path
 
-from process import kill_group
+from process import HELD, kill_group, release
 
 PYTHON = [sys.executable, "-I", "-S"]
 READER = Path(__file__).resolve().with_name("reader.py")
 
 
-@dataclass
 class Loader:
-    """Plays one phase's loads on this machine."""
+    """Plays one phase's loads on this machine, once it has been given that phase's record."""
 
-    machine: object
-    phase: object
-    record: object
-    yardstick: object
+    def __init__(self, machine, phase, loads, yardstick):
+        self.machine, self.phase, self.yardstick, self.record, self.held = machine, phase, yardstick, None, {}
+        for load, agent in [] if yardstick else loads:
+            if self.starts_agent(load):
+                agent.prepare()
+            self.held[load] = self.child([*HELD, *self.command(load, agent, load.models[0])], agent)
 
     def play(self, load, agent):
         self.record.sleep_until(load.at)
@@ -44,20 +42,33 @@ class Loader:
                 **result,
             )
 
-    def through_agent(self, load, agent, model, asked):
+    def starts_agent(self, load):
+        return load.restart or self.machine.plan.fleet.cold_agents or self.machine.args.resume
+
+    def part(self, load, model):
+        return self.machine.models[model]["parts"][self.machine.plan.part(load, model)]
+
+    def command(self, load, agent, model):
         facts, engine = self.machine.models[model], load.engine
-        part = facts["parts"][self.machine.plan.part(load, model)]
         # The shell reports at once, so that a wait leaves out Python's start. A check yields to relaying.
         reader = [*PYTHON, READER]
         reader = [*reader, str(engine.boot), str(engine.ingest)] if engine else ["nice", "-n19", *reader]
         command = [self.machine.args.binary, "run", facts["ref"], f"--socket={agent.socket}", *load.flags]
-        command += [f"--only={glob}" for glob in part["only"]]
-        command += ["--", "sh", "-c", 'echo ready; exec "$@"', "reader", *reader]
-        if load.restart or self.machine.plan.fleet.cold_agents or self.machine.args.resume:
+        command += [f"--only={glob}" for glob in self.part(load, model)["only"]]
+        return [*command, "--", "sh", "-c", 'echo ready; exec "$@"', "reader", *reader]
+
+    def through_agent(self, load, agent, model, asked):
+        part, engine = self.part(load, model), load.engine
+        if self.starts_agent(load):
             agent.is_powered.wait(self.time_left())
             agent.ensure_running()
         while True:
-            with self.child(command, agent) as run:
+            # One that was held may have lost power meanwhile.
+            if (run := self.held.pop(load, None)) and run.poll() is None:
+                release(run)
+            else:
+                run = self.child(self.command(load, agent, model), agent)
+            with run:
                 has_started, started = bool(run.stdout.readline()), self.record.now()
                 checksum, checked = run.stdout.readline().strip(), self.record.now()
                 if checksum:
@@ -74,7 +85,6 @@ class Loader:
             result["wait"] = checked - asked
         return result
 
-    @contextmanager
     def child(self, command, agent):
         """It is killed when the phase's time is up, or when its node loses power."""
         agent.home.mkdir(parents=True, exist_ok=True)
@@ -82,12 +92,14 @@ class Loader:
             child = subprocess.Popen(
                 command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True, process_group=0
             )
-        timer = threading.Timer(self.time_left(), kill_group, [child])
         agent.readers.append(child)
-        timer.start()
-        with child:
-            yield child
-        timer.cancel()
+        return child
+
+    def end_in_time(self, is_over):
+        while not is_over.wait(max(0.1, self.time_left())):
+            for agent in self.machine.agents.values():
+                for reader in agent.readers:
+                    kill_group(reader)
 
     def time_left(self):
         return max(0, self.phase.timeout - self.record.now())

@@ -134,6 +134,7 @@ class Machine:
         gauges += [meters.Usage(self.etcd)] if self.etcd else []
         first_read = len(self.storage.requests("reads")) if self.storage else 0
         yardstick = self.args.yardstick and yardsticks.KINDS[self.args.yardstick](self, phase)
+        loader = Loader(self, phase, loads, yardstick)
         start = self.meetings.attend(f"{phase.name}.start", PATIENCE, self.choose_start)["start"]
         log = record.Record(self.record_path, phase.name, start)
         if self.args.start and log.now() > 0 and not self.args.resume:
@@ -142,15 +143,16 @@ class Machine:
         if self.args.resume:
             log.add("resumed", nodes=[node.name for node in self.agents])
 
-        is_over, loader = threading.Event(), Loader(self, phase, log, yardstick)
-        log.sleep_until(0)
-        gauges.append(meters.Processor(self.busy_before))
-        with ThreadPoolExecutor(len(loads) + len(phase.faults) + len(phase.status_at) + 1) as pool:
+        is_over, loader.record = threading.Event(), log
+        with ThreadPoolExecutor(len(loads) + len(phase.faults) + len(phase.status_at) + 2) as pool:
             chores = [pool.submit(self.strike, fault, log, is_over) for fault in phase.faults]
-            chores.append(pool.submit(sample, gauges, log, is_over))
+            chores.append(pool.submit(loader.end_in_time, is_over))
             jobs = [pool.submit(loader.play, load, agent) for load, agent in loads]
             if self.plan.nodes[0] in self.agents and not self.args.yardstick:
                 jobs += [pool.submit(self.time_status, moment, log) for moment in phase.status_at]
+            log.sleep_until(0)
+            gauges.append(meters.Processor(self.busy_before))
+            chores.append(pool.submit(sample, gauges, log, is_over))
             try:
                 for job in jobs:
                     job.result()
@@ -175,7 +177,9 @@ class Machine:
             go.unlink(missing_ok=True)
             print("Every machine is ready, and waits for `go`.", file=sys.stderr, flush=True)
             wait_for(go.exists, "`go` is run", 2 * PATIENCE)
-        return {"start": time.time() + (1 if self.layout.kind == Kind.FLEET else NOTICE)}
+        return {
+            "start": time.time() + (1 + len(self.agents) / 250 if self.layout.kind == Kind.FLEET else NOTICE)
+        }
 
     def strike(self, fault, log, is_over):
         agents = [agent for node, agent in self.agents.items() if node in fault.nodes]

@@ -7,17 +7,21 @@ import subprocess
 import time
 from pathlib import Path
 
+# Runs the rest once it has read a line. To start thousands of programs at their time would take us seconds.
+HELD = ["sh", "-c", 'read -r _ && exec "$@"', "held"]
+
 
 class Daemon:
     def __init__(self, home):
         self.home, self.log, self.pid_file = home, home / "log", home / "pid"
+        self.child = None
 
-    def start(self, command):
+    def start(self, command, stdin=subprocess.DEVNULL):
         self.kill()
         self.home.mkdir(parents=True, exist_ok=True)
         with open(self.log, "ab") as log:
             self.child = subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+                command, stdin=stdin, stdout=log, stderr=log, start_new_session=True
             )
         # With its start time, so that a pid reused after a reboot is not taken for ours.
         self.pid_file.write_text(f"{self.child.pid} {stat(self.child.pid)[19]}")
@@ -48,6 +52,11 @@ class Daemon:
         except (OSError, IndexError):
             return 0, 0
         return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), kib * 1024
+
+
+def release(child):
+    with contextlib.suppress(BrokenPipeError):
+        os.write(child.stdin.fileno(), b"\n")
 
 
 def kill_group(child):
