@@ -113,6 +113,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [streams-on-a-full-link](streams-on-a-full-link.md): One stream is enough for a link that it fills.
 - [serving-at-scale](serving-at-scale.md): Where 400 servers lost their seconds.
 - [real-machines](real-machines.md): Runs on up to 400 separate machines.
+- [region](region.md): 2,400 agents, twenty models and 500 adapters, on real processes.
 - [baseline](baseline.md): The first commit that did the whole job.
 - [earlier-benchmarks](earlier-benchmarks.md): The figures of earlier commits.
 - [names-and-copies](names-and-copies.md): A name in the path, loads by tag or URL, and copying a source into the store.
