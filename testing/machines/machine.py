@@ -135,6 +135,7 @@ class Machine:
         first_read = len(self.storage.requests("reads")) if self.storage else 0
         yardstick = self.args.yardstick and yardsticks.KINDS[self.args.yardstick](self, phase)
         loader = Loader(self, phase, loads, yardstick)
+        pool = ready_pool(len(loads) + len(phase.faults) + len(phase.status_at) + 2)
         start = self.meetings.attend(f"{phase.name}.start", PATIENCE, self.choose_start)["start"]
         log = record.Record(self.record_path, phase.name, start)
         if self.args.start and log.now() > 0 and not self.args.resume:
@@ -144,7 +145,7 @@ class Machine:
             log.add("resumed", nodes=[node.name for node in self.agents])
 
         is_over, loader.record = threading.Event(), log
-        with ThreadPoolExecutor(len(loads) + len(phase.faults) + len(phase.status_at) + 2) as pool:
+        with pool:
             chores = [pool.submit(self.strike, fault, log, is_over) for fault in phase.faults]
             chores.append(pool.submit(loader.end_in_time, is_over))
             jobs = [pool.submit(loader.play, load, agent) for load, agent in loads]
@@ -227,6 +228,13 @@ class Machine:
             unlimited_uplink=self.plan.fleet.uplink if self.layout.kind == Kind.NODE else None,
             storage=None if self.args.yardstick else self.storage.count_reads(first_read),
         )
+
+
+def ready_pool(size):
+    """On a busy machine, to start thousands of threads takes seconds."""
+    pool, everyone = ThreadPoolExecutor(size), threading.Barrier(size)
+    list(pool.map(lambda _: everyone.wait(), range(size)))
+    return pool
 
 
 def sample(gauges, log, is_over):
