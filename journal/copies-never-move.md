@@ -34,21 +34,7 @@ Without tests, the crate went from 13,857 lines to 13,491. The estimate was 900 
 | No demotion for a plain reader, and so no budget of 1 GiB. | The budget is now three lines. Without it, a small version would be dropped from the accelerator while RAM had room for it. |
 | Moving the path under the ledger's lock whenever a copy goes. | The other copy must be hashed first. So a pinned version is sealed as for a reader, within a second. |
 
-## How a node will hold part of a version
-
-This is not built. A subset should be one replica with a narrower layout, which only ever widens. Then overlapping readers share their bytes, and nothing moves.
-
-| question | who answers it now | for a subset |
-| --- | --- | --- |
-| Which files has a replica, and where? | `Layout::{files, part, tier_of}`. The list itself is private. | `files` skips those that are not wanted. The record needs a mark for those, and so a second format. |
-| Which chunks must it get? | `Contents::{missing, is_complete}`, and `holds_file` for one file. | They compare with a wanted set of chunks, in place of all. |
-| What does it cost? | `Sizes`, made once for each request in `Item::new`. | `Request` carries the wanted chunks, and `Sizes` counts only their pages. |
-| Will a cached replica do? | `Item::{whole, reserved}`; if it is unfinished, `Entry::growth` and `Ledger::regrow`. | It does if it holds what is asked. Otherwise the difference is its growth, as for a cancelled load. |
-| What do peers see? | `Ledger::held`, which is any set of chunks already. | No change. |
-| What does a reader see? | `model/`, or a gate's `Plan`, which lists any files. | A gate of its own for each subset, at a path that is not the whole version's. Hard links would read as tampering. |
-
-Three things assume more. `is_complete` also stands for "the whole version is here" in listings, pins and the path, which then need a question of their own. `Version::is_useless` may drop only a replica
-that another covers, which stays right. And `Folders`, `Early` and the sentinel take the number of files from the layout, and must take it from the manifest.
+[How a node holds part of a version](parts-on-a-node.md) builds on this.
 
 ## What was checked
 

@@ -210,6 +210,7 @@ pub fn describe(version: VersionStatus) -> CachedVersion {
         total_bytes: version.total_bytes,
         tiers: version.tiers.into_iter().collect(),
         ready: version.ready,
+        part_bytes: version.part_bytes,
         pinned: version.pinned,
         leased: version.leased,
         holders: version.holders.into_iter().map(|it| Holder { pid: it.pid, command: it.command }).collect(),

@@ -30,6 +30,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
         priority: Priority::Reader,
         no_wait: true,
         has_lease: false,
+        part: None,
     };
     let tier = |dir: &Path| Some(TierConfig { dir: dir.into(), cap_bytes: 2 * manifest.total_bytes() });
     let cache = Cache::open(Config {

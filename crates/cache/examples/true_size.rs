@@ -33,6 +33,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
                 priority,
                 no_wait: true,
                 has_lease: false,
+                part: None,
             },
             |_| {},
         )

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef, VerifiedChunk};
+use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef, Part, VerifiedChunk};
 use chainload_watchdog::Watchdog;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::broadcast;
@@ -19,8 +19,9 @@ use crate::{
     leases::untie,
     ledger::{
         backend::{PendingRemoval, StoredReplica},
+        entry::STAGED_SECONDS,
         ranking::Ranking,
-        version::{STAGED_SECONDS, held_by},
+        version::held_by,
     },
     load::{admit::Admitter, backup::Backups, restore::Copier},
     pins::Pins,
@@ -36,6 +37,9 @@ use crate::{
 };
 
 const GIVE_BACK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A replica keeps the folders of this many parts besides those in use, so that their readers return out of turn.
+const KEPT_PARTS: usize = 32;
 
 /// The parts that can be swapped.
 pub struct Parts {
@@ -90,7 +94,7 @@ impl Cache {
         Ok(Self { admitter, ledger, disk, verifier, review: Review::default(), pins })
     }
 
-    /// Reserves a whole version, or joins the load or the cached copy that already has. `on_wait` hears
+    /// Reserves a version or a part of one, or joins the load or the cached copy that already has. `on_wait` hears
     /// each new reason for waiting. Drop the future to leave the queue.
     pub async fn admit(
         &self,
@@ -173,17 +177,34 @@ impl Cache {
     /// Moves removals on, and tries failed ones again, and the same for copies to disk. Call it every second.
     pub fn tidy(&self) {
         self.ledger().refresh();
+        self.forget_old_parts();
         names::keep(&self.ledger(), &self.disk);
         self.admitter.backups.catch_up();
         self.pins.tick(&self.ledger);
         self.review.tick(self.manage());
     }
 
+    fn forget_old_parts(&self) {
+        for entry in
+            self.ledger().versions.values_mut().flat_map(|it| &mut it.entries).filter(|it| !it.is_claimed())
+        {
+            let old = entry.replica.parts().len().saturating_sub(KEPT_PARTS);
+            for folder in entry.replica.part_folders().skip(1).take(old) {
+                if !folder.leases().are_held()
+                    && !folder.gate.may_be_mounted()
+                    && entry.replica.remove_folder(&folder)
+                {
+                    entry.review_soon();
+                }
+            }
+        }
+    }
+
     /// Forgets the readers that have ended, while there is an agent that can tell. Call it every second too.
     pub async fn untie_dead_readers(&self) {
         let untie_the_dead = || {
             let replicas: Vec<_> = self.ledger().entries().map(|(_, entry)| entry.replica.clone()).collect();
-            replicas.iter().filter_map(|replica| replica.leases()).for_each(|leases| leases.untie_the_dead());
+            replicas.iter().flat_map(|it| it.part_folders()).for_each(|it| it.leases().untie_the_dead());
             untie::look(&self.ledger);
         };
         untie::settle_apart(untie_the_dead).await;
@@ -229,38 +250,55 @@ impl Cache {
         held.chain(ledger.absent_pins().cloned()).collect()
     }
 
-    pub fn is_leased(&self, version: Digest) -> bool {
-        self.ledger().versions.get(&version).is_some_and(|version| version.in_memory().any(Entry::is_leased))
+    pub fn has_readers_of(&self, version: Digest) -> bool {
+        self.any_copy(version, Entry::is_leased)
     }
 
-    /// The versions whose readers may still be waiting for files.
-    pub fn leased_early(&self) -> Vec<ModelRef> {
-        let is_early = |entry: &Entry| entry.replica.early.was_opened() && entry.is_leased();
-        let ledger = self.ledger();
-        ledger
-            .versions
-            .values()
-            .filter(|it| it.in_memory().any(is_early))
-            .map(|it| it.model.clone())
-            .collect()
+    /// Whether a reader has asked for just that part.
+    pub fn is_leased(&self, version: Digest, part: &Part) -> bool {
+        self.any_copy(version, |it| it.replica.is_leased_for(part))
     }
 
-    /// Blocks. The copies that lack files under their readers, and that a load would only add to, with their homes.
-    pub fn leased_with_gaps(&self) -> Vec<(ModelRef, Tier)> {
-        let has_gaps = |it: &&Arc<Replica>| !it.is_complete() && it.is_leased();
-        let replicas: Vec<_> =
-            self.ledger().entries().map(|(_, it)| &it.replica).filter(has_gaps).cloned().collect();
-        replicas
-            .iter()
-            .filter(|it| it.model_dir.is_all_ours())
-            .map(|it| (it.model(), it.layout.home))
-            .collect()
+    /// Whether a load of the part would find it there, and on disk durably so.
+    pub fn holds(&self, version: Digest, part: &Part, placement: Placement) -> bool {
+        self.any_copy(version, |it| it.replica.layout.satisfies(placement) && it.replica.safely_holds(part))
+    }
+
+    /// The parts whose readers may still be waiting for files.
+    pub fn leased_early(&self) -> Vec<(ModelRef, Arc<Part>)> {
+        let mut found = Vec::new();
+        for (version, entry) in self.ledger().entries() {
+            for folder in
+                entry.replica.part_folders().filter(|it| it.early.was_opened() && it.leases().are_held())
+            {
+                let part = (version.model.clone(), folder.part.clone());
+                found.extend((!found.contains(&part)).then_some(part));
+            }
+        }
+        found
+    }
+
+    /// Blocks. The parts that lack files under their readers, and that a load would only add to, with their homes.
+    pub fn leased_with_gaps(&self) -> Vec<(ModelRef, Arc<Part>, Tier)> {
+        let mut gaps = Vec::new();
+        for (_, Entry { replica, .. }) in self.ledger().entries() {
+            let lacking =
+                replica.part_folders().filter(|it| !replica.holds_part(&it.part) && it.leases().are_held());
+            gaps.extend(lacking.map(|folder| (replica.clone(), folder.part.clone())));
+        }
+        gaps.retain(|(replica, part)| replica.model_dir.is_all_ours(part));
+        gaps.into_iter().map(|(replica, part)| (replica.model(), part, replica.layout.home)).collect()
     }
 
     /// Whether an early reader waits for a copy that lies wholly in the accelerator.
-    pub fn is_awaited_in_accel(&self, version: Digest) -> bool {
-        let is_it = |it: &Entry| it.is_awaited() && it.replica.layout.satisfies(Placement::Only(Tier::Accel));
-        self.ledger().versions.get(&version).is_some_and(|version| version.in_memory().any(is_it))
+    pub fn is_awaited_in_accel(&self, version: Digest, part: &Part) -> bool {
+        self.any_copy(version, |it| {
+            it.awaits(part) && it.replica.layout.satisfies(Placement::Only(Tier::Accel))
+        })
+    }
+
+    fn any_copy(&self, version: Digest, is_it: impl Fn(&Entry) -> bool) -> bool {
+        self.ledger().versions.get(&version).is_some_and(|version| version.entries.iter().any(is_it))
     }
 
     /// Every version that has a replica, however partial.

@@ -1,6 +1,6 @@
 //! A node's tiers, leases, admission and eviction.
 //!
-//! A load is [`Cache::admit`], which reserves the whole version; [`Fill::restore`], which copies what
+//! A load is [`Cache::admit`], which reserves a version or a part of one; [`Fill::restore`], which copies what
 //! the node already has; a [`Slot`] for each chunk still missing; and [`Fill::seal`], which gives the
 //! directory. `docs/tiers.md` has the rules, and what a crash does at each step.
 //!
@@ -10,8 +10,8 @@
 //!
 //! | word | meaning |
 //! | --- | --- |
-//! | replica | one copy of a version, whose files never change tiers |
-//! | part | the files of a replica that lie in one tier. Only a *spread* replica has two |
+//! | replica | one copy of a version or of parts of it, whose files never change tiers. A *spread* one lies in two |
+//! | part | the files and chunks that a load asks for. The whole version is the part that has them all |
 //! | ledger | the list of replicas, with an *entry* for each and the space that it is *charged* |
 //! | claim | keeps a replica in place while the agent works on it; a [`Fill`] is a load's claim |
 //! | lease | keeps a replica in place while a reader uses it |
@@ -51,8 +51,8 @@ pub mod decisions {
             Demotion, Ledger,
             backend::{PendingRemoval, StoredReplica, TierBackend},
             contents::{Contents, ReplicaId},
+            entry::Claim,
             rise::Rise,
-            version::Claim,
         },
         space::Space,
     };

@@ -2,7 +2,7 @@
 
 use std::{io, path::PathBuf, sync::Arc, thread, time::Duration};
 
-use chainload_model::{Digest, ModelRef};
+use chainload_model::{ChunkSet, Digest, ModelRef};
 use chainload_watchdog::Patience;
 use parking_lot::MutexGuard;
 
@@ -10,7 +10,7 @@ use crate::{
     Counters, Holder, ManageError, Obstacle, Outlook, Request, Tier, TierUsage, VersionStatus,
     admission::ticket::POLL_INTERVAL,
     disk::{Disk, DiskThread, SYNC_TIMEOUT},
-    leases::{Leases, untie},
+    leases::untie,
     ledger::{backend::PendingRemoval, version::Backup},
     load::backup::lacks_disk_copy,
     pins::{
@@ -229,8 +229,18 @@ impl Manager {
 }
 
 fn absent(model: &ModelRef) -> VersionStatus {
-    let (total_bytes, tiers, ready, loading, leased, holders) = Default::default();
-    VersionStatus { model: model.clone(), total_bytes, tiers, ready, loading, pinned: true, leased, holders }
+    let (total_bytes, part_bytes, tiers, ready, loading, leased, holders) = Default::default();
+    VersionStatus {
+        model: model.clone(),
+        total_bytes,
+        part_bytes,
+        tiers,
+        ready,
+        loading,
+        pinned: true,
+        leased,
+        holders,
+    }
 }
 
 fn status(version: &Version) -> VersionStatus {
@@ -240,11 +250,19 @@ fn status(version: &Version) -> VersionStatus {
     }
     let has_place_in =
         |tier: &Tier| version.entries.iter().any(|entry| entry.replica.layout.space[*tier] > 0);
+    let (ready, mut in_parts) =
+        (version.in_memory().any(|entry| entry.replica.is_complete()), ChunkSet::default());
+    version
+        .in_memory()
+        .filter(|_| !ready)
+        .flat_map(Entry::ready_parts)
+        .for_each(|it| in_parts.add_all(it.chunks()));
     VersionStatus {
         model: version.model.clone(),
         total_bytes: version.manifest.total_bytes(),
         tiers: Tier::ALL.into_iter().filter(has_place_in).map(|tier| (tier, bytes[tier])).collect(),
-        ready: version.in_memory().any(|entry| entry.replica.is_complete()),
+        ready,
+        part_bytes: version.manifest.bytes_of(&in_parts),
         loading: version.entries.iter().any(Entry::is_loading),
         pinned: version.pinned,
         leased: version.in_memory().any(Entry::is_leased),
@@ -253,5 +271,5 @@ fn status(version: &Version) -> VersionStatus {
 }
 
 fn holders(replicas: &[Arc<Replica>]) -> Vec<Holder> {
-    replicas.iter().filter_map(|replica| replica.leases()).flat_map(Leases::holders).collect()
+    replicas.iter().flat_map(|replica| replica.holders()).collect()
 }

@@ -2,7 +2,7 @@
 
 use std::{fmt, io, sync::Arc};
 
-use chainload_model::{Manifest, ModelRef};
+use chainload_model::{Manifest, ModelRef, Part};
 use serde::{Deserialize, Serialize};
 
 use crate::Tier;
@@ -12,6 +12,8 @@ pub struct Request {
     /// For listings, and to tell that one version replaces another.
     pub name: String,
     pub manifest: Arc<Manifest>,
+    /// `None` for the whole version.
+    pub part: Option<Arc<Part>>,
     pub placement: Placement,
     pub priority: Priority,
     /// Refuse rather than wait for other loads and leases. Eviction and demotion are still waited for.

@@ -15,8 +15,8 @@ use crate::{
 pub(crate) type SharedLedger = Arc<Mutex<Ledger>>;
 pub(crate) type Ledger = ledger::Ledger<Tiers>;
 pub(crate) type Version = ledger::version::Version<Replica>;
-pub(crate) type Entry = ledger::version::Entry<Replica>;
-pub(crate) type Claim = ledger::version::Claim<Replica>;
+pub(crate) type Entry = ledger::entry::Entry<Replica>;
+pub(crate) type Claim = ledger::entry::Claim<Replica>;
 pub(crate) type Demotion = ledger::Demotion<Replica>;
 
 /// The locks that keep other agents out of the tiers. They go with the cache's last handle, but a thread that is

@@ -17,6 +17,8 @@ pub struct VersionStatus {
     pub tiers: Vec<(Tier, u64)>,
     /// All of it is in memory, so a reader would start at once.
     pub ready: bool,
+    /// If it is not, the bytes of the parts that are.
+    pub part_bytes: u64,
     pub loading: bool,
     pub pinned: bool,
     /// Can be true with no `holders`: one in another pid namespace cannot be named, nor can an earlier build's lock.

@@ -13,6 +13,9 @@ pub struct CachedVersion {
     pub tiers: BTreeMap<Tier, u64>,
     /// Whole, verified and in memory.
     pub ready: bool,
+    /// If it is not, the bytes of the parts that are.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub part_bytes: u64,
     pub pinned: bool,
     /// Can be true with no `holders`: the agent cannot name one in another pid namespace.
     pub leased: bool,
@@ -40,4 +43,8 @@ impl fmt::Display for Holder {
             pid => write!(f, "pid {pid} ({})", self.command),
         }
     }
+}
+
+fn is_zero(bytes: &u64) -> bool {
+    *bytes == 0
 }

@@ -7,13 +7,14 @@ use std::{
 };
 
 use crate::{
-    AnyRef, Attributes, CachedVersion, Error, Lease, ModelRef, Progress, Refusal, RefusalKind, ShortRef,
-    Stage, Tier,
+    AnyRef, Attributes, CachedVersion, Error, Lease, ModelRef, Progress, Refusal, RefusalKind, Selection,
+    ShortRef, Stage, Tier,
     command::{Action, Forgotten, Outcome, Report},
     connection::Connection,
     doctor::Diagnosis,
     early::gate::Sight,
     protocol::{Offer, Reply, Request},
+    ranges::{Ranges, shortened},
     status::{FleetStatus, Rollout, Targets},
 };
 
@@ -63,6 +64,8 @@ pub struct LoadOptions {
     // late file looks absent. Turn it on if the caller waits for each file. See journal/early-start.md.
     /// Return before the weights have arrived. [`Client::load_early`] sets this, and can wait for them.
     pub early: bool,
+    /// Load only these files and ranges of the first version. [`Lease::read`] and [`Lease::tensor`] give the ranges.
+    pub part: Option<Selection>,
 }
 
 impl Client {
@@ -359,6 +362,7 @@ impl Client {
         on_progress: &mut dyn FnMut(Progress),
     ) -> Result<Option<Vec<Lease>>, Error> {
         let mut connection = Connection::open(&self.socket, deadline)?;
+        let part = options.part.as_ref().map(shortened);
         connection.send(Request::Load {
             model: model.clone(),
             tier: options.tier,
@@ -366,20 +370,38 @@ impl Client {
             has_lease: options.has_lease,
             early: options.early,
             with: with.into(),
+            part: part.clone(),
         })?;
-        let leases: Result<Vec<_>, _> = match self.outcome(&mut connection, deadline, on_progress)? {
-            Some(Reply::Ready { path, lease, showing, with: others, unseen })
+        let mut leases: Result<Vec<_>, _> = match self.outcome(&mut connection, deadline, on_progress)? {
+            Some(Reply::Ready { part: false, .. }) if part.is_some() => {
+                return Err(Error::Protocol("it is older than 0.3.0, and knows no parts".into()));
+            }
+            Some(Reply::Ready { path, lease, showing, with: others, unseen, .. })
                 if others.len() == with.len() =>
             {
                 let offers = [Offer { path, lease, showing }].into_iter().chain(others);
+                let mut part = part.clone();
                 let take = |(offer, model)| {
-                    Lease::take(&self.socket, model, offer, options.whole_process && !unseen)
+                    Lease::take(&self.socket, model, part.take(), offer, options.whole_process && !unseen)
                 };
                 offers.zip([model].into_iter().chain(with)).map(take).collect()
             }
             Some(other) => return Err(unexpected(&other)),
             None => return Ok(None),
         };
+        let mut mapped = Ranges::default();
+        for (file, ranges) in
+            part.iter().flat_map(|part| &part.ranges).filter(|it| it.1.iter().any(|it| it.0 < it.1))
+        {
+            connection.send(Request::Open { file: file.clone() })?;
+            let Some(_) = connection.receive(deadline)? else { return Ok(None) };
+            let opened =
+                connection.take_descriptor().and_then(|it| mapped.insert(file, &it.into(), Some(ranges)));
+            opened.map_err(|source| Error::File { path: file.into(), source })?;
+        }
+        if let Ok([first, ..]) = leases.as_deref_mut() {
+            first.ranges = mapped.into();
+        }
         // An answer proves that the same agent kept the version in place until we had our lock.
         connection.send(Request::Leased { whole_process: options.whole_process })?;
         match connection.receive(deadline)? {
@@ -546,6 +568,7 @@ mod tests {
                     lease: lock_path.clone(),
                     with: Vec::new(),
                     unseen: false,
+                    part: false,
                 };
                 requests.next();
                 writeln!(stream, "{}", serde_json::to_string(&ready).unwrap()).unwrap();

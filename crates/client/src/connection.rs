@@ -1,7 +1,7 @@
 use std::{
-    io::{self, BufRead, BufReader, ErrorKind, Write},
+    io::{self, BufRead, BufReader, ErrorKind, IoSliceMut, Read, Write},
     os::{
-        fd::AsRawFd,
+        fd::{AsRawFd, OwnedFd},
         unix::{fs::MetadataExt, net::UnixStream},
     },
     path::Path,
@@ -11,12 +11,15 @@ use std::{
 use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use rustix::{
     fs::{Mode, OFlags},
-    net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType},
+    net::{
+        AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SocketAddrUnix, SocketFlags,
+        SocketType,
+    },
 };
 
 use crate::{
-    AGENT_UID, Error,
-    protocol::{Envelope, PROTOCOL, Reply, Request},
+    AGENT_UID, Error, Refusal, RefusalKind,
+    protocol::{Envelope, MAX_REQUEST_BYTES, PROTOCOL, Reply, Request},
 };
 
 /// An agent that is killed while its disk hangs never hangs up. So after this much silence, its socket is looked at.
@@ -29,7 +32,27 @@ pub(crate) struct Connection<'a> {
     socket: &'a Path,
     /// Of the socket's file, as it was when this connected.
     inode: Option<u64>,
-    stream: BufReader<UnixStream>,
+    stream: BufReader<Stream>,
+}
+
+/// With the last descriptor that has come over it.
+struct Stream(UnixStream, Option<OwnedFd>);
+
+impl Read for Stream {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let mut room = [std::mem::MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut extras = RecvAncillaryBuffer::new(&mut room);
+        let received = rustix::net::recvmsg(
+            &self.0,
+            &mut [IoSliceMut::new(bytes)],
+            &mut extras,
+            RecvFlags::CMSG_CLOEXEC,
+        )?;
+        if let Some(RecvAncillaryMessage::ScmRights(mut descriptors)) = extras.drain().next() {
+            self.1 = descriptors.next();
+        }
+        Ok(received.bytes)
+    }
 }
 
 impl<'a> Connection<'a> {
@@ -46,7 +69,7 @@ impl<'a> Connection<'a> {
         })?;
         let is_named = std::env::var(AGENT_UID).is_ok_and(|named| named.parse() == Ok(user));
         match is_named || chainload_paths::is_entrusted_to(socket, user) {
-            true => Ok(Self { socket, inode, stream: BufReader::new(stream) }),
+            true => Ok(Self { socket, inode, stream: BufReader::new(Stream(stream, None)) }),
             false if socket.exists() => Err(Error::Impostor { socket: socket.into(), user }),
             false => Err(lost(socket, ErrorKind::NotFound.into())),
         }
@@ -55,8 +78,12 @@ impl<'a> Connection<'a> {
     pub fn send(&mut self, request: Request) -> Result<(), Error> {
         let mut line =
             serde_json::to_vec(&Envelope { protocol: PROTOCOL, request }).expect("a request is plain data");
+        if line.len() > MAX_REQUEST_BYTES {
+            let cause = "the request is longer than 1 MiB; name fewer and wider ranges or patterns";
+            return Err(Refusal::new(RefusalKind::BadRequest, cause).into());
+        }
         line.push(b'\n');
-        self.stream.get_mut().write_all(&line).map_err(|source| lost(self.socket, source))
+        self.stream.get_mut().0.write_all(&line).map_err(|source| lost(self.socket, source))
     }
 
     /// The next reply, or `None` at the deadline. A refusal is an error.
@@ -76,7 +103,7 @@ impl<'a> Connection<'a> {
             if left.is_zero() {
                 return Ok(None);
             }
-            let timed = self.stream.get_ref().set_read_timeout(Some(left.min(BETWEEN_CHECKS)));
+            let timed = self.stream.get_ref().0.set_read_timeout(Some(left.min(BETWEEN_CHECKS)));
             return match timed.and_then(|()| self.stream.read_until(b'\n', &mut line)) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     check()?;
@@ -94,6 +121,11 @@ impl<'a> Connection<'a> {
                 },
             };
         }
+    }
+
+    /// The kernel drops one for which this process has no number left.
+    pub fn take_descriptor(&mut self) -> io::Result<OwnedFd> {
+        self.stream.get_mut().1.take().ok_or(rustix::io::Errno::MFILE.into())
     }
 
     /// Whether a later reply has come already.

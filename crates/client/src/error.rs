@@ -29,6 +29,8 @@ pub enum Error {
     NoGate(String),
     #[error("the gate that showed {path} has died, so its files may have seemed absent")]
     GateLost { path: PathBuf },
+    #[error("bytes {range:?} of {file} are not among those that were loaded")]
+    NotLoaded { file: String, range: std::ops::Range<u64> },
     #[error("cannot read {path}")]
     File { path: PathBuf, source: io::Error },
     #[error("the agent's reply makes no sense ({0}); use the same release for client and agent")]

@@ -12,7 +12,7 @@ use std::{
 use chainload_paths::FINISHED_TIME;
 
 use crate::{
-    Client, Error, LoadOptions, ModelRef,
+    Client, Error, LoadOptions, ModelRef, Selection,
     early::{
         files::names_in,
         gate::{look_at, target_in_a_gate},
@@ -26,15 +26,22 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub(crate) struct LastLook {
     socket: PathBuf,
     model: ModelRef,
+    pub part: Option<Selection>,
     /// As they were at first, so that a deleted one is missed, and a stray one ignored.
-    files: Vec<String>,
+    pub files: Vec<String>,
 }
 
 impl LastLook {
-    pub fn prepare(socket: &Path, model: &ModelRef, folder: &Path, is_spread: bool) -> Self {
+    pub fn prepare(
+        socket: &Path,
+        model: &ModelRef,
+        part: Option<Selection>,
+        folder: &Path,
+        is_spread: bool,
+    ) -> Self {
         let files = look_at(folder, !is_spread, |folder| names_in(folder).unwrap_or_default());
         let socket = std::path::absolute(socket).unwrap_or_else(|_| socket.into());
-        Self { socket, model: model.clone(), files }
+        Self { socket, model: model.clone(), part, files }
     }
 
     /// If a file is missing, or its time shows a write, has the agent verify the version. The verdict goes to the
@@ -50,7 +57,12 @@ impl LastLook {
         // The agent looks at the files whenever it is asked for them. Their mending is not waited for.
         let (client, wanted) = Client::new(&self.socket).checking_itself().cancellable();
         let wanted = Cell::new(Some(wanted));
-        let options = LoadOptions { has_lease: true, timeout: Some(PATIENCE), ..Default::default() };
+        let options = LoadOptions {
+            has_lease: true,
+            timeout: Some(PATIENCE),
+            part: self.part.clone(),
+            ..Default::default()
+        };
         let again = client.load(&self.model, &options, |_| _ = is_spoilt().then(|| wanted.set(None)));
         match again.is_ok() || is_spoilt() {
             true => Ok(()),

@@ -1,20 +1,27 @@
 use std::{
     fs::File,
     io::{self, Write},
+    ops::Range,
     os::{
         fd::{AsFd, BorrowedFd},
         unix::fs::{FileExt, MetadataExt},
     },
     path::{Path, PathBuf},
     process,
-    sync::mpsc::{self, RecvTimeoutError},
+    sync::{
+        Mutex, PoisonError,
+        mpsc::{self, RecvTimeoutError},
+    },
     thread,
     time::Duration,
 };
 
 use nix::sys::signal::SigSet;
 
-use crate::{Error, ModelRef, early::gate::Sight, last_look::LastLook, protocol::Offer};
+use crate::{
+    Error, Mapped, ModelRef, Selection, early::gate::Sight, last_look::LastLook, protocol::Offer,
+    ranges::Ranges,
+};
 
 /// How often a lease is checked, by whoever ends its reader. A check is one `fstat`.
 pub const BETWEEN_CHECKS: Duration = Duration::from_millis(100);
@@ -37,18 +44,25 @@ pub struct Lease {
     is_tied: bool,
     /// Its end is that of the thread that checks.
     guarded: Option<mpsc::Sender<()>>,
-    last_look: LastLook,
+    pub(crate) last_look: LastLook,
+    pub(crate) ranges: Mutex<Ranges>,
     pub(crate) sight: Sight,
     pub(crate) is_spread: bool,
 }
 
 impl Lease {
-    pub(crate) fn take(socket: &Path, model: &ModelRef, offer: Offer, is_tied: bool) -> Result<Self, Error> {
+    pub(crate) fn take(
+        socket: &Path,
+        model: &ModelRef,
+        part: Option<Selection>,
+        offer: Offer,
+        is_tied: bool,
+    ) -> Result<Self, Error> {
         let Offer { path, lease: lock_path, showing } = offer;
         let lock = File::open(&lock_path).and_then(|lock| Ok(lock.try_lock_shared().map(|()| lock)?));
         let lock = lock.map_err(|source| Error::Lease { path: lock_path.clone(), source })?;
         let sight = Sight::of(&path, &showing)?;
-        let last_look = LastLook::prepare(socket, model, &path, showing.spread);
+        let last_look = LastLook::prepare(socket, model, part, &path, showing.spread);
         Ok(Self {
             path,
             lock,
@@ -56,6 +70,7 @@ impl Lease {
             is_tied,
             guarded: None,
             last_look,
+            ranges: Mutex::default(),
             sight,
             is_spread: showing.spread,
         })
@@ -82,9 +97,21 @@ impl Lease {
         Ok(self)
     }
 
-    /// A read-only directory that holds exactly the version's files.
+    /// A read-only directory that holds exactly the version's files, or those of the part.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Bytes of a file in that directory, or of the part's ranges. Any others are [`Error::NotLoaded`].
+    pub fn read(&self, file: &str, range: Range<u64>) -> Result<Mapped, Error> {
+        let mut ranges = self.ranges.lock().unwrap_or_else(PoisonError::into_inner);
+        if ranges.get(file, range.clone()).is_none() && self.last_look.files.iter().any(|it| it == file) {
+            let path = self.path.join(file);
+            File::open(&path)
+                .and_then(|it| ranges.insert(file, &it, None))
+                .map_err(|source| Error::File { path, source })?;
+        }
+        ranges.get(file, range.clone()).ok_or_else(|| Error::NotLoaded { file: file.into(), range })
     }
 
     /// Fails with [`Error::Spoilt`], and from then on, once the agent has found a file changed, rotten or gone under

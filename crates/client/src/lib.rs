@@ -24,20 +24,24 @@ mod lease;
 mod named;
 mod progress;
 pub mod protocol;
+mod ranges;
 mod refusal;
 mod speedometer;
 pub mod status;
+mod tensors;
 
 pub use cached::{CachedVersion, Holder};
-pub use chainload_model::{AnyRef, Attributes, ModelRef, ShortRef, Tier};
+pub use chainload_model::{AnyRef, Attributes, FileEntry, ModelRef, Selection, ShortRef, Tier};
 pub use client::{CancelOnDrop, Client, LoadOptions};
-pub use early::{ARRIVING_VARIABLE, Arriving, Files, Tensor};
+pub use early::{ARRIVING_VARIABLE, Arriving, Files};
 pub use error::Error;
 pub use lease::{BETWEEN_CHECKS, Lease, why_spoilt};
 pub use progress::{Progress, Stage};
+pub use ranges::Mapped;
 pub use refusal::{Refusal, RefusalKind};
 pub use safetensors::Dtype;
 pub use speedometer::Speedometer;
+pub use tensors::{Tensor, TensorPlace};
 
 pub const DEFAULT_SOCKET: &str = "/run/chainload/agent.sock";
 /// The variable that names a user to trust, wherever its socket is.

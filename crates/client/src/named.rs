@@ -3,14 +3,19 @@
 use std::path::Path;
 
 use crate::{
-    Client, Error, Lease, ModelRef, Progress,
+    Client, Error, Lease, ModelRef, Progress, Selection,
     protocol::{Request, Until},
 };
 
 impl Client {
     /// Waits for the rest of a version that was leased early, perhaps by another process.
-    pub fn await_whole(&self, model: &ModelRef, on_progress: impl FnMut(&Progress)) -> Result<(), Error> {
-        let request = Request::Wait { model: model.clone(), until: Until::Whole };
+    pub fn await_whole(
+        &self,
+        model: &ModelRef,
+        part: Option<Selection>,
+        on_progress: impl FnMut(&Progress),
+    ) -> Result<(), Error> {
+        let request = Request::Wait { model: model.clone(), until: Until::Whole, part };
         self.ask_retrying(&request, None, on_progress).map(drop)
     }
 }

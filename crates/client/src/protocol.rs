@@ -3,7 +3,7 @@
 
 use std::path::PathBuf;
 
-use chainload_model::{Attributes, ModelRef, ShortRef, Tier};
+use chainload_model::{Attributes, FileEntry, ModelRef, Selection, ShortRef, Tier};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -15,6 +15,8 @@ use crate::{
 
 /// Changes only when an old client would misunderstand a new agent. Unknown fields are ignored.
 pub const PROTOCOL: u32 = 1;
+/// Enough for 40,000 ranges.
+pub const MAX_REQUEST_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Envelope {
@@ -41,11 +43,23 @@ pub enum Request {
         /// More versions, which are admitted together with `model` or not at all.
         #[serde(default)]
         with: Vec<ModelRef>,
+        /// Of `model`. With none, all of it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        part: Option<Selection>,
     },
     /// For a version that was loaded early. It is answered with [`Reply::Done`].
     Wait {
         model: ModelRef,
         until: Until,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        part: Option<Selection>,
+    },
+    Files {
+        model: ModelRef,
+    },
+    /// May follow [`Reply::Ready`], for a file of the part's ranges. [`Reply::Done`] comes with a descriptor.
+    Open {
+        file: String,
     },
     Describe {
         model: ModelRef,
@@ -168,6 +182,13 @@ pub enum Reply {
         /// The agent cannot see the client's process, so `whole_process` will do nothing.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         unseen: bool,
+        /// The request's `part` was heeded, as it is not by 0.2.0.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        part: bool,
+    },
+    Files {
+        chunk_bytes: u32,
+        files: Vec<FileEntry>,
     },
     File {
         size: u64,

@@ -49,7 +49,7 @@ pub(crate) enum Order {
     },
 }
 
-/// A copy of a version, whose folder is `root/name`.
+/// A copy of a version, or a part of one, whose folder is `root/name`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Place {
     pub root: PathBuf,
@@ -60,6 +60,8 @@ pub struct Place {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Plan {
     pub place: Place,
+    /// The copy's folder, which has the files. If that is not the place's own, this has links to them.
+    pub copy: String,
     /// The root of the other tier, if the copy has a folder of the same name there.
     pub other_root: Option<PathBuf>,
     pub files: Vec<PlannedFile>,

@@ -65,6 +65,7 @@ pub async fn load(cache: &Cache, placement: Placement) -> u64 {
         priority: Priority::Reader,
         no_wait: true,
         has_lease: true,
+        part: None,
     };
     let fill = cache.admit(request, |_| {}).await.expect("there is room");
     fill.restore().await.expect("damage costs chunks, not the load");

@@ -99,6 +99,7 @@ mod tests {
                 total_bytes: 600,
                 tiers: [held].into(),
                 ready: false,
+                part_bytes: 0,
                 pinned: false,
                 leased: false,
                 holders: Vec::new(),

@@ -97,7 +97,8 @@ impl Doctor {
             let finding;
             (finding, estimate) = estimate::judge(model, manifest.total_bytes(), held, &used, &speeds);
             let (name, placement, priority) = (model.name.clone(), Placement::Memory, Priority::Reader);
-            let request = Request { name, manifest, placement, priority, no_wait: true, has_lease: false };
+            let request =
+                Request { name, manifest, placement, priority, no_wait: true, has_lease: false, part: None };
             let no_room = estimate::judge_room(model, self.cache.manage().outlook(&request));
             let no_room = no_room.filter(|_| finding.verdict != Verdict::Fail);
             estimate = estimate.filter(|_| no_room.is_none());

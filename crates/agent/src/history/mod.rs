@@ -194,7 +194,10 @@ impl Recorder {
         larger.retain(|(bytes, _)| bytes / 10 > beside_bytes);
         larger.sort();
         larger.dedup();
-        larger.into_iter().rfind(|&(_, version)| self.cache.is_leased(version)).map_or(0, |(bytes, _)| bytes)
+        larger
+            .into_iter()
+            .rfind(|&(_, version)| self.cache.has_readers_of(version))
+            .map_or(0, |(bytes, _)| bytes)
     }
 
     /// Whoever comes first after a pause tells every open record of it, before its own news.
@@ -240,7 +243,7 @@ impl Recording {
             })
         };
         let was_there = record.course.last_byte_at.is_some() && record.course.first_byte_at.is_none();
-        if !(was_there && book.ended.iter().any(is_recent) && recorder.cache.is_leased(version)) {
+        if !(was_there && book.ended.iter().any(is_recent) && recorder.cache.has_readers_of(version)) {
             let largest_bytes = recorder.largest_leased(&book, record.course.total_bytes);
             record.course.is_companion = is_companion(&record.course, largest_bytes);
             book.ended.push(record);

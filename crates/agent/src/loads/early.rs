@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_cache::{Arrivals, Fill, Placement, Priority, View};
+use chainload_cache::{Arrivals, Fill, Placement, View};
 use chainload_client::{Refusal, RefusalKind, protocol::Until};
 use chainload_model::{Digest, Manifest, Tier};
 use futures::{
@@ -28,9 +28,11 @@ use super::{Load, Loader, mend::mend_copies_of};
 const LEAST_BETWEEN_LEASE_CHECKS: Duration = Duration::from_millis(100);
 const MOST_BETWEEN_LEASE_CHECKS: Duration = Duration::from_millis(500);
 
-/// The tasks that keep early loads going: one for each copy of a version, however many readers have come and gone.
+/// The tasks that keep early loads going: one for each part of each copy, however many readers have come and gone.
 #[derive(Default)]
-pub struct EarlyLoads(Mutex<HashMap<(Digest, Vec<Tier>), AbortHandle>>);
+pub struct EarlyLoads(Mutex<HashMap<PartOfCopy, AbortHandle>>);
+
+type PartOfCopy = (Digest, Option<String>, Vec<Tier>);
 
 /// A load that shows each file as it lands. It moves only while one of its methods is awaited.
 pub struct EarlyLoad {
@@ -87,7 +89,7 @@ impl EarlyLoad {
         if self.whole.peek().is_some() {
             return;
         }
-        let copy = (self.load.model.digest, self.fill.tiers());
+        let copy = (self.load.model.digest, self.fill.asked().key(), self.fill.tiers());
         let task = tokio::spawn(async move { _ = finish(&self.load, self.whole.clone()).await });
         let mut tasks = early_loads.0.lock();
         tasks.retain(|_, task| !task.is_finished());
@@ -100,8 +102,8 @@ impl EarlyLoad {
 
 /// Takes up the early loads that an earlier agent left.
 pub fn resume(loader: &Arc<Loader>) {
-    for model in loader.cache.leased_early() {
-        let load = Arc::new(Load::begin(loader, model, Priority::Reader).recorded());
+    for (model, part) in loader.cache.leased_early() {
+        let load = Arc::new(Load::resume(loader, model, part).recorded());
         tokio::spawn(async move {
             if finish(&load, wait(&load, Until::Whole)).await {
                 // Its readers may have had all the files once, and so wait for none.
@@ -115,25 +117,25 @@ pub fn resume(loader: &Arc<Loader>) {
 
 pub async fn wait(load: &Arc<Load>, until: Until) -> Result<(), Refusal> {
     let manifest = load.manifest().await?;
-    let part = match until {
+    let some = match until {
         Until::Whole => None,
         Until::File(path) => Some((Some(find(load, &manifest, &path)?), 0)),
         Until::Files(count) => Some((None, count)),
     };
     // A whole copy in RAM is no use to a reader that is inside the accelerator's directory.
-    let in_accel = load.loader.cache.is_awaited_in_accel(load.model.digest);
+    let in_accel = load.loader.cache.is_awaited_in_accel(load.model.digest, load.part());
     let placement = if in_accel { Placement::Only(Tier::Accel) } else { Placement::Memory };
     let fill = load.admit(manifest, placement, false).await?;
     let mut early = EarlyLoad::begin(load.clone(), fill).await?;
     // One who waits for all of it need not wake for each file.
-    let Some((file, count)) = part else { return early.whole.await };
+    let Some((file, count)) = some else { return early.whole.await };
     early.until(|files| files.len() >= count && file.is_none_or(|file| files.contains(&file))).await
 }
 
 /// The version's manifest, and the file's number in it.
-pub async fn describe(load: &Load, path: &str) -> Result<(Arc<Manifest>, usize), Refusal> {
+pub async fn describe(load: &Load, path: Option<&str>) -> Result<(Arc<Manifest>, Option<usize>), Refusal> {
     let manifest = load.manifest().await?;
-    let file = find(load, &manifest, path)?;
+    let file = path.map(|path| find(load, &manifest, path)).transpose()?;
     Ok((manifest, file))
 }
 
@@ -155,7 +157,7 @@ pub(super) async fn while_leased(
     load.note_that_it_ends_with_leases();
     let (model, began) = (&load.model, Instant::now());
     let abandoned = async {
-        while load.loader.cache.is_leased(model.digest) {
+        while load.loader.cache.is_leased(model.digest, load.part()) {
             sleep((began.elapsed() / 20).clamp(LEAST_BETWEEN_LEASE_CHECKS, MOST_BETWEEN_LEASE_CHECKS)).await;
         }
     };
@@ -175,5 +177,5 @@ pub(super) async fn while_leased(
 fn find(load: &Load, manifest: &Manifest, path: &str) -> Result<usize, Refusal> {
     let missing =
         || load.loader.refusal(RefusalKind::NoSuchFile, &load.model, format_args!("it has no file {path:?}"));
-    manifest.find(path).ok_or_else(missing)
+    manifest.find(path).filter(|&file| load.part().place_of(file).is_some()).ok_or_else(missing)
 }

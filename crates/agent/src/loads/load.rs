@@ -4,13 +4,13 @@
 use std::{
     convert::Infallible,
     io,
-    sync::{Arc, Once},
+    sync::{Arc, Once, OnceLock},
     time::{Duration, Instant},
 };
 
 use chainload_cache::{AdmitError, Fill, Placement, Priority, Request, SealError, View};
 use chainload_client::{ModelRef, Progress, Refusal, RefusalKind};
-use chainload_model::Manifest;
+use chainload_model::{BadSelection, Manifest, Part, Selection};
 use chainload_relay::Awaited;
 use tokio::time::{sleep, timeout};
 
@@ -31,6 +31,9 @@ pub struct Load {
     pub(super) id: u64,
     asked: Instant,
     pub model: ModelRef,
+    selection: Option<Selection>,
+    /// Set along with the manifest, if not before.
+    part: OnceLock<Arc<Part>>,
     priority: Priority,
     pub is_follower: bool,
     pub has_lease: bool,
@@ -47,6 +50,25 @@ impl Load {
     /// For waiting on the files of a version that some reader has leased already.
     pub fn follow(loader: &Arc<Loader>, model: ModelRef) -> Self {
         Self::new(loader, model, Priority::Reader, true)
+    }
+
+    /// With `None`, it stays a load of the whole version.
+    pub fn of_part(mut self, selection: Option<Selection>) -> Self {
+        self.selection = selection;
+        self
+    }
+
+    /// For the readers that have leased a part already.
+    pub(super) fn resume(loader: &Arc<Loader>, model: ModelRef, part: Arc<Part>) -> Self {
+        let mut load = Self::begin(loader, model, Priority::Reader);
+        load.part = part.into();
+        load
+    }
+
+    /// # Panics
+    /// Before [`Self::manifest`] has returned, unless it was resumed.
+    pub fn part(&self) -> &Arc<Part> {
+        self.part.get().expect("it has its manifest")
     }
 
     fn new(loader: &Arc<Loader>, model: ModelRef, priority: Priority, is_follower: bool) -> Self {
@@ -71,6 +93,8 @@ impl Load {
             has_lease: false,
             counted,
             recording: None,
+            selection: None,
+            part: OnceLock::new(),
             _awaited,
         }
     }
@@ -86,7 +110,7 @@ impl Load {
         self.complete(fill).await?;
         self.counted.call_once(|| self.loader.metrics.completed(self.asked.elapsed()));
         if let Some(recording) = &self.recording {
-            recording.note_whole(fill.manifest().total_bytes(), || self.loader.relay.transfers());
+            recording.note_whole(fill.total_bytes(), || self.loader.relay.transfers());
         }
         self.show(fill)
     }
@@ -110,7 +134,7 @@ impl Load {
         let (mut has_yielded, mut had_bytes, mut rest) = (false, false, FIRST_REST);
         loop {
             let waiting_for = "the loads that readers wait for".into();
-            self.enter(Step::Queued { total_bytes: manifest.total_bytes(), waiting_for });
+            self.enter(Step::Queued { total_bytes: self.part().bytes(), waiting_for });
             let _ = states.wait_for(|all| !all.values().any(is_rival)).await;
             let fill = self.admit(manifest.clone(), placement, false).await?;
             let has_begun_again = has_yielded && fill.held_bytes() == 0;
@@ -136,7 +160,7 @@ impl Load {
             drop(fill);
             // Or it and a job that comes and goes would evict each other in every gap.
             if is_in_vain {
-                self.rest(rest, manifest.total_bytes()).await;
+                self.rest(rest, self.part().bytes()).await;
                 rest = (rest * 2).min(LONGEST_REST);
             }
         }
@@ -158,11 +182,26 @@ impl Load {
     }
 
     pub async fn manifest(&self) -> Result<Arc<Manifest>, Refusal> {
-        if let Some(manifest) = self.loader.cache.manifest(self.model.digest) {
-            return Ok(manifest);
+        let manifest = match self.loader.cache.manifest(self.model.digest) {
+            Some(manifest) => manifest,
+            None => {
+                self.enter(Step::Manifest);
+                self.loader.look_up(&self.model, self.asked).await?
+            }
+        };
+        if self.part.get().is_none() {
+            _ = self.part.set(self.resolve(manifest.clone()).await?.into());
         }
-        self.enter(Step::Manifest);
-        self.loader.look_up(&self.model, self.asked).await
+        Ok(manifest)
+    }
+
+    async fn resolve(&self, manifest: Arc<Manifest>) -> Result<Part, Refusal> {
+        let Some(selection) = self.selection.clone() else { return Ok(Part::whole(&manifest)) };
+        crate::blocking(move || selection.resolve(&manifest)).await.map_err(|error| {
+            let is_absent = matches!(error, BadSelection::NoMatch(_));
+            let kind = if is_absent { RefusalKind::NoSuchFile } else { RefusalKind::BadRequest };
+            self.loader.refusal(kind, &self.model, error)
+        })
     }
 
     pub async fn admit(
@@ -181,10 +220,11 @@ impl Load {
         placement: Placement,
         no_wait: bool,
     ) -> Result<Vec<Arc<Fill>>, Refusal> {
-        let (first, sizes) = (loads[0], Vec::from_iter(manifests.iter().map(|it| it.total_bytes())));
+        let first = loads[0];
         let request = |(load, manifest): (&&Self, _)| Request {
             name: load.model.name.clone(),
             manifest,
+            part: Some(load.part().clone()),
             placement,
             priority: load.priority,
             no_wait,
@@ -193,8 +233,11 @@ impl Load {
         let requests = loads.iter().zip(manifests).map(request).collect();
         let admitted = first.loader.cache.admit_together(requests, |reason| {
             tracing::info!(model = %first.model.short(), waiting_for = %reason, "load queued");
-            for (load, &total_bytes) in loads.iter().zip(&sizes) {
-                load.enter(Step::Queued { total_bytes, waiting_for: reason.to_string() });
+            for load in loads {
+                load.enter(Step::Queued {
+                    total_bytes: load.part().bytes(),
+                    waiting_for: reason.to_string(),
+                });
             }
         });
         admitted.await.map_err(|error| {
@@ -227,7 +270,7 @@ impl Load {
     async fn seal(&self, fill: &Fill) -> Result<(), SealError> {
         let before = self.loader.table.state(self.id).step;
         if fill.is_complete() && !fill.is_for_disk() && !matches!(before, Step::Filling(_)) {
-            self.enter(Step::Checking { total_bytes: fill.manifest().total_bytes() });
+            self.enter(Step::Checking { total_bytes: fill.total_bytes() });
         }
         let sealed = fill.seal().await;
         self.enter(before);

@@ -33,11 +33,12 @@ pub struct Loader {
     me: Member,
     pub(super) store: Store,
     restore_from_peers: bool,
-    manifests: PerVersion<Arc<Manifest>>,
-    transfers: PerVersion<()>,
+    manifests: PerPart<Arc<Manifest>>,
+    transfers: PerPart<()>,
 }
 
-type PerVersion<T> = SharedWork<Digest, SharedAttempt<T>>;
+/// By version, and by the key of its part.
+type PerPart<T> = SharedWork<(Digest, Option<String>), SharedAttempt<T>>;
 
 /// Work that the loads of a version have shared.
 #[derive(Clone)]
@@ -106,7 +107,7 @@ impl Loader {
         let fetch = |loader: Arc<Self>, model| async move {
             loader.relay.manifest(&model).await.map_err(|error| loader.relay_failed(&model, error))
         };
-        self.share(&self.manifests, model, asked, fetch).await
+        self.share(&self.manifests, model, None, asked, fetch).await
     }
 
     /// The transfer that this joins may be into another tier, or end with its reader, and leave `fill` unfinished.
@@ -116,17 +117,18 @@ impl Loader {
         asked: Instant,
         fill: Arc<Fill>,
     ) -> Result<(), Refusal> {
+        let part = fill.asked().key();
         let transfer = |loader: Arc<Self>, model: ModelRef| async move {
-            let (table, digest, is_for_a_reader) =
-                (loader.table.clone(), model.digest, fill.is_for_a_reader());
+            let (table, digest, part, is_for_a_reader) =
+                (loader.table.clone(), model.digest, fill.asked().clone(), fill.is_for_a_reader());
             tokio::select! {
                 biased;
                 outcome = loader.transfer(model, fill) => outcome,
                 // A reader's fill yields to nobody. So the prefetches that have joined begin anew, with their own.
-                () = table.no_reader_fills(digest), if is_for_a_reader => Ok(()),
+                () = table.no_reader_fills(digest, &part), if is_for_a_reader => Ok(()),
             }
         };
-        self.unless_unmounted(model, self.share(&self.transfers, model, asked, transfer).await).await
+        self.unless_unmounted(model, self.share(&self.transfers, model, part, asked, transfer).await).await
     }
 
     /// Storage is searched by name, so a failure under another name is no answer to a load. Nor is one from
@@ -134,8 +136,9 @@ impl Loader {
     /// A version that is held under other names too gets a second try, under one that is still published.
     async fn share<T: Clone, F>(
         self: &Arc<Self>,
-        running: &PerVersion<T>,
+        running: &PerPart<T>,
         model: &ModelRef,
+        part: Option<String>,
         asked: Instant,
         work: impl FnOnce(Arc<Self>, ModelRef) -> F + Clone + Send + 'static,
     ) -> Result<T, Refusal>
@@ -153,7 +156,8 @@ impl Loader {
                 let trouble = loader.relay.storage_trouble_for(own.digest);
                 SharedAttempt { outcome, names, as_of: trouble.map_or(began, |trouble| trouble.seen) }
             };
-            let SharedAttempt { outcome, names, as_of } = running.join(model.digest, attempt).await;
+            let SharedAttempt { outcome, names, as_of } =
+                running.join((model.digest, part.clone()), attempt).await;
             let is_final = || is_retry || as_of >= asked && self.other_names(model).next().is_none();
             if outcome.is_ok() || (names.contains(&model.name) && is_final()) {
                 return outcome;

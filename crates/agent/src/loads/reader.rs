@@ -3,7 +3,7 @@
 use std::{path::PathBuf, sync::Arc};
 
 use chainload_cache::{Fill, Offer, Placement, Priority, View};
-use chainload_client::{ModelRef, Progress, Refusal, protocol};
+use chainload_client::{ModelRef, Progress, Refusal, Selection, protocol};
 use futures::future::try_join_all;
 
 use super::{
@@ -30,12 +30,13 @@ impl Reader {
     pub fn begin(
         loader: &Arc<Loader>,
         model: ModelRef,
+        mut part: Option<Selection>,
         with: Vec<ModelRef>,
         pid: Option<u32>,
         has_lease: bool,
     ) -> Self {
         let begin = |model| {
-            let mut load = Load::begin(loader, model, Priority::Reader);
+            let mut load = Load::begin(loader, model, Priority::Reader).of_part(part.take());
             load.has_lease = has_lease;
             Arc::new(load.recorded())
         };
@@ -143,8 +144,8 @@ async fn make_offer(
 ) -> Result<Offered, Refusal> {
     let mut arrival = None;
     if early.is_some() {
-        let files = fill.manifest().files().iter().enumerate();
-        let needed = files.filter(|(_, entry)| !entry.is_weights()).map(|(file, _)| file).collect();
+        let files = fill.asked().files().iter().copied();
+        let needed = files.filter(|&file| !fill.manifest().files()[file].is_weights()).collect();
         let arrival = arrival.insert(EarlyLoad::begin(load.clone(), fill.clone()).await?);
         arrival.until(|arrived| arrived.is_superset(&needed)).await?;
     } else {

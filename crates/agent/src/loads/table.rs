@@ -8,7 +8,7 @@ use std::{
 
 use chainload_cache::{Fill, Priority};
 use chainload_client::{ModelRef, Progress, Speedometer, Stage};
-use chainload_model::Digest;
+use chainload_model::{Digest, Part};
 use chainload_relay::TransferStatus;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -59,11 +59,12 @@ impl LoadTable {
         self.0.subscribe()
     }
 
-    /// Ends once no reader waits for chunks of the version.
-    pub(super) async fn no_reader_fills(&self, version: Digest) {
+    /// Ends once no reader waits for chunks of the part.
+    pub(super) async fn no_reader_fills(&self, version: Digest, part: &Part) {
         let fills = |load: &LoadState| {
             let is_readers = load.priority == Priority::Reader && load.model.digest == version;
-            is_readers && matches!(load.step, Step::Filling(_))
+            is_readers
+                && matches!(&load.step, Step::Filling(fill) if fill.upgrade().is_some_and(|it| **it.asked() == *part))
         };
         _ = self.watch().wait_for(|all| !all.values().any(fills)).await;
     }
@@ -112,21 +113,15 @@ impl LoadState {
                 bytes_per_second: 0,
                 waiting_for: Some("its files to be verified".into()),
             },
-            (Step::Filling(_), Some(transfer)) => Progress {
-                stage: Stage::Fetching,
-                held_bytes: transfer.held_bytes,
-                total_bytes: transfer.total_bytes,
-                bytes_per_second,
-                waiting_for,
-            },
-            (Step::Filling(fill), None) => {
-                fill.upgrade().map(|fill| restoring(&fill, bytes_per_second)).unwrap_or_default()
+            (Step::Filling(fill), transfer) => {
+                fill.upgrade().map_or_else(Progress::default, |fill| Progress {
+                    stage: if transfer.is_some() { Stage::Fetching } else { Stage::Restoring },
+                    held_bytes: fill.held_bytes(),
+                    total_bytes: fill.total_bytes(),
+                    bytes_per_second,
+                    waiting_for: transfer.and(waiting_for),
+                })
             }
         }
     }
-}
-
-fn restoring(fill: &Fill, bytes_per_second: u64) -> Progress {
-    let (held_bytes, total_bytes) = (fill.held_bytes(), fill.manifest().total_bytes());
-    Progress { stage: Stage::Restoring, held_bytes, total_bytes, bytes_per_second, waiting_for: None }
 }

@@ -1,8 +1,15 @@
-//! The answer to `describe`. A header may be 32 MiB, and six times that as JSON, for each client that does not read.
+//! The answers to `describe`, `files` and `open`. A header may be 32 MiB, and six times that as JSON, for each client that does not read.
 //! So it goes out in pieces, straight from the manifest.
 
+use std::{fs::File, io::IoSlice, mem::MaybeUninit, os::fd::AsFd};
+
 use chainload_client::protocol::Reply;
-use tokio::io::{AsyncWrite, AsyncWriteExt};
+use chainload_model::Manifest;
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use tokio::{
+    io::{AsyncWrite, AsyncWriteExt, BufWriter, Interest},
+    net::unix::WriteHalf,
+};
 
 const PIECE_BYTES: usize = 16 << 10;
 
@@ -23,6 +30,37 @@ pub async fn write(
         left = rest;
     }
     Ok(to.write_all(after.as_bytes()).await?)
+}
+
+/// Writes the line of a [`Reply::Files`].
+pub async fn write_list(to: impl AsyncWrite + Unpin, manifest: &Manifest) -> anyhow::Result<()> {
+    let line =
+        serde_json::to_string(&Reply::Files { chunk_bytes: manifest.chunk_bytes(), files: Vec::new() })?
+            + "\n";
+    let ((before, after), mut to) =
+        (line.split_at(line.rfind(']').expect("it has a list")), BufWriter::new(to));
+    to.write_all(before.as_bytes()).await?;
+    for (at, file) in manifest.files().iter().enumerate() {
+        to.write_all(if at == 0 { b"" } else { b"," }).await?;
+        to.write_all(&serde_json::to_vec(file)?).await?;
+    }
+    to.write_all(after.as_bytes()).await?;
+    Ok(to.flush().await?)
+}
+
+/// Writes the line of a [`Reply::Done`], whose first byte carries the descriptor.
+pub async fn hand_over(to: &mut WriteHalf<'_>, file: File) -> anyhow::Result<()> {
+    let line = serde_json::to_string(&Reply::Done { until_reboot: false, rollout: None })? + "\n";
+    let stream = to.as_ref();
+    let send = || {
+        let (mut room, descriptors) =
+            ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [file.as_fd()]);
+        let mut extras = SendAncillaryBuffer::new(&mut room);
+        extras.push(SendAncillaryMessage::ScmRights(&descriptors));
+        Ok(sendmsg(stream, &[IoSlice::new(line.as_bytes())], &mut extras, SendFlags::NOSIGNAL)?)
+    };
+    let sent = stream.async_io(Interest::WRITABLE, send).await?;
+    Ok(to.write_all(&line.as_bytes()[sent..]).await?)
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 mod clients;
 mod fairness;
 mod file_reply;
+mod lines;
 mod session;
 
 use std::{

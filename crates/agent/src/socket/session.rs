@@ -11,7 +11,7 @@ use std::{
 use anyhow::Context;
 use chainload_cache::Placement;
 use chainload_client::{
-    ModelRef, Progress, Refusal, RefusalKind, Tier,
+    ModelRef, Progress, Refusal, RefusalKind, Selection, Tier,
     command::{Action, Outcome},
     protocol::{Envelope, Offer, PROTOCOL, Reply, Request},
     status::Server,
@@ -25,13 +25,14 @@ use tokio::{
     },
     time::{sleep, timeout},
 };
-use tokio_util::codec::{FramedRead, FramedWrite, LinesCodec};
+use tokio_util::codec::{FramedRead, FramedWrite, LinesCodec, LinesCodecError};
 use tracing::{info, warn};
 
 use super::{
     clients::Silence,
     fairness::{MAX_VERSIONS, Share},
     file_reply,
+    lines::Lines,
 };
 use crate::{
     agent::Agent,
@@ -40,14 +41,13 @@ use crate::{
     report::Detail,
 };
 
-const MAX_REQUEST_BYTES: usize = 64 << 10;
 /// A name in a question is sent to every node.
 const MAX_NAME_BYTES: usize = 512;
 /// A connection that says nothing, or reads nothing, gives up its place.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const BETWEEN_REPORTS: Duration = Duration::from_millis(250);
 
-type Requests<'a> = FramedRead<ReadHalf<'a>, LinesCodec>;
+type Requests<'a> = FramedRead<ReadHalf<'a>, Lines>;
 type Replies<'a> = FramedWrite<WriteHalf<'a>, LinesCodec>;
 
 struct Session<'a> {
@@ -69,7 +69,7 @@ pub async fn serve(
     silence: Silence,
 ) -> anyhow::Result<()> {
     let (input, output) = stream.split();
-    let requests = FramedRead::new(input, LinesCodec::new_with_max_length(MAX_REQUEST_BYTES));
+    let requests = FramedRead::new(input, Lines::default());
     let mut session = Session {
         agent,
         client,
@@ -102,8 +102,10 @@ impl Session<'_> {
     /// A [`Refusal`] is for the client to hear. Any other error means that it has gone. `None` if it has had its answer.
     async fn handle(&mut self, request: Request) -> anyhow::Result<Option<Reply>> {
         let agent = self.agent;
-        let is_for_a_reader =
-            matches!(request, Request::Load { .. } | Request::Wait { .. } | Request::Describe { .. });
+        let is_for_a_reader = matches!(
+            request,
+            Request::Load { .. } | Request::Wait { .. } | Request::Describe { .. } | Request::Files { .. }
+        );
         if !is_for_a_reader
             && !matches!(
                 request,
@@ -122,15 +124,19 @@ impl Session<'_> {
             agent.access.require_admin(self.client).await?;
         }
         match request {
-            Request::Load { model, tier, no_wait, has_lease, early, with } => {
-                self.load(model, with, tier, no_wait, has_lease, early).await?
+            Request::Load { model, tier, no_wait, has_lease, early, with, part } => {
+                self.load((model, part), with, tier, no_wait, has_lease, early).await?
             }
-            Request::Wait { model, until } => {
+            Request::Wait { model, until, part } => {
                 self.await_searches(&[&model]).await?;
-                let load = Arc::new(Load::follow(&agent.loader, model));
+                let load = Arc::new(Load::follow(&agent.loader, model).of_part(part));
                 self.attend(early::wait(&load, until), || load.progress()).await.context("it hung up")??;
             }
-            Request::Describe { model, file } => return self.describe(model, &file).await.map(|()| None),
+            Request::Describe { model, file } => {
+                return self.describe(model, Some(&file)).await.map(|()| None);
+            }
+            Request::Files { model } => return self.describe(model, None).await.map(|()| None),
+            Request::Open { .. } => return Err(bad_request("`open` only follows `ready`").into()),
             Request::Leased { .. } => return Err(bad_request("`leased` only follows `ready`").into()),
             Request::List => return Ok(Some(Reply::Versions { versions: agent.manager.list().await })),
             Request::CanSelect => {}
@@ -195,7 +201,8 @@ impl Session<'_> {
         Ok(Some(Reply::Done { until_reboot: false, rollout: None }))
     }
 
-    async fn describe(&mut self, model: ModelRef, file: &str) -> anyhow::Result<()> {
+    /// One file, or the list of them all.
+    async fn describe(&mut self, model: ModelRef, file: Option<&str>) -> anyhow::Result<()> {
         self.await_searches(&[&model]).await?;
         let load = Load::follow(&self.agent.loader, model);
         let described = self.attend(early::describe(&load, file), || load.progress()).await;
@@ -204,6 +211,9 @@ impl Session<'_> {
         let write = async {
             // A report may be half sent.
             SinkExt::<String>::flush(&mut self.replies).await?;
+            let Some(file) = file else {
+                return file_reply::write_list(self.replies.get_mut(), &manifest).await;
+            };
             file_reply::write(self.replies.get_mut(), manifest.files()[file].size, manifest.header(file))
                 .await
         };
@@ -246,7 +256,7 @@ impl Session<'_> {
 
     async fn load(
         &mut self,
-        model: ModelRef,
+        (model, part): (ModelRef, Option<Selection>),
         with: Vec<ModelRef>,
         tier: Option<Tier>,
         no_wait: bool,
@@ -256,6 +266,11 @@ impl Session<'_> {
         if with.len() >= MAX_VERSIONS {
             return Err(bad_request(format_args!("a load takes at most {MAX_VERSIONS} versions")).into());
         }
+        if part.is_some() && with.iter().any(|other| other.digest == model.digest) {
+            return Err(bad_request("one load cannot take a version both whole and in part").into());
+        }
+        // Nothing would make a reader wait for a range.
+        let early = early && part.as_ref().is_none_or(|part| part.ranges.is_empty());
         let placement = match tier {
             Some(Tier::Accel) => Placement::Only(Tier::Accel),
             Some(Tier::Ram) | None => Placement::Memory,
@@ -266,7 +281,7 @@ impl Session<'_> {
             self.attend(self.share.draw(with.len()), behind_own_loads).await.context("it hung up")?;
         self.await_searches(&Vec::from_iter(with.iter().chain([&model]))).await?;
         let pid = visible_pid(self.client);
-        let reader = Reader::begin(&agent.loader, model.clone(), with, pid, has_lease);
+        let reader = Reader::begin(&agent.loader, model.clone(), part.clone(), with, pid, has_lease);
         let outcome = self
             .attend(reader.serve(placement, no_wait, early.then_some(&agent.early_loads)), || {
                 let mut progress = reader.progress();
@@ -294,11 +309,34 @@ impl Session<'_> {
         agent.loader.metrics.served(seconds);
         let Offer { path, lease, showing } = offered[0].offer();
         let with = offered[1..].iter().map(Offered::offer).collect();
-        send(&mut self.replies, &Reply::Ready { path, lease, showing, with, unseen: pid.is_none() }).await?;
+        send(
+            &mut self.replies,
+            &Reply::Ready { path, lease, showing, with, unseen: pid.is_none(), part: part.is_some() },
+        )
+        .await?;
         info!(model = %name, seconds, early, pid = self.client.pid(), "load served");
 
-        let Request::Leased { whole_process } = self.listen().await?.context("it hung up")?? else {
-            return Err(bad_request("only `leased` may follow `ready`").into());
+        let whole_process = loop {
+            match self.listen().await?.context("it hung up")?? {
+                Request::Leased { whole_process } => break whole_process,
+                Request::Open { file } if part.as_ref().is_some_and(|it| it.ranges.contains_key(&file)) => {
+                    let opened = offered[0].fill.open(&file).map_err(|error| {
+                        refusal(
+                            &agent.me,
+                            RefusalKind::Failed,
+                            &model,
+                            format_args!("cannot open {file}: {error}"),
+                        )
+                    })?;
+                    timeout(IDLE_TIMEOUT, file_reply::hand_over(self.replies.get_mut(), opened)).await??;
+                }
+                _ => {
+                    return Err(bad_request(
+                        "only `leased` may follow `ready`, or `open` for a file of its ranges",
+                    )
+                    .into());
+                }
+            }
         };
         if let Some(pid) = pid.filter(|_| whole_process)
             && let Err(error) = offered.iter().try_for_each(|it| tie(agent, &it.fill, pid))
@@ -353,7 +391,10 @@ async fn send(replies: &mut Replies<'_>, reply: &Reply) -> anyhow::Result<()> {
 }
 
 async fn receive(requests: &mut Requests<'_>) -> Option<Result<Request, Refusal>> {
-    Some(requests.next().await?.map_err(bad_request).and_then(|line| parse(&line)))
+    match requests.next().await? {
+        Err(LinesCodecError::Io(error)) if error.kind() == std::io::ErrorKind::ResourceBusy => None,
+        line => Some(line.map_err(bad_request).and_then(|line| parse(&line))),
+    }
 }
 
 fn parse(line: &str) -> Result<Request, Refusal> {

@@ -145,7 +145,10 @@ async fn replay(loads: &[Load], policy: Box<dyn Policy>) -> (f64, f64) {
         let manifest = Arc::new(Manifest::new(4 << 20, vec![file], vec![Digest::of(&bytes)]).unwrap());
         let (name, placement, priority) = (load.model.to_string(), Placement::Memory, Priority::Reader);
         let fill = cache
-            .admit(Request { name, manifest, placement, priority, no_wait: false, has_lease: false }, |_| {})
+            .admit(
+                Request { name, manifest, placement, priority, no_wait: false, has_lease: false, part: None },
+                |_| {},
+            )
             .await
             .unwrap();
         if let Ok(mut slot) = fill.slot(0) {

@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use chainload_model::{Manifest, ModelRef};
+use chainload_model::{ModelRef, Part};
 
 use crate::{
     Placement, Priority, Request, Tier, WaitingFor,
     ledger::{
         Ledger,
         backend::TierBackend,
+        entry::{Entry, Purpose},
         layout::Sizes,
         plan::{Need, RoomPlan},
-        version::{Entry, Purpose},
     },
     queue::{Delay, MAKING_ROOM, WaitKind},
     space::Space,
@@ -19,36 +19,39 @@ use crate::{
 
 pub(crate) struct Item {
     pub model: ModelRef,
-    pub manifest: Arc<Manifest>,
     pub sizes: Sizes,
     placement: Placement,
 }
 
 impl Item {
     pub fn new(request: &Request, placement: Placement, granules: Space) -> Self {
-        let manifest = request.manifest.clone();
-        Self { model: request.model(), sizes: Sizes::new(&manifest, granules), manifest, placement }
+        let part = request.part.clone().unwrap_or_else(|| Arc::new(Part::whole(&request.manifest)));
+        Self { model: request.model(), sizes: Sizes::of(&request.manifest, &part, granules), placement }
     }
 
     pub fn need<M: TierBackend>(&self, ledger: &Ledger<M>, plan: &RoomPlan) -> Need<'_> {
         // Of two unfinished copies, the later was taking the place of the earlier.
-        let cached = self.reserved(ledger).or_else(|| self.suitable(ledger).last());
+        let cached =
+            self.reserved(ledger).or_else(|| self.widened(ledger)).or_else(|| self.suitable(ledger).last());
         let held = self.suitable(ledger).filter(|entry| !plan.may_evict(entry.replica.id));
-        let held = held.reduce(|first, next| if first.growth() == Space::default() { first } else { next });
-        let [cached, held] = [cached, held].map(|it| it.map(|entry| (entry.replica.id, entry.growth())));
+        let held = held.reduce(|first, next| if first.covers(&self.sizes.part) { first } else { next });
+        let [cached, held] =
+            [cached, held].map(|it| it.map(|entry| (entry.replica.id, entry.growth(&self.sizes.part))));
         Need { sizes: &self.sizes, cached, held }
     }
 
-    /// The best complete replica that would do.
+    /// The best replica that would do, and holds the part.
     pub fn whole<'l, M: TierBackend>(&self, ledger: &'l Ledger<M>) -> Option<&'l Entry<M::Replica>> {
-        self.suitable(ledger).filter(|it| it.replica.is_complete()).min_by_key(|it| it.replica.layout.home)
+        self.covering(ledger)
+            .filter(|it| it.replica.holds_part(&self.sizes.part))
+            .min_by_key(|it| it.replica.layout.home)
     }
 
     /// A replica that would do, and that needs no more space. An early reader's counts, since those ahead in the
     /// queue may be waiting for that reader.
     pub fn reserved<'l, M: TierBackend>(&self, ledger: &'l Ledger<M>) -> Option<&'l Entry<M::Replica>> {
-        let loading = self.suitable(ledger).find(|entry| entry.is_loading() && entry.is_writable());
-        let awaited = || self.suitable(ledger).filter(|entry| entry.is_awaited());
+        let loading = self.covering(ledger).find(|entry| entry.is_loading());
+        let awaited = || self.covering(ledger).filter(|entry| entry.is_awaited());
         // No copy in the accelerator is any use to the readers of one in RAM that has lost files.
         let wants_ram = self.placement == Placement::Only(Tier::Ram);
         let lacking = awaited().find(|it| wants_ram && it.replica.layout.home == Tier::Ram);
@@ -58,12 +61,17 @@ impl Item {
         }
     }
 
+    /// The replica that another load is filling, if it would do once it had room for this part too.
+    pub fn widened<'l, M: TierBackend>(&self, ledger: &'l Ledger<M>) -> Option<&'l Entry<M::Replica>> {
+        self.suitable(ledger).find(|entry| entry.is_loading())
+    }
+
     pub fn is_pinned<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
         ledger.versions.get(&self.model.digest).is_some_and(|version| version.pinned)
     }
 
-    pub fn is_rising<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
-        self.entries(ledger).any(|entry| entry.is_claimed_for(Purpose::Rise))
+    pub fn is_shrinking<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
+        self.entries(ledger).any(Entry::is_shrinking)
     }
 
     pub fn is_only_prefetched<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
@@ -97,6 +105,16 @@ impl Item {
             }
             Some(_) => Err((WaitingFor::OtherLoad, WaitKind::Aside)),
         }
+    }
+
+    /// A part's folder is so small that it takes free space out of turn.
+    fn covering<'l, M: TierBackend>(
+        &self,
+        ledger: &'l Ledger<M>,
+    ) -> impl Iterator<Item = &'l Entry<M::Replica>> {
+        let (part, is_free) =
+            (&self.sizes.part, |it: Space| it == Space::default() || it.fits_in(ledger.free()));
+        self.suitable(ledger).filter(move |entry| entry.covers(part) && is_free(entry.new_folder(part)))
     }
 
     fn suitable<'l, M: TierBackend>(

@@ -16,11 +16,12 @@ use crate::{
         backend::{StoredReplica, TierBackend},
         contents::ReplicaId,
         credit::Credit,
+        entry::{Claim, Purpose},
         packing::{pack, rules_out},
         plan::{Hold, Need, RoomPlan, Spot, Step},
         ranking::Prefetch,
         rise::Rise,
-        version::{Claim, Purpose},
+        trim::Trim,
     },
     queue::{Ahead, COPYING, Delay, MAKING_ROOM, Place, WaitKind},
     space::Space,
@@ -89,11 +90,12 @@ enum Move {
     Demote(ReplicaId),
     Rise(ReplicaId),
     Evict(Vec<ReplicaId>),
+    Trim(Trim),
 }
 
 impl Ticket {
     /// # Panics
-    /// If there is no request. The first one's terms hold for all.
+    /// If there is no request. The first one's terms hold for all, and those of one version must name one part.
     pub fn take<M: TierBackend>(ledger: &mut Ledger<M>, requests: Vec<Request>) -> Self {
         let Request { placement, priority, no_wait, has_lease, .. } = requests[0];
         let key = |request: &Request| (Reverse(request.manifest.total_bytes()), request.manifest.digest());
@@ -152,8 +154,14 @@ impl Ticket {
             Ok(Move::Evict(_)) if !self.may_evict => MAKING_ROOM,
             Ok(Move::Evict(victims)) => {
                 let unsaved = victims.iter().filter(|&&id| is_on_its_way_to_disk(ledger, id)).count();
-                if unsaved == 0 || *self.waits_for_disk_since.get_or_insert(now) + DISK_TIMEOUT <= now {
+                if unsaved == 0 || self.has_waited_for_disk(now) {
                     victims.into_iter().for_each(|id| _ = ledger.evict(id));
+                }
+                MAKING_ROOM
+            }
+            Ok(Move::Trim(trim)) => {
+                if !is_on_its_way_to_disk(ledger, trim.id) || self.has_waited_for_disk(now) {
+                    ledger.trim(trim);
                 }
                 MAKING_ROOM
             }
@@ -195,6 +203,10 @@ impl Ticket {
         ledger.queue.leave(self.place);
     }
 
+    fn has_waited_for_disk(&mut self, now: Duration) -> bool {
+        *self.waits_for_disk_since.get_or_insert(now) + DISK_TIMEOUT <= now
+    }
+
     /// A load that is in the way may have been cancelled just before we came.
     fn may_clear_soon(&mut self, reason: &WaitingFor, now: Duration) -> bool {
         let WaitingFor::Space { held_by, .. } = reason else { return false };
@@ -206,8 +218,9 @@ impl Ticket {
         let is_prefetch = self.priority == Priority::Prefetch;
         let purpose = if is_prefetch { Purpose::Prefetch } else { Purpose::Reader };
         let admit = |&item: &usize| {
-            let claim = ledger.entry_mut(ids[item]).expect("found under the same lock").claim(purpose);
-            let model = &self.items[item].model;
+            let Item { model, sizes, .. } = &self.items[item];
+            let claim =
+                ledger.entry_mut(ids[item]).expect("found under the same lock").claim(purpose, &sizes.part);
             ledger.policy.handle_use(model);
             ledger.note_name(model);
             Admitted {
@@ -239,7 +252,7 @@ impl Ticket {
         if !plan.could_ever_fit(&needs, self.placement) {
             return Ok(Move::Refuse(self.never_fits(&ledger.tiers)));
         }
-        if self.items.iter().any(|it| it.is_rising(ledger)) {
+        if self.items.iter().any(|it| it.is_shrinking(ledger)) {
             return Err(COPYING);
         }
         let is_behind_a_stuck_one = turn.as_ref().is_err_and(|(_, kind)| kind.is_stuck());
@@ -255,18 +268,64 @@ impl Ticket {
         let mut rivalled = self
             .items
             .iter()
+            .filter(|it| it.widened(ledger).is_none())
             .filter(|it| self.placement.is_disk() || !it.is_loading_to_disk(ledger) || may_enter());
         rivalled.try_for_each(|item| item.check_other_load(ledger, self.priority))?;
         turn.or_else(|delay| passing.as_ref().map(drop).ok_or(delay))?;
         let step = passing.unwrap_or_else(|| plan.admit(&needs, self.placement));
+        // A part that gets no room beside another load's waits for that one to end, and then copies what they share.
+        if let Step::Place(spots) = &step {
+            for (item, spot) in self.items.iter().zip(spots) {
+                if item.widened(ledger).is_some_and(|it| *spot != Spot::Cached(it.replica.id)) {
+                    item.check_other_load(ledger, self.priority)?;
+                }
+            }
+        }
         // A demotion or a rise is about to free room. A plain reader waits for that only if it must.
         let wants_that_room =
             self.has_demoted || !self.is_plain_reader() || matches!(step, Step::Wait { .. });
         if wants_that_room && !self.placement.is_disk() && is_copying(ledger) {
             return Err(COPYING);
         }
+        if let Some(trim) = self.trim_instead(ledger, &plan, &needs, &step) {
+            return Ok(Move::Trim(trim));
+        }
         self.review_drains(ledger, &plan, &needs, now);
         self.take_step(ledger, &plan, step)
+    }
+
+    /// A reader trims where it would have to wait, or to evict the copy that has some of its own part.
+    fn trim_instead<M: TierBackend>(
+        &self,
+        ledger: &Ledger<M>,
+        plan: &RoomPlan,
+        needs: &[Need],
+        step: &Step,
+    ) -> Option<Trim> {
+        let wanted = Vec::from_iter(needs.iter().map(|need| need.sizes));
+        let find = |id| ledger.find_trim(id, &wanted);
+        match step {
+            _ if self.priority != Priority::Reader => None,
+            Step::Evict(victims) => needs
+                .iter()
+                .filter_map(|need| need.cached)
+                .filter(|(id, _)| victims.contains(id))
+                .find_map(|it| find(it.0)),
+            Step::Wait { .. } => {
+                let tiers = self.placement.tiers();
+                let held =
+                    plan.candidates.iter().filter(|it| it.hold != Hold::Free).filter_map(|it| find(it.id));
+                let trims =
+                    Vec::from_iter(held.filter(|trim| tiers.iter().any(|&tier| trim.freed[tier] > 0)));
+                let helps = !trims.is_empty()
+                    && plan
+                        .after(trims.iter().map(|it| (it.id, it.freed)))
+                        .wait_for(needs, self.placement)
+                        .is_none();
+                trims.into_iter().find(|_| helps)
+            }
+            _ => None,
+        }
     }
 
     fn is_plain_reader(&self) -> bool {
@@ -301,7 +360,7 @@ impl Ticket {
         let replicas = ledger.entries().map(|(_, entry)| &entry.replica);
         let leases = replicas.flat_map(|it| it.lease_ids().into_iter().map(|lease| (it.id, lease))).collect();
         // A drain ends no load, no pin, and no lease on what has been replaced.
-        let drainable = ledger.entries().filter(|(version, it)| !version.pinned && it.replica.is_complete());
+        let drainable = ledger.entries().filter(|(version, it)| !version.pinned && it.is_ready());
         let drainable = Vec::from_iter(drainable.map(|(_, entry)| entry.replica.id));
         ledger.queue.drains(self.place).expect("just seen").review(now, leases, |lasting| {
             plan.would_fit(needs, self.placement, |id| drainable.contains(&id) && !lasting.contains(&id))
@@ -344,7 +403,7 @@ impl Ticket {
             None => step,
         };
         let fits = !matches!(step, Step::Wait { .. });
-        if fits && ledger.make_way(self.items.iter().map(|it| &it.manifest), self.placement) {
+        if fits && ledger.make_way(self.items.iter().map(|it| &it.sizes), self.placement) {
             return Err(MAKING_ROOM);
         }
         match step {
@@ -382,31 +441,31 @@ impl Ticket {
     /// A plan counts on space that is still being freed. So this waits until it is free, but for the part of
     /// the largest need that can be had on credit.
     fn reserve<M: TierBackend>(&self, ledger: &mut Ledger<M>, spots: Vec<Spot>) -> Option<Vec<ReplicaId>> {
-        let growth_of = |spot: &'_ Spot| match spot {
-            Spot::New(layout) => Some((layout.clone(), layout.space)),
-            Spot::Cached(id) => {
-                ledger.find(*id).map(|(_, entry)| (entry.replica.layout.clone(), entry.growth()))
-            }
+        // Each one's layout, what it will be charged, and how much of that is new.
+        let growth_of = |(spot, item): (&Spot, &Item)| match spot {
+            Spot::New(layout) => Some((layout.clone(), [layout.space; 2])),
+            Spot::Cached(id) => ledger.find(*id).map(|(_, entry)| {
+                let growth = entry.growth(&item.sizes.part);
+                (entry.replica.layout.clone(), [entry.charge + growth, growth])
+            }),
         };
-        let growths = spots.iter().map(growth_of).collect::<Option<Vec<_>>>()?;
-        let (debtor, (layout, growth)) =
-            growths.iter().enumerate().max_by_key(|(_, it)| it.1.0.iter().sum::<u64>())?;
-        let others = growths.iter().map(|&(_, growth)| growth).sum::<Space>() - *growth;
+        let growths = spots.iter().zip(&self.items).map(growth_of).collect::<Option<Vec<_>>>()?;
+        let (debtor, (layout, spaces @ [_, growth])) =
+            growths.iter().enumerate().max_by_key(|(_, (_, [_, growth]))| growth.0.iter().sum::<u64>())?;
+        let others = growths.iter().map(|&(_, [_, growth])| growth).sum::<Space>() - *growth;
         others.fits_in(ledger.free()).then_some(())?;
         let free = ledger.free() - others;
         let credit = match growth.fits_in(free) {
             true => None,
-            false => {
-                Some(Credit::offer(&self.items[debtor].manifest, layout, *growth, free, ledger.freeing())?)
-            }
+            false => Some(Credit::offer(&self.items[debtor].sizes, layout, *spaces, free, ledger.freeing())?),
         };
         let mut spots = Vec::from_iter(spots.into_iter().enumerate());
         let (_, last) = spots.remove(debtor);
-        let mut take = |item: usize, spot, credit| match spot {
-            Spot::Cached(id) => ledger.regrow(id, growths[item].1, credit),
-            Spot::New(layout) => {
-                let Item { model, manifest, .. } = &self.items[item];
-                ledger.reserve(&model.name, manifest, layout, credit).replica.id
+        let mut take = |item: usize, spot, credit| {
+            let (Item { model, sizes, .. }, (_, [_, growth])) = (&self.items[item], &growths[item]);
+            match spot {
+                Spot::Cached(id) => ledger.regrow(id, &sizes.part, *growth, credit),
+                Spot::New(layout) => ledger.reserve(&model.name, sizes, layout, credit).replica.id,
             }
         };
         let mut ids: Vec<_> = spots.into_iter().map(|(item, spot)| take(item, spot, None)).collect();
@@ -416,7 +475,8 @@ impl Ticket {
 
     fn never_fits(&self, tiers: &impl TierBackend) -> AdmitError {
         let (caps, sizes) = (tiers.caps(), Vec::from_iter(self.items.iter().map(|it| &it.sizes)));
-        let files = self.items.iter().flat_map(|item| item.manifest.files());
+        let files =
+            sizes.iter().flat_map(|it| it.part.files().iter().map(|&file| &it.manifest.files()[file]));
         let needed_bytes = self.whole_bytes(self.items.iter());
         let largest_file_bytes = files.map(|file| file.size).max().unwrap_or(0);
         if !tiers.can_spread() && pack(&sizes, self.placement, caps, true).is_some() {
@@ -461,7 +521,7 @@ impl Ticket {
     }
 }
 
-/// Between the memory tiers, to make room.
+/// Between the memory tiers, or trimming, to make room.
 fn is_copying<M: TierBackend>(ledger: &Ledger<M>) -> bool {
-    ledger.entries().any(|(_, it)| it.is_claimed_for(Purpose::Demotion) || it.is_claimed_for(Purpose::Rise))
+    ledger.entries().any(|(_, it)| it.is_claimed_for(Purpose::Demotion) || it.is_shrinking())
 }

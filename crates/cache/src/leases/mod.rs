@@ -120,11 +120,6 @@ impl Leases<'_> {
         if ids.is_empty() && self.are_held() { vec![0] } else { ids }
     }
 
-    /// Counts those that may be alive.
-    pub fn are_more_than(self, count: usize) -> bool {
-        self.all_live().nth(count).is_some()
-    }
-
     /// Writes the cause to each reader's file, unless it has one. Returns how many that were.
     pub fn spoil(self, cause: &str) -> usize {
         let entries = self.folders().flat_map(fs::read_dir).flatten().flatten();
@@ -239,7 +234,8 @@ impl Leases<'_> {
         self.predecessors().unwrap_or_default().into_iter().chain([self.0.into()])
     }
 
-    fn all_live(self) -> impl Iterator<Item = u64> {
+    /// The ids of those that may be alive, as they are found.
+    pub fn all_live(self) -> impl Iterator<Item = u64> {
         self.folders().flat_map(|folder| Leases(&folder).live()).flatten().map(|(id, _)| id)
     }
 

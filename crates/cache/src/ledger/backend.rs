@@ -1,7 +1,9 @@
 //! All that the ledger asks of the machine. The agent answers from files and kernel locks, and the
 //! simulator from a model of them. All of it is asked under the ledger's lock, so none of it may touch a disk.
 
-use std::ops::Deref;
+use std::{ops::Deref, sync::Arc};
+
+use chainload_model::Part;
 
 use crate::{ledger::contents::Contents, space::Space};
 
@@ -35,6 +37,16 @@ pub trait StoredReplica: Deref<Target = Contents> {
 
     fn is_leased(&self) -> bool;
 
+    /// Those that it has folders for, besides the whole version.
+    fn parts(&self) -> Vec<Arc<Part>> {
+        Vec::new()
+    }
+
+    /// Whether a reader has asked for just that part.
+    fn is_leased_for(&self, part: &Part) -> bool {
+        part.is_whole() && self.is_leased()
+    }
+
     /// The leases that may be alive. This costs more than [`Self::is_leased`].
     fn lease_ids(&self) -> Vec<LeaseId>;
 
@@ -61,6 +73,11 @@ pub trait StoredReplica: Deref<Target = Contents> {
     /// or has deleted while readers hold them.
     fn set_aside(&self) -> Space {
         Space::default()
+    }
+
+    /// Starts to free files that it no longer holds. It is left alone until it drops `busy`.
+    fn unlink(self: Arc<Self>, files: Vec<usize>, _busy: Arc<()>) {
+        files.into_iter().for_each(|file| self.forget_writes(file));
     }
 
     /// Nobody is filling it any more.

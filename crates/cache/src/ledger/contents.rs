@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use chainload_model::{ChunkId, ChunkSet, Manifest, ModelRef};
+use chainload_model::{ChunkId, ChunkSet, Manifest, ModelRef, Part};
 use parking_lot::Mutex;
 
 use crate::{Tier, ledger::layout::Layout, space::Space};
@@ -16,6 +16,7 @@ pub struct Contents {
     /// Those that its folder records besides.
     pub(crate) other_names: Mutex<Vec<String>>,
     pub manifest: Arc<Manifest>,
+    pub whole: Arc<Part>,
     pub layout: Layout,
     pub(crate) chunks: Mutex<Chunks>,
 }
@@ -25,6 +26,8 @@ pub(crate) struct Chunks {
     pub held: ChunkSet,
     /// Those that a slot is writing.
     pub writing: ChunkSet,
+    /// In memory, those that may have pages though they are not held.
+    pub begun: ChunkSet,
     /// Verified bytes.
     pub bytes: Space,
 }
@@ -35,6 +38,7 @@ impl Contents {
             id,
             name: name.to_owned(),
             other_names: Mutex::default(),
+            whole: Arc::new(Part::whole(&manifest)),
             manifest,
             layout,
             chunks: Mutex::default(),
@@ -57,8 +61,26 @@ impl Contents {
         ChunkSet::all(self.manifest.chunk_count()).without(&self.chunks.lock().held)
     }
 
+    /// Those that may take room in memory.
+    pub(crate) fn written(&self) -> ChunkSet {
+        let chunks = self.chunks.lock();
+        let mut written = chunks.held.clone();
+        written.add_all(&chunks.begun);
+        written
+    }
+
+    /// The file has gone.
+    pub(crate) fn forget_writes(&self, file: usize) {
+        self.chunks.lock().begun.remove_range(self.manifest.chunks_of_file(file));
+    }
+
     pub fn holds(&self, id: ChunkId) -> bool {
         self.chunks.lock().held.contains(id)
+    }
+
+    pub fn holds_part(&self, part: &Part) -> bool {
+        let held = &self.chunks.lock().held;
+        held.len() >= part.chunks().len() && (part.is_whole() || part.chunks().is_subset(held))
     }
 
     pub fn holds_file(&self, file: usize) -> bool {

@@ -6,11 +6,14 @@
 
 use std::collections::HashSet;
 
-use chainload_model::{ChunkId, Manifest};
+use chainload_model::ChunkId;
 
 use crate::{
     Tier,
-    ledger::{contents::Contents, layout::Layout},
+    ledger::{
+        contents::Contents,
+        layout::{Layout, Sizes},
+    },
     space::Space,
 };
 
@@ -19,6 +22,8 @@ const HEAD_START_DIVISOR: u64 = 64;
 
 pub(crate) struct Credit {
     pub owed: Space,
+    /// All that it is charged.
+    space: Space,
     /// What its writes may have taken.
     drawn: Space,
     /// By file and number. Any write may bring in a whole huge page.
@@ -26,24 +31,26 @@ pub(crate) struct Credit {
 }
 
 impl Credit {
-    /// For a replica that lacks `growth`, of which only `free` is free and at most `freeing` is coming free.
+    /// For a replica that is charged `space` with this `growth`, of which only `free` is free and at most `freeing`
+    /// is coming free.
     pub fn offer(
-        manifest: &Manifest,
+        sizes: &Sizes,
         layout: &Layout,
-        growth: Space,
+        [space, growth]: [Space; 2],
         free: Space,
         freeing: Space,
     ) -> Option<Self> {
-        let sizes =
-            layout.files().map(|file| Space::only(layout.tier_of(file), manifest.files()[file].size)).sum();
-        // What it holds already, and all that is not the bytes of its files.
-        let drawn = (layout.space - growth) + (layout.space - sizes);
-        let owed = growth - free;
-        let has_head_start = |tier: Tier| {
-            owed[tier] == 0 || (layout.space - owed - drawn)[tier] > layout.space[tier] / HEAD_START_DIVISOR
+        let in_file = |file: usize| {
+            let tier = layout.tier_of(file);
+            Space::only(tier, sizes.size(file, tier).min(sizes.manifest.files()[file].size))
         };
+        // What it holds already, and all that is not the bytes of the part's files.
+        let drawn = (space - growth) + (space - layout.files().map(in_file).sum());
+        let owed = growth - free;
+        let has_head_start =
+            |tier: Tier| owed[tier] == 0 || (space - owed - drawn)[tier] > space[tier] / HEAD_START_DIVISOR;
         (owed[Tier::Disk] == 0 && owed.fits_in(freeing) && Tier::ALL.into_iter().all(has_head_start))
-            .then(|| Self { owed, drawn, pages: HashSet::new() })
+            .then(|| Self { owed, space, drawn, pages: HashSet::new() })
     }
 
     /// Takes the pages of a chunk, unless they are still owed.
@@ -54,7 +61,7 @@ impl Credit {
         let new = pages.clone().filter(|&page| !self.pages.contains(&(chunk.file, page)));
         let bytes: u64 = new.map(|page| page_bytes.min(size - page * page_bytes)).sum();
         let drawn = self.drawn + Space::only(tier, bytes);
-        let fits = self.owed[tier] == 0 || (drawn + self.owed)[tier] <= replica.layout.space[tier];
+        let fits = self.owed[tier] == 0 || (drawn + self.owed)[tier] <= self.space[tier];
         if fits {
             self.drawn = drawn;
             self.pages.extend(pages.map(|page| (chunk.file, page)));

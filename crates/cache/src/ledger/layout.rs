@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use chainload_model::Manifest;
+use chainload_model::{ChunkSet, Manifest, Part};
 
 use crate::{
     Placement,
@@ -17,60 +17,80 @@ const INODE_BYTES: u64 = 1024;
 /// So few are not worth counting.
 const FREE_INODES: u64 = 64;
 
-/// One part, or two if the version fits no one tier. It is fixed for the replica's life.
+/// Writing a byte to a file in memory may bring in a huge page. A long link takes a small one.
+const HUGE_PAGE_BYTES: u64 = 2 << 20;
+const LINK_BYTES: u64 = 4096;
+
+/// One tier, or two if what was first asked for fits no one tier. It is fixed for the replica's life.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Layout {
     /// The tier with the bookkeeping, and with the gate that shows the files of both.
     pub home: Tier,
     files: Vec<Tier>,
-    /// An upper bound on what the version occupies once it is all there.
+    /// An upper bound on what it occupies once it is all there. In a replica, that is of the whole version.
     pub space: Space,
+    pub(crate) granules: Space,
 }
 
-/// A version's sizes, rounded as each tier rounds them.
+/// The sizes of a part, rounded as each tier rounds them.
 pub(crate) struct Sizes {
-    manifest: Arc<Manifest>,
+    pub manifest: Arc<Manifest>,
+    pub part: Arc<Part>,
     granules: Space,
     bookkeeping: Space,
     whole: Space,
 }
 
 impl Sizes {
+    /// Of the whole version.
     pub fn new(manifest: &Arc<Manifest>, granules: Space) -> Self {
+        Self::of(manifest, &Arc::new(Part::whole(manifest)), granules)
+    }
+
+    pub fn of(manifest: &Arc<Manifest>, part: &Arc<Part>, granules: Space) -> Self {
         let mut sizes = Self {
             manifest: manifest.clone(),
+            part: part.clone(),
             granules,
             bookkeeping: Space::default(),
             whole: Space::default(),
         };
         let mark_bytes = u64::from(manifest.chunk_count());
-        let inode_bytes = count_inodes(manifest).saturating_sub(FREE_INODES) * INODE_BYTES;
+        let inode_bytes =
+            count_inodes(manifest, 0..manifest.files().len()).saturating_sub(FREE_INODES) * INODE_BYTES;
         for tier in Tier::ALL {
             let round = |bytes: u64| bytes.next_multiple_of(granules[tier]);
             // A disk also spends blocks on the folder, and on the list of the data file's extents.
             let file_system =
                 if tier == Disk { round(1) + round(extent_list_bytes(manifest)) } else { round(inode_bytes) };
-            sizes.bookkeeping[tier] =
-                round(most_record_bytes(manifest, tier)) + round(mark_bytes) + file_system;
+            sizes.bookkeeping[tier] = round(most_record_bytes(manifest, tier))
+                + round(mark_bytes)
+                + file_system
+                + folder_space(manifest, part, tier, granules)[tier];
             let files: u64 = (0..manifest.files().len()).map(|file| sizes.size(file, tier)).sum();
             sizes.whole[tier] = sizes.bookkeeping[tier] + files;
         }
         sizes
     }
 
-    /// What it takes to hold all of the version in one tier.
+    /// What it takes to hold all of it in one tier.
     pub fn whole(&self, tier: Tier) -> Space {
         Space::only(tier, self.whole[tier])
     }
 
     pub fn all_in(&self, tier: Tier) -> Layout {
-        Layout { home: tier, files: vec![tier; self.manifest.files().len()], space: self.whole(tier) }
+        Layout {
+            home: tier,
+            files: vec![tier; self.manifest.files().len()],
+            space: self.whole(tier),
+            granules: self.granules,
+        }
     }
 
     pub fn layout(&self, home: Tier, files: Vec<Tier>) -> Layout {
         let in_files: Space = files.iter().enumerate().map(|(file, &tier)| self.file(file, home, tier)).sum();
         let away = files.iter().find(|&&tier| tier != home).map(|&tier| self.away(tier)).unwrap_or_default();
-        Layout { home, files, space: self.bookkeeping(home) + in_files + away }
+        Layout { home, files, space: self.bookkeeping(home) + in_files + away, granules: self.granules }
     }
 
     pub fn bookkeeping(&self, home: Tier) -> Space {
@@ -93,14 +113,41 @@ impl Sizes {
     }
 
     pub fn size(&self, file: usize, tier: Tier) -> u64 {
-        self.manifest.files()[file].size.next_multiple_of(self.granules[tier].max(DISK_ALIGN_BYTES))
+        file_bytes(&self.manifest, self.part.chunks(), file, tier, self.granules)
     }
 }
 
+/// The most that a file occupies if only these chunks are ever written.
+fn file_bytes(manifest: &Manifest, chunks: &ChunkSet, file: usize, tier: Tier, granules: Space) -> u64 {
+    let (ids, granule) = (manifest.chunks_of_file(file), granules[tier].max(DISK_ALIGN_BYTES));
+    let whole = manifest.files()[file].size.next_multiple_of(granule);
+    if chunks.contains_range(ids.clone()) {
+        return whole;
+    }
+    let page = if tier == Disk { granule } else { granule.max(HUGE_PAGE_BYTES) };
+    let (mut bytes, mut counted_to) = (0, 0);
+    for chunk in chunks.range(ids).map(|id| manifest.chunk(id)) {
+        let start = (chunk.offset / page * page).max(counted_to);
+        counted_to = (chunk.offset + u64::from(chunk.len)).next_multiple_of(page).min(whole);
+        bytes += counted_to - start;
+    }
+    bytes
+}
+
+/// For showing a part to its readers. The whole version needs no folder besides its own.
+fn folder_space(manifest: &Manifest, part: &Part, home: Tier, granules: Space) -> Space {
+    if part.is_whole() || home == Disk {
+        return Space::default();
+    }
+    let inodes = count_inodes(manifest, part.files().iter().copied()) * INODE_BYTES;
+    let note = (part.encoded_bytes() as u64).next_multiple_of(granules[home]);
+    Space::only(home, note + inodes + part.files().len() as u64 * LINK_BYTES)
+}
+
 /// Its files and folders. Paths are sorted, so what a path shares with any earlier one it shares with the last.
-fn count_inodes(manifest: &Manifest) -> u64 {
+fn count_inodes(manifest: &Manifest, files: impl Iterator<Item = usize>) -> u64 {
     let mut last = "";
-    let new_parts = manifest.files().iter().map(|file| {
+    let new_parts = files.map(|file| &manifest.files()[file]).map(|file| {
         let earlier = std::mem::replace(&mut last, &file.path);
         let shared = earlier.bytes().zip(file.path.bytes()).take_while(|(a, b)| a == b).count();
         1 + file.path.bytes().skip(shared).filter(|&byte| byte == b'/').count() as u64
@@ -114,12 +161,34 @@ impl Layout {
         0..self.files.len()
     }
 
-    pub fn part(&self, tier: Tier) -> impl Iterator<Item = usize> {
+    pub fn files_in(&self, tier: Tier) -> impl Iterator<Item = usize> {
         self.files().filter(move |&file| self.files[file] == tier)
     }
 
     pub fn tier_of(&self, file: usize) -> Tier {
         self.files[file]
+    }
+
+    /// Of a replica: an upper bound on what it occupies if only these chunks are ever written.
+    pub(crate) fn space_for(&self, manifest: &Manifest, chunks: &ChunkSet) -> Space {
+        if chunks.len() == u64::from(manifest.chunk_count()) {
+            return self.space;
+        }
+        let in_files = |chunks: &ChunkSet| -> Space {
+            let space =
+                |(file, &tier)| Space::only(tier, file_bytes(manifest, chunks, file, tier, self.granules));
+            self.files.iter().enumerate().map(space).sum()
+        };
+        self.space - in_files(&ChunkSet::all(manifest.chunk_count())) + in_files(chunks)
+    }
+
+    pub(crate) fn folder_space(&self, manifest: &Manifest, part: &Part) -> Space {
+        folder_space(manifest, part, self.home, self.granules)
+    }
+
+    /// The same places, and the space of the whole version.
+    pub(crate) fn widest(self, manifest: &Arc<Manifest>) -> Self {
+        Sizes::new(manifest, self.granules).layout(self.home, self.files)
     }
 
     pub fn satisfies(&self, placement: Placement) -> bool {

@@ -4,16 +4,18 @@
 pub(crate) mod backend;
 pub(crate) mod contents;
 pub(crate) mod credit;
+pub(crate) mod entry;
 pub(crate) mod layout;
 pub(crate) mod packing;
 pub(crate) mod plan;
 pub(crate) mod ranking;
 pub(crate) mod rise;
+pub(crate) mod trim;
 pub(crate) mod version;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
+use chainload_model::{ChunkId, ChunkSet, Digest, ModelRef, Part};
 use tokio::sync::{broadcast, watch};
 
 use crate::{
@@ -22,9 +24,10 @@ use crate::{
         backend::{PendingRemoval, StoredReplica, TierBackend},
         contents::{Contents, ReplicaId},
         credit::Credit,
+        entry::{Claim, Entry, Purpose},
         layout::{Layout, Sizes},
         plan::{Candidate, Hold, RoomPlan},
-        version::{Backup, Claim, Entry, Purpose, Version, held_by},
+        version::{Backup, Version, held_by},
     },
     policy::Policy,
     queue::Queue,
@@ -90,7 +93,9 @@ impl<M: TierBackend> Ledger<M> {
         pins.into_iter().for_each(|model| self.add_pin(model));
         for replica in replicas {
             let digest = replica.manifest.digest();
-            self.insert(replica);
+            // Until it has been looked at, just below.
+            let (whole, entry) = (replica.whole.clone(), self.insert(replica));
+            entry.widen(&whole, entry.most_with(whole.chunks().clone()));
             self.policy.handle_use(&self.versions[&digest].model);
         }
         self.removals.extend(removals);
@@ -161,7 +166,7 @@ impl<M: TierBackend> Ledger<M> {
     /// Returns whether any did, and then the plan is out of date.
     pub(crate) fn make_way<'a>(
         &mut self,
-        manifests: impl IntoIterator<Item = &'a Arc<Manifest>>,
+        parts: impl IntoIterator<Item = &'a Sizes>,
         placement: Placement,
     ) -> bool {
         let before = self.unread.len();
@@ -169,11 +174,10 @@ impl<M: TierBackend> Ledger<M> {
             return false;
         }
         let (mut needed, mut wanted) = (Space::default(), Vec::new());
-        for manifest in manifests {
+        for sizes @ Sizes { manifest, part, .. } in parts {
             let entries = self.versions.get(&manifest.digest()).into_iter().flat_map(|it| &it.entries);
             let cached =
-                entries.filter(|it| it.replica.layout.satisfies(placement)).map(Entry::growth).next();
-            let sizes = Sizes::new(manifest, self.tiers.granules());
+                entries.filter(|it| it.replica.layout.satisfies(placement)).map(|it| it.growth(part)).next();
             let whole = || placement.tiers().into_iter().map(|tier| sizes.whole(tier)).sum();
             needed = needed + cached.unwrap_or_else(whole);
             wanted.push(manifest.digest());
@@ -274,9 +278,10 @@ impl<M: TierBackend> Ledger<M> {
                 return false;
             }
         }
+        replica.chunks.lock().begun.insert(id);
         match self.find(replica.id) {
             // A copy on disk was whole when it was claimed, and has rotted since. Its prefetch must ask again.
-            Some((version, entry)) if !entry.is_writable() => {
+            Some((version, entry)) if !entry.may_write(id) => {
                 version.preempt.send_replace(());
                 return false;
             }
@@ -293,48 +298,54 @@ impl<M: TierBackend> Ledger<M> {
         may_write
     }
 
-    /// Reserves a new replica at its whole size. Its folder is made later, outside the lock.
+    /// Reserves a new replica at the size of a part. Its folder is made later, outside the lock.
     pub(crate) fn reserve(
         &mut self,
         name: &str,
-        manifest: &Arc<Manifest>,
+        Sizes { manifest, part, .. }: &Sizes,
         layout: Layout,
         credit: Option<Credit>,
     ) -> &mut Entry<M::Replica> {
         let owed = credit.as_ref().map(|credit| credit.owed).unwrap_or_default();
         assert!((layout.space - owed).fits_in(self.free()), "a reservation fits under the caps");
-        let contents = Contents::new(self.next_id, name, manifest.clone(), layout);
+        let space = layout.space;
+        let contents = Contents::new(self.next_id, name, manifest.clone(), layout.widest(manifest));
         let entry = self.insert(self.tiers.place(contents));
+        entry.widen(part, space);
         entry.credit = credit;
         entry
     }
 
-    /// Charges an unfinished replica for its [`Entry::growth`].
-    pub(crate) fn regrow(&mut self, id: ReplicaId, growth: Space, credit: Option<Credit>) -> ReplicaId {
+    /// Charges a replica for its [`Entry::growth`].
+    pub(crate) fn regrow(
+        &mut self,
+        id: ReplicaId,
+        part: &Arc<Part>,
+        growth: Space,
+        credit: Option<Credit>,
+    ) -> ReplicaId {
         let entry = self.entry_mut(id).expect("found under the same lock");
-        entry.charge = entry.charge + growth;
+        entry.widen(part, growth);
         entry.credit = credit.or(entry.credit.take());
         id
     }
 
     /// Reserves a copy in RAM of an accelerator replica, if the space there is free by now.
     pub(crate) fn reserve_demotion(&mut self, id: ReplicaId) -> Option<Demotion<M::Replica>> {
-        let source = self.find(id)?.1.replica.clone();
-        let layout = Sizes::new(&source.manifest, self.tiers.granules()).all_in(Tier::Ram);
+        let (source, sizes) = self.find(id).map(|(_, it)| (it.replica.clone(), it.sizes_of_a_copy()))?;
+        let layout = sizes.all_in(Tier::Ram);
         if !layout.space.fits_in(self.free()) {
             return None;
         }
         // Tried once: if it fails, the replica is evicted like any other.
         self.entry_mut(id)?.demoted_bytes = None;
-        let claim = self.reserve(&source.name, &source.manifest, layout, None).claim(Purpose::Demotion);
+        let claim = self.reserve(&source.name, &sizes, layout, None).claim(Purpose::Demotion, &sizes.part);
         Some(Demotion { source, claim })
     }
 
     fn insert(&mut self, replica: M::Replica) -> &mut Entry<M::Replica> {
         self.next_id = self.next_id.max(replica.id + 1);
-        let (manifest, charge) = (&replica.manifest, replica.layout.space);
-        let in_ram = || Sizes::new(manifest, self.tiers.granules()).whole(Tier::Ram)[Tier::Ram];
-        let demoted_bytes = (charge[Tier::Accel] > 0).then(in_ram);
+        let manifest = &replica.manifest;
         let version = self.versions.entry(manifest.digest()).or_insert_with(|| Version {
             model: replica.model(),
             names: Vec::new(),
@@ -345,7 +356,7 @@ impl<M: TierBackend> Ledger<M> {
             preempt: watch::Sender::new(()),
         });
         replica.other_names.lock().iter().chain([&replica.name]).for_each(|name| version.note_name(name));
-        version.entries.push_mut(Entry::new(replica, demoted_bytes))
+        version.entries.push_mut(Entry::new(replica))
     }
 
     /// As [`Self::remove`], for a replica that was of use.
@@ -437,7 +448,7 @@ impl<M: TierBackend> Ledger<M> {
             },
             demoted_bytes: entry
                 .demoted_bytes
-                .filter(|_| entry.replica.is_complete() && version.in_memory().count() == 1),
+                .filter(|_| entry.is_ready() && version.in_memory().count() == 1),
         };
         let candidates = entries.into_iter().map(candidate).collect();
         RoomPlan {

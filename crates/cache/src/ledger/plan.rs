@@ -203,6 +203,16 @@ impl RoomPlan {
         Some(Step::Wait { on_pins: !fits(self.used - pinned - self.stuck) })
     }
 
+    /// Once each of these candidates has given back so much.
+    pub fn after(&self, trims: impl Iterator<Item = (ReplicaId, Space)>) -> Self {
+        let mut plan = self.clone();
+        for (id, freed) in trims {
+            plan.used = plan.used - freed;
+            plan.candidates.iter_mut().filter(|it| it.id == id).for_each(|it| it.space = it.space - freed);
+        }
+        plan
+    }
+
     pub fn may_evict(&self, id: ReplicaId) -> bool {
         self.candidates.iter().any(|candidate| candidate.id == id && candidate.hold == Hold::Free)
     }

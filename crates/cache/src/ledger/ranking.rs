@@ -13,8 +13,8 @@ use crate::{
         Found, Ledger,
         backend::TierBackend,
         contents::ReplicaId,
+        entry::Purpose,
         plan::{Hold, RoomPlan, Step},
-        version::Purpose,
     },
 };
 

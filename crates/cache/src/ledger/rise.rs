@@ -9,8 +9,8 @@ use crate::{
         Ledger,
         backend::{StoredReplica, TierBackend},
         contents::ReplicaId,
+        entry::{Claim, Purpose},
         layout::Sizes,
-        version::{Claim, Purpose},
     },
     space::Space,
 };
@@ -42,16 +42,16 @@ impl<M: TierBackend> Ledger<M> {
         sizes.whole(Accel).fits_in(self.tiers.caps() - (self.charged() - moved)).then_some(())?;
         let entry = self.entry_mut(id)?;
         (entry.charge, entry.demoted_bytes) = (entry.charge - moved, None);
-        let source = entry.claim(Purpose::Rise);
+        let source = entry.claim(Purpose::Rise, &replica.whole);
         files.iter().for_each(|&file| replica.set_file_held(file, false));
-        let target = self.reserve(&replica.name, &replica.manifest, sizes.all_in(Accel), None);
-        Some(Rise { source, target: target.claim(Purpose::Rise), files })
+        let target = self.reserve(&replica.name, &sizes, sizes.all_in(Accel), None);
+        Some(Rise { source, target: target.claim(Purpose::Rise, &replica.whole), files })
     }
 
     /// The source has these files. If that makes it whole, it may move another time.
     pub(crate) fn undo_rise(&mut self, source: &M::Replica, files: &[usize]) {
         let sizes = Sizes::new(&source.manifest, self.tiers.granules());
-        self.regrow(source.id, space_of(&sizes, files), None);
+        self.regrow(source.id, &source.whole, space_of(&sizes, files), None);
         files.iter().for_each(|&file| source.set_file_held(file, true));
         let entry = self.entry_mut(source.id).expect("it is claimed");
         entry.demoted_bytes = source.is_complete().then(|| sizes.whole(Ram)[Ram]);

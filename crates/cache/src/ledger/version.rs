@@ -1,18 +1,18 @@
 //! One version in the ledger: its replicas, their charges, and what keeps each in place. No I/O.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use chainload_model::{ChunkSet, Manifest, ModelRef};
 use tokio::sync::watch;
 
 use crate::{
     Obstacle, Tier,
-    ledger::{backend::StoredReplica, credit::Credit, plan::Hold},
-    space::Space,
+    ledger::{
+        backend::StoredReplica,
+        entry::{Entry, Purpose},
+        plan::Hold,
+    },
 };
-
-/// For this long after a prefetch, its copy on disk is not spare. It is a rollout's default lifetime.
-pub(crate) const STAGED_SECONDS: u64 = 24 * 3600;
 
 /// A version that is asked for under more keeps the first and the latest.
 const MOST_NAMES: usize = 16;
@@ -44,121 +44,6 @@ pub(crate) enum Backup {
     Failed {
         ticks_left: u32,
     },
-}
-
-pub(crate) struct Entry<R: StoredReplica> {
-    pub replica: Arc<R>,
-    /// The whole layout while it may be written. Afterwards it is what the replica really occupies, which is
-    /// less if it is unfinished, or lies coded on disk.
-    pub charge: Space,
-    /// Charged on top of that: [`StoredReplica::set_aside`], as it was last seen.
-    pub set_aside: Space,
-    /// Set while part of the charge is not free yet.
-    pub credit: Option<Credit>,
-    /// The charge has not been reviewed since the last claim.
-    reserved: bool,
-    /// What it would take in RAM. `None` if it has no part in the accelerator, or a demotion has failed.
-    pub demoted_bytes: Option<u64>,
-    /// Counted down from [`STAGED_SECONDS`], if it is on disk.
-    pub staged_seconds_left: u64,
-    claims: [Weak<Claim<R>>; 5],
-    opened: Weak<Opened<R>>,
-}
-
-/// Keeps a replica, and its reservation, in place. Only a claim's holder writes chunks.
-pub struct Claim<R: StoredReplica>(pub Arc<R>, #[expect(dead_code, reason = "a guard")] Arc<Opened<R>>);
-
-/// Shared by a replica's claims, so that the last of them closes it.
-struct Opened<R: StoredReplica>(Arc<R>);
-
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Purpose {
-    Reader,
-    Prefetch,
-    Demotion,
-    Rise,
-    Backup,
-}
-
-impl<R: StoredReplica> Drop for Opened<R> {
-    fn drop(&mut self) {
-        self.0.close();
-    }
-}
-
-impl<R: StoredReplica> Entry<R> {
-    pub fn new(replica: R, demoted_bytes: Option<u64>) -> Self {
-        let charge = replica.layout.space;
-        Self {
-            set_aside: replica.set_aside(),
-            replica: Arc::new(replica),
-            charge,
-            credit: None,
-            reserved: true,
-            demoted_bytes,
-            staged_seconds_left: 0,
-            claims: Default::default(),
-            opened: Weak::new(),
-        }
-    }
-
-    pub fn claim(&mut self, purpose: Purpose) -> Arc<Claim<R>> {
-        self.reserved = true;
-        if purpose == Purpose::Prefetch {
-            self.staged_seconds_left = STAGED_SECONDS;
-        }
-        let opened = self.opened.upgrade().unwrap_or_else(|| Arc::new(Opened(self.replica.clone())));
-        self.opened = Arc::downgrade(&opened);
-        let claim = self.claims[purpose as usize].upgrade();
-        let claim = claim.unwrap_or_else(|| Arc::new(Claim(self.replica.clone(), opened)));
-        self.claims[purpose as usize] = Arc::downgrade(&claim);
-        claim
-    }
-
-    pub fn is_claimed_for(&self, purpose: Purpose) -> bool {
-        self.claims[purpose as usize].strong_count() > 0
-    }
-
-    pub fn is_claimed(&self) -> bool {
-        self.claims.iter().any(|claim| claim.strong_count() > 0)
-    }
-
-    /// A reader or a prefetch is waiting for chunks of it.
-    pub fn is_loading(&self) -> bool {
-        (self.is_claimed_for(Purpose::Reader) || self.is_claimed_for(Purpose::Prefetch))
-            && !self.replica.is_complete()
-    }
-
-    pub fn is_leased(&self) -> bool {
-        self.replica.is_leased()
-    }
-
-    /// A reader that started early waits for the rest. Its lease keeps the whole reservation.
-    pub fn is_awaited(&self) -> bool {
-        !self.replica.is_complete() && self.is_writable() && self.is_leased()
-    }
-
-    /// All of its layout is reserved.
-    pub fn is_writable(&self) -> bool {
-        self.charge == self.replica.layout.space
-    }
-
-    /// The space that it needs before it can be completed.
-    pub fn growth(&self) -> Space {
-        if self.replica.is_complete() { Space::default() } else { self.replica.layout.space - self.charge }
-    }
-
-    pub fn give_back_unused(&mut self) {
-        self.set_aside = self.replica.set_aside();
-        if !self.reserved || self.is_claimed() || self.is_awaited() {
-            return;
-        }
-        if !self.replica.is_complete() || self.replica.is_on_disk() {
-            let Some(real) = self.replica.measure() else { return };
-            self.charge = Space(Tier::ALL.map(|tier| self.charge[tier].min(real[tier])));
-        }
-        (self.reserved, self.credit) = (false, None);
-    }
 }
 
 impl<R: StoredReplica> Version<R> {
@@ -194,9 +79,8 @@ impl<R: StoredReplica> Version<R> {
             |purpose| self.entries.iter().filter(draws_on_it).any(|other| other.is_claimed_for(purpose));
         if entry.is_leased() {
             Hold::Kept(Obstacle::Leased)
-        } else if [Purpose::Reader, Purpose::Demotion, Purpose::Rise, Purpose::Backup]
-            .into_iter()
-            .any(used_for)
+        } else if entry.is_shrinking()
+            || [Purpose::Reader, Purpose::Demotion, Purpose::Rise, Purpose::Backup].into_iter().any(used_for)
         {
             Hold::Kept(Obstacle::Loading)
         } else if used_for(Purpose::Prefetch) {
@@ -224,7 +108,7 @@ impl<R: StoredReplica> Version<R> {
                 && (held.len() < theirs.len() || rank(&other.replica) > rank(replica))
         };
         !entry.is_claimed()
-            && (held.is_empty() && !replica.is_complete() && !replica.is_in_doubt()
+            && (held.is_empty() && !entry.is_ready() && !replica.is_in_doubt()
                 || replica.is_deleted()
                 || !replica.is_on_disk() && self.in_memory().any(covers_it))
     }

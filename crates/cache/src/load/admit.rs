@@ -10,7 +10,7 @@ use crate::{
     admission::ticket::{Admitted, Cue, Decision, POLL_INTERVAL, Ticket},
     disk::{STALL_TIMEOUT, apart},
     leases::untie,
-    ledger::{backend::StoredReplica, version::Purpose},
+    ledger::{backend::StoredReplica, entry::Purpose},
     load::{backup::Backups, restore::Copier},
     shared::SharedLedger,
     tiers::names,
@@ -119,7 +119,11 @@ impl Admitter {
                 .filter(|it| is_lost && !it.replica.is_on_disk() && it.replica.is_complete());
             if let Some(entry) = whole.min_by_key(|it| it.replica.layout.home) {
                 // Nobody has asked for a load, so `evict` waits for this as for a backup, and does not refuse.
-                let fill = Fill::new(self.copier.clone(), entry.claim(Purpose::Backup), None);
+                let fill = Fill::new(
+                    self.copier.clone(),
+                    entry.claim(Purpose::Backup, &entry.replica.whole.clone()),
+                    None,
+                );
                 tokio::spawn(async move { fill.seal().await.map(|_| fill.show(View::Whole)) });
             }
         }
@@ -138,7 +142,7 @@ impl Admitter {
             apart(move || disk.create(replica)).await??;
         } else {
             self.backups.back_up(&mut self.ledger.lock(), replica.manifest.digest());
-            replica.create()?;
+            replica.create().and_then(|()| fill.folder.create())?;
         }
         names::keep(&self.ledger.lock(), &self.copier.disk);
         Ok(Arc::new(fill))

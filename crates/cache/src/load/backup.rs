@@ -14,7 +14,7 @@ use std::{
     thread,
 };
 
-use chainload_model::Digest;
+use chainload_model::{ChunkSet, Digest, Part};
 
 use crate::{
     Placement, Tier,
@@ -22,9 +22,10 @@ use crate::{
     disk::probe_removal,
     ledger::{
         contents::ReplicaId,
+        entry::Purpose,
         layout::Sizes,
         plan::{Need, Spot, Step},
-        version::{Backup, Purpose, held_by},
+        version::{Backup, held_by},
     },
     load::restore::{Copier, Pace},
     shared::{Claim, Demotion, Entry, Ledger, SharedLedger, Version},
@@ -50,14 +51,17 @@ impl Backups {
     pub fn demote(&self, Demotion { source, claim }: Demotion) {
         let Self { ledger, copier } = self.clone();
         let work = move || {
-            let copied =
-                claim.0.create().and_then(|()| copier.restore(&claim, Pace::Urgent, &AtomicBool::new(false)));
+            let copied = claim
+                .0
+                .create()
+                .and_then(|()| claim.0.folder_of(claim.part()).create())
+                .and_then(|()| copier.restore(&claim, Pace::Urgent, &AtomicBool::new(false)));
             let mut ledger = ledger.lock();
             match copied {
                 Ok(_) => {
                     // A pin may keep the source, which can then be demoted another time.
-                    if let Some(entry) = ledger.entry_mut(source.id).filter(|_| claim.0.is_complete()) {
-                        entry.demoted_bytes = Some(claim.0.layout.space[Tier::Ram]);
+                    if let Some(entry) = ledger.entry_mut(source.id).filter(|_| claim.is_complete()) {
+                        entry.demoted_bytes = Some(entry.sizes_of_a_copy().whole(Tier::Ram)[Tier::Ram]);
                     }
                     ledger.counters.demotions += 1;
                     tracing::info!(model = %source.model().short(), "demoted to RAM");
@@ -82,7 +86,7 @@ impl Backups {
             true if version.in_memory().any(Entry::is_leased) => is_spare,
             true => is_not_queued,
             false if !is_behind(version) => return,
-            false if is_whole && is_in_use(ledger, version) => is_spare,
+            false if version.in_memory().any(Entry::is_ready) && is_in_use(ledger, version) => is_spare,
             false => |_, _, _| false,
         };
         self.start(ledger, digest, move |backups| backups.run_backup(digest, may_displace));
@@ -170,25 +174,32 @@ impl Backups {
             return false;
         };
         if backup == Backup::Idle && is_behind(&ledger.versions[&digest]) {
-            let is_whole = ledger.versions[&digest].in_memory().any(|it| it.replica.is_complete());
-            let may_displace: MayDisplace = if is_whole { is_spare } else { |_, _, _| false };
+            let is_ready = ledger.versions[&digest].in_memory().any(Entry::is_ready);
+            let may_displace: MayDisplace = if is_ready { is_spare } else { |_, _, _| false };
             self.start(ledger, digest, move |backups| backups.run_backup(digest, may_displace));
         }
         ledger.versions[&digest].backup == Backup::Running && is_behind(&ledger.versions[&digest])
     }
 
     fn run_backup(&self, digest: Digest, may_displace: MayDisplace) -> io::Result<()> {
-        let Some(claim) = self.reserve_disk(digest, may_displace)? else { return Ok(()) };
+        let Some(mut claim) = self.reserve_disk(digest, may_displace)? else { return Ok(()) };
         let disk = &self.copier.disk;
         disk.announcing_losses(&claim.0, || claim.0.create())?;
         let mut synced = false;
         loop {
             claim.0.home().require_fresh()?;
-            if self.ledger.lock().find(claim.0.id).is_some_and(|(_, entry)| entry.is_writable()) {
+            let ledger = self.ledger.lock();
+            let (version, entry) = ledger.find(claim.0.id).expect("it is claimed");
+            let lacking = wanted_on_disk(version).without(&claim.0.held());
+            let has_room =
+                lacking.is_subset(claim.part().chunks()) && claim.part().chunks().is_subset(&entry.writable);
+            drop(ledger);
+            if has_room {
                 synced &= self.copier.restore(&claim, Pace::Background, &AtomicBool::new(false))? == 0;
-            } else if !claim.0.is_complete() && self.reserve_disk(digest, may_displace)?.is_none() {
-                // It was whole, has rotted, and there is no room to mend it.
-                return Ok(());
+            } else if !lacking.is_empty() {
+                // Memory has widened, or the copy was whole and has rotted.
+                let Some(wider) = self.reserve_disk(digest, may_displace)? else { return Ok(()) };
+                claim = wider;
             }
             let mut ledger = self.ledger.lock();
             let version = &ledger.versions[&digest];
@@ -215,13 +226,9 @@ impl Backups {
             let mut ledger = self.ledger.lock();
             ledger.tiers.root(Tier::Disk).into_iter().try_for_each(TierPath::require_fresh)?;
             ledger.refresh();
-            let Some(manifest) = ledger.versions.get(&digest).map(|it| it.manifest.clone()) else {
-                return Ok(None);
-            };
-            let version = &ledger.versions[&digest];
-            let name = version.model.name.clone();
-            let partial = version.on_disk().map(|entry| (entry.replica.id, entry.growth()));
-            let sizes = Sizes::new(&manifest, ledger.tiers.granules);
+            let Some(version) = ledger.versions.get(&digest) else { return Ok(None) };
+            let (name, sizes) = (version.model.name.clone(), sizes_on_disk(&ledger, version));
+            let partial = version.on_disk().map(|entry| (entry.replica.id, entry.growth(&sizes.part)));
             let may_go = |id| ledger.find(id).is_some_and(|(of, entry)| may_displace(&ledger, of, entry));
             let may_go = |id| may_go(id) && !ledger.outranks_backup(id, digest);
             let mut plan = ledger.plan(true, false).among(|candidate| may_go(candidate.id));
@@ -230,20 +237,23 @@ impl Backups {
             let need =
                 Need { sizes: &sizes, cached: partial, held: partial.filter(|&(id, _)| !plan.may_evict(id)) };
             let step = plan.admit(&[need], Placement::Only(Tier::Disk));
-            if !matches!(step, Step::Wait { .. }) && ledger.make_way([&manifest], Placement::Only(Tier::Disk))
-            {
+            if !matches!(step, Step::Wait { .. }) && ledger.make_way([&sizes], Placement::Only(Tier::Disk)) {
                 continue;
             }
             match step {
                 Step::Place(mut spots) => match spots.remove(0) {
                     Spot::New(layout) if layout.space.fits_in(free) => {
                         return Ok(Some(
-                            ledger.reserve(&name, &manifest, layout, None).claim(Purpose::Backup),
+                            ledger.reserve(&name, &sizes, layout, None).claim(Purpose::Backup, &sizes.part),
                         ));
                     }
                     Spot::Cached(id) if let Some((_, growth)) = partial.filter(|it| it.1.fits_in(free)) => {
-                        ledger.regrow(id, growth, None);
-                        return Ok(ledger.entry_mut(id).map(|entry| entry.claim(Purpose::Backup)));
+                        let entry = ledger.entry_mut(id).expect("found under the same lock");
+                        // What it holds may lie coded, so that gives it no right to write.
+                        if !entry.replica.holds_part(&sizes.part) {
+                            entry.widen(&sizes.part, growth);
+                        }
+                        return Ok(Some(entry.claim(Purpose::Backup, &sizes.part)));
                     }
                     Spot::New(_) | Spot::Cached(_) => {}
                 },
@@ -272,10 +282,25 @@ impl Backups {
     }
 }
 
-/// It is whole in memory, and a reboot would lose some of it.
+/// It is ready in memory, whole or in part, and a reboot would lose some of that.
 pub(crate) fn lacks_disk_copy(version: &Version) -> bool {
-    version.in_memory().any(|it| it.replica.is_complete())
-        && !version.on_disk().is_some_and(|it| it.replica.is_safely_whole())
+    let mut ready = version.in_memory().flat_map(Entry::ready_parts);
+    ready.any(|part| {
+        (part.is_whole() || part.bytes() > 0)
+            && !version.on_disk().is_some_and(|it| it.replica.safely_holds(part))
+    })
+}
+
+/// What memory holds, or has room reserved for.
+fn wanted_on_disk(version: &Version) -> ChunkSet {
+    let mut chunks = held_by(version.in_memory());
+    version.in_memory().for_each(|entry| chunks.add_all(&entry.writable));
+    chunks
+}
+
+fn sizes_on_disk(ledger: &Ledger, version: &Version) -> Sizes {
+    let part = Part::of_chunks(&version.manifest, wanted_on_disk(version));
+    Sizes::of(&version.manifest, &part.into(), ledger.tiers.granules)
 }
 
 fn is_in_use(ledger: &Ledger, version: &Version) -> bool {
@@ -291,13 +316,23 @@ fn is_not_queued(ledger: &Ledger, version: &Version, _: &Entry) -> bool {
 
 /// What a version that catches up may displace. A prefetch may just have displaced that version, and said "staged".
 fn is_spare(ledger: &Ledger, version: &Version, on_disk: &Entry) -> bool {
-    !on_disk.is_claimed() && on_disk.staged_seconds_left == 0 && !is_in_use(ledger, version)
+    // It would otherwise keep the part that is in use off the disk for ever.
+    let has_another_part = || {
+        let (held, wanted) = (on_disk.replica.held(), wanted_on_disk(version));
+        !ledger.queue.wants(version.model.digest)
+            && lacks_disk_copy(version)
+            && !held.is_subset(&wanted)
+            && !wanted.is_subset(&held)
+    };
+    !on_disk.is_claimed()
+        && on_disk.staged_seconds_left == 0
+        && (!is_in_use(ledger, version) || !version.pinned && has_another_part())
 }
 
 /// Only a version that is in use displaces others, and only those that are not, so no two take turns.
 fn has_room(ledger: &Ledger, version: &Version, spare_space: &OnceCell<Space>) -> bool {
-    let whole = || Sizes::new(&version.manifest, ledger.tiers.granules).whole(Tier::Disk);
-    let needed = version.on_disk().map_or_else(whole, Entry::growth);
+    let sizes = sizes_on_disk(ledger, version);
+    let needed = version.on_disk().map_or(sizes.whole(Tier::Disk), |entry| entry.growth(&sizes.part));
     let spare = || {
         let on_disk = ledger.entries().filter(|(_, entry)| entry.replica.is_on_disk());
         on_disk

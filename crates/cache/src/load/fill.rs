@@ -1,7 +1,8 @@
-//! A load's hold on a reserved version, from admission until its reader has the lease.
+//! A load's hold on a reserved version or part of one, from admission until its reader has the lease.
 
 use std::{
     collections::BTreeMap,
+    fs::File,
     io,
     path::PathBuf,
     sync::{
@@ -11,7 +12,7 @@ use std::{
     time::Instant,
 };
 
-use chainload_model::{ChunkId, ChunkSet, Manifest};
+use chainload_model::{ChunkId, ChunkSet, Manifest, Part};
 use tokio::sync::watch;
 
 use crate::{
@@ -24,7 +25,7 @@ use crate::{
         restore::{Copier, Pace},
     },
     shared::{Claim, Ledger, Version},
-    tiers::replica::Replica,
+    tiers::{files::open_for_reading, part_folder::PartFolder, replica::Replica},
 };
 
 /// Looking at a file takes seven system calls, so up to here the caller's thread can do it.
@@ -37,6 +38,7 @@ const QUICK_DEPTH: usize = 6;
 pub struct Fill {
     pub(super) copier: Copier,
     pub(super) claim: Arc<Claim>,
+    pub(super) folder: Arc<PartFolder>,
     preempted: Option<watch::Receiver<()>>,
 }
 
@@ -54,7 +56,7 @@ struct CancelOnDrop(Arc<AtomicBool>);
 
 impl Fill {
     pub(super) fn new(copier: Copier, claim: Arc<Claim>, preempted: Option<watch::Receiver<()>>) -> Self {
-        Self { copier, claim, preempted }
+        Self { folder: claim.0.folder_of(claim.part()), copier, claim, preempted }
     }
 
     pub(super) fn replica(&self) -> &Arc<Replica> {
@@ -86,12 +88,25 @@ impl Fill {
         self.preempted.is_none()
     }
 
+    /// All that it wants, held or not. Whatever else is said of a fill is said of these.
+    pub fn part(&self) -> &ChunkSet {
+        self.asked().chunks()
+    }
+
+    pub fn asked(&self) -> &Arc<Part> {
+        self.claim.part()
+    }
+
     pub fn is_complete(&self) -> bool {
-        self.replica().is_complete()
+        self.claim.is_complete()
     }
 
     pub fn missing(&self) -> ChunkSet {
-        self.replica().missing()
+        self.claim.missing()
+    }
+
+    pub fn total_bytes(&self) -> u64 {
+        self.asked().bytes()
     }
 
     pub fn holds(&self, id: ChunkId) -> bool {
@@ -99,7 +114,10 @@ impl Fill {
     }
 
     pub fn held_bytes(&self) -> u64 {
-        self.replica().chunks.lock().bytes.0.iter().sum()
+        match self.asked().is_whole() {
+            true => self.replica().chunks.lock().bytes.0.iter().sum(),
+            false => self.total_bytes() - self.manifest().bytes_of(&self.missing()),
+        }
     }
 
     /// # Panics
@@ -173,46 +191,61 @@ impl Fill {
         }
         if replica.is_on_disk() {
             apart(move || disk.sync(&replica)).await??;
-            return if self.replica().is_safely_whole() { Ok(None) } else { Err(SealError::Incomplete) };
+            return if self.replica().safely_holds(self.asked()) {
+                Ok(None)
+            } else {
+                Err(SealError::Incomplete)
+            };
         }
         replica.folders.renew_roots()?;
-        if has_suspects() || !is_quick_to_look_at(&replica.manifest) || !replica.model_dir.is_sealed() {
-            let (asked, mut turn) = (Instant::now(), replica.turn.clone().lock_owned().await);
-            if has_suspects() || turn.is_none_or(|began| began <= asked) {
+        let is_sealed = || {
+            self.asked().is_whole() && is_quick_to_look_at(&replica.manifest) && replica.model_dir.is_sealed()
+        };
+        if has_suspects() || !is_sealed() {
+            let (asked, folder, turn) =
+                (Instant::now(), self.folder.clone(), replica.turn.clone().lock_owned().await);
+            if has_suspects() || folder.sealed.lock().is_none_or(|began| began <= asked) {
                 let seal = move || {
-                    let began = Instant::now();
-                    verifier.seal(&replica).map(|()| *turn = replica.is_complete().then_some(began))
+                    let (began, _turn) = (Instant::now(), turn);
+                    let sealed = verifier.seal(&replica, &folder);
+                    sealed.map(|()| *folder.sealed.lock() = replica.holds_part(&folder.part).then_some(began))
                 };
                 tokio::task::spawn_blocking(seal).await.map_err(io::Error::other)??;
             }
         }
         // Another load may have fetched what the seal found rotten, but that file does not open until it is hashed.
-        if !self.is_complete() || !self.replica().folders.are_all_in_model() {
+        if !self.is_complete()
+            || !self.asked().files().iter().all(|&file| self.replica().folders.is_in_model(file))
+        {
             return Err(SealError::Incomplete);
         }
-        if self.replica().gate.is_spread() {
-            let replica = self.replica().clone();
-            apart(move || replica.gate.open()).await??;
+        if self.folder.gate.is_spread() {
+            let folder = self.folder.clone();
+            apart(move || folder.gate.open()).await??;
         }
         // Drops the replica that this one was promoted from.
         self.copier.ledger.lock().refresh();
-        Ok(Some(self.replica().model_dir.path().shown()))
+        Ok(Some(self.folder.dir.join(chainload_gate::MODEL).shown()))
     }
 
     /// Whether nothing is known to have happened to what a reader with this view would get, since they were readied.
     pub async fn are_unchanged(fills: &[Arc<Self>], view: View) -> bool {
-        let replicas = BTreeMap::from_iter(fills.iter().map(|it| (it.replica().id, it.replica().clone())));
+        let replicas = BTreeMap::from_iter(
+            fills.iter().map(|it| (it.replica().id, (it.replica().clone(), it.folder.clone()))),
+        );
         // Another reader's hashing would look like a change. All take their turns in one order.
         let mut turns = Vec::new();
-        for replica in replicas.values() {
+        for (replica, _) in replicas.values() {
             turns.push(replica.turn.clone().lock_owned().await);
         }
-        let is_quick = replicas.values().all(|it| is_quick_to_look_at(&it.manifest));
+        let is_quick = replicas.values().all(|(it, _)| is_quick_to_look_at(&it.manifest));
         let look = move || {
             let _turns = turns;
-            replicas.values().all(|replica| {
-                let view = if replica.is_complete() { View::Whole } else { view };
-                replica.suspects.lock().is_empty() && replica.model_dir.is_unchanged(view)
+            replicas.values().all(|(replica, folder)| {
+                let view = if replica.holds_part(&folder.part) { View::Whole } else { view };
+                replica.suspects.lock().is_empty()
+                    && replica.model_dir.is_unchanged(&folder.part, view)
+                    && folder.links.iter().all(|links| links.is_closed())
             })
         };
         if is_quick { look() } else { tokio::task::spawn_blocking(look).await.unwrap_or(false) }
@@ -220,16 +253,18 @@ impl Fill {
 
     /// Readies a version in memory for readers that take its files as they land, and tells which have.
     pub async fn open_early(&self) -> io::Result<watch::Receiver<Arrivals>> {
-        let (verifier, replica) = (self.copier.verifier.clone(), self.replica().clone());
+        let (verifier, replica, folder) =
+            (self.copier.verifier.clone(), self.replica().clone(), self.folder.clone());
         let turn = replica.turn.clone().lock_owned().await;
-        tokio::task::spawn_blocking(move || verifier.open_early(&replica).map(|()| drop(turn))).await??;
-        Ok(self.replica().early.arrivals())
+        tokio::task::spawn_blocking(move || verifier.open_early(&replica, &folder).map(|()| drop(turn)))
+            .await??;
+        Ok(self.folder.early.arrivals())
     }
 
     /// The same, without looking at the files again if this agent has opened it early already.
     pub async fn follow_early(&self) -> io::Result<watch::Receiver<Arrivals>> {
-        let arrivals = self.replica().early.arrivals();
-        if arrivals.borrow().is_some() && !self.replica().gate.is_shut() {
+        let arrivals = self.folder.early.arrivals();
+        if arrivals.borrow().is_some() && !self.folder.gate.is_shut() {
             Ok(arrivals)
         } else {
             self.open_early().await
@@ -238,17 +273,17 @@ impl Fill {
 
     /// What readers are given: a way to the stable path that has `model`'s name in it. It is due after [`Self::show`].
     pub fn named_path(&self, model: &chainload_model::ModelRef) -> std::io::Result<PathBuf> {
-        crate::tiers::named_path::make(self.replica().stable_path().links, model).map(|it| it.shown())
+        crate::tiers::named_path::make(&self.folder.stable_path().link(), &model.name).map(|it| it.shown())
     }
 
     /// [`Self::show`] makes it lead to this fill's files.
     pub fn stable_path(&self) -> PathBuf {
-        self.replica().stable_path().link().shown()
+        self.folder.stable_path().link().shown()
     }
 
     /// `None` if the stable path leads to an ordinary directory that is whole.
     pub fn gated(&self) -> Option<crate::Gated> {
-        self.replica().stable_path().is_gated().then(|| self.replica().gate.describe())
+        self.folder.stable_path().is_gated().then(|| self.folder.gate.describe())
     }
 
     /// The path has moved up to another copy, so [`Self::show`] leaves it there. A reader must be admitted again.
@@ -257,13 +292,15 @@ impl Fill {
     }
 
     fn is_overtaken_in(&self, ledger: &Ledger) -> bool {
-        let is_above = |it: &Replica| it.layout.home < self.replica().layout.home && it.has_the_path();
+        let has_the_path = |it: Arc<PartFolder>| it.part == self.folder.part && it.stable_path().leads_here();
+        let is_above =
+            |it: &Replica| it.layout.home < self.replica().layout.home && it.part_folders().any(has_the_path);
         self.is_complete() && self.other_whole_copies(ledger).any(|it| is_above(it) && !it.is_deleted())
     }
 
     fn other_whole_copies<'l>(&self, ledger: &'l Ledger) -> impl Iterator<Item = &'l Replica> {
         let copies = ledger.versions.get(&self.manifest().digest()).into_iter().flat_map(Version::in_memory);
-        copies.map(|it| &*it.replica).filter(|it| it.id != self.replica().id && it.is_complete())
+        copies.map(|it| &*it.replica).filter(|it| it.id != self.replica().id && it.holds_part(self.asked()))
     }
 
     /// The path belongs to the highest whole copy. Returns false if that is another, or if a reader would lose files.
@@ -274,27 +311,32 @@ impl Fill {
         {
             return Ok(false);
         }
-        self.replica().show(view)
+        if view == View::Whole {
+            self.folder.early.complete_old_links(self.manifest());
+        }
+        self.folder.show(view)
+    }
+
+    /// For a reader of ranges, once it is sealed. Only the part's chunks may be read, since the rest are holes.
+    pub fn open(&self, path: &str) -> io::Result<File> {
+        let file = self.manifest().find(path).filter(|&file| self.asked().uses(self.manifest(), file));
+        let file = file.ok_or(io::ErrorKind::NotFound)?;
+        self.replica().folders.while_in_place(file, |path, _| open_for_reading(&path))
     }
 
     /// Keep the offer and this fill until the reader has taken its lock. Listings name it by `pid`.
     pub fn offer_lease(&self, pid: Option<u32>) -> io::Result<Offer> {
-        let leases = self.replica().leases().ok_or(io::ErrorKind::Unsupported)?;
-        // Or a look at the leases under that lock might miss this one.
         let _ledger = self.copier.ledger.lock();
-        let mut offers = self.replica().offers_until_sweep.lock();
-        *offers = offers.checked_sub(1).map_or_else(|| leases.sweep(), Ok)?;
-        leases.offer(&self.replica().home().shown(), pid)
+        if self.is_for_disk() { Err(io::ErrorKind::Unsupported.into()) } else { self.folder.offer_lease(pid) }
     }
 
     /// Due between an offer and its hand-over. Readers that share a copy are kept from changing it, where they can be.
     /// With `has_lease`, one more of the leases is this reader's own.
     pub async fn protect_if_shared(&self, has_lease: bool) {
         let replica = self.replica().clone();
-        if self.is_complete()
-            && !replica.immutable.is(true)
-            && replica.leases().is_some_and(|it| it.are_more_than(1 + usize::from(has_lease)))
-        {
+        let leases =
+            || replica.part_folders().map(|it| it.leases().all_live().take(3).count()).sum::<usize>();
+        if replica.is_complete() && !replica.immutable.is(true) && leases() > 1 + usize::from(has_lease) {
             let turn = replica.turn.clone().lock_owned().await;
             _ = tokio::task::spawn_blocking(move || (crate::recovery::sentinel::protect(&replica), turn).0)
                 .await;
@@ -304,7 +346,7 @@ impl Fill {
     /// Leases the version for as long as a process lives, even if it closes the lease's descriptor.
     /// Returns the tie unless somebody keeps it already. Dropping that does not end it.
     pub fn tie_to_process(&self, pid: u32) -> io::Result<Option<crate::Tie>> {
-        self.replica().leases().map_or(Ok(None), |leases| leases.tie_to_process(pid))
+        if self.is_for_disk() { Ok(None) } else { self.folder.leases().tie_to_process(pid) }
     }
 }
 

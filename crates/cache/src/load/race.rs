@@ -45,7 +45,7 @@ impl Race {
     }
 
     pub fn chunks(&self) -> ChunkSet {
-        self.source.held().without(&self.target.0.held())
+        self.source.held().common(&self.target.missing())
     }
 
     /// Blocks.

@@ -81,7 +81,7 @@ impl Copier {
         sources.sort_by_key(|source| (source.is_on_disk(), is_other_version(source)));
         let (mut copied, besides_weights) = (0, target.manifest.chunks_besides_weights());
         for source in sources {
-            let missing = target.missing();
+            let missing = claim.missing();
             if missing.is_empty() {
                 break;
             }

@@ -3,7 +3,6 @@
 use crate::{
     Tier,
     disk::apart,
-    ledger::backend::StoredReplica,
     shared::SharedLedger,
     tiers::{
         gate::{clear_away, left_behind},
@@ -15,9 +14,11 @@ use crate::{
 pub(crate) async fn tend(ledger: &SharedLedger) {
     let (gate, repairs, gone) = {
         let ledger = ledger.lock();
-        let repairs = ledger.entries().filter_map(|(version, entry)| {
-            let (replica, is_in_use) = (&entry.replica, || entry.is_claimed() || entry.is_leased());
-            Some((replica.gate.review(is_in_use, version.is_pinned_to(replica))?, replica.clone()))
+        let folders =
+            ledger.entries().flat_map(|it| it.1.replica.part_folders().map(move |folder| (it, folder)));
+        let repairs = folders.filter_map(|((version, entry), folder)| {
+            let is_in_use = || entry.is_claimed() || folder.leases().are_held();
+            Some((folder.gate.review(is_in_use, version.is_pinned_to(&entry.replica))?, folder))
         });
         let gone = Tier::MEMORY.into_iter().filter_map(|tier| ledger.tiers.root(tier)).flat_map(left_behind);
         (ledger.tiers.gate.clone(), Vec::from_iter(repairs), Vec::from_iter(gone))
@@ -25,7 +26,7 @@ pub(crate) async fn tend(ledger: &SharedLedger) {
     gate.reap();
     if !repairs.is_empty() || !gone.is_empty() {
         _ = apart(move || {
-            repairs.into_iter().for_each(|(repair, replica)| replica.gate.repair(repair));
+            repairs.into_iter().for_each(|(repair, folder)| folder.gate.repair(repair));
             gone.iter().for_each(|replica| clear_away(&gate, replica));
         })
         .await;
@@ -33,15 +34,21 @@ pub(crate) async fn tend(ledger: &SharedLedger) {
 }
 
 /// Blocks. Due before a file is withdrawn, so that a reader who asks for it waits until it is back.
-pub(crate) fn shield_readers(ledger: &SharedLedger, replica: &Replica) {
-    let has_readers = || {
-        let ledger = ledger.lock();
-        (ledger.tiers.gate.is_available() && replica.has_the_path() && replica.is_leased()).then_some(ledger)
-    };
-    if has_readers().is_some()
-        && replica.gate.open().is_ok()
-        && let Some(_ledger) = has_readers()
-    {
-        _ = replica.stable_path().lead_here(true);
+pub(crate) fn shield_readers(ledger: &SharedLedger, replica: &Replica, rotten: &chainload_model::ChunkSet) {
+    for folder in replica.part_folders() {
+        let has_readers = || {
+            let ledger = ledger.lock();
+            (ledger.tiers.gate.is_available()
+                && folder.stable_path().leads_here()
+                && folder.leases().are_held())
+            .then_some(ledger)
+        };
+        if folder.part.chunks().meets(rotten)
+            && has_readers().is_some()
+            && folder.gate.open().is_ok()
+            && let Some(_ledger) = has_readers()
+        {
+            _ = folder.stable_path().lead_here(true);
+        }
     }
 }

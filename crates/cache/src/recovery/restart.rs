@@ -18,8 +18,8 @@ use crate::{
     ledger::{
         backend::StoredReplica,
         contents::{Contents, ReplicaId},
+        entry::STAGED_SECONDS,
         layout::Sizes,
-        version::STAGED_SECONDS,
     },
     load::rise::resume_rises,
     pins::Pins,
@@ -31,6 +31,7 @@ use crate::{
         folders::{MARKS, PREFETCHED},
         names,
         open::Tiers,
+        part_folder::owner_of,
         record::{BOOT, RECORD, Record},
         removal::Removal,
         replica::Replica,
@@ -75,7 +76,8 @@ pub(crate) fn recover(ledger: &mut Ledger, pins: &Arc<Pins>) -> io::Result<()> {
         let Some(root) = ledger.tiers.root(tier) else { continue };
         remove_dead_links(root);
         let names = unless_shortage(root.names())?.unwrap_or_default();
-        for (key, dir) in replica_folders(root, &names).filter(|(_, dir)| is_folder(dir)) {
+        let folders = names.iter().filter_map(|name| Some((owner_of(name)?, root.join(name))));
+        for (key, dir) in folders.filter(|(_, dir)| is_folder(dir)) {
             ledger.next_id = ledger.next_id.max(key.0.saturating_add(1));
             in_memory.entry(key).or_default().push((tier, dir));
         }
@@ -91,7 +93,9 @@ pub(crate) fn recover(ledger: &mut Ledger, pins: &Arc<Pins>) -> io::Result<()> {
     {
         tracing::info!(dir = ?replica.home(), "removing a copy that has no chunks, unless it is leased");
     }
-    untie::settle(|| found.replicas.iter().filter_map(Replica::leases).for_each(Leases::untie_the_dead));
+    untie::settle(|| {
+        found.replicas.iter().flat_map(Replica::part_folders).for_each(|it| it.leases().untie_the_dead())
+    });
     resume_rises(&found.replicas);
     pins.hold_in(ledger);
     found.hand_over(ledger);
@@ -194,7 +198,7 @@ impl Found {
             match read {
                 Ok((replica, marks)) => {
                     *replica.other_names.lock() = names::read(dir);
-                    replica.adopt(&marks);
+                    replica.adopt(&marks, &dirs)?;
                     self.replicas.push(replica);
                     return Ok(());
                 }

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_model::{ChunkId, ChunkSet, Digest};
+use chainload_model::{ChunkId, ChunkSet, Digest, Part};
 use parking_lot::Mutex;
 
 use crate::{
@@ -21,6 +21,7 @@ use crate::{
     shared::{Claim, SharedLedger},
     tiers::{
         files::{is_shortage, open_for_reading, open_for_writing, own_file},
+        part_folder::PartFolder,
         replica::{REVERIFYING, Replica},
         tracking::Doubt,
     },
@@ -98,36 +99,40 @@ impl Verifier {
         });
     }
 
-    /// Blocks. Readies a replica in memory for readers, unless it turns out to lack chunks.
-    pub fn seal(&self, replica: &Replica) -> io::Result<()> {
+    /// Blocks. Readies a part in memory for readers, unless it turns out to lack chunks.
+    pub fn seal(&self, replica: &Replica, PartFolder { part, links, .. }: &PartFolder) -> io::Result<()> {
         self.reverify(replica)?;
-        let _turn = replica.checking.lock();
-        if !replica.is_complete() {
+        let (_turn, tree) = (replica.checking.lock(), &replica.model_dir.tree);
+        if !replica.holds_part(part) {
             return Ok(());
         }
         let sealed = until_settled(|_| {
-            if !replica.model_dir.tree.is_closed() {
+            if !tree.is_closed() {
                 replica.allow_changes();
             }
-            replica.model_dir.tree.open()?;
-            self.verify_files(replica)?;
-            Ok(!replica.is_complete() || replica.model_dir.tree.close()?)
+            tree.open()?;
+            // A whole copy is sealed whole, so that it can be made immutable.
+            let is_complete = replica.is_complete();
+            self.verify_part(replica, if is_complete { &replica.whole } else { part })?;
+            Ok((!(is_complete && replica.is_complete()) || tree.close()?)
+                && links.as_ref().map_or(Ok(true), |it| it.close())?)
         });
         sealed.inspect_err(|error| replica.handle_write_error(error))?;
-        if replica.is_complete() {
+        if replica.holds_part(part) {
             replica.forget_write_errors();
         }
         Ok(())
     }
 
     /// Blocks. The same for a reader that takes files as they land.
-    pub fn open_early(&self, replica: &Replica) -> io::Result<()> {
+    pub fn open_early(&self, replica: &Replica, folder: &PartFolder) -> io::Result<()> {
         self.reverify(replica)?;
         let _turn = replica.checking.lock();
         let _visit = replica.open_files.visit()?;
         replica.folders.renew_roots()?;
         self.verify_files(replica)?;
-        replica.open_early()
+        folder.links.iter().try_for_each(|links| until_settled(|_| links.close()))?;
+        replica.open_early(folder)
     }
 
     /// Blocks. Due before a load builds on chunks that an earlier one left. After a restart it fetches while
@@ -150,6 +155,35 @@ impl Verifier {
     fn verify_files(&self, replica: &Replica) -> io::Result<()> {
         self.settle(replica, &Vec::from_iter(replica.layout.files()))
             .inspect_err(|error| replica.handle_write_error(error))
+    }
+
+    /// Of a file that stays unfinished, the part's chunks are hashed unless nobody else can have written to it.
+    fn verify_part(&self, replica: &Replica, part: &Part) -> io::Result<()> {
+        let files = Vec::from_iter(replica.layout.files().filter(|&file| part.uses(&replica.manifest, file)));
+        let unfinished =
+            || files.iter().copied().filter(|&file| !replica.model_dir.tracker.is_finished(file));
+        unfinished().for_each(|file| replica.close_if_idle(file));
+        self.settle(replica, &files)?;
+        let is_in_doubt =
+            |&file: &usize| replica.unless_writing(file, || replica.model_dir.check(file)) != Some(Ok(()));
+        let doubted: ChunkSet =
+            unfinished().filter(is_in_doubt).flat_map(|it| replica.manifest.chunks_of_file(it)).collect();
+        self.forget(replica, &find_rotten(replica, &doubted.common(part.chunks()).common(&replica.held()))?);
+        Ok(())
+    }
+
+    /// Tells the readers of parts if their links have changed, or their ranges in these files. `checking` is held.
+    pub fn look_after_parts(&self, replica: &Replica, files: impl Iterator<Item = usize> + Clone) {
+        for folder in replica.part_folders().skip(1).filter(|folder| folder.leases().are_held()) {
+            folder.links.iter().for_each(|links| links.tell_readers_of_a_change());
+            let has_ranges = |&file: &usize| {
+                folder.part.place_of(file).is_none() && folder.part.uses(&replica.manifest, file)
+            };
+            _ = self.settle(
+                replica,
+                &Vec::from_iter(files.clone().filter(has_ranges).filter(|&it| !replica.holds_file(it))),
+            );
+        }
     }
 
     /// Hashing takes long, so after any it looks at all the files again.
@@ -262,9 +296,9 @@ impl Verifier {
         }
         // First, since a gate that has been stopped takes seconds to give up on.
         rotten.iter().for_each(|id| replica.tell_readers_of_rot(id));
-        super::gates::shield_readers(&self.ledger, replica);
+        super::gates::shield_readers(&self.ledger, replica, rotten);
         rotten.iter().for_each(|id| _ = replica.forget(id));
-        let readers = replica.leases().map(|leases| leases.holders()).unwrap_or_default();
+        let readers = replica.holders();
         tracing::error!(
             model = %replica.model().short(), tier = %replica.layout.home, chunks = rotten.len(),
             readers = ?Vec::from_iter(readers.iter().map(|reader| reader.pid)),

@@ -52,11 +52,11 @@ impl Scrubber {
         Some(share.max(Duration::from_secs_f64(bytes / MAX_BYTES_PER_SECOND)))
     }
 
-    /// Blocks. Finds what has been deleted or cut short from a version's whole copies, without reading them.
+    /// Blocks. Finds what has been deleted or cut short from a version's copies, without reading them.
     pub(crate) fn look_for_deletions(&self, digest: Digest) {
         let ledger = self.ledger.lock();
         let entries = ledger.versions.get(&digest).into_iter().flat_map(|version| &version.entries);
-        let replicas = Vec::from_iter(entries.map(|it| it.replica.clone()).filter(|it| it.is_complete()));
+        let replicas = Vec::from_iter(entries.map(|it| it.replica.clone()));
         drop(ledger);
         for replica in replicas {
             if let Some(copy) = replica.on_disk.clone() {
@@ -67,9 +67,11 @@ impl Scrubber {
                 Ok(found) => (found.st_size as u64) < replica.manifest.files()[file].size,
                 Err(error) => error.kind() == io::ErrorKind::NotFound,
             };
-            let mut lost = replica.layout.files().filter(is_lost);
+            let mut lost = replica.layout.files().filter(|&file| replica.has_begun(file)).filter(is_lost);
             // One rotten chunk has all the others checked.
-            if let Some(id) = lost.find_map(|file| replica.manifest.chunks_of_file(file).next_back()) {
+            if let Some(id) =
+                lost.find_map(|file| replica.manifest.chunks_of_file(file).rfind(|&id| replica.holds(id)))
+            {
                 self.check(&replica, id);
             }
         }

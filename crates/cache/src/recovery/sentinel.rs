@@ -89,6 +89,7 @@ impl Sentinel {
         let mut files = BTreeSet::from_iter(replica.model_dir.tracker.touched());
         files.extend((notes.next_file..).take(FILES_PER_ROUND.min(count)).map(|file| file % count));
         notes.next_file += FILES_PER_ROUND;
+        self.verifier.look_after_parts(replica, files.iter().copied());
         for (file, flaw) in files.into_iter().filter_map(|file| Some((file, notes.examine(replica, file)?))) {
             replica.tell_readers(file, flaw);
             replica.allow_changes();

@@ -1,7 +1,7 @@
 use std::{fs, os::unix::fs::FileExt, sync::Arc};
 
 use super::rig::*;
-use crate::{ledger::version::Purpose, *};
+use crate::{ledger::entry::Purpose, *};
 
 fn disk_file(node: &Node, name: &str) -> std::path::PathBuf {
     files_under(&node.root(Tier::Disk)).into_iter().find(|path| path.ends_with(name)).unwrap()

@@ -180,7 +180,7 @@ async fn naming_the_holders_neither_spoils_an_offer_nor_passes_for_a_lease() {
         }
     });
     while !offers.is_finished() {
-        replica.leases().unwrap().holders();
+        replica.holders();
     }
     offers.join().unwrap();
 }

@@ -18,6 +18,7 @@ mod lost_writes;
 mod measuring;
 mod mishaps;
 mod names;
+mod parts;
 mod passing;
 mod pin_histories;
 mod pin_list;

@@ -9,7 +9,7 @@ use std::{
 use super::rig::*;
 use crate::{
     admission::ticket::Ticket,
-    ledger::{backend::TierBackend, layout::Sizes, version::Purpose},
+    ledger::{backend::TierBackend, entry::Purpose, layout::Sizes},
     *,
 };
 
@@ -69,8 +69,12 @@ fn growth_of(work: impl Fn(&Cache)) -> f64 {
     for numbers in [0..50, 50..1600] {
         for number in numbers {
             let (model, mut ledger) = (Model::sized(&format!("small-{number}"), &[10]), cache.ledger());
-            let layout = Sizes::new(&model.manifest, ledger.tiers.granules()).all_in(Tier::Accel);
-            claims.push(ledger.reserve(&model.name, &model.manifest, layout, None).claim(Purpose::Reader));
+            let sizes = Sizes::new(&model.manifest, ledger.tiers.granules());
+            claims.push(
+                ledger
+                    .reserve(&model.name, &sizes, sizes.all_in(Tier::Accel), None)
+                    .claim(Purpose::Reader, &sizes.part),
+            );
         }
         let time = |_| {
             let began = Instant::now();

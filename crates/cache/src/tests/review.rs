@@ -9,7 +9,7 @@ pub(super) async fn stage(cache: &Cache, model: &Model) {
     let request = Request { priority: Priority::Prefetch, ..model.request(Placement::Only(Tier::Disk)) };
     loop {
         let fill = cache.admit(request.clone(), |_| {}).await.unwrap();
-        if cache.ledger().versions[&model.digest()].on_disk().is_some_and(|it| it.is_writable())
+        if cache.ledger().versions[&model.digest()].on_disk().is_some_and(|it| it.may_write(0))
             || fill.is_complete()
         {
             fill.restore().await.unwrap();

@@ -83,7 +83,15 @@ impl Model {
 
     pub fn request(&self, placement: Placement) -> Request {
         let (name, manifest) = (self.name.clone(), self.manifest.clone());
-        Request { name, manifest, placement, priority: Priority::Reader, no_wait: false, has_lease: false }
+        Request {
+            name,
+            manifest,
+            placement,
+            priority: Priority::Reader,
+            no_wait: false,
+            has_lease: false,
+            part: None,
+        }
     }
 
     pub async fn admit(&self, cache: &Cache) -> Arc<Fill> {

@@ -302,7 +302,7 @@ async fn the_part_away_from_home_takes_one_page_besides_its_files() {
         let cache = node.open();
         model.load(&cache).await;
         let layout = cache.ledger().entries().next().unwrap().1.replica.layout.clone();
-        let files = layout.part(Accel).count() as u64;
+        let files = layout.files_in(Accel).count() as u64;
         assert_eq!(layout.space[Accel], files * model.manifest.files()[0].size + 4096);
         node.check_ledger(&cache);
     }

@@ -44,11 +44,12 @@ impl Early {
         self.note.exists()
     }
 
-    pub fn open(&self, files: usize, is_ready: impl Fn(usize) -> bool) -> io::Result<()> {
+    pub fn open(&self, files: &[usize], is_ready: impl Fn(usize) -> bool) -> io::Result<()> {
         if !self.was_opened() {
             open_for_writing(&self.note)?;
         }
-        self.arrivals.send_modify(|all| *all = Some((0..files).filter(|&file| is_ready(file)).collect()));
+        self.arrivals
+            .send_modify(|all| *all = Some(files.iter().copied().filter(|&file| is_ready(file)).collect()));
         Ok(())
     }
 

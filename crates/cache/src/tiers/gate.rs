@@ -20,6 +20,7 @@ use std::{
 };
 
 use chainload_gate::{Gate, Hold, MODEL, Place, Plan, PlannedFile};
+use chainload_model::Part;
 use chainload_paths::gate::{GATES, device_of_folder};
 use parking_lot::Mutex;
 
@@ -51,6 +52,9 @@ pub(crate) struct ReplicaGate {
     gate: Gate,
     contents: Arc<Contents>,
     folders: Arc<Folders>,
+    /// What it shows, and that one's [folder](super::part_folder).
+    part: Arc<Part>,
+    dir: TierPath,
     /// Held while a gate is started or cleared away.
     changing: Mutex<()>,
     state: Mutex<State>,
@@ -74,11 +78,19 @@ enum State {
 
 impl ReplicaGate {
     /// Touches no file.
-    pub fn new(gate: Gate, contents: Arc<Contents>, folders: Arc<Folders>) -> Self {
+    pub fn new(
+        gate: Gate,
+        contents: Arc<Contents>,
+        folders: Arc<Folders>,
+        part: Arc<Part>,
+        dir: TierPath,
+    ) -> Self {
         Self {
             gate,
             contents,
             folders,
+            part,
+            dir,
             changing: Mutex::default(),
             state: Mutex::new(State::Shut),
             is_pinned: false.into(),
@@ -86,8 +98,9 @@ impl ReplicaGate {
         }
     }
 
+    /// Whether only a gate can show it. A part's links lead into either tier.
     pub fn is_spread(&self) -> bool {
-        self.contents.layout.tiers().count() > 1
+        self.part.is_whole() && self.contents.layout.tiers().count() > 1
     }
 
     /// Whether none has been asked for since the last ended.
@@ -95,9 +108,13 @@ impl ReplicaGate {
         matches!(*self.state.lock(), State::Shut | State::Abandoned | State::Vacated)
     }
 
+    pub fn may_be_mounted(&self) -> bool {
+        self.is_stuck.load(Relaxed) || Hold::has_a_trace(&self.place())
+    }
+
     /// Takes hold of an earlier agent's gate.
     pub fn adopt(&self) {
-        *self.state.lock() = match self.take_hold(self.contents.is_complete()) {
+        *self.state.lock() = match self.take_hold(self.contents.holds_part(&self.part)) {
             Ok(Some(hold)) => State::Held(hold),
             _ if Hold::has_a_trace(&self.place()) => State::Abandoned,
             _ => State::Shut,
@@ -141,12 +158,12 @@ impl ReplicaGate {
             State::Shut | State::Abandoned | State::Vacated => Err("the gate has ended".into()),
         };
         let is_spread = self.is_spread();
-        Gated { is_arriving: !is_spread || !self.contents.is_complete(), is_spread, gate }
+        Gated { is_arriving: !is_spread || !self.contents.holds_part(&self.part), is_spread, gate }
     }
 
     /// A file has come into `model/`, or has left it.
     pub fn announce(&self, file: usize) {
-        if let State::Held(hold) = &*self.state.lock() {
+        if let (State::Held(hold), Some(file)) = (&*self.state.lock(), self.part.place_of(file)) {
             hold.announce(file);
         }
     }
@@ -185,7 +202,7 @@ impl ReplicaGate {
             }
             State::Held(_) | State::Silent(_) | State::Abandoned if Hold::has_a_trace(&self.place()) => {
                 Some(match is_pinned || is_in_use() {
-                    true if self.is_spread() || !self.contents.is_complete() => Repair::Open,
+                    true if self.is_spread() || !self.contents.holds_part(&self.part) => Repair::Open,
                     is_in_use => Repair::Clear { unmounts: !(is_in_use && self.place().is_bypassed()) },
                 })
             }
@@ -226,7 +243,7 @@ impl ReplicaGate {
     fn clear(&self, unmounts: bool) {
         // All its readers were in that gate, and a daemon that `run` has left watches only its lease.
         if self.is_spread() {
-            Leases(self.folders.home()).spoil("its gate has died");
+            Leases(&self.dir).spoil("its gate has died");
         }
         let failure = self.gate.end_stranded(self.place(), unmounts).err().map(tracing::field::display);
         let can_retry = self.gate.is_available() && device_of_folder(&self.place().mount_point()).is_some();
@@ -257,22 +274,26 @@ impl ReplicaGate {
     }
 
     fn place(&self) -> Place {
-        place_of(self.folders.home())
+        place_of(&self.dir)
     }
 
     fn plan(&self) -> Plan {
         let Contents { manifest, layout, .. } = &*self.contents;
-        let files =
-            layout.files().map(|at| (&manifest.files()[at], layout.tier_of(at))).map(|(file, tier)| {
-                PlannedFile {
-                    path: file.path.clone(),
-                    size: file.size,
-                    is_in_other_root: tier != layout.home,
-                }
-            });
+        let files = self.part.files().iter().map(|&at| (&manifest.files()[at], layout.tier_of(at))).map(
+            |(file, tier)| PlannedFile {
+                path: file.path.clone(),
+                size: file.size,
+                is_in_other_root: tier != layout.home,
+            },
+        );
         let other = layout.tiers().find(|&tier| tier != layout.home);
         let other_root = other.map(|tier| self.folders.of(tier).shown_root().into());
-        Plan { place: self.place(), other_root, files: files.collect() }
+        Plan {
+            place: self.place(),
+            copy: place_of(self.folders.home()).name,
+            other_root,
+            files: files.collect(),
+        }
     }
 }
 

@@ -18,6 +18,8 @@ pub(crate) mod named_path;
 pub(crate) mod names;
 pub(crate) mod open;
 pub(crate) mod orphans;
+pub(crate) mod part_folder;
+mod part_links;
 pub(crate) mod readers_view;
 pub(crate) mod record;
 pub(crate) mod removal;

@@ -7,14 +7,16 @@
 use std::{io, path::Path, sync::Arc};
 
 use chainload_gate::MODEL;
+use chainload_model::{ChunkSet, Part};
 use parking_lot::Mutex;
-use rustix::fs::{CWD, RenameFlags, Stat};
+use rustix::fs::{CWD, RenameFlags, SeekFrom, Stat, seek};
 
 use super::{
     device::{Device, ExposedFile, Region},
     files::{
         FILE_MODE, Linker, hard_link, is_beneath_own_folders, is_own, kind, make_link, make_way,
-        open_for_mending, open_for_writing, own_file, remove, remove_in_tier, remove_tree, set_mode, stat,
+        open_for_mending, open_for_reading, open_for_writing, own_file, remove, remove_in_tier, remove_tree,
+        set_mode, stat,
     },
     folders::{Folders, OPENING},
     model_tree::{ModelTree, placeholder},
@@ -75,6 +77,22 @@ impl ModelDir {
             }
         };
         self.contents.layout.files().filter(is_lost).collect()
+    }
+
+    /// The chunks that an earlier agent began to write, whether or not it marked them. It says yes when in doubt.
+    pub fn find_begun(&self) -> ChunkSet {
+        let (manifest, mut begun) = (&self.contents.manifest, self.contents.held());
+        for file in self.contents.layout.files().filter(|&file| !self.contents.holds_file(file)) {
+            let opened = open_for_reading(&self.place(file));
+            begun.extend(manifest.chunks_of_file(file).filter(|&id| match (&opened, manifest.chunk(id)) {
+                (Ok(opened), chunk) => match seek(opened, SeekFrom::Data(chunk.offset)) {
+                    Ok(data) => data < chunk.offset + u64::from(chunk.len),
+                    Err(error) => error != rustix::io::Errno::NXIO,
+                },
+                (Err(error), _) => error.kind() != io::ErrorKind::NotFound,
+            }));
+        }
+        begun
     }
 
     /// Passes if nobody else has changed the file, or still can.
@@ -200,6 +218,14 @@ impl ModelDir {
         })
     }
 
+    /// Frees a file that is no longer held.
+    pub fn discard(&self, file: usize) -> io::Result<()> {
+        self.orphans.take_back(file);
+        self.withdraw(file)?;
+        self.stand_in_for(file, &Linker::default())?;
+        remove_in_tier(&self.folders.in_filling(file))
+    }
+
     /// Whether readers still find a file that has been withdrawn.
     pub fn is_left_to_readers(&self, file: usize) -> bool {
         let _moving = self.moving.lock();
@@ -228,9 +254,9 @@ impl ModelDir {
     }
 
     /// Lists the files that are not there yet, for an early reader that has no gate.
-    pub fn list_missing(&self) -> io::Result<()> {
+    pub fn list_missing(&self, part: &Part) -> io::Result<()> {
         let linker = Linker::default();
-        self.contents.layout.files().try_for_each(|file| self.stand_in_for(file, &linker))
+        part.files().iter().try_for_each(|&file| self.stand_in_for(file, &linker))
     }
 
     /// Whether the file can be checked and finished without replacing anything that readers may be using.
@@ -240,8 +266,8 @@ impl ModelDir {
     }
 
     /// Whether a load could put back what is missing without replacing anything that root has put there or given away.
-    pub fn is_all_ours(&self) -> bool {
-        self.contents.layout.files().map(|file| self.folders.in_model(file)).all(|place| {
+    pub fn is_all_ours(&self, part: &Part) -> bool {
+        part.files().iter().map(|&file| self.folders.in_model(file)).all(|place| {
             is_beneath_own_folders(&place) && stat(&place).ok().is_none_or(|found| is_own(&found))
         })
     }
@@ -257,12 +283,13 @@ impl ModelDir {
     }
 
     /// The same, but passes what cannot be watched, and for an early reader what is not finished.
-    pub fn is_unchanged(&self, view: View) -> bool {
+    pub fn is_unchanged(&self, part: &Part, view: View) -> bool {
         let is_unchanged = |file| match self.tracker.is_finished(file) {
             true => matches!(self.check(file), Ok(()) | Err(Doubt::Unwatchable)),
             false => view == View::Early,
         };
-        (view == View::Early || self.tree.is_closed()) && self.contents.layout.files().all(is_unchanged)
+        (view == View::Early || !part.is_whole() || self.tree.is_closed())
+            && part.files().iter().copied().all(is_unchanged)
     }
 
     /// Puts a placeholder in `model/`, unless the file is there.

@@ -238,7 +238,7 @@ impl ModelTree {
 
     /// Of the files that are in one tier.
     fn paths_in(&self, tier: Tier) -> impl Iterator<Item = &str> {
-        self.contents.layout.part(tier).map(|file| &*self.contents.manifest.files()[file].path)
+        self.contents.layout.files_in(tier).map(|file| &*self.contents.manifest.files()[file].path)
     }
 
     /// The model's folders, each before those inside it.

@@ -3,7 +3,6 @@
 
 use std::{collections::HashSet, ffi::OsString, fs, io, path::Path};
 
-use chainload_model::ModelRef;
 use chainload_paths::NAMES;
 use parking_lot::Mutex;
 
@@ -18,13 +17,14 @@ const MOST_NAMES: usize = 64;
 /// Versions of one name share a folder, which must not go while a link is being made in it.
 static CHANGING: Mutex<()> = Mutex::new(());
 
-/// `links` is the root that has the stable path, which is what a version with too many names gets.
-pub(crate) fn make(links: &TierPath, model: &ModelRef) -> io::Result<TierPath> {
-    let (_changing, digest) = (CHANGING.lock(), model.digest.to_string());
-    let link = links.join(NAMES).join(model.name.replace('/', "+")).join(&digest);
-    let others = || folders(links).filter(|folder| folder.join(&digest).is_symlink()).count();
+/// A version with too many names gets the stable path itself.
+pub(crate) fn make(stable: &TierPath, name: &str) -> io::Result<TierPath> {
+    let (_changing, links, digest) =
+        (CHANGING.lock(), &stable.root(), stable.file_name().expect("a link has a name"));
+    let link = links.join(NAMES).join(name.replace('/', "+")).join(digest);
+    let others = || folders(links).filter(|folder| folder.join(digest).is_symlink()).count();
     if !link.is_symlink() && others() >= MOST_NAMES {
-        return Ok(links.join(digest));
+        return Ok(stable.clone());
     }
     if is_beneath_own_folders(&link) {
         clear_away_any_folder(&link)?;

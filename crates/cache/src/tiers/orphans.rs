@@ -19,7 +19,6 @@ use super::{
     watcher::{FileWatch, FileWatcher},
 };
 use crate::{
-    leases::Leases,
     ledger::{backend::LeaseId, contents::Contents},
     space::Space,
 };
@@ -94,6 +93,11 @@ impl Orphans {
         earlier.filter(|it| it.inode != inode).into_iter().for_each(|it| self.charge(file, it));
     }
 
+    /// No lease covers it, so it goes as an evicted file does.
+    pub fn take_back(&self, file: usize) {
+        self.given.lock().remove(&file);
+    }
+
     /// Due whenever the file may have lost its place, or be about to.
     pub fn look_for(&self, file: usize) {
         let mut all = self.given.lock();
@@ -109,11 +113,11 @@ impl Orphans {
     }
 
     /// Of those that readers may still have. It checks leases, so it needs the ledger's lock.
-    pub fn space(&self) -> Space {
+    pub fn space(&self, leases: impl FnOnce() -> Vec<LeaseId>) -> Space {
         let mut orphans = self.orphans.lock();
         if !orphans.is_empty() {
             self.watcher.catch_up();
-            let alive = Leases(self.folders.home()).ids();
+            let alive = leases();
             let has_gone = |it: &mut Orphan| {
                 let then = it.leases.get_or_insert_with(|| alive.clone());
                 let may_hold_it = |id: &LeaseId| *id == 0 || then.contains(&0) || then.contains(id);

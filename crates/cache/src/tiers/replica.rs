@@ -10,6 +10,8 @@
 //! - if a reader has started early, a note of that, and the files of its [`super::gate`];
 //! - on disk, `data`: all the files end to end.
 //!
+//! Beside it lies [a folder](super::part_folder) for each part that readers have asked for.
+//!
 //! A killed agent loses only the chunks it had not marked. On disk, power loss and rot can falsify a mark, so every
 //! chunk is verified on its way back. [`super::disk_copy`] knows which of them are durable.
 
@@ -23,33 +25,31 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
-    time::Instant,
 };
 
-use chainload_model::{ChunkId, ChunkSet};
+use chainload_model::{ChunkId, ChunkSet, Part};
 use chainload_watchdog::Watchdog;
 use parking_lot::Mutex;
 
 use crate::{
-    Device, Extent, Region, SharedMemory, Tier, View, crash,
+    Device, Extent, Region, SharedMemory, Tier, crash,
     leases::{FOLDER_MODE, Leases},
     ledger::{backend::StoredReplica, contents::Contents, layout::extent_list_bytes},
     space::Space,
     tiers::{
         disk_copy::DiskCopy,
-        early::Early,
-        extent::OpenFiles,
-        files::{is_own, kind, make_dirs, measure_whole, open_existing, open_for_writing, stat},
+        extent::{LINGER_TIMEOUT, OpenFiles},
+        files::{is_own, kind, make_dirs, measure_whole, open_existing, open_for_writing, remove_tree, stat},
         folders::{Folders, MARKS},
-        gate::ReplicaGate,
         immutable::Immutable,
         model_dir::ModelDir,
         open::Tiers,
+        part_folder::PartFolder,
         readers_view::{Flaw, find_plain_flaw},
         record::{RECORD, Record},
         removal::Removal,
         root::TierPath,
-        stable_path::StablePath,
+        stable_path::remove_link_to,
         tracking::Observed,
     },
 };
@@ -63,8 +63,8 @@ pub struct Replica {
     contents: Arc<Contents>,
     pub(crate) folders: Arc<Folders>,
     pub(crate) model_dir: ModelDir,
-    pub(crate) early: Early,
-    pub(crate) gate: ReplicaGate,
+    /// In memory: the whole version's, and then the others in the order in which they were last asked for.
+    part_folders: Mutex<Vec<Arc<PartFolder>>>,
     /// Set if that is where it lies.
     pub(crate) on_disk: Option<Arc<DiskCopy>>,
     /// Held while copying from other replicas, so that whoever comes second finds the work done.
@@ -81,11 +81,8 @@ pub struct Replica {
     pub(crate) is_newly_adopted: AtomicBool,
     /// Held while checking any of those, or sealing.
     pub(crate) checking: Mutex<()>,
-    /// Awaited before taking a thread to ready it for readers, so that they take one between them. Says when
-    /// the last sealing began.
-    pub(crate) turn: Arc<tokio::sync::Mutex<Option<Instant>>>,
-    /// As many as there were leases at the last sweep, so that an offer costs the same however many there are.
-    pub(crate) offers_until_sweep: Mutex<usize>,
+    /// Awaited before taking a thread to ready it for readers, so that they take one between them.
+    pub(crate) turn: Arc<tokio::sync::Mutex<()>>,
     /// Its memory's file system filled up, below the cap, and it has not been sealed since.
     ran_out: AtomicBool,
     /// The agent has been forbidden to write or mend it, as by `chattr +i`, and has not sealed it since.
@@ -107,10 +104,9 @@ impl Replica {
         let contents = Arc::new(contents);
         let folders = Arc::new(Folders::new(contents.clone(), tiers));
         let open_files = Arc::<OpenFiles>::default();
-        Self {
+        let replica = Self {
             model_dir: ModelDir::new(contents.clone(), folders.clone(), tiers),
-            early: Early::new(folders.home()),
-            gate: ReplicaGate::new(tiers.gate.clone(), contents.clone(), folders.clone()),
+            part_folders: Mutex::default(),
             on_disk: contents
                 .is_on_disk()
                 .then(|| Arc::new(DiskCopy::new(contents.clone(), folders.clone(), open_files.clone()))),
@@ -124,7 +120,6 @@ impl Replica {
             is_newly_adopted: AtomicBool::new(false),
             checking: Mutex::default(),
             turn: Arc::default(),
-            offers_until_sweep: Mutex::default(),
             ran_out: AtomicBool::new(false),
             is_forbidden: AtomicBool::new(false),
             immutable: Immutable::new(tiers.gate.clone()),
@@ -135,22 +130,43 @@ impl Replica {
             regions: Mutex::default(),
             marks: Mutex::default(),
             is_created: Mutex::new(false),
-        }
+        };
+        replica.folder_of(&replica.whole);
+        replica
     }
 
     pub fn home(&self) -> &TierPath {
         self.folders.home()
     }
 
-    /// # Panics
-    /// If there is no memory tier.
-    pub(crate) fn stable_path(&self) -> StablePath<'_> {
-        let links = self.links.as_ref().expect("a replica in memory has a tier there");
-        StablePath { links, home: self.home(), digest: self.manifest.digest() }
+    /// Touches no file.
+    pub(crate) fn folder_of(&self, part: &Arc<Part>) -> Arc<PartFolder> {
+        let mut all = self.part_folders.lock();
+        let folder = all.extract_if(.., |it| it.part == *part).next().unwrap_or_else(|| {
+            let (gate, top) = (self.immutable.gate.clone(), self.links.clone());
+            Arc::new(PartFolder::new(part.clone(), &self.contents, &self.folders, gate, top))
+        });
+        if !self.is_on_disk() {
+            let at = if part.is_whole() { 0 } else { all.len() };
+            all.insert(at, folder.clone());
+        }
+        folder
     }
 
-    pub(crate) fn leases(&self) -> Option<Leases<'_>> {
-        (!self.is_on_disk()).then(|| Leases(self.home()))
+    pub(crate) fn part_folders(&self) -> impl Iterator<Item = Arc<PartFolder>> + use<> {
+        self.part_folders.lock().clone().into_iter()
+    }
+
+    /// While it has no claim. Returns whether the folder has gone.
+    pub(crate) fn remove_folder(&self, folder: &PartFolder) -> bool {
+        folder.remove().map(|()| self.part_folders.lock().retain(|it| it.part != folder.part)).is_ok()
+    }
+
+    pub(crate) fn holders(&self) -> Vec<crate::Holder> {
+        let mut holders = Vec::from_iter(self.part_folders().flat_map(|it| it.leases().holders()));
+        holders.sort_by_key(|holder| holder.pid);
+        holders.dedup();
+        holders
     }
 
     /// Makes the home folder, once, or on disk whenever it has gone. In memory the replica exists when its lease file does.
@@ -179,16 +195,22 @@ impl Replica {
         crash::point("marks cleared");
         Record::of(self).write(&self.home().join(RECORD), self.layout.home)?;
         crash::point("record written");
-        if let Some(leases) = self.leases() {
+        if !self.is_on_disk() {
             make_dirs(&self.model_dir.path())?;
-            leases.begin()?;
+            Leases(self.home()).begin()?;
         }
         *is_created = true;
         Ok(())
     }
 
-    /// Takes up a folder that an earlier agent made in memory.
-    pub fn adopt(&self, marks: &[u8]) {
+    /// Takes up the folders that an earlier agent made in memory. Only a shortage is an error.
+    pub fn adopt(&self, marks: &[u8], dirs: &[(Tier, TierPath)]) -> io::Result<()> {
+        for (_, dir) in dirs.iter().filter(|(_, dir)| dir.file_name() != self.home().file_name()) {
+            if PartFolder::read(dir, self)?.map(|part| self.folder_of(&part.into())).is_none() {
+                Leases(dir).spoil("its folder no longer says which part it has");
+                _ = remove_tree(dir);
+            }
+        }
         for (id, _) in (0..self.manifest.chunk_count()).zip(marks).filter(|&(_, &mark)| mark != 0) {
             self.set_held(id, true);
         }
@@ -199,8 +221,11 @@ impl Replica {
         if self.home().join(REVERIFYING).exists() {
             *self.suspects.lock() = self.held();
         }
-        self.gate.adopt();
+        let begun = self.model_dir.find_begun();
+        self.chunks.lock().begun = begun;
+        self.part_folders().for_each(|folder| folder.gate.adopt());
         *self.is_created.lock() = true;
+        Ok(())
     }
 
     /// The same on disk. Touches no file.
@@ -221,9 +246,13 @@ impl Replica {
         Ok(())
     }
 
-    /// Whole and durable, if it is on disk.
     pub(crate) fn is_safely_whole(&self) -> bool {
-        self.is_complete() && self.on_disk.as_ref().is_none_or(|copy| copy.is_synced())
+        self.safely_holds(&self.whole)
+    }
+
+    /// Durably, if it is on disk.
+    pub(crate) fn safely_holds(&self, part: &Part) -> bool {
+        self.holds_part(part) && self.on_disk.as_ref().is_none_or(|copy| copy.is_synced())
     }
 
     pub fn region(&self, file: usize) -> io::Result<Arc<dyn Region>> {
@@ -262,6 +291,14 @@ impl Replica {
         (slots == 0 && !regions.contains_key(&file)).then(work)
     }
 
+    /// Ends the filling of a file that stays unfinished, unless a slot is at work on it.
+    pub(crate) fn close_if_idle(&self, file: usize) {
+        let mut regions = self.regions.lock();
+        if self.chunks.lock().writing.range_cardinality(self.manifest.chunks_of_file(file)) == 0 {
+            regions.remove(&file).into_iter().for_each(|region| self.model_dir.close_region(file, region));
+        }
+    }
+
     /// The chunk's bytes are verified and in place. Returns its file if that is now whole, yet not ready for readers.
     pub fn mark(&self, id: ChunkId) -> io::Result<Option<usize>> {
         if let Some(copy) = &self.on_disk {
@@ -295,34 +332,25 @@ impl Replica {
 
     /// Due whenever a file may have been finished, or ceased to be.
     pub(crate) fn announce(&self, file: usize) {
-        self.gate.announce(file);
-        self.early.update(file, || self.is_ready(file));
+        for folder in self.part_folders().filter(|it| it.part.place_of(file).is_some()) {
+            folder.gate.announce(file);
+            folder.early.update(file, || self.is_ready(file));
+        }
     }
 
-    pub(crate) fn open_early(&self) -> io::Result<()> {
+    pub(crate) fn open_early(&self, PartFolder { part, gate, early, .. }: &PartFolder) -> io::Result<()> {
         // Placeholders are about to replace those.
-        if self.is_leased()
-            && let Some(file) = self.layout.files().find(|&file| self.model_dir.is_left_to_readers(file))
-        {
-            self.tell_readers(file, Flaw::GivenAway);
+        if self.is_leased() {
+            let left = part.files().iter().filter(|&&file| self.model_dir.is_left_to_readers(file));
+            left.for_each(|&file| self.tell_readers(file, Flaw::GivenAway));
         }
-        self.model_dir.tree.open().and_then(|()| self.model_dir.list_missing())?;
-        self.gate.open()?;
+        self.model_dir.tree.open().and_then(|()| self.model_dir.list_missing(part))?;
+        gate.open()?;
         // A short load may have ended meanwhile.
-        if self.is_complete() {
-            self.gate.allow_bypass();
+        if self.holds_part(part) {
+            gate.allow_bypass();
         }
-        self.early.open(self.layout.files().len(), |file| self.is_ready(file))
-    }
-
-    /// Points the stable path here. Returns false instead if that would take files away from a reader.
-    pub(crate) fn show(&self, view: View) -> io::Result<bool> {
-        let is_shown = self.stable_path().show(view, view == View::Early || self.gate.is_spread())?;
-        if view == View::Whole {
-            self.early.complete_old_links(&self.manifest);
-            self.gate.allow_bypass();
-        }
-        Ok(is_shown)
+        early.open(part.files(), |file| self.is_ready(file))
     }
 
     fn is_ready(&self, file: usize) -> bool {
@@ -357,7 +385,11 @@ impl Replica {
         }
         let (file, flaw) = (self.manifest.chunk(id).file, self.flaw_for_readers(id));
         // First, so that no crash leaves them untold, and none finds the file missing and then succeeds.
-        flaw.inspect(|&flaw| self.tell_readers(file, flaw));
+        let tell = || {
+            flaw.inspect(|&flaw| self.tell_readers(file, flaw));
+            self.tell_readers_of_ranges(id);
+        };
+        tell();
         self.allow_changes();
         let _ = open_existing(&self.home().join(MARKS)).and_then(|marks| marks.write_all_at(&[0], id.into()));
         // If this fails, so does the load that would mend the file.
@@ -367,7 +399,7 @@ impl Replica {
         let was_held = self.set_held(id, false);
         self.announce(file);
         // Until now it could still be offered.
-        flaw.inspect(|&flaw| self.tell_readers(file, flaw));
+        tell();
         was_held
     }
 
@@ -387,10 +419,22 @@ impl Replica {
         observed
     }
 
-    /// Tells everyone who has a lease now that they must not go on.
+    /// Tells everyone who has a lease on the file now that they must not go on.
     pub(crate) fn tell_readers(&self, file: usize, flaw: Flaw) {
+        self.tell(|part| part.uses(&self.manifest, file), file, flaw);
+    }
+
+    /// They have a chunk whether or not its file is whole.
+    fn tell_readers_of_ranges(&self, id: ChunkId) {
+        let file = self.manifest.chunk(id).file;
+        let has_it = |part: &Part| part.chunks().contains(id) && part.place_of(file).is_none();
+        self.tell(has_it, file, Flaw::Changed(id));
+    }
+
+    fn tell(&self, is_hit: impl Fn(&Part) -> bool, file: usize, flaw: Flaw) {
         let cause = format!("{} {flaw}", self.manifest.files()[file].path);
-        let readers = self.leases().map_or(0, |leases| leases.spoil(&cause));
+        let hit = self.part_folders().filter(|folder| is_hit(&folder.part));
+        let readers: usize = hit.map(|folder| folder.leases().spoil(&cause)).sum();
         if readers > 0 {
             tracing::error!(model = %self.model().short(), readers, cause, "ending the readers of a spoilt copy");
         }
@@ -451,19 +495,28 @@ impl StoredReplica for Replica {
     type Removal = Removal;
 
     fn is_leased(&self) -> bool {
-        self.leases().is_some_and(Leases::are_held)
+        self.part_folders().any(|folder| folder.leases().are_held())
+    }
+
+    fn parts(&self) -> Vec<Arc<Part>> {
+        self.part_folders().skip(1).map(|folder| folder.part.clone()).collect()
+    }
+
+    fn is_leased_for(&self, part: &Part) -> bool {
+        self.part_folders().any(|folder| *folder.part == *part && folder.leases().are_held())
     }
 
     fn lease_ids(&self) -> Vec<u64> {
-        self.leases().map(Leases::ids).unwrap_or_default()
+        self.part_folders().flat_map(|folder| folder.leases().ids()).collect()
     }
 
     fn end_leases(&self) -> bool {
-        self.leases().is_none_or(Leases::end)
+        self.is_on_disk()
+            || !self.part_folders().skip(1).any(|it| it.leases().are_held()) && Leases(self.home()).end()
     }
 
     fn is_deleted(&self) -> bool {
-        self.is_given_up() || self.home().is_stale() || self.leases().is_some_and(Leases::have_ended)
+        self.is_given_up() || self.home().is_stale() || !self.is_on_disk() && Leases(self.home()).have_ended()
     }
 
     fn is_in_doubt(&self) -> bool {
@@ -471,22 +524,52 @@ impl StoredReplica for Replica {
     }
 
     fn has_the_path(&self) -> bool {
-        !self.is_on_disk() && self.stable_path().leads_here()
+        self.part_folders().next().is_some_and(|whole| whole.stable_path().leads_here())
     }
 
     fn measure(&self) -> Option<Space> {
         if let Some(copy) = &self.on_disk {
-            let occupied = copy.occupied(!self.watchdog.is_hanging());
+            let occupied = copy.occupied(!self.watchdog.is_hanging())?;
             // A disk may not count its list of extents until it has written them.
-            return Some(Space::only(Tier::Disk, occupied? + extent_list_bytes(&self.manifest)));
+            let most = self.layout.space_for(&self.manifest, &self.held())[Tier::Disk].max(occupied);
+            return Some(Space::only(Tier::Disk, most.min(occupied + extent_list_bytes(&self.manifest))));
         }
         let in_tier = |tier| Some(Space::only(tier, measure_whole(self.folders.of(tier))?));
         let found = self.folders.without_moves(|| self.layout.tiers().map(in_tier).sum::<Option<Space>>())?;
-        Some(found - self.model_dir.tree.space_set_aside())
+        let parts = self.parts().iter().map(|part| self.layout.folder_space(&self.manifest, part)).sum();
+        Some(found + parts - self.model_dir.tree.space_set_aside())
     }
 
     fn set_aside(&self) -> Space {
-        self.model_dir.tree.space_set_aside() + self.model_dir.orphans.space()
+        self.model_dir.tree.space_set_aside() + self.model_dir.orphans.space(|| self.lease_ids())
+    }
+
+    /// A file that withstands it stays charged, and is tried again a second later.
+    fn unlink(self: Arc<Self>, files: Vec<usize>, busy: Arc<()>) {
+        // No path may lead to a folder that lacks files.
+        for folder in self.part_folders().filter(|folder| !self.holds_part(&folder.part)) {
+            remove_link_to(&folder.dir, folder.stable_path().links);
+        }
+        let unlink = move || {
+            let (_busy, _turn) = (busy, self.checking.lock());
+            self.allow_changes();
+            for file in files {
+                let chunks = self.manifest.chunks_of_file(file);
+                self.regions.lock().remove(&file);
+                let unmarked = self
+                    .open_marks()
+                    .and_then(|it| it.write_all_at(&vec![0; chunks.len()], chunks.start.into()));
+                match unmarked.and_then(|()| self.model_dir.discard(file)) {
+                    Ok(()) => self.forget_writes(file),
+                    Err(error) => {
+                        tracing::warn!(path = ?self.model_dir.place(file), %error, "cannot evict a file");
+                        return std::thread::sleep(LINGER_TIMEOUT);
+                    }
+                }
+                self.announce(file);
+            }
+        };
+        _ = std::thread::Builder::new().name("cache-unlink".into()).spawn(unlink);
     }
 
     fn close(&self) {
@@ -497,7 +580,9 @@ impl StoredReplica for Replica {
     }
 
     fn remove(&self, charge: Space) -> Removal {
-        let dirs = self.layout.tiers().map(|tier| (tier, self.folders.of(tier).clone())).collect();
+        let dirs = self.layout.tiers().map(|tier| (tier, self.folders.of(tier).clone()));
+        let dirs =
+            dirs.chain(self.part_folders().skip(1).map(|it| (self.layout.home, it.dir.clone()))).collect();
         let links = self.links.clone().filter(|_| !self.is_on_disk());
         Removal::new(dirs, links, charge + self.set_aside(), self.open_files.clone())
             .through(&self.immutable.gate)

@@ -1,4 +1,4 @@
-//! The path that every reader's leads through: a link named for the version, in the root of the first memory tier.
+//! The path that every reader's leads through: a link named for the version or its part, in the root of the first memory tier.
 //!
 //! It is the same wherever the version lies and however often it is loaded, and it leads only to that version.
 //! It moves to whichever replica was handed out last. The readers of the one before follow it there, so that
@@ -40,12 +40,11 @@ pub(crate) struct StablePath<'a> {
     /// The root of the first memory tier.
     pub links: &'a TierPath,
     pub home: &'a TierPath,
-    pub digest: Digest,
 }
 
 impl StablePath<'_> {
     pub fn link(&self) -> TierPath {
-        self.links.join(self.digest.to_string())
+        self.links.join(self.home.file_stem().expect("a folder has a name"))
     }
 
     pub fn leads_here(&self) -> bool {

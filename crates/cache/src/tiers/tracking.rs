@@ -183,10 +183,10 @@ impl Tracker {
         self.manifest.files().len()
     }
 
-    /// The finished files whose watches have fired.
+    /// The files whose watches have fired.
     pub fn touched(&self) -> Vec<usize> {
         self.watcher.catch_up();
-        let has_fired = |state: &State| matches!(state, State::Finished { watch, .. } if watch.has_fired());
+        let has_fired = |state: &State| matches!(state, State::Finished { watch, .. } | State::Filling(Observed { watch, .. }) if watch.has_fired());
         self.states.lock().iter().enumerate().filter(|(_, it)| has_fired(it)).map(|(file, _)| file).collect()
     }
 

@@ -17,7 +17,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_client::{Arriving, Error, Lease, LoadOptions, Progress, Refusal, RefusalKind, Tier};
+use chainload_client::{
+    AnyRef, Arriving, Error, Lease, LoadOptions, Progress, Refusal, RefusalKind, Selection, Tier,
+};
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
 use self::{
@@ -47,6 +49,9 @@ pub struct Args {
     /// waits for the whole model instead
     #[arg(long, env = "CHAINLOAD_EARLY", value_parser = BoolishValueParser::new())]
     early: bool,
+    /// Load only the files that match, as in 'stage-2/*'; may be repeated. It needs a digest, not a tag
+    #[arg(long, env = "CHAINLOAD_ONLY", value_name = "GLOB", value_delimiter = ',')]
+    only: Vec<String>,
     /// Load another version too, such as a draft model; its directory replaces {LABEL}
     #[arg(long, env = "CHAINLOAD_WITH", value_name = "LABEL=NAME@DIGEST", value_delimiter = ',')]
     with: Vec<Labelled>,
@@ -97,6 +102,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(cause) = args.vllm.objection(&versions[0].model, &args.command) {
         return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
     }
+    let part = part_of(&versions[0].model, args.only)?;
     chainload_cache::mark_descendants();
     let label = versions[0].model.short();
     let mut meter = Meter::new(&label);
@@ -114,6 +120,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         has_lease: false,
         whole_process: false,
         early: args.early,
+        part,
     };
     let mut caches = CompileCaches::new(args.compile_cache, client.clone());
     let on_progress = |progress: &Progress| {
@@ -164,6 +171,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         time_left(),
         readiness,
     ))
+}
+
+/// What `--only` asks for. A tag could move between one server's load and the next, and leave a replica with a mix.
+pub(super) fn part_of(model: &AnyRef, only: Vec<String>) -> Result<Option<Selection>, Error> {
+    let Some(part) = Selection::files(only) else { return Ok(None) };
+    if let AnyRef::Movable(tag) = model {
+        let cause = format!(
+            "--only needs NAME@DIGEST, so that all the parts are of one version; `chainload resolve {tag}` prints it"
+        );
+        return Err(Refusal::new(RefusalKind::BadRequest, cause).into());
+    }
+    part.check().map_err(|cause| Refusal::new(RefusalKind::BadRequest, cause))?;
+    Ok(Some(part))
 }
 
 /// Leaves a copy open for all that we start. Its number is beyond those that shell scripts redirect.

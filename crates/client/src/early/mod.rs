@@ -5,7 +5,6 @@
 
 pub(crate) mod files;
 pub(crate) mod gate;
-mod tensors;
 
 use std::{
     fs::File,
@@ -16,10 +15,9 @@ use std::{
 
 pub use files::Files;
 use serde::{Deserialize, Serialize};
-pub use tensors::Tensor;
 
 use crate::{
-    Client, Error, Lease, LoadOptions, ModelRef, Progress,
+    Client, Error, Lease, LoadOptions, ModelRef, Progress, Selection, Tensor,
     client::unexpected,
     protocol::{Reply, Request, Until},
 };
@@ -33,6 +31,8 @@ pub struct Arriving {
     socket: PathBuf,
     model: ModelRef,
     path: PathBuf,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    part: Option<Selection>,
     /// Under `run --early`, the command has it instead.
     #[serde(skip)]
     lease: Option<Lease>,
@@ -61,6 +61,7 @@ impl Client {
             socket,
             model: model.clone(),
             path: lease.path().into(),
+            part: lease.last_look.part.clone(),
             lease: None,
             is_in_one_tier: !lease.is_spread,
         }
@@ -167,7 +168,7 @@ impl Arriving {
         if let Some(found) = look()? {
             return Ok(found);
         }
-        let request = Request::Wait { model: self.model.clone(), until };
+        let request = Request::Wait { model: self.model.clone(), until, part: self.part.clone() };
         let answer = Client::new(&self.socket).ask_retrying(&request, timeout, on_progress);
         look()?.ok_or_else(|| answer.err().unwrap_or_else(|| self.lost()))
     }

@@ -106,6 +106,7 @@ mod tests {
             total_bytes: 10 + u64::from(digit),
             tiers: [(Tier::Disk, on_disk)].into(),
             ready,
+            part_bytes: 0,
             pinned: false,
             leased: false,
             holders: Vec::new(),

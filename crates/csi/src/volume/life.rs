@@ -160,7 +160,7 @@ impl Volume {
         let check = || watch.check().and_then(|()| self.guard.ensure(&self.record, lease));
         if !watch.is_bypassed() {
             let (model, on_progress) = (self.model(), self.events.of_waits());
-            self.calls.ask(&self.agent, move |agent| agent.await_whole(&model, on_progress), check)?;
+            self.calls.ask(&self.agent, move |agent| agent.await_whole(&model, None, on_progress), check)?;
         }
         self.calls.until(|| check().map(|()| watch.is_bypassed().then_some(())))
     }

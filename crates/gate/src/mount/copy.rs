@@ -31,6 +31,8 @@ pub(super) struct TierCopy {
     pub point: MountPoint,
     pub group: u32,
     pub home: File,
+    /// The folders that have the files, in the same tier as `home` and in the other.
+    same: File,
     other: Option<File>,
     alive: File,
     pub bell: File,
@@ -46,12 +48,14 @@ pub(super) struct MountPoint {
 
 impl TierCopy {
     pub fn open(plan: Plan, user: u32, group: u32) -> io::Result<Self> {
-        if !plan.files.iter().all(|file| file.path.split('/').all(is_a_name)) {
+        if !is_a_name(&plan.copy) || !plan.files.iter().all(|file| file.path.split('/').all(is_a_name)) {
             return Err(ErrorKind::InvalidFilename.into());
         }
         let point = MountPoint::open(&plan.place, user)?;
-        let folder = |root: &Path| owned(beneath(&open_root(root, user)?, &plan.place.name)?, user);
-        let (home, other) = (folder(&plan.place.root)?, plan.other_root.as_deref().map(folder).transpose()?);
+        let folder = |root: &Path, name| owned(beneath(&open_root(root, user)?, name)?, user);
+        let (home, same) =
+            (folder(&plan.place.root, &plan.place.name)?, folder(&plan.place.root, &plan.copy)?);
+        let other = plan.other_root.as_deref().map(|root| folder(root, &plan.copy)).transpose()?;
         // Made anew, so that whoever watches an earlier gate does not take this one for it.
         let make = |name, kind, mode| -> io::Result<File> {
             _ = unlinkat(&home, name, AtFlags::empty());
@@ -62,7 +66,7 @@ impl TierCopy {
         };
         let alive = make(ALIVE, FileType::Fifo, 0o444)?;
         let (kept, bell) = (make(KEPT, FileType::RegularFile, 0o600)?, make(BELL, FileType::Fifo, 0o600)?);
-        Ok(Self { plan, point, group, home, other, alive, bell, kept })
+        Ok(Self { plan, point, group, home, same, other, alive, bell, kept })
     }
 
     /// A handle that only names the file, if it has arrived. The agent puts nothing but whole, verified files there.
@@ -77,15 +81,17 @@ impl TierCopy {
 
     fn reach(&self, file: usize, access: OFlags) -> Option<(File, Metadata)> {
         let planned = self.plan.files.get(file)?;
-        let folder = if planned.is_in_other_root { self.other.as_ref()? } else { &self.home };
+        let folder = if planned.is_in_other_root { self.other.as_ref()? } else { &self.same };
         let handle = open_beneath(folder, &format!("{MODEL}/{}", planned.path), access).ok()?;
         let found = handle.metadata().ok()?;
         (found.is_file() && found.len() == planned.size).then_some((handle, found))
     }
 
-    /// Whether the copy's own directory is the whole version.
+    /// Whether the copy's own directory has all that the gate shows.
     pub fn needs_no_gate(&self) -> bool {
-        self.other.is_none() && (0..self.plan.files.len()).rev().all(|file| self.find(file).is_some())
+        let has_links = self.plan.copy != self.plan.place.name;
+        (has_links || self.other.is_none())
+            && (0..self.plan.files.len()).rev().all(|file| self.find(file).is_some())
     }
 
     pub fn is_deleted(&self) -> bool {

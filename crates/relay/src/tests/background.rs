@@ -25,6 +25,7 @@ pub async fn holder(dir: &TempDir) -> (Arc<Shared>, Arc<Fill>) {
         priority,
         no_wait: true,
         has_lease: false,
+        part: None,
     };
     let fill = relay.cache.admit(request, |_| {}).await.unwrap();
     let mut slot = fill.slot(0).unwrap();

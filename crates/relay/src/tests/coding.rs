@@ -46,6 +46,7 @@ impl Loader {
             priority,
             no_wait: true,
             has_lease: false,
+            part: None,
         };
         let fill = relay.cache.admit(request, |_| {}).await.unwrap();
         Self { relay, fill, dir }

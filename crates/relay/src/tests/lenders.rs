@@ -30,8 +30,15 @@ async fn borrow(then: impl AsyncFnOnce(&mut Listener, &mut Connection)) -> Outco
     let files = vec![FileEntry { path: "a".into(), size: bytes.len() as u64 }];
     let manifest = Arc::new(Manifest::new(1024, files, vec![Digest::of(&bytes)]).unwrap());
     let (chunk, placement, priority) = (manifest.chunk(0), Placement::Memory, Priority::Reader);
-    let request =
-        Request { name: "m".into(), manifest, placement, priority, no_wait: true, has_lease: false };
+    let request = Request {
+        name: "m".into(),
+        manifest,
+        placement,
+        priority,
+        no_wait: true,
+        has_lease: false,
+        part: None,
+    };
     let slot = relay.cache.admit(request, |_| {}).await.unwrap().slot(0).unwrap();
 
     let (addr, lenders) = (lender.local_addr(), Lenders::default());

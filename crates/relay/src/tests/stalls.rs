@@ -42,8 +42,15 @@ async fn fetch(slow: Slow, goes_on: bool) -> Outcome {
     let manifest = Arc::new(Manifest::new(1024, files, vec![Digest::of(&BYTES)]).unwrap());
     let (chunk, placement, priority) = (manifest.chunk(0), Placement::Memory, Priority::Reader);
     let model = ModelRef { name: "m".into(), digest: manifest.digest() };
-    let request =
-        Request { name: "m".into(), manifest, placement, priority, no_wait: true, has_lease: false };
+    let request = Request {
+        name: "m".into(),
+        manifest,
+        placement,
+        priority,
+        no_wait: true,
+        has_lease: false,
+        part: None,
+    };
     let slot = relay.cache.admit(request, |_| {}).await.unwrap().slot(0).unwrap();
     let (addr, (inbox, mut inputs)) = (source.local_addr(), mpsc::unbounded_channel());
     let mut job = Job::new(Source::Peer(addr), 0, chunk, slot, inbox);

@@ -24,8 +24,15 @@ async fn no_call_about_chunks_is_made_once_all_have_used_up_their_allowance() {
     let files = vec![FileEntry { path: "a".into(), size: 1 }];
     let manifest = Arc::new(Manifest::new(1024, files, vec![Digest::of(b"a")]).unwrap());
     let (chunk, placement, priority) = (manifest.chunk(0), Placement::Memory, Priority::Reader);
-    let request =
-        Request { name: "m".into(), manifest, placement, priority, no_wait: true, has_lease: false };
+    let request = Request {
+        name: "m".into(),
+        manifest,
+        placement,
+        priority,
+        no_wait: true,
+        has_lease: false,
+        part: None,
+    };
     let fill = relay.cache.admit(request, |_| {}).await.unwrap();
     let job = || Job::new(Source::Peer(addr), 0, chunk, fill.slot(0).unwrap(), mpsc::unbounded_channel().0);
     let (model, mut pipe) = (ModelRef { name: "m".into(), digest: version }, Pipe::new(addr, version));

@@ -180,7 +180,15 @@ impl World<'_> {
                 let (name, manifest) = (format!("model-{}", model / 2), self.manifests[model].clone());
                 let ticket = Ticket::take(
                     ledger,
-                    vec![Request { name, manifest, placement, priority, no_wait, has_lease: false }],
+                    vec![Request {
+                        name,
+                        manifest,
+                        placement,
+                        priority,
+                        no_wait,
+                        has_lease: false,
+                        part: None,
+                    }],
                 );
                 self.last_number += 1;
                 process.stage = Stage::Queued(Box::new(Queued {

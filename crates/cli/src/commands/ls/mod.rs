@@ -50,6 +50,7 @@ fn row(version: &CachedVersion) -> String {
         [Tier::Accel, Tier::Ram, Tier::Disk].map(|tier| held(tier).map_or("-".into(), size)).join("\t");
     let state = match version.ready {
         true => "ready",
+        false if version.part_bytes > 0 => "part ready",
         false if version.is_whole() => "on disk",
         false if version.tiers.is_empty() && version.total_bytes == 0 => "absent",
         false => "partial",

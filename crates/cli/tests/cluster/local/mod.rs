@@ -13,6 +13,7 @@ mod manifests;
 mod meetings;
 mod oddities;
 mod ownership;
+mod parts;
 mod rot;
 mod setup;
 mod signals;

@@ -202,6 +202,7 @@ fn the_service_touches_only_what_is_its_callers_own() -> Result<()> {
     let show = |root: &str, name: &str| {
         gate.show(Plan {
             place: Place { root: host.path(root), name: name.into() },
+            copy: name.into(),
             other_root: None,
             files: vec![],
         })

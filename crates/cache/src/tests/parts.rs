@@ -1,0 +1,270 @@
+//! A node that holds only some of a version.
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::{FileExt, MetadataExt},
+    path::PathBuf,
+    sync::Arc,
+};
+
+use chainload_model::{ChunkSet, Part};
+use proptest::{collection::vec, prelude::*};
+
+use super::rig::*;
+use crate::{ledger::backend::StoredReplica, *};
+
+const FILE: usize = 4 * CHUNK;
+
+/// Room for so many of its files, with some folders, and for no more.
+const fn room(files: usize) -> u64 {
+    (files * (FILE + 5120) + FILE - 4096) as u64
+}
+
+fn model(name: &str) -> Model {
+    Model::sized(name, &[[FILE; 11].as_slice(), &[0]].concat())
+}
+
+fn part(model: &Model, files: impl IntoIterator<Item = usize>, chunks: &[u32]) -> Request {
+    let part = Part::new(&model.manifest, files, chunks.iter().copied().collect());
+    Request { part: Some(part.into()), ..model.request(Placement::Memory) }
+}
+
+struct PartReader {
+    model: Model,
+    part: Arc<Part>,
+    dir: PathBuf,
+    /// Each chunk, with its file as it was handed over.
+    ranges: Vec<(u32, File)>,
+    fetched: ChunkSet,
+    lease: Offer,
+}
+
+impl PartReader {
+    async fn load(cache: &Cache, model: &Model, request: Request) -> Self {
+        Self::finish(model, cache.admit(request, |_| {}).await.unwrap()).await
+    }
+
+    async fn finish(model: &Model, fill: Arc<Fill>) -> Self {
+        let mut fetched = ChunkSet::default();
+        while let Err(error) = fill.seal().await {
+            assert!(matches!(error, SealError::Incomplete), "{error}");
+            fill.restore().await.unwrap();
+            fetched.add_all(&fill.missing());
+            model.write(&fill, fill.missing().iter());
+        }
+        assert!(fill.show(View::Whole).unwrap());
+        let open = |id| (id, fill.open(&model.manifest.files()[model.manifest.chunk(id).file].path).unwrap());
+        let (ranges, lease) = (fill.part().iter().map(open).collect(), fill.offer_lease(None).unwrap());
+        let reader = Self {
+            model: model.clone(),
+            part: fill.asked().clone(),
+            dir: fill.stable_path(),
+            ranges,
+            fetched,
+            lease,
+        };
+        reader.check();
+        reader
+    }
+
+    fn path(&self, file: usize) -> PathBuf {
+        self.dir.join(&self.model.manifest.files()[file].path)
+    }
+
+    fn is_told(&self) -> bool {
+        fs::metadata(&self.lease.path).unwrap().len() > 0
+    }
+
+    fn check(&self) {
+        assert!(!self.is_told());
+        assert_eq!(files_under(&self.dir).len(), self.part.files().len());
+        assert!(self.part.files().iter().all(|&it| fs::read(self.path(it)).unwrap() == self.model.files[it]));
+        for (id, file) in &self.ranges {
+            let mut bytes = [0; CHUNK];
+            file.read_exact_at(&mut bytes, self.model.manifest.chunk(*id).offset).unwrap();
+            assert!(bytes == self.model.chunk(*id));
+        }
+    }
+}
+
+#[tokio::test]
+async fn parts_of_a_version_that_is_too_large_share_their_bytes_and_outlast_a_restart_and_a_reboot() {
+    let (node, model) = (Node::new([0, room(5), room(5)]), model("m"));
+    let cache = node.open();
+    let whole = cache.admit(model.request(Placement::Memory), |_| {}).await;
+    assert!(matches!(whole, Err(AdmitError::NeverFits { .. })));
+    let narrow = PartReader::load(&cache, &model, part(&model, [1, 2, 11], &[])).await;
+    let wide = PartReader::load(&cache, &model, part(&model, [2, 3, 4], &[21])).await;
+    assert_eq!(wide.fetched, (12..20).chain([21]).collect());
+    assert_eq!(narrow.path(2).metadata().unwrap().ino(), wide.path(2).metadata().unwrap().ino());
+    assert!(!node.root(Tier::Ram).join(model.digest().to_string()).is_symlink());
+    let status = model.status(&cache).unwrap();
+    assert_eq!((status.ready, status.part_bytes), (false, 17 * CHUNK as u64));
+
+    settle(&cache);
+    drop(cache);
+    let cache = node.open();
+    assert!(matches!(cache.manage().evict(model.digest()), Err(ManageError::Leased(_))));
+    [narrow, wide].iter().for_each(PartReader::check);
+    node.check_ledger(&cache);
+
+    let cache = node.reboot(cache);
+    assert!(PartReader::load(&cache, &model, part(&model, [1, 4], &[21])).await.fetched.is_empty());
+    node.check_nothing_leaked(&cache);
+}
+
+#[tokio::test]
+async fn a_part_neither_waits_for_a_wider_load_nor_keeps_its_room_and_a_whole_copy_serves_any() {
+    let (node, model) = (Node::new([room(12), 0, 0]), model("m"));
+    let cache = node.open();
+    let whole = model.admit(&cache).await;
+    let first = PartReader::load(&cache, &model, part(&model, [5], &[])).await;
+    drop(whole);
+    assert!(cache.manage().usage()[0].used_bytes <= room(1));
+    assert_eq!(model.load(&cache).await.fetched_chunks, 40);
+    assert!(PartReader::load(&cache, &model, part(&model, [0, 9], &[5])).await.fetched.is_empty());
+    first.check();
+}
+
+#[tokio::test]
+async fn a_lease_on_a_part_keeps_only_its_own_files() {
+    let (node, model, next) = (Node::new([room(11), 0, 0]), model("m"), model("next"));
+    let cache = node.open();
+    let fill = model.admit(&cache).await;
+    let whole_path = PartReader::finish(&model, fill).await.dir;
+    let kept = PartReader::load(&cache, &model, part(&model, [0], &[9])).await;
+    let other = PartReader::load(&cache, &next, part(&next, 0..8, &[])).await;
+    assert_eq!(cache.held(model.digest()), (0..4).chain(8..12).collect());
+    assert!(!whole_path.is_symlink());
+    let (_queued, reason) = queue(&cache, part(&model, 3..6, &[])).await;
+    assert!(matches!(reason, WaitingFor::Space { .. }));
+    [kept, other].iter().for_each(PartReader::check);
+    node.check_ledger(&cache);
+}
+
+#[tokio::test]
+async fn a_part_that_replaces_another_keeps_what_they_share_and_takes_its_place_on_disk() {
+    let (node, model) = (Node::new([room(4), 0, room(4)]), model("m"));
+    let cache = node.open();
+    drop(PartReader::load(&cache, &model, part(&model, 0..4, &[])).await);
+    settle(&cache);
+    let second = PartReader::load(&cache, &model, part(&model, 2..6, &[])).await;
+    assert_eq!(second.fetched, (16..24).collect());
+    assert_eq!(cache.manage().counters().restored_bytes, 0);
+    wait_until(|| {
+        cache.tidy();
+        cache.holds(model.digest(), &second.part, Placement::Only(Tier::Disk))
+    });
+}
+
+#[tokio::test]
+async fn only_those_who_have_a_changed_range_file_or_link_are_told() {
+    let (node, model) = (Node::new([room(8), 0, 0]), model("m"));
+    let (cache, mut readers) = (node.open(), Vec::new());
+    let requests =
+        [part(&model, [], &[1]), part(&model, [1], &[]), part(&model, [2], &[]), part(&model, [2, 3], &[2])];
+    for request in &requests {
+        readers.push(PartReader::load(&cache, &model, request.clone()).await);
+    }
+    let replica = cache.ledger().entries().next().unwrap().1.replica.clone();
+    let write = |file| {
+        let opened = tiers::files::open_for_mending(&replica.model_dir.place(file), FILE as u64);
+        opened.unwrap().write_all_at(b"wrong", CHUNK as u64).unwrap();
+    };
+    let unlink = |link: PathBuf| {
+        tiers::files::set_mode(link.parent().unwrap(), 0o755).and_then(|()| fs::remove_file(link)).unwrap()
+    };
+    let accidents: [&dyn Fn(); 3] = [&|| write(0), &|| write(1), &|| unlink(readers[2].path(2))];
+    let mut sentinel = cache.sentinel();
+    for (at, accident) in accidents.into_iter().enumerate() {
+        accident();
+        wait_until(|| {
+            sentinel.round();
+            readers[at].is_told()
+        });
+        readers[at + 1..].iter().for_each(PartReader::check);
+    }
+    for (request, fetched) in requests.into_iter().zip([1, 1, 0, 0]) {
+        assert_eq!(PartReader::load(&cache, &model, request).await.fetched.len(), fetched);
+    }
+}
+
+#[tokio::test]
+async fn the_folders_of_old_parts_go_unless_they_have_readers() {
+    let (node, model) = (Node::new([room(16), 0, 0]), model("m"));
+    let cache = node.open();
+    let oldest = PartReader::load(&cache, &model, part(&model, [0], &[])).await;
+    for id in 4..44 {
+        PartReader::load(&cache, &model, part(&model, [], &[id])).await;
+    }
+    cache.tidy();
+    assert_eq!(cache.ledger().entries().next().unwrap().1.replica.parts().len(), 33);
+    oldest.check();
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    /// Which version, its files and chunks, and after how many chunks it is cancelled.
+    Load(usize, Vec<usize>, Vec<u32>, Option<usize>),
+    Release(usize),
+    Restart,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let files = prop_oneof![6 => vec(0..12usize, 0..5), 1 => Just(Vec::from_iter(0..12))];
+    let load = (0..2usize, files, vec(0..44u32, 0..3), proptest::option::weighted(0.2, 0..9usize));
+    prop_oneof![5 => load.prop_map(|it| Step::Load(it.0, it.1, it.2, it.3)), 4 => (0..4usize).prop_map(Step::Release), 1 => Just(Step::Restart)]
+}
+
+async fn play(caps: [u64; 3], steps: Vec<Step>) {
+    let (node, models) = (Node::new(caps), [model("a"), model("b")]);
+    let (mut cache, mut readers) = (node.open(), Vec::<PartReader>::new());
+    for step in steps {
+        match step {
+            Step::Load(which, files, chunks, cancel_after) => {
+                let model = &models[which];
+                let request = Request { no_wait: true, ..part(model, files, &chunks) };
+                match (cache.admit(request, |_| {}).await, cancel_after) {
+                    (Ok(fill), Some(count)) => model.write(&fill, fill.missing().iter().take(count)),
+                    // With no gate, a whole version that is spread has no one folder.
+                    (Ok(fill), None) if fill.asked().is_whole() => drop(model.finish(fill).await),
+                    (Ok(fill), None) => {
+                        let held = cache.held(model.digest());
+                        assert!(
+                            readers
+                                .push_mut(PartReader::finish(model, fill).await)
+                                .fetched
+                                .is_disjoint(&held)
+                        );
+                    }
+                    (Err(AdmitError::WouldWait(reason)), _) => assert!(!readers.is_empty(), "{reason}"),
+                    (Err(error), _) => assert!(!matches!(error, AdmitError::Io(_)), "{error}"),
+                }
+            }
+            Step::Release(at) if !readers.is_empty() => drop(readers.remove(at % readers.len())),
+            Step::Release(_) => {}
+            Step::Restart => {
+                drop(cache);
+                cache = node.open();
+            }
+        }
+        node.check_ledger(&cache);
+        readers.iter().for_each(PartReader::check);
+        models.iter().for_each(|model| _ = model.check_served(&cache));
+    }
+    drop(readers);
+    node.check_nothing_leaked(&cache);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 10, max_shrink_iters: 50, ..ProptestConfig::default() })]
+
+    #[test]
+    fn random_parts_stay_right_and_within_the_caps_and_fetch_nothing_that_the_node_has(
+        files in [0..9usize, 2..9, 0..14],
+        steps in vec(step(), 1..20),
+    ) {
+        let caps = files.map(|files| if files == 0 { 0 } else { room(files) });
+        tokio::runtime::Builder::new_current_thread().enable_time().build()?.block_on(play(caps, steps));
+    }
+}

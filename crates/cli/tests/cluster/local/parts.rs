@@ -1,0 +1,115 @@
+//! Readers that ask for some files, tensors or ranges of a version.
+
+use std::{collections::BTreeMap, fs};
+
+use anyhow::Result;
+use chainload_client::{Client, Error, LoadOptions, RefusalKind, Selection};
+use chainload_lab::wait_until;
+use serde_json::json;
+
+use super::{CHUNK, Host, make_mutable, succeeds};
+
+/// Six megabytes, where the node has three.
+fn publish(host: &Host) -> Result<String> {
+    ["one", "two", "three"]
+        .iter()
+        .try_for_each(|it| host.folder(&format!("store/m/{it}"), 0o755).map(drop))?;
+    let weights = ["one/a.bin", "one/b.bin", "two/a.bin", "two/b.bin", "three/a.bin", "three/b.bin"];
+    host.publish_as("m", &[&weights.map(|it| (it, 1_000_000))[..], &[("config.json", 9)]].concat())
+}
+
+/// The files that the command sees, each of which is right.
+fn seen(host: &Host, model: &str, flags: &[&str]) -> Result<String> {
+    let script = "T=$PWD/store/m; cd $0; for f in $(find -L * ! -type d -o -empty | sort); do cmp $f $T/$f && echo -n $f ''; done";
+    succeeds(host.command(&[&["run", model], flags, &["--", "sh", "-c", script, "{}"]].concat()))
+}
+
+#[test]
+fn a_part_of_a_version_too_large_for_the_node_loads_and_comes_back_from_disk() -> Result<()> {
+    let host = Host::new()?.unprivileged()?;
+    let (model, flags) = (publish(&host)?, ["--disk-dir=home/disk", "--disk-size=3MB"]);
+    let agent = host.agent(&flags)?;
+    assert_eq!(host.run(&model, "true").output()?.status.code(), Some(73));
+    let (only, files) = (["--only", "two", "--only", "*.json"], "config.json two/a.bin two/b.bin");
+    assert_eq!(seen(&host, &model, &[&only[..], &["--early"]].concat())?, files);
+    assert_eq!(seen(&host, &model, &["--only", "two/b*"])?, "two/b.bin");
+    assert!(succeeds(host.command(&["ls"]))?.contains("part ready"));
+    let listing = || succeeds(host.command(&["ls", "--json"])).unwrap().parse::<serde_json::Value>().unwrap();
+    wait_until("the disk has the part", || listing()[0]["tiers"]["disk"] == 2_000_009)?;
+    assert_eq!([&listing()[0]["ready"], &listing()[0]["part_bytes"]], [&json!(false), &json!(2_000_009)]);
+
+    drop(agent);
+    make_mutable(&host.path("home/ram"));
+    fs::rename(host.path("home/ram"), host.path("home/lost"))?;
+    let _agent = host.agent(&[&flags[..], &["--store=home/lost"]].concat())?;
+    assert_eq!(seen(&host, &model, &only)?, files);
+    Ok(())
+}
+
+#[test]
+fn a_part_that_is_named_badly_starts_no_command() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (publish(&host)?, host.agent(&[])?);
+    succeeds(host.command(&["tag", &model, "prod"]))?;
+    for (model, flags, cause) in [
+        (&*model, &["--only=one", "--only=*.gguf"][..], "none of its files matches `*.gguf`"),
+        (&*model, &["--only=["], "not a pattern"),
+        (&*model, &["--only="], "none of its files matches"),
+        (&*model, &["--only=one", &format!("--with=all={model}")], "both whole and in part"),
+        ("m:prod", &["--only=one"], "--only needs NAME@DIGEST"),
+    ] {
+        let output = host.command(&[&["run", model], flags, &["--", "echo", "started"]].concat()).output()?;
+        let said = String::from_utf8(output.stderr)?;
+        assert!(
+            output.status.code() == Some(2) && output.stdout.is_empty() && said.contains(cause),
+            "{said}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_client_gets_the_tensors_and_rows_that_it_names_and_no_other_byte() -> Result<()> {
+    // A header that begins with a space is left out of the manifest.
+    ["", " "].into_iter().try_for_each(read_tensors)
+}
+
+fn read_tensors(padding: &str) -> Result<()> {
+    const TENSOR: usize = 2 << 20;
+    let host = Host::new()?;
+    let info =
+        |at| json!({"dtype": "U8", "shape": [32, CHUNK], "data_offsets": [at * TENSOR, (at + 1) * TENSOR]});
+    let header = json!(BTreeMap::from_iter((0..8).map(|at| (format!("experts.{at}"), info(at))))).to_string();
+    let header = format!("{padding}{header}");
+    let mut data = vec![0; 8 * TENSOR];
+    fastrand::Rng::new().fill(&mut data);
+    let file = [&(header.len() as u64).to_le_bytes(), header.as_bytes(), &data].concat();
+    fs::write(host.folder("store/m", 0o755)?.join("model.safetensors"), file)?;
+    let model = host.publish_as("m", &[("notes.txt", 9)])?.parse()?;
+    let (agent, client) = (host.agent(&["--ram-size=7MB"])?, Client::new(host.path("home/socket")));
+
+    let places = client.tensors(&model, None)?;
+    let (rows, mut part) = (places[6].rows(3..5).unwrap(), Selection::files(vec!["*.txt".into()]).unwrap());
+    [&places[2], &rows].iter().for_each(|place| place.add_to(&mut part));
+    let load =
+        |part| client.load(&model, &LoadOptions { part: Some(part), ..LoadOptions::default() }, |_| {});
+    // These make the request longer than any other kind may be.
+    let specks = (0..10_000).map(|at| rows.bytes.end + 1 + 2 * at).map(|start| (start, start + 1));
+    part.ranges.entry(rows.file.clone()).or_default().extend(specks);
+    let lease = load(part.clone())?;
+    let header_chunks = padding.len();
+    assert_eq!(client.list()?[0].part_bytes, ((33 + 3 + header_chunks) * CHUNK + 9) as u64);
+    part.ranges.insert("notes.txt".into(), vec![(0, 10)]);
+    assert!(matches!(load(part), Err(Error::Refused(it)) if it.kind == RefusalKind::BadRequest));
+
+    drop(agent);
+    assert!(lease.tensor(&places[2])?.bytes() == &data[2 * TENSOR..3 * TENSOR]);
+    assert_eq!(lease.tensor(&rows)?.shape, [2, CHUNK]);
+    assert!(lease.tensor(&rows)?.bytes() == &data[6 * TENSOR..][3 * CHUNK..5 * CHUNK]);
+    assert_eq!(*lease.read("notes.txt", 0..9)?, fs::read(host.path("store/m/notes.txt"))?);
+    for other in [&places[1], &places[6], &places[6].rows(4..6).unwrap()] {
+        assert!(matches!(lease.tensor(other), Err(Error::NotLoaded { .. })));
+    }
+    assert_eq!(fs::read_dir(lease.path())?.count(), 1);
+    Ok(())
+}

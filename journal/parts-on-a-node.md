@@ -1,0 +1,44 @@
+# A node holds part of a version
+
+## The problem
+
+A server of a replica that spans four needs about a third of the model. It was sent all of it, and refused if it had no room for that.
+Choosing files serves a pipeline, but experts lie in every file, so those need ranges of bytes.
+
+## What was built
+
+**A part is an unfinished replica that is charged only for what was asked of it.** The cache could already hold, restart, serve and back up any set of chunks, for a cancelled load.
+So the record's format has not changed, and all that 0.2.0 stored opens as it did. A claim names a part, and the whole version is the part that has every file.
+One function, `Entry::growth`, says what a part still needs, whether that resumes a load or widens one.
+
+**Each part's readers have a folder of their own,** with their leases, their gate and a link to each file. The whole version's folder is the replica's.
+
+**A range has no path.** The agent passes a read-only descriptor, and the client hands out only the bytes that it asked for. The agent knows nothing of tensors.
+
+**A lease keeps only its part's files.** The others are trimmed when a reader would otherwise wait.
+
+## Options that were dropped on paper
+
+| option | why |
+| --- | --- |
+| A narrower layout, with a second format of the record, as [first planned](copies-never-move.md). | The layout would have had to change under running readers, and to narrow again after a cancelled load. Which tier an unwanted file would go to costs nothing to record. |
+| A replica for each part. | Overlapping parts would not share their bytes. |
+| A replica for each widening, with a part as a view of several. | The whole version, loaded after a part, would have had no one folder. |
+| Hard links. | A second name is how the tracker knows of tampering, an immutable file takes none, and a withdrawn file would stay in reach. |
+| A gate for every part, and no links. | A node with no gate could hold no part. |
+| Relative links, which take no page. | They lead elsewhere once the folder is bound over its gate. So each link is charged a page. |
+| Punching holes, to trim ranges. | A tensor may be mapped after its lease has ended, and would turn to zeros. |
+
+## Wrong guesses
+
+- **That eviction could stay as it was.** A reader that has leased the settings, and then asks for its experts, would wait for ever beside an old part in the same replica. Hence trimming.
+- **That a part's key could be long.** With 32 digits the stable path's link passed 127 bytes, and took a page that nobody was charged for. The random test found that in its first case.
+- **That the bound on a part's size would do as its charge.** It counts a huge page for each stray chunk of a cancelled load, so after a restart a tier was charged above its cap. The random test found that too, and the same of a disk's list of extents, which was counted twice.
+- **That the crate would shrink.** Its sources, without `tests/`, grew by about 1,000 lines. Parts replaced no rule that could then be deleted.
+
+## What is left
+
+- A copy that is not whole is not made immutable. A write by root ends its readers, as on a node that cannot set the flag.
+- Old ranges stay in a file for as long as any part uses that file. On a tight node, ranks should ask for their union at once, which trims them first.
+- Only readers trim. A prefetch waits.
+- A lease's last look covers its files. A write to a range is found only by the agent, within a second.
