@@ -34,6 +34,7 @@ One function, `Entry::growth`, says what a part still needs, whether that resume
 - **That eviction could stay as it was.** A reader that has leased the settings, and then asks for its experts, would wait for ever beside an old part in the same replica. Hence trimming.
 - **That a part's key could be long.** With 32 digits the stable path's link passed 127 bytes, and took a page that nobody was charged for. The random test found that in its first case.
 - **That the bound on a part's size would do as its charge.** It counts a huge page for each stray chunk of a cancelled load, so after a restart a tier was charged above its cap. The random test found that too, and the same of a disk's list of extents, which was counted twice.
+- **That a trim could remove the path of every unfinished part.** An early reader's part is unfinished too. Random readers on real agents lost their paths in 6 of 559 runs.
 - **That the crate would shrink.** Its sources, without `tests/`, grew by about 1,000 lines. Parts replaced no rule that could then be deleted.
 
 ## What is left

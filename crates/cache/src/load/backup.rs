@@ -341,7 +341,9 @@ fn has_room(ledger: &Ledger, version: &Version, spare_space: &OnceCell<Space>) -
             .sum()
     };
     needed.fits_in(ledger.free())
-        || is_in_use(ledger, version) && needed.fits_in(ledger.free() + *spare_space.get_or_init(spare))
+        || is_in_use(ledger, version)
+            && sizes.whole(Tier::Disk).fits_in(ledger.tiers.caps)
+            && needed.fits_in(ledger.free() + *spare_space.get_or_init(spare))
 }
 
 fn handle_no_room(ledger: &mut Ledger, digest: Digest) {

@@ -143,6 +143,22 @@ async fn a_lease_on_a_part_keeps_only_its_own_files() {
 }
 
 #[tokio::test]
+async fn an_early_reader_keeps_its_path_and_its_room_while_other_files_are_trimmed() {
+    let (node, model) = (Node::new([room(5), 0, 0]), model("m"));
+    let cache = node.open();
+    drop(PartReader::load(&cache, &model, part(&model, 0..3, &[])).await);
+    let fill = cache.admit(part(&model, 3..5, &[]), |_| {}).await.unwrap();
+    fill.open_early().await.unwrap();
+    assert!(fill.show(View::Early).unwrap());
+    let (path, _lease) = (fill.stable_path(), fill.offer_lease(None).unwrap());
+    drop(fill);
+    let _other = PartReader::load(&cache, &model, part(&model, 5..8, &[])).await;
+    assert!(path.is_dir() && !cache.held(model.digest()).contains(0));
+    PartReader::load(&cache, &model, Request { no_wait: true, ..part(&model, 3..5, &[]) }).await;
+    node.check_ledger(&cache);
+}
+
+#[tokio::test]
 async fn a_part_that_replaces_another_keeps_what_they_share_and_takes_its_place_on_disk() {
     let (node, model) = (Node::new([room(4), 0, room(4)]), model("m"));
     let cache = node.open();

@@ -546,8 +546,10 @@ impl StoredReplica for Replica {
 
     /// A file that withstands it stays charged, and is tried again a second later.
     fn unlink(self: Arc<Self>, files: Vec<usize>, busy: Arc<()>) {
-        // No path may lead to a folder that lacks files.
-        for folder in self.part_folders().filter(|folder| !self.holds_part(&folder.part)) {
+        // No path may lead to a folder whose files have gone.
+        for folder in
+            self.part_folders().filter(|it| files.iter().any(|&file| it.part.uses(&self.manifest, file)))
+        {
             remove_link_to(&folder.dir, folder.stable_path().links);
         }
         let unlink = move || {
