@@ -4,15 +4,15 @@ use std::{cell::RefCell, io, ops::Range, os::unix::fs::FileExt};
 
 use chainload_cache::Extent;
 use chainload_codec::{Effort, SAMPLE_BYTES};
+use chainload_model::ReadBuffer;
 
 use crate::PIECE_BYTES;
 
 /// In a chunk, and at most one for each piece.
 const MAX_SAMPLES: usize = 4;
-const PAGE_BYTES: usize = 4096;
 
 thread_local! {
-    static COPY: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+    static COPY: RefCell<ReadBuffer> = RefCell::default();
 }
 
 /// A verified chunk.
@@ -67,10 +67,7 @@ impl<'a> Raw<'a> {
         }
         COPY.with_borrow_mut(|copy| {
             let offset = extent.offset + range.start as u64;
-            copy.resize(copy.len().max(range.len() + PAGE_BYTES), 0);
-            // Zen 3 copies four times slower to a place a few bytes further into its page, as `malloc` gives.
-            let start = (offset as usize).wrapping_sub(copy.as_ptr().addr()) % PAGE_BYTES;
-            let copy = &mut copy[start..][..range.len()];
+            let copy = copy.place(offset, range.len());
             extent.file.read_exact_at(copy, offset)?;
             Ok(look(copy))
         })

@@ -123,16 +123,17 @@ impl Disk {
         let chunk = replica.manifest.chunk(id);
         let (len, mut unpacker) = (chunk.len as usize, Unpacker::new(chunk));
         for start in (0..len).step_by(PIECE_BYTES) {
-            let (source, mut piece) = (replica.clone(), std::mem::take(&mut helper.buffer));
-            piece.resize(PIECE_BYTES.min(len - start), 0);
+            let (source, mut buffer) = (replica.clone(), std::mem::take(&mut helper.buffer));
             let read = move || {
                 let extent = source.extent(id)?;
-                let mut read = || read_stored(&extent.file, extent.offset + start as u64, chunk, &mut piece);
+                let offset = extent.offset + start as u64;
+                let piece = buffer.place(offset, PIECE_BYTES.min(len - start));
+                let mut read = || read_stored(&extent.file, offset, chunk, piece);
                 // An error may be a passing one, and is about to cost the chunk.
-                read().or_else(|_| read()).map(|()| piece)
+                read().or_else(|_| read()).map(|()| buffer)
             };
             match self.ask_through(helper, read) {
-                Some(Ok(piece)) => helper.buffer = piece,
+                Some(Ok(buffer)) => helper.buffer = buffer,
                 Some(Err(error)) if error.kind() == io::ErrorKind::NotFound => break,
                 Some(Err(error)) if !is_shortage(&error) => {
                     self.drop_chunk(replica, id, move |it| {
@@ -142,7 +143,7 @@ impl Disk {
                 }
                 Some(Err(_)) | None => return Ok(false),
             }
-            match unpacker.feed(&helper.buffer, &mut take)? {
+            match unpacker.feed(helper.buffer.last(), &mut take)? {
                 Unpacked::Partly => {}
                 Unpacked::Wholly => return Ok(true),
                 Unpacked::Malformed => break,

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use chainload_model::ReadBuffer;
 use parking_lot::Mutex;
 
 /// Enough to keep an NVMe drive's queue full. More would only queue on a slow disk, and look like a hang.
@@ -21,7 +22,7 @@ pub(super) const PIECE_BYTES: usize = 4 << 20;
 /// One caller's way to the disk.
 pub(crate) struct DiskThread {
     pub thread: chainload_watchdog::Helper,
-    pub(super) buffer: Vec<u8>,
+    pub(super) buffer: ReadBuffer,
     /// Held for each call, by callers that count as one of the [`READERS`].
     pub(super) turn: Option<Arc<Mutex<()>>>,
 }
@@ -34,7 +35,11 @@ impl Default for DiskThread {
 
 impl DiskThread {
     pub fn with_timeout(timeout: Duration) -> Self {
-        Self { thread: chainload_watchdog::Helper::with_patience(timeout), buffer: Vec::new(), turn: None }
+        Self {
+            thread: chainload_watchdog::Helper::with_patience(timeout),
+            buffer: ReadBuffer::default(),
+            turn: None,
+        }
     }
 
     /// For moving this much in one call.

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_model::Digest;
+use chainload_model::{Digest, ReadBuffer};
 use chainload_watchdog::Watchdog;
 use object_store::{ObjectStore, PutPayload, local::LocalFileSystem, path::Path};
 
@@ -29,7 +29,7 @@ const PIECE_BYTES: u64 = 1 << 20;
 const LONGEST_TURN: Duration = Duration::from_secs(30);
 
 thread_local! {
-    static PIECE: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+    static PIECE: RefCell<ReadBuffer> = RefCell::default();
 }
 
 pub struct Directory {
@@ -83,10 +83,9 @@ impl Directory {
         let read = move |mut file: io::Take<File>, watchdog: &Watchdog| {
             PIECE.with_borrow_mut(|piece| {
                 while let count @ 1.. = file.limit().min(PIECE_BYTES) as usize {
-                    piece.resize(piece.len().max(count), 0);
-                    file.read_exact(&mut piece[..count])?;
+                    file.read_exact(piece.place(offset, count))?;
                     watchdog.beat();
-                    if !take(&piece[..count]) {
+                    if !take(piece.last()) {
                         return Err(io::ErrorKind::Interrupted.into());
                     }
                 }
@@ -143,11 +142,11 @@ impl Directory {
         let (root, place) = (self.root.clone(), path.clone());
         let outcome = blocking(move || {
             let mut file = open_at(&root, &place, offset)?;
-            let mut buffer = vec![0; HASH_BUFFER_BYTES.min(len as usize)];
+            let mut buffer = ReadBuffer::default();
             let hash_chunk = |start: u32| {
                 let (mut hasher, mut left) = (blake3::Hasher::new(), chunk_bytes.min(len - start) as usize);
                 while left > 0 {
-                    let piece = &mut buffer[..left.min(HASH_BUFFER_BYTES)];
+                    let piece = buffer.place(offset + u64::from(start), left.min(HASH_BUFFER_BYTES));
                     file.read_exact(piece)?;
                     hasher.update(piece);
                     left -= piece.len();
