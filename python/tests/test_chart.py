@@ -160,7 +160,9 @@ def configure(values, home, ip):
     command = [it.replace("/config/", f"{home}/config/") for it in init["command"] + init["args"]]
     command[2] = command[2].replace('node-domain "$NODE" "$@"', """echo 'domain = "zone/rack"'""")
     given = {"spec.nodeName": "node", "status.hostIP": ip}
-    env = {it["name"]: given[it["valueFrom"]["fieldRef"]["fieldPath"]] for it in init["env"]}
+    env = {
+        it["name"]: it.get("value") or given[it["valueFrom"]["fieldRef"]["fieldPath"]] for it in init["env"]
+    }
     subprocess.run(command, env=env, check=True)
 
 

@@ -25,6 +25,7 @@ VALUES = {
     "extraVolumeMounts": [{"name": "store", "mountPath": "/store", "readOnly": True}],
     "etcd": {"trial": True, "trialImage": "localhost/etcd:1"},
     "domainLabels": ["example.com/rack"],
+    "nodeLabels": ["example.com/rack", "example.com/absent"],
     "tiers": {"ram": {"gibibytes": 1}, "disk": {"gibibytes": 1}},
     "resources": {"cpu": "1", "extraGibibytes": 1},
     "volumes": {"namespaces": ["tenant"]},

@@ -20,6 +20,7 @@ def test_the_example_changes_its_model_in_a_tier_that_holds_one_version() -> Non
         Pod(name).await_serving(model)
     queued = Pod("queued", server(first.version))
     until(lambda: "ModelWaiting" in queued.events() and second.digits in queued.events())
+    assert "maxSurge: 0" in queued.events()
 
 
 def patch_agent(change: dict[str, object]) -> None:

@@ -106,9 +106,19 @@ def test_a_server_starts_within_two_seconds_of_one_under_run_early() -> None:
             spec, namespace = yaml.safe_load(helm("template", *flags))["spec"]["template"]["spec"], "default"
         pod = Pod(f"{kind}-{model.digits}", spec, namespace, BOOT_SECONDS="12")
         seconds[kind].append(round(pod.await_serving(model), 1))
+        if kind == "run":
+            assert pod.kubectl("get -o jsonpath={.metadata.uid}") in str(model.cached()["holders"])
     print("seconds until serving:", seconds)
     assert median(seconds["volume"]) <= median(seconds["run"]) + 2
     assert max(seconds["volume"]) < 16 + 12, "the engine did not boot while its weights arrived"
+
+    def all_are_on_record() -> bool:
+        [node] = json.loads(chainload(f"history --json --since=1h --select={rack}"))["servers"]
+        latest = sorted(node["loads"], key=lambda it: it["asked_unix_seconds"])[-6:]
+        return all((it["engine_ready_at"] or 0) > 12 for it in latest)
+
+    rack = f"example.com/rack={labels()['example.com/rack']}"
+    until(all_are_on_record)
 
 
 def test_replacements_and_an_upgrade_harm_no_server_in_mid_load_or_later() -> None:

@@ -213,6 +213,21 @@ pub fn describe(version: VersionStatus) -> CachedVersion {
         part_bytes: version.part_bytes,
         pinned: version.pinned,
         leased: version.leased,
-        holders: version.holders.into_iter().map(|it| Holder { pid: it.pid, command: it.command }).collect(),
+        holders: version
+            .holders
+            .into_iter()
+            .map(|it| Holder { pid: it.pid, command: it.command, pod_uid: other_pod_of(it.pid) })
+            .collect(),
     }
+}
+
+/// The kubelet names a pod's cgroup for its UID.
+fn other_pod_of(pid: u32) -> Option<String> {
+    let pod_of = |pid| {
+        let cgroups = std::fs::read_to_string(format!("/proc/{pid}/cgroup")).ok()?;
+        let mut uids =
+            cgroups.split("pod").skip(1).filter_map(|rest| Some(rest.get(..36)?.replace('_', "-")));
+        uids.find(|it| it.chars().all(|it| it == '-' || it.is_ascii_hexdigit()))
+    };
+    pod_of(pid).filter(|theirs| Some(theirs) != pod_of(std::process::id()).as_ref())
 }

@@ -27,6 +27,9 @@ pub struct Holder {
     /// Zero for a lease that no process holds. `command` then names its holder, such as a pod.
     pub pid: u32,
     pub command: String,
+    /// If the process is in a Kubernetes pod other than the agent's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pod_uid: Option<String>,
 }
 
 impl CachedVersion {
@@ -41,7 +44,8 @@ impl fmt::Display for Holder {
         match self.pid {
             0 => f.write_str(&self.command),
             pid => write!(f, "pid {pid} ({})", self.command),
-        }
+        }?;
+        self.pod_uid.iter().try_for_each(|uid| write!(f, " in pod {uid}"))
     }
 }
 

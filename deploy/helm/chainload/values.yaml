@@ -21,6 +21,8 @@ etcd:
 # Required: the node labels that make up a domain, widest first, such as
 # [topology.kubernetes.io/zone, example.com/rack]. Agents run on the nodes that have them all.
 domainLabels: []
+# Node labels that each agent takes as its own when it starts, for `--select`, such as [node.kubernetes.io/instance-type].
+nodeLabels: []
 
 secrets:
   # Has the key `secret`, which every agent shares. Agents pick up a change without a restart.
@@ -67,6 +69,8 @@ volumes:
   enabled: true
   # Pods of these namespaces may name any model in the store, and ["*"] means all. Others need a claim.
   namespaces: []
+  # Lets it read any pod's spec and status, so that `chainload history` can show when each engine was ready.
+  readPods: true
   kubeletDir: /var/lib/kubelet
 
 ports:

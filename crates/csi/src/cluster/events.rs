@@ -2,12 +2,12 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use chainload_client::Progress;
+use chainload_client::{Client, ModelRef, Progress, Stage};
 use reqwest::Method;
 use serde_json::{Value, json};
-use tokio::{sync::mpsc, time::sleep};
+use tokio::{runtime::Handle, sync::mpsc, time::sleep};
 
-use super::api::Api;
+use super::{api::Api, readiness};
 use crate::request::Pod;
 
 /// Two for each pod that a node can have. Any more are only logged.
@@ -16,9 +16,16 @@ const MOST_QUEUED: usize = 512;
 const PAUSES_SECONDS: [u64; 4] = [0, 2, 8, 20];
 /// A wait that is shorter than an agent's restart is no news. A longer one is told again, ever less often.
 const NOTABLE_WAIT: Duration = Duration::from_secs(10);
+/// An old pod stays until its successor is ready, which may be waiting for that one's room.
+const NO_ROOM_ADVICE: &str =
+    "; if this pod is to replace one that holds that, set maxSurge: 0, or delete that pod";
 
 #[derive(Clone)]
-pub struct Events(mpsc::Sender<(String, Value)>);
+pub struct Events {
+    queue: mpsc::Sender<(String, Value)>,
+    api: Api,
+    runtime: Handle,
+}
 
 #[derive(Clone)]
 pub struct PodEvents {
@@ -37,6 +44,7 @@ pub enum Reason {
 impl Events {
     pub fn start(api: Api) -> Self {
         let (sender, mut queue) = mpsc::channel::<(String, Value)>(MOST_QUEUED);
+        let events = Self { queue: sender, api: api.clone(), runtime: Handle::current() };
         tokio::spawn(async move {
             while let Some((path, event)) = queue.recv().await {
                 for pause in PAUSES_SECONDS {
@@ -46,7 +54,7 @@ impl Events {
                 }
             }
         });
-        Self(sender)
+        events
     }
 
     pub fn of(&self, pod: &Pod) -> PodEvents {
@@ -71,7 +79,12 @@ impl PodEvents {
             "lastTimestamp": now,
             "count": 1,
         });
-        _ = self.events.0.try_send((format!("/api/v1/namespaces/{namespace}/events"), event));
+        _ = self.events.queue.try_send((format!("/api/v1/namespaces/{namespace}/events"), event));
+    }
+
+    /// Never blocks.
+    pub fn watch_readiness(&self, agent: Client, model: ModelRef) {
+        self.events.runtime.spawn(readiness::watch(self.events.api.clone(), agent, self.pod.clone(), model));
     }
 
     /// Takes a load's progress, and tells what it has long been waiting for.
@@ -83,7 +96,8 @@ impl PodEvents {
                 return;
             };
             if since.get_or_insert_with(Instant::now).elapsed() >= notable {
-                events.post(Reason::Waiting, format!("waiting for {what}"));
+                let advice = if progress.stage == Stage::Queued { NO_ROOM_ADVICE } else { "" };
+                events.post(Reason::Waiting, format!("waiting for {what}{advice}"));
                 notable += notable.min(Duration::from_secs(1800));
             }
         }

@@ -3,6 +3,7 @@
 mod api;
 mod events;
 mod labels;
+mod readiness;
 
 pub use api::Api;
 pub use events::{Events, PodEvents, Reason};

@@ -123,6 +123,7 @@ impl Volume {
         }
         self.target().show(folder).context("cannot mount the model")?;
         self.events.post(Reason::Mounted, format!("mounted {}", self.model()));
+        self.events.watch_readiness(self.agent.clone(), self.model());
         Ok(())
     }
 

@@ -65,6 +65,7 @@ spec:
           env:
             - { name: NODE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
             - { name: NODE_IP, valueFrom: { fieldRef: { fieldPath: status.hostIP } } }
+            - { name: LABELS, value: {{ toJson (.Values.nodeLabels | default list) | quote }} }
           {{- include "chainload.smallResources" . | nindent 10 }}
           securityContext:
             allowPrivilegeEscalation: false

@@ -44,6 +44,7 @@ spec:
           env:
             - { name: USER, value: vllm }
             - { name: HOME, value: /tmp/home }
+            - { name: CHAINLOAD_READY_URL, value: "http://127.0.0.1:8000/health" }
           securityContext:
             allowPrivilegeEscalation: false
             capabilities: { drop: [ALL] }

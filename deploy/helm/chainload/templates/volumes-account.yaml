@@ -11,6 +11,9 @@ metadata: { name: {{ $name }} }
 rules:
   - { apiGroups: [""], resources: [events], verbs: [create] }
   - { apiGroups: [""], resources: [nodes], verbs: [get, patch] }
+  {{- if .Values.volumes.readPods }}
+  - { apiGroups: [""], resources: [pods], verbs: [get] }
+  {{- end }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRoleBinding
