@@ -57,7 +57,7 @@ and were done half a minute before the relay began. `kube` was not tried, for th
 
 - While an agent's pod is replaced, its memory request is free. A pending pod can take that room, and is then preempted. To put the request on the gate's pod would close the gap,
   but would make the agent the first to be evicted.
-- Under `run`, `ls` still names a process, and not its pod.
+- Under `run`, `ls` names a pod only by its UID, from its cgroup. Its name would need the API server, or the folder of every pod's logs.
 
 ## A separate review
 
@@ -101,3 +101,17 @@ What is left takes root on the node: to kill the guard by hand, and then the gat
 
 The first build passed every test without a kubelet, and on a real one the Job still exited with 0. With cgroup v1 the kubelet makes no cgroup for a pod under `devices`,
 so the guard stayed in the plug-in's there, and that is the tree by which runc kills a container. It now makes the pod's cgroup in every tree.
+
+## A volume of a part
+
+A part's folder in the tier has absolute links, which lead nowhere in a pod.
+
+| option | outcome |
+| --- | --- |
+| Mount the tier in the pod too | Weighed. Every tenant would see every model. |
+| Stay in the gate for good | Weighed. Replacing the gate's pod would end every such server. |
+| **A small tmpfs with a bind for each file** | Built. It is put together in a namespace of its own, and attached in one step. |
+
+To start early, the pod first gets the part's gate. That bind is private, or the gate's own cover of links would reach the pod. The plug-in covers it instead, as it does for a
+container without `HostToContainer`. Without passthrough a private bind is served by plain FUSE reads, at 1 s a GiB, so there a part waits until it is whole.
+Nodes are not labelled for parts, since a pod could not name the part that it prefers.

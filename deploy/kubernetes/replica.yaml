@@ -1,7 +1,11 @@
 # Replicas of two pods each, which serve one model together. It needs the LeaderWorkerSet controller.
 #
-# A replica's pods must all have one version. So they share one template, which names an exact version, and the
-# controller replaces a replica whole when that changes. Never use a tag here: each pod would resolve it by itself.
+# A replica's pods must all have one version. So both name the same exact one, and the controller replaces a replica
+# whole when that changes.
+#
+# Each pod is one stage of a pipeline, and mounts only the files with that stage's layers, which the checkpoint's
+# model.safetensors.index.json lists. Give both a file that has layers of both, and leave the index itself out.
+# Without the two `only` lines, each mounts the whole model.
 apiVersion: leaderworkerset.x-k8s.io/v1
 kind: LeaderWorkerSet
 metadata: { name: llama }
@@ -13,20 +17,22 @@ spec:
   leaderWorkerTemplate:
     size: 2
     restartPolicy: RecreateGroupOnPodRestart
-    workerTemplate:
+    leaderTemplate:
       spec:
         volumes:
           - name: model
             csi:
               driver: chainload
               readOnly: true
-              volumeAttributes: { model: llama@9f2c41d07a3b }
-          - { name: shm, emptyDir: { medium: Memory } }
-        securityContext:
+              volumeAttributes:
+                model: &model llama@9f2c41d07a3b
+                only: "*config.json,tokenizer*,model-0000[1-3]-*"
+          - &shm { name: shm, emptyDir: { medium: Memory } }
+        securityContext: &security
           runAsNonRoot: true
           runAsUser: 10000
           seccompProfile: { type: RuntimeDefault }
-        containers:
+        containers: &containers
           - name: vllm
             image: vllm/vllm-openai
             command:
@@ -61,3 +67,16 @@ spec:
               periodSeconds: 1
               timeoutSeconds: 5
               failureThreshold: 1200
+    workerTemplate:
+      spec:
+        volumes:
+          - name: model
+            csi:
+              driver: chainload
+              readOnly: true
+              volumeAttributes:
+                model: *model
+                only: "*config.json,tokenizer*,model-0000[3-5]-*"
+          - *shm
+        securityContext: *security
+        containers: *containers

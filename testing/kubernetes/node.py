@@ -93,16 +93,20 @@ def until(look: Callable[[], T], seconds: float = 120) -> T:
 
 
 class Model:
-    def __init__(self, name: str, seconds: int, files_a_second: int = 1) -> None:
+    def __init__(self, name: str, seconds: int, files_a_second: int = 1, naming: str = "w{:04}.bin") -> None:
         self.folder = STORE / os.urandom(4).hex()
         self.folder.mkdir(parents=True)
-        names = (f"w{at:04}.bin" for at in range(seconds * files_a_second))
-        files = {"config.json": b"{}"} | {it: os.urandom(RATE // files_a_second) for it in names}
+        names = (naming.format(at) for at in range(seconds * files_a_second))
+        files = {"config.json": b"{}", "tokenizer.json": b"[]"}
+        files |= {it: os.urandom(RATE // files_a_second) for it in names}
         for file, data in files.items():
             (self.folder / file).write_bytes(data)
-        self.hash = hashlib.sha256(b"".join(files.values())).hexdigest()
         self.version = chainload(f"publish {self.folder.name} --name={name} --store={STORE}")
         self.digits = self.version.split("@")[1][:12]
+
+    def hash(self, only: str) -> str:
+        files = sorted({file for pattern in only.split(",") for file in self.folder.glob(pattern)})
+        return hashlib.sha256(b"".join(file.read_bytes() for file in files)).hexdigest()
 
     def tag(self) -> str:
         chainload(f"tag {self.version} prod --store={STORE}")
@@ -153,11 +157,11 @@ class Pod:
     def events(self) -> str:
         return self.kubectl("events --for")
 
-    def await_serving(self, model: Model) -> float:
+    def await_serving(self, model: Model, only: str = "*") -> float:
         """Checks what it first read, has mapped, and opens now. Returns the seconds that it took."""
         [(at, first)] = until(lambda: re.findall(r"^serving (\S+) (\S+)", self.kubectl("logs"), re.M))
         answer = until(lambda: on_node("curl", "-sS", f"http://{self.status()['podIP']}:8000/"))
-        assert [first, *answer.split()] == [model.hash] * 3
+        assert [first, *answer.split()] == [model.hash(only)] * 3
         return float(at) - self.born
 
 

@@ -56,7 +56,7 @@ def labels() -> Object:
     return dict(json.loads(kubectl("get node node1 -o json"))["metadata"]["labels"])
 
 
-def test_a_model_comes_inline_by_a_claim_and_to_a_replica_and_labels_its_node() -> None:
+def test_a_model_comes_inline_and_by_a_claim_and_labels_its_node() -> None:
     model = Model("org/llama", 3)
     pods = [Pod("by-tag", server(model.tag()))]
     for resource in example("claim", f"org/llama@{model.digits}"):
@@ -67,9 +67,6 @@ def test_a_model_comes_inline_by_a_claim_and_to_a_replica_and_labels_its_node() 
         "persistentVolumeClaim": {"claimName": "llama", "readOnly": True},
     }
     pods.append(Pod("by-claim", claimant, "team"))
-    for rank in "01":
-        spec = example("replica", model.version)[0]["spec"]["leaderWorkerTemplate"]["workerTemplate"]["spec"]
-        pods.append(Pod(f"rank-{rank}", spec, LWS_WORKER_INDEX=rank))
     assert_unharmed(pods, model)
     until(lambda: all(pod.status()["ready"] and model.version in pod.events() for pod in pods))
     keys = ["model.chainload/org_llama", f"version.chainload/{model.digits}"]
@@ -81,11 +78,38 @@ def test_a_model_comes_inline_by_a_claim_and_to_a_replica_and_labels_its_node() 
     assert "kubernetes.io~csi" not in on_node("cat", "/proc/mounts")
 
 
+def test_each_pod_of_a_replica_starts_early_on_its_own_part() -> None:
+    model, pods = Model("llama", 12, naming="model-{:05}-of-12.bin"), {}
+    group = example("replica", model.version)[0]["spec"]["leaderWorkerTemplate"]
+    install(f"extraArgs={{--max-storage-rate={RATE // 6}}}")
+    for rank, role in enumerate(["leader", "worker"]):
+        spec = json.loads(json.dumps(group[f"{role}Template"]["spec"]))
+        only = spec["volumes"][0]["csi"]["volumeAttributes"]["only"]
+        pods[only] = Pod(role, spec, LWS_WORKER_INDEX=str(rank))
+
+    def kinds() -> set[str]:
+        return {pod.kubectl("exec", "--", "stat", "-fc%T", "/models/llama") for pod in pods.values()}
+
+    assert until(kinds) != {"tmpfs"}
+    until(lambda: kinds() == {"tmpfs"})
+    replace("chainload", "chainload-csi", "chainload-gate")
+    for only, pod in pods.items():
+        pod.await_serving(model, only)
+        assert pod.status()["restartCount"] == 0
+        pod.kill()
+    until(lambda: all(pod.status()["restartCount"] and pod.is_running() for pod in pods.values()))
+    for only, pod in pods.items():
+        pod.await_serving(model, only)
+        with pytest.raises(RuntimeError, match="Read-only file system"):
+            pod.kubectl("exec", "--", "touch", "/models/llama/new")
+    assert model.cached()["tiers"]["ram"] < 6 * RATE
+
+
 def test_a_mistake_is_an_event_on_the_pod() -> None:
     part = server("llama:prod")
     part["volumes"][0]["csi"]["volumeAttributes"]["only"] = "*.json"
     pods = {
-        "unknown attribute `only`": Pod("part", part),
+        "parts of two versions": Pod("part", part),
         "llama:absent on node1": Pod("absent", server("llama:absent")),
         "volumes.namespaces": Pod("unlisted", server("llama:prod"), "team"),
     }

@@ -339,9 +339,23 @@ impl Client {
         targets: &Targets,
         lifetime: Duration,
     ) -> Result<Rollout, Error> {
-        self.ensure_understood(targets)?;
+        self.prefetch_only(model, Vec::new(), tier, targets, lifetime)
+    }
+
+    /// The same, for just the files that match these patterns, if there are any.
+    pub fn prefetch_only(
+        &self,
+        model: &ModelRef,
+        only: Vec<String>,
+        tier: Option<Tier>,
+        targets: &Targets,
+        lifetime: Duration,
+    ) -> Result<Rollout, Error> {
+        if !only.is_empty() || !targets.select.is_empty() {
+            self.command(Request::CanSelect)?;
+        }
         let (model, targets, lifetime_seconds) = (model.clone(), targets.clone(), lifetime.as_secs());
-        match self.ask(Request::Prefetch { model, tier, targets, lifetime_seconds })? {
+        match self.ask(Request::Prefetch { model, tier, targets, lifetime_seconds, only })? {
             Reply::Rollout(rollout) => Ok(rollout),
             other => Err(unexpected(&other)),
         }

@@ -72,7 +72,7 @@ pub enum Request {
         whole_process: bool,
     },
     List,
-    /// Answered with [`Reply::Done`]. An agent that refuses this would ignore [`Targets::select`], and so act on too many.
+    /// Answered with [`Reply::Done`]. An agent that refuses this would ignore [`Targets::select`] and a prefetch's `only`.
     CanSelect,
     /// Asks which exact version a short digest means.
     Resolve {
@@ -151,6 +151,8 @@ pub enum Request {
         #[serde(default)]
         targets: Targets,
         lifetime_seconds: u64,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        only: Vec<String>,
     },
     CancelPrefetch {
         model: ModelRef,

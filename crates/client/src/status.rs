@@ -159,6 +159,9 @@ pub struct Rollout {
     /// New with each start, even of the same version.
     pub id: String,
     pub model: ModelRef,
+    /// Patterns for the files to stage, or none for the whole version.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub only: Vec<String>,
     /// `None` is the best memory tier with room.
     pub tier: Option<Tier>,
     pub targets: Targets,
@@ -167,6 +170,8 @@ pub struct Rollout {
     /// The version that it replaced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub previous: Option<ModelRef>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub previous_only: Vec<String>,
     /// Higher than that of any rollout that was there when it started.
     #[serde(default)]
     pub number: u64,

@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use chainload_model::AnyRef;
+use chainload_model::{AnyRef, Selection};
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
@@ -22,6 +22,8 @@ pub struct Request {
     pub pod: Pod,
     /// It parses as an [`AnyRef`].
     pub wanted: String,
+    #[serde(default)]
+    pub part: Option<Selection>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,7 +57,8 @@ impl Request {
             )));
         }
         let wanted = model_of(&asked).map_err(Status::invalid_argument)?;
-        Ok(Self { target: asked.target_path.into(), pod, wanted })
+        let part = part_of(&asked, &wanted).map_err(Status::invalid_argument)?;
+        Ok(Self { target: asked.target_path.into(), pod, wanted, part })
     }
 
     /// The kubelet keeps it for as long as the pod, though it removes the target's own after each failure.
@@ -66,9 +69,11 @@ impl Request {
 
 fn model_of(asked: &Publish) -> Result<String, String> {
     let attributes = &asked.volume_context;
-    if let Some(key) = attributes.keys().find(|&key| key != "model" && !key.starts_with(KUBELETS)) {
+    if let Some(key) =
+        attributes.keys().find(|&key| key != "model" && key != "only" && !key.starts_with(KUBELETS))
+    {
         return Err(format!(
-            "unknown attribute `{key:.64}`; a volume takes only `model`, and shows that whole version"
+            "unknown attribute `{key:.64}`; a volume takes `model`, and `only` for a part of it"
         ));
     }
     let mount = asked.volume_capability.as_ref().and_then(|it| it.mount.as_ref());
@@ -85,6 +90,19 @@ fn model_of(asked: &Publish) -> Result<String, String> {
     let advice = "set the attribute `model` to a published NAME@DIGEST or NAME:TAG";
     let model = attributes.get("model").filter(|it| it.len() <= MOST_MODEL_BYTES).ok_or(advice)?;
     model.parse::<AnyRef>().map(|_| model.clone()).map_err(|cause| format!("{advice}: {cause}"))
+}
+
+fn part_of(asked: &Publish, model: &str) -> Result<Option<Selection>, String> {
+    let Some(only) = asked.volume_context.get("only") else { return Ok(None) };
+    if let Ok(AnyRef::Movable(_)) = model.parse() {
+        return Err(
+            "`only` needs the model as NAME@DIGEST, or a replica's pods could get parts of two versions"
+                .into(),
+        );
+    }
+    let part =
+        Selection { only: only.split(',').map(|it| it.trim().into()).collect(), ..Selection::default() };
+    part.check().map(|()| Some(part)).map_err(|cause| format!("in `only`, {cause}"))
 }
 
 impl Pod {
@@ -124,7 +142,9 @@ mod tests {
         let options = MountVolume { mount_flags: vec!["rw".into()] };
         let with = |mount| Publish { volume_capability: Some(Capability { mount }), ..inline(&[tag]) };
         for (asked, words) in [
-            (inline(&[tag, ("only", "*.json")]), "unknown attribute `only`"),
+            (inline(&[tag, ("files", "*.json")]), "unknown attribute `files`"),
+            (inline(&[tag, ("only", "*.json")]), "parts of two versions"),
+            (inline(&[("model", "m@0123456789ab"), ("only", "[")]), "not a pattern"),
             (inline(&[]), "NAME@DIGEST or NAME:TAG"),
             (inline(&[("model", "m")]), "NAME@DIGEST or NAME:TAG"),
             (inline(&[("model", &long)]), "NAME@DIGEST or NAME:TAG"),

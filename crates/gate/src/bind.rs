@@ -22,13 +22,22 @@ pub struct Bind(OwnedFd);
 impl Bind {
     /// Fails with `Unsupported` before Linux 5.12.
     pub fn of(source: &Path) -> io::Result<Self> {
+        Self::with(source, libc::MS_SLAVE)
+    }
+
+    /// This one gets none of its source's later mounts.
+    pub fn unchanging(source: &Path) -> io::Result<Self> {
+        Self::with(source, libc::MS_PRIVATE)
+    }
+
+    fn with(source: &Path, propagation: u64) -> io::Result<Self> {
         let flags =
             OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_RECURSIVE;
         let tree = open_tree(CWD, source, flags)?;
         let wanted = libc::mount_attr {
             attr_set: libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NOSUID | libc::MOUNT_ATTR_NODEV,
             attr_clr: 0,
-            propagation: libc::MS_SLAVE,
+            propagation,
             userns_fd: 0,
         };
         let (fd, flags, size) =

@@ -10,6 +10,8 @@ pub const GATES: &str = "gates";
 /// An extended attribute of a gated directory: [`GATED`], or why the gate cannot serve the process that asks.
 pub const VERDICT_ATTRIBUTE: &str = "user.chainload.gate";
 pub const GATED: &str = "ok";
+/// An extended attribute of a gated directory whose files arrive as mounts, for want of passthrough.
+pub const BINDS_ATTRIBUTE: &str = "user.chainload.binds";
 /// An extended attribute that only a file which has not arrived has.
 pub const LATE_ATTRIBUTE: &str = "user.chainload.late";
 /// In the mode of a gate's FIFO, while the version is whole and no path leads through the gate.

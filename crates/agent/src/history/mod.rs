@@ -17,7 +17,7 @@ use std::{
 
 use chainload_cache::Cache;
 use chainload_client::{
-    ModelRef, Progress,
+    ModelRef, Progress, Selection,
     history::{History, LoadRecord, unix_seconds},
 };
 use chainload_model::Digest;
@@ -58,7 +58,7 @@ pub struct Recorder {
     writer: Errand<()>,
 }
 
-/// One load's hold on the record that the loads of its version share. That ends when one of them is whole, or else when the last has gone.
+/// One load's hold on the record that the loads of its version or part share. That ends when one of them is whole, or else when the last has gone.
 pub struct Recording {
     recorder: Arc<Recorder>,
     number: u64,
@@ -92,16 +92,16 @@ impl Recorder {
         recorder
     }
 
-    pub fn begin(self: &Arc<Self>, model: &ModelRef) -> Recording {
+    pub fn begin(self: &Arc<Self>, model: &ModelRef, part: &Option<Selection>) -> Recording {
         let (mut book, now) = self.book();
-        let same = book.open.iter_mut().find(|(_, it)| it.model.digest == model.digest);
+        let same = book.open.iter_mut().find(|(_, it)| it.model.digest == model.digest && it.part == *part);
         if let Some((&number, open)) = same {
             open.loads += 1;
             return Recording { recorder: self.clone(), number };
         }
         book.next_number += 1;
         let recording = Recording { recorder: self.clone(), number: book.next_number };
-        let mut open = Open::new(model.clone(), now);
+        let mut open = Open::new(model.clone(), part.clone(), now);
         if now < self.started + FOR_READERS_TO_RETURN
             && let Some(record) = book.take_cut_short(model.digest)
         {

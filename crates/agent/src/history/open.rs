@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use chainload_client::{
-    ModelRef,
+    ModelRef, Selection,
     history::{LoadRecord, unix_seconds},
 };
 use chainload_relay::TransferStatus;
@@ -15,6 +15,7 @@ const DOWN: &str = "its agent was down";
 
 pub struct Open {
     pub model: ModelRef,
+    pub part: Option<Selection>,
     pub asked_unix_seconds: f64,
     /// An instant, and how long the load had lasted by then.
     origin: (Instant, f64),
@@ -27,10 +28,11 @@ pub struct Open {
 }
 
 impl Open {
-    pub fn new(model: ModelRef, now: Instant) -> Self {
+    pub fn new(model: ModelRef, part: Option<Selection>, now: Instant) -> Self {
         let (tracker, received_before, refusal) = Default::default();
         Self {
             model,
+            part,
             asked_unix_seconds: unix_seconds(),
             origin: (now, 0.0),
             tracker,

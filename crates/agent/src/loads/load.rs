@@ -101,7 +101,7 @@ impl Load {
 
     /// Puts it in this node's history.
     pub(super) fn recorded(mut self) -> Self {
-        self.recording = Some(self.loader.recorder.begin(&self.model));
+        self.recording = Some(self.loader.recorder.begin(&self.model, &self.selection));
         self
     }
 

@@ -18,7 +18,7 @@ use chainload_client::{
     ModelRef, Refusal, Tier,
     status::{Member, Rollout, Staging},
 };
-use chainload_model::Digest;
+use chainload_model::{Digest, Selection};
 use chainload_registry::Registry;
 use chainload_store::Store;
 use parking_lot::Mutex;
@@ -155,7 +155,11 @@ impl Rollouts {
     }
 
     fn standings<'a>(&self, ours: &'a [Arc<Ours>]) -> Vec<Standing<'a>> {
-        Standing::of(ours.iter().map(|it| (&it.rollout, &it.state)), || self.cache.manage().versions())
+        Standing::of(
+            ours.iter().map(|it| (&it.rollout, &it.state)),
+            || self.cache.manage().versions(),
+            |version, part, place| self.cache.holds(version, part, place),
+        )
     }
 
     fn caps(&self) -> Caps {
@@ -210,9 +214,10 @@ impl Rollouts {
                 drop(search);
             });
         }
-        let load = Load::begin(&self.loader, model.clone(), Priority::Prefetch);
-        let total_bytes = load.manifest().await?.total_bytes();
-        ours.state.lock().total_bytes = total_bytes;
+        let load = Load::begin(&self.loader, model.clone(), Priority::Prefetch)
+            .of_part(Selection::files(ours.rollout.only.clone()));
+        load.manifest().await?;
+        ours.state.lock().part = Some(load.part().clone());
         self.news.notify_one();
         load.ahead_of_readers(ours.placement()).await?;
         // An `evict` from before must be over, or never begin, once we say that it is staged.

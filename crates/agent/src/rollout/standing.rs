@@ -1,12 +1,13 @@
 //! How each rollout stands on this node: what came of the attempt to stage it, and what the cache holds of it now.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
-use chainload_cache::VersionStatus;
+use chainload_cache::{Placement, VersionStatus};
 use chainload_client::{
     ModelRef, Refusal, RefusalKind, Tier,
     status::{Member, Rollout, Staging},
 };
+use chainload_model::{Digest, Part};
 use parking_lot::Mutex;
 
 use super::plan::{Attempt, Want};
@@ -16,11 +17,14 @@ pub struct Standing<'a> {
     pub rollout: &'a Rollout,
     state: State,
     copy: Option<VersionStatus>,
+    /// If it is of a part, where that is whole.
+    part_is_in: Vec<Placement>,
 }
 
 #[derive(Clone, Default)]
 pub struct State {
-    pub total_bytes: u64,
+    /// Once its manifest has come.
+    pub part: Option<Arc<Part>>,
     pub outcome: Option<Result<(), Refusal>>,
     /// The version of a newer rollout, if the last plan had no room for both.
     pub yields_to: Option<ModelRef>,
@@ -31,13 +35,22 @@ impl<'a> Standing<'a> {
     pub fn of(
         rollouts: impl Iterator<Item = (&'a Rollout, &'a Mutex<State>)>,
         list: impl FnOnce() -> Vec<VersionStatus>,
+        holds: impl Fn(Digest, &Part, Placement) -> bool,
     ) -> Vec<Self> {
         let states = Vec::from_iter(rollouts.map(|(rollout, state)| (rollout, state.lock().clone())));
         // Listing looks at every lease, so a node with no rollout is spared it.
         let versions = if states.is_empty() { Vec::new() } else { list() };
         let copies: HashMap<_, _> = versions.into_iter().map(|it| (it.model.digest, it)).collect();
         let copy_of = |rollout: &Rollout| copies.get(&rollout.model.digest).cloned();
-        states.into_iter().map(|(rollout, state)| Self { rollout, state, copy: copy_of(rollout) }).collect()
+        let standing = |(rollout, state): (&'a Rollout, State)| {
+            let (part, places) =
+                (state.part.as_deref().filter(|it| !it.is_whole()), Tier::ALL.map(Placement::Only));
+            let has_it =
+                |&place: &Placement| part.is_some_and(|part| holds(rollout.model.digest, part, place));
+            let part_is_in = places.into_iter().chain([Placement::Memory]).filter(has_it).collect();
+            Self { rollout, state, copy: copy_of(rollout), part_is_in }
+        };
+        states.into_iter().map(standing).collect()
     }
 
     pub fn staging(&self, me: &Member) -> Staging {
@@ -66,7 +79,7 @@ impl<'a> Standing<'a> {
             digest: self.rollout.model.digest,
             // One that has moved up takes no room in RAM.
             tier: self.rollout.tier.filter(|&tier| tier != Tier::Ram || !self.is_all_in(Tier::Accel)),
-            total_bytes: self.state.total_bytes,
+            total_bytes: self.state.part.as_ref().map_or(0, |it| it.bytes()),
             is_whole: self.is_whole(),
             is_loading: self.copy.as_ref().is_some_and(is_loading),
             attempt,
@@ -75,7 +88,8 @@ impl<'a> Standing<'a> {
 
     /// A version that has moved up from RAM to the accelerator is as good.
     fn is_whole(&self) -> bool {
-        let is_ready = self.copy.as_ref().is_some_and(|copy| copy.ready);
+        let is_ready =
+            self.copy.as_ref().is_some_and(|copy| copy.ready) || self.part_is_in.contains(&Placement::Memory);
         match self.rollout.tier {
             None | Some(Tier::Ram) => is_ready,
             Some(Tier::Accel) => is_ready && self.is_all_in(Tier::Accel),
@@ -85,7 +99,11 @@ impl<'a> Standing<'a> {
 
     /// A pin with no copy is listed with no tiers, and no bytes.
     fn is_all_in(&self, tier: Tier) -> bool {
-        self.copy.iter().any(|copy| copy.tiers.iter().any(|it| it.0 == tier && it.1 >= copy.total_bytes))
+        self.part_is_in.contains(&Placement::Only(tier))
+            || self
+                .copy
+                .iter()
+                .any(|copy| copy.tiers.iter().any(|it| it.0 == tier && it.1 >= copy.total_bytes))
     }
 }
 
@@ -105,5 +123,8 @@ fn a_load_that_ends_just_after_the_listing_does_not_seem_evicted() {
         state.lock().outcome = Some(Ok(()));
         Vec::new()
     };
-    assert_eq!(Standing::of([(&rollout, &state)].into_iter(), list)[0].want().attempt, Attempt::Unfinished);
+    assert_eq!(
+        Standing::of([(&rollout, &state)].into_iter(), list, |_, _, _| false)[0].want().attempt,
+        Attempt::Unfinished
+    );
 }

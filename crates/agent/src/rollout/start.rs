@@ -6,7 +6,7 @@ use chainload_client::{
     ModelRef, Refusal, RefusalKind, Tier,
     status::{NodeStatus, Rollout, Targets},
 };
-use chainload_model::Manifest;
+use chainload_model::{Manifest, Part, Selection};
 use chainload_registry::{NewRollout, RegistryError};
 use chainload_store::StoreError;
 use serde::Deserialize;
@@ -17,7 +17,7 @@ use super::{
     Rollouts, decode,
     stored::{encode, key_of},
 };
-use crate::{fleet::Surveyor, refusal, report::Detail};
+use crate::{blocking, fleet::Surveyor, refusal, report::Detail};
 
 /// Together, these are inside the time for which a client awaits an answer.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -28,6 +28,7 @@ impl Rollouts {
     pub async fn start(
         &self,
         model: ModelRef,
+        only: Vec<String>,
         tier: Option<Tier>,
         targets: Targets,
         lifetime_seconds: u64,
@@ -43,15 +44,31 @@ impl Rollouts {
                 "neither storage nor any peer answers; try again later",
             )
         })??;
+        let (selection, all) = (Selection::files(only.clone()), manifest.clone());
+        let part =
+            blocking(move || selection.map_or_else(|| Ok(Part::whole(&all)), |it| it.resolve(&all))).await;
+        let bytes = part.map_err(|cause| refusal(&self.me, RefusalKind::BadRequest, &model, cause))?.bytes();
         let id = format!("{}-{:08x}", model.digest.short(), fastrand::u32(..));
-        let wish = Rollout { id, model, tier, targets, expires_unix_seconds: 0, previous: None, number: 0 };
+        let wish = Rollout {
+            id,
+            model,
+            only,
+            previous_only: Vec::new(),
+            tier,
+            targets,
+            expires_unix_seconds: 0,
+            previous: None,
+            number: 0,
+        };
         let storage_trouble = self.check_published(&wish.model).await?;
         let lifetime = Duration::from_secs(lifetime_seconds);
         // Where it would do no harm, it is left to each target to try.
         if let Some(started) = self.record(&wish, lifetime, false).await? {
             return Ok(started);
         }
-        if let Err((kind, why)) = self.check_can_work(&wish, &manifest, &storage_trouble, surveyor).await {
+        if let Err((kind, why)) =
+            self.check_can_work(&wish, &manifest, bytes, &storage_trouble, surveyor).await
+        {
             let cause = format!(
                 "{why}, so it does not replace the rollout that `chainload status` lists; cancel that to insist"
             );
@@ -71,16 +88,18 @@ impl Rollouts {
     ) -> Result<Option<Rollout>, Refusal> {
         let key = &key_of(wish);
         let value = &|live: &chainload_registry::Rollouts| {
-            let previous = match decode(live).into_iter().find(|old| key_of(old) == *key) {
-                None => None,
-                Some(old) if old.model == wish.model => old.previous,
-                Some(old) if may_replace => Some(old.model),
+            let (previous, previous_only) = match decode(live).into_iter().find(|old| key_of(old) == *key) {
+                None => (None, Vec::new()),
+                Some(old) if (&old.model, &old.only) == (&wish.model, &wish.only) => {
+                    (old.previous, old.previous_only)
+                }
+                Some(old) if may_replace => (Some(old.model), old.only),
                 Some(_) => return None,
             };
             let highest = live.values().filter_map(|it| it["number"].as_u64()).max();
             let number = highest.unwrap_or(0).saturating_add(1);
             let expires_unix_seconds = unix_seconds().saturating_add(lifetime.as_secs());
-            Some(encode(&Rollout { expires_unix_seconds, previous, number, ..wish.clone() }))
+            Some(encode(&Rollout { expires_unix_seconds, previous, previous_only, number, ..wish.clone() }))
         };
         let replaces = &|old: &Value| Rollout::deserialize(old).is_ok_and(|old| key_of(&old) == *key);
         let written = self.registry.start_rollout(NewRollout { key, lifetime, value, replaces }).await;
@@ -92,6 +111,7 @@ impl Rollouts {
         &self,
         new: &Rollout,
         manifest: &Manifest,
+        bytes: u64,
         storage_trouble: &Option<String>,
         surveyor: &Surveyor,
     ) -> Result<(), (RefusalKind, String)> {
@@ -109,7 +129,7 @@ impl Rollouts {
             return Err((RefusalKind::Failed, loss.to_string()));
         }
         let most = fleet.unwrap_or_default().nodes.iter().map(|node| capacity(node, new.tier)).max();
-        if most.is_some_and(|most| most < manifest.total_bytes()) {
+        if most.is_some_and(|most| most < bytes) {
             return Err((RefusalKind::TooLarge, "no target that answers could ever hold it".into()));
         }
         Ok(())

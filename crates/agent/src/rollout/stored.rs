@@ -11,6 +11,8 @@ use chainload_registry::Rollouts;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+const NEEDS: [&str; 2] = ["select", "only"];
+
 /// Rollouts with one key replace each other. Stored rollouts rest on it, so it must never change.
 pub fn key_of(rollout: &Rollout) -> String {
     let Targets { domains, nodes, select } = &rollout.targets;
@@ -24,8 +26,11 @@ pub fn key_of(rollout: &Rollout) -> String {
 
 pub fn encode(rollout: &Rollout) -> Value {
     let mut value = json!(rollout);
-    if !rollout.targets.select.is_empty() {
-        value["needs"] = json!(["select"]);
+    let used =
+        NEEDS.into_iter().zip([rollout.targets.select.len(), rollout.only.len()]).filter(|it| it.1 > 0);
+    let needs = Vec::from_iter(used.map(|(field, _)| field));
+    if !needs.is_empty() {
+        value["needs"] = json!(needs);
     }
     value
 }
@@ -38,7 +43,9 @@ pub fn decode(entries: &Rollouts) -> Vec<Rollout> {
     // 0.2.0 kept a replaced rollout for a while, beside a longer-lived entry that `ends` it.
     let ended = entries.values().filter_map(|value| value["ends"].as_array()).flatten();
     let mut taken: HashSet<_> = ended.filter_map(Value::as_str).map(str::to_owned).collect();
-    let is_known = |value: &&Value| value["needs"].as_array().into_iter().flatten().all(|it| it == "select");
+    let is_known = |value: &&Value| {
+        value["needs"].as_array().into_iter().flatten().all(|it| NEEDS.iter().any(|known| it == known))
+    };
     let known = entries.values().filter(is_known);
     let mut rollouts = Vec::from_iter(known.filter_map(|value| Rollout::deserialize(value).ok()));
     rollouts.sort_by_key(|it| Reverse(it.number));

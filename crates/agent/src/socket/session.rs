@@ -192,8 +192,9 @@ impl Session<'_> {
             Request::EngineReady { model, seconds_ago } => {
                 agent.loader.recorder.note_engine_ready(model.digest, seconds_ago)
             }
-            Request::Prefetch { model, tier, targets, lifetime_seconds } => {
-                let start = agent.rollouts.start(model, tier, targets, lifetime_seconds, &agent.surveyor);
+            Request::Prefetch { model, tier, targets, lifetime_seconds, only } => {
+                let start =
+                    agent.rollouts.start(model, only, tier, targets, lifetime_seconds, &agent.surveyor);
                 return Ok(Some(Reply::Rollout(self.obey(start).await??)));
             }
             Request::CancelPrefetch { model } => self.obey(agent.rollouts.cancel(&model)).await??,

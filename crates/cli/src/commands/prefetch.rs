@@ -26,6 +26,9 @@ pub struct Args {
     targets: TargetFlags,
     #[command(flatten)]
     share: Share,
+    /// Stage only the files that match, as for `run`; it may be repeated
+    #[arg(long, env = "CHAINLOAD_ONLY", value_name = "GLOB", value_delimiter = ',')]
+    only: Vec<String>,
     /// Where to stage it [default: the best memory tier with room]
     #[arg(long, env = "CHAINLOAD_TIER")]
     #[arg(value_parser = PossibleValuesParser::new(["accel", "ram", "disk"]).try_map(|tier| tier.parse::<Tier>()))]
@@ -61,18 +64,20 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
     }
     };
     let names_places = args.targets.domains.iter().chain(&args.targets.nodes).any(|it| !it.is_empty());
-    if args.cancel && (names_places || !args.targets.select.is_empty()) {
-        let cause = "--cancel ends every rollout of the version, so it takes no --domains or --nodes, and no --select";
+    if args.cancel && (names_places || !args.targets.select.is_empty() || !args.only.is_empty()) {
+        let cause = "--cancel ends every rollout of the version, so it takes no --domains or --nodes, and no --select or --only";
         return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
     }
+    super::run::part_of(&args.version.model, args.only.clone())?;
     let model = client.resolve_any(&args.version.model).map_err(explain)?;
     note_choice(&args.version.model, &model);
     if args.cancel {
         client.cancel_prefetch(&model)?;
         return Ok(output::line(format_args!("{label}: cancelled; what was staged stays as cache"))?);
     }
-    let mut rollout =
-        client.prefetch(&model, args.tier, &args.targets.into(), args.lifetime).map_err(explain)?;
+    let mut rollout = client
+        .prefetch_only(&model, args.only, args.tier, &args.targets.into(), args.lifetime)
+        .map_err(explain)?;
     if args.detach {
         return Ok(output::line(format_args!("{label}: rollout started"))?);
     }
@@ -117,13 +122,14 @@ fn name_the_rest(fleet: &FleetStatus, rollout: &Rollout) -> std::io::Result<()> 
 }
 
 /// The command that puts the replaced version back in this rollout's place.
-fn way_back(Rollout { previous, tier, targets, .. }: &Rollout) -> Option<String> {
+fn way_back(Rollout { previous, previous_only, tier, targets, .. }: &Rollout) -> Option<String> {
     let mut command = format!("chainload prefetch {}", previous.as_ref()?);
     command.extend(tier.map(|tier| format!(" --tier {tier}")));
     for (flag, names) in [("--domains", &targets.domains), ("--nodes", &targets.nodes)] {
         command.extend((!names.is_empty()).then(|| format!(" {flag} {}", names.join(","))));
     }
     command.extend(targets.selector().map(|it| format!(" --select '{it}'")));
+    command.extend(previous_only.iter().map(|it| format!(" --only '{}'", it.replace('\'', r"'\''"))));
     Some(command)
 }
 
@@ -171,7 +177,8 @@ fn watch(
 }
 
 fn repeats(new: &Rollout, old: &Rollout) -> bool {
-    new.number > old.number && (&new.model, new.tier, &new.targets) == (&old.model, old.tier, &old.targets)
+    new.number > old.number
+        && (&new.model, &new.only, new.tier, &new.targets) == (&old.model, &old.only, old.tier, &old.targets)
 }
 
 fn left(deadline: Option<Instant>) -> Duration {

@@ -55,9 +55,9 @@ impl Containers<'_> {
     }
 
     /// Puts the version's real folder over the gate in each, so that they outlive the gate.
-    pub fn cover(&self, real: &Path) {
+    pub fn cover(&self, gate: &str, real: &Path) {
         for (process, mounts) in self.processes() {
-            for (mount, part) in mounts.to_cover() {
+            for (mount, part) in mounts.to_cover(gate) {
                 let source = PathBuf::from_iter(real.iter().chain(&part));
                 if let Err(cause) = process.cover(mount, &source) {
                     tracing::warn!(pod = %self.pod, %cause, "a container still depends on the gate");

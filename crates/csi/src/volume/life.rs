@@ -14,14 +14,15 @@ use anyhow::{Context, anyhow};
 use chainload_client::{Client, Lease, LoadOptions};
 use chainload_gate::Bind;
 use chainload_model::ModelRef;
-use chainload_paths::named_lease;
-use rustix::fs::fstatfs;
+use chainload_paths::{gate::BINDS_ATTRIBUTE, named_lease};
+use rustix::fs::{fstatfs, getxattr};
 use tonic::Status;
 
 use super::{
     calls::{Calls, Halt},
     containers::Containers,
     guard::Guard,
+    part,
     record::{Record, Shown},
     target::Target,
     watch::{Watch, has_no_writer, identify_gate, sign_of_life},
@@ -89,13 +90,20 @@ impl Volume {
 
     /// A load that is not the first is of the whole version, and no container may run meanwhile.
     fn load(&mut self, is_first: bool) -> Result<Lease, Halt> {
-        let (model, events) = (self.model(), self.events.clone());
+        let (model, part, events) = (self.model(), self.record.request.part.clone(), self.events.clone());
         let containers = Containers { pod: &self.record.request.pod, version: model.digest };
         let question = move |agent: Client| {
-            let options = LoadOptions { early: is_first, ..LoadOptions::default() };
+            let options = LoadOptions { early: is_first, part, ..LoadOptions::default() };
             let on_no_gate =
                 |cause: &str| events.post(Reason::Waiting, format!("waiting for the whole model: {cause}"));
-            Ok(agent.load_for_any_program(&model, &[], &options, events.of_waits(), on_no_gate)?.remove(0))
+            let lease =
+                agent.load_for_any_program(&model, &[], &options, events.of_waits(), on_no_gate)?.remove(0);
+            // No later mount reaches a part's volume, so the gate itself would have to serve each read.
+            if options.part.is_some() && getxattr(lease.path(), BINDS_ATTRIBUTE, &mut [0]).is_ok() {
+                on_no_gate("a part starts early only with Linux 6.9's passthrough");
+                agent.await_whole(&model, options.part, events.of_waits())?;
+            }
+            Ok(lease)
         };
         self.calls.ask(&self.agent, question, || {
             if !is_first && !Target(&self.record.request.target).is_barred() {
@@ -106,9 +114,7 @@ impl Volume {
     }
 
     fn show(&mut self, lease: &Lease) -> anyhow::Result<()> {
-        let folder =
-            Bind::of(lease.path()).context("cannot mount the model, which needs root and Linux 5.12")?;
-        let is_gated = fstatfs(&folder)?.f_type as u64 == FUSE_MAGIC;
+        let (folder, is_gated) = self.bind(lease.path())?;
         let gate = is_gated.then(|| identify_gate(lease.file())).transpose()?;
         // Beneath a gate that has just died lies a folder with only some of the files.
         lease.check()?;
@@ -125,6 +131,20 @@ impl Volume {
         self.events.post(Reason::Mounted, format!("mounted {}", self.model()));
         self.events.watch_readiness(self.agent.clone(), self.model());
         Ok(())
+    }
+
+    /// With whether it leads into a gate.
+    fn bind(&self, path: &Path) -> anyhow::Result<(Bind, bool)> {
+        let is_part = self.record.request.part.is_some();
+        // A part's gate will be covered by its folder of links, which must not reach the pod.
+        let folder = if is_part { Bind::unchanging(path) } else { Bind::of(path) };
+        let folder = folder.context("cannot mount the model, which needs root and Linux 5.12")?;
+        let is_gated = fstatfs(&folder)?.f_type as u64 == FUSE_MAGIC;
+        if is_gated || !is_part {
+            return Ok((folder, is_gated));
+        }
+        let files = part::bind_files(path, &self.record.file().with_file_name("."));
+        Ok((files.context("cannot mount the part's files")?, false))
     }
 
     fn watch(&mut self) -> Result<Infallible, Halt> {
@@ -146,11 +166,12 @@ impl Volume {
         }
         let watch = Watch::open(&lease, None)?;
         let containers = Containers { pod: &self.record.request.pod, version };
+        let gate = lease.parent().and_then(Path::file_name).unwrap_or_default().to_string_lossy();
         let (began, mut next_search) = (Instant::now(), Duration::ZERO);
         self.calls.until(|| {
             watch.check()?;
             if next_search <= began.elapsed().min(LAST_SEARCH) {
-                containers.cover(&self.record.request.target);
+                containers.cover(&gate, &self.record.request.target);
                 next_search = (began.elapsed() * 2).max(FIRST_SEARCH);
             }
             Ok(None)
@@ -161,13 +182,14 @@ impl Volume {
         let check = || watch.check().and_then(|()| self.guard.ensure(&self.record, lease));
         if !watch.is_bypassed() {
             let (model, on_progress) = (self.model(), self.events.of_waits());
-            self.calls.ask(&self.agent, move |agent| agent.await_whole(&model, None, on_progress), check)?;
+            let part = self.record.request.part.clone();
+            self.calls.ask(&self.agent, move |agent| agent.await_whole(&model, part, on_progress), check)?;
         }
         self.calls.until(|| check().map(|()| watch.is_bypassed().then_some(())))
     }
 
     fn leave_the_gate(&mut self, shown: Shown) -> anyhow::Result<()> {
-        self.target().show(Bind::of(&shown.path)?)?;
+        self.target().show(self.bind(&shown.path)?.0)?;
         self.record.shown = Some(Shown { gate: None, ..shown });
         // A successor can find this out again, so a full disk is no reason to end a server.
         _ = self.record.save();

@@ -5,6 +5,7 @@ mod containers;
 mod guard;
 mod life;
 mod mounts;
+mod part;
 mod record;
 mod target;
 mod watch;

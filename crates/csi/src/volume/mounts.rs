@@ -15,19 +15,21 @@ pub struct Mount {
     root: PathBuf,
     pub point: PathBuf,
     is_the_versions: bool,
-    is_a_gate: bool,
+    /// If it is a gate, the name of the folder in the tier that it stands for.
+    gate: Option<String>,
 }
 
 impl Mounts {
     /// A copy's folder and its gate are both named for the version's digest.
     pub fn parse(mountinfo: &str, version: Digest) -> Self {
-        let copy = format!("{version}.");
+        let copy = version.to_string();
         let parse = |line: &str| {
             let (own, shared) = line.split_once(" - ")?;
             let [id, parent, device, root, point, ..] = Vec::from_iter(own.split(' '))[..] else {
                 return None;
             };
-            let is_a_gate = shared.strip_prefix("fuse.chainload ").is_some_and(|it| it.starts_with(&copy));
+            let source = shared.strip_prefix("fuse.chainload ").and_then(|it| it.split(' ').next());
+            let gate = source.filter(|it| it.starts_with(&copy)).map(str::to_owned);
             let (major, minor) = device.split_once(':')?;
             Some(Mount {
                 id: id.parse().ok()?,
@@ -35,8 +37,8 @@ impl Mounts {
                 device: (major.parse().ok()?, minor.parse().ok()?),
                 root: unescape(root),
                 point: unescape(point),
-                is_the_versions: is_a_gate || root.contains(&copy),
-                is_a_gate,
+                is_the_versions: gate.is_some() || root.contains(&copy),
+                gate,
             })
         };
         Self(mountinfo.lines().filter_map(parse).collect())
@@ -48,22 +50,25 @@ impl Mounts {
 
     /// Covered ones too.
     pub fn gates(&self) -> impl Iterator<Item = Device> {
-        self.0.iter().filter(|it| it.is_a_gate).map(|it| it.device)
+        self.0.iter().filter(|it| it.gate.is_some()).map(|it| it.device)
     }
 
     pub fn lead_into_a_gate(&self) -> bool {
         self.gated().next().is_some()
     }
 
-    /// The volumes that still lead into a gate, each with its path in the version. One is left out if anything is
+    /// The volumes that still lead into this gate, each with its path in the version. One is left out if anything is
     /// mounted inside it, which a cover would hide, but for the version's own files.
-    pub fn to_cover(&self) -> impl Iterator<Item = (&Mount, PathBuf)> {
+    pub fn to_cover(&self, gate: &str) -> impl Iterator<Item = (&Mount, PathBuf)> {
         let is_bare = |mount: &&Mount| self.on(mount).all(|it| it.is_the_versions);
-        self.gated().filter(is_bare).map(|mount| (mount, mount.root.iter().skip(2).collect()))
+        self.gated()
+            .filter(move |it| it.gate.as_deref() == Some(gate))
+            .filter(is_bare)
+            .map(|mount| (mount, mount.root.iter().skip(2).collect()))
     }
 
     fn gated(&self) -> impl Iterator<Item = &Mount> {
-        let volumes = self.0.iter().filter(|it| it.is_a_gate && it.root.parent().is_some());
+        let volumes = self.0.iter().filter(|it| it.gate.is_some() && it.root.parent().is_some());
         volumes.filter(|mount| self.on(mount).all(|it| it.point != mount.point))
     }
 
@@ -93,10 +98,13 @@ mod tests {
              40 1 0:5 /model /overridden {gate}\n\
              41 40 8:1 /configmap/config.json /overridden/config.json ro - ext4 /dev/sda rw\n\
              50 1 0:5 / /tier/gates/copy {gate}\n\
+             55 1 0:7 /model /another-part ro - fuse.chainload {ours}-key.1 ro\n\
              60 1 0:6 /model /other ro - fuse.chainload {other}.1 ro\n"
         );
         let mounts = Mounts::parse(&text, ours);
-        let found = Vec::from_iter(mounts.to_cover().map(|(mount, part)| (mount.point.clone(), part)));
+        let found = Vec::from_iter(
+            mounts.to_cover(&format!("{ours}.1")).map(|(mount, part)| (mount.point.clone(), part)),
+        );
         assert_eq!(found, [("/with space".into(), "".into()), ("/part".into(), "sub/b.bin".into())]);
         assert!(mounts.have_the_version() && !Mounts::parse(&text, Digest::of(b"c")).have_the_version());
     }

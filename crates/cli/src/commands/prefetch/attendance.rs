@@ -91,6 +91,8 @@ mod tests {
             targets,
             expires_unix_seconds: 0,
             previous: None,
+            only: Vec::new(),
+            previous_only: Vec::new(),
             number: 1,
         };
         attendance.take(&mut fleet, &rollout, now);

@@ -170,7 +170,8 @@ impl Report<'_> {
             let mut to = if names.is_empty() { "the fleet".into() } else { some_of(&names) };
             to.extend(rollout.targets.selector().map(|it| format!(", where {it}")));
             let tier = rollout.tier.map_or("memory".into(), |tier| tier.to_string());
-            format!("{}\t{to}\t{tier}\t{}", rollout.model.short(), Tally::of(rollout, self.fleet))
+            let part = if rollout.only.is_empty() { "" } else { ", in part" };
+            format!("{}{part}\t{to}\t{tier}\t{}", rollout.model.short(), Tally::of(rollout, self.fleet))
         });
         section("ROLLOUT\tTO\tTIER\tSTATE", rows, MAX_ROWS)
     }

@@ -1,6 +1,6 @@
 //! Shares and labels.
 
-use chainload_lab::{Fault, Shape};
+use chainload_lab::{Fault, Shape, Tiers};
 
 use super::*;
 use crate::{cli::cached, rollouts::start_joined};
@@ -65,5 +65,32 @@ fn a_node_whose_labels_are_unknown_is_neither_commanded_nor_passed_over() -> Res
     let (code, said) = outcome(&cluster, 0, &["evict", &model.reference, "--select=pool!=a"])?;
     assert!(code == 1 && said.contains("labels of node-0-1"), "{said}");
     assert_eq!(cached(&cluster, 1, &model)["ready"], true);
+    Ok(())
+}
+
+#[test]
+fn each_stage_of_a_pipeline_is_staged_with_its_own_part_of_a_version_that_fits_no_node() -> Result<()> {
+    let tiers = Tiers { ram: 3_000_000, disk: 3_000_000, ..Tiers::default() };
+    let cluster = Cluster::without_agents(Spec { tiers, ..Spec::new(BINARY, &[2]) })?;
+    let _agents = [0, 1].map(|at| start_with(&cluster, at, &[("--labels", &format!("stage={at}"))]).unwrap());
+    wait_until("both have joined", || cluster.all().all(|node| is_connected(&cluster, node)))?;
+    let model = cluster.publish("llama", Shape::of(6_000_000))?;
+    let run =
+        |node, verb, flags: &[&str]| outcome(&cluster, node, &[&[verb, &*model.reference], flags].concat());
+    let stages = [
+        ["--select=stage=0", "--only=*1.bin", "--tier=ram"],
+        ["--select=stage=1", "--only=*2.bin", "--tier=disk"],
+    ];
+    assert!(matches!(run(0, "prefetch", &["--only=*.gguf"])?, (2, said) if said.contains("*.gguf")));
+    for flags in stages {
+        let (code, said) = run(0, "prefetch", &flags)?;
+        assert!(code == 0 && said.contains("staged on 1 of 1"), "{said}");
+    }
+    let _away = cluster.strike(Fault::NoStorage, &[])?;
+    for (node, [_, only, _]) in stages.into_iter().enumerate() {
+        assert_eq!(run(node, "run", &[only, "--", "true"])?.0, 0);
+    }
+    assert_eq!(run(0, "evict", &[])?.0, 0);
+    assert!(outcome(&cluster, 0, &["status"])?.1.contains("staged on 0 of 1 nodes, 1 failed"));
     Ok(())
 }

@@ -25,6 +25,7 @@ use super::super::{Background, Host, Rig, Shell};
 pub struct Kubelet {
     pub plugin: Option<Background>,
     pub rig: Rig,
+    pub only: Option<&'static str>,
     api_server: String,
     /// Of its one pod, `team/server`.
     uid: String,
@@ -48,7 +49,7 @@ impl Kubelet {
         let (listener, log) = (TcpListener::bind("127.0.0.1:0")?, host.path("api"));
         let api_server = format!("--api-server=http://{}", listener.local_addr()?);
         thread::spawn(move || listener.incoming().flatten().for_each(|client| _ = note(client, &log)));
-        let mut kubelet = Self { plugin: None, rig: Rig::on(host, flags)?, api_server, uid };
+        let mut kubelet = Self { plugin: None, only: None, rig: Rig::on(host, flags)?, api_server, uid };
         fs::create_dir(kubelet.cgroup())?;
         kubelet.replace_plugin().map(|()| Some(kubelet))
     }
@@ -78,7 +79,11 @@ impl Kubelet {
             target_path: self.target().display().to_string(),
             volume_capability: Some(Capability { mount: Some(MountVolume::default()) }),
             readonly: true,
-            volume_context: ours.into_iter().chain([("model".into(), model.into())]).collect(),
+            volume_context: ours
+                .into_iter()
+                .chain([("model".into(), model.into())])
+                .chain(self.only.map(|it| ("only".into(), it.into())))
+                .collect(),
         };
         self.call("NodePublishVolume", asked, deadline)
     }

@@ -1,6 +1,7 @@
 //! `chainload csi`, with a real agent and real mounts. `scripts/test-kubernetes` tries it on a real kubelet.
 
 mod kubelet;
+mod parts;
 
 use std::{fs, os::unix::fs::MetadataExt, time::Duration};
 
