@@ -32,3 +32,14 @@ An agent of 0.2.0 ignores a field that it does not know, and so would have evict
 | Which records go? | The oldest of the commonest size. | The oldest: 128 adapters would push out the restart. |
 | When is the engine ready? | When its health check says so, by `--ready-url` or its pod. | When it listens on a port: vLLM's workers do so long before, and llama.cpp before it loads. |
 | What is a restart? | A burst among each node's last eight loads. | An id that the operator gives, which an outage would not have. |
+
+## Measured
+
+The machine had a load of 100 to 180 on 32 cores, and the build was only lightly optimized. Each agent had 128 made-up records, and told the most that it may: 16.
+
+| | three runs (s) |
+| --- | --- |
+| `history`, from 144 real agents in 8 domains | 0.62, 0.62, 0.64 |
+| `history --timeline`, given those answers 2,400 times by a stand-in agent (22.5 MB) | 0.34, 0.35, 0.33 |
+
+It has not been run on 2,400 real agents. What recording costs a load was not measured: it is a timer each second, and a small write at each start and end, and every 10 s between.
