@@ -43,3 +43,6 @@ The machine had a load of 100 to 180 on 32 cores, and the build was only lightly
 | `history --timeline`, given those answers 2,400 times by a stand-in agent (22.5 MB) | 0.34, 0.35, 0.33 |
 
 It has not been run on 2,400 real agents. What recording costs a load was not measured: it is a timer each second, and a small write at each start and end, and every 10 s between.
+
+We first took whatever the relay had not counted for bytes from the node's own tiers. Under a load of 150, the test saw a cold node with one such chunk:
+it was in the tier before the relay had counted it. The loader now says how much must be fetched.

@@ -18,6 +18,8 @@ pub struct Tracker {
     stage: Stage,
     /// Since when no chunk has come, while it is being filled.
     idle_since: Option<f64>,
+    /// What the network will have given by the end, at least.
+    fetched_bytes: Option<u64>,
 }
 
 impl Tracker {
@@ -62,11 +64,20 @@ impl Tracker {
         }
     }
 
+    pub fn handle_fetch(&mut self, bytes: u64) {
+        let it = self.course.received;
+        self.fetched_bytes.get_or_insert(it.domain + it.fleet + it.storage + bytes);
+    }
+
     pub fn handle_whole(&mut self, now: f64, total_bytes: u64) {
         let whole =
             Progress { stage: Stage::Fetching, held_bytes: total_bytes, total_bytes, ..Progress::default() };
         self.handle_progress(now, &whole);
         let Course { received, last_byte_at, failure, .. } = &mut self.course;
+        // The last chunks can be in the tier before the relay has counted them. They go to the main source.
+        let counted = received.domain + received.fleet + received.storage;
+        let main = (&mut received.storage).max(&mut received.fleet).max(&mut received.domain);
+        *main += self.fetched_bytes.unwrap_or(0).min(total_bytes).saturating_sub(counted);
         received.tier = total_bytes.saturating_sub(received.domain + received.fleet + received.storage);
         (*last_byte_at, *failure) = (Some(now), None);
     }
@@ -133,6 +144,15 @@ mod tests {
         );
         let stall = |at, seconds, cause: &str| Stall { at, seconds, cause: Some(cause.into()) };
         assert_eq!(stalls, [stall(2.0, 3.0, "paused"), stall(6.5, 2.0, "waited for storage")]);
+    }
+
+    #[test]
+    fn a_last_chunk_that_was_not_counted_is_not_taken_for_the_nodes_own() {
+        let mut it = Tracker::default();
+        it.handle_fetch(90);
+        (it.course.received.fleet, it.course.received.storage) = (70, 19);
+        it.handle_whole(1.0, 100);
+        assert_eq!((it.course.received.tier, it.course.received.fleet), (10, 71));
     }
 
     #[test]

@@ -118,6 +118,15 @@ impl Recorder {
         drop(self.book());
     }
 
+    /// So many bytes of the version must come over the network.
+    pub fn note_fetch(&self, version: Digest, bytes: u64) {
+        let mut book = self.book.lock();
+        book.open
+            .values_mut()
+            .filter(|it| it.model.digest == version)
+            .for_each(|it| it.tracker.handle_fetch(bytes));
+    }
+
     /// It counts only if the load then ends unfinished.
     pub fn note_refusal(&self, version: Digest, cause: String) {
         if let Some(open) = self.book.lock().open.values_mut().find(|it| it.model.digest == version) {

@@ -5,6 +5,7 @@ use std::time::Instant;
 use chainload_client::{
     ModelRef, Selection,
     history::{LoadRecord, unix_seconds},
+    status::Sources,
 };
 use chainload_relay::TransferStatus;
 
@@ -22,7 +23,7 @@ pub struct Open {
     pub tracker: Tracker,
     /// How many loads share it.
     pub loads: usize,
-    /// What the version's transfer had received before this load.
+    /// What the version's transfer had received at the last look.
     pub received_before: Option<[u64; 3]>,
     pub refusal: Option<String>,
 }
@@ -64,11 +65,12 @@ impl Open {
         let transfer = transfers.iter().find(|it| it.version == self.model.digest);
         let totals =
             transfer.map_or([0; 3], |it| [it.bytes_from_domain, it.bytes_from_fleet, it.bytes_from_storage]);
-        let before = *self.received_before.get_or_insert(totals);
+        let before = self.received_before.replace(totals).unwrap_or(totals);
         let Some(TransferStatus { chain, .. }) = transfer else { return };
-        let received = &mut self.tracker.course.received;
-        [received.domain, received.fleet, received.storage] =
-            [0, 1, 2].map(|at| totals[at].saturating_sub(before[at]));
+        let Sources { domain, fleet, storage, .. } = &mut self.tracker.course.received;
+        for (at, bytes) in [domain, fleet, storage].into_iter().enumerate() {
+            *bytes += totals[at].saturating_sub(before[at]);
+        }
         let bypassed = chain.upstreams.iter().filter_map(|it| Some((it.addr, it.bypassed.as_ref()?)));
         let suspects = chain.slow.iter().map(|(peer, verdict)| (*peer, verdict)).chain(bypassed);
         suspects.for_each(|(peer, verdict)| self.tracker.handle_suspect(peer, verdict));

@@ -202,6 +202,9 @@ impl Loader {
         let missing_chunks = fill.missing().len();
         tracing::info!(model = %model.short(), restored_bytes, missing_chunks, beside_disk, "fetching");
         let (began, bytes_before) = (Instant::now(), fill.held_bytes());
+        if !beside_disk {
+            self.recorder.note_fetch(model.digest, fill.total_bytes().saturating_sub(bytes_before));
+        }
         self.relay.fill(&model, fill.clone()).await.map_err(|error| self.relay_failed(&model, error))?;
         if !beside_disk {
             self.slow_disk.handle_fetch(fill.held_bytes().saturating_sub(bytes_before), began.elapsed());
