@@ -61,6 +61,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [pins-in-one-file](pins-in-one-file.md): One synced list holds the pins, and knows which tier folders are away.
 - [spreading](spreading.md): A version lies in both memory tiers only as a last resort, and only with a gate.
 - [copies-never-move](copies-never-move.md): Promotion is a load from a local source.
+- [split](split.md): A vLLM rank rehearses its load on zeros, and is given memory in which nothing else is mapped.
 - [parts-on-a-node](parts-on-a-node.md): A part is an unfinished replica that is charged only for what was asked of it.
 - [fitting-a-set](fitting-a-set.md): One calculation places one version or several, and all are reserved at once.
 - [eviction-policy](eviction-policy.md): Which version to evict, and why not the least recently used.

@@ -80,7 +80,7 @@ The script now holds the last shard until the engine waits for it.
 
 ## No GPU
 
-We asked for an H200 five times, and none could be started. So the experiments on the last hop have still not run, and neither has any of this on a GPU.
+We asked for an H200 seven times, and none could be started. So the experiments on the last hop have still not run, and neither has any of this on a GPU.
 Untried there are captured graphs, the direct reload, the audit on FP8, and whether two compilations agree bit for bit, which a proof needs.
 
 ## A separate review

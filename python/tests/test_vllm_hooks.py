@@ -18,6 +18,7 @@ HOOKS = [
     "teach_workers",
     "check_plain_loads",
     "keep_log_probabilities_apart",
+    "compare_versions",
     "take_weights_last",
     "read_headers_early",
 ]

@@ -1,6 +1,6 @@
 """Lease a verified, in-memory model from the local Chainload agent."""
 
-from ._client import DEFAULT_SOCKET, open, resolve
+from ._client import DEFAULT_SOCKET, list_tensors, open, resolve
 from ._errors import (
     BadManifest,
     BadRequest,
@@ -9,6 +9,7 @@ from ._errors import (
     Error,
     NoRoom,
     NoSuchFile,
+    NotLoaded,
     ProtocolError,
     Spoilt,
     TimedOut,
@@ -18,6 +19,7 @@ from ._errors import (
 )
 from ._model import Model
 from ._progress import Progress
+from ._tensors import TensorPlace
 from ._version import Version, inherited
 
 __version__ = "0.2.0"
@@ -32,9 +34,11 @@ __all__ = [
     "Model",
     "NoRoom",
     "NoSuchFile",
+    "NotLoaded",
     "Progress",
     "ProtocolError",
     "Spoilt",
+    "TensorPlace",
     "TimedOut",
     "TooLarge",
     "UnknownVersion",
@@ -42,6 +46,7 @@ __all__ = [
     "WeightsLost",
     "__version__",
     "inherited",
+    "list_tensors",
     "open",
     "resolve",
 ]

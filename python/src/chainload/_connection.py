@@ -11,12 +11,13 @@ from contextlib import contextmanager
 from typing import Any
 from weakref import WeakSet
 
-from ._errors import REFUSALS, Denied, Error, ProtocolError
+from ._errors import REFUSALS, BadRequest, Denied, Error, ProtocolError
 from ._paths import is_entrusted_to
 
 PROTOCOL = 1
 AGENT_UID = "CHAINLOAD_AGENT_UID"
 MAX_ADDRESS = 107
+MAX_REQUEST_BYTES = 1 << 20
 # A socket refuses a longer timeout, such as `math.inf`.
 MAX_SECONDS = 10**9
 # An agent that was killed while its disk hangs keeps its connections, so a silent one may have a successor.
@@ -46,6 +47,7 @@ class Connection:
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
         self._inode = _inode_of(path)
         self._unread = b""
+        self._descriptors: list[int] | None = None
         self._pid = os.getpid()
         _sockets.add(self._socket)
 
@@ -72,7 +74,9 @@ class Connection:
         )
 
     def send(self, **request: object) -> None:
-        line = json.dumps({"protocol": PROTOCOL, **request}) + "\n"
+        line = json.dumps({"protocol": PROTOCOL, **request}, separators=(",", ":")) + "\n"
+        if len(line) > MAX_REQUEST_BYTES:
+            raise BadRequest("the request is longer than 1 MiB; name fewer and wider ranges or patterns")
         with self._io():
             self._socket.sendall(line.encode(), socket.MSG_NOSIGNAL)
 
@@ -90,6 +94,21 @@ class Connection:
             advice = "use the same release for client and agent"
             raise ProtocolError(f"unexpected reply {line[:200]!r} from {self._path}; {advice}") from None
         raise refusal
+
+    @contextmanager
+    def open_file(self, name: str) -> Iterator[int]:
+        """The descriptor of a file that the load has ranges of."""
+        self._descriptors = descriptors = list[int]()
+        try:
+            self.send(op="open", file=name)
+            self.receive("done")
+            if not descriptors:
+                raise Error(f"cannot open {name}: this process has no descriptor left")
+            yield descriptors[0]
+        finally:
+            self._descriptors = None
+            for it in descriptors:
+                os.close(it)
 
     def has_more(self) -> bool:
         """Whether a later reply has come already."""
@@ -113,7 +132,7 @@ class Connection:
                 self._socket.settimeout(seconds)
                 look_at = time.monotonic() + seconds
                 try:
-                    more = self._socket.recv(1 << 16)
+                    more = self._read_some()
                 except TimeoutError as cause:
                     if not _is_the_sockets(cause, look_at):
                         raise
@@ -126,6 +145,13 @@ class Connection:
             self._unread += more
         line, _, self._unread = self._unread.partition(b"\n")
         return line
+
+    def _read_some(self) -> bytes:
+        if self._descriptors is None:
+            return self._socket.recv(1 << 16)
+        more, descriptors, *_ = socket.recv_fds(self._socket, 1 << 16, 1, socket.MSG_CMSG_CLOEXEC)
+        self._descriptors += descriptors
+        return more
 
     @contextmanager
     def _io(self) -> Iterator[None]:

@@ -14,7 +14,11 @@ class UnknownVersion(Error, LookupError):
 
 
 class NoSuchFile(Error, LookupError):
-    """The version has no file of that name."""
+    """The version has no file or tensor of that name."""
+
+
+class NotLoaded(Error, LookupError):
+    """These bytes are not in the part that was opened."""
 
 
 class BadManifest(Error):

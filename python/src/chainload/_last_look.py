@@ -31,7 +31,15 @@ class LastLook:
 
         if not is_spoilt() and (name := self.changed_file()):
             try:
-                self._version._ask("ready", name, PATIENCE_SECONDS, look=look, op="load", has_lease=True)
+                self._version._ask(
+                    "ready",
+                    name,
+                    PATIENCE_SECONDS,
+                    look=look,
+                    op="load",
+                    has_lease=True,
+                    part=self._version._part,
+                )
             except Error:
                 return None if is_spoilt() else f"{name} has changed, and no agent could verify it"
         return None

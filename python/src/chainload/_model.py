@@ -1,11 +1,17 @@
 from __future__ import annotations
 
+from collections.abc import Iterator
+from functools import cached_property
 from pathlib import Path
+from typing import Any
 
 from ._early.guard import Guard
-from ._errors import Spoilt
+from ._errors import BadRequest, NotLoaded, Spoilt
 from ._keeper import Keeper
 from ._lock import Lock
+from ._part import Part
+from ._ranges import Sparse, not_loaded
+from ._tensors import TensorPlace, as_tensor
 from ._version import Version
 
 
@@ -21,12 +27,21 @@ class Model(Version):
     _keeper: Keeper | None = None
 
     def __init__(
-        self, ref: str, path: Path, socket: str, lock_path: Path, end_if_spoilt: bool = True
+        self,
+        ref: str,
+        path: Path,
+        socket: str,
+        lock_path: Path,
+        end_if_spoilt: bool = True,
+        part: Part | None = None,
     ) -> None:
-        super().__init__(ref, path, socket)
+        super().__init__(ref, path, socket, part)
+        self._sparse: dict[str, Sparse] = {}
+        self._tensors: dict[str, list[TensorPlace]] = {}
+        """Those that `open` was asked for."""
         self._lock = Lock(lock_path)
         try:
-            self._keeper = Keeper(Version(ref, path, socket), lock_path, end_if_spoilt)
+            self._keeper = Keeper(Version(ref, path, socket, part), lock_path, end_if_spoilt)
         except BaseException:
             self._lock.close()
             raise
@@ -35,6 +50,45 @@ class Model(Version):
     def path(self) -> Path:
         """A read-only directory of exactly the version's files. Opening one that has not arrived waits."""
         return self._guard.path() if self._guard else self._folder
+
+    def read(self, name: str, start: int, end: int) -> memoryview:
+        """Bytes of a file in `path`, or of the part's ranges, with no copy. Any others raise `NotLoaded`."""
+        return self._map(name, start, end).toreadonly()
+
+    def tensor(self, which: str | TensorPlace, framework: str = "pt") -> Any:
+        """A tensor for PyTorch, or for NumPy with `np`, with no copy. This needs the `safetensors` package.
+
+        A name stands for the place that `open` was given. Any byte beyond the part raises `NotLoaded`.
+        """
+        if isinstance(which, str):
+            if not (places := self._tensors.get(which)):
+                raise NotLoaded(f"{which!r} is not among the tensors that were asked for")
+            if len(places) > 1:
+                raise BadRequest(f"several pieces of {which!r} were asked for; give the place of one")
+            which = places[0]
+        return as_tensor(which, self._map(which.file, which.start, which.end), framework)
+
+    def tensors(self, framework: str = "pt", timeout: float | None = None) -> Iterator[tuple[str, Any]]:
+        """Those that `open` was asked for, and then each one of the files in `path`, as its file lands."""
+        for name, places in self._tensors.items():
+            yield from ((name, self.tensor(it, framework)) for it in places)
+        yield from super().tensors(framework, timeout)
+
+    def _map(self, name: str, start: int, end: int) -> memoryview:
+        if start == end:
+            return memoryview(b"")
+        if name not in self._names:
+            if name not in self._sparse:
+                raise not_loaded(name, start, end)
+            return self._sparse[name].read(start, end)
+        if not 0 <= start <= end <= self.size(name):
+            raise not_loaded(name, start, end)
+        with self.wait_for(name).open("rb") as file:
+            return Sparse(file.fileno(), name, [(start, end)]).read(start, end)
+
+    @cached_property
+    def _names(self) -> set[str]:
+        return set(self.names())
 
     def fileno(self) -> int:
         """The lease's descriptor. A process that inherits it shares the lease."""
@@ -52,13 +106,16 @@ class Model(Version):
     def _end_if_spoilt(self) -> None:
         """From now on, as if it had been opened with that."""
         if self._lock and (old := self._keeper):
-            self._keeper = Keeper(Version(self.ref, self._folder, self._socket), self._lock._path, True)
+            self._keeper = Keeper(
+                Version(self.ref, self._folder, self._socket, self._part), self._lock._path, True
+            )
             old.close()
 
     def close(self) -> None:
         """Ends the lease. Files that are already open or mapped keep their bytes."""
         # In one step, so that only one of several threads gets it.
         lock = vars(self).pop("_lock", None)
+        self._sparse = {}  # A mapping would keep an evicted file's memory.
         if self._guard:
             self._guard.close()
         try:
@@ -70,7 +127,7 @@ class Model(Version):
 
     def __getstate__(self) -> dict[str, object]:
         """A copy, such as a worker is sent, holds no lease and so cannot end one."""
-        return vars(self) | {"_lock": None, "_keeper": None}
+        return vars(self) | {"_lock": None, "_keeper": None, "_sparse": {}}
 
     def __enter__(self) -> Model:
         return self

@@ -11,6 +11,7 @@ from typing import Any
 from ._agent import ask
 from ._errors import Error
 from ._gate import opens_at_once, within
+from ._part import Part
 from ._progress import Progress
 
 ARRIVING_VARIABLE = "CHAINLOAD_ARRIVING"
@@ -26,8 +27,9 @@ class Version:
     ref: str
     """`NAME@DIGEST`."""
 
-    def __init__(self, ref: str, path: Path, socket: str) -> None:
+    def __init__(self, ref: str, path: Path, socket: str, part: Part | None = None) -> None:
         self.ref = ref
+        self._part = part
         self._folder = path
         self._socket = os.path.abspath(socket)
 
@@ -129,7 +131,7 @@ class Version:
         if is_seen():
             return
         try:
-            self._ask("done", subject, timeout, on_progress, look, op="wait", until=until)
+            self._ask("done", subject, timeout, on_progress, look, op="wait", until=until, part=self._part)
         except Error:
             if not is_seen():
                 raise
@@ -170,4 +172,4 @@ def read_header(shard: Path) -> dict[str, Any]:
 def inherited() -> list[Version]:
     """What `chainload run --early` started this process with, the main version first. Otherwise, nothing."""
     versions = json.loads(os.environ.get(ARRIVING_VARIABLE) or "[]")
-    return [Version(it["model"], Path(it["path"]), it["socket"]) for it in versions]
+    return [Version(it["model"], Path(it["path"]), it["socket"], it.get("part")) for it in versions]

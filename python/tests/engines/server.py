@@ -7,7 +7,7 @@ import socket
 import sys
 import tempfile
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from urllib.request import Request, urlopen
 
@@ -50,15 +50,20 @@ def await_the_gate(process):
         time.sleep(0.1)
 
 
+def reserve_port(stack):
+    """vLLM binds its ports much later. Holding one, without listening, keeps it from others."""
+    holder = stack.enter_context(socket.socket())
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("", 0))
+    return holder.getsockname()[1]
+
+
 class Server:
     def __init__(
         self, agent, ref, run_flags=(), is_compiled=False, launcher=(), flags=(), variables=None, wrapper=()
     ):
-        # vLLM binds its port much later. Holding it, without listening, keeps it from others.
-        self._reserved = socket.socket()
-        self._reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        self._reserved.bind(("127.0.0.1", 0))
-        self.port = self._reserved.getsockname()[1]
+        self._reserved = ExitStack()
+        self.port = reserve_port(self._reserved)
         # Compilers keep caches of their own there, which a new node would not have.
         self._scratch = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
         self._log = tempfile.NamedTemporaryFile("a")

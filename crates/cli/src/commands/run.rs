@@ -99,7 +99,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let cause = format!("--with gives the label {} twice", versions[at].label);
         return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
     }
-    if let Some(cause) = args.vllm.objection(&versions[0].model, &args.command) {
+    if let Some(cause) = args.vllm.objection(&versions[0].model, &args.command, !args.only.is_empty()) {
         return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
     }
     let part = part_of(&versions[0].model, args.only)?;
@@ -113,6 +113,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             .inspect(|it| note_choice(&version.model, it))
     });
     let models = models.collect::<Result<Vec<_>, _>>().map_err(|error| explain(error, &label))?;
+    let split = args.vllm.part(&client, &models[0], time_left()).map_err(|error| explain(error, &label))?;
     let options = LoadOptions {
         tier: Some(args.tier),
         no_wait: args.no_wait,
@@ -120,7 +121,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         has_lease: false,
         whole_process: false,
         early: args.early,
-        part,
+        part: part.or(split),
     };
     let mut caches = CompileCaches::new(args.compile_cache, client.clone());
     let on_progress = |progress: &Progress| {
@@ -135,7 +136,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         // Root may have changed the files meanwhile, and the agent looks at them whenever it is asked.
         let left = |timeout: Duration| timeout.saturating_add(OVERTIME).saturating_sub(began.elapsed());
         let timeout = args.timeout.map(|timeout| left(timeout).max(LEAST_FOR_A_LOOK));
-        let options = LoadOptions { no_wait: false, has_lease: true, timeout, ..options };
+        let options = LoadOptions { no_wait: false, has_lease: true, timeout, ..options.clone() };
         let again =
             client.load_for_any_program(&models[0], &models[1..], &options, |_| {}, early::say_why_not);
         leases = again.map_err(|error| explain(error, &label))?;
@@ -150,7 +151,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     signals::pass_on_sigpipe(&mut command);
     let release = args.vllm.follow.then(Release::listen).transpose()?;
     let (asked, first) = (&versions[0].model, client.arriving(&models[0], &leases[0]));
-    args.vllm.apply(&mut command, vllm::Launch { asked, first, tier: args.tier, release: release.as_ref() });
+    args.vllm
+        .apply(&mut command, vllm::Launch { asked, first, options: &options, release: release.as_ref() });
     // A lease that is to end before the command does must have no copies.
     leases.iter().skip(release.is_some().into()).try_for_each(hand_down)?;
     let mut awaited = Vec::new();

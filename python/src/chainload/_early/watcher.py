@@ -4,6 +4,7 @@ The gate never gives an error, since engines take any error for an absent file. 
 code may hold the interpreter's lock while it waits.
 """
 
+import json
 import os
 import select
 import signal
@@ -33,7 +34,12 @@ class Watcher:
         self._reader = os.getpid()
         words = [Path(__file__).parents[2], self._reader, version.ref, version._folder, version._socket]
         self._process = subprocess.Popen(
-            [sys.executable, "-ISBc", PROGRAM, *map(str, [*words, copy, *_mounts_of(copy)])],
+            [
+                sys.executable,
+                "-ISBc",
+                PROGRAM,
+                *map(str, [*words, json.dumps(version._part), copy, *_mounts_of(copy)]),
+            ],
             stdin=fifo,
             stdout=subprocess.DEVNULL,
             cwd="/",
@@ -46,10 +52,10 @@ class Watcher:
             self._process.wait()
 
 
-def watch(pid: str, ref: str, folder: str, socket: str, copy: str, *devices: str) -> None:
+def watch(pid: str, ref: str, folder: str, socket: str, part: str, copy: str, *devices: str) -> None:
     """Standard input is the gate's FIFO, which has a writer for as long as the gate lives."""
     gate = set(map(int, devices))
-    reader, version, failures = int(pid), Version(ref, Path(folder), socket), list[Error]()
+    reader, version, failures = int(pid), Version(ref, Path(folder), socket, json.loads(part)), list[Error]()
     threading.Thread(target=_await_failure, args=[reader, version, failures], daemon=True).start()
     while True:
         has_gate_ended = bool(select.select([0], [], [], LOOK_SECONDS)[0])

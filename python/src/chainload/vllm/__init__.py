@@ -11,13 +11,14 @@ from contextlib import contextmanager
 
 from .._errors import Error
 from .._version import Version, inherited
-from . import launch
+from . import launch, split
 from .cache_key import share_between_versions
 from .entrance import guard_entrance
 from .front_end import ask_before_listening
 from .headers import read_headers_early
 from .live_swap import Engine, SwapFailed, SwapRefused, swap
 from .marks import check_plain_loads
+from .one_version import compare_versions
 from .revision import name_versions_in_configs
 from .sampler import keep_log_probabilities_apart
 from .swap_worker import teach_workers
@@ -33,7 +34,8 @@ def register() -> None:
     """vLLM calls this in each of its processes, before it looks at the model."""
     if launch.VARIABLE in os.environ:
         guard_entrance()
-    versions = inherited()
+    # Under --split, `run --early` has no weights to start ahead of.
+    versions = [] if split.VARIABLE in os.environ else inherited()
     with _or_else("`vllm preload` cannot tell versions apart; give each its own --weight-cache-socket-dir"):
         name_versions_in_configs()
     with _or_else("a compile cache serves only the version that built it"):
@@ -44,6 +46,12 @@ def register() -> None:
         check_plain_loads()
     with _or_else("a request that scores given tokens may change the others in its batch"):
         keep_log_probabilities_apart()
+    if split.VARIABLE in os.environ:
+        split.load_only_what_is_read()
+        compare_versions()
+    else:
+        with _or_else("the ranks of a replica may serve a mix of versions"):
+            compare_versions()
     if versions:
         with _or_else("the weights come before the warm-up"):
             take_weights_last(versions[0])

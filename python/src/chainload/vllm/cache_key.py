@@ -81,6 +81,8 @@ def _as_a_cache_sees(config: Any, version: Version | None) -> Any:
 @functools.cache
 def architecture(version: Version) -> str | None:
     """A digest of the settings, the code, and the tensors' names, types and shapes; `None` if in doubt."""
+    if version._part:
+        return None
     tensors: dict[str, object] = {}
     others: dict[str, str] = {}
     for name in version.names():

@@ -25,10 +25,14 @@ class Launch:
     adapters: list[str]
 
 
+def is_following() -> bool:
+    return VARIABLE in os.environ and read().release is not None
+
+
 def read() -> Launch:
     if VARIABLE not in os.environ:
         raise Error("it was not started by `chainload run` with that flag")
     given = json.loads(os.environ[VARIABLE])
     first = given["first"]
-    given["first"] = Version(first["model"], Path(first["path"]), first["socket"])
+    given["first"] = Version(first["model"], Path(first["path"]), first["socket"], first.get("part"))
     return Launch(**{name: given[name] for name in Launch.__dataclass_fields__})

@@ -1,9 +1,9 @@
-//! The flags that only `vllm serve` can act on. Each adds a middleware of our Python package to the command, so a
-//! server that lacks the package fails to start, and does not ignore the flag.
+//! The flags that only vLLM can act on. A server that lacks our Python package fails to start, and does not ignore
+//! them: it either misses the middleware that they add to its command, or finds no weights.
 
 use std::{env, ffi::OsString, path::Path, process::Command, time::Duration};
 
-use chainload_client::{AnyRef, Arriving, Tier};
+use chainload_client::{AnyRef, Arriving, Client, Error, LoadOptions, ModelRef, Selection};
 use clap::builder::BoolishValueParser;
 
 use super::held::Release;
@@ -11,6 +11,8 @@ use crate::units;
 
 /// `python/src/chainload/vllm/launch.py` reads it.
 const VARIABLE: &str = "_CHAINLOAD_VLLM";
+/// And `split.py` this.
+const SPLIT_VARIABLE: &str = "_CHAINLOAD_SPLIT";
 const FOLLOWER: &str = "--middleware=chainload.vllm.following.Follower";
 const ADAPTERS: &str = "--middleware=chainload.vllm.adapters.Adapters";
 const LEAST_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -36,11 +38,16 @@ pub struct Flags {
     /// Let requests to `vllm serve` load LoRA adapters as NAME@DIGEST, if NAME matches, as in 'lora/*'
     #[arg(long, env = "CHAINLOAD_ADAPTERS", value_name = "GLOB", value_delimiter = ',')]
     adapters: Vec<String>,
+    // Each of two nodes took in 0.5 to 0.6 of the version. Off, since the transfer then begins only once vLLM has
+    // booted. Turn it on if a replica spans nodes by pipeline stages or experts. See journal/split.md.
+    /// Have each of vLLM's ranks load only the weights that it reads. It needs a digest, not a tag
+    #[arg(long, env = "CHAINLOAD_SPLIT", value_parser = BoolishValueParser::new())]
+    split: bool,
 }
 
 impl Flags {
     /// Why they cannot be honoured, if they cannot.
-    pub fn objection(&self, model: &AnyRef, command: &[OsString]) -> Option<&'static str> {
+    pub fn objection(&self, model: &AnyRef, command: &[OsString], has_only: bool) -> Option<&'static str> {
         let is_vllm =
             command.windows(2).any(|pair| Path::new(&pair[0]).ends_with("vllm") && pair[1] == "serve");
         if self.middleware().is_some() && !is_vllm {
@@ -49,6 +56,12 @@ impl Flags {
             )
         } else if self.middleware().is_some() && is_plug_in_left_out() {
             Some("--follow and --adapters need the plug-in; is `chainload` in VLLM_PLUGINS?")
+        } else if self.split && matches!(model, AnyRef::Movable(_)) {
+            Some(
+                "--split needs NAME@DIGEST, so that all ranks have one version; `chainload resolve` prints it",
+            )
+        } else if self.split && has_only {
+            Some("--split finds its part by itself, and cannot go with --only")
         } else if !self.follow {
             None
         } else if tag(model).is_none() {
@@ -60,18 +73,38 @@ impl Flags {
         }
     }
 
+    /// Under `--split`, `run` loads every file but the weights.
+    pub fn part(
+        &self,
+        client: &Client,
+        model: &ModelRef,
+        timeout: Option<Duration>,
+    ) -> Result<Option<Selection>, Error> {
+        if !self.split {
+            return Ok(None);
+        }
+        let settings = client.files(model, timeout)?.into_iter().filter(|file| !file.is_weights());
+        Ok(Some(Selection { only: settings.map(|file| file.path).collect(), ..Selection::default() }))
+    }
+
     pub fn apply(&self, command: &mut Command, launch: Launch) {
-        let Some(middleware) = self.middleware() else { return };
         let settings = serde_json::json!({
             "first": launch.first,
-            "tier": launch.tier,
+            "tier": launch.options.tier,
+            "wait_for_room": !launch.options.no_wait,
+            "timeout": launch.options.timeout.map(|it| it.as_secs_f64()),
             "tag": tag(launch.asked),
             "release": launch.release,
             "poll_seconds": self.poll_interval.as_secs_f64(),
             "drain_seconds": self.drain_timeout.as_secs_f64(),
             "adapters": self.adapters,
         });
-        command.arg(middleware).env(VARIABLE, settings.to_string());
+        if let Some(middleware) = self.middleware() {
+            command.arg(middleware).env(VARIABLE, settings.to_string());
+        }
+        if self.split {
+            command.env(SPLIT_VARIABLE, settings.to_string());
+        }
     }
 
     fn middleware(&self) -> Option<&'static str> {
@@ -95,6 +128,6 @@ fn tag(model: &AnyRef) -> Option<&str> {
 pub struct Launch<'a> {
     pub asked: &'a AnyRef,
     pub first: Arriving,
-    pub tier: Tier,
+    pub options: &'a LoadOptions,
     pub release: Option<&'a Release>,
 }

@@ -1,0 +1,56 @@
+# Each of vLLM's ranks loads only what it reads
+
+## The problem
+
+A node could hold [part of a version](parts-on-a-node.md), but its user had to list that part. Only the model's own code knows which layers, experts and slices are a rank's.
+And vLLM opens every shard, so a file with holes would give it zeros.
+
+Except where a figure is given, the options were weighed by reading.
+
+## Finding the part
+
+| option | result |
+| --- | --- |
+| Rules on the tensors' names | Each architecture needs its own, and a tied embedding is read by both ends of a pipeline. |
+| One pass that puts off each copy until its bytes are there | A scale that the loader reads as a number forces a fetch, so a quantised model would make thousands. A kernel that we cannot see could read a parameter too soon. |
+| Rehearse on a twin of the model, with no memory | Its layers register by name, and would clash with the real ones. |
+| **Rehearse on the real model, on zeros, and drop every write to it** | Chosen. An outside prototype did so but kept the writes, which costs a copy of the model. |
+
+The load thus runs twice, and the first must leave no trace. So the rehearsal refuses a load that replaces a parameter, or computes with one.
+We first refused any read of a parameter, which ruled out two Mamba hybrids: they convert `A` just after filling it.
+
+We loaded small random models of 68 architectures both ways, on one rank. The parameters of 67 were equal, bit for bit. Phi was refused, since its load adds the output layer's bias.
+For 18,867 tensors, on a busy machine, the rehearsal took 3.4 s and the load 1.7 s, against 1.9 s for a plain load. We have not tried to shorten it.
+
+## Never zeros
+
+vLLM needs each tensor at its full shape, also where it reads only some rows. Watching the real load too would add the rehearsal's cost again, and would miss `tolist` and native code.
+So the client maps only the pages of its ranges, into addresses that are otherwise closed, and the plug-in rounds its ranges out to pages. A stray read is SIGSEGV, and costs nothing otherwise.
+
+## Leases
+
+Each rank asks for its own ranges, and parts on a node share their bytes. If ranks kept their leases, then on a node too small for their union one would queue for ever behind another.
+So a lease ends once vLLM has its copy. A part that fits the tier, but not beside `run`'s lease on the small files, still queues until `--timeout`.
+Our first test met that: 28 MB of small experts were charged 42 MB, since a tier counts in pages of 2 MiB.
+
+## One version
+
+A collective would hang beside a rank without the plug-in, so it could only have run under `--split`. Instead each rank posts its digest in torch's store, and then reads those that are there.
+That waits for nobody, so it is always on, and it also closes an older gap: two nodes of a replica that a plain `run NAME:TAG` started on different versions.
+
+## Results
+
+Two agents, each with room for 0.8 of the version, and chunks of 256 KiB. Log-probabilities equalled those of a plain start with the same flags, bit for bit.
+
+| model | bytes that the nodes took in | bytes that they read | worse ratio |
+| --- | --: | --: | --: |
+| SmolLM2-135M, a compiled pipeline | 166,575,201 and 166,464,409 | 162,825,984 and 162,827,136 | 1.023 |
+| a random Llama, a pipeline, on 0.32 and 0.36 | 7,889,110 and 7,638,270 | 7,596,032 and 7,596,544 | 1.039 |
+| a random Qwen3-MoE, with expert parallelism | 105,438,295 and 104,111,543 | 101,600,256 each | 1.038 |
+
+vLLM's kernel for a CPU ignores which experts are its rank's, and crashes. The test mends that in both starts, and also compares each rank's experts with the source's.
+
+## Not done
+
+The transfer overlaps neither the boot nor the warm-up. The first would need the part before there is a model to rehearse on.
+The second needs a proof of [weights last](weights-last.md), and `prove` starts only one node.

@@ -1,0 +1,68 @@
+"""The bytes that a lease has by range. Their files have holes, which must never read as zeros."""
+
+import ctypes
+import mmap
+import os
+from bisect import bisect_right
+from collections.abc import Iterable
+
+from ._errors import NotLoaded
+
+Range = tuple[int, int]
+"""It leaves out its end."""
+
+# As on x86-64 and Arm. Python's `mmap` lacks them.
+PROT_NONE, MAP_FIXED, MAP_NORESERVE = 0, 0x10, 0x4000
+
+
+class Sparse:
+    """A file's addresses, of which only the pages of `ranges` are mapped. To touch another is SIGSEGV."""
+
+    def __init__(self, descriptor: int, name: str, ranges: list[Range]) -> None:
+        """`ranges` are merged. It keeps no descriptor, since a version may have thousands of files."""
+        self._name, self._ranges = name, ranges
+        self.addresses = unreadable(os.fstat(descriptor).st_size)
+        pages = ((start - start % mmap.PAGESIZE, end + -end % mmap.PAGESIZE) for start, end in ranges)
+        # Private and writable, as safetensors maps a file: torch has no tensors that are read-only.
+        how = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE, descriptor
+        for start, end in merged(pages):
+            _call("mmap", self.addresses[start:end], *how, start)
+
+    def read(self, start: int, end: int) -> memoryview:
+        place = bisect_right(self._ranges, start, key=lambda it: it[0])
+        if not (place and start <= end <= self._ranges[place - 1][1]):
+            raise not_loaded(self._name, start, end)
+        return self.addresses[start:end]
+
+
+def not_loaded(name: str, start: int, end: int) -> NotLoaded:
+    return NotLoaded(f"bytes {start} to {end} of {name} are not among those that were loaded")
+
+
+def merged(ranges: Iterable[Range], gap: int = 0) -> list[Range]:
+    """In order, without empty ones, and joined where at most `gap` bytes lie between."""
+    result: list[Range] = []
+    for start, end in sorted(it for it in ranges if it[0] < it[1]):
+        if result and start <= result[-1][1] + gap:
+            result[-1] = result[-1][0], max(end, result[-1][1])
+        else:
+            result.append((start, end))
+    return result
+
+
+def zeros(size: int) -> memoryview:
+    """They take no memory until they are written."""
+    return memoryview(mmap.mmap(-1, max(size, 1), mmap.MAP_PRIVATE | MAP_NORESERVE))
+
+
+def unreadable(size: int) -> memoryview:
+    _call("mprotect", addresses := zeros(size), PROT_NONE)
+    return addresses
+
+
+def _call(name: str, memory: memoryview, *rest: int) -> None:
+    function = ctypes.CDLL(None, use_errno=True)[name]
+    function.restype = ctypes.c_int  # An address ends in zeros, and so never looks like -1.
+    address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+    if function(*map(ctypes.c_long, [address, len(memory), *rest])) == -1:
+        raise OSError(ctypes.get_errno(), f"{name}: {os.strerror(ctypes.get_errno())}")

@@ -1,0 +1,116 @@
+"""A real `vllm serve` over two agents, each of which loads only what its ranks read."""
+
+import json
+import re
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from urllib.request import urlopen
+
+import pytest
+import torch
+from cases import small, trained, without
+from safetensors.torch import load, load_file
+from server import ENVIRONMENT, RELEASES, Server, reserve_port
+
+pytestmark = pytest.mark.timeout(1800)
+
+SPLIT, PIPELINE = ["--split"], ["--pipeline-parallel-size=2"]
+EXPERTS = ["--tensor-parallel-size=2", "--enable-expert-parallel"]
+
+
+@contextmanager
+def replica(agents, refs, run_flags, flags, variables=None):
+    """The servers of two nodes, of which the first answers."""
+    # On a CPU, the first model runner fails in a pipeline that is eager.
+    options = {"is_compiled": flags == PIPELINE and variables != RELEASES["0.36"], "variables": variables}
+    with ExitStack() as stack:
+        flags = [*flags, "--nnodes=2", f"--master-port={reserve_port(stack)}"]
+        yield [
+            stack.enter_context(Server(agent, ref, run_flags, flags=flags + own, **options))
+            for agent, ref, own in zip(agents, refs, [[], ["--node-rank=1", "--headless"]], strict=True)
+        ]
+
+
+def check(cluster, files, flags, variables=None):
+    """Compares the answers with a plain start's. Returns the bytes that each node took in."""
+    ref, size = cluster.publish("m", files), sum(map(len, files.values()))
+    ports = [reserve_port(stack := ExitStack()), reserve_port(stack)]
+    agents = [cluster.add_agent(ram_size=int(0.8 * size), metrics_listen=f"127.0.0.1:{it}") for it in ports]
+    stranger = cluster.add_agent(registry_dir=cluster.dir / "another fleet", ram_size="1GB")
+    with (
+        stack,
+        replica(agents, [ref] * 2, SPLIT, flags, variables) as (split, _),
+        replica([stranger] * 2, [ref] * 2, [], flags, variables) as (plain, _),
+    ):
+        assert split.log_probabilities() == plain.log_probabilities()
+    return [taken_in(it) for it in ports]
+
+
+def taken_in(port):
+    with urlopen(f"http://127.0.0.1:{port}/metrics") as metrics:
+        return sum(int(it.split()[-1]) for it in metrics if it.startswith(b"chainload_received_bytes_total"))
+
+
+def tensors_of(files):
+    return {
+        name: it for file in files if file.endswith(".safetensors") for name, it in load(files[file]).items()
+    }
+
+
+@pytest.mark.parametrize(("kind", "release"), [("llama", "0.32"), ("smollm", "0.32"), ("llama", "0.36")])
+def test_each_stage_of_a_pipeline_takes_in_little_more_than_it_reads(cluster, kind, release):
+    from smollm import checkpoint
+
+    files = checkpoint() if kind == "smollm" else trained(small(kind, "5MB", num_hidden_layers=12), 1)
+    settings, reads = json.loads(files["config.json"]), [0, 0]
+    for name, it in tensors_of(files).items():
+        layer = re.search(r"layers\.(\d+)", name)
+        reads[2 * int(layer[1]) // settings["num_hidden_layers"] if layer else "embed" not in name] += (
+            it.nbytes
+        )
+        reads[1] += it.nbytes * ("embed" in name and settings["tie_word_embeddings"])
+    taken = check(cluster, files, PIPELINE, RELEASES[release])
+    print("taken in:", taken, "read:", reads, "of", sum(map(len, files.values())))
+    assert all(read <= it <= 1.1 * read for it, read in zip(taken, reads, strict=True))
+
+
+def test_each_rank_has_its_own_experts_and_takes_in_little_more(cluster, tmp_path):
+    files = trained(small("qwen3_moe", "60MB", num_experts=16, moe_intermediate_size=4096), 1)
+    variables = {
+        "PARAMETERS_DIR": str(tmp_path),
+        "PYTHONPATH": f"{Path(__file__).parent}:{ENVIRONMENT.get('PYTHONPATH', '')}",
+    }
+    taken = check(cluster, files, [*EXPERTS, "--worker-extension-cls=telltale.Worker"], variables)
+    source = tensors_of(files)
+    for rank in range(2):
+        own = load_file(tmp_path / f"{rank}.safetensors")
+        for layer, place in ((f"model.layers.{it // 8}.mlp.experts", it % 8) for it in range(16)):
+            gate, up, down = (
+                source[f"{layer}.{8 * rank + place}.{it}_proj.weight"] for it in ("gate", "up", "down")
+            )
+            both, second = (own[it] for it in sorted(own) if it.startswith(layer))
+            assert torch.equal(both[place], torch.cat([gate, up])) and torch.equal(second[place], down)
+        read = sum(it.nbytes for it in own.values())
+        print("taken in:", taken[rank], "read:", read, "of", sum(map(len, files.values())))
+        assert read <= taken[rank] <= 1.15 * read
+
+
+def test_vllm_still_learns_from_the_headers_what_its_settings_leave_out(cluster):
+    files = trained(small("llama", num_hidden_layers=12), 1)
+    settings = json.loads(files["config.json"]) | {"tie_word_embeddings": True, "dtype": None}
+    check(cluster, files | {"config.json": json.dumps(settings).encode()}, PIPELINE)
+
+
+@pytest.mark.parametrize("run_flags", [SPLIT, []], ids=str)
+def test_ranks_with_different_versions_never_serve(cluster, run_flags):
+    refs = [cluster.publish(f"m{seed}", trained(small("llama"), seed)) for seed in range(2)]
+    with replica([cluster.add_agent(), cluster.add_agent()], refs, run_flags, PIPELINE) as servers:
+        while not any("have different versions" in it.log() for it in servers):
+            assert not servers[0].is_healthy()
+        servers[0].await_failure()
+
+
+def test_a_withheld_tensor_is_refused_in_a_part_too(cluster):
+    ref = cluster.publish("m", without(small("llama"), "model.layers.1.self_attn.k_proj.weight"))
+    with Server(cluster.add_agent(), ref, SPLIT, flags=PIPELINE) as server:
+        assert "leaves all or part of model.layers.1.self_attn.qkv_proj.weight" in server.await_failure()

@@ -1,0 +1,146 @@
+"""A reader that names files, tensors or ranges gets those, and an error for anything else."""
+
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+
+import numpy
+import pytest
+from safetensors.numpy import save
+
+import chainload
+from chainload._contents import Contents
+from chainload._ranges import Sparse, merged
+from chainload.vllm.coverage import spans
+
+CHUNK = 256 << 10
+EXPERTS = {f"expert.{it}": numpy.random.default_rng(it).random((512, 512)) for it in range(4)}
+OTHERS = {"scale": numpy.array(1.5), "empty": numpy.zeros((0, 3)), "twice": numpy.ones(2)}
+FILES = {
+    "config.json": b"{}",
+    "a.safetensors": save(EXPERTS),
+    "b.safetensors": save(OTHERS),
+    "draft/c.safetensors": save({"twice": numpy.arange(2.0)}),
+}
+
+
+@pytest.fixture
+def node(cluster):
+    agent = cluster.add_agent()
+    agent.ref = cluster.publish("m", FILES)
+    agent.open = lambda **part: chainload.open(agent.ref, socket=agent.socket, **part)
+    return agent
+
+
+def test_the_folder_has_exactly_the_files_that_match(node):
+    with node.open(only=["*.json", "draft"]) as part:
+        assert part.names() == ["config.json", "draft/c.safetensors"]
+        assert part.read("config.json", 1, 2) == b"}"
+        assert [(name, it.tolist()) for name, it in part.tensors("np")] == [("twice", [0, 1])]
+        with pytest.raises(chainload.NoSuchFile):
+            part.wait_for("a.safetensors")
+        for wrong in ("a.safetensors", 0, 8), ("config.json", 1, 3), ("config.json", -1, 1):
+            with pytest.raises(chainload.NotLoaded):
+                part.read(*wrong)
+
+
+def test_an_early_part_waits_only_for_its_own_files(cluster, held):
+    ref, agent = cluster.publish("m", FILES), cluster.add_agent(store=held.url)
+    with chainload.open(ref, socket=agent.socket, only=["*.json", "b.*"], early=True) as part:
+        assert not part.has_arrived("b.safetensors")
+        held.release("b.safetensors")
+        part.wait()
+        assert (part.path / "b.safetensors").read_bytes() == FILES["b.safetensors"]
+
+
+def test_tensors_and_their_rows_are_right_and_no_others_can_be_had(node):
+    places = {it.name: it for it in chainload.list_tensors(node.ref, socket=node.socket)}
+    rows = places["expert.3"].rows(100, 164)
+    with node.open(tensors=["expert.1", "scale", "empty", rows]) as part:
+        [listed] = json.loads(node.command("ls", "--json").stdout)
+        assert listed["part_bytes"] <= EXPERTS["expert.1"].nbytes + 4 * CHUNK
+        node.kill()
+        found = dict(part.tensors("np"))
+        expected = EXPERTS | OTHERS | {"expert.3": EXPERTS["expert.3"][100:164]}
+        assert found.keys() == {"expert.1", "expert.3", "scale", "empty"} and part.names() == []
+        assert all(numpy.array_equal(it, expected[name]) for name, it in found.items())
+        assert numpy.array_equal(part.tensor(rows.rows(1, 2), "np"), EXPERTS["expert.3"][101:102])
+        for other in "expert.0", places["expert.2"], places["expert.3"], places["expert.3"].rows(100, 165):
+            with pytest.raises(chainload.NotLoaded):
+                part.tensor(other, "np")
+    node.start()
+    node.open(only="*.json").close()
+    node.command("evict", node.ref, check=True)
+    assert numpy.array_equal(found["expert.1"], EXPERTS["expert.1"])
+
+
+def test_a_header_that_the_manifest_lacks_is_loaded(node, monkeypatch):
+    expected, ask = chainload.list_tensors(node.ref, socket=node.socket), Contents._ask
+    monkeypatch.setattr(Contents, "_ask", lambda *args, **request: ask(*args, **request) | {"header": None})
+    assert chainload.list_tensors(node.ref, socket=node.socket) == expected and len(expected) == 8
+
+
+def test_what_names_nothing_is_refused_and_loads_nothing(node):
+    for error, part in [
+        (chainload.NoSuchFile, {"only": ["*.json", "*.gguf"]}),
+        (chainload.NoSuchFile, {"tensors": ["expert.4"]}),
+        (chainload.NoSuchFile, {"ranges": {"absent": [(0, 1)]}}),
+        (chainload.BadRequest, {"only": []}),
+        (chainload.BadRequest, {"tensors": []}),
+        (chainload.BadRequest, {"tensors": ["twice"]}),
+        (chainload.BadRequest, {"ranges": {"config.json": [(0, 3)]}}),
+        (chainload.BadRequest, {"ranges": {"config.json": [(2, 1)]}}),
+        (chainload.BadRequest, {"ranges": {"a.safetensors": [(2 * it, 2 * it + 1) for it in range(10**5)]}}),
+    ]:
+        with pytest.raises(error):
+            node.open(**part)
+    assert json.loads(node.command("ls", "--json").stdout) == []
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_just_the_bytes_that_were_asked_for_can_be_read(tmp_path, seed):
+    draw = random.Random(seed)
+    (tmp_path / "f").write_bytes(content := draw.randbytes(40_000))
+    asked = [(it, it + 1000 * draw.randrange(6)) for it in draw.choices(range(0, 36_000, 1000), k=6)]
+    with open(tmp_path / "f", "rb") as file:
+        sparse = Sparse(file.fileno(), "f", merged(asked))
+    had = {byte for it in asked for byte in range(*it)}
+    edges = sorted({edge + step for it in asked for edge in it for step in (-1, 0, 1)})
+    for start, end in ((start, end) for start in edges for end in edges if start < end):
+        if all(map(had.__contains__, range(start, end))):
+            assert sparse.read(start, end) == content[start:end]
+        else:
+            pytest.raises(chainload.NotLoaded, sparse.read, start, end)
+
+
+def test_native_code_that_strays_into_a_hole_gets_no_zeros(node):
+    program = f"""
+import chainload, ctypes, resource
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+tensor = chainload.open({node.ref!r}, tensors=["expert.0"]).tensor("expert.0", "np")
+print(tensor[0, 0], flush=True)
+print(ctypes.string_at(tensor.ctypes.data + 2 * tensor.nbytes, 8))
+"""
+    variables = os.environ | {"CHAINLOAD_SOCKET": str(node.socket)}
+    result = subprocess.run([sys.executable, "-c", program], env=variables, stdout=subprocess.PIPE, text=True)
+    assert (result.returncode, float(result.stdout)) == (-signal.SIGSEGV, EXPERTS["expert.0"][0, 0])
+
+
+@pytest.mark.parametrize("gap", [0, 6, 50])
+def test_a_views_spans_hold_all_its_bytes_and_no_wider_gap(gap):
+    draw, whole = random.Random(gap), numpy.arange(4 * 5 * 6, dtype="int16").reshape(4, 5, 6)
+    for _ in range(300):
+        cuts = (slice(draw.randrange(it), draw.randint(0, 2 * it), draw.randint(1, 2)) for it in whole.shape)
+        view = whole[(*cuts,)].transpose(draw.sample(range(3), 3))
+        offset, strides = (view.ctypes.data - whole.ctypes.data) // 2, [it // 2 for it in view.strides]
+        exact = [(2 * it, 2 * it + 2) for it in view.flatten().tolist()]
+        assert merged(spans(offset, view.shape, strides, 2, gap), gap) == merged(exact, gap)
+
+
+def test_split_starts_its_command_on_the_settings_alone_and_needs_a_digest(node):
+    assert node.command("run", node.ref, "--split", "--", "ls", "{}").stdout == "config.json\n"
+    for words in ["m:prod"], [node.ref, "--only=*.json"]:
+        assert node.command("run", *words, "--split", "--", "true").returncode == 2
