@@ -33,6 +33,5 @@ fn a_version_with_no_room_on_disk_is_reported_and_gets_there_once_there_is() -> 
 
     cli(&["unpin", &first.reference])?;
     wait_until("it is on disk", || bytes_in(&cluster, &second, Tier::Disk) == second.bytes)?;
-    assert!(!is_missing());
-    Ok(())
+    wait_until("it has been synced too", || !is_missing())
 }
