@@ -79,6 +79,7 @@ The code and its reviews were written by language models. A *separate review* is
 
 - [buckets](buckets.md): How many reads to keep in flight, and hedging those that are late.
 - [reading-storage](reading-storage.md): Publishing, reading, and when to give up on a read.
+- [differences](differences.md): A checkpoint's difference from its base travels as a hidden version.
 - [packs](packs.md): A coded copy in the store, which the record names and no load depends on.
 - [gc](gc.md): Retiring and freeing versions, beside publishers and with no lock.
 - [storage-views](storage-views.md): A load fails only on its own node's evidence.

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use crate::{
     blocking,
-    loads::{LoadTable, Loader},
+    loads::{Linger, LoadTable, Loader},
 };
 
 const TICK: Duration = Duration::from_secs(1);
@@ -22,6 +22,8 @@ pub fn start(cache: Cache, relay: Relay, loader: &Loader, scrub_period: Duration
     if !scrub_period.is_zero() {
         tokio::spawn(scrub(cache.clone(), scrub_period, move || bytes_moved(&relay, &loads)));
     }
+    // Those that an earlier agent has left.
+    drop(Linger(cache.clone(), cache.differences()));
     // Apart from the rest, since a gate that has been stopped takes seconds to give up on.
     let gated = cache.clone();
     tokio::spawn(async move {

@@ -38,7 +38,7 @@ impl Manager {
     pub fn versions(&self) -> Vec<VersionStatus> {
         let mut ledger = self.ledger.lock();
         ledger.refresh();
-        ledger.versions.values().map(status).chain(ledger.absent_pins().map(absent)).collect()
+        shown(&ledger).map(status).chain(ledger.absent_pins().map(absent)).collect()
     }
 
     /// In order of name. Finding who holds the leases may take a search of all processes.
@@ -46,8 +46,7 @@ impl Manager {
         untie::settle(|| untie::look(&self.ledger));
         let mut ledger = self.ledger.lock();
         ledger.refresh();
-        let mut found: Vec<_> =
-            ledger.versions.values().map(|version| (status(version), version.replicas())).collect();
+        let mut found: Vec<_> = shown(&ledger).map(|version| (status(version), version.replicas())).collect();
         found.extend(ledger.absent_pins().map(|model| (absent(model), Vec::new())));
         drop(ledger);
         found.sort_by(|(a, _), (b, _)| a.model.cmp(&b.model));
@@ -84,12 +83,7 @@ impl Manager {
             || self.disk.watchdog.is_hanging()
             || ledger.tiers.root(Tier::Disk).is_some_and(TierPath::is_stale);
         let is_stuck = |it: &Version| is_out || matches!(it.backup, Backup::NoRoom | Backup::Failed { .. });
-        ledger
-            .versions
-            .values()
-            .filter(|it| is_stuck(it) && lacks_disk_copy(it))
-            .map(|it| it.model.clone())
-            .collect()
+        shown(&ledger).filter(|it| is_stuck(it) && lacks_disk_copy(it)).map(|it| it.model.clone()).collect()
     }
 
     /// Why the disk tier is off, though it was asked for.
@@ -226,6 +220,10 @@ impl Manager {
         let done = self.disk.ask_through(&mut DiskThread::with_timeout(SYNC_TIMEOUT), work);
         done.ok_or(ManageError::DiskHangs)?.map_err(|error| ManageError::DiskFails(error.to_string()))
     }
+}
+
+fn shown(ledger: &Ledger) -> impl Iterator<Item = &Version> {
+    ledger.versions.values().filter(|it| !it.is_difference())
 }
 
 fn absent(model: &ModelRef) -> VersionStatus {

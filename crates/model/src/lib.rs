@@ -2,6 +2,7 @@
 
 mod attributes;
 mod chunk_set;
+mod difference;
 mod digest;
 mod manifest;
 mod part;
@@ -14,6 +15,7 @@ mod weights;
 
 pub use attributes::Attributes;
 pub use chunk_set::ChunkSet;
+pub use difference::{DifferenceName, ReadChunks};
 pub use digest::{BadDigest, Digest};
 pub use manifest::{Chunk, FileEntry, Manifest, ManifestError};
 pub use part::Part;

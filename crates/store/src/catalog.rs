@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, collections::BTreeMap};
 
-use chainload_model::{Digest, Manifest, ManifestError, ModelRef, ShortRef};
+use chainload_model::{DifferenceName, Digest, Manifest, ManifestError, ModelRef, ShortRef};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStoreExt, PutPayload};
 use serde::Serialize;
@@ -34,7 +34,8 @@ pub struct Catalog {
 impl Store {
     /// One attempt, like [`Self::read`].
     pub async fn manifest(&self, model: &ModelRef) -> Result<Manifest, StoreError> {
-        let path = manifest_path(model.digest);
+        let path = DifferenceName::parse(&model.name)
+            .map_or_else(|| manifest_path(model.digest), crate::difference::manifest_path);
         let decode = |bytes: &[u8]| {
             Manifest::decode(bytes, model.digest).map_err(|cause| match cause {
                 // An earlier build may have published it, and the same files would be refused again.

@@ -11,8 +11,8 @@
 //! .chainload/tags/NAME@TAG@...           its numbered moves
 //! .chainload/attributes/DIGEST           the times of the version's files
 //! .chainload/origins/HASH                what was published from a hub's or a registry's URL, in numbered moves too
-//! .chainload/packs/DIGEST/CODING/        a coded copy, if one was asked for
 //! .chainload/sweeps/                     what `gc` is changing, or lately has
+//! .chainload/packs/DIGEST/CODING/        a coded copy, or a difference from another version, if one was asked for
 //! ```
 //!
 //! Nothing here is trusted: manifests are checked against their digest, and chunks by the caller.
@@ -23,6 +23,7 @@ mod buffer;
 mod catalog;
 mod checkpoint;
 mod delete;
+mod difference;
 mod error;
 mod gc;
 mod lookup;
@@ -47,6 +48,7 @@ use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 
 pub use buffer::ManifestBuffer;
 pub use catalog::{Catalog, PublishedVersion};
+pub use difference::Difference;
 pub use error::StoreError;
 pub use gc::{Fate, Policy, Reason, Verdict};
 use object_store::ObjectStore;
@@ -193,6 +195,12 @@ impl Store {
             Backend::Remote(remote) => remote.objects(),
         }
     }
+}
+
+fn random<const LEN: usize>() -> [u8; LEN] {
+    let mut bytes = [0; LEN];
+    aws_lc_rs::rand::fill(&mut bytes).expect("the kernel gives random bytes");
+    bytes
 }
 
 /// Never shows credentials.

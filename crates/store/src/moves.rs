@@ -73,9 +73,7 @@ impl Moves<'_> {
         while self.is_taken(number + 1).await? {
             number = self.last_taken(number + 1).await? + 1;
         }
-        let mut word = [0; 16];
-        aws_lc_rs::rand::fill(&mut word).expect("the kernel gives random bytes");
-        let word = u128::from_le_bytes(word).to_string();
+        let word = u128::from_le_bytes(crate::random()).to_string();
         self.write_once("turn", word.clone()).await?;
         Ok((!self.is_taken(number).await?).then_some((number, word)))
     }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
+use chainload_model::{DifferenceName, Digest, FileEntry, Manifest, ModelRef};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +27,7 @@ const NOTE_DIGITS: usize = 16;
 const FILES_AT_ONCE: usize = 8;
 
 /// Writing this is what publishes a version.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VersionRecord {
     #[serde(flatten)]
     pub location: Location,
@@ -139,6 +139,9 @@ impl Store {
 
     /// One attempt, like [`Self::read`].
     pub async fn record(&self, model: &ModelRef) -> Result<VersionRecord, StoreError> {
+        if let Some(name) = DifferenceName::parse(&model.name) {
+            return Ok(crate::difference::record(name));
+        }
         let path = record_path(model);
         let decode = |bytes: &[u8]| VersionRecord::decode(bytes).map_err(|it| StoreError::damaged(&path, it));
         self.read_decoded(&path, MAX_RECORD_BYTES, decode).await.map_err(unknown(model))

@@ -52,6 +52,12 @@ impl Key {
     }
 }
 
+impl chainload_delta::Cipher for Key {
+    fn apply_to_patch(&self, chunk: u32, witness: &[u8], bytes: &mut [u8]) {
+        Self(blake3::keyed_hash(&self.0, witness).into()).apply(chunk, 0, bytes);
+    }
+}
+
 impl fmt::Debug for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Key")

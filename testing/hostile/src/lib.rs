@@ -7,6 +7,7 @@
 mod bounds;
 mod codec;
 mod decoders;
+mod difference;
 mod fleet;
 mod hop;
 mod indexes;
@@ -33,9 +34,10 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 17] = [
+pub const TARGETS: [Target; 18] = [
     codec::CODEC,
     pack::PACK,
+    difference::DIFFERENCE,
     decoders::MANIFEST,
     decoders::FRAMES,
     decoders::SOCKET,

@@ -199,13 +199,23 @@ impl Loader {
         if fill.is_complete() {
             return Ok(());
         }
+        self.rebuild_or(&model, &fill, || self.fetch(&model, &fill, restored_bytes, beside_disk)).await
+    }
+
+    async fn fetch(
+        &self,
+        model: &ModelRef,
+        fill: &Arc<Fill>,
+        restored_bytes: u64,
+        beside_disk: bool,
+    ) -> Result<(), Refusal> {
         let missing_chunks = fill.missing().len();
         tracing::info!(model = %model.short(), restored_bytes, missing_chunks, beside_disk, "fetching");
         let (began, bytes_before) = (Instant::now(), fill.held_bytes());
         if !beside_disk {
             self.recorder.note_fetch(model.digest, fill.total_bytes().saturating_sub(bytes_before));
         }
-        self.relay.fill(&model, fill.clone()).await.map_err(|error| self.relay_failed(&model, error))?;
+        self.relay.fill(model, fill.clone()).await.map_err(|error| self.relay_failed(model, error))?;
         if !beside_disk {
             self.slow_disk.handle_fetch(fill.held_bytes().saturating_sub(bytes_before), began.elapsed());
         }

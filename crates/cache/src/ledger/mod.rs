@@ -437,7 +437,7 @@ impl<M: TierBackend> Ledger<M> {
             let digest = version.model.digest;
             // After a reboot, the versions that had readers are the ones wanted from disk.
             let is_wanted = self.queue.wants(digest) || on_disk && version.in_memory().any(Entry::is_leased);
-            (is_wanted, self.policy.worth(digest), entry.replica.id)
+            (is_wanted, !version.is_difference(), self.policy.worth(digest), entry.replica.id)
         });
         let candidate = |(version, entry): Found<M::Replica>| Candidate {
             id: entry.replica.id,

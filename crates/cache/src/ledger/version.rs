@@ -55,6 +55,10 @@ impl<R: StoredReplica> Version<R> {
         }
     }
 
+    pub fn is_difference(&self) -> bool {
+        self.names.iter().all(|name| chainload_model::DifferenceName::parse(name).is_some())
+    }
+
     pub fn in_memory(&self) -> impl Iterator<Item = &Entry<R>> {
         self.entries.iter().filter(|entry| !entry.replica.is_on_disk())
     }

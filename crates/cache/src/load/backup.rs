@@ -80,7 +80,7 @@ impl Backups {
     /// Only one that is on its way to its first reader displaces others freely. Otherwise, as when it is being mended,
     /// it goes by the rules of [`Self::catch_up`].
     pub fn back_up(&self, ledger: &mut Ledger, digest: Digest) {
-        let Some(version) = ledger.versions.get(&digest) else { return };
+        let Some(version) = ledger.versions.get(&digest).filter(|it| !it.is_difference()) else { return };
         let is_whole = version.in_memory().any(|it| it.replica.is_complete());
         let may_displace: MayDisplace = match !is_whole && version.in_memory().any(Entry::is_loading) {
             true if version.in_memory().any(Entry::is_leased) => is_spare,
@@ -109,6 +109,7 @@ impl Backups {
                 _ => due.push(digest),
             }
         }
+        due.retain(|digest| !ledger.versions[digest].is_difference());
         // One a tick, since each changes what the next would find.
         let (spare, mut has_started) = (OnceCell::new(), false);
         for digest in due {

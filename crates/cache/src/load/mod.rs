@@ -4,6 +4,7 @@ pub(crate) mod admit;
 pub(crate) mod backup;
 pub(crate) mod fill;
 pub(crate) mod race;
+mod rebuild;
 pub(crate) mod restore;
 pub(crate) mod rise;
 pub(crate) mod slot;

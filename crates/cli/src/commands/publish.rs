@@ -3,7 +3,7 @@ use std::time::Instant;
 use anyhow::Context;
 use chainload_client::Speedometer;
 use chainload_model::{Manifest, ModelRef};
-use chainload_store::{DEFAULT_CHUNK_BYTES, Selection, Store, StoreError, is_source};
+use chainload_store::{DEFAULT_CHUNK_BYTES, Selection, Store, StoreError, is_source, retrying};
 use clap::builder::BoolishValueParser;
 
 use super::StoreLocation;
@@ -15,12 +15,12 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The checkpoint's folder, or its one file, inside the store; or hf://ORG/REPO@REVISION, or oci://REGISTRY/REPO@DIGEST; or, with --pack and no --name, a published NAME@DIGEST
+    /// The checkpoint's folder, or its one file, inside the store; or hf://ORG/REPO@REVISION, or oci://REGISTRY/REPO@DIGEST; or, with --pack or --base and no --name, a published NAME@DIGEST
     path: String,
     #[command(flatten)]
     store: StoreLocation,
     /// The model's name, such as meta/llama-3.1-8b
-    #[arg(long, env = "CHAINLOAD_NAME", required_unless_present = "pack")]
+    #[arg(long, env = "CHAINLOAD_NAME", required_unless_present_any = ["pack", "base"])]
     name: Option<String>,
     /// Take only files that match, such as '*.safetensors'; may be repeated
     #[arg(long, env = "CHAINLOAD_INCLUDE", value_name = "GLOBS", value_delimiter = ',')]
@@ -47,18 +47,27 @@ pub struct Args {
     /// Also keep a coded copy in the store, from which loads read up to a third less
     #[arg(long, env = "CHAINLOAD_PACK", value_parser = BoolishValueParser::new())]
     pack: bool,
+    // A node that holds the base fetches about 1% of a training step. Off, since only the publisher knows the base, and it
+    // reads both versions once more. Turn it on for each checkpoint of a run. See journal/differences.md.
+    /// Also keep the difference from this version, which is all that a node with that one then fetches
+    #[arg(long, env = "CHAINLOAD_BASE", value_name = "NAME@DIGEST|NAME:TAG")]
+    base: Option<String>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let base = args.base.as_deref().map(|base| find_base(&args.store, base)).transpose()?;
     let model = match (&args.name, args.path.parse()) {
         (Some(name), _) => publish(&args, name)?,
-        (None, Ok(short)) if args.pack => args.store.lengthen(&short)?,
+        (None, Ok(short)) if args.pack || base.is_some() => args.store.lengthen(&short)?,
         (None, _) => {
-            let advice =
-                "give --name to publish files, or --pack and NAME@DIGEST to pack a published version";
+            let advice = "give --name to publish files, or NAME@DIGEST to give a published version a pack or a difference";
             return Err(StoreError::Invalid(advice.into()).into());
         }
     };
+    if let Some(base) = base {
+        let failed = || format!("{model} is published, but its difference was not kept");
+        keep_difference(&args.store, &model, &base).with_context(failed)?;
+    }
     if args.pack {
         let state = if args.name.is_some() { "is published, but was" } else { "was" };
         pack(&args.store, &model).with_context(|| format!("{model} {state} not packed"))?;
@@ -107,6 +116,36 @@ fn publish(args: &Args, name: &str) -> anyhow::Result<ModelRef> {
         ));
     }
     Ok(model)
+}
+
+/// Due before the hashing, so that a wrong base fails at once.
+fn find_base(store: &StoreLocation, text: &str) -> anyhow::Result<ModelRef> {
+    let find = || {
+        let base = match text.parse() {
+            Ok(short) => store.lengthen(&short)?,
+            Err(_) => store.with(async |store| store.resolve_movable(text).await)?,
+        };
+        store.with(async |store| retrying(|| store.record(&base)).await).map(|_| base)
+    };
+    find().context("cannot use --base")
+}
+
+fn keep_difference(store: &StoreLocation, model: &ModelRef, base: &ModelRef) -> anyhow::Result<()> {
+    let mut meter = Meter::new(&model.name);
+    let (fetched, total) =
+        store.with(async |store| store.keep_difference(model, base, paced(&mut meter, "comparing")).await)?;
+    meter.finish("compared");
+    if fetched < total {
+        output::note(format_args!(
+            "a node that holds {} fetches {} of {}",
+            base.short(),
+            size(fetched),
+            size(total)
+        ));
+    } else {
+        output::note(format_args!("it is too unlike {} for a difference to help", base.short()));
+    }
+    Ok(())
 }
 
 fn pack(store: &StoreLocation, model: &ModelRef) -> anyhow::Result<()> {

@@ -158,6 +158,14 @@ impl Directory {
         outcome.await.map_err(|error| StoreError::from_io(path, error))
     }
 
+    /// For a publisher, who waits for a mount as long as it takes.
+    pub async fn open(&self, path: &Path, offset: u64) -> Result<File, StoreError> {
+        let (root, place) = (self.root.clone(), path.clone());
+        blocking(move || open_at(&root, &place, offset))
+            .await
+            .map_err(|error| StoreError::from_io(path, error))
+    }
+
     /// One of our own files, in one attempt. [`Self::sync`] makes its name last.
     pub async fn write(&self, path: &Path, bytes: PutPayload, forerunner: &Path) -> Result<(), StoreError> {
         let (place, forerunner) = (path.clone(), forerunner.clone());

@@ -1,12 +1,13 @@
 //! Indexes a checkpoint where it lies. Nothing is written until every byte has been hashed.
 
+mod difference;
 mod download;
 mod enter;
 mod headers;
 mod pack;
+mod patcher;
 mod published;
 mod samples;
-mod tensors;
 mod upload;
 
 use std::time::Duration;
@@ -88,6 +89,9 @@ impl Store {
         original: Option<&Upload>,
     ) -> Result<ModelRef, StoreError> {
         check_name(name).map_err(|cause| StoreError::Invalid(cause.to_string()))?;
+        if chainload_model::DifferenceName::parse(name).is_some() {
+            return Err(StoreError::Invalid("names of that form are ours; choose another".into()));
+        }
         // Fail now, not after the hashing, if the store cannot be written at all.
         self.objects()?;
         if is_source(path) {

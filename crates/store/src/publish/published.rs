@@ -1,6 +1,9 @@
 //! Reading a published version back, in order to derive something from it.
 
-use std::sync::Arc;
+use std::{
+    io::{Cursor, Read, Take},
+    sync::Arc,
+};
 
 use chainload_model::{Chunk, Manifest, ModelRef};
 use object_store::PutPayload;
@@ -11,6 +14,9 @@ use crate::{
     blocking, is_source,
     retry::retrying,
 };
+
+/// Anything shorter is read at once, which bounds the open files.
+const LEAST_STREAMED_BYTES: u32 = 1 << 20;
 
 pub struct Published<'a> {
     pub store: &'a Store,
@@ -44,6 +50,32 @@ impl<'a> Published<'a> {
             }
         }
         Err(first_error.expect("a record names a place"))
+    }
+
+    /// Unverified bytes, by a file's number, an offset and a length, from the first place that has the file. One attempt.
+    /// Reading them may block.
+    pub async fn stream(
+        &self,
+        (file, offset, len): (usize, u64, u32),
+    ) -> Result<Take<Box<dyn Read + Send>>, StoreError> {
+        let mut errors = Vec::new();
+        for place in self.record.places() {
+            match self.stream_at(&place.path_of(&self.manifest.files()[file].path), offset, len).await {
+                Ok(bytes) => return Ok(bytes.take(len.into())),
+                Err(error) => errors.push(error),
+            }
+        }
+        Err(errors.into_iter().min_by_key(StoreError::is_permanent).expect("a record names a place"))
+    }
+
+    async fn stream_at(&self, path: &str, offset: u64, len: u32) -> Result<Box<dyn Read + Send>, StoreError> {
+        if let Backend::Directory(it) = &*self.store.backend
+            && len >= LEAST_STREAMED_BYTES
+            && !is_source(path)
+        {
+            return Ok(Box::new(it.open(&parse_path(path)?, offset).await?));
+        }
+        Ok(Box::new(Cursor::new(self.store.read(path, offset, len).await?)))
     }
 
     pub async fn write(&self, path: &str, payload: PutPayload, access: Access) -> Result<(), StoreError> {

@@ -5,9 +5,9 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
+use chainload_delta::tensors;
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 
-use super::tensors::tensors;
 use crate::seal::{MAX_SAMPLE_BYTES, MAX_SAMPLES};
 
 /// Each sample costs every reader of the pack a request.

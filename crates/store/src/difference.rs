@@ -1,0 +1,79 @@
+//! Finding a version's differences from earlier ones. docs/differences.md has the format.
+//!
+//! Like a pack, a difference is only a shortcut. It lies in the folder of the version that it rebuilds, and goes with that.
+
+use chainload_model::{DifferenceName, Digest, ModelRef};
+use serde::{Deserialize, Serialize};
+
+use crate::{Key, Location, Seal, Store, StoreError, VersionRecord, backend::OWN_FOLDER};
+
+/// Every node with a base reads the index, and each step adds 700 bytes to that.
+pub const MAX_STEPS: usize = 8;
+const MAX_INDEX_BYTES: usize = 256 << 10;
+
+/// One step from a base to a version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Difference {
+    pub version: ModelRef,
+    pub base: Digest,
+    /// The hidden version whose files hold the patches.
+    pub patches: ModelRef,
+    /// Of those files.
+    pub bytes: u64,
+    /// Of the chunks that have a patch.
+    pub rebuilt_bytes: u64,
+    pub(crate) seal: Seal,
+}
+
+impl Store {
+    /// The steps that lead to a version, the newest first. Each one's base is the next one's version. One attempt,
+    /// like [`Self::read`].
+    pub async fn differences(&self, version: Digest) -> Result<Vec<Difference>, StoreError> {
+        let path = index_path(version);
+        let decode =
+            |bytes: &[u8]| Difference::decode(bytes, version).map_err(|it| StoreError::damaged(&path, it));
+        match self.read_decoded(&path, MAX_INDEX_BYTES, decode).await {
+            // S3 answers 403 for what it lacks, to a login that may not list.
+            Err(StoreError::Missing(_) | StoreError::Denied { .. }) => Ok(Vec::new()),
+            steps => steps,
+        }
+    }
+
+    /// It takes the right to read the files of the step's version. One attempt.
+    pub async fn open_difference(&self, step: &Difference) -> Result<Key, StoreError> {
+        self.unseal(&self.record(&step.version).await?, &step.seal).await
+    }
+}
+
+impl Difference {
+    pub fn decode(index: &[u8], version: Digest) -> Result<Vec<Self>, String> {
+        let steps: Vec<Self> = serde_json::from_slice(index).map_err(|error| error.to_string())?;
+        let versions = [version].into_iter().chain(steps.iter().map(|it| it.base));
+        let is_sound = |(step, version): (&Self, Digest)| {
+            step.version.digest == version
+                && DifferenceName::parse(&step.patches.name).is_some_and(|it| it.of == version)
+        };
+        let are_sound = steps.len() <= MAX_STEPS && steps.iter().zip(versions).all(is_sound);
+        if are_sound { Ok(steps) } else { Err("its steps do not lead to the version".into()) }
+    }
+}
+
+/// A difference has no record in the store, since its name says all that an agent needs.
+pub fn record(name: DifferenceName) -> VersionRecord {
+    VersionRecord {
+        location: Location { folder: folder(name), ..Location::default() },
+        ..VersionRecord::default()
+    }
+}
+
+pub fn folder(name: DifferenceName) -> String {
+    format!("{OWN_FOLDER}/packs/{}/difference-1/{}", name.of, name.number)
+}
+
+pub fn manifest_path(name: DifferenceName) -> String {
+    format!("{}/manifest", folder(name))
+}
+
+pub fn index_path(version: Digest) -> String {
+    format!("{OWN_FOLDER}/packs/{version}/difference-1/index")
+}

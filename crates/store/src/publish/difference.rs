@@ -1,0 +1,146 @@
+//! Writing a published version's difference from a base: its files, then their manifest, and then the index that names it.
+//!
+//! Each run has a folder and a key of its own. So an interruption, or a second publisher, harms no earlier difference.
+
+use chainload_delta::PatchFile;
+use chainload_model::{DifferenceName, Digest, FileEntry, Manifest, ModelRef};
+use futures::{StreamExt, TryStreamExt, future::ready};
+
+use super::{
+    patcher::{Patched, Patcher, Secret},
+    published::Published,
+};
+use crate::{
+    Difference, Key, Seal, Store, StoreError, blocking,
+    difference::{MAX_STEPS, folder, index_path, manifest_path},
+    retry::{Job, retrying},
+};
+
+/// Small enough to be written in one request.
+const FILE_BYTES: usize = 16 << 20;
+const WRITES_IN_FLIGHT: usize = 8;
+/// A difference is short, so a chain's depth would cost more than its bytes if its chunks were the version's size.
+const CHUNKS_PER_CHUNK: u32 = 8;
+const LEAST_CHUNK_BYTES: u32 = 8 << 10;
+/// A difference is kept only if it rebuilds at least one part in this many of what has changed.
+const LEAST_SHARE: u64 = 20;
+
+/// What the patches so far add up to.
+#[derive(Default)]
+struct Tally {
+    changed_bytes: u64,
+    left_out_bytes: u64,
+    /// The best from each half of the version.
+    secrets: [Option<Secret>; 2],
+}
+
+impl Store {
+    /// Keeps a published version's difference from `base`, in place of any earlier one. Returns how many bytes a node
+    /// with that base then fetches, and how many the version has. `progress` is told the bytes done so far, and in all.
+    pub async fn keep_difference(
+        &self,
+        model: &ModelRef,
+        base: &ModelRef,
+        progress: impl FnMut(u64, u64),
+    ) -> Result<(u64, u64), StoreError> {
+        self.objects()?;
+        let (new, old) = futures::try_join!(Published::open(self, model), Published::open(self, base))?;
+        let total = new.manifest.total_bytes();
+        if model.digest == base.digest {
+            return Ok((0, total));
+        }
+        let keep = async {
+            let name = DifferenceName { of: model.digest, number: u32::from_le_bytes(crate::random()) };
+            let Some(step) = write_files(model, name, [new, old], progress).await? else {
+                self.remove_difference(name).await;
+                return Ok((total, total));
+            };
+            let fetched = step.bytes + total - step.rebuilt_bytes;
+            self.enter_difference(step).await.map(|()| (fetched, total))
+        };
+        Job::of(total).run(keep).await
+    }
+
+    async fn enter_difference(&self, step: Difference) -> Result<(), StoreError> {
+        let steps_to = async |version| match retrying(|| self.differences(version)).await {
+            Err(StoreError::Damaged { .. }) => Ok(Vec::new()),
+            steps => steps,
+        };
+        let version = step.version.digest;
+        let (replaced, earlier) = futures::try_join!(steps_to(version), steps_to(step.base))?;
+        let earlier = earlier.into_iter().take_while(|it| it.base != version);
+        let steps = Vec::from_iter([step].into_iter().chain(earlier).take(MAX_STEPS));
+        self.write(&index_path(version), serde_json::to_vec(&steps).expect("they are plain data")).await?;
+        if let Some(name) = replaced.first().and_then(|it| DifferenceName::parse(&it.patches.name)) {
+            self.remove_difference(name).await;
+        }
+        Ok(())
+    }
+
+    /// A publisher need not be allowed to delete.
+    async fn remove_difference(&self, name: DifferenceName) {
+        _ = self.delete_folder(&folder(name)).await;
+    }
+}
+
+/// `None` if the difference is not worth keeping.
+async fn write_files(
+    model: &ModelRef,
+    name: DifferenceName,
+    [new, old]: [Published<'_>; 2],
+    mut progress: impl FnMut(u64, u64),
+) -> Result<Option<Difference>, StoreError> {
+    let (manifest, key, access) = (&new.manifest, Key::derive(&crate::random::<32>()), new.access().await);
+    let chunk_bytes = (manifest.chunk_bytes() / CHUNKS_PER_CHUNK).max(LEAST_CHUNK_BYTES);
+    let patcher = Patcher::new(&new, &old, key.clone()).await?;
+
+    let (mut tally, mut file, mut done) = (Tally::default(), PatchFile::default(), 0);
+    let gather = |patched: Patched| {
+        let len = u64::from(manifest.chunk(patched.id).len);
+        let half = &mut tally.secrets[usize::from(2 * done >= manifest.total_bytes())];
+        *half = half.take().into_iter().chain(patched.secret).max_by_key(|it| it.rank);
+        tally.changed_bytes += if patched.is_changed { len } else { 0 };
+        tally.left_out_bytes += if patched.patch.is_empty() { len } else { 0 };
+        done += len;
+        progress(done, manifest.total_bytes());
+        file.push(&patched.patch);
+        let is_last = done == manifest.total_bytes() && tally.is_worth_keeping();
+        ready(Ok((file.patch_bytes() >= FILE_BYTES || is_last).then(|| file.take())))
+    };
+    let new = &new;
+    let write = |file: PatchFile| async move {
+        let finish = move || {
+            let (path, bytes) = file.finish();
+            (path, Vec::from_iter(bytes.chunks(chunk_bytes as usize).map(Digest::of)), bytes)
+        };
+        let (path, hashes, bytes) = blocking(finish).await;
+        let size = bytes.len() as u64;
+        new.write(&format!("{}/{path}", folder(name)), bytes.into(), access).await?;
+        Ok((FileEntry { path, size }, hashes))
+    };
+    let written = patcher.patches().try_filter_map(gather).map_ok(write).try_buffered(WRITES_IN_FLIGHT);
+    let (files, hashes): (Vec<_>, Vec<_>) = written.boxed_local().try_collect().await?;
+    if !tally.is_worth_keeping() {
+        return Ok(None);
+    }
+
+    let own = Manifest::new(chunk_bytes, files, hashes.concat())
+        .map_err(|cause| StoreError::Invalid(format!("cannot index the difference: {cause}")))?;
+    new.store.write(&manifest_path(name), own.encode()).await?;
+    let (samples, secret): (Vec<_>, Vec<_>) =
+        tally.secrets.into_iter().flatten().map(|it| (it.sample, it.bytes)).unzip();
+    Ok(Some(Difference {
+        version: model.clone(),
+        base: old.manifest.digest(),
+        patches: ModelRef { name: name.to_string(), digest: own.digest() },
+        bytes: own.total_bytes(),
+        rebuilt_bytes: manifest.total_bytes() - tally.left_out_bytes,
+        seal: Seal::new(&key, samples, &secret.concat()),
+    }))
+}
+
+impl Tally {
+    fn is_worth_keeping(&self) -> bool {
+        (self.changed_bytes - self.left_out_bytes) * LEAST_SHARE >= self.changed_bytes
+    }
+}
