@@ -4,7 +4,6 @@ import os
 import stat
 import struct
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -12,7 +11,7 @@ import test_copying
 from bucket import Bucket
 from checks import load
 from conftest import require
-from server import Server, served
+from server import Server, ranged, served
 from test_oci import archive
 from test_umasks import ACL, OTHER
 
@@ -25,10 +24,15 @@ def bf16(size):
     return bytes(weights)
 
 
+def only_samples_of_files(exchange, *args):
+    answer = ranged(exchange, *args)
+    return answer if ".chainload/" in exchange.path or len(answer[2]) <= 4096 else (503, {}, b"")
+
+
 @pytest.mark.parametrize("flags", [[], ["--upload"]])
 @pytest.mark.parametrize("is_hub", [True, False])
 def test_a_sources_model_loads_from_its_pack_and_the_samples_that_seal_it(
-    hub, registry, cluster, is_hub, flags
+    hub, registry, cluster, monkeypatch, is_hub, flags
 ):
     files = {"a.bin": bf16(12_000_000), "b.bin": bf16(1 << 20)}
     hub.push("org/llama", files)
@@ -37,11 +41,9 @@ def test_a_sources_model_loads_from_its_pack_and_the_samples_that_seal_it(
         ref = cluster.index(
             "hf://org/llama" if is_hub else registry.artifact, "--pack", *flags, store=bucket.store
         )
-        began = time.monotonic()
+        for module in "bucket", "hub", "test_layers":
+            monkeypatch.setattr(f"{module}.ranged", only_samples_of_files)
         assert load(cluster.add_agent(store=bucket.store), ref) == files
-    servers = [bucket, hub.site, hub.cdn, registry]
-    others = [it for server in servers for it in server.log if it.at > began and ".chainload/" not in it.path]
-    assert 2 << 12 <= sum(it.sent_bytes for it in others) < 3 << 12
     assert ref == cluster.publish("m", files)
 
 
