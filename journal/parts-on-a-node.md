@@ -37,6 +37,18 @@ One function, `Entry::growth`, says what a part still needs, whether that resume
 - **That a trim could remove the path of every unfinished part.** An early reader's part is unfinished too. Random readers on real agents lost their paths in 6 of 559 runs.
 - **That the crate would shrink.** Its sources, without `tests/`, grew by about 1,000 lines. Parts replaced no rule that could then be deleted.
 
+## What was checked
+
+These ran together with the chains' half, on a machine with a load of 50 to 90, and once unless a range is given.
+
+| check | result |
+| --- | --- |
+| An outside check's `split-replicas`: 64 nodes, each with room for 41% of the version | 37.2 s cold, 0.1 s warm and 40.9 s with faults. The limits are 39, 1 and 43.5, and the whole version would need 102. |
+| Its `tiers` | It kept every limit. |
+| Its `early` | It kept every time, but read 1.107 copies beside crashes, where 1.1 is allowed. Alone, three times each, that phase read 1.07 to 1.10 copies, 1.08 to 1.25 without the chains' half, and 1.08 to 1.20 with 0.2.0. |
+| Random files and ranges on six real agents with too little memory, under each kind of gate, with 81 kills | All 2,650 loads that were served were right, none was stuck, and `evict` left nothing. |
+| A warm whole load of 20,000 files | The agent took 0.30 to 0.32 s, and 0.2.0 took 0.28 to 0.35. `run` took 0.5 s in all, where it took 0.3; that was not traced. |
+
 ## What is left
 
 - A copy that is not whole is not made immutable. A write by root ends its readers, as on a node that cannot set the flag.
