@@ -5,7 +5,7 @@ use std::sync::Arc;
 use chainload_model::{ChunkId, ChunkSet, Manifest};
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, ConnId, Health, Level, Message, Proof, Roll, Ticket, Traffic, Trouble};
+use crate::{Addr, ConnId, Health, Level, Message, Part, Proof, Roll, Ticket, Traffic, Trouble};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -99,6 +99,8 @@ pub struct Inventory {
     /// What the load lacks, and our own disk is bringing. Peers may be quicker, but storage is not read for it.
     pub restoring: ChunkSet,
     pub want: Want,
+    /// The chunks that are wanted, held or not. It may change while they are being fetched.
+    pub part: Part,
     /// Set while a reader takes files as they land. It needs these chunks first, and then the rest in
     /// chunk order, which is the order of the files' names.
     pub first: Option<ChunkSet>,
@@ -170,7 +172,7 @@ pub enum Action {
     FetchManifest(Source),
     /// Tell this lender by what name we know the version. Nothing comes back.
     TellName(Addr),
-    /// Our own storage gave this, and no other node can help. Answer with an [`Inventory`] that wants nothing.
+    /// Our own storage gave this, and no other node can help. Answer with an [`Inventory`] without the loads that it ends.
     Fail(Failure),
     Note(Note),
 }

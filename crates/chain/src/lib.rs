@@ -13,6 +13,7 @@ mod index;
 mod lanes;
 mod member;
 mod node;
+mod part;
 mod plan;
 mod proof;
 mod status;
@@ -27,6 +28,7 @@ pub use event::{
 pub use health::{Health, Meter, PeakRates, Traffic};
 pub use index::Index;
 pub use node::Node;
+pub use part::Part;
 pub use proof::{Cause, Proof};
 pub use status::{Status, UpstreamStatus};
 pub use talk::{Command, ConnId, FollowerState, Level, Message, Report, Roll, Sample, Ticket};

@@ -17,6 +17,7 @@ use crate::{
     draw,
     draw::draw_wide,
     lopsided::draw_lopsided,
+    parts::draw_parts,
     region::draw_region,
     run,
     sites::draw_sited,
@@ -54,10 +55,12 @@ pub enum Family {
     Region,
     /// Roomy, churn or held, with storage that jitters and has a long tail.
     Bucket,
+    /// Most of the above, with loads of parts that overlap, widen and narrow.
+    Parts,
 }
 
 impl Family {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::Roomy,
         Self::Crowded,
         Self::Wide,
@@ -72,6 +75,7 @@ impl Family {
         Self::Lopsided,
         Self::Region,
         Self::Bucket,
+        Self::Parts,
     ];
 
     pub fn draw(self, seed: u64) -> Scenario {
@@ -90,6 +94,7 @@ impl Family {
             Self::Lopsided => draw_lopsided(seed),
             Self::Region => draw_region(seed),
             Self::Bucket => draw_bucket(seed),
+            Self::Parts => draw_parts(seed),
         }
     }
 

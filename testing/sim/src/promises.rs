@@ -88,6 +88,12 @@ impl World<'_> {
         {
             self.violate("promise 2", format!("host {host} fetched chunk {chunk}, which it has no room for"));
         }
+        if self.hosts[host].copies[model].transfer.as_ref().is_some_and(|it| !it.part.contains(chunk)) {
+            self.violate(
+                "only wanted chunks",
+                format!("host {host} fetched chunk {chunk}, outside its part"),
+            );
+        }
         if self.hosts[host].cache.as_mut().is_some_and(|cache| !cache.open_slot(model, chunk)) {
             self.violate("promise 3", format!("host {host} fetched chunk {chunk} without a reservation"));
         }

@@ -2,7 +2,7 @@
 
 use chainload_cache::{Placement, Priority};
 use chainload_chain::Budget;
-use chainload_model::{Digest, FileEntry, Manifest};
+use chainload_model::{ChunkSet, Digest, FileEntry, Manifest};
 
 use crate::{Bucket, HostId, ModelId, Sites, Time};
 
@@ -104,6 +104,10 @@ pub enum When {
 pub enum Step {
     /// Only without [`Memory`].
     Load(Who, ModelId),
+    /// The same for these chunks, beside any others that the host is loading.
+    LoadPart(Who, ModelId, ChunkSet),
+    /// The load that has waited longest is given up.
+    Leave(Who, ModelId),
     /// Only with [`Memory`].
     Run(Who, ModelId, Reader),
     /// Or unpin. Only with [`Memory`].

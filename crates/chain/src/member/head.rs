@@ -303,8 +303,9 @@ impl Head {
         let rate = self.windows().map(|window| window.rate(traffic.memory, now)).sum();
         self.is_resting &= !self.must_check() && self.windows().any(|window| !window.is_empty());
         // A chunk on its way from a peer stays ours until it lands: returned, it would be granted again at once.
-        self.returned.add_all(&self.granted.common(&needs.have));
-        self.granted.remove_all(&needs.have);
+        let useful = needs.part.select(self.granted.without(&needs.have));
+        self.returned.add_all(&self.granted.without(&useful));
+        self.granted = useful;
         if self.only_borrows && self.permit.lenders.is_empty() {
             self.give_back();
         }
@@ -334,7 +335,7 @@ impl Head {
             };
             let use_lenders = use_lenders && !self.windows().flat_map(Window::chunks).any(is_checked);
             // A small load gains little by borrowing before its first chunk. If that is late for a narrow uplink or a bad source, it loses much.
-            let is_untried = needs.manifest.chunk_count() <= SMALL_LOAD_CHUNKS
+            let is_untried = needs.size() <= SMALL_LOAD_CHUNKS
                 && self.windows().all(|it| it.fastest().is_none())
                 && self.channels.values().filter(|it| it.backoff.failures() > 0).count() < LENDERS_IN_TURN;
             let own = self.own_reads().0;

@@ -6,7 +6,7 @@ use chainload_model::{ChunkId, ChunkSet, Manifest};
 
 use super::{backstop::Backstop, head::Head};
 use crate::{
-    Budget, Failure, Note, Outcome, Proof, Source, Time, Traffic,
+    Budget, Failure, Note, Outcome, Part, Proof, Source, Time, Traffic,
     health::{Crawl, SLOW, StallDetector, TRICKLE},
     lot, ms,
     talk::{Lines, LinkStats, Plan},
@@ -51,7 +51,7 @@ impl Load {
         let in_flight = self.windows().flat_map(Window::chunks).map(|(chunk, _)| chunk).collect();
         let needs = &mut self.needs;
         needs.have = have;
-        needs.wanted = ChunkSet::all(needs.manifest.chunk_count()).without(&needs.have);
+        needs.wanted = needs.part.select(ChunkSet::all(needs.manifest.chunk_count())).without(&needs.have);
         needs.wanted.remove_all(&in_flight);
         self.stall_detector = StallDetector::new(lines.now);
         if !self.is_running {
@@ -65,7 +65,7 @@ impl Load {
 
     pub fn follow(&mut self, plan: &Plan, lines: &mut Lines) {
         if self.is_running {
-            self.downloader.set_feeds(&plan.feeds, &self.needs, lines);
+            self.downloader.set_feeds(&plan.feeds, &plan.imports, &self.needs, lines);
             self.head.set_permit(plan.permit.clone());
             // If our own link has fallen too, nothing would come any sooner.
             let fallen = if plan.fallen.contains(&lines.me) { &[] } else { &plan.fallen[..] };
@@ -88,7 +88,7 @@ impl Load {
     /// Fetches in flight still land, so that a cancelled load wastes no storage read.
     pub fn stop(&mut self, lines: &mut Lines) {
         (self.is_running, self.ceiling) = (false, None);
-        self.downloader.set_feeds(&[], &self.needs, lines);
+        self.downloader.set_feeds(&[], &[], &self.needs, lines);
         self.head.stop();
     }
 
@@ -139,7 +139,7 @@ impl Load {
         self.backstop.handle_fetched(chunk, *outcome == Outcome::Landed, lines.now);
         if *outcome == Outcome::Landed {
             self.land(chunk, lines);
-        } else if !self.needs.have.contains(chunk) {
+        } else if self.needs.lacks(chunk) {
             self.needs.wanted.insert(chunk);
             self.downloader.retry(chunk, &self.needs);
         }
@@ -187,14 +187,14 @@ impl Load {
         ask
     }
 
-    pub fn tick(&mut self, traffic: &Traffic, budget: Budget, lines: &mut Lines) {
+    pub fn tick(&mut self, traffic: &Traffic, budget: Budget, is_told_to_wait: bool, lines: &mut Lines) {
         if self.downloader.is_crawling(lines.now) {
             self.stall_detector = StallDetector::new(lines.now);
         }
         if self.is_running && self.stall_detector.should_ask_again(lines.now) {
             self.downloader.ask_again(&self.needs, lines);
         }
-        self.backstop.tick(self.has_hope(lines), lines.now);
+        self.backstop.tick(self.has_hope(is_told_to_wait, lines), lines.now);
         // A planner's cap may be what starves us. Our own is no higher than an honest planner's of the same set-up.
         let share =
             budget.bytes_per_second.map_or(u64::MAX, |total| total / u64::from(budget.readers.max(1)));
@@ -351,12 +351,15 @@ impl Load {
 
     /// Whether a chunk is on its way, or all who are to feed us answer and have done nothing wrong. After a failure
     /// that shows little, since they may be waiting in vain too.
-    fn has_hope(&self, lines: &Lines) -> bool {
+    fn has_hope(&self, is_told_to_wait: bool, lines: &Lines) -> bool {
+        // Nobody else wants our part, and storage is at work on others.
+        let awaits_turn =
+            is_told_to_wait && self.needs.part != Part::WHOLE && self.downloader.windows().next().is_none();
         let now = lines.now;
         self.head.windows().any(|window| !window.is_empty())
             || self.head.is_capped(now)
             || self.downloader.is_crawling(now)
-            || (self.downloader.is_sound(lines) && lines.any_failure().is_none())
+            || ((awaits_turn || self.downloader.is_sound(lines)) && lines.any_failure().is_none())
     }
 
     /// Whether a fetch is late enough to be given up for reads that have failed so often in a row.

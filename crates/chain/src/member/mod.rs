@@ -153,7 +153,7 @@ impl Member {
     }
 
     pub fn handle_inventory(&mut self, inventory: Inventory, lines: &mut Lines) {
-        let Inventory { manifest, have, restoring, want, first, wall_ms } = inventory;
+        let Inventory { manifest, have, restoring, want, part, first, wall_ms } = inventory;
         if want > self.want {
             self.blame = None;
         }
@@ -185,6 +185,9 @@ impl Member {
         news.gained.add_all(&gained);
         news.lost.add_all(&lost);
         (load.needs.restoring, load.needs.first) = (restoring, first);
+        if want == Want::Chunks && load.needs.part != part {
+            (load.needs.part, self.blame) = (part, None);
+        }
         load.restock(have, want == Want::Chunks, lines);
         load.follow(&self.plan, lines);
         self.want = if load.is_running { Want::Chunks } else { Want::Nothing };
@@ -362,7 +365,7 @@ impl Member {
             ..LinkStats::default()
         };
         let Some(load) = &mut self.load else { return self.follower.set_stats(stats) };
-        load.tick(&self.traffic, budget, lines);
+        load.tick(&self.traffic, budget, lines.now < self.waits_until, lines);
         if let Some(crawl) = self.complaints.poll(load.crawl(&self.traffic, lines)) {
             load.downloader.complain(crawl, lines);
         }
@@ -410,7 +413,7 @@ impl Member {
                 load.head.stop();
             }
             let wanted = load.pump(&self.traffic, lines);
-            self.follower.ask(if has_lapsed { 0 } else { wanted });
+            self.follower.ask(if has_lapsed { 0 } else { wanted }, &load.needs.part);
             self.follower.news.returned.add_all(&mem::take(&mut load.head.returned));
             self.follower.news.late.add_all(&mem::take(&mut load.head.newly_late));
             self.follower.pace = load.head.pace(&load.needs);
@@ -567,9 +570,7 @@ impl Member {
         let is_retrying = self.blame.as_ref().is_some_and(|blame| blame.has_lapsed(lines.now));
         let has_no_hope = is_blaming && (is_retrying || !running.is_some_and(|load| load.head.is_checking()));
         let chunk = match (self.blame.as_ref().map(OwnBlame::failure), running) {
-            (Some(&Failure::BadSource(chunk, _)), Some(load)) if !load.needs.have.contains(chunk) => {
-                Some(chunk)
-            }
+            (Some(&Failure::BadSource(chunk, _)), Some(load)) if load.needs.lacks(chunk) => Some(chunk),
             _ => None,
         };
         // Its link and its storage are in use for another version.
@@ -596,6 +597,7 @@ impl Member {
             self.want == Want::Nothing && self.blame.is_none() && is_fit && self.lends_from <= lines.now;
         FollowerState {
             want: self.want,
+            part: load.map(|load| load.needs.part.clone()).unwrap_or_default(),
             is_bystander: !self.is_sought,
             since: self.since,
             chunk_count: load.map(|load| load.needs.manifest.chunk_count()),

@@ -11,9 +11,9 @@ use super::{
     topology::{border::Border, layout::Layout},
 };
 use crate::{
-    Addr, Directory, Proof, Source, Time, Want,
+    Addr, Directory, Part, Proof, Source, Time, Want,
     health::Crawl,
-    talk::{Command, ConnId, Follower, Level, Lines, Message, Role, Route},
+    talk::{Command, ConnId, Exit, Follower, Level, Lines, Message, Role, Route},
     timing::{BEAT, DEAD, IDLE_BEAT, STALL, STUCK},
 };
 
@@ -147,7 +147,7 @@ impl DomainPlanner {
         let is_dirty = self.roster.take_dirty();
         if is_dirty {
             self.replan(lines);
-        } else if is_tick {
+        } else if is_tick && !self.roster.is_dirty {
             self.announce_covered(lines);
         }
         if is_dirty {
@@ -175,7 +175,7 @@ impl DomainPlanner {
     fn obey(&mut self, command: Command, lines: &mut Lines) {
         match command {
             Command::Route(route) => {
-                (self.route, self.roster.is_dirty) = (route, true);
+                self.set_route(route);
                 self.border.watch(&self.route, lines);
             }
             Command::ManifestFrom(source) => {
@@ -220,6 +220,10 @@ impl DomainPlanner {
         }
     }
 
+    fn set_route(&mut self, route: Route) {
+        (self.roster.unread, self.route, self.roster.is_dirty) = (route.unread.clone(), route, true);
+    }
+
     fn accept(&mut self, chunks: &ChunkSet, proof: Option<Proof>) {
         self.roster.recount();
         self.follower.has_asked = false;
@@ -233,10 +237,13 @@ impl DomainPlanner {
         let old = mem::replace(&mut self.layout, Layout::new(&self.roster, &self.route, &self.border));
         let covered = self.count_covered();
         let has_shrunk = !self.covered.is_subset(&covered);
-        for import in &self.layout.imports {
-            if has_shrunk || !old.imports.contains(import) || !old.plans.contains_key(&import.addr) {
-                let chunks = import.lane.select(&covered.without(&self.roster.entries[&import.addr].have));
-                self.roster.command(import.addr, Command::Covered { chunks, replace: true }, lines);
+        for addr in self.layout.importers() {
+            if has_shrunk
+                || old.imports_of(addr).ne(self.layout.imports_of(addr))
+                || !old.plans.contains_key(&addr)
+            {
+                let chunks = self.would_import(addr, &covered);
+                self.roster.command(addr, Command::Covered { chunks, replace: true }, lines);
             }
         }
         self.announce_covered(lines);
@@ -245,6 +252,10 @@ impl DomainPlanner {
             self.roster.command(addr, Command::Plan(plan.clone()), lines);
         }
         self.border.publish(self.layout.exits.clone(), lines);
+    }
+
+    fn would_import(&self, importer: Addr, chunks: &ChunkSet) -> ChunkSet {
+        Exit::select(self.layout.imports_of(importer), &chunks.without(&self.roster.entries[&importer].have))
     }
 
     fn count_covered(&self) -> ChunkSet {
@@ -263,10 +274,10 @@ impl DomainPlanner {
             return;
         }
         self.grew = lines.now;
-        for import in self.layout.imports.iter().filter(|_| !self.route.primaries.is_empty()) {
-            let chunks = import.lane.select(&new.without(&self.roster.entries[&import.addr].have));
+        for addr in self.layout.importers().filter(|_| self.route.primaries().next().is_some()) {
+            let chunks = self.would_import(addr, &new);
             if !chunks.is_empty() {
-                self.roster.command(import.addr, Command::Covered { chunks, replace: false }, lines);
+                self.roster.command(addr, Command::Covered { chunks, replace: false }, lines);
             }
         }
     }
@@ -313,7 +324,10 @@ impl DomainPlanner {
             *count == 0 || *until < lines.now
         });
         let is_head = |addr: Addr| self.layout.plans.get(&addr).is_some_and(|plan| plan.permit.heads > 0);
-        if !self.layout.plans.keys().any(|&addr| is_head(addr)) || !self.roster.roll_call.is_complete() {
+        let heads = self.roster.entries.values().filter(|entry| is_head(entry.addr));
+        let readable = Part::union(heads.map(|entry| &entry.state.part));
+        grants.pool = readable.select(mem::take(&mut grants.pool));
+        if readable.is_empty() || !self.roster.roll_call.is_complete() {
             grants.pool.clear();
         } else if !awaits_census {
             let held_back = permits::held_back(self.roster.entries.values(), is_head, grants);
@@ -323,7 +337,8 @@ impl DomainPlanner {
             };
             let commands = grants.poll_commands(held_by, self.stealing, lines.now);
             // Asking for a head that is held back would never be satisfied, and would drain the fleet's pool.
-            self.follower.ask(if self.has_declined { 0 } else { grants.demand(may_read).saturating_mul(2) });
+            let (demand, part) = grants.demand(may_read);
+            self.follower.ask(if self.has_declined { 0 } else { demand.saturating_mul(2) }, &part);
             for (head, command) in commands {
                 if let Command::Grant(chunks) = &command {
                     self.roster.grants.account.spend(chunks, &proofs, lines);
@@ -333,7 +348,7 @@ impl DomainPlanner {
         }
     }
 
-    /// The fleet planner hears only of chunks that it granted us, and of our having them all.
+    /// The fleet planner hears only of chunks that it granted us, and of our having a whole part.
     fn settle_with_fleet(&mut self) {
         let held = &self.roster.held;
         let mut lost = self.fleet_credit.without(held);
@@ -341,10 +356,11 @@ impl DomainPlanner {
             // A member may still be about to read these, perhaps through a lender in the domain that would get them next.
             lost.remove_all(&self.outstanding());
         }
-        let is_complete = self.roster.chunk_count().is_some_and(|count| held.len() >= count.into());
+        let is_held =
+            |part: &&Part| self.roster.chunk_count().is_some_and(|count| part.lacking(held, count) == 0);
         let mut gained = self.fleet_grant.common(held);
-        if is_complete {
-            gained.add_all(&held.without(&self.fleet_credit));
+        for part in self.roster.classes.iter().chain([&Part::WHOLE]).filter(is_held) {
+            gained.add_all(&part.select(held.without(&self.fleet_credit)));
         }
         self.fleet_grant.remove_all(held);
         self.fleet_credit.remove_all(&lost);
@@ -377,12 +393,12 @@ impl DomainPlanner {
     fn secede_if_stuck(&mut self, accused: &[Addr], lines: &mut Lines) {
         self.note_slow_gains(lines.now);
         let waited = lines.waited(self.grew);
-        let wall = self.route.primaries.iter().find_map(|&domain| self.roster.wall(accused, domain, lines));
+        let wall = self.route.primaries().find_map(|domain| self.roster.wall(accused, domain, lines));
         // Ours may be the second word against it, so the fleet planner gets a moment to act on that.
         self.walled = wall.map(|_| self.walled.unwrap_or(lines.now));
         let wall = wall.filter(|_| self.walled.is_some_and(|since| since + IDLE_BEAT < lines.now));
         // Its members have each waited already, before they gave up importing.
-        let has_no_importer = self.layout.imports.is_empty() && !self.route.primaries.is_empty();
+        let has_no_importer = self.layout.imports.is_empty() && self.route.primaries().next().is_some();
         let cut_off = self.roster.present().find_map(|entry| entry.state.cut_off).filter(|_| has_no_importer);
         // A chunk that is slow but still coming may be what fills our uplink, so that no call gets through it in time.
         let is_slow = |crawl: Crawl| IDLE_BEAT * crawl.seconds.into() > STALL;
@@ -397,7 +413,8 @@ impl DomainPlanner {
             wall.filter(|_| waited > STUCK + DEAD).or(cut_off.filter(|_| waited > IDLE_BEAT))
         {
             self.follower.secede(proof, lines);
-            (self.route, self.roster.is_dirty, self.grew) = (Route::default(), true, lines.now);
+            self.set_route(Route::default());
+            self.grew = lines.now;
         }
     }
 }
@@ -435,7 +452,7 @@ mod tests {
         let join =
             Message::Join { level: Level::Domain, follower: me, state: state.into(), have, permit, spent };
         planner.handle_member(conn, join, &mut lines);
-        planner.route.primaries = vec![upstream];
+        planner.route = Route::through(upstream);
         for tick in 0..240 {
             lines.advance(Node::TICK * tick);
             let gained = (0..tick / 20).filter(|_| is_gaining).collect();
@@ -445,6 +462,7 @@ mod tests {
                 &mut lines,
             );
             planner.roster.entries.get_mut(&me).unwrap().health = Health::Slow;
+            planner.roster.take_dirty();
             planner.replan(&mut lines);
             planner.secede_if_stuck(&[upstream], &mut lines);
         }

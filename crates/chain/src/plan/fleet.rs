@@ -19,10 +19,10 @@ use super::{
     topology::{ring::Ring, sites},
 };
 use crate::{
-    Addr, Budget, Demand, Node, Note, Source, Time, Want,
+    Addr, Budget, Demand, Node, Note, Part, Source, Time, Want,
     health::Health,
-    ms,
-    talk::{Command, ConnId, Level, Lines, Message, Permit, Route},
+    lot, ms,
+    talk::{Command, ConnId, Level, Lines, Message, Permit, Route, Way},
     timing::{BEAT, FAR, IDLE_BEAT},
 };
 
@@ -30,6 +30,8 @@ use crate::{
 const LINGER: Time = ms(2000);
 /// Each costs a connection between planners, and one for each lane.
 const MAX_STANDBYS: usize = 4;
+/// Where classes outnumber heads, others get a turn this often. That is a twelfth of what a load will wait.
+const TURN: Time = ms(20_000);
 /// Idle domains that are summoned as soon as no loader can read storage.
 const FIRST_RECRUITS: usize = 2;
 
@@ -54,6 +56,8 @@ pub struct FleetPlanner {
     inquiry: Inquiry,
     /// When those who blame their storage were last told to wait.
     reassured: Time,
+    /// See [`Permit::turn`].
+    turn: u16,
     born: Time,
     last_wanted: Time,
 }
@@ -70,8 +74,7 @@ impl FleetPlanner {
 
     /// Whether this version is drawing on the storage budget.
     fn is_reading(&self) -> bool {
-        !self.routes.is_empty()
-            && self.roster.chunk_count().is_some_and(|n| self.roster.held.len() < n.into())
+        !self.routes.is_empty() && self.roster.lacking() > 0
     }
 
     pub fn handle_domain(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
@@ -116,7 +119,8 @@ impl FleetPlanner {
             self.roster.refuse_stranded(lines);
         }
         let is_dirty = self.roster.take_dirty();
-        if is_dirty || (is_tick && self.handover.poll(&self.roster)) {
+        let has_moved_on = (is_dirty || (is_tick && !self.roster.is_dirty)) && self.review_slices(lines);
+        if is_dirty || has_moved_on || (is_tick && self.handover.poll(&self.roster)) {
             self.reroute(budget, lines);
         }
         if is_dirty || is_tick {
@@ -136,6 +140,21 @@ impl FleetPlanner {
         }
         self.lending.poll(&self.routes, self.is_complete(lines), &self.roster, lines);
         true
+    }
+
+    /// Returns whether heads must be dealt again, since a slice has been read or lost, or a turn is over.
+    fn review_slices(&mut self, lines: &Lines) -> bool {
+        let Roster { grants, wanted, held, .. } = &self.roster;
+        let is_unread = |slice: &&Part| slice.listed().is_some_and(|it| wanted.count(&it.without(held)) > 0);
+        let unread = Part::union(grants.slices.iter().filter(is_unread)).or_whole();
+        let number = (lines.now - self.born).as_secs() / TURN.as_secs();
+        let turn = if self.has_parts() { lot(lines.me, number) as u16 } else { 0 };
+        (mem::replace(&mut self.turn, turn) != turn)
+            | (mem::replace(&mut self.roster.unread, unread) != self.roster.unread)
+    }
+
+    fn has_parts(&self) -> bool {
+        self.roster.grants.slices.len() > 1
     }
 
     fn call_roll(&mut self, seats: &[Addr], lines: &mut Lines) {
@@ -250,7 +269,10 @@ impl FleetPlanner {
     fn inquire(&mut self, lines: &mut Lines) {
         let blames = || self.roster.present().map(|entry| entry.state.blame);
         let is_reading = blames().any(|blame| blame.is_reading);
-        if is_reading && blames().any(|blame| blame.by_any) && self.reassured + IDLE_BEAT <= lines.now {
+        // A part may have no head, or no lender, until the others have been read.
+        let is_taking_turns = self.has_parts() && self.is_reading() && self.can_anyone_read();
+        let must_wait = is_taking_turns || (is_reading && blames().any(|blame| blame.by_any));
+        if must_wait && self.reassured + IDLE_BEAT <= lines.now {
             self.reassured = lines.now;
             self.roster.tell_all(&Message::Command(Command::Wait), lines);
         }
@@ -296,7 +318,7 @@ impl FleetPlanner {
         let Some(count) = domains().find_map(|domain| domain.chunk_count) else {
             return Some(Missing::Manifest);
         };
-        let mut lacking = ChunkSet::all(count.min(MAX_CHUNKS));
+        let mut lacking = self.roster.wanted.select(ChunkSet::all(count.min(MAX_CHUNKS)));
         // One that others cannot fetch from, even after a second chance, is no reason to go on waiting.
         let holders = self.roster.present().filter(|it| it.quarantine.is_none() || it.quarantines < 2);
         for entry in holders {
@@ -315,26 +337,27 @@ impl FleetPlanner {
         let loading = || self.roster.present().filter(|entry| entry.is_loading()).map(|entry| &entry.state);
         let loaders = loading().fold(0u32, |sum, it| sum.saturating_add(it.loaders));
         let readers = loading().fold(loaders, |sum, it| sum.saturating_add(it.lenders.len() as u32));
-        let lacking = self.roster.chunk_count().unwrap_or(0).saturating_sub(self.roster.held.len() as u32);
         // Each change of share costs a new plan, so the last chunks do not count down one by one.
-        Demand { loaders, readers: readers.min(lacking.next_power_of_two()) }
+        Demand { loaders, readers: readers.min(self.roster.lacking().next_power_of_two()) }
     }
 
     fn refill_pool(&mut self) {
         let mut pool = ChunkSet::all(self.roster.chunk_count().unwrap_or(0)).without(&self.roster.held);
         pool.remove_all(&self.roster.grants.granted());
-        self.roster.grants.pool = pool;
+        self.roster.grants.pool = self.roster.wanted.select(pool);
     }
 
     fn reroute(&mut self, budget: Budget, lines: &mut Lines) {
-        let ring = Ring::new(self.roster.entries.values());
+        // A ring in which every loader has a place.
+        let shared = if self.has_parts() { Part::union([]) } else { Part::WHOLE };
+        let ring = Ring::new(self.roster.in_need(), &shared);
         let loaders = ring.loaders();
         let is_meshed = ring.is_meshed;
         let heads =
             loaders.iter().fold(0u32, |sum, e| sum.saturating_add(e.state.loaders)).min(budget.readers);
         let can_anyone_read = self.can_anyone_read();
         let may_lend = |entry: &&Entry| match can_anyone_read {
-            true => entry.health == Health::Good && entry.is_loading(),
+            true => entry.health == Health::Good && entry.is_loading() && self.roster.is_in_need(entry),
             false => entry.health < Health::Quarantined,
         };
         let mut lending: Vec<_> = self.roster.present().filter(may_lend).collect();
@@ -359,27 +382,34 @@ impl FleetPlanner {
         let readers = (u64::from(heads) + lenders.len() as u64).max(1);
         let bytes_per_second = budget.bytes_per_second.map(|total| total / readers);
         // If every loader blames its storage, one of them still has to borrow.
-        let dealt =
-            permits::deal(&Permit { heads: heads.max(1), lenders, bytes_per_second }, loaders, &self.roster);
+        let dealt = permits::deal(
+            &Permit { heads: heads.max(1), turn: self.turn, lenders, bytes_per_second },
+            loaders,
+            &self.roster,
+        );
         let mut permits = self.handover.settle(dealt, budget.readers, &self.roster);
         self.lending.withhold(&mut permits, !can_anyone_read, &self.roster, lines);
 
         let old = mem::take(&mut self.routes);
         let is_reader = |addr| permits.contains_key(&addr);
-        for (addr, mut upstreams) in sites::upstreams(self.roster.entries.values(), is_reader) {
-            upstreams.standbys.truncate(MAX_STANDBYS);
+        let (entries, mut all) = (&self.roster.entries, BTreeMap::<Addr, Vec<Way>>::new());
+        for slice in &self.roster.slices {
+            for (addr, mut upstreams) in sites::upstreams(entries.values(), slice, is_reader) {
+                upstreams.standbys.truncate(MAX_STANDBYS);
+                let ways = all.entry(addr).or_default();
+                for (rank, domain) in upstreams.ranked() {
+                    let crossings = sites::crossings(&entries[&domain], &entries[&addr]);
+                    match ways.iter_mut().find(|way| (way.rank, way.domain) == (rank, domain)) {
+                        Some(way) => way.part.add(slice),
+                        None => ways.push(Way { domain, part: slice.clone(), rank, crossings }),
+                    }
+                }
+            }
+        }
+        for (addr, mut ways) in all {
+            ways.sort_by_key(|way| way.rank);
             let permit = permits.remove(&addr).unwrap_or_default();
-            let entries = &self.roster.entries;
-            let sources = upstreams.primaries.iter().chain(&upstreams.standbys);
-            let crossings =
-                sources.map(|&from| (from, sites::crossings(&entries[&from], &entries[&addr]))).collect();
-            let route = Route {
-                is_meshed,
-                primaries: upstreams.primaries,
-                standbys: upstreams.standbys,
-                crossings,
-                permit,
-            };
+            let route = Route { ways, is_meshed, unread: self.roster.unread.clone(), permit };
             if old.get(&addr) != Some(&route) {
                 self.roster.command(addr, Command::Route(route.clone()), lines);
             }

@@ -9,7 +9,7 @@ use super::{
     grants::recruiting::{MAX_LENDERS, Need},
 };
 use crate::{
-    Addr, Cause, Directory, PeakRates, Proof, Time, Want,
+    Addr, Cause, Directory, Part, PeakRates, Proof, Time, Want,
     health::{FALLEN, TRICKLE},
     talk::{Blame, FollowerState, Lines, LinkStats, MAX_FEW},
 };
@@ -19,14 +19,13 @@ impl DomainPlanner {
     pub(super) fn stats(&self) -> LinkStats {
         let all = || self.roster.present().map(|entry| &entry.stats);
         let most = |of: fn(&LinkStats) -> u64| all().map(of).max().unwrap_or(0);
-        let importers = || {
-            self.layout.imports.iter().filter_map(|lane| Some(&self.roster.entries.get(&lane.addr)?.stats))
-        };
+        let importers =
+            || self.layout.importers().filter_map(|addr| Some(&self.roster.entries.get(&addr)?.stats));
         let waiters = |domain: Addr| {
             let exits = self.border.exits_of(domain);
             all().filter(move |stats| exits.iter().any(|exit| stats.waiting_on == Some(exit.addr)))
         };
-        let waiting_on = self.route.primaries.iter().copied().find(|&from| waiters(from).next().is_some());
+        let waiting_on = self.route.primaries().find(|&from| waiters(from).next().is_some());
         let total = all().fold(0, |sum: u64, stats| sum.saturating_add(stats.speed));
         let peaks = PeakRates {
             link: most(|stats| stats.peaks.link),
@@ -74,8 +73,7 @@ impl DomainPlanner {
     pub(super) fn need(&self) -> Need {
         let members = || self.roster.present().map(|entry| &entry.state);
         let loaders = || self.roster.present().filter(|entry| entry.is_loading());
-        let lacking =
-            u64::from(self.roster.chunk_count().unwrap_or(0)).saturating_sub(self.roster.held.len());
+        let lacking = u64::from(self.roster.lacking());
         match () {
             _ if self.needs_any_lender || members().any(|it| it.blame.by_any) => Need::Everyone,
             _ if self.is_recruited || members().any(|it| it.storage_failures > 0) => {
@@ -90,7 +88,7 @@ impl DomainPlanner {
 
     /// Loaders that can read storage. One whose link has fallen is left out, unless it may be another's that has.
     fn readers(&self) -> u32 {
-        let all = || self.roster.present().filter(|entry| entry.state.loaders > 0);
+        let all = || self.roster.in_need().filter(|entry| entry.state.loaders > 0);
         let fallen = all().filter(|entry| entry.health == crate::Health::Failed).count();
         (all().count() - usize::from(fallen == 1)) as u32
     }
@@ -98,9 +96,11 @@ impl DomainPlanner {
     fn blame(&self) -> Blame {
         let blames = || self.roster.present().map(|entry| entry.state.blame);
         let by_any = blames().any(|blame| blame.by_any);
+        // Its own part has been read, so it will soon be free to lend.
+        let will_lend = self.roster.present().any(|it| it.state.loaders > 0 && !self.roster.is_in_need(it));
         Blame {
             by_any,
-            is_reading: blames().any(|blame| blame.is_reading),
+            is_reading: will_lend || blames().any(|blame| blame.is_reading),
             by_all: by_any && self.roster.roll_call.is_over() && self.roster.unblamed().next().is_none(),
             chunk: blames().filter_map(|blame| blame.chunk).filter(|&c| !self.roster.held.contains(c)).min(),
         }
@@ -118,17 +118,24 @@ impl DomainPlanner {
         if let Some(Cause::Faulty(mate)) = self.roster.why_alone.map(Proof::cause) {
             suspects.insert(mate);
         }
+        let suspects = &suspects;
         let is_faulty = |domain: &Addr| {
-            let exits = self.border.exits_of(*domain);
-            !exits.is_empty() && exits.iter().all(|exit| suspects.contains(&exit.addr))
+            let exits = |are_bad| {
+                self.border.exits_of(*domain).iter().filter(move |it| suspects.contains(&it.addr) == are_bad)
+            };
+            exits(true).any(|bad| !Part::union(exits(false).map(|good| &good.part)).covers(&bad.part))
         };
-        let upstream = self.route.primaries.iter().chain(&self.route.standbys).copied();
+        let upstream = self.route.domains();
         let mut accused: Vec<_> = upstream.filter(is_faulty).chain(self.border.unreachable(lines)).collect();
         accused.sort();
         accused.dedup();
         let seniors = directory.members.iter().take_while(|&&addr| addr != lines.me);
+        let classes = &Part::classes(self.roster.relays().map(|state| &state.part));
+        let count = self.roster.chunk_count().unwrap_or(0);
         FollowerState {
             want: self.want(),
+            part: Part::new(&Part::union(classes).or_whole().select(ChunkSet::all(count)), count),
+            classes: classes.iter().filter(|class| **class != Part::WHOLE).cloned().collect(),
             is_bystander: false,
             site: directory.site.clone(),
             since: self.roster.since(),
@@ -142,7 +149,7 @@ impl DomainPlanner {
                 .roster
                 .present()
                 .filter(|_| self.roster.roll_call.is_complete())
-                .filter(|entry| entry.state.since.is_none() || !entry.is_complete())
+                .filter(|entry| entry.state.since.is_none() || !entry.holds(&Part::WHOLE))
                 // What a slow lender has begun to read keeps its borrower waiting.
                 .filter(|entry| entry.is_able() || self.needs_any_lender)
                 .flat_map(|entry| entry.state.lenders.clone())
@@ -161,7 +168,7 @@ impl DomainPlanner {
             detour: loaders().next().and_then(|_| self.follower.detour(self.grew, lines)),
             slow: self
                 .roster
-                .present()
+                .in_need()
                 .filter(|entry| entry.is_loading() && entry.health > crate::Health::Good)
                 .count() as u32,
             trapped: self.roster.trapped(),

@@ -6,7 +6,7 @@ use chainload_model::ChunkSet;
 
 use super::{Command, ConnId, FollowerState, Level, Lines, LinkStats, Message, Report, election::Election};
 use crate::{
-    Addr, Directory, Note, Proof, Time,
+    Addr, Directory, Note, Part, Proof, Time,
     timing::{IDLE_BEAT, PENALTY, PROOF},
 };
 
@@ -29,6 +29,7 @@ pub struct Follower {
     pub pace: Option<Time>,
     /// An ask is open until a grant answers it.
     pub has_asked: bool,
+    asked_of: Part,
     /// Whether to go back to the others, instead of giving up alone.
     pub may_appeal: bool,
     pub has_lost_planner: bool,
@@ -128,9 +129,9 @@ impl Follower {
         self.send(Message::Join { level, follower, state, have, permit, spent }, lines);
     }
 
-    pub fn ask(&mut self, chunks: u32) {
-        if chunks > 0 && !mem::replace(&mut self.has_asked, true) {
-            self.news.ask = chunks;
+    pub fn ask(&mut self, chunks: u32, of: &Part) {
+        if chunks > 0 && (!mem::replace(&mut self.has_asked, true) || self.asked_of != *of) {
+            (self.news.ask, self.news.ask_of, self.asked_of) = (chunks, of.clone(), of.clone());
         }
     }
 

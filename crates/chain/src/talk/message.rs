@@ -1,13 +1,18 @@
 //! Each connection is one conversation, named by its first message. State lasts as long as the
 //! connection, so a node that returns on an old address cannot be mistaken for its former self.
+//! Fields that serde skips travel in an [`Annex`].
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use chainload_model::{ChunkId, ChunkSet};
 use serde::{Deserialize, Serialize};
 
-use super::{Listing, bounds};
-use crate::{Addr, PeakRates, Proof, Source, Want, health::Crawl, lanes::Lane, transfer::Allowance};
+use super::{
+    Listing,
+    annex::{Annex, whole_exits, whole_ways},
+    bounds,
+};
+use crate::{Addr, Part, PeakRates, Proof, Source, Want, health::Crawl, lanes::Lane, transfer::Allowance};
 
 /// Members follow a domain planner, and domain planners follow the fleet planner.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +34,7 @@ pub enum Standing {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum Message {
     /// "You will hear from me at least this often."
     Heartbeat {
@@ -73,7 +79,7 @@ pub enum Message {
 
     /// From a domain planner, to the planner of a domain that feeds it.
     WatchExits,
-    Exits(#[serde(with = "bounds::addrs")] Vec<Exit>),
+    Exits(#[serde(with = "whole_exits")] Vec<Exit>),
 
     /// From downstream. Sent again, it changes the feed.
     Subscribe {
@@ -100,6 +106,9 @@ pub enum Message {
     Proxied(u8),
     /// Answers a summons for the fleet: we follow this planner, and could pass your conversation on to it.
     Reaches(Addr),
+
+    /// Only on the wire, ahead of another message.
+    Annex(Box<Annex>),
 }
 
 impl Message {
@@ -120,7 +129,25 @@ impl Message {
             _ => (Vec::new(), None),
         };
         sets.extend(state.into_iter().flat_map(|it| [&it.restoring, &it.first, &it.trapped, &it.forgone]));
+        sets.extend(self.parts());
         (sets, state.and_then(|state| state.chunk_count))
+    }
+
+    /// Every part in it, other than the whole.
+    pub(super) fn parts(&self) -> impl Iterator<Item = &ChunkSet> {
+        let (parts, state) = match self {
+            Self::Join { state, .. } => (Vec::new(), Some(&**state)),
+            Self::Report(report) => (vec![&report.ask_of], report.state.as_ref()),
+            Self::Exits(exits) | Self::Command(Command::Plan(Plan { imports: exits, .. })) => {
+                (exits.iter().map(|exit| &exit.part).collect(), None)
+            }
+            Self::Command(Command::Route(it)) => {
+                (it.ways.iter().map(|way| &way.part).chain([&it.unread]).collect(), None)
+            }
+            _ => (Vec::new(), None),
+        };
+        let of_state = state.into_iter().flat_map(|it| it.classes.iter().chain([&it.part]));
+        parts.into_iter().chain(of_state).filter_map(Part::listed)
     }
 
     /// How many addresses and sites it lists.
@@ -130,10 +157,10 @@ impl Message {
             Self::Join { state, .. } => of(state),
             Self::Report(report) => report.state.as_ref().map_or(0, of),
             Self::Exits(exits) => exits.len(),
-            Self::Command(Command::Plan(it)) => it.feeds.len() + it.fallen.len() + it.permit.lenders.len(),
-            Self::Command(Command::Route(it)) => {
-                it.primaries.len() + it.standbys.len() + it.crossings.len() + it.permit.lenders.len()
+            Self::Command(Command::Plan(it)) => {
+                it.feeds.len() + it.imports.len() + it.fallen.len() + it.permit.lenders.len()
             }
+            Self::Command(Command::Route(it)) => it.ways.len() + it.permit.lenders.len(),
             _ => 0,
         }
     }
@@ -159,6 +186,12 @@ pub struct Lack {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FollowerState {
     pub want: Want,
+    /// What it is loading, or last was.
+    #[serde(skip)]
+    pub part: Part,
+    /// The different parts of a domain's members, other than the whole.
+    #[serde(skip)]
+    pub classes: Vec<Part>,
     /// It has joined only because a planner of its own domain asked, and does not know of anyone who needs it.
     pub is_bystander: bool,
     /// The sites that a domain lies in, outermost first. Empty for a member.
@@ -236,6 +269,9 @@ pub struct Report {
     pub answers: u32,
     /// It would like this many chunks to read from storage.
     pub ask: u32,
+    /// They must lie in this.
+    #[serde(skip)]
+    pub ask_of: Part,
 }
 
 /// How a follower's link is doing, for all versions together. Speeds are bytes a second.
@@ -313,6 +349,9 @@ pub enum Command {
 pub struct Plan {
     #[serde(with = "bounds::addrs")]
     pub feeds: Vec<Feed>,
+    /// A feed that is named here is used only for these chunks.
+    #[serde(skip)]
+    pub imports: Vec<Exit>,
     /// Members whose links have fallen. What is being fetched from them is not waited for.
     #[serde(with = "bounds::addrs")]
     pub fallen: Vec<Addr>,
@@ -349,16 +388,41 @@ impl Feed {
 /// A domain's place in the fleet. Domains go by their planners' addresses.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Route {
-    #[serde(with = "bounds::addrs")]
-    pub primaries: Vec<Addr>,
-    #[serde(with = "bounds::few")]
-    pub standbys: Vec<Addr>,
+    /// In order of rank.
+    #[serde(with = "whole_ways")]
+    pub ways: Vec<Way>,
     /// So many of the fleet's nodes are slow that every feed is used in full.
     pub is_meshed: bool,
-    /// For each of those, how many sites a chunk enters on its way from there.
-    #[serde(with = "bounds::addrs")]
-    pub crossings: BTreeMap<Addr, u8>,
+    /// The slices for which storage is still needed. A loader that wants none of them is of no use as a head.
+    #[serde(skip)]
+    pub unread: Part,
     pub permit: Permit,
+}
+
+/// A domain to fetch from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Way {
+    pub domain: Addr,
+    pub part: Part,
+    /// As in [`Feed::rank`].
+    pub rank: u8,
+    /// How many sites a chunk enters on its way from there.
+    pub crossings: u8,
+}
+
+impl Route {
+    pub fn domains(&self) -> impl Iterator<Item = Addr> {
+        self.ways.iter().map(|way| way.domain)
+    }
+
+    pub fn primaries(&self) -> impl Iterator<Item = Addr> {
+        self.ways.iter().filter(|way| way.rank == 0).map(|way| way.domain)
+    }
+
+    #[cfg(test)]
+    pub fn through(domain: Addr) -> Self {
+        Self { ways: vec![Way { domain, part: Part::WHOLE, rank: 0, crossings: 0 }], ..Self::default() }
+    }
 }
 
 /// A share of the storage budget.
@@ -366,15 +430,35 @@ pub struct Route {
 pub struct Permit {
     /// Loading nodes that may read storage themselves.
     pub heads: u32,
+    /// Heads are dealt to the classes of loaders in turn, from this one on.
+    #[serde(skip)]
+    pub turn: u16,
     #[serde(with = "bounds::addrs")]
     pub lenders: Vec<Addr>,
     /// For each head and each lender.
     pub bytes_per_second: Option<u64>,
 }
 
-/// Where another domain can fetch a lane.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// Where a lane of some slices leaves a domain, or enters it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Exit {
     pub addr: Addr,
     pub lane: Lane,
+    pub part: Part,
+}
+
+impl Exit {
+    /// Those of `chunks` that pass through any of these.
+    pub fn select<'a>(exits: impl IntoIterator<Item = &'a Self>, chunks: &ChunkSet) -> ChunkSet {
+        let mut all = ChunkSet::default();
+        exits.into_iter().for_each(|exit| all.add_all(&exit.lane.select(&exit.part.select(chunks.clone()))));
+        all
+    }
+
+    pub fn add_to(self, exits: &mut Vec<Self>) {
+        match exits.iter_mut().find(|known| (known.addr, known.lane) == (self.addr, self.lane)) {
+            Some(known) => known.part.add(&self.part),
+            None => exits.push(self),
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! Conversations between nodes: what they say, the lines they say it on, and finding a planner.
 
+mod annex;
 mod bounds;
 mod election;
 mod follower;
@@ -13,7 +14,7 @@ pub use follower::Follower;
 pub use lines::{ConnId, Hearing, Lines, Role, Sample};
 pub use message::{
     Blame, Command, Exit, Feed, FollowerState, Lack, Level, LinkStats, Message, Offer, Permit, Plan, Report,
-    Route, Standing,
+    Route, Standing, Way,
 };
 pub use proxy::Proxy;
 pub use roll::{Answer, Coverage, Key, Listing, Reply, Roll, Ticket};

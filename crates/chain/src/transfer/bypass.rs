@@ -73,7 +73,7 @@ mod tests {
         let feed = |host: u8| Feed { distance: distance * host.min(1), ..Feed::in_ring(addr(host), host) };
         let (mut needs, mut lines) = (Needs::of_chunks(100), Lines::new(addr(99), Time::ZERO));
         let mut downloader = Downloader::default();
-        downloader.set_feeds(&Vec::from_iter((0..=standbys).map(feed)), &needs, &mut lines);
+        downloader.set_feeds(&Vec::from_iter((0..=standbys).map(feed)), &[], &needs, &mut lines);
         for host in 0..=standbys {
             let chunks = ChunkSet::all(if host == 0 { 0 } else { 100 });
             let offer =

@@ -15,7 +15,7 @@ use super::{
 use crate::{
     Addr, Outcome, Proof, Source, Time, Traffic, UpstreamStatus,
     health::{Crawl, FALLEN, SLOW},
-    talk::{ConnId, Feed, Lack, Lines, Message},
+    talk::{ConnId, Exit, Feed, Lack, Lines, Message},
     timing::{ANSWER, BEAT, DEAD, IDLE_BEAT, PENALTY, STALL},
 };
 
@@ -42,14 +42,19 @@ pub struct Downloader {
 }
 
 impl Downloader {
-    pub fn set_feeds(&mut self, feeds: &[Feed], needs: &Needs, lines: &mut Lines) {
+    pub fn set_feeds(&mut self, feeds: &[Feed], imports: &[Exit], needs: &Needs, lines: &mut Lines) {
         for &feed in feeds {
             if self.find(feed.from).is_none() {
                 self.upstreams.push(Upstream::new(feed));
             }
         }
         for upstream in &mut self.upstreams {
-            upstream.follow(feeds.iter().copied().find(|feed| feed.from == upstream.feed.from), needs, lines);
+            upstream.follow(
+                feeds.iter().copied().find(|feed| feed.from == upstream.feed.from),
+                imports,
+                needs,
+                lines,
+            );
         }
         self.upstreams.sort_by_key(|upstream| (upstream.feed.rank, upstream.feed.distance == 0));
     }
@@ -413,7 +418,7 @@ impl Downloader {
             let imports =
                 self.upstreams.iter().filter(|import| import.is_primary() && import.feed.distance > 0);
             for import in imports.filter(|_| upstream.feed.distance == 0) {
-                awaited.remove_all(&import.feed.lane.select(&awaited.without(&needs.covered)));
+                awaited.remove_all(&import.carried(&awaited.without(&needs.covered)));
             }
             awaited
         };
@@ -446,7 +451,7 @@ mod tests {
             Downloader::default(),
             Allowance { limit: Some(spare), capacity: 1000, spare, peak: 1000, is_shared: false },
         );
-        downloader.set_feeds(&feeds, &needs, &mut lines);
+        downloader.set_feeds(&feeds, &[], &needs, &mut lines);
         if has_ring_failed {
             downloader.upstreams[0].handle_closed(&mut lines);
         }
@@ -469,7 +474,7 @@ mod tests {
             let mut needs = Needs { first: Some((50..50 + first).collect()), ..Needs::of_chunks(100) };
             let (mut downloader, mut lines) = (Downloader::default(), Lines::new(addr(0), Time::ZERO));
             let standby = Feed::in_ring(addr(1), 1);
-            downloader.set_feeds(&[standby], &needs, &mut lines);
+            downloader.set_feeds(&[standby], &[], &needs, &mut lines);
             let all = Offer { chunks: ChunkSet::all(100), left: None, allowance: Allowance::NONE };
             offer(&mut downloader, standby, all, &needs, &mut lines);
             downloader.pump(&mut needs, &Traffic::default(), &mut lines);
@@ -483,7 +488,7 @@ mod tests {
         let feeds = [1, 2].map(|host| Feed::in_ring(addr(host), 0));
         let (mut needs, mut lines) = (Needs::of_chunks(1000), Lines::new(addr(0), Time::ZERO));
         let mut downloader = Downloader::default();
-        downloader.set_feeds(&feeds, &needs, &mut lines);
+        downloader.set_feeds(&feeds, &[], &needs, &mut lines);
         needs.wanted.clear();
         let all = Offer { chunks: ChunkSet::all(1000), left: None, allowance: Allowance::ALL };
         offer(&mut downloader, feeds[0], all, &needs, &mut lines);
@@ -510,7 +515,7 @@ mod tests {
         (1..3).for_each(|chunk| _ = needs.fetch(chunk, Source::Storage, &mut reads, &mut lines));
         (0..20).for_each(|beat| _ = lines.advance(BEAT * beat));
 
-        downloader.set_feeds(&[ring], &needs, &mut lines);
+        downloader.set_feeds(&[ring], &[], &needs, &mut lines);
         offer(&mut downloader, ring, of((0..2).collect()), &needs, &mut lines);
         downloader.pump(&mut needs, &traffic, &mut lines);
         downloader.handle_fetched(ring.from, 0, &Outcome::Landed, &traffic, lines.now + BEAT / 10);
@@ -525,7 +530,7 @@ mod tests {
         let (mut downloader, import) =
             (Downloader::default(), Feed { distance: 1, ..Feed::in_ring(addr(1), 0) });
         let traffic = Traffic { memory: BEAT, ..Traffic::default() };
-        downloader.set_feeds(&[import], &needs, &mut lines);
+        downloader.set_feeds(&[import], &[], &needs, &mut lines);
         let one = Offer { chunks: ChunkSet::all(1), left: None, allowance: Allowance::ALL };
         offer(&mut downloader, import, one, &needs, &mut lines);
         downloader.pump(&mut needs, &traffic, &mut lines);
@@ -548,7 +553,7 @@ mod tests {
     fn fetches_behind_a_queue(delay: Time) -> usize {
         let (mut needs, mut lines) = (Needs::of_chunks(8), Lines::new(addr(0), Time::ZERO));
         let (mut downloader, ring) = (Downloader::default(), Feed::in_ring(addr(1), 0));
-        downloader.set_feeds(&[ring], &needs, &mut lines);
+        downloader.set_feeds(&[ring], &[], &needs, &mut lines);
         let conn = downloader.upstreams[0].conn.unwrap();
         lines.handle_reached(conn);
         lines.handle_message(conn, &Message::Pong);
@@ -578,7 +583,7 @@ mod tests {
         let (lanes, ring) = (Lane::split(2), Feed::in_ring(addr(1), 0));
         let import = Feed { lane: lanes[0], distance: 1, ..Feed::in_ring(addr(2), 0) };
         let (mut downloader, mut lines) = (Downloader::default(), Lines::new(addr(0), Time::ZERO));
-        downloader.set_feeds(&[ring, import], &needs, &mut lines);
+        downloader.set_feeds(&[ring, import], &[], &needs, &mut lines);
         offer(
             &mut downloader,
             ring,

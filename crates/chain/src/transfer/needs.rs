@@ -6,18 +6,19 @@ use chainload_model::{ChunkId, ChunkSet, Manifest};
 
 use super::window::Window;
 use crate::{
-    Action, Source, Time, Traffic,
+    Action, Part, Source, Time, Traffic,
     talk::Lines,
     timing::{BEAT, IDLE_BEAT},
 };
 
-/// Chains' own delays put a node up to this share of a version behind another, or this many chunks.
+/// Chains' own delays put a node up to this share of a load behind another, or this many chunks.
 const LEVEL: (u32, u32) = (64, 8);
 
 pub struct Needs {
     pub manifest: Arc<Manifest>,
+    pub part: Part,
     pub have: ChunkSet,
-    /// Neither held nor in flight. Taking a chunk from here is what makes it move only once.
+    /// In the part, and neither held nor in flight. Taking a chunk from here is what makes it move only once.
     pub wanted: ChunkSet,
     /// In our domain already, so not to be fetched from another.
     pub covered: ChunkSet,
@@ -29,12 +30,21 @@ pub struct Needs {
 
 impl Needs {
     pub fn new(manifest: Arc<Manifest>) -> Self {
-        let (have, wanted, covered, restoring, first) = Default::default();
-        Self { manifest, have, wanted, covered, restoring, first }
+        let (part, have, wanted, covered, restoring, first) = Default::default();
+        Self { manifest, part, have, wanted, covered, restoring, first }
     }
 
     pub fn left(&self) -> u32 {
-        self.manifest.chunk_count() - self.have.len() as u32
+        self.part.lacking(&self.have, self.manifest.chunk_count())
+    }
+
+    /// How many chunks the load has, held or not.
+    pub fn size(&self) -> u32 {
+        self.part.len(self.manifest.chunk_count())
+    }
+
+    pub fn lacks(&self, chunk: ChunkId) -> bool {
+        self.part.contains(chunk) && !self.have.contains(chunk)
     }
 
     pub fn is_complete(&self) -> bool {
@@ -48,7 +58,7 @@ impl Needs {
 
     /// Whether a node with `left` chunks to go trails one with `other` by more than is worth waiting for.
     pub fn is_behind(&self, left: u32, other: u32) -> bool {
-        let delays = (self.manifest.chunk_count() / LEVEL.0).max(LEVEL.1);
+        let delays = (self.size() / LEVEL.0).max(LEVEL.1);
         left > other.saturating_add(delays)
     }
 

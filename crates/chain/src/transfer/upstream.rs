@@ -13,7 +13,7 @@ use super::{
 use crate::{
     Action, Cause, Node, Outcome, Proof, Source, Time, Traffic,
     health::{Backoff, FALLEN, SLOW},
-    talk::{ConnId, Feed, Lines, Message, Offer, Role},
+    talk::{ConnId, Exit, Feed, Lines, Message, Offer, Role},
     timing::{BEAT, DEAD, IDLE_BEAT, PENALTY, QUEUE, RETRY},
 };
 
@@ -51,6 +51,8 @@ pub struct Fetches(());
 
 pub struct Upstream {
     pub feed: Feed,
+    /// If there are any, we take only what passes through them.
+    exits: Vec<Exit>,
     /// Dropped from the plan, and kept only until its fetches end.
     pub is_retired: bool,
     pub conn: Option<ConnId>,
@@ -97,6 +99,7 @@ impl Upstream {
     pub fn new(feed: Feed) -> Self {
         Self {
             feed,
+            exits: Vec::new(),
             is_retired: false,
             conn: None,
             has_answered: false,
@@ -123,8 +126,12 @@ impl Upstream {
     }
 
     /// Takes its place in a new plan, which may have none for it.
-    pub fn follow(&mut self, feed: Option<Feed>, needs: &Needs, lines: &mut Lines) {
+    pub fn follow(&mut self, feed: Option<Feed>, imports: &[Exit], needs: &Needs, lines: &mut Lines) {
         self.is_retired = feed.is_none();
+        let exits = Vec::from_iter(imports.iter().filter(|exit| exit.addr == self.feed.from).cloned());
+        if mem::replace(&mut self.exits, exits) != self.exits {
+            self.review(needs);
+        }
         match feed {
             // A link that has fallen is soon out of the plan and soon back, and its test must not begin again each time.
             None if self.is_under_test(lines.now) => {}
@@ -412,7 +419,12 @@ impl Upstream {
 
     pub fn can_serve(&self, chunk: ChunkId, needs: &Needs) -> bool {
         let is_allowed = self.feed.distance == 0 || !needs.covered.contains(chunk);
-        is_allowed && self.feed.lane.contains(chunk) && self.offered.contains(chunk)
+        is_allowed && self.offered.contains(chunk) && !self.carried(&ChunkSet::from_iter([chunk])).is_empty()
+    }
+
+    /// Those of `chunks` that the plan sends this way.
+    pub fn carried(&self, chunks: &ChunkSet) -> ChunkSet {
+        if self.exits.is_empty() { self.feed.lane.select(chunks) } else { Exit::select(&self.exits, chunks) }
     }
 
     /// Connects if need be, and says what we lack.
@@ -448,7 +460,7 @@ impl Upstream {
         if self.feed.distance > 0 {
             chunks.remove_all(&needs.covered);
         }
-        self.feed.lane.select(&chunks)
+        self.carried(&chunks)
     }
 }
 

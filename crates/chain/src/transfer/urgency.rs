@@ -51,7 +51,7 @@ impl Urgency {
         let least = match () {
             // Once it has begun to give way, it has chunks to go back for in any case.
             _ if needs.first.is_none() || self.is_giving_way() => 0,
-            _ => needs.manifest.chunk_count() / if has_setback { EARLY_SHARES.0 } else { EARLY_SHARES.1 },
+            _ => needs.size() / if has_setback { EARLY_SHARES.0 } else { EARLY_SHARES.1 },
         };
         heard.retain(|lack| needs.is_behind(needs.left(), lack.left) && needs.left() - lack.left >= least);
         if !heard.is_empty() {

@@ -21,7 +21,7 @@ use std::{
 
 use chainload_cache::SlotError;
 use chainload_chain::{
-    Action, Config, Directory, Event, Failure, Inventory, Node, Outcome, Source, Status, Want,
+    Action, Config, Directory, Event, Failure, Inventory, Node, Outcome, Part, Source, Status, Want,
 };
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use chainload_registry::View;
@@ -123,7 +123,7 @@ struct Session {
     preemption: Option<Preemption>,
     model: Option<ModelRef>,
     origin: Option<Origin>,
-    restorer: Option<Restorer>,
+    restorers: Vec<Restorer>,
     /// From other nodes, and from our own storage. The oldest come first.
     manifest_fetches: [VecDeque<AbortHandle>; 2],
     /// The latest calls that tell a lender our name for the version.
@@ -173,7 +173,7 @@ impl Session {
             preemption: None,
             model: None,
             origin: None,
-            restorer: None,
+            restorers: Vec::new(),
             manifest_fetches: Default::default(),
             name_calls: VecDeque::new(),
             is_listed: false,
@@ -274,7 +274,7 @@ impl Session {
                 }
                 // The cache may have found the chunk's file changed, and dropped it, before we heard that it had landed.
                 let is_lost = matches!(event, Event::Fetched(_, chunk, Outcome::Landed)
-                    if self.waiters.fill().is_some_and(|fill| !fill.holds(chunk)));
+                    if self.waiters.fill_of(chunk).is_some_and(|fill| !fill.holds(chunk)));
                 self.tell(event);
                 if !is_lost {
                     return;
@@ -318,7 +318,7 @@ impl Session {
     }
 
     fn handle_restored(&mut self, chunk: ChunkId) {
-        let Some(fill) = self.waiters.fill().filter(|fill| fill.holds(chunk)) else { return };
+        let Some(fill) = self.waiters.fill_of(chunk).filter(|fill| fill.holds(chunk)) else { return };
         if self.have.insert(chunk) {
             self.status.held_bytes += u64::from(fill.manifest().chunk(chunk).len);
         }
@@ -334,20 +334,29 @@ impl Session {
     /// Tells the node what the cache holds and what local loads want.
     fn restock(&mut self) {
         let (cache, version) = (&self.shared.cache, self.status.version);
-        let earlier = self.restorer.take();
-        self.restorer = self.waiters.fill().map(|fill| {
-            earlier.filter(|it| it.is_for(fill)).unwrap_or_else(|| Restorer::start(fill, &self.inbox))
-        });
+        self.restorers.retain(|it| self.waiters.fills().any(|fill| it.is_for(fill)));
         // Before `have`, so that a chunk that lands meanwhile is in one or the other.
-        let restoring = self.restorer.as_mut().map(Restorer::review).unwrap_or_default();
+        let (mut restored_parts, mut restoring) = (ChunkSet::default(), ChunkSet::default());
+        for fill in self.waiters.fills() {
+            if !fill.part().is_subset(&restored_parts) && !self.restorers.iter().any(|it| it.is_for(fill)) {
+                self.restorers.push(Restorer::start(fill, &self.inbox));
+            }
+            restored_parts.add_all(fill.part());
+        }
+        self.restorers.iter_mut().for_each(|it| restoring.add_all(&it.review()));
         self.manifest = self.manifest.take().or_else(|| cache.manifest(version));
+        let mut part = Part::WHOLE;
         if let Some(manifest) = &self.manifest {
-            self.have = match self.waiters.fill() {
-                Some(fill) => ChunkSet::all(manifest.chunk_count()).without(&fill.missing()),
-                None => cache.held(version),
-            };
-            self.status.total_bytes = manifest.total_bytes();
-            self.status.held_bytes = self.have.iter().map(|chunk| u64::from(manifest.chunk(chunk).len)).sum();
+            let (wanted, missing) = self.waiters.chunks();
+            if !self.waiters.fills.is_empty() {
+                part = Part::new(&wanted, manifest.chunk_count());
+            }
+            self.have = cache.held(version);
+            self.have.add_all(&wanted);
+            self.have.remove_all(&missing);
+            let bytes = |of| part.select(of).iter().map(|chunk| u64::from(manifest.chunk(chunk).len)).sum();
+            self.status.total_bytes = bytes(ChunkSet::all(manifest.chunk_count()));
+            self.status.held_bytes = bytes(self.have.clone());
             self.shared
                 .sessions
                 .lock()
@@ -364,6 +373,7 @@ impl Session {
             have: self.have.clone(),
             restoring,
             want,
+            part,
             first,
             wall_ms,
         }));
@@ -410,25 +420,30 @@ impl Session {
                 }
                 self.name_calls.push_back(call.abort_handle());
             }
-            Action::Fail(failure) => self.handle_input(Input::Fail(match failure {
-                Failure::UnknownVersion(why) => RelayError::UnknownVersion(
-                    shared.troubles.mention_peers(format!("{why}; this node's store is {}", shared.store)),
-                ),
-                Failure::BadManifest(why) => RelayError::BadManifest(why),
-                Failure::BadSource(_, why) => RelayError::BadSource(why),
-            })),
+            Action::Fail(Failure::UnknownVersion(why)) => {
+                let why =
+                    shared.troubles.mention_peers(format!("{why}; this node's store is {}", shared.store));
+                self.handle_input(Input::Fail(RelayError::UnknownVersion(why)))
+            }
+            Action::Fail(Failure::BadManifest(why)) => {
+                self.handle_input(Input::Fail(RelayError::BadManifest(why)))
+            }
+            Action::Fail(Failure::BadSource(chunk, why)) => {
+                self.waiters.fail_for(chunk, &RelayError::BadSource(why));
+                self.restock();
+            }
             Action::Note(note) => shared.counters.note(version, note),
         }
     }
 
     fn fetch(&mut self, source: Source, id: ChunkId) {
         let answer = |outcome| _ = self.inbox.send(Input::Event(Event::Fetched(source, id, outcome)));
-        let (Some(fill), Some(origin)) = (self.waiters.fill(), &mut self.origin) else {
+        let (Some(fill), Some(origin)) = (self.waiters.fill_of(id), &mut self.origin) else {
             return answer(Outcome::Failed);
         };
         let gathered = || self.metered.values().map(|&(len, _)| u64::from(len)).sum::<u64>();
         let must_wait = !matches!(source, Source::Peer(_))
-            && (self.restorer.as_mut().is_some_and(|it| it.has_head_start(id))
+            && (self.restorers.iter_mut().any(|it| it.is_for(fill) && it.has_head_start(id))
                 || (fill.is_for_disk() && gathered() >= MAX_GATHERED_BYTES));
         let slot = match if must_wait { Err(SlotError::NoRoomYet) } else { fill.slot(id) } {
             Ok(slot) => slot,
@@ -489,7 +504,7 @@ impl Session {
         let (shared, version) = (self.shared.clone(), self.status.version);
         self.pipes.retain(|_, pipe| !pipe.is_closed());
         // A reader of this very version would only have to ask for the same chunks again.
-        let is_unwanted = self.waiters.fill().is_none() && !shared.background.is_awaited(version);
+        let is_unwanted = self.waiters.fills.is_empty() && !shared.background.is_awaited(version);
         if is_unwanted && self.preemption.take_if(Preemption::is_overdue).is_some() {
             tracing::info!(
                 version = version.short(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use chainload_cache::Fill;
 use chainload_chain::Want;
-use chainload_model::Manifest;
+use chainload_model::{ChunkId, ChunkSet, Manifest};
 use tokio::sync::oneshot;
 
 use crate::RelayError;
@@ -14,7 +14,7 @@ pub type Reply<T> = oneshot::Sender<Result<T, RelayError>>;
 #[derive(Default)]
 pub struct Waiters {
     pub seekers: Vec<Reply<Arc<Manifest>>>,
-    /// The first is the one being filled.
+    /// Their parts may overlap in any way.
     pub fills: Vec<(Arc<Fill>, Reply<()>)>,
 }
 
@@ -27,8 +27,23 @@ impl Waiters {
         }
     }
 
-    pub fn fill(&self) -> Option<&Arc<Fill>> {
-        self.fills.first().map(|(fill, _)| fill)
+    pub fn fills(&self) -> impl Iterator<Item = &Arc<Fill>> {
+        self.fills.iter().map(|(fill, _)| fill)
+    }
+
+    /// The one that the chunk is written through.
+    pub fn fill_of(&self, chunk: ChunkId) -> Option<&Arc<Fill>> {
+        self.fills().find(|fill| fill.part().contains(chunk))
+    }
+
+    /// What the fills want between them, and which of that they lack.
+    pub fn chunks(&self) -> (ChunkSet, ChunkSet) {
+        let (mut wanted, mut missing) = (ChunkSet::default(), ChunkSet::default());
+        for fill in self.fills() {
+            missing.add_all(&fill.missing().without(&wanted));
+            wanted.add_all(fill.part());
+        }
+        (wanted, missing)
     }
 
     /// Answers those who can be answered, and forgets those who left. Returns whether any went.
@@ -41,6 +56,12 @@ impl Waiters {
         let done = self.fills.extract_if(.., |(fill, reply)| reply.is_closed() || fill.is_complete());
         done.for_each(|(_, reply)| _ = reply.send(Ok(())));
         self.seekers.len() + self.fills.len() < before
+    }
+
+    /// Parts without that chunk go on.
+    pub fn fail_for(&mut self, chunk: ChunkId, error: &RelayError) {
+        let failed = self.fills.extract_if(.., |(fill, _)| fill.part().contains(chunk));
+        failed.for_each(|(_, reply)| _ = reply.send(Err(error.clone())));
     }
 
     pub fn fail(&mut self, error: &RelayError) {

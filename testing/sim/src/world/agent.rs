@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use chainload_chain::{
-    Action, Config, ConnId, Directory, Event, Failure, Inventory, Meter, Node, Note, PeakRates, Source,
+    Action, Config, ConnId, Directory, Event, Failure, Inventory, Meter, Node, Note, Part, PeakRates, Source,
     Traffic, Want,
 };
 use chainload_model::{ChunkId, ChunkSet};
@@ -65,6 +65,8 @@ pub struct Copy {
     pub spent: ChunkSet,
     /// Since when a reader has been waiting.
     pub asked: Option<Time>,
+    /// What each of the readers wants, while `asked` is set.
+    pub parts: Vec<ChunkSet>,
     pub is_admitted: bool,
     pub must_evict: bool,
     /// How its own storage has failed it since the load began, and when.
@@ -75,10 +77,20 @@ pub struct Copy {
     pub transfer: Option<Transfer>,
 }
 
+impl Copy {
+    pub fn wanted(&self) -> ChunkSet {
+        let mut all = ChunkSet::default();
+        self.parts.iter().for_each(|part| all.add_all(part));
+        all
+    }
+}
+
 pub struct Transfer {
     number: u64,
     pub node: Node,
     pub is_listed: bool,
+    /// What the node was last told to load.
+    pub part: Part,
     /// The number of each connection, and which side of it this is.
     pub connections: FxHashMap<ConnId, (u64, usize)>,
     pub streams: FxHashMap<SourceKey, u64>,
@@ -107,11 +119,22 @@ impl Host {
 }
 
 impl World<'_> {
-    pub(super) fn load(&mut self, host: HostId, model: ModelId) {
+    pub(super) fn load(&mut self, host: HostId, model: ModelId, part: &ChunkSet) {
         assert!(self.scenario.memory.is_none(), "a scenario with memory runs readers");
         self.start_if_cold(host);
         let copy = &mut self.hosts[host].copies[model];
+        copy.parts.retain(|_| copy.asked.is_some());
+        copy.parts.push(part.clone());
         copy.asked.get_or_insert(self.agenda.now);
+        self.perform(host, Task::Restock(model));
+    }
+
+    pub(super) fn leave(&mut self, host: HostId, model: ModelId) {
+        let parts = &mut self.hosts[host].copies[model].parts;
+        if parts.len() < 2 {
+            return self.cancel(host, model);
+        }
+        parts.remove(0);
         self.perform(host, Task::Restock(model));
     }
 
@@ -161,7 +184,7 @@ impl World<'_> {
             self.list_versions(host);
         }
         let copy = &mut self.hosts[host].copies[model];
-        let is_complete = copy.have.len() == u64::from(self.manifests[model].chunk_count());
+        let is_complete = copy.wanted().is_subset(&copy.have);
         if let Some(asked) = copy.asked.take_if(|_| is_complete) {
             copy.is_admitted = false;
             let (took, ingested) = (now - asked, copy.ingested.max(now) - asked);
@@ -180,6 +203,7 @@ impl World<'_> {
         if copy.transfer.is_some() {
             let inventory = self.inventory(host, model);
             self.hosts[host].copies[model].failures_seen.retain(|_| inventory.want != Want::Nothing);
+            self.transfer(host, model).part = inventory.part.clone();
             self.tell(host, model, Event::Inventory(inventory));
         } else if copy.asked.is_some() {
             self.wake(host, model);
@@ -208,7 +232,8 @@ impl World<'_> {
         self.kept_bytes += u64::from(manifest.chunk(chunk).len);
         self.accounts[model].first_held[chunk as usize].get_or_insert(now);
         self.accounts[model].in_rack[self.network.rack_of[host]].insert(chunk);
-        let share = copy.have.len() as f64 / f64::from(manifest.chunk_count());
+        let wanted = copy.wanted();
+        let share = wanted.intersection_len(&copy.have) as f64 / wanted.len() as f64;
         if share == 1.0 {
             self.agenda.after(Time::ZERO, Due::Agent(host, Task::Restock(model)));
         }
@@ -225,7 +250,9 @@ impl World<'_> {
             let spent = self.hosts[host].copies[model].spent.clone();
             let mut node =
                 Node::new(Config { me: addr_of(host), stealing: fleet.stealing, budget, spent }, now);
-            node.handle(now, Event::Inventory(self.inventory(host, model)));
+            let inventory = self.inventory(host, model);
+            let part = inventory.part.clone();
+            node.handle(now, Event::Inventory(inventory));
             if let Some(view) = self.hosts[host].view.clone().filter(|_| self.hosts[host].has_view) {
                 node.handle(now, Event::Directory(view));
             }
@@ -236,6 +263,7 @@ impl World<'_> {
                 connections,
                 streams,
                 answers,
+                part,
                 is_listed: false,
                 manifest_streams: Default::default(),
             });
@@ -364,7 +392,8 @@ impl World<'_> {
         let manifest = copy.has_manifest.then(|| self.manifests[model].clone());
         let wall_ms = (self.agenda.now + ahead).as_millis() as u64;
         let first = self.scenario.ingest.map(|_| ChunkSet::default());
-        Inventory { manifest, have: copy.have.clone(), want, first, wall_ms, ..Inventory::default() }
+        let part = Part::new(&copy.wanted(), self.manifests[model].chunk_count());
+        Inventory { manifest, have: copy.have.clone(), want, part, first, wall_ms, ..Inventory::default() }
     }
 }
 

@@ -271,6 +271,7 @@ impl World<'_> {
         let before = (copy.has_manifest, copy.asked.is_some(), copy.is_admitted);
         copy.has_manifest = held.is_some() || copy.has_manifest && copy.transfer.is_some();
         copy.is_admitted = fill.is_some();
+        copy.parts = vec![ChunkSet::all(self.manifests[model].chunk_count())];
         copy.asked = (copy.is_admitted || is_asking && !copy.has_manifest).then(|| copy.asked.unwrap_or(now));
         match fill {
             Some(claim) => cache.fills.insert(model, claim),

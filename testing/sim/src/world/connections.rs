@@ -138,6 +138,13 @@ impl World<'_> {
         self.charge(host, Work::Message);
         let to = self.connections[&number].ends[1 - side].host;
         let bytes = 1 + postcard::experimental::serialized_size(&message).expect("messages can be encoded");
+        // Parts make the longest lists, which the wire may cut short.
+        let message = match self.has_parts {
+            true => {
+                postcard::to_stdvec(&message).and_then(|it| postcard::from_bytes(&it)).expect("and decoded")
+            }
+            false => message,
+        };
         for host in [host, to] {
             self.report.traffic[host].messages += 1;
             self.report.traffic[host].bytes += bytes as u64;

@@ -13,7 +13,7 @@ mod streams;
 use std::{mem, net::IpAddr, sync::Arc};
 
 use chainload_chain::{Addr, ConnId, Event, Failure};
-use chainload_model::Manifest;
+use chainload_model::{ChunkSet, Manifest};
 use rustc_hash::FxHashMap;
 
 use self::{agent::Host, cache::Order, connections::Connection, readers::Act, streams::Stream};
@@ -35,6 +35,7 @@ const FOREVER: Time = ms(3_600_000);
 pub struct World<'a> {
     pub scenario: &'a Scenario,
     is_traced: bool,
+    has_parts: bool,
     rng: fastrand::Rng,
     pub agenda: Agenda<Due>,
     pub network: Network,
@@ -163,6 +164,7 @@ impl<'a> World<'a> {
         let mut world = Self {
             scenario,
             is_traced,
+            has_parts: scenario.script.iter().any(|(_, step)| matches!(step, Step::LoadPart(..))),
             rng: fastrand::Rng::with_seed(scenario.seed),
             agenda: Agenda::new(),
             network: Network::new(fleet),
@@ -212,6 +214,8 @@ impl<'a> World<'a> {
         self.steps_left -= 1;
         let step = &self.scenario.script[number].1;
         let (Step::Load(who, _)
+        | Step::LoadPart(who, ..)
+        | Step::Leave(who, _)
         | Step::Run(who, ..)
         | Step::Pin(who, ..)
         | Step::Cancel(who, _)
@@ -221,7 +225,14 @@ impl<'a> World<'a> {
         let hosts = self.find(who);
         self.trace(|| format!("STEP {step:?} on {hosts:?}"));
         match *step {
-            Step::Load(_, model) => hosts.into_iter().for_each(|host| self.load(host, model)),
+            Step::Load(_, model) => {
+                let all = ChunkSet::all(self.manifests[model].chunk_count());
+                hosts.into_iter().for_each(|host| self.load(host, model, &all))
+            }
+            Step::LoadPart(_, model, ref part) => {
+                hosts.into_iter().for_each(|host| self.load(host, model, part))
+            }
+            Step::Leave(_, model) => hosts.into_iter().for_each(|host| self.leave(host, model)),
             Step::Run(_, model, reader) => {
                 hosts.into_iter().for_each(|host| self.run_reader(host, model, reader))
             }

@@ -14,6 +14,7 @@ mod line_rate;
 mod many_versions;
 mod model;
 mod orders;
+mod parts;
 mod rereads;
 mod rifts;
 mod seeds;

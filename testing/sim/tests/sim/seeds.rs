@@ -35,6 +35,7 @@ mod a_thousand_random_fleets_keep_the_promises {
         lopsided: Lopsided,
         region: Region,
         bucket: Bucket,
+        parts: Parts,
     }
 
     fn check(family: Family, seeds: std::ops::Range<u64>) {

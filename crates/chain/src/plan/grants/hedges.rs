@@ -77,7 +77,7 @@ impl Hedges {
             };
             let waited = now - late.heard + LATE_READ;
             let is_fit = |it: &&Taker| {
-                it.pace < waited && !it.declined.contains(chunk) && !grants.is_granted(it.addr, chunk)
+                it.pace < waited && !it.declined.contains(chunk) && grants.would_read(it.addr, chunk)
             };
             let fit = takers.iter().take_while(|_| is_open && quickest < waited / QUICKER).filter(is_fit);
             if let Some(taker) = fit.min_by_key(|it| lot(it.addr, chunk.into())) {

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use super::table::GrantTable;
 use crate::{
-    Addr,
+    Addr, Part,
     health::Health,
     plan::{
         roster::{Roster, entry::Entry},
@@ -18,6 +18,7 @@ const UNABLE: u32 = 3;
 
 /// Deals `whole` among `loaders`, one reader at a time.
 pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>, roster: &Roster) -> BTreeMap<Addr, Permit> {
+    loaders.retain(|entry| roster.is_in_need(entry));
     // One that blames its storage can still read through lenders, which is worth it only if all do.
     let has_unblamed = loaders.iter().any(|entry| entry.state.loaders > 0);
     let readers = |entry: &Entry| if has_unblamed { entry.state.loaders } else { 1 };
@@ -28,6 +29,14 @@ pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>, roster: &Roster) -> BTreeM
     // Those whose reads fail go last, so that anyone who can reach storage gets a turn. The rest
     // are in a scattered but stable order, so that an arrival moves at most one reader.
     loaders.sort_by_cached_key(|entry| (entry.state.storage_failures, entry.lot()));
+    // A head reads only what it wants, so each class gets one before any has two.
+    let classes = Part::classes(loaders.iter().map(|entry| &entry.state.part));
+    let mut rounds = vec![0; classes.len()];
+    loaders.sort_by_cached_key(|entry| {
+        let class = classes.iter().position(|class| *class == entry.state.part).unwrap_or(0);
+        rounds[class] += 1;
+        (entry.state.storage_failures, rounds[class], class < usize::from(whole.turn) % classes.len(), class)
+    });
 
     let empty = Permit { bytes_per_second: whole.bytes_per_second, ..Permit::default() };
     let mut permits = vec![empty; loaders.len()];
@@ -36,6 +45,11 @@ pub fn deal(whole: &Permit, mut loaders: Vec<&Entry>, roster: &Roster) -> BTreeM
         loaders.iter().enumerate().filter(move |(_, entry)| readers(entry) > round).map(|(n, _)| n)
     });
     turns.take(whole.heads as usize).for_each(|n| permits[n].heads += 1);
+    // Each domain goes on with the class after the last one's.
+    let mut turn = whole.turn;
+    for (permit, _) in permits.iter_mut().zip(&loaders).filter(|(_, entry)| !entry.state.classes.is_empty()) {
+        (permit.turn, turn) = (turn, turn.wrapping_add(permit.heads as u16));
+    }
 
     let with_heads = permits.iter().take_while(|permit| permit.heads > 0).count();
     // Each lender goes to the nearest head, so that what it reads crosses no link for nothing.

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, mem};
 use chainload_model::{ChunkId, ChunkSet};
 
 use super::account::Account;
-use crate::{Addr, Time, talk::Command, timing::BEAT};
+use crate::{Addr, Part, Time, talk::Command, timing::BEAT};
 
 /// Rates look back over about this many busy seconds.
 const MEMORY: f64 = 1.5;
@@ -21,6 +21,8 @@ pub struct GrantTable {
     pub pool: ChunkSet,
     /// Granted before any others.
     pub first: ChunkSet,
+    /// By the parts of single nodes.
+    pub slices: Vec<Part>,
     /// Only a domain's is consulted.
     pub account: Account,
     readers: BTreeMap<Addr, Reader>,
@@ -33,6 +35,8 @@ struct Reader {
     /// Granted too, but not waited for.
     forgone: ChunkSet,
     asked: u32,
+    /// What it last asked for a share of.
+    part: Part,
     /// Chunks read, and seconds spent holding a grant. Both fade.
     landed: f64,
     busy: f64,
@@ -62,6 +66,14 @@ impl GrantTable {
     pub fn adopt(&mut self, reader: Addr, granted: ChunkSet) {
         self.pool.remove_all(&granted);
         self.readers.insert(reader, Reader { granted, ..Reader::default() });
+    }
+
+    pub fn confine(&mut self, reader: Addr, part: Part) {
+        self.readers.entry(reader).and_modify(|reader| reader.part = part);
+    }
+
+    pub fn would_read(&self, reader: Addr, chunk: ChunkId) -> bool {
+        self.readers.get(&reader).is_some_and(|it| it.part.contains(chunk)) && !self.is_granted(reader, chunk)
     }
 
     /// Returns what the reader may or may not have read.
@@ -144,10 +156,11 @@ impl GrantTable {
         stolen
     }
 
-    /// Chunks asked for and not yet granted.
-    pub fn demand(&self, may_read: impl Fn(Addr) -> bool) -> u32 {
+    /// Chunks asked for and not yet granted, and what they must lie in.
+    pub fn demand(&self, may_read: impl Fn(Addr) -> bool) -> (u32, Part) {
         let asks = self.readers.iter().filter(|(addr, reader)| reader.asked > 0 && may_read(**addr));
-        asks.fold(0, |sum, (_, reader)| sum.saturating_add(reader.asked))
+        let part = Part::union(asks.clone().map(|(_, reader)| &reader.part));
+        (asks.fold(0, |sum, (_, reader)| sum.saturating_add(reader.asked)), part)
     }
 
     /// `held_by` gives what a reader would only return, or `None` if it may not read.
@@ -175,14 +188,13 @@ impl GrantTable {
         }
         askers.sort_by_key(|(_, reader, _)| reader.returned);
         for (addr, reader, held) in askers {
-            let free = self.pool.without(&held);
+            let free = reader.part.select(self.pool.without(&held));
             let mut chunks = free.common(&self.first).take_first(reader.asked as usize);
-            chunks.add_all(
-                &free.without(&self.first).take_first(reader.asked as usize - chunks.len() as usize),
-            );
+            let more = reader.asked as usize - chunks.len() as usize;
+            chunks.add_all(&abreast(&self.slices, &free.without(&self.first), more));
             self.pool.remove_all(&chunks);
             if chunks.is_empty() {
-                thieves.push((reader.left(), reader.rate()));
+                thieves.push((reader.left(), reader.rate(), reader.part.clone()));
             } else {
                 reader.asked = 0;
                 reader.granted.add_all(&chunks);
@@ -190,9 +202,9 @@ impl GrantTable {
             }
         }
         commands.extend(self.overtake(held_by, now));
-        for (left, rate) in thieves.into_iter().filter(|_| may_steal) {
+        for (left, rate, part) in thieves.into_iter().filter(|_| may_steal) {
             // Take as much as makes both finish together.
-            commands.extend(self.rob(now, |victim| {
+            commands.extend(self.rob(&part, now, |victim| {
                 let share = (victim.left() * rate - left * victim.rate()) / (rate + victim.rate()) + 0.25;
                 // An idle thief's rate is old, and may be as bad as the victim's.
                 if left == 0.0 && victim.is_stuck() { share.max(1.0) } else { share }
@@ -211,7 +223,10 @@ impl GrantTable {
         };
         let behind = self.readers.iter_mut().filter(|(_, reader)| is_behind(reader) && !reader.is_stuck());
         let (addr, reader, mut chunks) = behind
-            .filter_map(|(&addr, reader)| Some((addr, reader, free.without(&held_by(addr)?))))
+            .filter_map(|(&addr, reader)| {
+                let chunks = reader.part.select(free.without(&held_by(addr)?));
+                Some((addr, reader, chunks))
+            })
             .filter(|(.., chunks)| !chunks.is_empty())
             .max_by(|(_, a, _), (_, b, _)| a.rate().total_cmp(&b.rate()))?;
         let chunks = chunks.take_first(MAX_UNASKED_CHUNKS);
@@ -227,18 +242,34 @@ impl GrantTable {
 
     /// Asks the slowest reader for `count` chunks, on behalf of a thief elsewhere.
     pub fn reclaim(&mut self, count: u32, now: Time) -> Option<(Addr, Command)> {
-        self.rob(now, |_| count.into())
+        self.rob(&Part::WHOLE, now, |_| count.into())
     }
 
     /// The victim is whoever would finish last.
-    fn rob(&mut self, now: Time, share: impl Fn(&Reader) -> f64) -> Option<(Addr, Command)> {
-        let victims = self.readers.iter_mut().filter(|(_, r)| r.robbed.is_none() && !r.granted.is_empty());
+    fn rob(&mut self, of: &Part, now: Time, share: impl Fn(&Reader) -> f64) -> Option<(Addr, Command)> {
+        let victims = self.readers.iter_mut().filter(|(_, r)| r.robbed.is_none() && of.count(&r.granted) > 0);
         let finish = |reader: &Reader| reader.left() / reader.rate();
         let (&addr, victim) = victims.max_by(|(_, a), (_, b)| finish(a).total_cmp(&finish(b)))?;
         let count = Some(share(victim) as u32).filter(|&count| count > 0)?;
         victim.robbed = Some(now);
         Some((addr, Command::Revoke(count)))
     }
+}
+
+/// The next `count` of the `free` chunks, such that every slice is read in order and all end together. What many want
+/// fills their links and leaves storage idle, and what few want does the opposite, so only a mix keeps both busy.
+fn abreast(slices: &[Part], free: &ChunkSet, count: usize) -> ChunkSet {
+    if slices.len() < 2 || free.len() <= count as u64 {
+        return free.iter().take(count).collect();
+    }
+    let mut next = Vec::new();
+    for slice in slices.iter().filter_map(Part::listed) {
+        let free = slice.common(free);
+        let shares_left = (0..free.len()).rev().map(|after| (after as f64 + 0.5) / slice.len() as f64);
+        next.extend(shares_left.zip(free.iter()).take(count));
+    }
+    next.sort_by(|a, b| b.0.total_cmp(&a.0));
+    next.into_iter().take(count).map(|(_, chunk)| chunk).collect()
 }
 
 #[cfg(test)]

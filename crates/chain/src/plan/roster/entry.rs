@@ -3,7 +3,7 @@
 use chainload_model::ChunkSet;
 
 use crate::{
-    Addr, Proof, Time, Want,
+    Addr, Part, Proof, Time, Want,
     health::{Grade, Health},
     lot,
     talk::{ConnId, FollowerState, LinkStats},
@@ -64,8 +64,27 @@ impl Entry {
         self.state.want == Want::Chunks
     }
 
+    pub fn loads(&self, slice: &Part) -> bool {
+        self.is_loading() && self.state.part.covers(slice)
+    }
+
+    pub fn holds(&self, slice: &Part) -> bool {
+        self.state.chunk_count.is_some_and(|count| slice.lacking(&self.have, count) == 0)
+    }
+
+    /// How many chunks share a link with the slice, on the node that wants fewest. The slice gets that much less of it.
+    pub fn breadth(&self, slice: &Part) -> u64 {
+        let parts = self.state.classes.iter().filter(|class| class.meets(slice)).chain([&self.state.part]);
+        parts.map(|part| part.len(self.state.chunk_count.unwrap_or(0))).min().unwrap_or(0).into()
+    }
+
+    /// Whether it would hold back a loader of that breadth. Chains absorb a tenth.
+    pub fn is_broader(&self, breadth: u64, slice: &Part) -> bool {
+        self.breadth(slice) > breadth + breadth / 10 && !self.holds(slice)
+    }
+
     pub fn is_complete(&self) -> bool {
-        self.state.chunk_count.is_some_and(|count| self.have.len() >= count.into())
+        self.holds(&self.state.part)
     }
 
     /// At no less than about half speed, and within reach.

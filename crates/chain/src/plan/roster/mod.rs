@@ -21,7 +21,7 @@ use self::{
     roll_call::RollCall,
 };
 use crate::{
-    Addr, Note, Proof, Source, Time, Want,
+    Addr, Note, Part, Proof, Source, Time, Want,
     health::{Grade, Health},
     lot,
     plan::grants::table::GrantTable,
@@ -31,12 +31,21 @@ use crate::{
 /// A plan costs as much as there are followers, and in a mass start each of them has news. So a
 /// planner answers at once until it has planned for this many, and then waits for the next tick.
 const PLANS_PER_TICK: usize = 160;
+/// A follower counts once for each slice. A plan for more than this many takes up the next ticks too.
+const PLACES_PER_TICK: usize = 4096;
 
 #[derive(Default)]
 pub struct Roster {
     pub level: Level,
     pub entries: BTreeMap<Addr, Entry>,
     by_conn: BTreeMap<ConnId, Addr>,
+    /// The different parts that followers relay, and the slices that those make, as of the last plan.
+    pub classes: Vec<Part>,
+    pub slices: Vec<Part>,
+    /// What the loaders then wanted between them, or the whole if there were none.
+    pub wanted: Part,
+    /// See [`Route::unread`](crate::talk::Route::unread).
+    pub unread: Part,
     /// What those we count on hold between them.
     pub held: ChunkSet,
     /// What has dropped out of `held` or out of a grant, until the planner takes it.
@@ -76,9 +85,30 @@ impl Roster {
         self.entries.values().filter(|entry| entry.health != Health::Silent)
     }
 
+    /// Those whose parts are not yet all read from storage.
+    pub fn in_need(&self) -> impl Iterator<Item = &Entry> {
+        self.present().filter(|entry| self.is_in_need(entry))
+    }
+
+    pub fn is_in_need(&self, entry: &Entry) -> bool {
+        entry.state.part.meets(&self.unread)
+    }
+
+    /// The states of loaders, and of those that have finished, so that finishing changes no slice.
+    pub fn relays(&self) -> impl Iterator<Item = &FollowerState> {
+        let relays =
+            self.present().filter(|it| it.is_loading() || (it.state.since.is_some() && it.is_complete()));
+        relays.map(|entry| &entry.state)
+    }
+
+    /// How many wanted chunks nobody holds.
+    pub fn lacking(&self) -> u32 {
+        self.wanted.lacking(&self.held, self.chunk_count().unwrap_or(0))
+    }
+
     /// Those who want the version, and might still get it from their own storage.
     pub fn unblamed(&self) -> impl Iterator<Item = &FollowerState> {
-        let states = self.present().map(|entry| &entry.state);
+        let states = self.in_need().map(|entry| &entry.state);
         states.filter(|state| state.want != Want::Nothing && !state.blame.by_all)
     }
 
@@ -178,8 +208,21 @@ impl Roster {
     /// Whether to plan again now.
     pub fn take_dirty(&mut self) -> bool {
         let should = self.plans_this_tick < PLANS_PER_TICK && mem::take(&mut self.is_dirty);
-        self.plans_this_tick += usize::from(should) * self.entries.len();
+        if should {
+            self.cut();
+            self.plans_this_tick += self.entries.len() * self.slices.len();
+        }
         should
+    }
+
+    fn cut(&mut self) {
+        let count = self.chunk_count().unwrap_or(0);
+        let loaders = self.present().filter(|entry| entry.is_loading());
+        self.wanted = Part::union(loaders.map(|entry| &entry.state.part)).or_whole();
+        self.classes = Part::classes(self.relays().map(|state| &state.part));
+        self.slices = Part::slices(&self.classes, count);
+        let of_nodes = Part::classes(self.relays().flat_map(|state| &state.classes).chain(&self.classes));
+        self.grants.slices = Part::slices(&of_nodes, count);
     }
 
     /// Summons those who have anything to do with the version, and so many `recruits` who have not.
@@ -336,6 +379,12 @@ impl Roster {
             }
             entry.state = state;
         }
+        if report.ask > 0 {
+            self.grants.confine(entry.addr, report.ask_of);
+        }
+        // These may be its first of a slice whose ring it has left.
+        let relayed = if entry.is_loading() { entry.state.part.count(&report.gained) } else { 0 };
+        self.is_dirty |= self.slices.len() > 1 && relayed < report.gained.len();
         let has_begun = entry.is_loading() && !was_loading;
         let chunks = self.grants.update(entry.addr, &report.gained, &report.returned, report.ask);
         if chunks > 0 {

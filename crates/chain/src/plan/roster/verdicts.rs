@@ -23,7 +23,7 @@ pub struct Verdict(());
 impl Roster {
     /// Judges everyone afresh, and writes off those long gone.
     pub fn tick(&mut self, lines: &mut Lines) {
-        self.plans_this_tick = 0;
+        self.plans_this_tick = self.plans_this_tick.saturating_sub(super::PLACES_PER_TICK);
         self.quarantine(lines.now);
         self.written_off.values_mut().for_each(|(_, chunks)| chunks.remove_all(&self.held));
         self.written_off.retain(|_, (_, chunks)| !chunks.is_empty());

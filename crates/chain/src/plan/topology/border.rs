@@ -62,12 +62,11 @@ impl Border {
     }
 
     pub fn watch(&mut self, route: &Route, lines: &mut Lines) {
-        let domains = || route.primaries.iter().chain(&route.standbys);
-        let wanted: BTreeSet<_> = domains().collect();
+        let wanted: BTreeSet<_> = route.domains().collect();
         for (_, gone) in self.upstream.extract_if(.., |addr, _| !wanted.contains(addr)) {
             gone.conn.into_iter().for_each(|conn| lines.close(conn));
         }
-        for &addr in domains() {
+        for addr in route.domains() {
             let new = Neighbour { conn: None, dialled: None, heard: lines.now, exits: Vec::new() };
             let neighbour = self.upstream.entry(addr).or_insert(new);
             if neighbour.conn.is_none() && neighbour.dialled.is_none_or(|at| at + BEAT <= lines.now) {
@@ -101,7 +100,7 @@ mod tests {
         lines.ping(other);
         (1..=12).for_each(|step| _ = lines.advance(round_trip / 12 * step));
         lines.handle_message(other, &Message::Pong);
-        border.watch(&Route { primaries: vec![addr(1)], ..Route::default() }, &mut lines);
+        border.watch(&Route::through(addr(1)), &mut lines);
         while lines.now < PROOF * 2 {
             lines.advance(lines.now + Node::TICK);
             if keeps_speaking {

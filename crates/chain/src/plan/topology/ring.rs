@@ -1,14 +1,15 @@
 //! Who feeds whom, for nodes in a domain and for domains in the fleet alike.
 //!
-//! Loaders form a ring, roughly in order of arrival. A chunk may enter anywhere and travels until it
+//! The loaders of a slice form a ring, roughly in order of arrival. A chunk may enter anywhere and travels until it
 //! meets one who has it, so each point of entry heads a chain of its own, and every link is busy.
 //!
 //! That leaves no slack, which suits equal links. Where many are slow, each node takes from several before it at
 //! once, and TCP finds the shares. Such a mesh costs equal links about a tenth, so it is used only where needed.
 
 use crate::{
-    Addr,
+    Addr, Part,
     health::Health,
+    lot,
     plan::roster::entry::{Entry, Reach},
 };
 
@@ -29,6 +30,12 @@ pub struct Upstreams {
     pub standbys: Vec<Addr>,
 }
 
+impl Upstreams {
+    pub fn ranked(self) -> impl Iterator<Item = (u8, Addr)> {
+        self.primaries.into_iter().map(|from| (0, from)).chain((1..).zip(self.standbys))
+    }
+}
+
 pub struct Ring<'a> {
     /// Loaders, and those that finished, which keep their places so that finishing changes nothing.
     pub places: Vec<&'a Entry>,
@@ -36,19 +43,26 @@ pub struct Ring<'a> {
     pub seeds: Vec<&'a Entry>,
     /// Outside the ring, with some, or slow to send them.
     pub partial: Vec<&'a Entry>,
+    /// Loaders of only some of the slice. They are fed from the ring, and are among the partial holders.
+    leaves: Vec<&'a Entry>,
+    pub slice: &'a Part,
     /// So many nodes are slow that each takes from all its upstreams at once.
     pub is_meshed: bool,
 }
 
 impl<'a> Ring<'a> {
-    pub fn new(entries: impl Iterator<Item = &'a Entry>) -> Self {
-        let mut ring = Self { places: Vec::new(), seeds: Vec::new(), partial: Vec::new(), is_meshed: false };
+    pub fn new(entries: impl Iterator<Item = &'a Entry>, slice: &'a Part) -> Self {
+        let (places, seeds, partial, leaves) = Default::default();
+        let mut ring = Self { places, seeds, partial, leaves, slice, is_meshed: false };
         for entry in entries.filter(|entry| entry.health != Health::Silent) {
-            if entry.is_loading() || (entry.is_complete() && entry.state.since.is_some() && !entry.is_seed) {
+            if entry.loads(slice) || (entry.holds(slice) && entry.state.since.is_some() && !entry.is_seed) {
                 ring.places.push(entry);
-            } else if entry.is_complete() && entry.is_able() {
+            } else if entry.holds(slice) && entry.is_able() {
                 ring.seeds.push(entry);
-            } else if !(entry.have.is_empty() && entry.state.trapped.is_empty())
+            } else if entry.is_loading() && entry.state.part.meets(slice) {
+                ring.leaves.push(entry);
+                ring.partial.extend((entry.health != Health::Quarantined).then_some(entry));
+            } else if slice.count(&entry.have) + slice.count(&entry.state.trapped) > 0
                 && entry.health != Health::Quarantined
             {
                 ring.partial.push(entry);
@@ -57,24 +71,26 @@ impl<'a> Ring<'a> {
         // A chain that starts at a seed has a tail, where an arrival stalls nobody.
         let shuffle = |entry: &Entry| if ring.seeds.is_empty() { entry.lot() % SHUFFLE_MS } else { 0 };
         let turn = |entry: &Entry| entry.state.since.map(|since| since.saturating_add(shuffle(entry)));
-        ring.places.sort_by_cached_key(|entry| (turn(entry), entry.addr));
+        // Each class keeps together, so that most nodes get all their slices on one link.
+        ring.places.sort_by_cached_key(|entry| (entry.state.part.key(), turn(entry), entry.addr));
         ring.part_rift();
         ring.is_meshed = ring.has_many_slow();
         ring
     }
 
     pub fn loaders(&self) -> Vec<&'a Entry> {
-        self.places.iter().copied().filter(|entry| entry.is_loading()).collect()
+        self.places.iter().copied().filter(|entry| entry.loads(self.slice)).collect()
     }
 
     /// The upstreams of each loader.
     pub fn upstreams(&self) -> Vec<(Addr, Upstreams)> {
         let loaders: Vec<_> =
-            (0..self.places.len()).filter(|&place| self.places[place].is_loading()).collect();
+            (0..self.places.len()).filter(|&place| self.places[place].loads(self.slice)).collect();
         let mut all: Vec<_> =
             loaders.iter().map(|&place| (self.places[place].addr, self.before(place))).collect();
         let relays: Vec<_> =
             (0..all.len()).filter(|&n| self.places[loaders[n]].health != Health::Quarantined).collect();
+        all.extend(self.leaves.iter().map(|leaf| (leaf.addr, self.beside(leaf))));
         if relays.is_empty() {
             return all;
         }
@@ -128,10 +144,24 @@ impl<'a> Ring<'a> {
         slow * MESH_FROM > all
     }
 
+    fn beside(&self, leaf: &Entry) -> Upstreams {
+        let slow_holders = self.partial.iter().filter(|entry| entry.holds(self.slice));
+        let sources = self.places.iter().chain(&self.seeds).chain(slow_holders);
+        let best =
+            sources.min_by_key(|entry| (!entry.reaches(leaf), entry.health, lot(entry.addr, leaf.lot())));
+        Upstreams { primaries: best.map(|entry| entry.addr).into_iter().collect(), standbys: Vec::new() }
+    }
+
     fn before(&self, place: usize) -> Upstreams {
         let (after, before) = (&self.places[place + 1..], &self.places[..place]);
         let mut back = after.iter().chain(before).rev().filter(|entry| entry.health != Health::Quarantined);
-        let primaries = back.next().map(|entry| entry.addr).into_iter().collect();
+        let (last, breadth) = (back.next(), self.places[place].breadth(self.slice));
+        // One that wants much more than we do relays only some of this slice in time, so the rest goes around it.
+        let is_broad = |entry: &&Entry| entry.is_broader(breadth, self.slice);
+        let around =
+            last.filter(|last| is_broad(last)).and_then(|_| back.clone().position(|it| !is_broad(it)));
+        let primaries = last.into_iter().chain(around.and_then(|skipped| back.nth(skipped)));
+        let primaries = primaries.map(|entry| entry.addr).collect();
         // A slow node's link is thinned out by each stream, so it gets few, and serves only its neighbours.
         let is_slow = |entry: &Entry| entry.health > Health::Good;
         // But a mesh is shared out by the stream, so a node that was misjudged needs enough to earn a better verdict.

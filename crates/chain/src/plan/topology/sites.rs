@@ -1,6 +1,6 @@
 //! Rings within rings. A site is a set of domains, or of smaller sites, behind one narrower link.
 //!
-//! The parts of a site form a ring, and the site takes one place in the ring around it. Chunks enter
+//! The branches of a site form a ring, and the site takes one place in the ring around it. Chunks enter
 //! it only at its *gateway*, the domain that has been loading longest, and leave from the domain before
 //! that. A gateway fetches each chunk once, so one copy enters, however late the others come.
 //!
@@ -10,15 +10,16 @@
 use std::{collections::BTreeMap, mem};
 
 use super::ring::{Ring, Upstreams};
-use crate::{Addr, health::Health, plan::roster::entry::Entry};
+use crate::{Addr, Part, health::Health, plan::roster::entry::Entry};
 
-/// The upstreams of each loading domain.
+/// The upstreams of each domain that loads the slice.
 pub fn upstreams<'a>(
     domains: impl Iterator<Item = &'a Entry>,
+    slice: &'a Part,
     is_reader: impl Fn(Addr) -> bool,
 ) -> BTreeMap<Addr, Upstreams> {
     let mut rings = Rings { upstreams: BTreeMap::new(), is_reader };
-    rings.lay(domains.collect());
+    rings.lay(domains.collect(), slice);
     rings.upstreams
 }
 
@@ -38,7 +39,7 @@ struct Rings<F> {
 }
 
 /// A domain or a site, as the ring around it sees it.
-struct Part<'a> {
+struct Branch<'a> {
     /// Stands for it in that ring. If the site has a seed, this is the seed, and so the site imports nothing.
     gateway: &'a Entry,
     /// The domains to fetch from, best first. Never empty.
@@ -48,47 +49,51 @@ struct Part<'a> {
 
 impl<F: Fn(Addr) -> bool> Rings<F> {
     /// Joins the domains of one site in rings, and returns what is seen of them from outside.
-    fn lay<'a>(&mut self, domains: Vec<&'a Entry>) -> Vec<Part<'a>> {
+    fn lay<'a>(&mut self, domains: Vec<&'a Entry>, slice: &'a Part) -> Vec<Branch<'a>> {
         let depth = domains.iter().map(|domain| closeness(domains[0], domain)).min().unwrap_or(0);
-        let (mut parts, mut sites) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        let (mut branches, mut sites) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for domain in domains {
             match domain.state.site.get(depth) {
                 Some(name) => sites.entry(name).or_default().push(domain),
-                None => {
-                    parts.push(Part { gateway: domain, exits: vec![domain.addr], domains: vec![domain.addr] })
-                }
+                None => branches.push(Branch {
+                    gateway: domain,
+                    exits: vec![domain.addr],
+                    domains: vec![domain.addr],
+                }),
             }
         }
-        sites.into_values().for_each(|site| parts.extend(self.lay(site)));
-        let parts: BTreeMap<_, _> = parts.into_iter().map(|part| (part.gateway.addr, part)).collect();
+        sites.into_values().for_each(|site| branches.extend(self.lay(site, slice)));
+        let branches: BTreeMap<_, _> =
+            branches.into_iter().map(|branch| (branch.gateway.addr, branch)).collect();
 
-        let ring = Ring::new(parts.values().map(|part| part.gateway));
+        let ring = Ring::new(branches.values().map(|branch| branch.gateway), slice);
         for (addr, Upstreams { primaries, standbys }) in ring.upstreams() {
-            let parts = &parts;
-            let exit = |rank: usize| move |addr: &Addr| parts[addr].exits.get(rank).copied();
+            let branches = &branches;
+            let exit = |rank: usize| move |addr: &Addr| branches[addr].exits.get(rank).copied();
             let standbys =
                 primaries.iter().take(1).filter_map(exit(1)).chain(standbys.iter().filter_map(exit(0)));
             let primaries = primaries.iter().filter_map(exit(0)).collect();
-            self.feed(&parts[&addr], Upstreams { primaries, standbys: standbys.collect() });
+            self.feed(&branches[&addr], Upstreams { primaries, standbys: standbys.collect() });
         }
-        match Part::around(&ring, &parts) {
+        match Branch::around(&ring, &branches) {
             Some(site) => vec![site],
             // Partial holders must each be reached, so they join the ring outside one by one.
-            None => parts.into_values().collect(),
+            None => branches.into_values().collect(),
         }
     }
 
-    fn feed(&mut self, part: &Part, outer: Upstreams) {
-        let gateway = part.gateway.addr;
+    fn feed(&mut self, branch: &Branch, outer: Upstreams) {
+        let gateway = branch.gateway.addr;
         // Whoever goes around the gateway finds nothing new inside the site.
-        for addr in &part.domains {
+        for addr in &branch.domains {
             let Some(Upstreams { primaries, standbys }) = self.upstreams.get_mut(addr) else { continue };
             if let Some(place) = primaries.iter().take(1).chain(&*standbys).position(|&from| from == gateway)
             {
                 standbys.splice(place..place, outer.primaries.iter().take(1).chain(&outer.standbys).copied());
             }
         }
-        let readers = part.domains.iter().copied().filter(|&addr| addr != gateway && (self.is_reader)(addr));
+        let readers =
+            branch.domains.iter().copied().filter(|&addr| addr != gateway && (self.is_reader)(addr));
         let readers = readers.filter(|_| !outer.primaries.is_empty());
         let own = self.upstreams.entry(gateway).or_default();
         let inner = mem::take(own);
@@ -102,9 +107,9 @@ impl<F: Fn(Addr) -> bool> Rings<F> {
     }
 }
 
-impl<'a> Part<'a> {
-    /// The site whose parts are in this ring, if any of them can relay a whole copy.
-    fn around(ring: &Ring<'a>, parts: &BTreeMap<Addr, Self>) -> Option<Self> {
+impl<'a> Branch<'a> {
+    /// The site whose branches are in this ring, if any of them can relay a whole copy.
+    fn around(ring: &Ring<'a>, branches: &BTreeMap<Addr, Self>) -> Option<Self> {
         let best = ring
             .places
             .iter()
@@ -121,8 +126,8 @@ impl<'a> Part<'a> {
         let exits = spare.iter().chain(relays.iter().rev()).chain(busy);
         Some(Self {
             gateway,
-            exits: exits.flat_map(|entry| &parts[&entry.addr].exits).copied().collect(),
-            domains: parts.values().flat_map(|part| &part.domains).copied().collect(),
+            exits: exits.flat_map(|entry| &branches[&entry.addr].exits).copied().collect(),
+            domains: branches.values().flat_map(|branch| &branch.domains).copied().collect(),
         })
     }
 }
@@ -167,7 +172,8 @@ mod tests {
         }
         let number = |addr: &Addr| usize::from(addr.port());
         let numbers = |addrs: &[Addr]| addrs.iter().map(number).collect();
-        let all = upstreams(roster.entries.values(), |addr| domains[number(&addr)].ends_with('*'));
+        let all =
+            upstreams(roster.entries.values(), &Part::WHOLE, |addr| domains[number(&addr)].ends_with('*'));
         all.iter().map(|(to, from)| (number(to), numbers(&from.primaries), numbers(&from.standbys))).collect()
     }
 

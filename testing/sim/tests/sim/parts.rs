@@ -1,0 +1,65 @@
+//! Hosts that load only parts of a version.
+
+use std::ops::Range;
+
+use chainload_sim::{Fault, Fleet, Model, Scenario, Split, Step, Time, Who, run};
+
+use crate::{for_seconds, load, play, racks};
+
+fn load_part(host: usize, chunks: Range<u32>) -> Step {
+    Step::LoadPart(Who::Host(host), 0, chunks.collect())
+}
+
+/// Replicas of four hosts, each of which needs 33.3 s for its 32.5%. Storage needs 32 s.
+fn split_replicas() -> Scenario {
+    let fleet = Fleet { uplink: 5e6, ..Fleet::larkspur(vec![16, 16, 16, 8, 4, 2, 2], 10_000.0) };
+    let scenario = Scenario::new(fleet, Model { bytes: 128_000_000, files: 200, chunk_bytes: 32_000 });
+    (0..64).fold(scenario, |scenario, host| {
+        scenario.at(0.0, Step::LoadPart(Who::Host(host), 0, Split::Stages.part((host as u32 % 4, 4), 4000)))
+    })
+}
+
+#[test]
+fn split_replicas_load_near_their_floor() {
+    let report = run(&split_replicas(), false).unwrap();
+    assert!(report.slowest(false) <= 33.3 * 1.15, "{report}");
+    assert!(report.storage_copies <= 1.02 && report.uplink_copies <= 1.02, "{report}");
+}
+
+#[test]
+fn split_replicas_go_round_their_faults() {
+    let scenario = split_replicas()
+        .at(5.0, for_seconds(20.0, Who::Hosts(vec![5, 57]), Fault::Slow(0.05)))
+        .at(8.0, for_seconds(20.0, Who::Hosts(vec![22, 63]), Fault::Freeze))
+        .at(12.0, for_seconds(5.0, Who::Heads(2), Fault::Crash));
+    let report = run(&scenario, false).unwrap();
+    assert!(report.slowest(false) <= 33.3 * 1.3 && report.storage_copies <= 1.15, "{report}");
+}
+
+#[test]
+fn whole_loads_and_parts_feed_each_other() {
+    let parts = |scenario: Scenario, at| scenario.at(at, load_part(0, 0..250)).at(at, load_part(2, 150..400));
+    for (parts_at, whole_at) in [(0.0, 30.0), (30.0, 0.0), (0.0, 0.0)] {
+        for report in play(parts(racks(&[2, 2, 1]), parts_at).at(whole_at, load(3)).at(whole_at, load(4))) {
+            assert!(report.waits.len() == 4 && report.storage_copies <= 1.02, "{report}");
+        }
+    }
+}
+
+#[test]
+fn what_nobody_wants_is_not_read_and_a_wider_part_fetches_only_the_rest() {
+    let scenario = racks(&[2, 1]).at(0.0, load_part(0, 0..100)).at(0.0, load_part(2, 50..150));
+    for report in play(scenario.at(1.0, load_part(0, 80..200))) {
+        assert_eq!((report.storage_copies, report.received), (0.5, 1.0), "{report}");
+    }
+}
+
+#[test]
+fn a_part_that_waits_a_minute_for_the_only_head_does_not_read_unbidden() {
+    let mut scenario = Scenario { starved: Time::from_secs(300), ..racks(&[2, 2]) };
+    (scenario.fleet.readers, scenario.fleet.storage_per_node) = (1, 500_000.0);
+    let quarter = |host: u32| load_part(host as usize, host * 100..(host + 1) * 100);
+    for report in play((0..4).fold(scenario, |scenario, host| scenario.at(0.0, quarter(host)))) {
+        assert!(report.false_proofs.is_empty() && report.slowest(false) <= 110.0, "{report}");
+    }
+}
