@@ -314,7 +314,7 @@ impl Head {
             .filter(|&chunk| self.granted.contains(chunk))
             .into_iter()
             .chain(
-                needs.first.iter().flat_map(|first| first.common(&self.granted).iter().collect::<Vec<_>>()),
+                needs.first.as_ref().unwrap_or(&needs.small).common(&self.granted).iter().collect::<Vec<_>>(),
             )
             .chain(self.granted.iter())
             .find(|&chunk| needs.wanted.contains(chunk) && !needs.restoring.contains(chunk))

@@ -26,12 +26,23 @@ pub struct Needs {
     pub restoring: ChunkSet,
     /// Set while a reader takes files as they land: these come first, and then the rest in order.
     pub first: Option<ChunkSet>,
+    /// All but the weights. A head reads these first even for a plain load, since an early one may join it.
+    pub small: ChunkSet,
 }
 
 impl Needs {
     pub fn new(manifest: Arc<Manifest>) -> Self {
         let (part, have, wanted, covered, restoring, first) = Default::default();
-        Self { manifest, part, have, wanted, covered, restoring, first }
+        Self {
+            small: manifest.chunks_besides_weights(),
+            manifest,
+            part,
+            have,
+            wanted,
+            covered,
+            restoring,
+            first,
+        }
     }
 
     pub fn left(&self) -> u32 {

@@ -165,9 +165,9 @@ fn waits_behind_a_plain_load() -> Result<bool> {
     Ok(held() >= 5 * CHUNK)
 }
 
-/// About one round in twenty is spared by chance.
+/// One round in twenty would pass by chance.
 #[test]
 fn an_early_reader_that_joins_a_plain_load_does_not_wait_for_weights() {
     let waits = (0..6).any(|_| waits_behind_a_plain_load().unwrap());
-    chainload_abilities::known_bug("P19a", "it waited", || assert!(!waits, "it waited for the weights"));
+    assert!(!waits, "it waited for the weights");
 }
