@@ -52,8 +52,7 @@ Cut long reports into pieces, or one version's 4 MiB of chunk sets will look lik
 **Turns** (not built). A share may be no reader. The scheduler then passes readers on at least every 10 s, longest waiting first, and a waiting load is told so, which counts as hope
 for its backstop. A version begins with no share, and first chunks are paid from one bucket in the scheduler. That is P7d and P7e. Fleets that cannot reach each other (P7c, P7f) cannot share a cap without starving.
 
-**Parts of a version.** The index knows only versions, so parts need nothing of it. A follower's state gains `wanted: ChunkSet`, and a domain's is the union.
-The fleet's pool is the union of those, less what is held. A ring relays only what its nodes want, so there is one for each set of nodes that want the same chunks.
+**Parts of a version.** The index knows only versions, so parts need nothing of it. They are built: see [slices](slices.md).
 
 ## What each step gains
 
@@ -179,7 +178,6 @@ planner took itself for jammed. That count, which is a term of the rule by which
 
 1. One election, and then one line. Today each new version waits 700 ms for a silent senior, and `chain` is 1,500 lines longer than it was.
 2. Turns, and the cost of an admission (R16a). While storage is down for long, every version still recruits the whole fleet: let the index allow that to a few at a time.
-3. Parts of a version.
-4. Of 9,800 fresh seeds from 41,000,000, five failed, none on promise 5 and none traced: `uneven` 329, `delayed` 159 and 643, and `region` 132 and 478. All but 159 fail without the index too.
-5. Not begun: lossy mates (P6f); many disks feeding one chain;
+3. Of 9,800 fresh seeds from 41,000,000, five failed, none on promise 5 and none traced: `uneven` 329, `delayed` 159 and 643, and `region` 132 and 478. All but 159 fail without the index too.
+4. Not begun: lossy mates (P6f); many disks feeding one chain;
    a node short of CPU being judged slow; keeping `Meter::peaks` across restarts; and 2,400 real agents.

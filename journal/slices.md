@@ -1,0 +1,51 @@
+# Chains for parts of a version
+
+## The problem
+
+A 1.3 TB model is split over four servers, and each needs a third of it. The chains knew only whole versions: one ring in a domain, one among domains, and
+any head could read any chunk. A ring breaks at a node that does not want a chunk, and so does a lane.
+
+## The design
+
+The chunks that the same nodes want are a *slice*, and each slice gets the layout that a version had: its own ring, seeds, lanes and gateways. The planners run their old
+functions once for each slice, and merge the results into one link for each pair of nodes. A domain wants the union of its members' parts. The account that keeps promise 5
+is about chunks, and did not change. Five things had to be added, because a head reads only what it wants.
+
+- An ask names the part that it is for, and a thief robs only a reader that has some of it.
+- The fleet's planner says which slices are still unread. Only their loaders are dealt heads, or count as hope in an inquiry.
+- Heads go to the classes in turn, across domains too. Where classes outnumber heads, the turn moves every 20 s, and those who wait are told so, which slows their backstop.
+- Slices are read abreast. By arithmetic, reading the shared tenth first takes 39 s where the floor is 33.3, and drawing each head's chunks at random takes 35.8.
+- A loader whose part is all read will soon be free to lend, so an inquiry waits for it.
+
+**Options that were not built.** One ring for each class would bring shared files over an uplink once for each class. Relaying unwanted chunks needs memory and link
+that a node does not have. Naming each lane's chunks in a plan would take about two bytes a chunk, so a plan names slices and arcs.
+
+## What each step gains
+
+These are **simulated**, at 1/10,000 of 100 Gb/s links, by `cargo run --release -p chainload-sim --example parts`. A figure is the worst healthy wait over that node's floor,
+which is its part over its link, or the version over storage if that is more. "Mixed" is racks of 16, 16, 16, 8, 4, 2 and 2.
+
+| step | shape | before | after |
+| --- | --- | --- | --- |
+| a class stands together in the ring | mixed, 4 stages | 1.17 to 1.29 | 1.10 to 1.12 |
+| | the same, with classes drawn at random | 1.24 to 1.33 | 1.14 to 1.16 |
+| a node that wants much more is gone around, and carries no lane | one node in eight wants the whole | the least fed node got an eighth of its link | three fifths |
+| lanes in proportion to a slice's share of a node's load, 32 for all of it (not kept) | mixed, 4 stages | 1.10 to 1.12 | 1.13 to 1.16 |
+
+The last was meant to save links where there are hundreds of slices. It is kept with 64 for 32, and its gain was not measured by itself.
+
+@@TABLE
+
+## What failed
+
+- **A few more bytes in each message.** With a fixed size for every message, 720 seeds of whole loads played exactly as before. With true sizes, four tests of pinned orders failed,
+  since a byte or two reorders a run. So all that a message says of parts now goes in an annex, which whole loads do not send (`talk/annex.rs`). That file is there only for this, and can go when the orders next change.
+- **The annex first lost the exits' slices,** and uplinks took in 1.4 copies. The simulator now puts messages through the encoding whenever a scenario has parts, which is how it showed.
+- **Finished loaders did not lend,** since once nothing was left to read when one had finished. With the inquiry's haste, that failed 9 of the first 1,000 random seeds.
+- **"Wait" counted as hope for every part.** Two seeds in 1,900 then waited over a minute behind a mate that they could not reach. It now counts only for a node with no upstream, while no failure is known.
+
+## What remains
+
+- Parts of very different sizes are right, but the narrow ones are slow: they share their upstreams' links, and slices are read abreast whoever waits for them.
+- Where every node wants different scattered chunks, plans are large and costly. A simulated fleet of 64 such nodes read storage at a sixth of its rate for its first 4 s, and was not played to its end.
+- A loader does not lend. If none of a class can read storage, it uses the idle nodes of its own domains, and those of others only once the other slices have been read.
