@@ -41,13 +41,21 @@ impl Split {
 pub fn draw_parts(seed: u64) -> Scenario {
     use Family::*;
     let rng = &mut Rng::with_seed(seed.rotate_left(32));
-    let mut scenario =
-        pick(rng, [Roomy, Roomy, Roomy, Wide, Sited, Views, Churn, Churn, Held, Lopsided]).draw(seed);
+    let mut scenario = pick(
+        rng,
+        [Roomy, Roomy, Roomy, Crowded, Crowded, Crowded, Wide, Sited, Views, Churn, Churn, Held, Lopsided],
+    )
+    .draw(seed);
     let split = pick(rng, [Split::Stages, Split::Experts, Split::Ranges, Split::Scattered]);
     let (classes, whole) = (pick(rng, [2, 3, 4, 6, 16, 64]), pick(rng, [0.0, 0.0, 0.1, 0.5]));
     let (second_readers, floor) = (pick(rng, [0.0, 0.2, 0.7]), scenario.floor());
     let mut script = Vec::new();
-    for (when, step) in std::mem::take(&mut scenario.script) {
+    for (when, mut step) in std::mem::take(&mut scenario.script) {
+        if let Step::Run(_, _, reader) = &mut step
+            && rng.f64() >= whole
+        {
+            reader.files = Rng::with_seed(rng.u64(..u64::from(classes))).u64(..);
+        }
         let (When::At(at), Step::Load(who, model)) = (when, &step) else {
             script.push((when, step));
             continue;

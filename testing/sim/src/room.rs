@@ -21,7 +21,7 @@ impl World<'_> {
     /// After everything that the agent does to its cache.
     pub fn check_memory(&mut self, host: HostId) {
         let cache = self.hosts[host].cache.as_mut().expect("it has memory to check");
-        let harm = check_removals(cache).or_else(|| check_caps(cache));
+        let harm = check_removals(cache).or_else(|| check_trims(cache)).or_else(|| check_caps(cache));
         if let Some(harm) = harm.or_else(|| check_queue(cache, &self.manifests, self.agenda.now)) {
             self.violate("promise 3", format!("host {host} {harm}"));
         }
@@ -50,7 +50,7 @@ impl World<'_> {
         let cache = self.hosts[host].cache.as_ref().expect("it has memory to check");
         let Process { model, reader, ref stage, .. } = cache.processes[&number];
         let lacked_room = matches!(stage, Stage::Queued(queued) if queued.lacked_room)
-            && !cache.fills.values().all(|claim| is_fetched(cache, claim));
+            && !cache.fills.values().flatten().all(|claim| is_fetched(cache, claim));
         let manifest = &self.manifests[model];
         let is_right = match refusal {
             AdmitError::NeverFits { .. } => !fits(manifest, reader, cache.tmpfs.kernel().caps),
@@ -74,7 +74,7 @@ fn check_removals(cache: &Cache) -> Option<String> {
         kernel.siblings(contents).for_each(|other| left.add_all(&other.contents.held()));
         let why = if !leases.is_empty() {
             "leased"
-        } else if filled(cache, Priority::Prefetch).any(|other| other.id == id) {
+        } else if filled(cache, Priority::Prefetch).any(|other| other.0.id == id) {
             "being filled"
         } else if kernel.is_pinned(contents) && !contents.held().is_subset(&left) {
             "pinned"
@@ -85,15 +85,24 @@ fn check_removals(cache: &Cache) -> Option<String> {
     })
 }
 
+fn check_trims(cache: &Cache) -> Option<String> {
+    let is_harmed = |it: &Folder| it.leases.iter().any(|(_, part)| !it.contents.holds_part(part));
+    let id = *cache.tmpfs.kernel().folders.iter().find(|(_, folder)| is_harmed(folder))?.0;
+    Some(format!("took leased files from folder {id}"))
+}
+
 /// What is there, and all that admitted loads may yet write, is within the caps.
 fn check_caps(cache: &Cache) -> Option<String> {
     let kernel = cache.tmpfs.kernel();
     let due = |Folder { contents, bytes, .. }: &Folder| {
-        if !filled(cache, Priority::Prefetch).any(|other| other.id == contents.id) {
+        if !filled(cache, Priority::Prefetch).any(|other| other.0.id == contents.id) {
             return *bytes;
         }
         let Contents { layout, manifest, .. } = contents;
-        layout.files().map(|file| Space::only(layout.tier_of(file), manifest.files()[file].size)).sum()
+        let (claims, mut chunks) = (filled(cache, Priority::Prefetch), contents.held());
+        claims.filter(|it| it.0.id == contents.id).for_each(|it| chunks.add_all(it.part().chunks()));
+        let chunks = chunks.iter().map(|id| manifest.chunk(id));
+        chunks.map(|chunk| Space::only(layout.tier_of(chunk.file), chunk.len.into())).sum()
     };
     let (due, caps) = (kernel.folders.values().map(due).sum::<Space>(), kernel.caps);
     (!due.fits_in(caps)).then(|| format!("has given out {due:?}, with caps of {caps:?}"))
@@ -133,7 +142,7 @@ fn has_room(cache: &Cache, manifest: &Manifest, reader: Reader) -> bool {
             || cache.processes.values().filter_map(told).any(|id| id == folder.contents.id)
     };
     let is_filled =
-        |of: &Manifest| filled(cache, reader.priority).any(|other| other.manifest.digest() == of.digest());
+        |of: &Manifest| filled(cache, reader.priority).any(|other| other.0.manifest.digest() == of.digest());
     let folders = || kernel.folders.values().filter(|folder| folder.has_lease_file);
     let in_use = folders().filter(|folder| is_kept(folder) || is_filled(&folder.contents.manifest));
     let room = kernel.caps - in_use.map(|folder| folder.contents.layout.space).sum();
@@ -143,7 +152,7 @@ fn has_room(cache: &Cache, manifest: &Manifest, reader: Reader) -> bool {
 }
 
 /// The folders that are being written, for loads of this priority or a higher one.
-fn filled(cache: &Cache, priority: Priority) -> impl Iterator<Item = &Contents> {
+fn filled(cache: &Cache, priority: Priority) -> impl Iterator<Item = &Arc<Claim<Replica>>> {
     let loads = cache.processes.values().filter(move |process| process.reader.priority <= priority);
     let loads = loads.filter_map(|process| match &process.stage {
         Stage::Restoring(fill, _) | Stage::Fetching(fill) => Some(&fill.claim),
@@ -151,7 +160,7 @@ fn filled(cache: &Cache, priority: Priority) -> impl Iterator<Item = &Contents> 
     });
     let demotions = cache.demotions.iter().map(|(_, demotion)| &demotion.claim);
     let slots = cache.slots.values().filter(move |_| priority == Priority::Prefetch);
-    loads.chain(demotions).chain(slots).map(|claim| &**claim.0)
+    loads.chain(demotions).chain(slots)
 }
 
 /// Chunks are still on their way to a load that has ended or given way.
@@ -166,8 +175,10 @@ fn is_fetched(cache: &Cache, claim: &Arc<Claim<Replica>>) -> bool {
 
 /// In one tier, with the allowance that `docs/tiers.md` asks for and three pages more.
 fn fits(manifest: &Manifest, reader: Reader, room: Space) -> bool {
-    let pages = manifest.files().len() as u64 + 3;
-    let bytes = manifest.total_bytes() + pages * PAGE_BYTES + 33 * u64::from(manifest.chunk_count());
+    let part = reader.part(manifest);
+    let for_its_folder = if part.is_whole() { 0 } else { 2 * part.files().len() as u64 + 1 };
+    let pages = manifest.files().len() as u64 + for_its_folder + 3;
+    let bytes = part.bytes() + pages * PAGE_BYTES + 33 * u64::from(manifest.chunk_count());
     match reader.placement {
         Placement::Memory => bytes <= room[Tier::Accel].max(room[Tier::Ram]),
         Placement::Only(tier) => bytes <= room[tier],
@@ -175,6 +186,6 @@ fn fits(manifest: &Manifest, reader: Reader, room: Space) -> bool {
 }
 
 fn will_do(contents: &Contents, reader: Reader) -> bool {
-    contents.is_complete()
+    contents.holds_part(&reader.part(&contents.manifest))
         && (reader.placement != Placement::Only(Tier::Accel) || contents.layout.space[Tier::Ram] == 0)
 }

@@ -2,7 +2,7 @@
 
 use chainload_cache::{Placement, Priority};
 use chainload_chain::Budget;
-use chainload_model::{ChunkSet, Digest, FileEntry, Manifest};
+use chainload_model::{ChunkSet, Digest, FileEntry, Manifest, Part};
 
 use crate::{Bucket, HostId, ModelId, Sites, Time};
 
@@ -80,6 +80,8 @@ pub struct Reader {
     pub placement: Placement,
     pub priority: Priority,
     pub no_wait: bool,
+    /// A bit for each file that it wants, over and over.
+    pub files: u64,
     pub lease: Time,
     /// Halfway through its lease another starts. That happens so many times, and then for as long as
     /// a reader with no successors waits on its host.
@@ -317,9 +319,15 @@ impl Reader {
             placement: Placement::Memory,
             priority: Priority::Reader,
             no_wait: false,
+            files: u64::MAX,
             lease,
             successors: None,
         }
+    }
+
+    pub(crate) fn part(self, manifest: &Manifest) -> Part {
+        let files = (0..manifest.files().len()).filter(|file| self.files >> (file % 64) & 1 == 1);
+        Part::new(manifest, files, ChunkSet::default())
     }
 
     pub(crate) fn is_lone(self) -> bool {

@@ -6,13 +6,14 @@ use std::{
     collections::BTreeMap,
     ops::Deref,
     rc::Rc,
+    sync::Arc,
 };
 
 use chainload_cache::{
     decisions::{Contents, Ledger, PendingRemoval, ReplicaId, Space, StoredReplica, TierBackend},
     policy::ReuseGap,
 };
-use chainload_model::{ChunkId, ChunkSet, Digest, ModelRef};
+use chainload_model::{ChunkId, ChunkSet, Digest, ModelRef, Part};
 
 use crate::{Memory, Time, ms};
 
@@ -35,8 +36,10 @@ pub struct Folder {
     /// As its record and its marks have them.
     pub contents: Contents,
     pub bytes: Space,
-    /// The numbers of the processes that hold one.
-    pub leases: Vec<u64>,
+    /// The numbers of the processes that hold one, and what each is for.
+    pub leases: Vec<(u64, Part)>,
+    /// Those that have been given folders of their own.
+    pub parts: Vec<Arc<Part>>,
     pub has_lease_file: bool,
     /// When the last of its files will have been unlinked.
     gone_at: Option<Time>,
@@ -139,11 +142,11 @@ impl Replica {
         self.manifest.chunks_of_file(file).for_each(|id| self.write(id));
     }
 
-    /// Copies in what the version's other folders hold.
-    pub fn restore(&self) {
+    /// Copies in what the version's other folders hold of the part.
+    pub fn restore(&self, part: &Part) {
         let mut found = ChunkSet::default();
         self.tmpfs.kernel().siblings(self).for_each(|folder| found.add_all(&folder.contents.held()));
-        found.without(&self.held()).iter().for_each(|id| self.write(id));
+        found.common(part.chunks()).without(&self.held()).iter().for_each(|id| self.write(id));
     }
 }
 
@@ -167,6 +170,7 @@ impl TierBackend for Tmpfs {
             contents: copy_of(&contents),
             bytes: Space::only(contents.layout.home, PAGE_BYTES),
             leases: Vec::new(),
+            parts: Vec::new(),
             has_lease_file: true,
             gone_at: None,
         };
@@ -193,7 +197,27 @@ impl StoredReplica for Replica {
     }
 
     fn lease_ids(&self) -> Vec<u64> {
-        self.folder().leases.clone()
+        self.folder().leases.iter().map(|(number, _)| *number).collect()
+    }
+
+    fn parts(&self) -> Vec<Arc<Part>> {
+        self.folder().parts.clone()
+    }
+
+    fn is_leased_for(&self, part: &Part) -> bool {
+        self.folder().leases.iter().any(|(_, leased)| leased == part)
+    }
+
+    /// Does as it is told, leased or not.
+    fn unlink(self: Arc<Self>, files: Vec<usize>, _busy: Arc<()>) {
+        for file in files {
+            let mut folder = self.folder();
+            let held = folder.contents.held().common(&self.manifest.chunks_of_file(file).collect());
+            folder.bytes[self.layout.tier_of(file)] -= self.manifest.bytes_of(&held);
+            folder.contents.set_file_held(file, false);
+            folder.parts.retain(|part| !part.uses(&self.manifest, file));
+            self.forget_writes(file);
+        }
     }
 
     fn end_leases(&self) -> bool {

@@ -70,7 +70,7 @@ impl Contents {
     }
 
     /// The file has gone.
-    pub(crate) fn forget_writes(&self, file: usize) {
+    pub fn forget_writes(&self, file: usize) {
         self.chunks.lock().begun.remove_range(self.manifest.chunks_of_file(file));
     }
 

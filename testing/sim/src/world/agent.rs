@@ -232,8 +232,9 @@ impl World<'_> {
         self.kept_bytes += u64::from(manifest.chunk(chunk).len);
         self.accounts[model].first_held[chunk as usize].get_or_insert(now);
         self.accounts[model].in_rack[self.network.rack_of[host]].insert(chunk);
-        let wanted = copy.wanted();
-        let share = wanted.intersection_len(&copy.have) as f64 / wanted.len() as f64;
+        let share_of = |part: &ChunkSet| part.intersection_len(&copy.have) as f64 / part.len() as f64;
+        let shares = copy.parts.iter().filter(|part| part.contains(chunk)).map(share_of);
+        let share = shares.fold(copy.have.len() as f64 / f64::from(manifest.chunk_count()), f64::max);
         if share == 1.0 {
             self.agenda.after(Time::ZERO, Due::Agent(host, Task::Restock(model)));
         }

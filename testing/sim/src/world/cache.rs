@@ -35,7 +35,7 @@ pub struct Cache {
     /// This and all below die with the agent.
     pub ledger: Option<Ledger<Tmpfs>>,
     /// What each model's node was last told to fill.
-    pub fills: BTreeMap<ModelId, Arc<Claim<Replica>>>,
+    pub fills: BTreeMap<ModelId, Vec<Arc<Claim<Replica>>>>,
     /// Chunks on their way.
     pub slots: BTreeMap<(ModelId, ChunkId), Arc<Claim<Replica>>>,
     /// Each with the time when it ends.
@@ -63,9 +63,11 @@ impl Cache {
         }
     }
 
-    /// Returns false if no load of the model is admitted.
+    /// Returns false if no load of the chunk is admitted.
     pub fn open_slot(&mut self, model: ModelId, chunk: ChunkId) -> bool {
-        self.fills.get(&model).map(|claim| self.slots.insert((model, chunk), claim.clone())).is_some()
+        let claim =
+            self.fills.get(&model).into_iter().flatten().find(|it| it.part().chunks().contains(chunk));
+        claim.map(|claim| self.slots.insert((model, chunk), claim.clone())).is_some()
     }
 
     pub fn close_slot(&mut self, model: ModelId, chunk: ChunkId, has_landed: bool) {
@@ -142,7 +144,7 @@ impl World<'_> {
         let (now, cache) = (self.agenda.now, self.hosts[host].cache.as_mut().expect("it is polled"));
         let ledger = cache.ledger.get_or_insert_with(|| cache.tmpfs.open());
         for (_, demotion) in cache.demotions.extract_if(.., |(end, _)| *end <= now) {
-            demotion.claim.0.restore();
+            demotion.claim.0.restore(demotion.claim.part());
             drop(demotion);
             ledger.refresh();
         }
@@ -187,7 +189,7 @@ impl World<'_> {
                         priority,
                         no_wait,
                         has_lease: false,
-                        part: None,
+                        part: Some(process.reader.part(&self.manifests[model]).into()),
                     }],
                 );
                 self.last_number += 1;
@@ -204,9 +206,12 @@ impl World<'_> {
                     let Admitted { claim, preempted } = admitted.remove(0);
                     queued.ticket.leave(ledger);
                     let has_source =
-                        !claim.0.is_complete() && cache.tmpfs.kernel().siblings(&claim.0).count() > 1;
+                        !claim.is_complete() && cache.tmpfs.kernel().siblings(&claim.0).count() > 1;
                     let end = now + COPYING.mul_f64(self.rng.f64() * f64::from(has_source));
                     let id = claim.0.id;
+                    if !claim.part().is_whole() && !claim.0.folder().parts.contains(claim.part()) {
+                        claim.0.folder().parts.push(claim.part().clone());
+                    }
                     process.stage = Stage::Restoring(Fill { claim, preempted }, end);
                     self.trace(|| format!("h{host} m{model} reader {number}: admitted to folder {id}"));
                 }
@@ -237,10 +242,10 @@ impl World<'_> {
                 self.note("cache: a prefetch gave way");
             }
             Stage::Restoring(fill, end) if *end <= now => {
-                fill.claim.0.restore();
+                fill.claim.0.restore(fill.claim.part());
                 process.stage = Stage::Fetching(fill.clone());
             }
-            Stage::Fetching(fill) if fill.claim.0.is_complete() => {
+            Stage::Fetching(fill) if fill.claim.is_complete() => {
                 ledger.refresh();
                 process.stage = Stage::Told(fill.claim.0.id, Some(fill.claim.clone()));
                 let (took, was_struck) = (now - process.began, host_state.was_struck);
@@ -262,24 +267,24 @@ impl World<'_> {
         let stages = || {
             cache.processes.values().filter(|process| process.model == model).map(|process| &process.stage)
         };
-        let fill = stages().find_map(|stage| {
+        let fills = stages().filter_map(|stage| {
             if let Stage::Fetching(fill) = stage { Some(fill.claim.clone()) } else { None }
         });
+        let fills = Vec::from_iter(fills);
         let is_asking = stages().any(|stage| matches!(stage, Stage::Asking));
         let held = cache.ledger.as_ref().and_then(|ledger| ledger.held(self.manifests[model].digest()));
 
         let before = (copy.has_manifest, copy.asked.is_some(), copy.is_admitted);
         copy.has_manifest = held.is_some() || copy.has_manifest && copy.transfer.is_some();
-        copy.is_admitted = fill.is_some();
-        copy.parts = vec![ChunkSet::all(self.manifests[model].chunk_count())];
+        copy.is_admitted = !fills.is_empty();
+        let wanted = copy.wanted();
+        copy.parts = fills.iter().map(|claim| claim.part().chunks().clone()).collect();
         copy.asked = (copy.is_admitted || is_asking && !copy.has_manifest).then(|| copy.asked.unwrap_or(now));
-        match fill {
-            Some(claim) => cache.fills.insert(model, claim),
-            None => cache.fills.remove(&model),
-        };
+        cache.fills.insert(model, fills);
         let had: ChunkSet = mem::replace(&mut copy.have, held.unwrap_or_default());
-        let has_changed =
-            had != copy.have || before != (copy.has_manifest, copy.asked.is_some(), copy.is_admitted);
+        let has_changed = had != copy.have
+            || wanted != copy.wanted()
+            || before != (copy.has_manifest, copy.asked.is_some(), copy.is_admitted);
         if !had.is_subset(&copy.have) {
             self.note("cache: eviction");
             self.note_loss(model);

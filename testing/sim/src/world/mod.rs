@@ -164,7 +164,10 @@ impl<'a> World<'a> {
         let mut world = Self {
             scenario,
             is_traced,
-            has_parts: scenario.script.iter().any(|(_, step)| matches!(step, Step::LoadPart(..))),
+            has_parts: scenario.script.iter().any(|(_, step)| match step {
+                Step::Run(_, _, reader) => reader.files != u64::MAX,
+                step => matches!(step, Step::LoadPart(..)),
+            }),
             rng: fastrand::Rng::with_seed(scenario.seed),
             agenda: Agenda::new(),
             network: Network::new(fleet),

@@ -102,7 +102,7 @@ impl World<'_> {
                         .kernel()
                         .folders
                         .entry(id)
-                        .and_modify(|folder| folder.leases.retain(|&it| it != number))
+                        .and_modify(|folder| folder.leases.retain(|(it, _)| *it != number))
                 }
                 _ => {}
             }
@@ -110,15 +110,17 @@ impl World<'_> {
     }
 
     fn lock(&mut self, host: HostId, number: u64) {
-        let cache = self.cache(host);
+        let cache = self.hosts[host].cache.as_mut().expect("it has readers");
         let process = cache.processes.get_mut(&number).expect("it acts");
         let (model, reader) = (process.model, process.reader);
         let Stage::Told(id, claim) = std::mem::replace(&mut process.stage, Stage::Asking) else {
             unreachable!("only a reader that was told takes a lock");
         };
         let mut kernel = cache.tmpfs.kernel();
+        let part = reader.part(&self.manifests[model]);
         let folder = kernel.folders.get_mut(&id).filter(|folder| folder.has_lease_file);
-        let is_locked = folder.map(|folder| folder.leases.push(number)).is_some();
+        let folder = folder.filter(|folder| part.is_whole() || folder.parts.iter().any(|it| **it == part));
+        let is_locked = folder.map(|folder| folder.leases.push((number, part))).is_some();
         drop(kernel);
         if is_locked {
             process.stage = Stage::Leasing(id);
