@@ -7,6 +7,7 @@ import collections
 import json
 import signal
 import sys
+from collections.abc import Iterator
 
 EXCUSE_GRACE_SECONDS = 2  # Answers already on the wire when a fault heals.
 CTIME_LAG_SECONDS = 0.01  # The kernel stamps files by its last tick.
@@ -36,7 +37,7 @@ class History:
         """What a load should see. The files of the versions that it takes `--with` have a prefix."""
         prefixes = ["", *(f"with{number}/" for number in range(len(refs(asked)) - 1))]
         parts = zip(prefixes, (self.versions.get(ref, {"hashes": {}})["hashes"] for ref in refs(asked)))
-        return {prefix + path: digest for prefix, hashes in parts for path, digest in hashes.items()}
+        return within(asked, {prefix + path: digest for prefix, hashes in parts for path, digest in hashes.items()})
 
     def views(self):
         """Everything a reader saw, beside what it should have seen."""
@@ -58,6 +59,11 @@ class History:
 
 def refs(asked):
     return [asked["ref"], *asked.get("also", [])]
+
+
+def within(asked: dict, by_path: dict) -> dict:
+    """What is said of the files in a load's part."""
+    return {path: by_path[path] for path in asked.get("only") or by_path}
 
 
 def killed_before(load, step):
@@ -182,7 +188,7 @@ def has_cause(history, load):
         return code == 66
     if code == 73:
         caps = history.nodes[asked["node"]]["caps"]
-        sizes = [size for ref in set(refs(asked)) for size in history.versions[ref]["sizes"].values()]
+        sizes = [size for ref in set(refs(asked)) for size in within(asked, history.versions[ref]["sizes"]).values()]
         return not can_fit(sizes, caps["accel"], 0 if "accel" in flags else caps["ram"])
     if code == 75:
         return "--no-wait" in flags
@@ -293,6 +299,18 @@ def once_per_domain(history):
                 )
 
 
+def only_wanted_files_are_read(history: History) -> Iterator[str]:
+    """For versions of which parts were loaded in a calm."""
+    for calm in history.of["calm"]:
+        for ref in calm["refs"]:
+            asks, version = [it for it in history.of["asked"] if it["ref"] == ref], history.versions[ref]
+            reads = chunk_reads(history, calm, ref) if any(it.get("only") for it in asks) else {}
+            for (path, index), (read, *_) in reads.items():
+                parts = (within(it, version["sizes"]) for it in asks if it["t"] <= read["t"])
+                if not any(path.removeprefix(version["folder"] + "/") in part for part in parts):
+                    yield f"chunk {index} of {path} was read at t={read['since']}, before anyone wanted it"
+
+
 def run_is_transparent(history):
     for load in history.loads:
         asked, ended = load["asked"], load.get("ended")
@@ -353,6 +371,7 @@ CHECKS = {
     errors_have_cause: "promise 4",
     whole_readers_run_on: "promise 4",
     once_per_domain: "promise 5",
+    only_wanted_files_are_read: "parts",
     healthy_keep_pace: "stragglers",
     run_is_transparent: "interface",
     store_is_respected: "interface",

@@ -46,6 +46,11 @@ def read_again(history):
             history.of["served"] += [reads[0] for reads in judge.chunk_reads(history, calm, ref).values()]
 
 
+def ask_for_one_file(history: judge.History) -> None:
+    for asked in history.of["asked"]:
+        asked["only"] = list(history.hashes(asked))[:1]
+
+
 def excused(history, how="evicted"):
     """From `drops.py`: a read, the repeat that promise 5 allows, and what storage saw before it answered."""
     calm = next(calm for calm in history.of["calm"] if calm["name"] == f"the only copy is {how}")
@@ -102,6 +107,7 @@ LIES = [
     (judge.right_bytes, lambda h: reader(h)["last"]["opened"].update({"w-4.bin": "0"})),
     (judge.whole_version, lambda h: reader(h)["first"]["opened"].pop("empty")),
     (judge.whole_version, lambda h: reader(h)["first"]["opened"].update(extra="0")),
+    (judge.whole_version, ask_for_one_file),
     (judge.early_files_are_whole, lambda h: look_early(h, opened={"w-4.bin": "0"})),
     (judge.early_files_are_whole, lambda h: look_early(h, opened={"w-4.bin": "[Errno 2] No such file"})),
     (judge.early_files_are_whole, lambda h: look_early(h, listed=["w-4.bin"])),
@@ -133,6 +139,7 @@ LIES = [
     (judge.once_per_domain, drop_with_room_to_spare),
     (judge.once_per_domain, lambda h: call_it_calm(h, "in-memory")),
     (judge.once_per_domain, lambda h: call_it_calm(h, "on-disk")),
+    (judge.only_wanted_files_are_read, ask_for_one_file),
     (judge.healthy_keep_pace, lambda h: reader(h).update(timed={"seconds": 0, "what": "doctored"})),
     (judge.run_is_transparent, lambda h: reader(h)["first"].update(places=["/var/cache"])),
     (judge.run_is_transparent, lambda h: reader(h)["first"].update(writable=["w-4.bin"])),

@@ -25,6 +25,7 @@ from cases import (
     mounts,
     neighbours,
     orders,
+    parts,
     restore,
     rollouts,
     sites,
@@ -45,7 +46,7 @@ RECOVERY_SECONDS = 30  # From the last fault until promise 5 applies again. The 
 # These come last and draw from their own generators, so adding one changes nothing else that a seed draws.
 MODULES = [crawl, rollouts, tiers, commands, fleets, council, mounts, views]
 MODULES += [mirrors, uneven, coded, exhaustion, neighbours, early, restore, sites, tempest, delays, stalls, upgrade]
-MODULES += [orders]
+MODULES += [orders, parts]
 DIRECTED = {module.__name__.removeprefix("cases."): module for module in MODULES}
 STRETCHES = ["storms", *DIRECTED, "combinations"]
 

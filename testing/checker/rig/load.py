@@ -15,19 +15,23 @@ PATIENCE_SECONDS = 120  # "Eventually", for loads that take a second.
 
 
 class Load:
-    def __init__(self, node, ref, hold=0.0, style="plain", flags=(), also=()):
-        """Holds the model, and the versions in `also`, for `hold` seconds, or until `release` if that is None."""
+    def __init__(self, node, ref, hold=0.0, style="plain", flags=(), also=(), only=()):
+        """Holds the model, and the versions in `also`, for `hold` seconds, or until `release` if that is None.
+
+        `only` names the files of a part.
+        """
         cluster = node.cluster
         self.node, self.ref, self.hold, self.style, self.record = node, ref, hold, style, node.record
         self.id = len(cluster.loads)
         self.started = self.holding = self.ended = False
         self.code = None
         code = self.id % 3 * 21  # None of chainload's own.
-        self.note("asked", node=node.name, ref=ref, style=style, flags=list(flags), code=code, also=list(also))
+        lists = {"flags": list(flags), "also": list(also), "only": list(only)}
+        self.note("asked", node=node.name, ref=ref, style=style, code=code, **lists)
         reader = [PYTHON, "-IS", cluster.work / "reader.py", style, str(code), "{}"]
         reader += [f"{{with{number}}}" for number in range(len(also))]
         flags = [*flags, *(f"--with=with{number}={other}" for number, other in enumerate(also))]
-        flags += ["--early"] * (style == "early")
+        flags += ["--early"] * (style == "early") + [f"--only={path}" for path in only]
         self.errors = cluster.work / f"load-{self.id}.log"
         with open(self.errors, "w") as errors:
             self.process = subprocess.Popen(
