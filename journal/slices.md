@@ -30,11 +30,24 @@ which is its part over its link, or the version over storage if that is more. "M
 | a class stands together in the ring | mixed, 4 stages | 1.17 to 1.29 | 1.10 to 1.12 |
 | | the same, with classes drawn at random | 1.24 to 1.33 | 1.14 to 1.16 |
 | a node that wants much more is gone around, and carries no lane | one node in eight wants the whole | the least fed node got an eighth of its link | three fifths |
+| the plan goes around a slow node, and around a domain for the slices that only its slow members want | two slow nodes of one class, one alone in its rack | 1.54 | 1.27, and 1.28 to 1.45 in three other orders |
+| a holder of a part is slow only if its loader is short of chunks | whole loads from two such holders | up to 1.19 copies read | 1.00 |
 | lanes in proportion to a slice's share of a node's load, 32 for all of it (not kept) | mixed, 4 stages | 1.10 to 1.12 | 1.13 to 1.16 |
 
 The last was meant to save links where there are hundreds of slices. It is kept with 64 for 32, and its gain was not measured by itself.
 
-@@TABLE
+Four seeds of each shape, before the two steps about slow nodes and holders. With no faults, storage was read at most 1.000 times, and no uplink took in over 1.04 copies.
+
+| shape | floors |
+| --- | --- |
+| mixed, 2, 4 or 6 stages | 1.06 to 1.13 |
+| mixed, 4 stages drawn at random, or arriving over 10 s | 1.14 to 1.17 |
+| 16 racks of 4, or 48 of one, 4 stages | 1.08 to 1.11 |
+| 4 racks of 16, 16 classes of experts | 1.06 to 1.07 |
+| mixed, 64 classes of experts, on an earlier build | 1.04 to 1.05 |
+| mixed or racks of 4, with two nodes slow, two frozen and two heads dead | 1.19 to 1.32 |
+| mixed, 4 stages and one node in eight whole, on an earlier build | 1.23 to 1.40 for the parts, and 1.04 to 1.06 for the wholes |
+| 16 nodes with random ranges of any length, on an earlier build | 1.80 to 2.06, though the last ends by 105 s |
 
 ## What failed
 
@@ -46,6 +59,7 @@ The last was meant to save links where there are hundreds of slices. It is kept 
 
 ## What remains
 
+- The node after a slow one can get too little from the one before, and is then judged slow itself. That is the 1.45 above.
 - Parts of very different sizes are right, but the narrow ones are slow: they share their upstreams' links, and slices are read abreast whoever waits for them.
 - Where every node wants different scattered chunks, plans are large and costly. A simulated fleet of 64 such nodes read storage at a sixth of its rate for its first 4 s, and was not played to its end.
 - A loader does not lend. If none of a class can read storage, it uses the idle nodes of its own domains, and those of others only once the other slices have been read.

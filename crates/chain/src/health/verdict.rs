@@ -4,7 +4,7 @@
 //! and a holder with what the loaders could take. Being slow is no failure, and never lets a domain read a chunk twice.
 //! Only a link that has fallen to a sliver of what it once carried does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Addr, Time, ms,
@@ -84,6 +84,8 @@ pub struct OutlierDetector {
     trickling: BTreeMap<Addr, bool>,
     /// Those that a loader waits on in vain, and whether that loader is stalled.
     awaited: BTreeMap<Addr, bool>,
+    /// Those of them whose loader is short of chunks from all its sources together.
+    starving: BTreeSet<Addr>,
 }
 
 impl OutlierDetector {
@@ -102,6 +104,7 @@ impl OutlierDetector {
                 detector.potential = detector.potential.max(stats.potential as f64);
                 if let Some(upstream) = stats.waiting_on {
                     *detector.awaited.entry(upstream).or_default() |= stats.is_stalled && !stats.has_fallen;
+                    detector.starving.extend((rate < stats.potential as f64 * SLOW).then_some(upstream));
                 }
             }
         }
@@ -109,6 +112,10 @@ impl OutlierDetector {
         *peak = if has_loaders { peak.max(detector.fastest) } else { 0.0 };
         detector.fastest = *peak;
         detector
+    }
+
+    pub fn starves_a_loader(&self, addr: Addr) -> bool {
+        self.starving.contains(&addr)
     }
 
     pub fn is_awaited(&self, addr: Addr) -> bool {

@@ -130,12 +130,14 @@ impl DomainPlanner {
         accused.sort();
         accused.dedup();
         let seniors = directory.members.iter().take_while(|&&addr| addr != lines.me);
-        let classes = &Part::classes(self.roster.relays().map(|state| &state.part));
+        let part = Part::union(self.roster.relays().map(|it| &it.state.part)).or_whole();
+        // Without its class, a slice seems to share a link with all the others, and so is sent around us.
+        let prompt = self.roster.relays().filter(|it| it.is_able() && it.state.part != Part::WHOLE);
         let count = self.roster.chunk_count().unwrap_or(0);
         FollowerState {
             want: self.want(),
-            part: Part::new(&Part::union(classes).or_whole().select(ChunkSet::all(count)), count),
-            classes: classes.iter().filter(|class| **class != Part::WHOLE).cloned().collect(),
+            part: Part::new(&part.select(ChunkSet::all(count)), count),
+            classes: Part::classes(prompt.map(|it| &it.state.part)),
             is_bystander: false,
             site: directory.site.clone(),
             since: self.roster.since(),

@@ -189,7 +189,7 @@ pub struct FollowerState {
     /// What it is loading, or last was.
     #[serde(skip)]
     pub part: Part,
-    /// The different parts of a domain's members, other than the whole.
+    /// The different parts of a domain's able members, other than the whole.
     #[serde(skip)]
     pub classes: Vec<Part>,
     /// It has joined only because a planner of its own domain asked, and does not know of anyone who needs it.

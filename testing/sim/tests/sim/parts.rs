@@ -50,7 +50,8 @@ fn whole_loads_and_parts_feed_each_other() {
 fn what_nobody_wants_is_not_read_and_a_wider_part_fetches_only_the_rest() {
     let scenario = racks(&[2, 1]).at(0.0, load_part(0, 0..100)).at(0.0, load_part(2, 50..150));
     for report in play(scenario.at(1.0, load_part(0, 80..200))) {
-        assert_eq!((report.storage_copies, report.received), (0.5, 1.0), "{report}");
+        // Manifests count too. One chunk more would add a three-hundredth.
+        assert!(report.storage_copies == 0.5 && report.received < 1.002, "{report}");
     }
 }
 

@@ -94,11 +94,9 @@ impl Roster {
         entry.state.part.meets(&self.unread)
     }
 
-    /// The states of loaders, and of those that have finished, so that finishing changes no slice.
-    pub fn relays(&self) -> impl Iterator<Item = &FollowerState> {
-        let relays =
-            self.present().filter(|it| it.is_loading() || (it.state.since.is_some() && it.is_complete()));
-        relays.map(|entry| &entry.state)
+    /// Loaders, and those that have finished, so that finishing changes no slice.
+    pub fn relays(&self) -> impl Iterator<Item = &Entry> {
+        self.present().filter(|it| it.is_loading() || (it.state.since.is_some() && it.is_complete()))
     }
 
     /// How many wanted chunks nobody holds.
@@ -219,9 +217,11 @@ impl Roster {
         let count = self.chunk_count().unwrap_or(0);
         let loaders = self.present().filter(|entry| entry.is_loading());
         self.wanted = Part::union(loaders.map(|entry| &entry.state.part)).or_whole();
-        self.classes = Part::classes(self.relays().map(|state| &state.part));
-        self.slices = Part::slices(&self.classes, count);
-        let of_nodes = Part::classes(self.relays().flat_map(|state| &state.classes).chain(&self.classes));
+        self.classes = Part::classes(self.relays().map(|it| &it.state.part));
+        // What a domain relays promptly takes another way than the rest of its part.
+        let prompt = Vec::from_iter(self.relays().map(|it| Part::union(&it.state.classes).or_whole()));
+        self.slices = Part::slices(&Part::classes(self.classes.iter().chain(&prompt)), count);
+        let of_nodes = Part::classes(self.relays().flat_map(|it| &it.state.classes).chain(&self.classes));
         self.grants.slices = Part::slices(&of_nodes, count);
     }
 

@@ -6,7 +6,7 @@ use chainload_model::{ChunkSet, MAX_CHUNKS};
 
 use super::{Roster, entry::Entry};
 use crate::{
-    Addr, Cause, Note, Proof, Time, Want,
+    Addr, Cause, Note, Part, Proof, Time, Want,
     health::{Health, OutlierDetector},
     talk::{Level, Lines, LinkStats},
     timing::{ANSWER, BEAT, FAR, IDLE_BEAT, PENALTY, PROOF},
@@ -48,7 +48,12 @@ impl Roster {
                 (entry.stats.speed.max(entry.tested_speed), may_be_far && entry.stats.is_far);
             let stats = LinkStats { speed, has_fallen, is_far, ..entry.stats };
             let finding = detector.grade(entry.addr, &stats, entry.is_loading(), entry.grade.health());
-            entry.grade.update(finding, lines);
+            // Holders of parts share a loader's link, so none of them is asked for all that it can give.
+            let is_excused = (entry.grade.health(), finding.0) == (Health::Good, Health::Slow)
+                && !(entry.is_loading()
+                    || entry.holds(&Part::WHOLE)
+                    || detector.starves_a_loader(entry.addr));
+            entry.grade.update(if is_excused { (Health::Good, Time::ZERO) } else { finding }, lines);
             let is_silent = entry.is_closed || lines.overdue(entry.conn) > ANSWER - BEAT;
             let delay = if is_silent { lines.now - entry.heard } else { lines.queueing(entry.conn) };
             let late = lines.waited_for_answer(lines.now - delay);

@@ -157,9 +157,10 @@ impl<'a> Ring<'a> {
         let mut back = after.iter().chain(before).rev().filter(|entry| entry.health != Health::Quarantined);
         let (last, breadth) = (back.next(), self.places[place].breadth(self.slice));
         // One that wants much more than we do relays only some of this slice in time, so the rest goes around it.
-        let is_broad = |entry: &&Entry| entry.is_broader(breadth, self.slice);
-        let around =
-            last.filter(|last| is_broad(last)).and_then(|_| back.clone().position(|it| !is_broad(it)));
+        // So does a slow one. Standbys would see to that, but among parts each has too many to serve.
+        let avoids_slow = *self.slice != Part::WHOLE && self.places[place].is_able();
+        let lags = |it: &&Entry| it.is_broader(breadth, self.slice) || (avoids_slow && !it.is_able());
+        let around = last.filter(|last| lags(last)).and_then(|_| back.clone().position(|it| !lags(it)));
         let primaries = last.into_iter().chain(around.and_then(|skipped| back.nth(skipped)));
         let primaries = primaries.map(|entry| entry.addr).collect();
         // A slow node's link is thinned out by each stream, so it gets few, and serves only its neighbours.
