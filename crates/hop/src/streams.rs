@@ -4,7 +4,6 @@
 //! and crowd out other sources.
 
 use std::{
-    ops::RangeInclusive,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
@@ -16,8 +15,10 @@ pub const STREAM_BYTES: u64 = 8 << 20;
 const PROVEN_STREAMS: usize = 2;
 /// Passing on what a stream takes in needs a third of another core, or more.
 const STREAMS_A_CORE: f64 = 0.75;
+/// Any machine may have this many. But more busy ones than cores only push each other's bytes out of the cores' caches.
+const FEW_STREAMS: usize = 10;
 /// Of those that the CPU holds back.
-const MAX_BUSY_STREAMS: RangeInclusive<usize> = 10..=40;
+const MAX_BUSY_STREAMS: usize = 40;
 /// Of those that the network holds back. Where it gives each 5 Gb/s, as a cloud does, 400 Gb/s needs eighty.
 pub(crate) const MAX_STREAMS: usize = 128;
 /// Those are added only while each has this much queued, which is the window of 3 Gb/s.
@@ -53,9 +54,10 @@ pub fn choose<'a, T>(streams: impl Iterator<Item = (T, &'a Queue)>, cores: usize
         least_busy = least_busy.filter(|&(_, least)| least <= queued).or(Some((stream, queued)));
     }
     let for_cores = (cores as f64 * STREAMS_A_CORE) as usize;
+    let few = if 2 * waiting > count { FEW_STREAMS } else { FEW_STREAMS.min(cores) };
     let full_bytes = match count {
         ..PROVEN_STREAMS => STREAM_BYTES,
-        _ if count < for_cores.clamp(*MAX_BUSY_STREAMS.start(), *MAX_BUSY_STREAMS.end()) => STREAM_BYTES / 2,
+        _ if count < for_cores.clamp(few, MAX_BUSY_STREAMS) => STREAM_BYTES / 2,
         // A new stream counts as busy, so their number grows by half at a time.
         ..MAX_STREAMS if 3 * waiting > 2 * count => CAPPED_STREAM_BYTES,
         _ => u64::MAX,
@@ -87,7 +89,7 @@ mod tests {
 
     #[test]
     fn busy_streams_get_as_much_help_as_there_are_cores_for() {
-        for (cores, most) in [(2, 10), (32, 24), (192, 40)] {
+        for (cores, most) in [(4, 4), (8, 8), (12, 10), (32, 24), (192, 40)] {
             assert_eq!(chosen(cores, &vec![5; most - 1], 1000.0, false), None);
             assert_eq!(chosen(cores, &vec![50; most], 1000.0, false), Some(0));
         }

@@ -18,7 +18,7 @@ const MOVING: f64 = 0.35e-9;
 /// What coded bytes add to that, since they cannot leave by `sendfile`.
 const COPYING: f64 = 0.1e-9;
 /// What each byte on an encrypted link adds, with that same copy.
-const ENCRYPTING: f64 = 0.45e-9;
+const ENCRYPTING: f64 = 0.3e-9;
 /// What coding leaves of BF16.
 const CODED_SIZE: f64 = 0.68;
 /// The share of its cores that a load keeps busy at best, since its threads also wait for each other.
