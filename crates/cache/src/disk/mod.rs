@@ -1,8 +1,9 @@
 //! A disk can hang as well as fail. So whatever a load or a peer needs of it goes through a watchdog, on a
-//! thread that holds no slot and no claim. While it hangs, the disk's chunks count as absent.
+//! thread that holds no slot and no claim while it waits. While it hangs, the disk's chunks count as absent.
 //!
 //! Async code waits for the disk through [`apart`], never on its own thread or in the pool that cached loads need.
 
+mod reading;
 pub(crate) mod review;
 mod sync;
 pub(crate) mod threads;
@@ -20,7 +21,6 @@ use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::{Advice, fadvise};
 use tokio::sync::{Semaphore, oneshot};
 
-use self::threads::PIECE_BYTES;
 pub(crate) use self::{
     sync::SYNC_TIMEOUT,
     threads::{DiskThread, READERS, STALL_TIMEOUT, hangs, in_parallel},
@@ -29,12 +29,7 @@ use crate::{
     Tier,
     shared::SharedLedger,
     tiers::{
-        coded::{Take, Unpacked, Unpacker, read_stored},
-        files::{is_shortage, open_for_writing},
-        folders::PREFETCHED,
-        open::probe_granule,
-        replica::Replica,
-        root::TierPath,
+        files::open_for_writing, folders::PREFETCHED, open::probe_granule, replica::Replica, root::TierPath,
     },
 };
 
@@ -73,7 +68,7 @@ impl Disk {
         helper: &mut DiskThread,
         call: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
-        let turn = helper.turn.as_deref().map(Mutex::lock);
+        let turn = helper.turn.as_deref().filter(|_| !helper.is_quick).map(Mutex::lock);
         let answer = self.watchdog.attempt(&mut helper.thread, call);
         turn.into_iter().for_each(MutexGuard::unlock_fair);
         if let Err(Unheard::BeganToHang) = answer {
@@ -111,48 +106,6 @@ impl Disk {
         let _ = self.ledger.lock().losses.send(source.manifest.digest());
     }
 
-    /// Hands `take` the raw, unverified bytes of a disk replica's chunk, and returns whether it had them all.
-    /// Only `take`'s errors are errors.
-    pub fn read(
-        &self,
-        replica: &Arc<Replica>,
-        id: ChunkId,
-        helper: &mut DiskThread,
-        mut take: impl Take,
-    ) -> io::Result<bool> {
-        let chunk = replica.manifest.chunk(id);
-        let (len, mut unpacker) = (chunk.len as usize, Unpacker::new(chunk));
-        for start in (0..len).step_by(PIECE_BYTES) {
-            let (source, mut buffer) = (replica.clone(), std::mem::take(&mut helper.buffer));
-            let read = move || {
-                let extent = source.extent(id)?;
-                let offset = extent.offset + start as u64;
-                let piece = buffer.place(offset, PIECE_BYTES.min(len - start));
-                let mut read = || read_stored(&extent.file, offset, chunk, piece);
-                // An error may be a passing one, and is about to cost the chunk.
-                read().or_else(|_| read()).map(|()| buffer)
-            };
-            match self.ask_through(helper, read) {
-                Some(Ok(buffer)) => helper.buffer = buffer,
-                Some(Err(error)) if error.kind() == io::ErrorKind::NotFound => break,
-                Some(Err(error)) if !is_shortage(&error) => {
-                    self.drop_chunk(replica, id, move |it| {
-                        it.on_disk.as_ref().is_some_and(|it| it.put_off(id))
-                    });
-                    return Ok(false);
-                }
-                Some(Err(_)) | None => return Ok(false),
-            }
-            match unpacker.feed(helper.buffer.last(), &mut take)? {
-                Unpacked::Partly => {}
-                Unpacked::Wholly => return Ok(true),
-                Unpacked::Malformed => break,
-            }
-        }
-        self.report_rot(replica, id);
-        Ok(false)
-    }
-
     /// Blocks, for seconds at most if the disk hangs. A rotten chunk is forgotten. A peer learns of one at each try,
     /// and waits longer after each, so a replica that has shown more than one is checked from end to end.
     pub fn read_verified(&self, replica: &Arc<Replica>, id: ChunkId) -> Option<VerifiedChunk> {
@@ -184,14 +137,7 @@ impl Disk {
         helper: &mut DiskThread,
     ) -> Option<VerifiedChunk> {
         let chunk = replica.manifest.chunk(id);
-        let mut bytes = Vec::with_capacity(chunk.len as usize);
-        let append = |len, write: &mut dyn FnMut(&mut [u8])| {
-            let start = bytes.len();
-            bytes.resize(start + len, 0);
-            write(&mut bytes[start..]);
-            Ok(())
-        };
-        self.read(replica, id, helper, append).ok()?.then_some(())?;
+        let bytes = self.read(replica, id, helper, Vec::with_capacity(chunk.len as usize)).ok()??;
         let verified = VerifiedChunk::check(bytes, chunk.hash).ok();
         if verified.is_none() {
             self.report_rot(replica, id);

@@ -25,6 +25,8 @@ pub(crate) struct DiskThread {
     pub(super) buffer: ReadBuffer,
     /// Held for each call, by callers that count as one of the [`READERS`].
     pub(super) turn: Option<Arc<Mutex<()>>>,
+    /// Its last read was as quick as the page cache is, so it needs no turn.
+    pub(super) is_quick: bool,
 }
 
 impl Default for DiskThread {
@@ -39,6 +41,7 @@ impl DiskThread {
             thread: chainload_watchdog::Helper::with_patience(timeout),
             buffer: ReadBuffer::default(),
             turn: None,
+            is_quick: false,
         }
     }
 

@@ -13,11 +13,12 @@ use chainload_model::{ChunkId, ChunkSet, Manifest};
 use rustix::fs::{Advice, fadvise};
 
 use crate::{
-    CommitError, Slot,
+    CommitError, Slot, SlotError,
     disk::DiskThread,
-    disk::in_parallel,
+    disk::{READERS, in_parallel},
     load::restore::{Copier, threads_for},
-    shared::Claim,
+    shared::{Claim, SharedLedger},
+    tiers::coded::Sink,
     tiers::replica::Replica,
 };
 
@@ -53,7 +54,7 @@ impl Race {
         let (chunks, manifest) = (self.chunks(), &self.source.manifest);
         let _unhurried = self.stop_read_ahead(&chunks);
         let order = reading_order(manifest, &chunks);
-        in_parallel(&order, threads_for(order.len(), manifest), |&id, helper| {
+        in_parallel(&order, threads_for(order.len(), manifest).min(READERS), |&id, helper| {
             if self.copier.await_room(&self.target, id, cancelled) && self.read(id, helper)? {
                 self.copier.ledger.lock().counters.restored_bytes += u64::from(manifest.chunk(id).len);
                 on_landed(id);
@@ -75,13 +76,12 @@ impl Race {
         if target.0.holds(id) || target.0.chunks.lock().writing.contains(id) {
             return Ok(false);
         }
-        let mut slot = None;
-        let was_read = disk.read(source, id, helper, |len, write| {
-            slot.get_or_insert_with(|| Slot::open(ledger, target, id))
-                .iter_mut()
-                .try_for_each(|slot| slot.write_with(len, &mut *write))
-        })?;
-        match slot.and_then(Result::ok).filter(|_| was_read).map(Slot::commit) {
+        let entry = Entry { ledger: ledger.clone(), target: target.clone(), id, slot: None };
+        let filled = match disk.read(source, id, helper, entry) {
+            Err(error) if error.get_ref().is_some_and(|cause| cause.is::<SlotError>()) => None,
+            filled => filled?.and_then(|entry| entry.slot),
+        };
+        match filled.map(Slot::commit) {
             None => Ok(false),
             Some(Ok(())) => Ok(true),
             Some(Err(CommitError::Io(error))) => Err(error),
@@ -90,6 +90,24 @@ impl Race {
                 Ok(false)
             }
         }
+    }
+}
+
+/// Asks for the chunk's slot only once the disk has answered, so that a peer can win meanwhile.
+struct Entry {
+    ledger: SharedLedger,
+    target: Arc<Claim>,
+    id: ChunkId,
+    slot: Option<Slot>,
+}
+
+impl Sink for Entry {
+    fn take(&mut self, len: usize, write: impl FnOnce(&mut [u8])) -> io::Result<()> {
+        match &mut self.slot {
+            Some(slot) => slot,
+            none => none.insert(Slot::open(&self.ledger, &self.target, self.id).map_err(io::Error::other)?),
+        }
+        .take(len, write)
     }
 }
 

@@ -23,8 +23,8 @@ use crate::{
     tiers::replica::Replica,
 };
 
-/// A chunk from the page cache takes three times as long to decode and hash as to read.
-const MAX_THREADS: usize = 3 * READERS;
+/// Those beyond the disk's [`READERS`] help only with what is in memory. Each copies over 1 GB/s.
+const MAX_THREADS: usize = 24;
 /// Less than this is not worth another thread.
 const BYTES_PER_THREAD: u64 = 32 << 20;
 
@@ -108,6 +108,8 @@ impl Copier {
         cancelled: &AtomicBool,
     ) -> io::Result<u64> {
         let threads = if pace == Pace::Urgent { threads_for(pairs.len(), &claim.0.manifest) } else { 1 };
+        // Writes to the disk take no turns.
+        let threads = if claim.0.is_on_disk() { threads.min(READERS) } else { threads };
         let copied = AtomicU64::new(0);
         in_parallel(pairs, threads, |pair, helper| {
             if self.await_room(claim, pair.to, cancelled) {
@@ -142,11 +144,11 @@ impl Copier {
             Ok(slot) => slot,
             Err(_) => return Ok(0),
         };
-        let was_read = match source.is_on_disk() {
-            true => self.disk.read(source, pair.from, helper, |len, write| slot.write_with(len, write))?,
-            false => self.read_memory(source, pair.from, &mut slot)?,
+        let filled = match source.is_on_disk() {
+            true => self.disk.read(source, pair.from, helper, slot)?,
+            false => self.read_memory(source, pair.from, &mut slot)?.then_some(slot),
         };
-        match was_read.then(|| slot.commit()) {
+        match filled.map(Slot::commit) {
             None => Ok(0),
             Some(Ok(())) => Ok(source.manifest.chunk(pair.from).len.into()),
             Some(Err(CommitError::Io(error))) => Err(error),

@@ -13,7 +13,7 @@ use crate::{
     disk::{Disk, DiskThread, hangs},
     recovery::reverify::Verifier,
     shared::{Claim, SharedLedger},
-    tiers::coded::DiskWindow,
+    tiers::coded::{DiskWindow, Sink},
 };
 
 /// BLAKE3 runs at full width only on aligned runs of this much.
@@ -134,12 +134,6 @@ impl Slot {
         Ok(())
     }
 
-    /// Takes in the next `len` bytes, which `write` puts straight in their place.
-    pub fn write_with(&mut self, len: usize, write: impl FnOnce(&mut [u8])) -> io::Result<()> {
-        write(self.at_least(len)?.get_mut(..len).ok_or_else(too_many_bytes)?);
-        self.advance(len)
-    }
-
     /// Whether a mismatch could be root's doing, and so says nothing about the chunk's source.
     pub fn is_exposed(&self) -> bool {
         self.window.as_ref().is_some_and(|window| window.is_exposed())
@@ -211,6 +205,13 @@ impl Slot {
     /// Whether the chunk is all there, and matches its checksum.
     pub fn is_right(&self) -> bool {
         self.is_full() && Digest::from(self.hasher.finalize()) == self.writer.chunk().hash
+    }
+}
+
+impl Sink for Slot {
+    fn take(&mut self, len: usize, write: impl FnOnce(&mut [u8])) -> io::Result<()> {
+        write(self.at_least(len)?.get_mut(..len).ok_or_else(too_many_bytes)?);
+        self.advance(len)
     }
 }
 

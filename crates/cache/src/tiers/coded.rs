@@ -6,8 +6,8 @@
 
 use std::{fs::File, io, sync::Arc};
 
-use chainload_codec::{BLOCK_BYTES, Effort};
-use chainload_model::{Chunk, ChunkId, Digest};
+use chainload_codec::{BLOCK_BYTES, Effort, max_coded_len};
+use chainload_model::{Chunk, ChunkId, Digest, ReadBuffer};
 
 use crate::{Window, ledger::layout::DISK_ALIGN_BYTES, tiers::disk_copy::DiskCopy};
 
@@ -27,15 +27,27 @@ pub(crate) struct DiskWindow {
 /// Turns what lies in a chunk's place back into its raw bytes, which are still unverified.
 pub(crate) struct Unpacker {
     chunk: Chunk,
-    read: usize,
-    coded_len: Option<usize>,
-    /// Of a coding that is longer than one read.
-    gathered: Vec<u8>,
+    /// How much of its place has been used up, and how much raw that gave.
+    used: usize,
+    given: usize,
+    /// How much of its place it takes, if it has been found to be coded.
+    coded_end: Option<usize>,
 }
 
-/// Is told how many raw bytes come next, and is given a function that writes them wherever they are to lie.
-pub(crate) trait Take: FnMut(usize, &mut dyn FnMut(&mut [u8])) -> io::Result<()> {}
-impl<T: FnMut(usize, &mut dyn FnMut(&mut [u8])) -> io::Result<()>> Take for T {}
+/// Takes a chunk's raw bytes in order.
+pub(crate) trait Sink: Send + 'static {
+    /// `write` puts the next `len` wherever they are to lie.
+    fn take(&mut self, len: usize, write: impl FnOnce(&mut [u8])) -> io::Result<()>;
+}
+
+impl Sink for Vec<u8> {
+    fn take(&mut self, len: usize, write: impl FnOnce(&mut [u8])) -> io::Result<()> {
+        let start = self.len();
+        self.resize(start + len, 0);
+        write(&mut self[start..]);
+        Ok(())
+    }
+}
 
 pub(crate) enum Unpacked {
     Partly,
@@ -81,7 +93,7 @@ pub(crate) fn stored_len(file: &File, offset: u64, chunk: Chunk) -> io::Result<u
 }
 
 /// Like [`read_place`], but leaves alone the part of `place` that stands for the hole after a coding.
-pub(crate) fn read_stored(file: &File, offset: u64, chunk: Chunk, place: &mut [u8]) -> io::Result<()> {
+fn read_stored(file: &File, offset: u64, chunk: Chunk, place: &mut [u8]) -> io::Result<()> {
     // A small chunk is not worth a second call.
     let (first, rest) = place.split_at_mut((place.len() / 2).max(PIECE_BYTES).min(place.len()));
     read_place(file, offset, first)?;
@@ -109,37 +121,96 @@ fn pack(raw: &[u8], hash: Digest) -> Option<Vec<u8>> {
 
 impl Unpacker {
     pub fn new(chunk: Chunk) -> Self {
-        Self { chunk, read: 0, coded_len: None, gathered: Vec::new() }
+        Self { chunk, used: 0, given: 0, coded_end: None }
     }
 
-    /// `read` is the next part of the chunk's place. Only `take`'s errors are errors.
-    pub fn feed(&mut self, read: &[u8], mut take: impl Take) -> io::Result<Unpacked> {
-        let (raw_len, is_first) = (self.chunk.len as usize, self.read == 0);
-        self.read += read.len();
-        let mut bytes = read;
-        let after_tag = bytes.strip_prefix(&self.chunk.hash.0[..TAG_BYTES]).filter(|_| is_first);
-        if let Some((&len, rest)) = after_tag.and_then(<[u8]>::split_first_chunk) {
-            (self.coded_len, bytes) = (Some(u32::from_le_bytes(len) as usize), rest);
+    /// Blocks. Reads up to `most` of what is due next, for a chunk whose place is at `offset`. That must exceed a block.
+    pub fn read(&self, file: &File, offset: u64, most: usize, buffer: &mut ReadBuffer) -> io::Result<()> {
+        let (offset, end) = (offset + self.used as u64, self.coded_end.unwrap_or(self.chunk.len as usize));
+        let place = buffer.place(offset, most.min(end - self.used));
+        if self.used == 0 {
+            read_stored(file, offset, self.chunk, place)
+        } else {
+            read_place(file, offset, place)
         }
-        let Some(coded_len) = self.coded_len else {
-            for piece in bytes.chunks(PIECE_BYTES) {
-                take(piece.len(), &mut |place| place.copy_from_slice(piece))?;
-            }
-            return Ok(if self.read == raw_len { Unpacked::Wholly } else { Unpacked::Partly });
-        };
-        if bytes.len() < coded_len || !is_first {
-            self.gathered.extend_from_slice(bytes);
-            bytes = &self.gathered;
-        }
-        let Some(mut coded) = bytes.get(..coded_len).map(Ok) else { return Ok(Unpacked::Partly) };
-        for start in (0..raw_len).step_by(PIECE_BYTES) {
-            take(PIECE_BYTES.min(raw_len - start), &mut |place| {
-                coded = coded.and_then(|coded| chainload_codec::best().decode(coded, place));
-            })?;
-            if coded.is_err() {
+    }
+
+    /// Uses what was just read, but for a last block that may be cut, which the next read repeats. Only the sink's errors are errors.
+    pub fn feed(&mut self, read: &[u8], sink: &mut impl Sink) -> io::Result<Unpacked> {
+        let (raw_len, mut rest) = (self.chunk.len as usize, read);
+        if self.used == 0 && read.len() >= HEADER_BYTES && read.starts_with(&self.chunk.hash.0[..TAG_BYTES]) {
+            let end = len_by_header(read, self.chunk) as usize;
+            if end > raw_len {
                 return Ok(Unpacked::Malformed);
             }
+            (self.coded_end, self.used, rest) =
+                (Some(end), HEADER_BYTES, &read[HEADER_BYTES..end.min(read.len())]);
         }
-        Ok(Unpacked::Wholly)
+        let read_to = self.used + rest.len();
+        loop {
+            let certain = match self.coded_end {
+                None => rest.len(),
+                Some(end) if end == read_to => raw_len,
+                Some(_) => rest.len() / max_coded_len(BLOCK_BYTES) * BLOCK_BYTES,
+            };
+            let len @ 1.. = certain.min(PIECE_BYTES).min(raw_len - self.given) else { break };
+            let mut left = None;
+            sink.take(len, |place| match self.coded_end {
+                Some(_) => left = chainload_codec::best().decode(rest, place).ok(),
+                None => {
+                    place.copy_from_slice(&rest[..len]);
+                    left = Some(&rest[len..]);
+                }
+            })?;
+            let Some(left) = left else { return Ok(Unpacked::Malformed) };
+            (rest, self.given) = (left, self.given + len);
+        }
+        self.used = read_to - rest.len();
+        Ok(if self.given == raw_len { Unpacked::Wholly } else { Unpacked::Partly })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use chainload_codec::synthetic::{Format, Weights};
+    use proptest::{prelude::*, sample::Index};
+
+    use super::*;
+
+    /// `None` if it is malformed.
+    fn unpack(stored: &[u8], chunk: Chunk, most: usize) -> Option<Vec<u8>> {
+        let file = tempfile::tempfile_in("/dev/shm").unwrap();
+        file.write_all_at(stored, 4096).unwrap();
+        let (mut unpacker, mut buffer, mut raw) = (Unpacker::new(chunk), ReadBuffer::default(), Vec::new());
+        loop {
+            let before = raw.len();
+            unpacker.read(&file, 4096, most, &mut buffer).unwrap();
+            match unpacker.feed(buffer.last(), &mut raw).unwrap() {
+                Unpacked::Partly => assert!(raw.len() > before, "it got nowhere"),
+                Unpacked::Wholly => return Some(raw),
+                Unpacked::Malformed => return None,
+            }
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 4, ..ProptestConfig::default() })]
+        #[test]
+        fn a_chunk_comes_back_in_reads_of_any_size_and_a_damaged_one_comes_to_an_end(
+            weights in 0..8 * BLOCK_BYTES, noise in 1..3 * BLOCK_BYTES, most in BLOCK_BYTES + 100..6 * BLOCK_BYTES,
+            is_coded: bool, at: Index, is_in_header: bool, damage: u8,
+        ) {
+            let mut raw = vec![0; noise];
+            fastrand::Rng::with_seed(1).fill(&mut raw);
+            raw.extend(Weights::new(Format::Bf16).draw(weights, 1));
+            let chunk = Chunk { file: 0, offset: 0, len: raw.len() as u32, hash: Digest::of(&raw) };
+            let mut stored = pack(&raw, chunk.hash).filter(|_| is_coded).unwrap_or(raw.clone());
+            prop_assert!(unpack(&stored, chunk, most).as_ref() == Some(&raw));
+            let at = at.index(if is_in_header { stored.len().min(HEADER_BYTES + 1) } else { stored.len() });
+            stored[at] = damage;
+            prop_assert!(unpack(&stored, chunk, most).is_none_or(|it| it.len() == raw.len()));
+        }
     }
 }
