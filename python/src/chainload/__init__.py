@@ -19,6 +19,7 @@ from ._errors import (
 )
 from ._model import Model
 from ._progress import Progress
+from ._publishing import prefetch, publish, tag
 from ._tensors import TensorPlace
 from ._version import Version, inherited
 
@@ -48,5 +49,8 @@ __all__ = [
     "inherited",
     "list_tensors",
     "open",
+    "prefetch",
+    "publish",
     "resolve",
+    "tag",
 ]

@@ -15,7 +15,6 @@ import argparse
 import json
 import os
 import signal
-import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -23,6 +22,7 @@ from typing import Any
 
 from .._client import resolve
 from .._errors import Error
+from .._publishing import publish, tag
 from . import proofs
 from .trial import TrialFailed, answers_of
 from .weights_last import SWITCH
@@ -43,7 +43,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     try:
         prove(resolve(options.model, timeout=30), options.flags, options.store)
-    except (Error, OSError, subprocess.CalledProcessError) as error:
+    except (Error, OSError) as error:
         sys.exit(f"not proven: {error}")
 
 
@@ -60,8 +60,8 @@ def prove(ref: str, flags: list[str], store: str) -> None:
         raise Error(failure or "this engine never takes its weights last; its log, above, says why")
     for name, engine in {proofs.name_of(it): it for it in workers}.items():
         record = _publish(name, {"model": ref, "failure": failure, "engine": engine}, store)
-        for tag in [proofs.TRIED] if failure else [proofs.TRIED, proofs.PASSED]:
-            subprocess.run(["chainload", "tag", "--store", store, record, tag], stdout=sys.stderr, check=True)
+        for label in [proofs.TRIED] if failure else [proofs.TRIED, proofs.PASSED]:
+            tag(record, label, store=store)
         print("failed:" if failure else "proven:", record)
     if failure:
         raise Error(failure)
@@ -70,8 +70,7 @@ def prove(ref: str, flags: list[str], store: str) -> None:
 def _publish(name: str, record: dict[str, Any], store: str) -> str:
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "proof.json").write_text(json.dumps(record, indent=2, sort_keys=True))
-        command = ["chainload", "publish", folder, "--upload", "--name", name, "--store", store]
-        return subprocess.check_output(command, text=True).split()[-1]
+        return publish(folder, name=name, store=store, upload=True)
 
 
 if __name__ == "__main__":

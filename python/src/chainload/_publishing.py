@@ -1,0 +1,111 @@
+"""What a trainer does with a checkpoint. Each call runs the `chainload` command that the wheel carries."""
+
+import logging
+import os
+import shutil
+import subprocess
+import sysconfig
+from collections.abc import Iterable
+from typing import Literal
+
+from . import _errors
+from ._part import listed
+from ._progress import Progress
+
+Place = str | os.PathLike[str]
+
+# By the command's exit code.
+ERRORS: dict[int, type[_errors.Error]] = {
+    2: _errors.BadRequest,
+    65: _errors.BadSource,
+    66: _errors.UnknownVersion,
+    73: _errors.TooLarge,
+    77: _errors.Denied,
+    124: _errors.TimedOut,
+}
+
+
+def publish(
+    path: Place,
+    *,
+    name: str,
+    store: Place | None = None,
+    base: str | None = None,
+    upload: bool = False,
+    pack: bool = False,
+    include: Iterable[str] = (),
+    exclude: Iterable[str] = (),
+    chunk_size: int | str | None = None,
+    allow_incomplete: bool = False,
+) -> str:
+    """Publishes a checkpoint, and returns its `NAME@DIGEST`. The arguments are `chainload publish`'s flags.
+
+    Args:
+        path: Its folder, which lies in the store unless `upload` copies it there.
+        store: By default `$CHAINLOAD_STORE`.
+        base: An earlier version. Nodes that hold it then fetch only the difference.
+    """
+    flags = {"name": name, "store": store, "base": base, "upload": upload, "pack": pack}
+    files = {"include": listed(include), "exclude": listed(exclude), "allow_incomplete": allow_incomplete}
+    return _run("publish", path, chunk_size=chunk_size, **flags, **files).split()[-1]
+
+
+def tag(ref: str, tag: str, *, store: Place | None = None, allow_incomplete: bool = False) -> None:
+    """Points a tag, such as `prod`, at a published version. Servers that follow it then swap."""
+    _run("tag", ref, tag, store=store, allow_incomplete=allow_incomplete)
+
+
+def prefetch(
+    ref: str,
+    *,
+    socket: Place | None = None,
+    only: Iterable[str] | None = None,
+    domains: Iterable[str] | None = None,
+    nodes: Iterable[str] | None = None,
+    tier: Literal["accel", "ram", "disk"] | None = None,
+    lifetime: float | None = None,
+    detach: bool = False,
+    timeout: float | None = None,
+) -> None:
+    """Stages a version on the fleet, or on `domains` and `nodes`, and waits for that unless `detach`.
+
+    Times are in seconds. After `TimedOut`, the rollout goes on.
+    """
+    lists = {"only": only, "domains": domains, "nodes": nodes}
+    given = {flag: listed(words) for flag, words in lists.items() if words is not None}
+    # With no flag, the command would take all.
+    for flags in {"only"}, {"domains", "nodes"}:
+        if (named := flags & given.keys()) and not any(given[it] for it in named):
+            raise _errors.BadRequest(f"`{min(named)}` is empty, so there is nothing to prefetch")
+    _run(
+        "prefetch", ref, socket=socket, tier=tier, lifetime=lifetime, detach=detach, timeout=timeout, **given
+    )
+
+
+def _run(verb: str, *words: Place, **flags: object) -> str:
+    # A virtual environment's programs need not be on the PATH.
+    binary = shutil.which("chainload", path=sysconfig.get_path("scripts")) or "chainload"
+    command = [binary, verb]
+    for name, value in flags.items():
+        flag = f"--{name.replace('_', '-')}"
+        for it in value if isinstance(value, list) else [value]:
+            if it is not None and it is not False:
+                text = os.fspath(it) if isinstance(it, os.PathLike) else it
+                command.append(flag if it is True else f"{flag}={text}")
+    try:
+        result = subprocess.run(
+            [*command, "--", *words], stdin=subprocess.DEVNULL, capture_output=True, errors="replace"
+        )
+    except FileNotFoundError:
+        raise _errors.Error("the `chainload` command is not on the PATH; its wheel installs it") from None
+    if result.returncode:
+        said = result.stderr.strip() or f"`chainload {verb}` ended with {result.returncode}"
+        error = ERRORS.get(result.returncode, _errors.Error)(said)
+        if isinstance(error, _errors.TimedOut):
+            error.last = Progress("loading", waiting_for="the fleet")
+        raise error
+    for line in result.stderr.splitlines():
+        logging.getLogger("chainload").log(
+            logging.WARNING if line.startswith("warning") else logging.INFO, line
+        )
+    return result.stdout

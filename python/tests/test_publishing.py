@@ -1,0 +1,69 @@
+"""A trainer publishes, prefetches and tags without leaving Python."""
+
+import json
+import os
+import shutil
+from pathlib import Path
+
+import numpy
+import pytest
+from conftest import BINARY
+from safetensors.numpy import save
+
+import chainload
+
+
+@pytest.fixture
+def step(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", str(Path(shutil.which(BINARY)).parent), prepend=os.pathsep)
+    monkeypatch.setenv("CHAINLOAD_STORE", str(cluster.store))
+    for name in "weights.bin", "optimizer.bin":
+        (tmp_path / name).write_bytes(os.urandom(1000))
+    return tmp_path
+
+
+def test_a_checkpoint_goes_from_a_trainers_folder_to_a_nodes_memory(cluster, step, caplog):
+    agent = cluster.add_agent()
+    ref = chainload.publish(step, name="m", upload=True, exclude=["optimizer.*", "misspelt"])
+    assert "left out no file" in caplog.text
+    chainload.tag(ref, "prod")
+    assert chainload.resolve("m:prod", socket=agent.socket) == ref
+    chainload.prefetch(ref, socket=agent.socket, nodes="node0", lifetime=600.5)
+    assert [it["model"] for it in json.loads(agent.command("ls", "--json").stdout) if it["ready"]] == [ref]
+    shutil.rmtree(cluster.store)
+    with chainload.open(ref, socket=agent.socket) as model:
+        assert model.names() == ["weights.bin"]
+        assert model.read("weights.bin", 0, 1000) == (step / "weights.bin").read_bytes()
+
+
+def test_a_base_has_the_difference_kept_too(cluster, step):
+    agent, weights, ref = cluster.add_agent(), numpy.random.default_rng(0).random(1 << 19, "float32"), None
+    for name in "old", "new":
+        (shard := cluster.store / name / "model.safetensors").parent.mkdir()
+        weights[::1000] += 1
+        shard.write_bytes(save({"w": weights}))
+        ref = chainload.publish(shard.parent, name="m", base=ref)
+        if name == "old":
+            chainload.prefetch(ref, socket=agent.socket)
+    assert any((cluster.store / ".chainload/packs" / ref.partition("@")[2] / "difference-1").iterdir())
+    with chainload.open(ref, socket=agent.socket) as model:
+        assert numpy.array_equal(dict(model.tensors("np"))["w"], weights)
+
+
+def test_a_part_can_be_prefetched(cluster, step):
+    agent = cluster.add_agent()
+    chainload.prefetch(chainload.publish(step, name="m", upload=True), socket=agent.socket, only="weights.*")
+    assert [it["part_bytes"] for it in json.loads(agent.command("ls", "--json").stdout)] == [1000]
+
+
+def test_each_failure_has_its_exception_and_the_commands_words(cluster, step):
+    with pytest.raises(chainload.BadRequest, match="name"):
+        chainload.publish(step, name="no name", upload=True)
+    chainload.publish(step, name="m", upload=True)
+    with pytest.raises(chainload.UnknownVersion):
+        chainload.tag(f"m@{'0' * 64}", "prod")
+    (step / "model-00001-of-00002.safetensors.incomplete").touch()
+    with pytest.raises(chainload.BadSource, match="incomplete"):
+        chainload.publish(step, name="m", upload=True)
+    with pytest.raises(chainload.BadRequest, match="`nodes` is empty"):
+        chainload.prefetch(f"m@{'0' * 64}", socket=cluster.dir / "socket", nodes=[])
