@@ -76,7 +76,8 @@ The manual has them. Our first measurement on a quiet machine fixed the transfer
 | SmolLM2-135M, compiled | 82.7, 73.4 | 49.0, 26.0 |
 | 1.6 GB of experts, compiled | 75.9, 54.6 | 49.1, 15.2 |
 
-The script now holds the last shard until the engine waits for it.
+The script now holds the last shard until the engine waits for it. On a busy machine, the compiled SmolLM2 then took 103 to 186 s against 0.42 to 0.49, and the eager experts 4.1 to 14.3 s
+against 0.66 to 1.05. The manual's figures are from a machine that ran nothing else.
 
 ## No GPU
 

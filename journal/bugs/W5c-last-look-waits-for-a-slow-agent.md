@@ -10,6 +10,8 @@ hashes the version first.
 
 **Fix.** Tried, as W5b, and undone. With no agent there, `run` started if each file's inode and time of change were as before the wait. A write by root through a mapping in tmpfs changes neither,
 so the command got wrong bytes, which is worse than a wait.
+Two other ways were weighed, and not built. The immutable flag is not always set, so it cannot stand in for the look. And `run` could hash the model itself,
+but for a large one that takes longer than an agent needs to restart.
 
 **Test.** `python/tests/test_run_delays.py::test_a_model_that_is_leased_starts_though_the_agent_fails_while_its_cache_is_awaited`, which is expected to fail.
 `python/tests/test_run_delays.py::test_it_waits_for_the_agent_if_a_file_has_been_written_meanwhile` fails with the fix that was undone.

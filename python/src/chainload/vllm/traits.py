@@ -10,7 +10,7 @@ from .cache_key import may_freeze_weights
 from .loading import expert_layers
 
 # `tests/engines/cases.py` has an engine with each of these, which the tests compare with a plain start.
-# Weights last brought a compiled engine's first token from 73 s after the last byte to 0.5. It is off for any
+# Weights last brought a compiled engine's first token from 78 s after the last byte to 0.3. It is off for any
 # other trait, since W8A8 then gave NaN. `prove.py` turns it on for one engine. See journal/weights-last.md.
 PROVEN = frozenset(
     {
