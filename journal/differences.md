@@ -17,7 +17,7 @@ Only the chosen rows were built.
 | How is it found? | In the version's record | Only heads read that, and every node must decide for itself. |
 | | **An index, for nodes that hold a likely base** | Others pay nothing. After 0.3 s the usual load begins, and is called off if the answer is yes. |
 | Several steps? | Rebuild each version in turn | It needs room for each, and hashes each. |
-| | **Apply them all to one run of 64 KiB** | A second step adds 0.2 CPU-s a GB to 0.87. The index repeats the earlier steps, so they all load at once. |
+| | **Apply them all to one run of 64 KiB** | A second step adds about 0.15 CPU-s a GB to 0.8. The index repeats the earlier steps, so they all load at once. |
 | Its key? | From samples chosen as for a pack | The base shares most bytes, so its readers might know them all. |
 | | **Random, and sealed at the end by the bytes that changed most** | Only then is it known which those are. |
 
@@ -32,18 +32,40 @@ Synthetic steps that hold 1.2% of the model in information take 1.25%.
 | --- | --- |
 | A run that goes on from the last is not spelt out, and gaps may use either code (measured together) | 411 to 380 kB for the sparsest real step. Before that, gaps and XORs with zstd beat us there, with 389. |
 | `publish` streams both files through 64 KiB buffers, in place of reading 4 MiB of each | 0.7 to 1.5 CPU-s a GB in the kernel became 0.4 to 0.6, on a busy machine. |
+| Jobs of 8 MiB for 4, and no copying of files on the one thread that hands them out (measured together) | `publish --base` went from 7.8 to 9.6 GB/s to 8.2 to 11.3. |
 | Coding 32 gaps and then their 32 sizes, so that no code waits for a value to load | None: 0.11 s a GB either way. Dropped. |
 | Building the decoder for BMI2 | None. |
 
+The decoder and the index took 1.3 million inputs from the fuzzer in three minutes, with no finding.
+
 Not tried: a context for the gaps. Small values change far more often than large ones, but using that means a look at every value.
+
+## Under an outside judge
+
+Bytes and rates were at 1/10000, on a machine with a load of 80 to 140. On three seeds, 44 agents took one step in at most 2.5 s, and storage sent 0.017 copies.
+For two steps, beside a crash and four nodes with no base, the median was at most 4.0 s. Those four took 38 s, as a whole load does, and read at most 0.07 copies before their peers could feed them.
+
+Twenty agents with memory for one version of 16 MB needed 9.7 s for a whole load. In single runs, the slowest healthy one then took a step in:
+
+| case | seconds |
+| --- | --: |
+| no fault | 0.9 |
+| a bucket that answers in 25 to 200 ms | 1.5 |
+| a node frozen in each rack | 2.9 |
+| three reboots, with etcd down | 1.2 |
+| three rotten disks, and one node that storage denies | 1.3 |
+| two links at a twentieth | 5.4 |
+
+The denied node could not open the seal, so it took whole chunks from its peers.
 
 ## Misses
 
-**Rebuilding runs at 15 GB/s on 16 cores, and the goal was 25.** It takes 0.87 CPU-s a GB, where loading whole from a tmpfs takes 1.3. In a profile, hashing, applying the changes and copying the base stood as 10 to 8 to 4,
+**Rebuilding runs at 14.5 to 18.6 GB/s on 16 cores, and the goal was 25.** It takes 0.7 to 0.9 CPU-s a GB, about as loading whole from a tmpfs does. In a profile, hashing, applying the changes and copying the base stood as 10 to 8 to 4,
 and most of the rest was the kernel zeroing new pages. So even free decoding would not reach the goal. Changing the base's own pages in place would, but a reader usually holds those.
+With 32 threads on 32 cores it ran at 13.7 to 15.2, with half of the cores idle, so it uses 16. The suspect is [the address space's lock](readying-pages.md#the-lock).
 Memory that the virtual machine had never touched gave 2 GB/s, for any kind of load.
 
-**`publish --base` takes 2.0 to 2.5 times as long as a plain one, and the goal was 2.** In a tmpfs a plain one reads twice. From the page cache of a disk it reads once, and the ratio was 3 to 7, with syncs that vary widely.
+**`publish --base` takes 1.7 to 2.5 times as long as a plain one, with a median of 2.0, and the goal was at most 2.** In a tmpfs a plain one reads twice. From the page cache of a disk it reads once, and the ratio was 3 to 7, with syncs that vary widely.
 Making patches while hashing would save one read of three. That needs the headers before the manifest, and a folder before the digest.
 
 Each node reads the seal's samples itself, so a count of bytes shows 0.3% of a 64 MB model read twice in a domain. At full size it is the same 5 kB a node.

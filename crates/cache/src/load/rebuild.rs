@@ -26,8 +26,8 @@ use crate::{
 
 /// One thread takes this much in a row, since neighbouring chunks draw on the same ones of the base.
 const BATCH_BYTES: u32 = 32 << 20;
-/// For a reader. Beyond this, memory is the limit.
-const MAX_THREADS: usize = 32;
+/// For a reader. Twice as many were no faster.
+const MAX_THREADS: usize = 16;
 /// For each version. A chunk of a difference is read by turns with its file's table.
 const KEPT_CHUNKS: usize = 3;
 
