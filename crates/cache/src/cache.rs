@@ -319,7 +319,9 @@ impl Cache {
     }
 
     pub fn chunk_in_memory(&self, version: Digest, id: ChunkId) -> Option<Extent> {
-        self.holder_of(version, id, false)?.extent(id).ok()
+        let replica = self.holder_of(version, id, false)?;
+        // Its file may have been trimmed and begun anew in between.
+        replica.extent(id).ok().filter(|_| replica.holds(id))
     }
 
     /// Blocks, for seconds at most if the disk hangs. A rotten chunk is forgotten.

@@ -294,7 +294,7 @@ impl Ticket {
         self.take_step(ledger, &plan, step)
     }
 
-    /// A reader trims where it would have to wait, or to evict the copy that has some of its own part.
+    /// A load trims where it would have to wait, or to evict the copy that has some of its own part.
     fn trim_instead<M: TierBackend>(
         &self,
         ledger: &Ledger<M>,
@@ -303,9 +303,9 @@ impl Ticket {
         step: &Step,
     ) -> Option<Trim> {
         let wanted = Vec::from_iter(needs.iter().map(|need| need.sizes));
-        let find = |id| ledger.find_trim(id, &wanted);
+        let may_shrink = |id| self.as_prefetch().is_none_or(|prefetch| !ledger.outranks(id, prefetch));
+        let find = |id| ledger.find_trim(id, &wanted).filter(|_| may_shrink(id));
         match step {
-            _ if self.priority != Priority::Reader => None,
             Step::Evict(victims) => needs
                 .iter()
                 .filter_map(|need| need.cached)

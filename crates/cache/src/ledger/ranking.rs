@@ -79,9 +79,12 @@ impl<M: TierBackend> Ledger<M> {
     /// A copy that was left free to move down may have found no room there.
     pub(crate) fn sparing_higher(&self, step: Step, prefetch: Prefetch) -> Step {
         let Step::Evict(mut victims) = step else { return step };
-        let ours = self.ranking.of(prefetch);
-        victims.retain(|&id| self.find(id).is_none_or(|it| self.rank_of(it, prefetch) >= ours));
+        victims.retain(|&id| !self.outranks(id, prefetch));
         if victims.is_empty() { Step::Wait { on_pins: true } } else { Step::Evict(victims) }
+    }
+
+    pub(crate) fn outranks(&self, id: ReplicaId, prefetch: Prefetch) -> bool {
+        self.find(id).is_some_and(|it| self.rank_of(it, prefetch) < self.ranking.of(prefetch))
     }
 
     /// Whether the backup of a version must spare this copy on disk. Nobody asked for the backup of what is only

@@ -43,8 +43,7 @@ fn models() -> [Model; 3] {
 #[tokio::test]
 #[ignore = "the child of the test below"]
 async fn script() {
-    let (Ok(memory), Ok(disk)) = (env::var("MEMORY"), env::var("DISK")) else { return };
-    let cache = Cache::open(config(Path::new(&memory), Path::new(&disk), CAPS)).unwrap();
+    let Some(cache) = childs_cache(CAPS) else { return };
     let [a, b, spread] = models();
     for model in [&a, &b, &spread, &a] {
         model.load(&cache).await;
@@ -61,24 +60,10 @@ async fn script() {
 async fn a_kill_at_any_step_loses_no_loaded_version_and_leaks_nothing() {
     let (leased, mut steps) = (Model::sized("leased", &[CHUNK]), HashSet::new());
     for kill_at in 0.. {
-        // A disk in memory, since a kill spares the page cache anyway, and syncs would make this slow.
-        let mut node = Node::new(CAPS);
-        node.disk = tempfile::TempDir::new_in("/dev/shm").unwrap();
+        let node = node(CAPS);
         let reader = leased.load(&node.open()).await;
         settle(&node.open());
-        // Another test's fork can keep our lock on the tiers for a moment.
-        wait_until(|| Tier::ALL.iter().all(|&tier| is_unlocked(&node.root(tier))));
-        let child = Command::new(env::current_exe().unwrap())
-            .args(["--exact", "tests::crashes::script", "--ignored", "--nocapture"])
-            .envs([("MEMORY", node.memory.path()), ("DISK", node.disk.path())])
-            .env("KILL_AT", kill_at.to_string())
-            .output()
-            .unwrap();
-        if child.status.success() {
-            break;
-        }
-        let said = String::from_utf8_lossy(&child.stdout);
-        assert_eq!(child.status.signal(), Some(9), "{said}{}", String::from_utf8_lossy(&child.stderr));
+        let Some(said) = run_and_kill(&node, "tests::crashes::script", kill_at) else { break };
         let step = said.split("killed after: ").nth(1).unwrap().lines().next().unwrap();
         println!("{kill_at}: {step}");
         steps.insert(step.to_owned());
@@ -101,6 +86,38 @@ async fn a_kill_at_any_step_loses_no_loaded_version_and_leaks_nothing() {
         node.check_nothing_leaked(&cache);
     }
     assert_eq!(steps.len(), 10, "every kind of step was tried: {steps:?}");
+}
+
+pub(super) fn node(caps: [u64; 3]) -> Node {
+    // A disk in memory, since a kill spares the page cache anyway, and syncs would make this slow.
+    let mut node = Node::new(caps);
+    node.disk = tempfile::TempDir::new_in("/dev/shm").unwrap();
+    node
+}
+
+pub(super) fn childs_cache(caps: [u64; 3]) -> Option<Cache> {
+    let (memory, disk) = (env::var("MEMORY").ok()?, env::var("DISK").ok()?);
+    Some(Cache::open(config(Path::new(&memory), Path::new(&disk), caps)).unwrap())
+}
+
+/// What the script printed, unless it had too few steps to be killed.
+pub(super) fn run_and_kill(node: &Node, script: &str, kill_at: usize) -> Option<String> {
+    // Another test's fork can keep our lock on the tiers for a moment.
+    wait_until(|| {
+        Tier::ALL.iter().all(|&tier| node.caps[tier as usize] == 0 || is_unlocked(&node.root(tier)))
+    });
+    let child = Command::new(env::current_exe().unwrap())
+        .args(["--exact", script, "--ignored", "--nocapture"])
+        .envs([("MEMORY", node.memory.path()), ("DISK", node.disk.path())])
+        .env("KILL_AT", kill_at.to_string())
+        .output()
+        .unwrap();
+    if child.status.success() {
+        return None;
+    }
+    let said = String::from_utf8_lossy(&child.stdout);
+    assert_eq!(child.status.signal(), Some(9), "{said}{}", String::from_utf8_lossy(&child.stderr));
+    Some(said.into())
 }
 
 pub(super) fn is_unlocked(dir: &Path) -> bool {

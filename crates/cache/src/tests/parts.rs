@@ -10,7 +10,7 @@ use std::{
 use chainload_model::{ChunkSet, Part};
 use proptest::{collection::vec, prelude::*};
 
-use super::rig::*;
+use super::{crashes, rig::*};
 use crate::{ledger::backend::StoredReplica, *};
 
 const FILE: usize = 4 * CHUNK;
@@ -140,6 +140,78 @@ async fn a_lease_on_a_part_keeps_only_its_own_files() {
     assert!(matches!(reason, WaitingFor::Space { .. }));
     [kept, other].iter().for_each(PartReader::check);
     node.check_ledger(&cache);
+}
+
+#[tokio::test]
+async fn a_trimmed_file_that_is_being_sent_stays_charged_and_is_not_served_for_its_successor() {
+    let (node, model) = (Node::new([room(4), 0, 0]), model("m"));
+    let cache = node.open();
+    let _kept = PartReader::load(&cache, &model, part(&model, [0], &[])).await;
+    drop(PartReader::load(&cache, &model, part(&model, [2, 3], &[4])).await);
+    let sent = cache.chunk_in_memory(model.digest(), 4).unwrap();
+    let of_kept = cache.chunk_in_memory(model.digest(), 0).unwrap();
+    drop(PartReader::load(&cache, &model, part(&model, [4, 5], &[])).await);
+    assert!(!cache.held(model.digest()).contains(4));
+    PartReader::load(&cache, &model, part(&model, [], &[6])).await;
+    model.check_served(&cache);
+
+    assert!(poll_once(&mut Box::pin(sent.evicted())).await.is_ready());
+    assert!(poll_once(&mut Box::pin(of_kept.evicted())).await.is_pending());
+    let used = || cache.manage().usage()[0].used_bytes;
+    let before = used();
+    drop(sent);
+    assert!(before - used() >= CHUNK as u64);
+}
+
+#[tokio::test]
+async fn a_prefetch_trims_all_but_what_a_higher_one_has_staged() {
+    let (node, model, next) = (Node::new([room(6), 0, 0]), model("m"), model("next"));
+    let cache = node.open();
+    let kept = PartReader::load(&cache, &model, part(&model, [0], &[])).await;
+    drop(PartReader::load(&cache, &model, part(&model, 1..5, &[])).await);
+    let prefetch = Request { priority: Priority::Prefetch, no_wait: true, ..part(&next, 0..4, &[]) };
+    for (ranking, fits) in [([&model, &next], false), ([&next, &model], true)] {
+        cache.rank_prefetches(ranking.map(|it| (it.digest(), Placement::Memory)));
+        assert_eq!(cache.admit(prefetch.clone(), |_| {}).await.is_ok(), fits);
+        assert_eq!(cache.held(model.digest()).len(), if fits { 4 } else { 20 });
+    }
+    kept.check();
+}
+
+const CRASH_CAPS: [u64; 3] = [room(3), 0, room(3)];
+
+#[tokio::test]
+#[ignore = "the child of the test below"]
+async fn script() {
+    let (Some(cache), model) = (crashes::childs_cache(CRASH_CAPS), model("m")) else { return };
+    PartReader::load(&cache, &model, part(&model, [], &[12, 16])).await;
+}
+
+#[tokio::test]
+async fn a_kill_at_any_step_of_a_trim_spares_the_leased_part_and_leaks_nothing() {
+    let (model, mut steps) = (model("m"), String::new());
+    for kill_at in 0.. {
+        let node = crashes::node(CRASH_CAPS);
+        let (cache, old) = (node.open(), part(&model, [1], &[9]));
+        let kept = PartReader::load(&cache, &model, part(&model, [0], &[])).await;
+        drop(PartReader::load(&cache, &model, old.clone()).await);
+        settle(&cache);
+        drop(cache);
+        let Some(said) = crashes::run_and_kill(&node, "tests::parts::script", kill_at) else { break };
+        steps += &said;
+        let cache = node.open();
+        for request in [old, part(&model, [3], &[17])] {
+            node.check_ledger(&cache);
+            model.check_served(&cache);
+            PartReader::load(&cache, &model, request).await;
+            kept.check();
+        }
+        drop(kept);
+        node.check_nothing_leaked(&cache);
+    }
+    for step in ["trimmed file unmarked", "trimmed file withdrawn", "part's folder made"] {
+        assert!(steps.contains(step), "{step}");
+    }
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use std::{
     os::unix::fs::MetadataExt,
     path::PathBuf,
     sync::{Arc, OnceLock, Weak},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
@@ -36,7 +36,7 @@ pub struct Extent {
     pub file: Arc<File>,
     pub offset: u64,
     pub len: u32,
-    evicted: watch::Receiver<bool>,
+    evicted: watch::Receiver<Evicted>,
 }
 
 type LazyMapping = OnceLock<Option<ReadMapping>>;
@@ -45,18 +45,26 @@ type LazyMapping = OnceLock<Option<ReadMapping>>;
 #[derive(Default)]
 pub(crate) struct OpenFiles {
     files: Mutex<HashMap<PathBuf, OpenFile>>,
-    evicted: watch::Sender<bool>,
+    evicted: watch::Sender<Evicted>,
     visits: RwLock<()>,
     /// Filled only during a visit.
     pub unsynced: UnsyncedFile,
 }
 
+#[derive(Debug, Default)]
+struct Evicted {
+    all: bool,
+    /// Those that were open when they were trimmed, and what each occupies until it is closed.
+    trimmed: Vec<(Weak<File>, Space)>,
+}
+
 struct OpenFile {
+    tier: Tier,
     file: Weak<File>,
     mapping: Weak<LazyMapping>,
     /// It may be open under the name that it was filled by, too.
     identity: (u64, u64),
-    space: Space,
+    bytes: u64,
 }
 
 impl Extent {
@@ -68,7 +76,8 @@ impl Extent {
 
     /// Ends when the file is evicted.
     pub async fn evicted(&self) {
-        let _ = self.evicted.clone().wait_for(|&evicted| evicted).await;
+        let is_ours = |(file, _): &(Weak<File>, _)| file.as_ptr() == Arc::as_ptr(&self.file);
+        _ = self.evicted.clone().wait_for(|it| it.all || it.trimmed.iter().any(is_ours)).await;
     }
 
     /// Ends a little after the file is evicted. Whoever is still sending from it must then give up,
@@ -86,14 +95,37 @@ impl OpenFiles {
     }
 
     pub fn announce_eviction(&self) {
-        self.evicted.send_replace(true);
+        self.evicted.send_modify(|it| it.all = true);
+    }
+
+    /// Due after a trim, or a file that has lost its name would be served in place of the next one to have it.
+    /// Blocks until their senders have given up.
+    pub fn evict_unlinked(&self) {
+        let mut trimmed = Vec::new();
+        self.files.lock().retain(|_, open| {
+            let gone = open.file.upgrade().and_then(|it| it.metadata().ok()).filter(|it| it.nlink() == 0);
+            trimmed.extend(gone.iter().map(|it| (open.file.clone(), Space::only(open.tier, occupied(it)))));
+            gone.is_none()
+        });
+        self.evicted.send_modify(|it| {
+            it.trimmed.retain(|(file, _)| file.strong_count() > 0);
+            it.trimmed.extend(trimmed);
+        });
+        let began = Instant::now();
+        while self.trimmed_space() != Space::default() && began.elapsed() < 2 * LINGER_TIMEOUT {
+            std::thread::sleep(LINGER_TIMEOUT / 100);
+        }
+    }
+
+    pub fn trimmed_space(&self) -> Space {
+        self.evicted.borrow().trimmed.iter().filter(|(file, _)| file.strong_count() > 0).map(|it| it.1).sum()
     }
 
     /// For checking or mending files with no claim on them. Nothing is unlinked until the guard is
     /// dropped, so whoever holds it for long asks again as it goes. Fails if they have been evicted.
     pub fn visit(&self) -> io::Result<RwLockReadGuard<'_, ()>> {
         let visit = self.visits.read_recursive();
-        if *self.evicted.borrow() { Err(io::Error::other("it has been evicted")) } else { Ok(visit) }
+        if self.evicted.borrow().all { Err(io::Error::other("it has been evicted")) } else { Ok(visit) }
     }
 
     /// Blocks. Due between announcing the eviction and unlinking.
@@ -106,7 +138,8 @@ impl OpenFiles {
     pub fn space(&self) -> Option<Space> {
         let files = self.files.try_lock()?;
         let open = files.values().filter(|open| open.file.strong_count() > 0);
-        Some(open.map(|it| (it.identity, it.space)).collect::<HashMap<_, _>>().into_values().sum())
+        let open: HashMap<_, _> = open.map(|it| (it.identity, Space::only(it.tier, it.bytes))).collect();
+        Some(open.into_values().sum::<Space>() + self.trimmed_space())
     }
 
     fn open(&self, path: &TierPath, tier: Tier) -> io::Result<(Arc<LazyMapping>, Arc<File>)> {
@@ -131,7 +164,8 @@ impl OpenFiles {
                 file: Arc::downgrade(&file),
                 mapping: Arc::downgrade(&mapping),
                 identity: (metadata.dev(), metadata.ino()),
-                space: Space::only(tier, bytes),
+                tier,
+                bytes,
             },
         );
         Ok((mapping, file))

@@ -222,6 +222,7 @@ impl ModelDir {
     pub fn discard(&self, file: usize) -> io::Result<()> {
         self.orphans.take_back(file);
         self.withdraw(file)?;
+        crate::crash::point("trimmed file withdrawn");
         self.stand_in_for(file, &Linker::default())?;
         remove_in_tier(&self.folders.in_filling(file))
     }

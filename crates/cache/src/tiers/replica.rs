@@ -246,6 +246,18 @@ impl Replica {
         Ok(())
     }
 
+    /// For a file that has been trimmed.
+    fn discard(&self, file: usize) -> io::Result<()> {
+        let chunks = self.manifest.chunks_of_file(file);
+        self.regions.lock().remove(&file);
+        self.open_marks()?.write_all_at(&vec![0; chunks.len()], chunks.start.into())?;
+        crash::point("trimmed file unmarked");
+        self.model_dir.discard(file)?;
+        self.forget_writes(file);
+        self.announce(file);
+        Ok(())
+    }
+
     pub(crate) fn is_safely_whole(&self) -> bool {
         self.safely_holds(&self.whole)
     }
@@ -541,7 +553,9 @@ impl StoredReplica for Replica {
     }
 
     fn set_aside(&self) -> Space {
-        self.model_dir.tree.space_set_aside() + self.model_dir.orphans.space(|| self.lease_ids())
+        self.model_dir.tree.space_set_aside()
+            + self.model_dir.orphans.space(|| self.lease_ids())
+            + self.open_files.trimmed_space()
     }
 
     /// A file that withstands it stays charged, and is tried again a second later.
@@ -553,22 +567,14 @@ impl StoredReplica for Replica {
             remove_link_to(&folder.dir, folder.stable_path().links);
         }
         let unlink = move || {
-            let (_busy, _turn) = (busy, self.checking.lock());
+            let (_busy, turn) = (busy, self.checking.lock());
             self.allow_changes();
-            for file in files {
-                let chunks = self.manifest.chunks_of_file(file);
-                self.regions.lock().remove(&file);
-                let unmarked = self
-                    .open_marks()
-                    .and_then(|it| it.write_all_at(&vec![0; chunks.len()], chunks.start.into()));
-                match unmarked.and_then(|()| self.model_dir.discard(file)) {
-                    Ok(()) => self.forget_writes(file),
-                    Err(error) => {
-                        tracing::warn!(path = ?self.model_dir.place(file), %error, "cannot evict a file");
-                        return std::thread::sleep(LINGER_TIMEOUT);
-                    }
-                }
-                self.announce(file);
+            let outcome = files.into_iter().try_for_each(|file| self.discard(file));
+            drop(turn);
+            self.open_files.evict_unlinked();
+            if let Err(error) = outcome {
+                tracing::warn!(dir = ?self.home(), %error, "cannot evict a file");
+                std::thread::sleep(LINGER_TIMEOUT);
             }
         };
         _ = std::thread::Builder::new().name("cache-unlink".into()).spawn(unlink);
