@@ -23,15 +23,15 @@ fn a_version_with_no_room_on_disk_is_reported_and_gets_there_once_there_is() -> 
     cli(&["pin", &first.reference])?;
     let reader = cluster.load(0, &second)?;
     reader.served()?;
-    let is_missing = || {
+    let lacks = |count: u32| {
         get(cluster.nodes[0].metrics_addr, "/metrics")
-            .is_ok_and(|it| it.1.contains("chainload_versions_not_on_disk 1"))
+            .is_ok_and(|it| it.1.contains(&format!("chainload_versions_not_on_disk {count}")))
     };
-    wait_until("a metric shows it", is_missing)?;
+    wait_until("a metric shows it", || lacks(1))?;
     assert!(cluster.nodes[0].log().contains("no room on the disk tier"));
     assert!(cli(&["status"])?.contains("a reboot would lose b@"));
 
     cli(&["unpin", &first.reference])?;
     wait_until("it is on disk", || bytes_in(&cluster, &second, Tier::Disk) == second.bytes)?;
-    wait_until("it has been synced too", || !is_missing())
+    wait_until("it has been synced too", || lacks(0))
 }
