@@ -24,6 +24,7 @@ use crate::{
         race::Race,
         restore::{Copier, Pace},
     },
+    recovery::sentinel,
     shared::{Claim, Ledger, Version},
     tiers::{files::open_for_reading, part_folder::PartFolder, replica::Replica},
 };
@@ -336,10 +337,9 @@ impl Fill {
         let replica = self.replica().clone();
         let leases =
             || replica.part_folders().map(|it| it.leases().all_live().take(3).count()).sum::<usize>();
-        if replica.is_complete() && !replica.immutable.is(true) && leases() > 1 + usize::from(has_lease) {
+        if sentinel::is_unprotected(&self.copier.ledger, &replica) && leases() > 1 + usize::from(has_lease) {
             let turn = replica.turn.clone().lock_owned().await;
-            _ = tokio::task::spawn_blocking(move || (crate::recovery::sentinel::protect(&replica), turn).0)
-                .await;
+            _ = tokio::task::spawn_blocking(move || (sentinel::protect(&replica), turn).0).await;
         }
     }
 

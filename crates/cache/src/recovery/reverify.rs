@@ -107,12 +107,12 @@ impl Verifier {
             return Ok(());
         }
         let sealed = until_settled(|_| {
-            if !tree.is_closed() {
+            // A whole copy is sealed whole, so that its folders can be made immutable.
+            let is_complete = replica.is_complete();
+            if !tree.is_closed() && (is_complete || replica.immutable.may_be_on_folders()) {
                 replica.allow_changes();
             }
             tree.open()?;
-            // A whole copy is sealed whole, so that it can be made immutable.
-            let is_complete = replica.is_complete();
             self.verify_part(replica, if is_complete { &replica.whole } else { part })?;
             Ok((!(is_complete && replica.is_complete()) || tree.close()?)
                 && links.as_ref().map_or(Ok(true), |it| it.close())?)

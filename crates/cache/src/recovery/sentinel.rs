@@ -14,6 +14,7 @@ use std::{
 use crate::{
     ledger::{backend::StoredReplica, contents::ReplicaId},
     recovery::reverify::Verifier,
+    shared::SharedLedger,
     tiers::{
         files::{is_own, is_stamped, open_for_reading, stat},
         immutable,
@@ -62,7 +63,9 @@ impl Sentinel {
             // Whoever is checking it tells the readers too.
             if let (Some(_turn), Ok(_visit)) = (replica.checking.try_lock(), replica.open_files.visit()) {
                 let leases = replica.lease_ids();
-                immutable::is_wanted(&leases, &notes.leases).inspect(|&on| make_immutable(&replica, on));
+                immutable::is_wanted(&leases, &notes.leases)
+                    .filter(|&on| !on || is_unprotected(&self.verifier.ledger, &replica))
+                    .inspect(|&on| make_immutable(&replica, on));
                 notes.leases = leases;
                 if !notes.leases.is_empty() || is_touched(&replica) {
                     self.look_for_writes(&replica, &mut notes);
@@ -135,6 +138,12 @@ fn is_touched(replica: &Replica) -> bool {
     !replica.model_dir.tracker.touched().is_empty()
 }
 
+/// Not while it is loading, since the next file to be begun would undo that.
+pub(crate) fn is_unprotected(ledger: &SharedLedger, replica: &Replica) -> bool {
+    !replica.immutable.is(true)
+        && (replica.is_complete() || ledger.lock().find(replica.id).is_some_and(|(_, it)| !it.is_loading()))
+}
+
 /// Blocks. Due before a reader is given a replica that has another, since either might write to it at once.
 pub(crate) fn protect(replica: &Replica) {
     let _turn = replica.checking.lock();
@@ -144,10 +153,14 @@ pub(crate) fn protect(replica: &Replica) {
 }
 
 fn make_immutable(replica: &Replica, on: bool) {
-    if replica.immutable.is(on) || on && !(replica.is_complete() && replica.folders.are_all_in_model()) {
-        return;
-    }
-    if let Err(error) = replica.immutable.turn(&replica.model_dir, on) {
+    let turn = || replica.immutable.turn(&replica.model_dir, on);
+    let outcome = match replica.is_complete() {
+        _ if replica.immutable.is(on) => None,
+        _ if !on => Some(turn()),
+        true => replica.folders.are_all_in_model().then(turn),
+        false => replica.unless_filling(|| (!replica.is_complete()).then(turn)).flatten(),
+    };
+    if let Some(Err(error)) = outcome {
         static SAID: Once = Once::new();
         SAID.call_once(|| {
             tracing::info!(%error, "cannot use the immutable flag, so a write by root would end a model's readers")

@@ -1,7 +1,8 @@
-//! The immutable flag on a whole replica's files and folders, which stops even a container's root from changing them.
+//! The immutable flag on a replica's files and folders, which stops even a container's root from changing them.
 //!
 //! It is set only [while it is needed](is_wanted), so that an idle tier can be deleted like any other folder. The
 //! kernel keeps it through a crash. `model/` gets it first and loses it last, and so tells the next agent.
+//! A replica that holds only parts has it on its finished files alone, since its folders are no reader's.
 
 use std::{fs, io, os::fd::AsFd, time::Instant};
 
@@ -10,7 +11,7 @@ use parking_lot::Mutex;
 use rustix::fs::{IFlags, ioctl_getflags};
 
 use super::{
-    files::{is_beneath_own_folders, is_own, kind, open_for_reading, stat},
+    files::{is_beneath_own_folders, is_own, is_stamped, kind, open_for_reading, stat},
     model_dir::ModelDir,
     root::TierPath,
 };
@@ -31,7 +32,9 @@ pub(crate) struct Immutable {
 enum State {
     Clear,
     Partly,
-    Set,
+    OnSomeFiles,
+    OnFiles,
+    OnAll,
 }
 
 /// From the leases of now and of a second ago. One brief reader has nobody to be protected from, and is spared the
@@ -51,17 +54,34 @@ impl Immutable {
 
     /// Finds what an earlier agent has set.
     pub fn adopt(&self, model: &ModelDir) {
+        // It is cleared before they are closed.
+        let is_closed = |folder| stat(&folder).is_ok_and(|it| is_stamped(&it));
         if model.tree.all_folders().any(|folder| is_set(&folder)) {
             *self.state.lock() = State::Partly;
+        } else if !model.tree.all_folders().all(is_closed) && model.held_files().any(|file| is_set(&file)) {
+            *self.state.lock() = State::OnSomeFiles;
         }
     }
 
     /// Never waits, and so may say no while it is being changed.
     pub fn is(&self, on: bool) -> bool {
-        self.state.try_lock().is_some_and(|state| *state == State::of(on))
+        self.state.try_lock().is_some_and(|state| state.is(on))
     }
 
-    /// It must be cleared before the agent changes anything in `model/`.
+    pub fn may_be_on_folders(&self) -> bool {
+        matches!(*self.state.lock(), State::Partly | State::OnAll)
+    }
+
+    /// Due before a file is begun. The finished ones stay immutable, unless the folders are too.
+    pub fn allow_another_file(&self, model: &ModelDir) -> io::Result<()> {
+        if let state @ (State::OnSomeFiles | State::OnFiles) = &mut *self.state.lock() {
+            *state = State::OnSomeFiles;
+            return Ok(());
+        }
+        self.turn(model, false)
+    }
+
+    /// It must be cleared before the agent changes anything else in `model/`.
     pub fn turn(&self, model: &ModelDir, on: bool) -> io::Result<()> {
         let began = Instant::now();
         if on && began < *self.next_try.lock() {
@@ -73,35 +93,47 @@ impl Immutable {
 
     fn flag_all(&self, model: &ModelDir, on: bool) -> io::Result<()> {
         let mut state = self.state.lock();
-        if *state == State::of(on) {
+        if state.is(on) {
             return Ok(());
         }
-        let folders = Vec::from_iter(model.tree.all_folders());
-        let files = || {
-            (0..model.tracker.file_count()).try_for_each(|file| {
-                let place = model.place(file);
-                model.tracker.excuse_flagging(file, &place, || flag(&self.gate, &place, on))
-            })
+        let goal = match on {
+            true if model.is_complete() => State::OnAll,
+            true => State::OnFiles,
+            false => State::Clear,
         };
-        if on {
+        let folders = Vec::from_iter(model.tree.all_folders());
+        let files = |on_each: &mut dyn FnMut()| {
+            (0..model.tracker.file_count()).filter(|&file| !on || model.is_in_model(file)).try_for_each(
+                |file| {
+                    let place = model.place(file);
+                    model
+                        .tracker
+                        .excuse_flagging(file, &place, || flag(&self.gate, &place, on))
+                        .map(|()| on_each())
+                },
+            )
+        };
+        if goal == State::OnFiles {
+            files(&mut || *state = State::OnSomeFiles)?;
+        } else if on {
             let set = |folder| flag(&self.gate, folder, true).map(|()| *state = State::Partly);
             model.tree.excuse_flagging(|| folders.iter().try_for_each(set))?;
-            files()?;
+            files(&mut || {})?;
         } else {
             *state = State::Partly;
-            files()?;
+            files(&mut || {})?;
             model.tree.excuse_flagging(|| {
                 folders.iter().rev().try_for_each(|folder| flag(&self.gate, folder, false))
             })?;
         }
-        *state = State::of(on);
+        *state = goal;
         Ok(())
     }
 }
 
 impl State {
-    fn of(on: bool) -> Self {
-        if on { Self::Set } else { Self::Clear }
+    fn is(self, on: bool) -> bool {
+        self != Self::Partly && on == (self != Self::Clear)
     }
 }
 

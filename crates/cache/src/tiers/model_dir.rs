@@ -58,6 +58,20 @@ impl ModelDir {
         self.folders.locate(file).0
     }
 
+    pub fn is_complete(&self) -> bool {
+        self.contents.is_complete()
+    }
+
+    pub fn is_in_model(&self, file: usize) -> bool {
+        self.folders.is_in_model(file)
+    }
+
+    /// Where readers would find them.
+    pub fn held_files(&self) -> impl Iterator<Item = TierPath> {
+        let held = self.contents.layout.files().filter(|&file| self.contents.holds_file(file));
+        held.map(|file| self.folders.in_model(file))
+    }
+
     /// Finds an earlier agent's files, and trusts none. Returns those that have been deleted or cut short.
     pub fn adopt(&self) -> Vec<usize> {
         self.folders.all().for_each(|dir| _ = remove_tree(&dir.join(OPENING)));

@@ -274,8 +274,9 @@ impl Replica {
         }
         if !self.is_on_disk() && stat(&self.folders.in_model(file)).is_ok_and(|it| kind(&it).is_file()) {
             self.tell_readers(file, Flaw::GivenAway);
+            self.allow_changes();
         }
-        self.allow_changes();
+        _ = self.immutable.allow_another_file(&self.model_dir);
         let device = if self.layout.tier_of(file) == Tier::Accel { &*self.accel } else { &SharedMemory };
         let region = match self.model_dir.open_region(file, device) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
@@ -301,6 +302,13 @@ impl Replica {
         let regions = self.regions.lock();
         let slots = self.chunks.lock().writing.range_cardinality(self.manifest.chunks_of_file(file));
         (slots == 0 && !regions.contains_key(&file)).then(work)
+    }
+
+    /// The same for all its files.
+    pub(crate) fn unless_filling<T>(&self, work: impl FnOnce() -> T) -> Option<T> {
+        let regions = self.regions.lock();
+        let is_idle = regions.is_empty() && self.chunks.lock().writing.is_empty();
+        is_idle.then(work)
     }
 
     /// Ends the filling of a file that stays unfinished, unless a slot is at work on it.

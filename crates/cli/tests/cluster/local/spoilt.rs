@@ -80,6 +80,28 @@ fn a_reader_that_is_root_cannot_change_anothers_files_and_nothing_is_hashed_for_
 }
 
 #[test]
+fn the_files_of_a_part_stay_immutable_while_its_copy_widens_and_is_trimmed() -> Result<()> {
+    let Some(host) = with_the_flag()? else { return Ok(()) };
+    let (model, other) = (host.publish("a", &[5, 1_000_000, 1_000_000])?, host.publish("b", &[2_400_000])?);
+    let run = |only, script| host.command(&["run", &model, "--only", only, "--", "sh", "-c", script, "{}"]);
+    let mut agent = host.agent(&[])?;
+    let server = Server::start(run("0", CAREFREE))?;
+    let file = server.dir.join("0").canonicalize()?;
+    for only in ["0,1", "*", "0,2"] {
+        let error = succeeds(run(only, "echo more >> $0/0")).unwrap_err();
+        ensure!(error.to_string().contains("0: Operation not permitted"), "{only}: {error}");
+        drop(agent);
+        agent = host.agent(&[])?;
+        host.load(&other)?;
+    }
+    wait_until("one lasting reader is enough", || is_immutable(&file))?;
+    drop(agent);
+    assert_eq!(server.finish()?, 0);
+    let _agent = host.agent(&[])?;
+    wait_until("the flag has gone", || !is_immutable(&file))
+}
+
+#[test]
 fn the_flag_outlasts_the_agent_and_the_next_one_clears_it_or_evicts_through_it() -> Result<()> {
     let Some(host) = with_the_flag()? else { return Ok(()) };
     let (model, other) = (host.publish("a", &[2_000_000])?, host.publish("b", &[2_000_000])?);
