@@ -49,6 +49,21 @@ Four seeds of each shape, before the two steps about slow nodes and holders. Wit
 | mixed, 4 stages and one node in eight whole, on an earlier build | 1.23 to 1.40 for the parts, and 1.04 to 1.06 for the wholes |
 | 16 nodes with random ranges of any length, on an earlier build | 1.80 to 2.06, though the last ends by 105 s |
 
+## On real processes
+
+An outside check ran 64 agents in the mixed racks, with 4 stages, on shaped links. The floor is 33.3 s. The machine had 32 cores and a load of 80 to 130,
+and these are single runs with no older build beside them. Every load got the right bytes. The miss was not traced.
+
+| seed | no faults, s (limit 39) | copies read | with faults, s (limit 43.5) | copies read |
+| --- | --: | --: | --: | --: |
+| 1, before the steps about slow nodes | 37.5 | 1.001 | 41.1 | 1.028 |
+| 2 | 38.3 | 1.002 | 40.9 | 1.017 |
+| 3 | 38.4 | under 1.02 | 40.9 | under 1.15 |
+| 4 | **41.6**, with a median of 36.9 | 1.004 | 42.0 | 1.022 |
+
+Beside a collapsed link, whole loads were held up for over 10 s in 1 trial of 88 on an early build, and in none of 88 on the last.
+Our own checker's `parts` stretch found that trimming ended an early reader of another part. Once that was mended, it held on eight seeds.
+
 ## What failed
 
 - **A few more bytes in each message.** With a fixed size for every message, 720 seeds of whole loads played exactly as before. With true sizes, four tests of pinned orders failed,
@@ -59,6 +74,9 @@ Four seeds of each shape, before the two steps about slow nodes and holders. Wit
 
 ## What remains
 
+- Four of the simulator's first 6,000 seeds of `parts` fail, none on promise 5. In 4967, "wait" slows the backstop although nothing is granted.
+  In 5942 the simulated reader takes up an offer from an agent that has died, after a trim, which the real client does not do.
+  2461 stalls for a minute after every agent has crashed while one has no etcd, and 3279 does behind an uplink at a twentieth. Those two were not traced.
 - The node after a slow one can get too little from the one before, and is then judged slow itself. That is the 1.45 above.
 - Parts of very different sizes are right, but the narrow ones are slow: they share their upstreams' links, and slices are read abreast whoever waits for them.
 - Where every node wants different scattered chunks, plans are large and costly. A simulated fleet of 64 such nodes read storage at a sixth of its rate for its first 4 s, and was not played to its end.
