@@ -52,7 +52,9 @@ Real vLLM 0.32 on a crowded CPU, with four clients, a tier for two versions, and
 | the same on two nodes, and a small mixture of experts, compiled | 0.13 to 0.47 s |
 | SmolLM2-135M in FP32, with a load average near 70 on 32 cores | 0.96 to 1.99 s, of which 0.24 to 1.05 were the drain |
 
-SmolLM2 only just met the test's limit of 2 s. With the emptying of the prefix cache taken out, the test failed at its first swap, as it should.
+SmolLM2 only just met the test's limit of 2 s. In a later run, at low priority and with a load average near 90, it failed that limit: 1.9 to 4.6 s, with every answer right.
+The small models took 0.11 to 0.50 s in that run. It has not been timed on a quiet machine.
+With the emptying of the prefix cache taken out, the test failed at its first swap, as it should.
 
 ## A separate review
 
