@@ -30,6 +30,16 @@ unpack() {
 tools=$target/tools
 PATH=$PATH:$tools/usr/bin
 
+unpack_nginx() {
+    PATH=$PATH:/usr/sbin
+    local echo=lib/nginx/modules/ngx_http_echo_module.so
+    [[ -e /usr/$echo ]] && return
+    PATH=$tools/usr/sbin:$PATH
+    [[ -e $tools/usr/$echo ]] && return
+    unpack nginx false
+    unpack libnginx-mod-http-echo false
+}
+
 # Installs a Debian package unless the rest of the arguments, as a command, succeeds.
 install_unless() {
     local package=$1

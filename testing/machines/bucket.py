@@ -1,11 +1,15 @@
-"""The wait for a bucket's first byte. nginx asks here before it answers a request, and is kept waiting."""
+"""The wait for a bucket's first byte, as lines for nginx."""
 
-import asyncio
-import contextlib
-import random
-import threading
+import shutil
 from dataclasses import dataclass
 from pathlib import Path
+
+# A range of times is played as so many equally likely ones.
+STEPS = 20
+# Before it answers a request, nginx asks this place for leave, and is kept waiting.
+LOCATIONS = """
+    location / { auth_request /delay; log_not_found off; }
+    location = /delay { internal; echo_sleep $delay; echo; }"""
 
 
 @dataclass(frozen=True)
@@ -16,18 +20,19 @@ class Bucket:
     tail: tuple[float, float]
     tail_share: float
 
-    def delay(self, rng: random.Random) -> float:
-        return rng.uniform(*(self.tail if rng.random() < self.tail_share else self.first_byte))
+    def lottery(self) -> str:
+        """Draws `$delay` for each request."""
+        shares = ((self.tail, self.tail_share), (self.first_byte, 1 - self.tail_share))
+        *lots, (_, last) = [
+            (f"{share / STEPS:.2%}", f"{least + (most - least) * (step + 0.5) / STEPS:.3f};")
+            for (least, most), share in shares
+            for step in range(STEPS if share else 0)
+        ]
+        return f"split_clients $request_id $delay {{ {' '.join(map(' '.join, lots))} * {last} }}"
 
-    def serve(self, socket: Path) -> None:
-        """Until this process ends."""
-        rng, loop = random.Random(), asyncio.new_event_loop()
 
-        async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            with contextlib.closing(writer), contextlib.suppress(asyncio.IncompleteReadError, OSError):
-                await reader.readuntil(b"\r\n\r\n")
-                await asyncio.sleep(self.delay(rng))
-                writer.write(b"HTTP/1.0 204 No Content\r\n\r\n")
-
-        loop.run_until_complete(asyncio.start_unix_server(answer, socket, backlog=4096))
-        threading.Thread(target=loop.run_forever, daemon=True).start()
+def module() -> Path:
+    """It comes with Debian's nginx-light."""
+    return (
+        Path(shutil.which("nginx") or "").resolve().parents[1] / "lib/nginx/modules/ngx_http_echo_module.so"
+    )

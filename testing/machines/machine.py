@@ -167,8 +167,10 @@ class Machine:
             yardstick.close()
         if self.storage:
             self.describe(phase, log, first_read)
-        for gauge in gauges:
-            gauge.finish(log, self.args.results)
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(lambda gauge: gauge.finish(log, self.args.results), gauges[:-1]))
+        # The processor's line says that the record is full.
+        gauges[-1].finish(log, self.args.results)
 
     def choose_start(self):
         if self.args.start:

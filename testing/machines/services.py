@@ -7,6 +7,7 @@ import time
 import urllib.request
 from collections import Counter, defaultdict
 
+import bucket
 from layout import ETCD_PEER_PORT, ETCD_PORT, STORAGE_PORT, Kind
 from network import STORAGE_NAMESPACE, inside
 from process import Daemon
@@ -20,9 +21,15 @@ class Storage(Daemon):
     def serve(self):
         home, spools = self.home, ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
         (self.root / "meet").mkdir(parents=True)
+        module = lottery = delays = ""
         if self.bucket:
-            self.bucket.serve(home / "delay.sock")
+            module, lottery, delays = (
+                f"load_module {bucket.module()};",
+                self.bucket.lottery(),
+                bucket.LOCATIONS,
+            )
         (home / "nginx.conf").write_text(f"""
+            {module}
             daemon off; user root; worker_processes 2; pid {home}/nginx.pid; worker_rlimit_nofile 16384;
             events {{ worker_connections 8192; }}
             http {{
@@ -30,11 +37,11 @@ class Storage(Daemon):
                 '$remote_port $msec $request_time';
               access_log {home}/reads reads; sendfile on; keepalive_requests 1000000; max_ranges 1;
               {" ".join(f"{spool}_temp_path {home}/{spool};" for spool in spools)}
+              {lottery}
               server {{
                 listen {self.layout.storage}:{STORAGE_PORT} backlog=4096; root {self.root};
                 location /meet/ {{ access_log {home}/meetings reads; log_not_found off; }}
-                location / {{ auth_request {"/delay" if self.bucket else "off"}; log_not_found off; }}
-                location = /delay {{ internal; proxy_pass http://unix:{home}/delay.sock; }}
+                {delays}
               }}
             }}""")
         for log in ("reads", "meetings"):
