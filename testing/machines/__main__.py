@@ -40,8 +40,6 @@ def here(args):
 def join(args):
     """Play this machine's part in a scenario. Run the same command on every machine in the hosts file."""
     plan = scenario.read(args)
-    if args.start and len(plan.phases) > 1:
-        sys.exit("--start is the time of one phase; name it in --phases")
     machine.Machine(plan, layout.on_many_machines(plan, args), args).play()
 
 
@@ -106,7 +104,7 @@ def main():
         sub.set_defaults(action=action, **defaults)
         return sub.add_argument
 
-    flag = command("here", here, name="run", resume=False, wait_for_go=False, start=None)
+    flag = command("here", here, name="run", resume=False, wait_for_go=False, start=0)
     scenario_flags(flag)
     flag("--yardstick", choices=yardsticks.KINDS, help="time this in place of Chainload")
     flag("--results", type=Path, metavar="DIR", help="default: a new temporary folder")
@@ -128,7 +126,7 @@ def main():
     flag("--yardstick", choices=["ring"], help="time this in place of Chainload")
     flag("--name", required=True, help="new for each run")
     flag("--results", type=Path, required=True, metavar="DIR")
-    flag("--start", type=float, metavar="UNIX_TIME", help="of the one phase; default: once all are ready")
+    flag("--start", type=float, default=0, metavar="UNIX_TIME", help="or later, if not all are ready")
     flag("--wait-for-go", action="store_true", help="so that you can time faults of your own")
     flag("--resume", action="store_true", help="rejoin the run after a loss of power")
     flag("--work", **work)

@@ -138,8 +138,6 @@ class Machine:
         pool = ready_pool(len(loads) + len(phase.faults) + len(phase.status_at) + 2)
         start = self.meetings.attend(f"{phase.name}.start", PATIENCE, self.choose_start)["start"]
         log = record.Record(self.record_path, phase.name, start)
-        if self.args.start and log.now() > 0 and not self.args.resume:
-            sys.exit(f"The machines were not ready until {log.now():.0f} s after --start.")
         gauges += [meters.Traffic(self.layout, self.network)] if self.agents else []
         if self.args.resume:
             log.add("resumed", nodes=[node.name for node in self.agents])
@@ -173,16 +171,13 @@ class Machine:
         gauges[-1].finish(log, self.args.results)
 
     def choose_start(self):
-        if self.args.start:
-            return {"start": self.args.start}
         if self.args.wait_for_go:
             go = self.args.work / GO
             go.unlink(missing_ok=True)
             print("Every machine is ready, and waits for `go`.", file=sys.stderr, flush=True)
             wait_for(go.exists, "`go` is run", 2 * PATIENCE)
-        return {
-            "start": time.time() + (1 + len(self.agents) / 250 if self.layout.kind == Kind.FLEET else NOTICE)
-        }
+        notice = 1 + len(self.agents) / 250 if self.layout.kind == Kind.FLEET else NOTICE
+        return {"start": max(self.args.start, time.time() + notice)}
 
     def strike(self, fault, log, is_over):
         agents = [agent for node, agent in self.agents.items() if node in fault.nodes]

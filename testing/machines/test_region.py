@@ -80,7 +80,7 @@ def test_every_reader_of_a_tiny_region_gets_its_bytes_through_faults(tmp_path: P
     settings = [
         "fleet.racks=[4, 4]",
         "models.adapter.count=4",
-        "models.giant={ mb = 1, files = 10, parts = 1 }",
+        "models.giant={ mb = 1, files = 10, parts = 4 }",
         *(
             f"models.{name}={{ mb = 0.1, files = 2 }}"
             for name in "huge large medium small little tiny".split()
