@@ -205,6 +205,8 @@ impl Node {
             _ if is_jammed || stays_aside => Standing::Aside,
             _ => Standing::Ready,
         });
+        let is_fit = !has_fallen && !is_jammed && !self.lines.was_lately_swamped();
+        self.lines.set_incumbent(is_fit && self.has_taken_over());
         let has_other_domains = self.directory.as_ref().is_some_and(|it| it.seats.len() > 1);
         let is_needed = has_other_domains && stays_aside;
         let deputy = self.member.follower.planner().filter(|&it| is_needed && it != self.config.me);
@@ -215,6 +217,16 @@ impl Node {
                 |role| matches!(role, Role::Planner(Level::Fleet) | Role::Candidate(Level::Fleet));
             self.lines.send_all(may_follow, &referral);
         }
+    }
+
+    /// Whether we plan for most of our domain in the place of a senior, and have not paused since.
+    fn has_taken_over(&self) -> bool {
+        let Some((planner, all)) = self.domain.as_ref().zip(self.directory.as_ref()) else { return false };
+        let (followers, roll_call) = (planner.roster.present().count(), &planner.roster.roll_call);
+        all.members.first() != Some(&self.config.me)
+            && self.aside_until <= planner.born + PENALTY
+            && followers > roll_call.absent().count().max(1)
+            && !roll_call.is_shunned(&self.lines)
     }
 
     fn referral(&self) -> Option<Message> {
@@ -443,11 +455,13 @@ impl Node {
             (Role::Probe, Some(Message::Present(_)), ..) => self.member.handle_probe_answer(conn, lines),
             (Role::Uploader, message, ..) => self.member.handle_downstream(conn, message, lines),
             (Role::Follower(Level::Domain), Some(m), ..) => self.member.handle_planner(conn, m, lines),
-            (Role::Follower(Level::Domain), None, ..) => self.member.follower.handle_closed(conn),
+            (Role::Follower(Level::Domain), None, ..) => self.member.follower.handle_closed(conn, lines.now),
             (Role::Planner(Level::Domain), Some(m), Some(domain), _) => domain.handle_member(conn, m, lines),
             (Role::Planner(Level::Domain), None, Some(domain), _) => domain.roster.handle_closed(conn),
             (Role::Follower(Level::Fleet), Some(m), Some(domain), _) => domain.handle_fleet(conn, m, lines),
-            (Role::Follower(Level::Fleet), None, Some(domain), _) => domain.follower.handle_closed(conn),
+            (Role::Follower(Level::Fleet), None, Some(domain), _) => {
+                domain.follower.handle_closed(conn, lines.now)
+            }
             (Role::Border, Some(m), Some(domain), _) => {
                 domain.roster.is_dirty |= domain.border.handle_message(conn, m, lines);
             }
@@ -498,7 +512,7 @@ impl Node {
             }
             Message::Knock(level) => {
                 lines.set_role(conn, Role::Candidate(level));
-                lines.send(conn, Message::Present(lines.standing()));
+                lines.present(conn, level);
                 if let Some(referral) = self.referral().filter(|_| level == Level::Fleet) {
                     self.lines.send(conn, referral);
                 }

@@ -7,6 +7,8 @@ use crate::{Time, ms};
 pub const ANSWER: Time = ms(700);
 /// Allows for a few lost packets in a row.
 pub const DEAD: Time = ms(2000);
+/// A busy domain has replaced a planner that hung up by then. The whole domain may have gone, so the wait is no longer.
+pub const SUCCESSION: Time = ms(2000);
 /// Distance and other people's queues explain round trips of two seconds, and this leaves a margin for jitter.
 pub const FARTHEST: Time = ms(2500);
 /// Promise 5 calls this much silence a failure. Nothing shorter lets a domain read a chunk again, but a kernel's word.

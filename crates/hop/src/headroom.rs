@@ -58,12 +58,15 @@ impl Headroom {
     }
 }
 
-/// Queueing is left out if the kernel does not count it.
 fn time_awake() -> Duration {
-    let running = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default() + time_queued()
+}
+
+/// All the time that this thread has queued for a core, or none if the kernel does not count it.
+pub fn time_queued() -> Duration {
     let counts = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
     let queueing_ns = counts.split(' ').nth(1).and_then(|count| count.parse().ok());
-    running + Duration::from_nanos(queueing_ns.unwrap_or(0))
+    Duration::from_nanos(queueing_ns.unwrap_or(0))
 }
 
 #[cfg(test)]

@@ -24,6 +24,7 @@ pub use chainload_codec::Effort;
 pub use content::Content;
 pub use decoder::Decoder;
 pub use headroom::Headroom;
+pub use headroom::time_queued;
 pub use kept::{Coding, Kept};
 pub use sender::Sender;
 

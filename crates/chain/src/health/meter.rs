@@ -17,6 +17,8 @@ const PEAK_SPANS: u32 = 16;
 /// Peers ask for another chunk as each lands, so a slow link is seldom asked for many more than this at once,
 /// or for more than a few seconds' work.
 const UNSENT_CHUNKS: f64 = 3.0;
+/// An agent that queues for a core for this share of its time is short of CPU.
+const SHORT_OF_CPU: f64 = 0.25;
 
 #[derive(Default)]
 pub struct Meter {
@@ -45,6 +47,9 @@ pub struct Meter {
     /// Until then, another may still be receiving too.
     shared_until: Time,
     served: BTreeMap<(Digest, Addr), (Rate, Time)>,
+    /// How long the agent had queued for a core, and when.
+    queued: (Time, Time),
+    short_of_cpu_until: Time,
     /// Until then, something other than the link may be setting its pace.
     excused_until: Time,
     /// The bytes of the reads that we are making for others, and since when nothing else has begun or ended.
@@ -117,6 +122,8 @@ pub struct Traffic {
     /// How far back those rates look.
     pub memory: Time,
     pub peaks: PeakRates,
+    /// The agent has lately spent much of its time queueing for a core.
+    pub is_short_of_cpu: bool,
     /// It works at a sliver of its peak rate, and no cap or disk explains that.
     pub is_trickling: bool,
     /// It has work in one direction or the other, and is getting a sliver of its peak rate through.
@@ -253,6 +260,17 @@ impl Meter {
         }
     }
 
+    /// `total` gives all the time that the agent has queued for a core. Due before each reading.
+    pub fn note_queueing(&mut self, total: impl FnOnce() -> Time, now: Time) {
+        let (before, since) = self.queued;
+        if since + BEAT * 2 <= now {
+            self.queued = (total(), now);
+            if self.queued.0.saturating_sub(before) > (now - since).mul_f64(SHORT_OF_CPU) {
+                self.short_of_cpu_until = now + STALL;
+            }
+        }
+    }
+
     /// Another version is about to flow.
     pub fn forget_gain(&mut self) {
         self.gain.value = None;
@@ -354,6 +372,7 @@ impl Meter {
             should_rest: is_trickling && !may_be_sending && self.first_byte.is_due(now),
             memory,
             peaks: self.coded_peaks(),
+            is_short_of_cpu: now < self.short_of_cpu_until,
             is_trickling,
             is_choked,
             is_jammed: self.jammed.is_some(),

@@ -18,6 +18,8 @@ pub const SLOW: f64 = 0.7;
 pub const TRICKLE: f64 = 1.0 / 14.0;
 /// Promise 5 calls a twentieth a failure, and 6% none. This leaves room for a peak rate that is measured an eighth too high.
 pub const FALLEN: f64 = 1.0 / 19.0;
+/// Where CPU is short, a link must be so many times slower to earn a verdict. One at a twentieth is still slow.
+const OVERLOAD_MARGIN: f64 = 4.0;
 
 /// From best to worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,6 +66,10 @@ impl Grade {
         self.health
     }
 
+    pub fn start_afresh(&mut self) {
+        self.differs_since = None;
+    }
+
     /// The grade changes once it has differed for as long as the finding asks.
     pub fn update(&mut self, (health, after): (Health, Time), lines: &Lines) {
         self.differs_since = (health != self.health).then(|| self.differs_since.unwrap_or(lines.now));
@@ -81,6 +87,8 @@ pub struct OutlierDetector {
     potential: f64,
     /// That of the fastest loader, who has most to lose. A slow one's own is longer.
     patience: Time,
+    /// Speeds then swing with each follower's luck in getting a core.
+    pub is_overloaded: bool,
     trickling: BTreeMap<Addr, bool>,
     /// Those that a loader waits on in vain, and whether that loader is stalled.
     awaited: BTreeMap<Addr, bool>,
@@ -126,7 +134,7 @@ impl OutlierDetector {
     /// is passed once the link has cost the loaders their patience.
     pub fn grade(&self, addr: Addr, stats: &LinkStats, is_loading: bool, was: Health) -> (Health, Time) {
         let yardstick = if is_loading { self.fastest } else { self.potential };
-        let share = stats.speed as f64 / yardstick;
+        let share = stats.speed as f64 / yardstick * if self.is_overloaded { OVERLOAD_MARGIN } else { 1.0 };
         let health = match () {
             _ if stats.has_fallen => return (Health::Failed, Time::ZERO),
             _ if self.has_failed(addr, stats, was) => return (Health::Failed, BEAT),
@@ -216,6 +224,16 @@ mod tests {
 
     fn stalled(stats: LinkStats) -> LinkStats {
         LinkStats { is_stalled: true, ..trickling(stats) }
+    }
+
+    #[test]
+    fn where_cpu_is_short_only_a_link_that_is_far_slower_is_judged() {
+        let stats = [1000, 250, 50].map(loader);
+        let all = stats.iter().enumerate().map(|(n, stats)| (addr(n), stats, true));
+        let detector = OutlierDetector { is_overloaded: true, ..OutlierDetector::new(all, &mut 0.0) };
+        let grade = |n: usize| detector.grade(addr(n), &stats[n], true, Health::Good).0;
+        assert_eq!([1, 2].map(grade), [Health::Good, Health::Slow]);
+        assert_eq!(grades(&stats)[1], Health::Slow);
     }
 
     #[test]

@@ -184,6 +184,12 @@ impl Head {
         self.returned.add_all(&self.granted.take_last_sparing(count, first));
     }
 
+    /// The same for these.
+    pub fn withdraw(&mut self, chunks: &ChunkSet) {
+        self.returned.add_all(&self.granted.common(chunks));
+        self.granted.remove_all(chunks);
+    }
+
     /// The load is over. The source may be mended before the next, which must see a fault for itself.
     pub fn stop(&mut self) {
         self.give_back();

@@ -362,6 +362,7 @@ impl Member {
             has_fallen,
             crawl: self.crawl(lines),
             is_far: lines.has_far_peer(),
+            is_short_of_cpu: self.traffic.is_short_of_cpu || lines.is_lagging(),
             ..LinkStats::default()
         };
         let Some(load) = &mut self.load else { return self.follower.set_stats(stats) };
@@ -395,7 +396,8 @@ impl Member {
                 });
                 // To leave unbidden would look like a death, and our chunks would be written off.
                 self.is_enlisted = true;
-                self.follower.join(self.state(lines), [have, permit, self.spent.clone()], lines);
+                let state = FollowerState { fed_by: self.plan.fed_by, ..self.state(lines) };
+                self.follower.join(state, [have, permit, self.spent.clone()], lines);
                 self.follower.news.unread = self.unread.clone();
                 // A recruit is given a read at once, and a later report might wait behind that. Its borrower goes by its peak rate.
                 if self.want == Want::Nothing && self.traffic.peaks.link > 0 {
@@ -464,7 +466,7 @@ impl Member {
             (Command::Census(_), _) => self.follower.news.answers += 1,
             (Command::Lend(is_lending), _) => self.is_lending = is_lending,
             (Command::Dismiss, _) => {
-                self.is_lending = false;
+                (self.is_lending, self.plan.fed_by) = (false, None);
                 self.follower.leave(lines);
                 self.is_enlisted = self.want != Want::Nothing;
                 self.is_sought = self.is_enlisted;
@@ -473,7 +475,7 @@ impl Member {
             }
             (Command::Plan(plan), load) => {
                 load.iter_mut().for_each(|load| load.follow(&plan, lines));
-                self.plan = plan;
+                self.plan = Plan { fed_by: plan.fed_by.or(self.plan.fed_by), ..plan };
             }
             (Command::Grant(chunks), Some(load)) => {
                 self.follower.has_asked = false;
@@ -511,6 +513,7 @@ impl Member {
             (Command::Revoke(count), Some(load)) => {
                 load.head.give_up(count as usize, load.needs.first.as_ref().unwrap_or(&ChunkSet::default()))
             }
+            (Command::Withdraw(chunks), Some(load)) => load.head.withdraw(&chunks),
             (Command::Covered { chunks, replace }, Some(load)) => load.cover(chunks, replace),
             _ => {}
         }
@@ -607,6 +610,8 @@ impl Member {
             loaders: u32::from(running.is_some() && !is_blaming),
             lenders: if can_lend { vec![lines.me] } else { Vec::new() },
             deposed: self.has_planned.then_some(lines.me).into_iter().collect(),
+            fed_by: self.follower.state().fed_by,
+            lost_planner: self.follower.lost_planner(),
             is_lending: self.is_lending && self.want == Want::Nothing,
             storage_failures: match self.want {
                 Want::Manifest => self.manifest_fetcher.failures(),

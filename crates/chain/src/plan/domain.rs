@@ -13,7 +13,7 @@ use super::{
 use crate::{
     Addr, Directory, Part, Proof, Source, Time, Want,
     health::Crawl,
-    talk::{Command, ConnId, Exit, Follower, Level, Lines, Message, Role, Route},
+    talk::{Command, ConnId, Exit, Follower, FollowerState, Level, Lines, Message, Role, Route},
     timing::{BEAT, DEAD, IDLE_BEAT, STALL, STUCK},
 };
 
@@ -23,7 +23,7 @@ pub struct DomainPlanner {
     pub follower: Follower,
     pub border: Border,
     stealing: bool,
-    born: Time,
+    pub born: Time,
     pub(super) route: Route,
     pub(super) layout: Layout,
     /// Chunks that healthy members hold, as the importers were last told.
@@ -37,6 +37,8 @@ pub struct DomainPlanner {
     censuses: (u32, ChunkSet),
     /// Chunks that a thief in another domain is waiting for, and until when.
     owed: Option<(u32, Time)>,
+    /// What the fleet planner wants back. Heads return it to our pool.
+    withdrawn: ChunkSet,
     /// Where to get the manifest, and how many members to send there.
     manifest_from: (Source, usize),
     pub(super) grew: Time,
@@ -138,8 +140,10 @@ impl DomainPlanner {
         if is_ready && self.is_sought && self.follower.poll_election(directory, lines) {
             (self.fleet_grant, self.fleet_credit) = (self.outstanding(), self.roster.held.clone());
             self.censuses = Default::default();
+            let inherited = || self.roster.present().find_map(|entry| entry.state.fed_by);
+            let fed_by = self.layout.plans.values().find_map(|plan| plan.fed_by).or_else(inherited);
             self.follower.join(
-                self.state(directory, lines),
+                FollowerState { fed_by, ..self.state(directory, lines) },
                 [self.fleet_credit.clone(), self.fleet_grant.clone(), ChunkSet::default()],
                 lines,
             );
@@ -195,6 +199,12 @@ impl DomainPlanner {
                     self.owed = Some((short.min(most), lines.now + BEAT));
                 }
             }
+            Command::Withdraw(chunks) => {
+                self.withdrawn.add_all(&chunks);
+                for (head, command) in self.roster.grants.withdraw(&chunks) {
+                    self.roster.command(head, command, lines);
+                }
+            }
             Command::Census(chunks) => {
                 self.roster.lost.add_all(&chunks);
                 self.censuses.0 = self.censuses.0.saturating_add(1);
@@ -228,6 +238,7 @@ impl DomainPlanner {
         self.roster.recount();
         self.follower.has_asked = false;
         self.fleet_grant.add_all(chunks);
+        self.withdrawn.remove_all(chunks);
         let grants = &mut self.roster.grants;
         grants.account.handle_granted(chunks, proof);
         grants.pool.add_all(&chunks.without(&self.roster.held).without(&grants.granted()));
@@ -310,6 +321,7 @@ impl DomainPlanner {
 
     fn grant(&mut self, lines: &mut Lines) {
         let awaits_census = self.roster.awaits_census();
+        self.roster.grants.pool.remove_all(&self.withdrawn);
         let grants = &self.roster.grants;
         let proofs =
             grants.account.confirm(&self.roster.prove_lost(&grants.account.read(&grants.pool), lines));
@@ -422,11 +434,7 @@ impl DomainPlanner {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{
-        Node,
-        health::Health,
-        talk::{FollowerState, Report},
-    };
+    use crate::{Node, health::Health, talk::Report};
 
     #[test]
     fn the_fleet_hears_of_a_loss_only_once_no_member_may_be_reading_the_chunk() {

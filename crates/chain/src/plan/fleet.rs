@@ -23,7 +23,7 @@ use crate::{
     health::Health,
     lot, ms,
     talk::{Command, ConnId, Level, Lines, Message, Permit, Route, Way},
-    timing::{BEAT, FAR, IDLE_BEAT},
+    timing::{BEAT, FAR, IDLE_BEAT, SUCCESSION},
 };
 
 /// Everyone stays in touch this long after the last load, in case another follows.
@@ -132,10 +132,14 @@ impl FleetPlanner {
         }
         // One far domain may only be behind a queue, so reads that have begun are not stopped for it.
         let may_wait = || lines.typical_round_trip() > FAR || self.roster.grants.granted().is_empty();
-        if !(self.roster.roll_call.was_hasty(lines) && may_wait()) {
+        let was_hasty = self.roster.roll_call.was_hasty(lines) && may_wait();
+        if !was_hasty && !self.misses_a_domain(lines) {
             self.grant(lines);
         }
-        if is_tick && self.stealing && !self.hedges.is_idle() {
+        if is_tick {
+            self.withdraw_needless(lines);
+        }
+        if is_tick && self.stealing && !self.hedges.is_idle() && !self.roster.is_overloaded() {
             self.hedge(lines);
         }
         self.lending.poll(&self.routes, self.is_complete(lines), &self.roster, lines);
@@ -174,6 +178,15 @@ impl FleetPlanner {
         self.roster.is_whole(lines) && !self.roster.present().any(|entry| entry.state.is_incomplete)
     }
 
+    /// Whether we have taken over in mid-load, and a domain that was feeding another has yet to find a planner.
+    /// Its seat may be vacant, so no roll call would miss it. Reads under earlier grants go on meanwhile.
+    fn misses_a_domain(&self, lines: &Lines) -> bool {
+        let domains = || self.roster.present().map(|entry| &entry.state);
+        let has_come =
+            |addr| self.roster.entries.contains_key(&addr) || domains().any(|it| it.deposed.contains(&addr));
+        lines.waited(self.born) < SUCCESSION && !domains().filter_map(|it| it.fed_by).all(has_come)
+    }
+
     /// What may exist somewhere goes only to a domain that has never read it.
     fn grant(&mut self, lines: &mut Lines) {
         let is_complete = self.is_complete(lines);
@@ -210,6 +223,15 @@ impl FleetPlanner {
             if !chunks.is_empty() {
                 self.roster.command(domain, Command::Grant(chunks), lines);
             }
+        }
+    }
+
+    /// A domain that was absent, late or slow may turn out to hold, or to be reading, what has since been granted to another.
+    fn withdraw_needless(&mut self, lines: &mut Lines) {
+        let mut needless = self.roster.grants.granted_twice();
+        needless.add_all(&self.roster.held);
+        for (domain, command) in self.roster.grants.withdraw(&needless.without(&self.hedges.granted)) {
+            self.roster.command(domain, command, lines);
         }
     }
 

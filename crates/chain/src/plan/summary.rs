@@ -54,6 +54,7 @@ impl DomainPlanner {
             waiting_on,
             crawl: None,
             is_far: all().any(|stats| stats.is_far),
+            is_short_of_cpu: self.roster.is_overloaded(),
             may_be_sending: false,
         }
     }
@@ -158,10 +159,12 @@ impl DomainPlanner {
                 .take(if self.needs_any_lender { MAX_FEW } else { MAX_LENDERS })
                 .collect(),
             deposed: seniors
-                .chain(members().flat_map(|state| &state.deposed))
+                .chain(members().flat_map(|state| state.deposed.iter().chain(&state.lost_planner)))
                 .copied()
                 .filter(|&addr| addr != lines.me && self.roster.roll_call.is_complete())
                 .collect(),
+            lost_planner: None,
+            fed_by: self.follower.state().fed_by,
             is_lending: self.roster.entries.values().any(|entry| entry.state.is_lending),
             storage_failures: self.storage_failures(),
             blame: self.blame(),

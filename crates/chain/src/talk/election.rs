@@ -5,6 +5,9 @@
 //! candidate that we have passed over, so one that was only late is followed as soon as it is heard, and is never
 //! taken for dead.
 //!
+//! But a domain stays with an *incumbent*: a junior whom most of it follows. A senior who answers late is seldom fit
+//! to plan, and each election stops the reads and lays the ring again. The incumbent summons that senior, who joins it too.
+//!
 //! Domains know each other only by their seats. So if no seat is ready, the deputies that they name come next.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,6 +47,9 @@ struct Knock {
     /// When the first was made, if that went unanswered. This one is then not waited for.
     first_at: Option<Time>,
     answer: Option<Standing>,
+    is_incumbent: bool,
+    /// It has called us, and its standing follows.
+    is_summons: bool,
     /// Who plans for its domain while it stands aside.
     deputy: Option<Addr>,
     /// A grant may still be on its way, which must not be taken for an answer to our joining again.
@@ -61,6 +67,7 @@ impl Election {
         };
         match *message {
             Message::Present(standing) => knock.answer = Some(standing),
+            Message::Incumbent(is_it) => knock.is_incumbent = is_it && self.level == Level::Domain,
             Message::Summon { level: Level::Fleet, planner, .. } if self.level == Level::Fleet => {
                 knock.deputy = Some(planner)
             }
@@ -125,7 +132,12 @@ impl Election {
             return lines.close(conn);
         }
         lines.set_role(conn, Role::Follower(self.level));
-        let knock = Knock { conn: Some(conn), at: lines.now, ..Knock::default() };
+        let knock = Knock {
+            conn: Some(conn),
+            at: lines.now,
+            is_summons: self.level == Level::Domain,
+            ..Knock::default()
+        };
         self.knocks.insert(by, knock).and_then(|old| old.conn).into_iter().for_each(|old| lines.close(old));
     }
 
@@ -163,9 +175,21 @@ impl Election {
                 break;
             }
         }
-        let winner = winner.or(aside.first().copied()).filter(|_| !is_open)?;
+        // An incumbent would not summon a senior whom it does not know.
+        let incumbent = self.incumbent(seniors, lines).filter(|_| stranger.is_none());
+        let winner = incumbent.or(winner.or(aside.first().copied()).filter(|_| !is_open))?;
+        let callers = self.knocks.iter().filter(|(_, knock)| knock.is_summons && knock.answer.is_none());
+        considered.extend(callers.map(|(&addr, _)| addr).chain([winner.0]));
         self.hang_up(|addr| !considered.contains(&addr), lines);
         Some(winner)
+    }
+
+    fn incumbent(&self, seniors: &[Addr], lines: &Lines) -> Option<(Addr, ConnId)> {
+        let claims = self.knocks.iter().filter(|(_, knock)| knock.is_incumbent);
+        let ranked = claims.filter_map(|(addr, knock)| {
+            Some((seniors.iter().position(|it| it == addr)?, (*addr, knock.live(lines)?.0)))
+        });
+        ranked.min().map(|(_, incumbent)| incumbent)
     }
 
     pub fn hang_up(&mut self, on: impl Fn(Addr) -> bool, lines: &mut Lines) {
@@ -190,7 +214,11 @@ impl Election {
     /// Knocks unless we are on the line, or have just been refused.
     fn knock(&mut self, addr: Addr, lines: &mut Lines) -> &Knock {
         let last = self.knocks.get(&addr);
-        if last.is_none_or(|knock| knock.conn.is_none() && knock.at + ANSWER * 2 < lines.now) {
+        // Each knock costs a handshake, and a crawling link at either end would carry little else.
+        let gap = |knock: &Knock| {
+            ((knock.at - knock.first_at.unwrap_or(knock.at)) / 4).clamp(ANSWER * 2, PENALTY * 2)
+        };
+        if last.is_none_or(|knock| knock.conn.is_none() && knock.at + gap(knock) < lines.now) {
             let conn = Some(lines.open(Role::Follower(self.level), addr, Message::Knock(self.level)));
             let first_at = last.map(|last| last.first_at.unwrap_or(last.at));
             self.knocks.insert(addr, Knock { conn, at: lines.now, first_at, ..Knock::default() });

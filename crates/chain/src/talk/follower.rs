@@ -27,12 +27,16 @@ pub struct Follower {
     pub news: Report,
     /// See [`Report::pace_ms`].
     pub pace: Option<Time>,
+    /// Reads that the planner takes for late. It would have them made again, so it hears at once when one lands.
+    late: ChunkSet,
     /// An ask is open until a grant answers it.
     pub has_asked: bool,
     asked_of: Part,
     /// Whether to go back to the others, instead of giving up alone.
     pub may_appeal: bool,
     pub has_lost_planner: bool,
+    /// The planner before this one, and until when.
+    lost: Option<(Addr, Time)>,
 }
 
 impl Follower {
@@ -46,6 +50,10 @@ impl Follower {
 
     pub fn line(&self) -> Option<(Addr, ConnId)> {
         self.planner
+    }
+
+    pub fn lost_planner(&self) -> Option<Addr> {
+        self.lost.map(|(addr, _)| addr)
     }
 
     pub fn is_alone(&self) -> bool {
@@ -78,8 +86,10 @@ impl Follower {
         Some(message)
     }
 
-    pub fn handle_closed(&mut self, conn: ConnId) {
-        self.has_lost_planner |= self.planner.take_if(|(_, line)| *line == conn).is_some();
+    pub fn handle_closed(&mut self, conn: ConnId, now: Time) {
+        if let Some((planner, _)) = self.planner.take_if(|(_, line)| *line == conn) {
+            (self.has_lost_planner, self.lost) = (true, Some((planner, now)));
+        }
         self.election.handle_closed(conn);
     }
 
@@ -114,10 +124,14 @@ impl Follower {
         else {
             return false;
         };
-        if let Some((_, old)) = self.planner.replace(winner).filter(|&(_, old)| lines.role(old).is_some()) {
+        if let Some((former, old)) =
+            self.planner.replace(winner).filter(|&(_, old)| lines.role(old).is_some())
+        {
             self.has_lost_planner |= lines.overdue(old) > IDLE_BEAT;
+            self.lost = Some((former, lines.now));
             self.election.leave(old, lines);
         }
+        self.lost.take_if(|(_, at)| *at + PROOF < lines.now);
         lines.note(Note::Following { level: self.level, planner: winner.0 });
         true
     }
@@ -160,6 +174,7 @@ impl Follower {
                 stats.is_import_stalled,
                 stats.has_fallen,
                 stats.is_far,
+                stats.is_short_of_cpu,
                 stats.has_backlog,
                 stats.has_any_backlog,
                 stats.waiting_on,
@@ -187,12 +202,15 @@ impl Follower {
             || news.answers > 0
             || !news.returned.is_empty()
             || !news.late.is_empty()
+            || !news.gained.is_disjoint(&self.late)
             || !news.unread.is_empty();
         let is_due = self.reported + beat * 3 / 4 <= lines.now && *news != Report::default();
         if is_urgent || is_due {
             self.reported = lines.now;
             let pace_ms = self.pace.and_then(|pace| pace.as_millis().try_into().ok());
             let news = Report { pace_ms, ..mem::take(&mut self.news) };
+            self.late.add_all(&news.late);
+            self.late.remove_all(&news.gained);
             self.send(Message::Report(news.into()), lines);
         }
     }

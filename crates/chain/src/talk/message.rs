@@ -106,6 +106,8 @@ pub enum Message {
     Proxied(u8),
     /// Answers a summons for the fleet: we follow this planner, and could pass your conversation on to it.
     Reaches(Addr),
+    /// Whether most of its domain follows this planner. That goes ahead of its first answer, and follows each change.
+    Incumbent(bool),
 
     /// Only on the wire, ahead of another message.
     Annex(Box<Annex>),
@@ -123,7 +125,10 @@ impl Message {
             Self::Subscribe { have: chunks, .. }
             | Self::Offer(Offer { chunks, .. })
             | Self::Command(
-                Command::Grant(chunks) | Command::Regrant(chunks, _) | Command::Covered { chunks, .. },
+                Command::Grant(chunks)
+                | Command::Regrant(chunks, _)
+                | Command::Withdraw(chunks)
+                | Command::Covered { chunks, .. },
             ) => (vec![chunks], None),
             Self::Command(Command::Census(chunks)) => (vec![&**chunks], None),
             _ => (Vec::new(), None),
@@ -215,6 +220,10 @@ pub struct FollowerState {
     /// Members that a fleet planner may take for the domain's planner, though they are not.
     #[serde(with = "bounds::addrs")]
     pub deposed: Vec<Addr>,
+    /// The planner that a member had until just before it joined.
+    pub lost_planner: Option<Addr>,
+    /// The domain that was feeding its own when it joined. That one may be between planners too.
+    pub fed_by: Option<Addr>,
     /// It has been told that it may be reading storage for another domain, and is still idle.
     pub is_lending: bool,
     /// Failed storage reads since the last good one.
@@ -304,6 +313,8 @@ pub struct LinkStats {
     pub crawl: Option<Crawl>,
     /// Its peers are so far that its speed shows the distance, and not what any link can do.
     pub is_far: bool,
+    /// For a domain, most of its members are.
+    pub is_short_of_cpu: bool,
 }
 
 /// From a planner.
@@ -316,6 +327,8 @@ pub enum Command {
     Regrant(ChunkSet, Proof),
     /// Return up to this many granted chunks whose reads have not begun.
     Revoke(u32),
+    /// Return these, unless their reads have begun. Another domain holds them, or may read them too.
+    Withdraw(ChunkSet),
     /// These may be lost. Report at once any that you hold.
     /// Every follower gets the same, so they share one copy.
     Census(Arc<ChunkSet>),
@@ -355,6 +368,8 @@ pub struct Plan {
     /// Members whose links have fallen. What is being fetched from them is not waited for.
     #[serde(with = "bounds::addrs")]
     pub fallen: Vec<Addr>,
+    /// For the next planner: see [`FollowerState::fed_by`].
+    pub fed_by: Option<Addr>,
     pub permit: Permit,
 }
 

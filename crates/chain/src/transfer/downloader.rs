@@ -5,7 +5,7 @@ use chainload_model::{ChunkId, ChunkSet};
 use super::{
     bypass::Bypass,
     needs::Needs,
-    overdue::is_overdue,
+    overdue::{QUICKER, is_overdue},
     picker::Picker,
     unanswered::Unanswered,
     upstream::{Trouble, Upstream},
@@ -39,6 +39,8 @@ pub struct Downloader {
     slow_call: Option<Time>,
     /// How many chunks were left when fetches were last given up for a test, and when. One must land before the next.
     made_way: Option<(u32, Time)>,
+    /// The last chunk that was taken from one source for another, and how long it had waited there.
+    moved: Option<(ChunkId, Time)>,
 }
 
 impl Downloader {
@@ -194,6 +196,7 @@ impl Downloader {
                 self.made_way = Some((needs.left(), lines.now));
                 upstream.abort(lines);
             } else if is_late {
+                self.moved = upstream.window.oldest().map(|(chunk, asked)| (chunk, lines.waited(asked)));
                 upstream.abort(lines);
             }
         }
@@ -388,6 +391,11 @@ impl Downloader {
         let storage = storage.1.contains(chunk).then_some(storage.0);
         if from.is_condemned && storage.is_some() {
             return true;
+        }
+        // Every other domain is behind the same uplink of ours, and each would be tried in turn.
+        let is_too_soon = |(moved, waited)| moved == chunk && lines.waited(asked) < waited * QUICKER;
+        if from.feed.distance > 0 && storage.is_none() && self.moved.is_some_and(is_too_soon) {
+            return false;
         }
         let left = needs.time_left(traffic);
         let mut others = self.upstreams.iter().filter(able).map(|upstream| &upstream.window).chain(storage);

@@ -7,7 +7,7 @@ use super::window::Window;
 use crate::{Time, timing::ANSWER};
 
 /// How many times quicker the other source must be.
-const QUICKER: u32 = 4;
+pub const QUICKER: u32 = 4;
 
 /// Whether a fetch that has `waited` in `window` should go to `other` instead. `left` is how long the rest of the
 /// load will take: until its end is near, a late chunk keeps nobody waiting.

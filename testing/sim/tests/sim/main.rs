@@ -23,6 +23,7 @@ mod slow_links;
 mod slow_readers;
 mod stalls;
 mod storage_views;
+mod successions;
 mod thrift;
 mod trickles;
 

@@ -26,12 +26,8 @@ fn elections(report: &Report) -> u64 {
 #[test]
 fn adapters_hardly_delay_a_restart() {
     let report = run(&storm(0.0), false).unwrap();
-    // A chunk is a thousandth of it all, and a late read is made twice.
-    let hedged = report.notes.get("hedge").map_or(0.0, |&count| count.min(20) as f64 / 1000.0);
     assert!(
-        report.slowest(false) < 25.6 * 1.15
-            && report.median() < 3.0
-            && report.storage_copies < 1.001 + hedged,
+        report.slowest(false) < 25.6 * 1.15 && report.median() < 3.0 && report.storage_copies < 1.001,
         "{report}"
     );
 }

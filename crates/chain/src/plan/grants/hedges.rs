@@ -27,6 +27,8 @@ const MAX_LATE: usize = 1024;
 pub struct Hedges {
     late: BTreeMap<ChunkId, Late>,
     spent: u32,
+    /// Granted twice on purpose.
+    pub granted: ChunkSet,
 }
 
 struct Late {
@@ -83,6 +85,7 @@ impl Hedges {
             if let Some(taker) = fit.min_by_key(|it| lot(it.addr, chunk.into())) {
                 self.spent += u32::from(late.hedged.replace((taker.addr, now)).is_none());
                 grants.grant_too(taker.addr, chunk);
+                self.granted.insert(chunk);
                 hedges.entry(taker.addr).or_default().insert(chunk);
             }
         }

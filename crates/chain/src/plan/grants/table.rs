@@ -34,6 +34,8 @@ struct Reader {
     granted: ChunkSet,
     /// Granted too, but not waited for.
     forgone: ChunkSet,
+    /// It has been asked for these since they were granted.
+    withdrawn: ChunkSet,
     asked: u32,
     /// What it last asked for a share of.
     part: Part,
@@ -134,6 +136,27 @@ impl GrantTable {
         all
     }
 
+    /// What two readers are waited for.
+    pub fn granted_twice(&self) -> ChunkSet {
+        let (mut once, mut twice) = (ChunkSet::default(), ChunkSet::default());
+        for reader in self.readers.values().filter(|reader| !reader.granted.is_empty()) {
+            twice.add_all(&once.common(&reader.granted));
+            once.add_all(&reader.granted);
+        }
+        twice
+    }
+
+    /// Asks for these back, once, of whoever may read them.
+    pub fn withdraw(&mut self, chunks: &ChunkSet) -> Vec<(Addr, Command)> {
+        let ask = |(&addr, reader): (&Addr, &mut Reader)| {
+            let all = reader.granted.common(chunks);
+            let new = all.without(&reader.withdrawn);
+            reader.withdrawn = all;
+            (!new.is_empty()).then_some((addr, Command::Withdraw(new)))
+        };
+        self.readers.iter_mut().filter_map(ask).collect()
+    }
+
     /// Returns how many chunks went back to the pool at our request.
     pub fn update(&mut self, reader: Addr, landed: &ChunkSet, returned: &ChunkSet, ask: u32) -> u64 {
         let Some(reader) = self.readers.get_mut(&reader) else { return 0 };
@@ -143,6 +166,7 @@ impl GrantTable {
         reader.granted.remove_all(landed);
         reader.forgone.remove_all(landed);
         reader.forgone.remove_all(returned);
+        reader.withdrawn.remove_all(returned);
         let returned = returned.common(&reader.granted);
         reader.granted.remove_all(&returned);
         reader.asked = reader.asked.max(ask);

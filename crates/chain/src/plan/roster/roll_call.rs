@@ -157,6 +157,11 @@ impl RollCall {
         self.absent.keys().copied().filter(move |&addr| self.excuse_of(addr, lines).is_none())
     }
 
+    /// Whether one of them has had time to join, and so probably cannot.
+    pub fn is_shunned(&self, lines: &Lines) -> bool {
+        self.missing(lines).any(|addr| lines.waited(self.absent[&addr].first_at) > PROOF * 2)
+    }
+
     /// Why one of the absent is not waited for.
     pub fn excuse(&self, lines: &Lines) -> Option<Proof> {
         self.absent.keys().find_map(|&addr| self.excuse_of(addr, lines))
@@ -250,7 +255,7 @@ impl RollCall {
                 !absent.contains_key(&me) && seniors.as_ref().is_some_and(|it| !it.contains(&addr));
             let summon = Message::Summon { level: self.level, planner: lines.me, is_senior };
             let conn = lines.open(Role::Planner(self.level), addr, summon);
-            lines.send(conn, Message::Present(lines.standing()));
+            lines.present(conn, self.level);
             last.and_then(|last| self.by_conn.remove(&last.conn?));
             self.by_conn.insert(conn, addr);
             self.absent.insert(addr, Call { conn: Some(conn), at, ..*last.unwrap_or(&first) });

@@ -9,7 +9,7 @@ use crate::{
     Addr, Cause, Note, Part, Proof, Time, Want,
     health::{Health, OutlierDetector},
     talk::{Level, Lines, LinkStats},
-    timing::{ANSWER, BEAT, FAR, IDLE_BEAT, PENALTY, PROOF},
+    timing::{ANSWER, BEAT, FAR, IDLE_BEAT, PENALTY, PROOF, SUCCESSION},
 };
 
 /// Heartbeats slow down with each so many followers, so that a planner hears about 100 a second at most.
@@ -28,10 +28,11 @@ impl Roster {
         self.written_off.values_mut().for_each(|(_, chunks)| chunks.remove_all(&self.held));
         self.written_off.retain(|_, (_, chunks)| !chunks.is_empty());
         let present = self.entries.values().filter(|entry| entry.health != Health::Silent);
-        let detector = OutlierDetector::new(
+        let mut detector = OutlierDetector::new(
             present.map(|entry| (entry.addr, &entry.stats, entry.is_loading())),
             &mut self.peak,
         );
+        detector.is_overloaded = self.is_overloaded();
         let beat = BEAT * self.entries.len().div_ceil(FOLLOWERS_PER_BEAT) as u32;
         let (collapsed, outrun, mut changed) = (self.collapsed(lines), self.outrun(), Vec::new());
         // A slow peer's queue looks like distance. But our lines to members were measured before any chunk flowed.
@@ -64,8 +65,10 @@ impl Roster {
             }
             let is_crawling = lines.now < entry.outrun_until
                 || (entry.stats.is_trickling && (entry.is_suspect || late > BEAT || is_behind));
-            let is_suspect = late > IDLE_BEAT || (is_crawling && !is_far);
-            let is_gone = is_silent && late > IDLE_BEAT;
+            let may_be_succeeded = self.level == Level::Fleet && entry.is_closed && entry.state.loaders > 1;
+            let is_overdue = late > if may_be_succeeded { SUCCESSION } else { IDLE_BEAT };
+            let is_suspect = is_overdue || (is_crawling && !is_far);
+            let is_gone = is_silent && is_overdue;
             let death = is_gone.then(|| self.roll_call.failure(entry.addr, entry.heard, lines)).flatten();
             // With no proof it is only forgotten. The roll call then misses it, so nothing is read again.
             if is_gone && death.is_none() && self.roll_call.keeps_away(entry.addr, entry.heard, lines) {
@@ -98,11 +101,24 @@ impl Roster {
                 if is_bystander || entry.is_closed { beat.max(IDLE_BEAT) } else { beat },
             );
         }
+        // The last able loader was probably held up by the one that has just been judged.
+        let mut able =
+            self.entries.values_mut().filter(|it| !changed.is_empty() && it.is_loading() && it.is_able());
+        if let (Some(last), None) = (able.next(), able.next()) {
+            last.grade.start_afresh();
+        }
         changed.into_iter().for_each(|(addr, proof)| self.pass_sentence(addr, proof, lines));
         for addr in departed {
             self.grants.account.handle_used(&self.grants.granted_to(addr));
             self.remove(addr, lines);
         }
+    }
+
+    /// Whether half of those who take part are short of CPU. To move work between them would then only add to it.
+    pub fn is_overloaded(&self) -> bool {
+        let all = self.present().filter(|entry| entry.is_loading() || !entry.have.is_empty());
+        let short = all.clone().filter(|entry| entry.stats.is_short_of_cpu).count();
+        short > 0 && short * 2 >= all.count()
     }
 
     /// One whose link has fallen is granted chunks only while nobody else can read them. They are not waited for after that.

@@ -56,6 +56,7 @@ pub struct Lines {
     swamped_until: Time,
     /// What we last told those who might follow us.
     standing: Standing,
+    is_incumbent: bool,
     pub now: Time,
     outer_now: Time,
     /// Our worst recent lateness, fading.
@@ -103,6 +104,7 @@ impl Lines {
         Self {
             me,
             standing,
+            is_incumbent: false,
             is_jammed: false,
             is_choked: false,
             is_clogged: false,
@@ -287,6 +289,22 @@ impl Lines {
                 &Message::Present(standing),
             );
         }
+    }
+
+    pub fn set_incumbent(&mut self, is_it: bool) {
+        if std::mem::replace(&mut self.is_incumbent, is_it) != is_it {
+            let may_follow =
+                |role| matches!(role, Role::Planner(Level::Domain) | Role::Candidate(Level::Domain));
+            self.send_all(may_follow, &Message::Incumbent(is_it));
+        }
+    }
+
+    /// Tells one who might follow us how we stand.
+    pub fn present(&mut self, id: ConnId, level: Level) {
+        if self.is_incumbent && level == Level::Domain {
+            self.send(id, Message::Incumbent(true));
+        }
+        self.send(id, Message::Present(self.standing));
     }
 
     /// Whether we have lately been short of CPU.
