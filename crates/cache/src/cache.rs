@@ -318,6 +318,11 @@ impl Cache {
         self.ledger().held(version).unwrap_or_default()
     }
 
+    /// Whether any of it is.
+    pub fn is_in_memory(&self, version: Digest) -> bool {
+        self.ledger().versions.get(&version).is_some_and(|it| it.in_memory().next().is_some())
+    }
+
     pub fn chunk_in_memory(&self, version: Digest, id: ChunkId) -> Option<Extent> {
         let replica = self.holder_of(version, id, false)?;
         // Its file may have been trimmed and begun anew in between.

@@ -98,6 +98,8 @@ pub struct Inventory {
     pub have: ChunkSet,
     /// What the load lacks, and our own disk is bringing. Peers may be quicker, but storage is not read for it.
     pub restoring: ChunkSet,
+    /// Peers would get what we have from our disk, which is slower than a link.
+    pub is_on_disk: bool,
     pub want: Want,
     /// The chunks that are wanted, held or not. It may change while they are being fetched.
     pub part: Part,

@@ -126,6 +126,13 @@ impl OutlierDetector {
         self.starving.contains(&addr)
     }
 
+    /// These feed the loaders together, so if one is not enough, none is.
+    pub fn await_together(&mut self, group: impl Iterator<Item = Addr> + Clone) {
+        if group.clone().any(|addr| self.is_awaited(addr)) {
+            group.for_each(|addr| _ = self.awaited.entry(addr).or_default());
+        }
+    }
+
     pub fn is_awaited(&self, addr: Addr) -> bool {
         self.awaited.contains_key(&addr)
     }

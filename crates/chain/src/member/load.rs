@@ -238,8 +238,9 @@ impl Load {
         });
 
         // Peers in other domains count as one, since they may all be behind one narrow uplink.
-        let near = self.downloader.backlogged(lines).filter(|upstream| upstream.feed.distance == 0).count();
-        let sources = self.downloader.backlogged(lines).count().min(near + 1)
+        let peers = || self.downloader.backlogged(lines).filter(|upstream| !upstream.allowance.is_on_disk);
+        let near = peers().filter(|upstream| upstream.feed.distance == 0).count();
+        let sources = peers().count().min(near + 1)
             + usize::from(self.head.is_backlogged(lines) && !self.head.own_reads().0.is_empty());
         self.ceiling = self.ceiling.filter(|ceiling| traffic.speed * SLOW < *ceiling);
         if sources > 1 {
@@ -255,7 +256,9 @@ impl Load {
         let potential = fallen().fold(potential, |most, up| most.max(up.allowance.capacity as f64));
         // A domain that is taken for slow has all that it holds read again elsewhere, which is no cure for distance.
         let is_judged = |up: &&Upstream| up.feed.distance == 0 || !up.is_only_far(lines);
-        let awaited = fallen().last().or(self.downloader.backlogged(lines).find(is_judged));
+        // No disk need fill our link by itself.
+        let is_short = |up: &&Upstream| !up.allowance.is_on_disk || traffic.speed < potential * SLOW;
+        let awaited = fallen().last().or(self.downloader.backlogged(lines).filter(is_short).find(is_judged));
         // Far below our ceiling, the limit is no longer known to be ours.
         let is_at_ceiling = self.ceiling.is_some_and(|ceiling| traffic.speed >= ceiling * SLOW);
         // Our requests queue behind what we send.

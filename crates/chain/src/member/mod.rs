@@ -153,7 +153,7 @@ impl Member {
     }
 
     pub fn handle_inventory(&mut self, inventory: Inventory, lines: &mut Lines) {
-        let Inventory { manifest, have, restoring, want, part, first, wall_ms } = inventory;
+        let Inventory { is_on_disk, manifest, have, restoring, want, part, first, wall_ms } = inventory;
         if want > self.want {
             self.blame = None;
         }
@@ -170,7 +170,7 @@ impl Member {
         }
         self.is_enlisted |= want != Want::Nothing;
         self.is_sought |= want != Want::Nothing;
-        self.want = want;
+        (self.want, self.uploader.is_on_disk) = (want, is_on_disk);
         if self.load.is_none() {
             self.load = manifest.map(|manifest| Load::new(manifest, lines.now));
         }
@@ -607,6 +607,7 @@ impl Member {
             manifest_at: load.map(|_| lines.me),
             restoring: running.map(|load| load.needs.restoring.clone()).unwrap_or_default(),
             first: running.and_then(|load| load.needs.first.clone()).unwrap_or_default(),
+            is_on_disk: self.uploader.is_on_disk,
             loaders: u32::from(running.is_some() && !is_blaming),
             lenders: if can_lend { vec![lines.me] } else { Vec::new() },
             deposed: self.has_planned.then_some(lines.me).into_iter().collect(),

@@ -271,7 +271,7 @@ impl DomainPlanner {
 
     fn count_covered(&self) -> ChunkSet {
         let mut covered = ChunkSet::default();
-        for entry in self.roster.entries.values().filter(|entry| entry.is_able()) {
+        for entry in self.roster.entries.values().filter(|entry| entry.can_feed()) {
             covered.add_all(&entry.have);
         }
         covered

@@ -147,6 +147,8 @@ impl DomainPlanner {
             // These reach the fleet planner as chunks that we hold.
             restoring: ChunkSet::default(),
             first: self.roster.grants.first.clone(),
+            is_on_disk: members().any(|state| state.is_on_disk)
+                && !self.roster.present().any(|entry| entry.is_complete() && !entry.state.is_on_disk),
             loaders: self.readers(),
             lenders: self
                 .roster

@@ -208,6 +208,8 @@ pub struct FollowerState {
     pub manifest_at: Option<Addr>,
     /// What its own disk is bringing it, which nobody need read from storage.
     pub restoring: ChunkSet,
+    /// It has the version only on a disk. A domain has it on some, and none of its members has it all in memory.
+    pub is_on_disk: bool,
     /// What a reader that starts early needs before the rest, as in [`Inventory::first`](crate::Inventory::first).
     pub first: ChunkSet,
     /// Loading nodes that do not blame their storage, and so can read it.

@@ -228,7 +228,8 @@ impl Downloader {
 
     /// Whether one of them is in our own domain, and has a faster link than ours.
     pub fn is_outpaced(&self, traffic: &Traffic, lines: &Lines) -> bool {
-        let is_ring = |up: &&Upstream| up.feed.distance == 0 && !up.feed.is_standby();
+        let is_ring =
+            |up: &&Upstream| up.feed.distance == 0 && !up.feed.is_standby() && !up.allowance.is_on_disk;
         self.backlogged(lines).filter(is_ring).any(|up| up.allowance.capacity as f64 * SLOW > traffic.speed)
     }
 
@@ -358,7 +359,8 @@ impl Downloader {
     }
 
     fn picker(&self, from: &Upstream, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Picker {
-        let is_shared = from.feed.is_meshed || (!from.is_primary() && from.left.is_none());
+        let is_shared =
+            from.feed.is_meshed || from.allowance.is_on_disk || (!from.is_primary() && from.left.is_none());
         let lot = || crate::lot(lines.me, needs.wanted.len());
         match () {
             // A reader that takes files as they land is served from about the next second's worth.
@@ -457,7 +459,7 @@ mod tests {
         let (mut needs, mut lines) = (Needs::of_chunks(100), Lines::new(addr(0), Time::ZERO));
         let (mut downloader, allowance) = (
             Downloader::default(),
-            Allowance { limit: Some(spare), capacity: 1000, spare, peak: 1000, is_shared: false },
+            Allowance { limit: Some(spare), capacity: 1000, spare, peak: 1000, ..Allowance::NONE },
         );
         downloader.set_feeds(&feeds, &[], &needs, &mut lines);
         if has_ring_failed {

@@ -24,6 +24,8 @@ pub struct Allowance {
     pub peak: u64,
     /// Others may be taking chunks from us too, or our link is at work the other way.
     pub is_shared: bool,
+    /// Our disk sets the pace, and not our link.
+    pub is_on_disk: bool,
 }
 
 /// One downstream's use of our upload.
@@ -35,8 +37,9 @@ pub struct Claim {
 }
 
 impl Allowance {
-    pub const NONE: Self = Self { limit: Some(0), capacity: 0, spare: 0, peak: 0, is_shared: false };
-    pub const ALL: Self = Self { limit: None, capacity: 0, spare: 0, peak: 0, is_shared: false };
+    pub const NONE: Self =
+        Self { limit: Some(0), capacity: 0, spare: 0, peak: 0, is_shared: false, is_on_disk: false };
+    pub const ALL: Self = Self { limit: None, ..Self::NONE };
 
     /// What one claim is allowed, while the upload is used like this.
     pub fn of(claim: &Claim, all: &[Claim], traffic: &Traffic) -> Self {
@@ -69,6 +72,7 @@ impl Allowance {
             capacity: capacity as u64,
             spare: spare as u64,
             peak: traffic.peaks.link,
+            is_on_disk: false,
             is_shared: (traffic.may_be_sending && traffic.sole_taker != Some(claim.by))
                 || traffic.inflow.is_some_and(|rate| rate > traffic.peaks.link as f64 * FALLEN),
         }

@@ -23,6 +23,7 @@ const PROMPT_OFFERS: u32 = 250;
 
 #[derive(Default)]
 pub struct Uploader {
+    pub is_on_disk: bool,
     subscribers: BTreeMap<ConnId, Subscriber>,
     /// Time that our primaries have lost, by taking less than we had for them.
     shortfall: Shortfall,
@@ -115,7 +116,8 @@ impl Uploader {
                 self.offers += 1;
                 subscriber.told = Some((lines.now, subscriber.allowance));
                 let chunks = mem::take(&mut subscriber.unsent);
-                lines.send(conn, Message::Offer(Offer { chunks, left, allowance: subscriber.allowance }));
+                let allowance = Allowance { is_on_disk: self.is_on_disk, ..subscriber.allowance };
+                lines.send(conn, Message::Offer(Offer { chunks, left, allowance }));
             }
         }
     }

@@ -32,6 +32,36 @@ fn after_a_reboot_the_disk_serves_with_no_network() -> Result<()> {
 }
 
 #[test]
+fn every_disk_that_has_a_version_feeds_a_node_that_lacks_it() -> Result<()> {
+    let tiers = Tiers { accel: 0, ram: 3 * ROOM_FOR_ONE, disk: 3 * ROOM_FOR_ONE };
+    let cluster = Cluster::start(Spec { tiers, ..spec(&[3, 1]) })?;
+    let (model, holders) = (cluster.publish("m", Shape::of(2 * MODEL_BYTES))?, [1, 2, 3]);
+    all_served(&cluster.load_on(holders, &model)?)?;
+    for holder in holders {
+        let list = || Client::new(&cluster.nodes[holder].socket).list().expect("the agent is up");
+        wait_until("its disk has it all", || list()[0].tiers.get(&Tier::Disk) == Some(&model.bytes))?;
+    }
+    cluster.strike(Fault::Reboot, &holders)?.heal()?;
+    let before = holders.map(|holder| cluster.sent_bytes(holder));
+    cluster.load(0, &model)?.served()?;
+    for (holder, before) in holders.into_iter().zip(before) {
+        assert!(cluster.sent_bytes(holder) - before > 200_000, "node {holder} sent next to nothing");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_links_peak_rate_outlasts_a_reboot() -> Result<()> {
+    let cluster = Cluster::start(spec(&[1]))?;
+    let model = cluster.publish("m", Shape::of(MODEL_BYTES / 2))?;
+    cluster.load(0, &model)?.served()?;
+    let file = cluster.nodes[0].disk_dir.with_file_name("state").join("link-rate");
+    wait_until("it is saved", || fs::metadata(&file).is_ok_and(|it| it.len() > 0))?;
+    cluster.strike(Fault::Reboot, &[0])?.heal()?;
+    wait_until("it is recalled", || cluster.nodes[0].log().contains("recalled this link's peak rate"))
+}
+
+#[test]
 fn disks_that_each_have_a_part_restore_everyone_without_storage() -> Result<()> {
     let tiers = Tiers { accel: 0, ram: ROOM_FOR_ONE, disk: ROOM_FOR_ONE };
     let agent_args = vec!["--restore-from-peers".into()];

@@ -368,7 +368,9 @@ impl Session {
         let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let is_in_order = self.shared.in_order.lock().contains(&version);
         let first = self.manifest.as_deref().filter(|_| is_in_order).map(Manifest::chunks_besides_weights);
+        let is_on_disk = want != Want::Chunks && !self.have.is_empty() && !cache.is_in_memory(version);
         self.tell(Event::Inventory(Inventory {
+            is_on_disk,
             manifest: self.manifest.clone(),
             have: self.have.clone(),
             restoring,

@@ -110,7 +110,7 @@ fn a_chunk_does_not_stay_unread_with_a_head_that_is_far_behind() {
 
 #[test]
 fn seeds_that_once_stalled_or_failed_a_load_pass() {
-    use Family::{Crowded, Lopsided, Roomy, Uneven, Views};
+    use Family::{Crowded, Lopsided, Roomy, Views};
     assert_pass(&[(Lopsided, 2_004_448), (Lopsided, 2_000_892), (Crowded, 1_107_308), (Roomy, 1_029_441)]);
     assert_pass(&[
         (Roomy, 1_022_007),

@@ -92,6 +92,11 @@ impl Entry {
         self.health <= Health::Halved
     }
 
+    /// Whether it can feed a chain by itself.
+    pub fn can_feed(&self) -> bool {
+        self.is_able() && !self.state.is_on_disk
+    }
+
     /// A number as good as random, but the same for every planner.
     pub fn lot(&self) -> u64 {
         lot(self.addr, 0)

@@ -33,6 +33,7 @@ impl Roster {
             &mut self.peak,
         );
         detector.is_overloaded = self.is_overloaded();
+        detector.await_together(self.present().filter(|it| it.state.is_on_disk).map(|it| it.addr));
         let beat = BEAT * self.entries.len().div_ceil(FOLLOWERS_PER_BEAT) as u32;
         let (collapsed, outrun, mut changed) = (self.collapsed(lines), self.outrun(), Vec::new());
         // A slow peer's queue looks like distance. But our lines to members were measured before any chunk flowed.

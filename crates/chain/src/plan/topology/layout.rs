@@ -90,7 +90,7 @@ impl Layout {
             importers.iter().all(|entry| entry.state.cut_off.is_some() && entry.state.blame.by_any);
         importers.retain(|entry| must_retry || entry.state.cut_off.is_none());
         // Otherwise each member that finishes would send the rest to new exits, for nothing.
-        let has_all = roster.entries.values().any(|entry| entry.is_able() && entry.holds(slice));
+        let has_all = roster.entries.values().any(|entry| entry.can_feed() && entry.holds(slice));
         for import in deal_lanes(importers, slice, count) {
             if !has_all {
                 import.clone().add_to(lanes);

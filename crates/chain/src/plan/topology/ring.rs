@@ -17,6 +17,8 @@ use crate::{
 const STANDBYS: usize = 2;
 /// And in a mesh: enough that upload which one node leaves idle is found by another.
 pub const MESH_WIDTH: usize = 6;
+/// For each place in a ring. A link of 400 Gb/s is about a dozen times as fast as a disk.
+const MAX_DISKS: usize = 16;
 /// A ring is meshed once more than one in this many of its nodes is slow.
 const MESH_FROM: u64 = 5;
 /// Those who arrive within this many milliseconds are shuffled. Each arrival stalls the place after
@@ -41,7 +43,7 @@ pub struct Ring<'a> {
     pub places: Vec<&'a Entry>,
     /// Outside the ring, with every chunk.
     pub seeds: Vec<&'a Entry>,
-    /// Outside the ring, with some, or slow to send them.
+    /// Outside the ring, with some, or slow to send them. Disks are among these, so that many feed a ring together.
     pub partial: Vec<&'a Entry>,
     /// Loaders of only some of the slice. They are fed from the ring, and are among the partial holders.
     leaves: Vec<&'a Entry>,
@@ -57,7 +59,7 @@ impl<'a> Ring<'a> {
         for entry in entries.filter(|entry| entry.health != Health::Silent) {
             if entry.loads(slice) || (entry.holds(slice) && entry.state.since.is_some() && !entry.is_seed) {
                 ring.places.push(entry);
-            } else if entry.holds(slice) && entry.is_able() {
+            } else if entry.holds(slice) && entry.can_feed() {
                 ring.seeds.push(entry);
             } else if entry.is_loading() && entry.state.part.meets(slice) {
                 ring.leaves.push(entry);
@@ -68,6 +70,12 @@ impl<'a> Ring<'a> {
                 ring.partial.push(entry);
             }
         }
+        // Disks with the same chunks add nothing once they fill the links.
+        let mut room = MAX_DISKS * ring.places.len().max(1);
+        ring.partial.retain(|entry| {
+            let is_spare = entry.state.is_on_disk && entry.is_able() && entry.holds(slice);
+            !is_spare || room.checked_sub(1).map(|left| room = left).is_some()
+        });
         // A chain that starts at a seed has a tail, where an arrival stalls nobody.
         let shuffle = |entry: &Entry| if ring.seeds.is_empty() { entry.lot() % SHUFFLE_MS } else { 0 };
         let turn = |entry: &Entry| entry.state.since.map(|since| since.saturating_add(shuffle(entry)));
