@@ -22,7 +22,7 @@ use crate::{
     doctor::{Doctor, within_the_cgroup},
     fleet::{Commander, Surveyor},
     history::Recorder,
-    loads::{Loader, SlowDisk, early::EarlyLoads},
+    loads::{LinkRates, Loader, SlowDisk, early::EarlyLoads},
     manage::Manager,
     order::Order,
     ports,
@@ -94,7 +94,9 @@ impl Agent {
             registry.view(),
         );
 
-        let slow_disk = SlowDisk::new(&config.state_dir, addr, registry.view());
+        let metered = relay.clone();
+        let link = LinkRates::recall(&config.state_dir, move |peak| metered.recall_peak_rate(peak));
+        let slow_disk = SlowDisk::new(link, addr, registry.view());
         let loader = Arc::new(Loader::new(
             me.clone(),
             cache.clone(),

@@ -194,6 +194,16 @@ impl Relay {
         Self(shared)
     }
 
+    /// The most bytes a second that this node's link has carried.
+    pub fn peak_rate(&self) -> u64 {
+        self.0.link.raise_peak(0)
+    }
+
+    /// The same, as an earlier agent found it.
+    pub fn recall_peak_rate(&self, rate: u64) {
+        self.0.link.raise_peak(rate);
+    }
+
     /// Has the view brought up to date before each version's first plan. Only the first call counts.
     pub fn refresh_view_with(&self, refresher: Refresher) {
         _ = self.0.refresher.set(refresher);

@@ -217,7 +217,11 @@ impl Loader {
         }
         self.relay.fill(model, fill.clone()).await.map_err(|error| self.relay_failed(model, error))?;
         if !beside_disk {
-            self.slow_disk.handle_fetch(fill.held_bytes().saturating_sub(bytes_before), began.elapsed());
+            self.slow_disk.handle_fetch(
+                fill.held_bytes().saturating_sub(bytes_before),
+                began.elapsed(),
+                self.relay.peak_rate(),
+            );
         }
         Ok(())
     }

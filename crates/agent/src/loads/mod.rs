@@ -3,6 +3,7 @@
 //! A [`Load`] is one wish for a version. The loads of one version share their work through the [`Loader`].
 
 pub mod early;
+mod link_rates;
 mod load;
 mod loader;
 mod mend;
@@ -13,6 +14,7 @@ mod shared;
 mod slow_disk;
 mod table;
 
+pub use link_rates::LinkRates;
 pub use load::Load;
 pub use loader::Loader;
 pub use mend::mend_leased;

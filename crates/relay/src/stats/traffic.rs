@@ -65,6 +65,13 @@ impl Link {
         Lent(&self.lending, bytes.into())
     }
 
+    /// Returns the link's peak rate.
+    pub fn raise_peak(&self, to: u64) -> u64 {
+        let peak = &mut self.meter.lock().peaks.link;
+        *peak = to.max(*peak);
+        *peak
+    }
+
     pub fn note_disk_read(&self) {
         self.meter.lock().note_disk_read(self.epoch.elapsed());
     }
