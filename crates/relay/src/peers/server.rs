@@ -79,7 +79,10 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
             );
             shared.cache.report_mismatch(version, chunk);
         }
-        Hello::Lend => {
+        Hello::Lend | Hello::LendAfterSample(_) => {
+            if let Hello::LendAfterSample(bytes) = hello {
+                Box::pin(lending::send_sample(&mut connection, bytes)).await?;
+            }
             let (mut last, mut pacer) = (None, Pacer::default());
             let payer = Payer::of(&connection, &shared)?;
             loop {
