@@ -37,6 +37,8 @@ pub struct Member {
     pub has_planned: bool,
     /// Idle nodes of our domain may be reading storage for another. Every member knows, so that any planner will.
     is_lending: bool,
+    /// Some plan has had us fetch from another domain.
+    was_fed: bool,
     want: Want,
     since: Option<u64>,
     traffic: Traffic,
@@ -362,7 +364,7 @@ impl Member {
             has_fallen,
             crawl: self.crawl(lines),
             is_far: lines.has_far_peer(),
-            is_short_of_cpu: self.traffic.is_short_of_cpu || lines.is_lagging(),
+            is_short_of_cpu: self.traffic.is_short_of_cpu,
             ..LinkStats::default()
         };
         let Some(load) = &mut self.load else { return self.follower.set_stats(stats) };
@@ -396,7 +398,7 @@ impl Member {
                 });
                 // To leave unbidden would look like a death, and our chunks would be written off.
                 self.is_enlisted = true;
-                let state = FollowerState { fed_by: self.plan.fed_by, ..self.state(lines) };
+                let state = FollowerState { was_fed: self.was_fed, ..self.state(lines) };
                 self.follower.join(state, [have, permit, self.spent.clone()], lines);
                 self.follower.news.unread = self.unread.clone();
                 // A recruit is given a read at once, and a later report might wait behind that. Its borrower goes by its peak rate.
@@ -466,7 +468,7 @@ impl Member {
             (Command::Census(_), _) => self.follower.news.answers += 1,
             (Command::Lend(is_lending), _) => self.is_lending = is_lending,
             (Command::Dismiss, _) => {
-                (self.is_lending, self.plan.fed_by) = (false, None);
+                (self.is_lending, self.was_fed) = (false, false);
                 self.follower.leave(lines);
                 self.is_enlisted = self.want != Want::Nothing;
                 self.is_sought = self.is_enlisted;
@@ -475,7 +477,8 @@ impl Member {
             }
             (Command::Plan(plan), load) => {
                 load.iter_mut().for_each(|load| load.follow(&plan, lines));
-                self.plan = Plan { fed_by: plan.fed_by.or(self.plan.fed_by), ..plan };
+                self.was_fed |= plan.feeds.iter().any(|feed| feed.distance > 0);
+                self.plan = plan;
             }
             (Command::Grant(chunks), Some(load)) => {
                 self.follower.has_asked = false;
@@ -611,7 +614,7 @@ impl Member {
             loaders: u32::from(running.is_some() && !is_blaming),
             lenders: if can_lend { vec![lines.me] } else { Vec::new() },
             deposed: self.has_planned.then_some(lines.me).into_iter().collect(),
-            fed_by: self.follower.state().fed_by,
+            was_fed: self.follower.state().was_fed,
             lost_planner: self.follower.lost_planner(),
             is_lending: self.is_lending && self.want == Want::Nothing,
             storage_failures: match self.want {

@@ -140,10 +140,12 @@ impl DomainPlanner {
         if is_ready && self.is_sought && self.follower.poll_election(directory, lines) {
             (self.fleet_grant, self.fleet_credit) = (self.outstanding(), self.roster.held.clone());
             self.censuses = Default::default();
-            let inherited = || self.roster.present().find_map(|entry| entry.state.fed_by);
-            let fed_by = self.layout.plans.values().find_map(|plan| plan.fed_by).or_else(inherited);
+            // A domain of one leaves no successor. Its exits may be fewer than its members, so ours count too.
+            let has_several = |&it: &Addr| self.border.exits_of(it).len().max(self.roster.entries.len()) > 1;
+            let fed_by = self.route.primaries().find(has_several);
+            let was_fed = self.roster.present().any(|entry| entry.state.was_fed);
             self.follower.join(
-                FollowerState { fed_by, ..self.state(directory, lines) },
+                FollowerState { fed_by, was_fed, ..self.state(directory, lines) },
                 [self.fleet_credit.clone(), self.fleet_grant.clone(), ChunkSet::default()],
                 lines,
             );

@@ -184,7 +184,9 @@ impl FleetPlanner {
         let domains = || self.roster.present().map(|entry| &entry.state);
         let has_come =
             |addr| self.roster.entries.contains_key(&addr) || domains().any(|it| it.deposed.contains(&addr));
-        lines.waited(self.born) < SUCCESSION && !domains().filter_map(|it| it.fed_by).all(has_come)
+        let is_alone = || domains().nth(1).is_none() && domains().any(|it| it.was_fed);
+        lines.waited(self.born) < SUCCESSION
+            && (is_alone() || !domains().filter_map(|it| it.fed_by).all(has_come))
     }
 
     /// What may exist somewhere goes only to a domain that has never read it.

@@ -166,6 +166,7 @@ impl DomainPlanner {
                 .filter(|&addr| addr != lines.me && self.roster.roll_call.is_complete())
                 .collect(),
             lost_planner: None,
+            was_fed: self.follower.state().was_fed,
             fed_by: self.follower.state().fed_by,
             is_lending: self.roster.entries.values().any(|entry| entry.state.is_lending),
             storage_failures: self.storage_failures(),

@@ -1,4 +1,5 @@
-//! On the wire, all that a message says of parts goes ahead of it in an annex. Whole loads send none, and so pay nothing.
+//! On the wire, what a message says of parts, disks, overload and a change of planner goes ahead of it in an annex.
+//! Most loads send none, and so pay nothing.
 
 use std::{collections::BTreeMap, fmt, mem::swap};
 
@@ -7,7 +8,7 @@ use serde::{
     de::{Error, SeqAccess, Visitor},
 };
 
-use super::{Command, Exit, Message, Way, bounds};
+use super::{Command, Exit, FollowerState, Message, Way, bounds};
 use crate::{Addr, Part};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -17,6 +18,11 @@ pub struct Annex {
     classes: Vec<Part>,
     to_read: Part,
     turn: u16,
+    lost_planner: Option<Addr>,
+    fed_by: Option<Addr>,
+    was_fed: bool,
+    is_on_disk: bool,
+    is_short_of_cpu: bool,
     #[serde(with = "bounds::addrs")]
     exits: Vec<Exit>,
     #[serde(with = "bounds::addrs")]
@@ -24,6 +30,21 @@ pub struct Annex {
 }
 
 impl Annex {
+    fn is_needed(message: &Message) -> bool {
+        let by_state =
+            |it: &FollowerState| it.is_on_disk || it.was_fed || it.lost_planner.or(it.fed_by).is_some();
+        message.parts().next().is_some()
+            || match message {
+                Message::Join { state, .. } => by_state(state),
+                Message::Report(it) => {
+                    it.state.as_ref().is_some_and(by_state) || it.stats.is_some_and(|it| it.is_short_of_cpu)
+                }
+                Message::Offer(offer) => offer.allowance.is_on_disk,
+                Message::Command(Command::Route(route)) => route.permit.turn > 0,
+                _ => false,
+            }
+    }
+
     /// Takes these fields out of a message, or puts them back.
     fn swap(&mut self, message: &mut Message) {
         let mut follower = None;
@@ -31,8 +52,13 @@ impl Annex {
             Message::Join { state, .. } => follower = Some(&mut **state),
             Message::Report(report) => {
                 swap(&mut report.ask_of, &mut self.to_read);
+                report
+                    .stats
+                    .iter_mut()
+                    .for_each(|it| swap(&mut it.is_short_of_cpu, &mut self.is_short_of_cpu));
                 follower = report.state.as_mut();
             }
+            Message::Offer(offer) => swap(&mut offer.allowance.is_on_disk, &mut self.is_on_disk),
             Message::Exits(exits) => swap(exits, &mut self.exits),
             Message::Command(Command::Plan(plan)) => swap(&mut plan.imports, &mut self.exits),
             Message::Command(Command::Route(route)) => {
@@ -45,6 +71,10 @@ impl Annex {
         if let Some(state) = follower {
             swap(&mut state.part, &mut self.part);
             swap(&mut state.classes, &mut self.classes);
+            swap(&mut state.lost_planner, &mut self.lost_planner);
+            swap(&mut state.fed_by, &mut self.fed_by);
+            swap(&mut state.was_fed, &mut self.was_fed);
+            swap(&mut state.is_on_disk, &mut self.is_on_disk);
         }
     }
 }
@@ -54,8 +84,7 @@ struct Bare(#[serde(with = "Message")] Message);
 
 impl Serialize for Message {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let has_turn = matches!(self, Self::Command(Command::Route(route)) if route.permit.turn > 0);
-        if !has_turn && self.parts().next().is_none() {
+        if !Annex::is_needed(self) {
             return Self::serialize(self, to);
         }
         let (mut annex, mut rest) = (Box::<Annex>::default(), self.clone());

@@ -209,6 +209,7 @@ pub struct FollowerState {
     /// What its own disk is bringing it, which nobody need read from storage.
     pub restoring: ChunkSet,
     /// It has the version only on a disk. A domain has it on some, and none of its members has it all in memory.
+    #[serde(skip)]
     pub is_on_disk: bool,
     /// What a reader that starts early needs before the rest, as in [`Inventory::first`](crate::Inventory::first).
     pub first: ChunkSet,
@@ -223,9 +224,14 @@ pub struct FollowerState {
     #[serde(with = "bounds::addrs")]
     pub deposed: Vec<Addr>,
     /// The planner that a member had until just before it joined.
+    #[serde(skip)]
     pub lost_planner: Option<Addr>,
-    /// The domain that was feeding its own when it joined. That one may be between planners too.
+    /// The domain that was feeding this one when it joined. That one may be between planners too.
+    #[serde(skip)]
     pub fed_by: Option<Addr>,
+    /// Some domain was, though only the last planner knew which.
+    #[serde(skip)]
+    pub was_fed: bool,
     /// It has been told that it may be reading storage for another domain, and is still idle.
     pub is_lending: bool,
     /// Failed storage reads since the last good one.
@@ -316,6 +322,7 @@ pub struct LinkStats {
     /// Its peers are so far that its speed shows the distance, and not what any link can do.
     pub is_far: bool,
     /// For a domain, most of its members are.
+    #[serde(skip)]
     pub is_short_of_cpu: bool,
 }
 
@@ -370,8 +377,6 @@ pub struct Plan {
     /// Members whose links have fallen. What is being fetched from them is not waited for.
     #[serde(with = "bounds::addrs")]
     pub fallen: Vec<Addr>,
-    /// For the next planner: see [`FollowerState::fed_by`].
-    pub fed_by: Option<Addr>,
     pub permit: Permit,
 }
 

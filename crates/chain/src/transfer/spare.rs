@@ -25,6 +25,7 @@ pub struct Allowance {
     /// Others may be taking chunks from us too, or our link is at work the other way.
     pub is_shared: bool,
     /// Our disk sets the pace, and not our link.
+    #[serde(skip)]
     pub is_on_disk: bool,
 }
 

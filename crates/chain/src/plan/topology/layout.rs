@@ -56,11 +56,7 @@ impl Layout {
         let has_fallen = |entry: &&Entry| entry.health == Health::Failed;
         let fallen = roster.entries.values().filter(has_fallen).map(|entry| entry.addr);
         let fallen: Vec<_> = fallen.take(MAX_FALLEN / layout.plans.len().max(1)).collect();
-        // A domain of one leaves no successor. Its exits may be fewer than its members, so ours count too.
-        let has_several = |&it: &Addr| border.exits_of(it).len().max(roster.entries.len()) > 1;
-        let fed_by = route.primaries().find(has_several);
         for (addr, plan) in &mut layout.plans {
-            plan.fed_by = fed_by;
             plan.feeds.retain(|feed| feed.from != *addr);
             (plan.fallen, plan.permit) = (fallen.clone(), permits.remove(addr).unwrap_or_default());
         }
