@@ -25,6 +25,8 @@ The code and its reviews were written by language models. A *separate review* is
 - [orders](orders.md): Tests of bugs that show in only some orders of messages.
 - [rifts](rifts.md): Racks that cannot reach the planner's, dead links in a bundle, and agents that start without etcd.
 - [slices](slices.md): Chains for nodes that want different parts of a version.
+- [successions](successions.md): Changing planners in mid-load, and racks that are short of CPU.
+- [many-disks](many-disks.md): Peers' disks feed a ring together, and a link's peak rate is remembered.
 - [one-control-plane](one-control-plane.md): Many versions at once: the design, what is built, and what remains.
 - [joining-the-registry](joining-the-registry.md): An agent joins etcd in two round trips.
 - [peer-handshake](peer-handshake.md): How agents recognise each other.

@@ -333,3 +333,8 @@ A separate review read both.
 - **`polling::*` counts the thread's CPU time, and no longer the wall's.** On an idle machine the two are the same, so it is as strict there. On a machine that gives
   the thread under half a core it can no longer fail, where it used to fail whatever the code did: three times at loads of 64 to 230, since the first hundred looks take about 3 CPU-s.
 - **`streams_signals_and_the_commands_end_pass_through` waits for exactly two threads,** where it asserted at most two at one moment. A thread that stays still fails it.
+
+## With the mends for a change of planner
+
+- **`uneven` 3303 plays 32 orders, and may fail 5,** as the build before did. Its one pinned order had passed by luck, and now fails: see [successions](successions.md).
+- **`adapters_hardly_delay_a_restart` allows 1.001 copies again.** It had been given room for hedges after it failed.

@@ -9,4 +9,6 @@ At a load average of about 100 on 32 cores, it failed 5 of 104 runs at aaab87ab,
 | aaab87ab | 1.37, 1.52 | about 74% | about 300 ms |
 
 Storage is over twice as fast as a link there, so most of the model has been read, and a third of it is lost with the rack. In the worst of these runs the other rack had only 8% by then, where 28% is usual.
-Our guess is that it joined late, since a list and then a summons take two handshakes. We did not separate the index from the depth.
+We guessed that it joined late, since a list and then a summons take two handshakes. A later trace of a run with 1.46 copies showed otherwise: both racks began together.
+Six heads read storage three times as fast as one link passes it on, and the fault comes within the first second, when each node holds as much from storage as from its ring.
+A hop that is slowed by a busy machine raises that share. With [the mends for a change of planner](successions.md), 24 runs still read 1.27 to 1.46 copies. Reading only 150 ms ahead, and not 400, gave 1.26 to 1.50 in 20.

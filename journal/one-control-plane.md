@@ -179,5 +179,14 @@ planner took itself for jammed. That count, which is a term of the rule by which
 1. One election, and then one line. Today each new version waits 700 ms for a silent senior, and `chain` is 1,500 lines longer than it was.
 2. Turns, and the cost of an admission (R16a). While storage is down for long, every version still recruits the whole fleet: let the index allow that to a few at a time.
 3. Of 9,800 fresh seeds from 41,000,000, five failed, none on promise 5 and none traced: `uneven` 329, `delayed` 159 and 643, and `region` 132 and 478. All but 159 fail without the index too.
-4. Not begun: lossy mates (P6f); many disks feeding one chain;
-   a node short of CPU being judged slow; keeping `Meter::peaks` across restarts; and 2,400 real agents.
+4. [Changes of planner](successions.md) and [disks](many-disks.md) have their own entries.
+
+## Mates that are somewhat unwell, and late arrivals
+
+These needed no mend. An outside check ran 0.2.0 once on four racks of four, with two loaders struck. The floor is 12.8 s, and the goal with faults 16.6.
+
+| no fault | 10% loss | 30% loss | link at 60% | at 75% | unplugged for 0.8 s in every 2 |
+| --: | --: | --: | --: | --: | --: |
+| 13.4 | 15.5 | 15.0 | 13.9 | 14.7 | 14.9 |
+
+In the simulator, 64 servers that arrive over 50 s waited at most 14.7 s on the same floor, in six orders. If their agents start with them, the first has nobody to lend it storage, and waits longer.

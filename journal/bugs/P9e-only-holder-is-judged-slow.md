@@ -7,4 +7,5 @@ Status: fixed
 Every loader has blamed its storage, so the fleet's planner sees `Hope::Nobody`, and gives up 1.5 s later (`plan/grants/inquiry.rs`). The fifth node hears each `Check`, but is no longer loading, and does not answer. Why it was judged slow was not traced.
 **Fix.** What a slow member holds no longer counts as missing (`plan/fleet.rs`).
 **Test.** `a_refused_load_waits_for_the_only_holder_although_that_is_judged_slow`, in `testing/sim/tests/sim/seeds.rs`, plays 32 orders. Since busy nodes stopped lending, it passes without the fix too. While they still lent, 9 of 100 orders failed without it, and none with it.
+`no_load_is_given_up_for_chunks_that_a_slow_member_holds`, in `plan/fleet.rs`, checks the rule itself.
 **Cost.** None.

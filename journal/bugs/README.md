@@ -17,7 +17,7 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 ## What is left to do
 
 - **Each round of [separate reviews](../reviews-on-real-processes.md) has found new bugs,** in the fixes too. The last made 40 finds, after 44.
-- **No fix has been tried** for H20f, H39a, L7f, L7g, P6f, P9e, P24a, R1e and R16a, nor for what is left of P8d, P8g, P9c, R13, S7h and S19g. Their files say what might work.
+- **No fix has been tried** for H20f, H39a, L7f, L7g, P24a, R1e and R16a, nor for what is left of P8d, P8g, P9c, R13, S7h and S19g. Their files say what might work.
 - **Some cases have no test of their own,** though the known issues name them: parts of P6f, P7f, P8g, R16a and S19g, and remainders of H20e, H37a, L5r, L7c, P21b, R14, R15 and S19f, whose files say "fixed".
   The files of H39, H41, P15c, T12d, T23a and T23d admit slight remainders that are not listed at all.
 - **Promise 5:** [the fresh seeds](../fresh-seeds.md) are not yet a million on one build, and the latest that failed are not traced.

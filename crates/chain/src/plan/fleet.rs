@@ -444,3 +444,30 @@ impl FleetPlanner {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::talk::{Blame, FollowerState, Role};
+
+    /// Of a domain whose loaders all blame their storage, and whose slow member has these of ten chunks.
+    fn is_anything_missing(trapped: ChunkSet) -> bool {
+        let follower = Addr::from(([10, 0, 0, 1], 1));
+        let (mut planner, mut lines) =
+            (FleetPlanner::new(true, Time::ZERO), Lines::new(follower, Time::ZERO));
+        let blame = Blame { by_any: true, by_all: true, ..Blame::default() };
+        let state =
+            FollowerState { want: Want::Chunks, chunk_count: Some(10), blame, trapped, ..Default::default() };
+        let (have, permit, spent) = Default::default();
+        let join = Message::Join { level: Level::Fleet, follower, state: state.into(), have, permit, spent };
+        planner.handle_domain(lines.add(Role::New), join, &mut lines);
+        planner.roster.take_dirty();
+        planner.missing().is_some()
+    }
+
+    #[test]
+    fn no_load_is_given_up_for_chunks_that_a_slow_member_holds() {
+        assert!(!is_anything_missing(ChunkSet::all(10)));
+        assert!(is_anything_missing(ChunkSet::all(9)));
+    }
+}

@@ -62,6 +62,12 @@ fn a_collapsed_holder_is_not_waited_for_by_its_mate() {
     assert_prompt(&ALL, Who::All, holder);
 }
 
+/// In one order of eight the holder plans, is left, and then answers an old knock.
+#[test]
+fn a_rack_does_not_go_back_to_a_collapsed_planner() {
+    fails_at_most((0, 8), "P5", "held up", || assert_prompt(&ALL[5..], Who::All, holder));
+}
+
 #[test]
 fn a_collapsed_holder_is_not_waited_for_on_an_agents_first_load() {
     assert_prompt(&ALL[..5], Who::Host(0), holder);
