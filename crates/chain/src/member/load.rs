@@ -18,6 +18,8 @@ use crate::{
 /// stops being a head by itself, and few chunks ever exist on one node alone. Early loads read on regardless,
 /// since every engine in the fleet would stop at a chunk that was granted and left unread.
 const READ_AHEAD: Time = ms(400);
+/// A head that is short of CPU also waits if its chain has one part in this many of the load for it.
+const READ_AHEAD_SHARE: u32 = 128;
 
 pub struct Load {
     pub needs: Needs,
@@ -169,6 +171,10 @@ impl Load {
         let backlog = self.downloader.backlog(lines) as f64;
         let mut ask = 0;
         let read_ahead = self.needs.chunks_in(READ_AHEAD, self.rate(traffic, lines.now)).max(4.0);
+        // Each hop is then slow, and much of a small version would be on one node alone.
+        let is_only_busy = traffic.is_short_of_cpu && !traffic.is_choked && !self.is_held_up(lines.now);
+        let most = if is_only_busy { self.needs.size() / READ_AHEAD_SHARE } else { u32::MAX };
+        let read_ahead = read_ahead.min(most.into());
         // Storage goes first: if a peer has a chunk that we were granted, it is one that cannot deliver.
         if backlog <= read_ahead || self.needs.first.is_some() || self.head.must_check() {
             ask = self.head.pump(
