@@ -396,9 +396,8 @@ impl Downloader {
         }
         // Every other domain is behind the same uplink of ours, and each would be tried in turn.
         let is_too_soon = |(moved, waited)| moved == chunk && lines.waited(asked) < waited * QUICKER;
-        if from.feed.distance > 0 && storage.is_none() && self.moved.is_some_and(is_too_soon) {
-            return false;
-        }
+        let must_be_near = from.feed.distance > 0 && self.moved.is_some_and(is_too_soon);
+        let able = |other: &&Upstream| able(other) && !(must_be_near && other.feed.distance > 0);
         let left = needs.time_left(traffic);
         let mut others = self.upstreams.iter().filter(able).map(|upstream| &upstream.window).chain(storage);
         !lines.is_swamped()
