@@ -37,11 +37,6 @@ pub const BUFFER_BYTES: u32 = 32 << 20;
 const MAX_FRAME_BYTES: usize = 16 << 10;
 const STILL_READING: Duration = Duration::from_secs(1);
 const MAX_STALLS: u32 = 4;
-/// The least is a few full packets, and the most meets several losses where one packet in ten is lost.
-const MIN_SAMPLE_BYTES: u32 = 4 << 10;
-const MAX_SAMPLE_BYTES: u32 = 128 << 10;
-/// Beyond the round trips. It is two of TCP's shortest timeouts.
-const SAMPLE_TIME: Duration = Duration::from_millis(400);
 /// Twice the reads that a load has in flight.
 const MAX_IDLE: usize = 128;
 
@@ -88,14 +83,13 @@ impl Lenders {
         job: &mut Job,
         shared: &Arc<Shared>,
     ) -> io::Result<()> {
-        let is_patient = shared.troubles.storage_for(model.digest).is_some();
         let (room, mut connection) = match self.take_idle(lender) {
             Some(idle) => idle,
-            None if is_patient => (shared.room_for_stream(1)?, shared.call(lender, &Hello::Lend).await?),
-            None => (shared.room_for_stream(1)?, call_for_sample(lender, job.chunk.len, shared).await?),
+            None => (shared.room_for_stream(1)?, shared.call(lender, &Hello::Lend).await?),
         };
         let takes_coding = shared.config.coding;
         let is_background = shared.background.contains(model.digest);
+        let is_patient = shared.troubles.storage_for(model.digest).is_some();
         let errand = Errand {
             model: model.clone(),
             id: job.id,
@@ -130,20 +124,6 @@ impl Lenders {
         let place = idle.iter().position(|(other, ..)| *other == lender)?;
         idle.remove(place).map(|(_, connection, room)| (room, connection))
     }
-}
-
-/// A link that loses packets still passes short messages. Once its agent has read a chunk for us, we must wait
-/// for that or read it twice. Until then, giving up costs nothing.
-async fn call_for_sample(lender: SocketAddr, chunk_bytes: u32, shared: &Shared) -> io::Result<Connection> {
-    let (began, bytes) = (Instant::now(), (chunk_bytes / 8).clamp(MIN_SAMPLE_BYTES, MAX_SAMPLE_BYTES));
-    let mut connection = shared.call(lender, &Hello::LendAfterSample(bytes)).await?;
-    let sample = frame::read::<String>(&mut connection, 2 * bytes as usize);
-    timeout(SAMPLE_TIME + began.elapsed() * 2, sample).await??;
-    Ok(connection)
-}
-
-pub async fn send_sample(connection: &mut Connection, bytes: u32) -> io::Result<()> {
-    step(frame::write(connection, &"\0".repeat(bytes.min(MAX_SAMPLE_BYTES) as usize))).await
 }
 
 async fn report_lack(lender: SocketAddr, model: ModelRef, shared: Arc<Shared>) {

@@ -35,8 +35,6 @@ pub enum Hello {
     LendManifest(ModelRef),
     /// Like `Control`, but between the agents' indexes, and so for all versions.
     Index,
-    /// Like `Lend`, but first answered by a frame of so many bytes.
-    LendAfterSample(u32),
 }
 
 /// The chunk's number is in the low bits. Above it is one number for the other two fields.

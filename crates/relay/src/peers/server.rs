@@ -79,10 +79,7 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
             );
             shared.cache.report_mismatch(version, chunk);
         }
-        Hello::Lend | Hello::LendAfterSample(_) => {
-            if let Hello::LendAfterSample(bytes) = hello {
-                Box::pin(lending::send_sample(&mut connection, bytes)).await?;
-            }
+        Hello::Lend => {
             let (mut last, mut pacer) = (None, Pacer::default());
             let payer = Payer::of(&connection, &shared)?;
             loop {

@@ -12,11 +12,8 @@ use super::*;
 
 /// Declines every errand, and keeps the line open.
 async fn decline(mut line: Connection, calls: Arc<AtomicUsize>) -> io::Result<()> {
-    if let hello @ (Hello::Lend | Hello::LendAfterSample(_)) = frame::read(&mut line, 1 << 10).await? {
+    if let Hello::Lend = frame::read(&mut line, 1 << 10).await? {
         calls.fetch_add(1, Relaxed);
-        if let Hello::LendAfterSample(bytes) = hello {
-            frame::write(&mut line, &"0".repeat(bytes as usize)).await?;
-        }
         loop {
             let len = frame::read_len(&mut line, 1 << 20).await?;
             frame::read_body(&mut line, len).await?;
