@@ -19,8 +19,11 @@ pub fn assert_every_variant<T: DeserializeOwned + Debug>(samples: impl IntoItera
     let name = |sample| format!("{sample:?}").chars().take_while(char::is_ascii_alphanumeric).collect();
     let found: Vec<String> = samples.into_iter().map(name).collect();
     // "unknown variant `?`, expected one of `A`, `B`"
-    let complaint = serde_json::from_str::<T>(r#""?""#).expect_err("no variant is called that").to_string();
-    let variants: Vec<_> = complaint.split('`').skip(3).step_by(2).collect();
+    let complain = |text| serde_json::from_str::<T>(text).expect_err("no variant is called that").to_string();
+    // A message is read as a sequence, which may begin with an annex. That is never a message by itself.
+    let complaint = complain(r#""?""#);
+    let complaint = if complaint.contains("annex") { complain(r#"["?"]"#) } else { complaint };
+    let variants: Vec<_> = complaint.split('`').skip(3).step_by(2).filter(|&it| it != "Annex").collect();
     assert!(variants.len() > 1, "no variants in: {complaint}");
     let missing: Vec<_> = variants.into_iter().filter(|it| !found.iter().any(|name| name == it)).collect();
     assert!(missing.is_empty(), "no seed is a {missing:?}");
