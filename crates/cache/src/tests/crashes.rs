@@ -43,7 +43,7 @@ fn models() -> [Model; 3] {
 #[tokio::test]
 #[ignore = "the child of the test below"]
 async fn script() {
-    let Some(cache) = childs_cache(CAPS) else { return };
+    let Some(cache) = childs_cache() else { return };
     let [a, b, spread] = models();
     for model in [&a, &b, &spread, &a] {
         model.load(&cache).await;
@@ -95,8 +95,9 @@ pub(super) fn node(caps: [u64; 3]) -> Node {
     node
 }
 
-pub(super) fn childs_cache(caps: [u64; 3]) -> Option<Cache> {
+pub(super) fn childs_cache() -> Option<Cache> {
     let (memory, disk) = (env::var("MEMORY").ok()?, env::var("DISK").ok()?);
+    let caps = Tier::ALL.map(|tier| env::var(format!("CAP_{tier}")).unwrap().parse().unwrap());
     Some(Cache::open(config(Path::new(&memory), Path::new(&disk), caps)).unwrap())
 }
 
@@ -109,6 +110,7 @@ pub(super) fn run_and_kill(node: &Node, script: &str, kill_at: usize) -> Option<
     let child = Command::new(env::current_exe().unwrap())
         .args(["--exact", script, "--ignored", "--nocapture"])
         .envs([("MEMORY", node.memory.path()), ("DISK", node.disk.path())])
+        .envs(Tier::ALL.map(|tier| (format!("CAP_{tier}"), node.caps[tier as usize].to_string())))
         .env("KILL_AT", kill_at.to_string())
         .output()
         .unwrap();

@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     os::unix::fs::{FileExt, MetadataExt},
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use chainload_model::{ChunkSet, Part};
@@ -178,20 +178,29 @@ async fn a_prefetch_trims_all_but_what_a_higher_one_has_staged() {
     kept.check();
 }
 
-const CRASH_CAPS: [u64; 3] = [room(3), 0, room(3)];
-
 #[tokio::test]
 #[ignore = "the child of the test below"]
 async fn script() {
-    let (Some(cache), model) = (crashes::childs_cache(CRASH_CAPS), model("m")) else { return };
+    let (Some(cache), model) = (crashes::childs_cache(), model("m")) else { return };
+    // Or that thread's steps would fall among ours.
+    wait_until(|| cache.ledger().entries().all(|(_, it)| !it.replica.is_newly_adopted.load(Relaxed)));
     PartReader::load(&cache, &model, part(&model, [], &[12, 16])).await;
 }
 
 #[tokio::test]
 async fn a_kill_at_any_step_of_a_trim_spares_the_leased_part_and_leaks_nothing() {
+    kill_at_each_step(room(3)).await;
+    // A backup's steps fall among the others at random, so only a node with no disk is sure to try them all.
+    let steps = kill_at_each_step(0).await;
+    for step in ["trimmed file unmarked", "trimmed file withdrawn", "part's folder made"] {
+        assert!(steps.contains(step), "{step}");
+    }
+}
+
+async fn kill_at_each_step(disk_bytes: u64) -> String {
     let (model, mut steps) = (model("m"), String::new());
     for kill_at in 0.. {
-        let node = crashes::node(CRASH_CAPS);
+        let node = crashes::node([room(3), 0, disk_bytes]);
         let (cache, old) = (node.open(), part(&model, [1], &[9]));
         let kept = PartReader::load(&cache, &model, part(&model, [0], &[])).await;
         drop(PartReader::load(&cache, &model, old.clone()).await);
@@ -209,9 +218,7 @@ async fn a_kill_at_any_step_of_a_trim_spares_the_leased_part_and_leaks_nothing()
         drop(kept);
         node.check_nothing_leaked(&cache);
     }
-    for step in ["trimmed file unmarked", "trimmed file withdrawn", "part's folder made"] {
-        assert!(steps.contains(step), "{step}");
-    }
+    steps
 }
 
 #[tokio::test]
