@@ -15,7 +15,7 @@ One function, `Entry::growth`, says what a part still needs, whether that resume
 
 **A range has no path.** The agent passes a read-only descriptor, and the client hands out only the bytes that it asked for. The agent knows nothing of tensors.
 
-**A lease keeps only its part's files.** The others are trimmed when a reader would otherwise wait.
+**A lease keeps only its part's files.** The others are trimmed when a load would otherwise wait.
 
 ## Options that were dropped on paper
 
@@ -47,11 +47,34 @@ These ran together with the chains' half, on a machine with a load of 50 to 90, 
 | Its `tiers` | It kept every limit. |
 | Its `early` | It kept every time, but read 1.107 copies beside crashes, where 1.1 is allowed. Alone, three times each, that phase read 1.07 to 1.10 copies, 1.08 to 1.25 without the chains' half, and 1.08 to 1.20 with 0.2.0. |
 | Random files and ranges on six real agents with too little memory, under each kind of gate, with 81 kills | All 2,650 loads that were served were right, none was stuck, and `evict` left nothing. |
-| A warm whole load of 20,000 files | The agent took 0.30 to 0.32 s, and 0.2.0 took 0.28 to 0.35. `run` took 0.5 s in all, where it took 0.3; that was not traced. |
+| A warm whole load of 20,000 files | The agent took 0.30 to 0.32 s, and 0.2.0 took 0.28 to 0.35. `run` took 0.5 s in all, where it took 0.3. The rest is the lease's last look, a `stat` for each file. |
+
+## A separate review
+
+| what broke, on real agents | the mend |
+| --- | --- |
+| A peer's connection kept a trimmed file open, so a tier of 50 MB held 80 until that closed. By reading, and then in a test, its descriptor was also used for the next file of that name, so holes went out as chunks. The peer would have refused them. | A trim evicts the files that are open, as a removal does. They stay charged until they are closed. |
+| While a server leased one small file, a prefetch waited for as long as that ran. Every server under `--split` has such a lease. | A prefetch trims too, but not what a newer rollout has staged. |
+| One reader that was root wrote to a file, and so ended the others. | A partial copy's finished files are made immutable. Its folders are not, so it widens with no change of flags. |
+
+Clearing every flag whenever the copy widened was tried first. That left readers unprotected whenever another rank loaded, and put calls to the gate on the path of each new file.
+
+These held:
+
+- Random files, ranges, early starts, `--tier accel` and `evict`, on fleets of four agents with too little memory and disk, as root and not. One version was packed, and the other had a difference too.
+  All 3,781 loads that were served were right, 1,015 of them before the mends, among 105 kills and 69 pauses. None was stuck, and `evict` left only the differences, which linger for a minute.
+- A kill at each step of a trim, which is now a test.
+- A pinned part through a reboot with no storage, and a spoilt source file outside the part.
+- 0.2.0 listed a trimmed copy as partial, and completed it rightly.
+- Nothing took a part for the whole: not the version's path, `ls --fleet` or `prefetch`.
 
 ## What is left
 
-- A copy that is not whole is not made immutable. A write by root ends its readers, as on a node that cannot set the flag.
+- Ranges, and a part's links, are not made immutable. A change by root ends their readers, as on a node that cannot set the flag.
 - Old ranges stay in a file for as long as any part uses that file. On a tight node, ranks should ask for their union at once, which trims them first.
-- Only readers trim. A prefetch waits.
+- 0.2.0 does not see a part's lease. After a rollback it evicted the files of a running reader, whose `run` exited with 65. The manual says to stop such servers first.
+- By reading: the disk takes all that memory holds of a version or none, so a disk that is smaller than memory may lack the part in use. `status` says so.
+- By reading: parts of one copy take turns to restore from disk, and a part that is rebuilt fetches the whole version's difference.
+- A program that speaks the socket's protocol itself can read the holes beside its ranges. Both of our clients refuse to.
 - A lease's last look covers its files. A write to a range is found only by the agent, within a second.
+- Of two rollouts of different parts, on a node with room for one, the older may win after a restart. `status` then says that the newer has failed.
