@@ -46,6 +46,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [full-size](full-size.md): A load gets streams by its cores before it gives up coding. 13.8 GB/s is still missed.
 - [tls-cost](tls-cost.md): What mutual TLS costs.
 - [hop](hop.md): Our own records, and codings that go on as they came. An encrypted hop is 1.5 times as fast, where we aimed at 2.
+- [hop-passes](hop-passes.md): Where a hop's CPU goes on Zen 3; AEGIS, a quick coding and a faster restore. Memory is now the limit.
 - [early-start](early-start.md): An engine starts on a directory of links, before its weights.
 - [reaching-native-engines](reaching-native-engines.md): Why `--early` stayed unsafe outside Python: each attempt, measured.
 - [gate](gate.md): A mount replaces those links, and makes any program wait for a late file.

@@ -4,7 +4,7 @@ With 400 Gb/s servers, storage is the tightest cut: 640 GB take 16 s at 40 GB/s,
 
 ## Choices
 
-Only the chosen rows were built. The others were weighed on paper.
+Only the chosen rows were built, and [the last two have changed since](hop-passes.md#each-change). The others were weighed on paper.
 
 | question | option | why |
 | --- | --- | --- |
