@@ -56,6 +56,7 @@ These ran together with the chains' half, on a machine with a load of 50 to 90, 
 | A peer's connection kept a trimmed file open, so a tier of 50 MB held 80 until that closed. By reading, and then in a test, its descriptor was also used for the next file of that name, so holes went out as chunks. The peer would have refused them. | A trim evicts the files that are open, as a removal does. They stay charged until they are closed. |
 | While a server leased one small file, a prefetch waited for as long as that ran. Every server under `--split` has such a lease. | A prefetch trims too, but not what a newer rollout has staged. |
 | One reader that was root wrote to a file, and so ended the others. | A partial copy's finished files are made immutable. Its folders are not, so it widens with no change of flags. |
+| Of two rollouts of different parts, on a node with room for one, the older could win after a restart. The plan took them for one copy. | The plan counts the union of their chunks, and the older asks it before it takes any room. |
 
 Clearing every flag whenever the copy widened was tried first. That left readers unprotected whenever another rank loaded, and put calls to the gate on the path of each new file.
 
@@ -77,4 +78,3 @@ These held:
 - By reading: parts of one copy take turns to restore from disk, and a part that is rebuilt fetches the whole version's difference.
 - A program that speaks the socket's protocol itself can read the holes beside its ranges. Both of our clients refuse to.
 - A lease's last look covers its files. A write to a range is found only by the agent, within a second.
-- Of two rollouts of different parts, on a node with room for one, the older may win after a restart. `status` then says that the newer has failed.

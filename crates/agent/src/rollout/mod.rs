@@ -139,8 +139,7 @@ impl Rollouts {
     /// Tells the cache the plan's order, and returns the rollouts to stage or to keep.
     fn replan(&self) -> Vec<Arc<Ours>> {
         let ours = self.ours.lock().clone();
-        let steps = plan(&Vec::from_iter(self.standings(&ours).iter().map(Standing::want)), self.caps());
-        let steps = Vec::from_iter(ours.iter().zip(steps));
+        let steps = Vec::from_iter(ours.iter().zip(self.steps(&ours)));
         for &(it, step) in &steps {
             let newer = if let Step::Yield(place) = step { Some(&ours[place].rollout.model) } else { None };
             let before = std::mem::replace(&mut it.state.lock().yields_to, newer.cloned());
@@ -152,6 +151,20 @@ impl Rollouts {
         self.cache.rank_prefetches(planned.map(|(it, _)| (it.rollout.model.digest, it.placement())));
         let active = steps.into_iter().filter(|(_, step)| matches!(step, Step::Stage | Step::Keep));
         active.map(|(it, _)| it.clone()).collect()
+    }
+
+    fn steps(&self, ours: &[Arc<Ours>]) -> Vec<Step> {
+        plan(&Vec::from_iter(self.standings(ours).iter().map(Standing::want)), self.caps())
+    }
+
+    /// The cache ranks only versions, so it would not spare another part of this one.
+    fn may_displace_a_newer_part(&self, Rollout { id, model, only, .. }: &Rollout) -> bool {
+        let ours = self.ours.lock().clone();
+        let Some(place) = ours.iter().position(|it| it.rollout.id == *id) else { return false };
+        let is_rival = |it: &&Arc<Ours>| it.rollout.model.digest == model.digest && it.rollout.only != *only;
+        let rivals = Vec::from_iter(ours[..place].iter().filter(is_rival).map(|it| it.state.lock().clone()));
+        rivals.iter().any(|it| it.part.is_none() && it.outcome.is_none())
+            || !rivals.is_empty() && matches!(self.steps(&ours)[place], Step::Yield(_))
     }
 
     fn standings<'a>(&self, ours: &'a [Arc<Ours>]) -> Vec<Standing<'a>> {
@@ -216,9 +229,12 @@ impl Rollouts {
         }
         let load = Load::begin(&self.loader, model.clone(), Priority::Prefetch)
             .of_part(Selection::files(ours.rollout.only.clone()));
-        load.manifest().await?;
-        ours.state.lock().part = Some(load.part().clone());
+        let manifest = load.manifest().await?;
+        ours.state.lock().part = Some((manifest, load.part().clone()));
         self.news.notify_one();
+        while self.may_displace_a_newer_part(&ours.rollout) {
+            sleep(BETWEEN_PLANS).await;
+        }
         load.ahead_of_readers(ours.placement()).await?;
         // An `evict` from before must be over, or never begin, once we say that it is staged.
         self.order.turn(Subject::Copy(model.digest), Wish::Keep, Instant::now()).await;

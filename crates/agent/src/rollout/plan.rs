@@ -8,21 +8,23 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use chainload_client::Tier;
-use chainload_model::Digest;
+use chainload_model::{ChunkSet, Digest, Manifest};
 
 /// Rollouts that are being fetched, or wait for room. The rest cost nothing meanwhile.
 const MAX_STAGING: usize = 128;
 
 /// What a node knows of one of its rollouts.
 #[derive(Clone, Copy, Debug)]
-pub struct Want {
+pub struct Want<'a> {
     pub digest: Digest,
     pub tier: Option<Tier>,
     /// Zero until its manifest has come.
     pub total_bytes: u64,
+    /// Once its manifest has come.
+    pub chunks: Option<(&'a Manifest, &'a ChunkSet)>,
     /// Its copy is there now.
     pub is_whole: bool,
     /// Its copy is being filled, in room that the cache has reserved.
@@ -100,31 +102,35 @@ impl Step {
     }
 }
 
-/// The room that the rollouts to these tiers have between them. Those of one version share a copy.
+/// The room that the rollouts to these tiers have between them. Those of one version share their chunks.
 struct Pool {
     tiers: &'static [Option<Tier>],
     cap_bytes: u64,
     used_bytes: u64,
-    versions: HashSet<Digest>,
+    versions: HashMap<Digest, ChunkSet>,
     /// The size and the place of the largest.
     largest: (u64, usize),
 }
 
 impl Pool {
     fn new(tiers: &'static [Option<Tier>], cap_bytes: u64) -> Self {
-        Self { tiers, cap_bytes, used_bytes: 0, versions: HashSet::new(), largest: (0, 0) }
+        Self { tiers, cap_bytes, used_bytes: 0, versions: HashMap::new(), largest: (0, 0) }
     }
 
     fn in_the_way_of(&self, want: &Want) -> Option<usize> {
-        let fits =
-            self.versions.contains(&want.digest) || want.total_bytes <= self.cap_bytes - self.used_bytes;
-        (!fits).then_some(self.largest.1)
+        (self.new_bytes(want) > self.cap_bytes - self.used_bytes).then_some(self.largest.1)
     }
 
     fn add(&mut self, place: usize, want: &Want) {
-        if want.total_bytes > 0 && self.versions.insert(want.digest) {
-            self.used_bytes += want.total_bytes;
-            self.largest = self.largest.max((want.total_bytes, place));
-        }
+        let bytes @ 1.. = self.new_bytes(want) else { return };
+        self.used_bytes += bytes;
+        self.largest = self.largest.max((bytes, place));
+        let counted = self.versions.entry(want.digest).or_default();
+        want.chunks.inspect(|(_, chunks)| counted.add_all(chunks));
+    }
+
+    fn new_bytes(&self, want: &Want) -> u64 {
+        let Some(counted) = self.versions.get(&want.digest) else { return want.total_bytes };
+        want.chunks.map_or(0, |(manifest, chunks)| manifest.bytes_of(&chunks.without(counted)))
     }
 }

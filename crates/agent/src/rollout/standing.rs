@@ -7,7 +7,7 @@ use chainload_client::{
     ModelRef, Refusal, RefusalKind, Tier,
     status::{Member, Rollout, Staging},
 };
-use chainload_model::{Digest, Part};
+use chainload_model::{Digest, Manifest, Part};
 use parking_lot::Mutex;
 
 use super::plan::{Attempt, Want};
@@ -24,7 +24,7 @@ pub struct Standing<'a> {
 #[derive(Clone, Default)]
 pub struct State {
     /// Once its manifest has come.
-    pub part: Option<Arc<Part>>,
+    pub part: Option<(Arc<Manifest>, Arc<Part>)>,
     pub outcome: Option<Result<(), Refusal>>,
     /// The version of a newer rollout, if the last plan had no room for both.
     pub yields_to: Option<ModelRef>,
@@ -43,8 +43,10 @@ impl<'a> Standing<'a> {
         let copies: HashMap<_, _> = versions.into_iter().map(|it| (it.model.digest, it)).collect();
         let copy_of = |rollout: &Rollout| copies.get(&rollout.model.digest).cloned();
         let standing = |(rollout, state): (&'a Rollout, State)| {
-            let (part, places) =
-                (state.part.as_deref().filter(|it| !it.is_whole()), Tier::ALL.map(Placement::Only));
+            let (part, places) = (
+                state.part.as_ref().map(|it| &it.1).filter(|it| !it.is_whole()),
+                Tier::ALL.map(Placement::Only),
+            );
             let has_it =
                 |&place: &Placement| part.is_some_and(|part| holds(rollout.model.digest, part, place));
             let part_is_in = places.into_iter().chain([Placement::Memory]).filter(has_it).collect();
@@ -67,7 +69,7 @@ impl<'a> Standing<'a> {
         }
     }
 
-    pub fn want(&self) -> Want {
+    pub fn want(&self) -> Want<'_> {
         let attempt = match self.state.outcome {
             None => Attempt::Unfinished,
             Some(Ok(())) => Attempt::Succeeded,
@@ -79,7 +81,8 @@ impl<'a> Standing<'a> {
             digest: self.rollout.model.digest,
             // One that has moved up takes no room in RAM.
             tier: self.rollout.tier.filter(|&tier| tier != Tier::Ram || !self.is_all_in(Tier::Accel)),
-            total_bytes: self.state.part.as_ref().map_or(0, |it| it.bytes()),
+            total_bytes: self.state.part.as_ref().map_or(0, |it| it.1.bytes()),
+            chunks: self.state.part.as_ref().map(|(manifest, part)| (&**manifest, part.chunks())),
             is_whole: self.is_whole(),
             is_loading: self.copy.as_ref().is_some_and(is_loading),
             attempt,

@@ -1,8 +1,12 @@
 //! Random histories of one node, whose cache does no more than the real one promises: it spares what ranks higher.
 
+use std::collections::HashSet;
+
 use proptest::prelude::*;
 
 use super::*;
+
+type Want = super::Want<'static>;
 
 const CAP_BYTES: u64 = 10;
 const CAPS: Caps = Caps { accel_bytes: 0, ram_bytes: CAP_BYTES, disk_bytes: CAP_BYTES };
@@ -54,6 +58,7 @@ fn want(version: usize, tier: Option<Tier>, total_bytes: u64) -> Want {
         digest: digest(version),
         tier,
         total_bytes,
+        chunks: None,
         is_whole: false,
         is_loading: false,
         attempt: Attempt::Unfinished,
@@ -256,4 +261,17 @@ fn only_so_many_are_fetched_at_once_but_a_whole_one_passes_them() {
     let mut wants = vec![want(0, None, 1); MAX_STAGING + 1];
     wants.push(Want { is_whole: true, ..want(1, None, 1) });
     assert_eq!(plan(&wants, CAPS)[MAX_STAGING - 1..], [Step::Stage, Step::Queue, Step::Stage]);
+}
+
+#[test]
+fn parts_of_one_version_take_the_room_of_their_union() {
+    let file = chainload_model::FileEntry { path: "f".into(), size: 20 };
+    let manifest = Manifest::new(1, vec![file], vec![digest(0); 20]).unwrap();
+    let parts = [0..6, 10..15, 3..10, 9..11, 2..8].map(ChunkSet::from_iter);
+    let wants = parts.each_ref().map(|it| super::Want {
+        chunks: Some((&manifest, it)),
+        is_loading: true,
+        ..want(0, None, it.len())
+    });
+    assert_eq!(plan(&wants, CAPS), [Step::Stage, Step::Yield(0), Step::Stage, Step::Yield(0), Step::Stage]);
 }

@@ -47,6 +47,21 @@ fn a_part_of_a_version_too_large_for_the_node_loads_and_comes_back_from_disk() -
 }
 
 #[test]
+fn an_older_rollout_of_another_part_does_not_displace_the_newer_after_a_restart() -> Result<()> {
+    let host = Host::new()?;
+    let (model, flags) = (publish(&host)?, ["--registry-dir=home/registry", "--insecure"]);
+    let agent = host.agent(&flags)?;
+    succeeds(host.command(&["prefetch", &model, "--only=one", "--tier=ram"]))?;
+    succeeds(host.command(&["prefetch", &model, "--only=two"]))?;
+    drop(agent);
+    let _agent = host.agent(&flags)?;
+    wait_until("the older has yielded", || {
+        succeeds(host.command(&["status"]))
+            .is_ok_and(|said| said.contains("whose rollout is later") && said.contains("staged on 1 of 1"))
+    })
+}
+
+#[test]
 fn a_part_that_is_named_badly_starts_no_command() -> Result<()> {
     let host = Host::new()?;
     let (model, _agent) = (publish(&host)?, host.agent(&[])?);
