@@ -32,12 +32,3 @@ impl Store {
         .await
     }
 }
-
-impl VersionRecord {
-    /// For whoever loads the version.
-    pub fn warning(&self, model: &ModelRef) -> Option<String> {
-        let model = model.short();
-        self.retired_unix_seconds
-            .map(|_| format!("{model} is retired, and `chainload gc` will delete it; tag it to keep it"))
-    }
-}

@@ -1,6 +1,6 @@
 //! How `gc` and a publisher keep out of each other's way, in a store that has no locks.
 //!
-//! `gc` first writes a *sweep*, which names all that it may change. Only then does it look at what must be kept. A publisher
+//! `gc` first writes a *sweep*, which names all that it may delete. Only then does it look at what must be kept. A publisher
 //! first writes its record, and only then looks at the sweeps. So one of the two sees the other, and gives way.
 //!
 //! `sweeps/SECONDS-RANDOM` has eight bytes of each path's hash, and `sweeps/SECONDS-RANDOM.done` ends it.
@@ -12,7 +12,12 @@ use std::{
 
 use parking_lot::Mutex;
 
-use crate::{Store, StoreError, backend::OWN_FOLDER, retry::retrying};
+use crate::{
+    Store, StoreError,
+    backend::{Backend, OWN_FOLDER, replace},
+    blocking,
+    retry::retrying,
+};
 
 /// Publishers take an older sweep for that of a `gc` that died. `gc` stops at half of this, so their clocks may differ.
 const LIFE_SECONDS: u64 = 3600;
@@ -74,12 +79,24 @@ impl<'a> Sweep<'a> {
     /// Gives the name that it had.
     async fn renew(&self) -> Result<String, StoreError> {
         let name = format!("{}-{:016x}", unix_seconds(), fastrand::u64(..));
-        self.store.write(&path(&name), self.marks.clone()).await?;
+        self.post(&name, self.marks.clone()).await?;
         Ok(std::mem::replace(&mut self.name.lock(), name))
     }
 
     async fn end(&self, name: String) -> Result<(), StoreError> {
-        self.store.write(&path(&(name + ".done")), "\n".into()).await
+        self.post(&(name + ".done"), "\n".into()).await
+    }
+
+    /// Every publisher must be able to read it, whatever our umask.
+    async fn post(&self, name: &str, bytes: Vec<u8>) -> Result<(), StoreError> {
+        let path = path(name);
+        let Backend::Directory(directory) = &*self.store.backend else {
+            return self.store.write(&path, bytes).await;
+        };
+        let place = directory.root().join(&path);
+        let written = blocking(move || replace::announce(&place, &bytes.into())).await;
+        written.map_err(|it| StoreError::from_io(&path, it))?;
+        self.store.sync(&path).await
     }
 }
 
@@ -111,7 +128,7 @@ impl<'a> Lookout<'a> {
             let marks = retrying(|| self.store.read_whole(&sweep, MAX_BYTES)).await?;
             let marks: HashSet<_> = marks.as_chunks().0.iter().collect();
             if let Some(path) = paths.iter().find(|it| marks.contains(&mark(it))) {
-                let cause = "`chainload gc` is retiring or deleting it; try again once that has ended, \
+                let cause = "`chainload gc` is deleting it; try again once that has ended, \
                              or an hour after it was killed";
                 return Err(StoreError::Unavailable { path: path.clone(), cause: cause.into() });
             }

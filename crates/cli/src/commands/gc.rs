@@ -1,15 +1,17 @@
+mod uses;
+
 use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, ensure};
-use chainload_client::{Client, ShortRef, status::Targets};
-use chainload_model::Digest;
+use chainload_client::{ShortRef, status::Targets};
 use chainload_store::{Fate, Policy, Reason, Verdict};
 use clap::builder::BoolishValueParser;
 
+use self::uses::Uses;
 use super::{Share, Socket, StoreLocation, status::ensure_whole};
 use crate::{
     output,
-    units::{date, parse_duration, size},
+    units::{date, size},
 };
 
 #[derive(clap::Args)]
@@ -20,7 +22,7 @@ pub struct Args {
     #[arg(long, env = "CHAINLOAD_KEEP", value_name = "N", default_value_t = 3)]
     keep: usize,
     /// How long a version must have been retired before it is freed
-    #[arg(long, env = "CHAINLOAD_GRACE", value_name = "DURATION", default_value = "7d", value_parser = parse_duration)]
+    #[arg(long, env = "CHAINLOAD_GRACE", value_name = "DURATION", default_value = "7d", value_parser = parse_grace)]
     grace: Duration,
     // Frees nearly all of a version's bytes. Off, since the files may be the only copy, and may have other users. Turn it
     // on where checkpoints are written only to be served. See journal/gc.md.
@@ -56,15 +58,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         args.store.with(async |store| store.restore(&model).await)?;
         return Ok(output::line(model)?);
     }
-    let (in_use, is_known) = match args.without_fleet {
-        true => (BTreeSet::new(), Ok(())),
-        false => in_use(&args.socket.client(), args.share).context(
-            "cannot ask the fleet what it uses; run this beside an agent, or give --without-fleet",
-        )?,
+    let mut policy = Policy {
+        name: args.name,
+        keep_newest: args.keep,
+        in_use: BTreeSet::new(),
+        grace: Some(args.grace),
+        deletes_files: args.delete_files,
     };
-    let grace = is_known.is_ok().then_some(args.grace);
-    let policy =
-        Policy { name: args.name, keep_newest: args.keep, in_use, grace, deletes_files: args.delete_files };
+    let mut is_known = Ok(());
+    if !args.without_fleet {
+        let plan = args.store.with(async |store| store.plan_gc(&policy).await)?;
+        let due = Vec::from_iter(plan.iter().filter(|it| it.fate == Fate::Free).map(|it| &it.version.model));
+        let uses = Uses::find(&args.socket.client(), &due, args.grace).context(
+            "cannot ask the fleet what it uses; run this beside an agent, or give --without-fleet",
+        )?;
+        is_known = ensure_whole(&uses.attendance, &Targets::default(), args.share);
+        (policy.in_use, policy.grace) = (uses.versions, is_known.is_ok().then_some(args.grace));
+    }
     let verdicts = args.store.with(async |store| match args.dry_run {
         true => store.plan_gc(&policy).await,
         false => store.gc(&policy).await,
@@ -89,16 +99,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     is_known.context("nothing was freed")
 }
 
-/// And whether enough of the fleet has answered.
-fn in_use(client: &Client, share: Share) -> anyhow::Result<(BTreeSet<Digest>, anyhow::Result<()>)> {
-    let everyone = Targets::default();
-    // In this order, since a load ends in a lease.
-    let (doing, holding) = (client.status(&everyone)?, client.list_fleet(&everyone)?);
-    let wanted = doing.rollouts.iter().map(|it| &it.model);
-    let loading = doing.nodes.iter().flat_map(|it| &it.loads).map(|it| &it.model);
-    let held = holding.nodes.iter().flat_map(|it| &it.versions).filter(|it| it.leased || it.pinned);
-    let in_use = wanted.chain(loading).chain(held.map(|it| &it.model)).map(|it| it.digest).collect();
-    Ok((in_use, ensure_whole(&holding, &everyone, share)))
+/// Elsewhere a bare number is seconds. Here whoever gives one means days.
+fn parse_grace(text: &str) -> Result<Duration, &'static str> {
+    humantime::parse_duration(text).map_err(|_| "give a duration with its unit, such as 7d or 12h")
 }
 
 fn row(Verdict { version, fate, freed_bytes, error }: &Verdict, grace: Duration, is_dry: bool) -> String {

@@ -9,7 +9,7 @@ pub mod modes;
 pub mod mount;
 mod multipart;
 pub mod remote;
-mod replace;
+pub mod replace;
 mod requests;
 pub mod stall;
 

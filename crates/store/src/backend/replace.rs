@@ -20,6 +20,7 @@ const DRAFT_MARK: char = '#';
 const GROUP_READS: u32 = 0o040;
 const GROUP_WRITES: u32 = 0o020;
 const ALL_READ: u32 = 0o044;
+const ALL_LIST: u32 = 0o055;
 const MAX_ACL_BYTES: usize = 64 << 10;
 
 /// The file keeps the readers of `forerunner`, which is usually `path` itself. The caller syncs the folders.
@@ -39,6 +40,17 @@ pub fn replace(path: &Path, bytes: &PutPayload, forerunner: &Path) -> io::Result
 /// The same for a copy of other files' bytes, whose readers it gets instead.
 pub fn replace_with(path: &Path, bytes: &PutPayload, access: Access) -> io::Result<()> {
     through_draft(path, bytes, |draft| access.create_in_same_store(draft))
+}
+
+/// The same for a file that hides nothing, and is for all who can enter the folder above its own.
+pub fn announce(path: &Path, bytes: &PutPayload) -> io::Result<()> {
+    let folder = path.parent().expect("it is in the store");
+    fs::create_dir_all(folder)?;
+    let mode = folder.metadata()?.mode() | folder.join("..").metadata()?.mode() | ALL_LIST;
+    // The folder may be another's, and some mounts have no modes.
+    _ = fs::set_permissions(folder, Permissions::from_mode(mode));
+    let open_up = |file: &File| _ = set_mode(file, 0o644);
+    through_draft(path, bytes, |draft| File::create_new(draft).inspect(open_up))
 }
 
 /// A publisher that is still at work on one writes it again.

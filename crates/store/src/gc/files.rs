@@ -1,5 +1,7 @@
 //! A checkpoint's own files. They may be the only copy, so a file goes only if no version that stays has it, and if
 //! it and the others of its folder are, byte for byte, still those that were published.
+//!
+//! What a link leads to is only borrowed: it may belong to a checkpoint that was never published.
 
 use std::collections::BTreeSet;
 
@@ -26,8 +28,8 @@ impl Store {
         let mut paths = BTreeSet::new();
         for version in going {
             if let Some(manifest) = self.manifest_unless_lost(version).await? {
-                let files = version.record.places().flat_map(|place| paths_at(place, &manifest));
-                paths.extend(files.filter(|it| !is_source(it)));
+                let files = version.record.places().flat_map(|place| own_paths_at(place, &manifest));
+                paths.extend(files.map(|(_, path)| path));
             }
         }
         for version in staying {
@@ -42,7 +44,7 @@ impl Store {
                     continue;
                 };
                 for path in paths_at(&place, manifest) {
-                    paths.remove(&self.behind_links(&path));
+                    self.behind_links(&path).inspect(|it| _ = paths.remove(it));
                     paths.remove(&path);
                 }
             }
@@ -60,35 +62,44 @@ impl Store {
         let Some(manifest) = self.manifest_unless_lost(version).await? else { return Ok(0) };
         let mut bytes = 0;
         for place in version.record.places() {
+            let (model, folder) = (version.model.short(), &place.folder);
+            if !place.targets.is_empty() {
+                tracing::warn!("leaving what the links in {folder}/ lead to, since others may use it too");
+            }
+            let mut paths =
+                Vec::from_iter(own_paths_at(place, &manifest).filter(|it| allowed.contains(&it.1)));
+            // The largest goes last. So if that is missing, no run of ours took it, and the rest may be another's.
+            let largest = paths.iter().map(|it| it.0).max_by_key(|&at| manifest.files()[at].size);
             // A link such as `latest` may lead to another checkpoint by now.
-            let is_own =
-                |(_, path): &(usize, String)| allowed.contains(path) && self.behind_links(path) == *path;
-            let paths = Vec::from_iter(paths_at(place, &manifest).enumerate().filter(is_own));
-            let (numbers, files) = self.look_at(&paths).await?;
+            paths.retain(|(_, path)| self.behind_links(path).as_ref() == Some(path));
+            let (numbers, mut files) = self.look_at(&paths).await?;
             if files.is_empty() {
                 continue;
             }
-            let model = version.model.short();
-            tracing::info!("checking and deleting {} file(s) of {model} in {}/", files.len(), place.folder);
+            tracing::info!("checking and deleting {} file(s) of {model} in {folder}/", files.len());
+            let largest = numbers.iter().position(|&it| Some(it) == largest);
             let chunks = numbers.iter().flat_map(|&file| manifest.chunks_of_file(file));
-            let is_as_published =
-                numbers.iter().zip(&files).all(|(&at, it)| it.size == manifest.files()[at].size)
-                    && chunks
-                        .map(|id| manifest.chunk(id).hash)
-                        .eq(self.hash_files(&files, manifest.chunk_bytes(), |_, _| {}).await?)
-                    && self.look_at(&paths).await?.1 == files;
-            if !is_as_published {
-                tracing::warn!("leaving {}/, since its files are no longer those of {model}", place.folder);
+            let is_as_published = largest.is_some()
+                && numbers.iter().zip(&files).all(|(&at, it)| it.size == manifest.files()[at].size)
+                && chunks
+                    .map(|id| manifest.chunk(id).hash)
+                    .eq(self.hash_files(&files, manifest.chunk_bytes(), |_, _| {}).await?)
+                && self.look_at(&paths).await?.1 == files;
+            let Some(largest) = largest.filter(|_| is_as_published).map(|at| files.remove(at)) else {
+                tracing::warn!("leaving {folder}/, since its files are no longer those of {model}");
                 continue;
-            }
+            };
             let delete = async |file: &ListedFile| {
                 sweep.check()?;
                 self.delete(&file.path).await
             };
             let sizes: Vec<_> =
                 stream::iter(&files).map(delete).buffered(FILES_AT_ONCE).try_collect().await?;
-            bytes += sizes.iter().sum::<u64>();
-            files.iter().for_each(|file| self.delete_empty_folders(&file.path, &place.folder));
+            bytes += sizes.iter().sum::<u64>() + delete(&largest).await?;
+            files
+                .iter()
+                .chain([&largest])
+                .for_each(|file| self.delete_empty_folders(&file.path, &place.folder));
         }
         Ok(bytes)
     }
@@ -117,13 +128,11 @@ impl Store {
         }
     }
 
-    fn behind_links(&self, path: &str) -> String {
-        let Backend::Directory(directory) = &*self.backend else { return path.into() };
-        let follow = || {
-            let root = directory.root().canonicalize().ok()?;
-            Some(root.join(path).canonicalize().ok()?.strip_prefix(root).ok()?.to_str()?.to_owned())
-        };
-        follow().unwrap_or_else(|| path.into())
+    /// `None` if it leads nowhere in the store.
+    fn behind_links(&self, path: &str) -> Option<String> {
+        let Backend::Directory(directory) = &*self.backend else { return Some(path.into()) };
+        let root = directory.root().canonicalize().ok()?;
+        Some(root.join(path).canonicalize().ok()?.strip_prefix(root).ok()?.to_str()?.to_owned())
     }
 
     /// From a file's own up to `top`, but never the store's root.
@@ -137,4 +146,10 @@ impl Store {
 
 fn paths_at(place: &Location, manifest: &Manifest) -> impl Iterator<Item = String> {
     manifest.files().iter().map(|file| place.path_of(&file.path))
+}
+
+/// With their numbers.
+fn own_paths_at(place: &Location, manifest: &Manifest) -> impl Iterator<Item = (usize, String)> {
+    let is_linked = |at: usize| place.targets.contains_key(&manifest.files()[at].path);
+    paths_at(place, manifest).enumerate().filter(move |(at, path)| !is_linked(*at) && !is_source(path))
 }

@@ -1,6 +1,7 @@
 //! Clears old versions away. One run retires a version, which only marks its record, and a later one frees it.
 //!
-//! A record goes last, so a run that is killed leaves the next one the same work. [`Sweep`] keeps publishers safe.
+//! A record goes last, so a run that is killed leaves the next one the same work. [`Sweep`] keeps publishers safe from
+//! what is freed. A mark needs none: one that a `publish` or `tag` has overtaken frees nothing, and the next run undoes it.
 
 mod files;
 mod rule;
@@ -17,6 +18,7 @@ use crate::{
     backend::OWN_FOLDER,
     catalog::manifest_path,
     record::record_path,
+    retry::retrying,
     sweep::{Sweep, unix_seconds},
 };
 
@@ -34,36 +36,46 @@ pub struct Verdict {
 
 struct Plan {
     verdicts: Vec<Verdict>,
-    /// All that may be changed. A manifest's stands for everything that goes by its digest.
+    /// All that may be deleted. A manifest's stands for everything that goes by its digest.
     paths: BTreeSet<String>,
 }
 
 impl Store {
     /// What [`Self::gc`] would do.
     pub async fn plan_gc(&self, policy: &Policy) -> Result<Vec<Verdict>, StoreError> {
-        Ok(self.survey(&Policy { deletes_files: false, ..policy.clone() }).await?.verdicts)
+        Ok(self.survey(&Policy { deletes_files: false, ..policy.clone() }, |_| true).await?.verdicts)
     }
 
     pub async fn gc(&self, policy: &Policy) -> Result<Vec<Verdict>, StoreError> {
-        let first = self.survey(policy).await?;
-        if first.paths.is_empty() {
-            return Ok(first.verdicts);
+        let Plan { mut verdicts, paths } = self.survey(policy, |_| true).await?;
+        if !paths.is_empty() {
+            let work = async |sweep: &Sweep<'_>| {
+                let mut plan = self.survey(policy, |record| paths.contains(record)).await?;
+                plan.paths.retain(|it| paths.contains(it));
+                self.free(plan, sweep).await
+            };
+            verdicts = Sweep::around(self, &paths, work).await?;
         }
-        let work = async |sweep: &Sweep<'_>| {
-            let mut plan = self.survey(policy).await?;
-            let was_due =
-                BTreeSet::from_iter(first.verdicts.iter().filter(is_due).map(|it| &it.version.model));
-            plan.paths.retain(|it| first.paths.contains(it));
-            plan.verdicts.retain(|Verdict { version, fate, .. }| match fate {
-                Fate::Free => was_due.contains(&version.model),
-                fate => !fate.is_change() || first.paths.contains(&record_path(&version.model)),
-            });
-            self.carry_out(plan, sweep).await
-        };
-        Sweep::around(self, &first.paths, work).await
+        for Verdict { version, fate, error, .. } in &mut verdicts {
+            if let Fate::Retire | Fate::Restore(_) = fate {
+                let since = (*fate == Fate::Retire).then(unix_seconds);
+                *error = self.mark(version, since).await.err().map(|it| it.to_string());
+            }
+        }
+        Ok(verdicts)
     }
 
-    async fn survey(&self, policy: &Policy) -> Result<Plan, StoreError> {
+    async fn mark(&self, version: &mut PublishedVersion, since: Option<u64>) -> Result<(), StoreError> {
+        let model = &version.model;
+        if since.is_none() {
+            // A run that was killed may have begun to free it.
+            retrying(|| async { self.check_files(model, &self.manifest(model).await?).await }).await?;
+        }
+        self.mark_retired(model, since).await.map(|()| version.record.retired_unix_seconds = since)
+    }
+
+    /// A version stays, with all that it shares, unless its record `may_go`.
+    async fn survey(&self, policy: &Policy, may_go: impl Fn(&str) -> bool) -> Result<Plan, StoreError> {
         self.check_is_mounted().await?;
         let Catalog { versions, damage } = self.versions(None).await?;
         if let Some(damage) = damage.first() {
@@ -72,6 +84,8 @@ impl Store {
         let (fates, mut verdicts, mut staying) =
             (rule::fates(&versions, policy, unix_seconds()), vec![], vec![]);
         for (version, fate) in versions.iter().zip(fates) {
+            let must_wait = fate == Some(Fate::Free) && !may_go(&record_path(&version.model));
+            let fate = if must_wait { Some(Fate::Wait) } else { fate };
             verdicts.extend(fate.map(|fate| Verdict {
                 version: version.clone(),
                 fate,
@@ -80,34 +94,29 @@ impl Store {
             }));
             staying.extend((fate != Some(Fate::Free)).then_some(version));
         }
-        let going = Vec::from_iter(verdicts.iter().filter(is_due).map(|it| &it.version));
+        let going = Vec::from_iter(verdicts.iter().filter(|it| it.fate == Fate::Free).map(|it| &it.version));
         let mut paths = BTreeSet::from_iter(going.iter().map(|it| manifest_path(it.model.digest)));
         staying.iter().for_each(|it| _ = paths.remove(&manifest_path(it.model.digest)));
-        paths.extend(
-            verdicts.iter().filter(|it| it.fate.is_change()).map(|it| record_path(&it.version.model)),
-        );
+        paths.extend(going.iter().map(|it| record_path(&it.model)));
         if policy.deletes_files {
             paths.extend(self.files_of_only(&going, &staying).await?);
         }
         Ok(Plan { verdicts, paths })
     }
 
-    async fn carry_out(&self, plan: Plan, sweep: &Sweep<'_>) -> Result<Vec<Verdict>, StoreError> {
+    async fn free(&self, plan: Plan, sweep: &Sweep<'_>) -> Result<Vec<Verdict>, StoreError> {
         let Plan { mut verdicts, mut paths } = plan;
         // All files first, since two names may have one manifest.
-        for Verdict { version, fate, freed_bytes, error } in &mut verdicts {
+        for Verdict { version, freed_bytes, error, .. } in
+            verdicts.iter_mut().filter(|it| it.fate == Fate::Free)
+        {
             sweep.check()?;
-            let outcome = match fate {
-                Fate::Keep(_) | Fate::Wait => continue,
-                Fate::Free => self.delete_files(version, &paths, sweep).await.map(|it| *freed_bytes = it),
-                Fate::Retire | Fate::Restore(_) => {
-                    version.record.retired_unix_seconds = (*fate == Fate::Retire).then(unix_seconds);
-                    self.mark_retired(&version.model, version.record.retired_unix_seconds).await
+            match self.delete_files(version, &paths, sweep).await {
+                Ok(bytes) => *freed_bytes = bytes,
+                Err(cause) => {
+                    paths.remove(&manifest_path(version.model.digest));
+                    *error = Some(cause.to_string());
                 }
-            };
-            if let Err(cause) = outcome {
-                paths.remove(&manifest_path(version.model.digest));
-                *error = Some(cause.to_string());
             }
         }
         let mut extras = BTreeSet::new();
@@ -144,8 +153,4 @@ impl Store {
         }
         Ok(bytes + self.delete(&record_path(model)).await?)
     }
-}
-
-fn is_due(verdict: &&Verdict) -> bool {
-    verdict.fate == Fate::Free
 }

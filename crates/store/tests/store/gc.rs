@@ -207,6 +207,49 @@ async fn a_checkpoint_that_has_taken_an_old_ones_folder_or_link_is_not_deleted()
     assert!(!root.join("old").exists());
 }
 
+#[tokio::test]
+async fn files_that_an_unpublished_checkpoint_needs_stay_if_they_were_linked_or_have_new_weights_beside_them()
+{
+    let root = tempfile::tempdir().unwrap();
+    let (root, store) = (root.path(), &open(root.path()));
+    write(&root.join("base"), &files_of(1));
+    write(&root.join("tuned"), &files_of(2)[1..]);
+    symlink("../base/config", root.join("tuned/config")).unwrap();
+    publish(store, "tuned", "m").await;
+    publish_step(store, root, "converted", "m", 3).await;
+    fs::rename(root.join("converted/sub/weights"), root.join("converted/other")).unwrap();
+    store.gc(&ruthless()).await.unwrap();
+    assert!(fates(store, &ruthless()).await.into_values().eq([Fate::Free; 2]));
+    assert_eq!(["base", "tuned", "converted"].map(|it| bytes_in(&root.join(it))), [2510, 0, 2510]);
+}
+
+#[tokio::test]
+async fn a_run_that_was_killed_while_it_retired_holds_up_no_tag() {
+    for waits in 0.. {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let store = &open(root.path());
+        let model = publish_step(store, root.path(), "f", "m", 1).await;
+        let has_ended = advance(pin!(store.gc(&ruthless())), waits).await.is_some();
+        store.tag(&model, "prod").await.unwrap();
+        fates(store, &ruthless()).await;
+        assert!(loads(store, &model).await);
+        if has_ended {
+            break;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_version_that_is_half_freed_is_not_called_restored() {
+    let root = tempfile::tempdir().unwrap();
+    let store = &open(root.path());
+    let model = publish_step(store, root.path(), "f", "m", 1).await;
+    store.gc(&ruthless()).await.unwrap();
+    fs::remove_file(root.path().join("f/config")).unwrap();
+    let verdicts = store.gc(&Policy { in_use: [model.digest].into(), ..ruthless() }).await.unwrap();
+    assert!(verdicts[0].error.as_ref().is_some_and(|it| it.contains("f/config")), "{verdicts:?}");
+}
+
 /// Freezes one of them at each of its requests in turn, while the other runs to its end.
 async fn race_with_gc(rival: impl AsyncFn(&Store, ModelRef) -> Result<ModelRef, StoreError>) {
     let (mut wins, mut losses) = (0, 0);
