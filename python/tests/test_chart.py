@@ -224,6 +224,12 @@ def test_the_plugin_accepts_its_rendered_flags():
     assert "csi" not in json.dumps(render(LEAST | {"volumes": {"enabled": False}}))
 
 
+def test_the_plugin_may_read_pods_only_if_that_is_asked_for():
+    for values, may in [({}, False), ({"volumes": {"readPods": True}}, True)]:
+        rules = render(LEAST | values)["csi ClusterRole"]["rules"]
+        assert any("pods" in it["resources"] for it in rules) == may
+
+
 def test_the_example_does_not_run_as_an_admin_of_the_fleet():
     rendered = render(MOST)
     agent, server = (pod(rendered[kind])["securityContext"] for kind in ["DaemonSet", "Deployment"])

@@ -28,7 +28,7 @@ VALUES = {
     "nodeLabels": ["example.com/rack", "example.com/absent"],
     "tiers": {"ram": {"gibibytes": 1}, "disk": {"gibibytes": 1}},
     "resources": {"cpu": "1", "extraGibibytes": 1},
-    "volumes": {"namespaces": ["tenant"]},
+    "volumes": {"namespaces": ["tenant"], "readPods": True},
     "example": {"image": "localhost/engine:chainload", "gpus": 0},
 }
 T = TypeVar("T")

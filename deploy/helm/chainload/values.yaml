@@ -69,8 +69,9 @@ volumes:
   enabled: true
   # Pods of these namespaces may name any model in the store, and ["*"] means all. Others need a claim.
   namespaces: []
-  # Lets it read any pod's spec and status, so that `chainload history` can show when each engine was ready.
-  readPods: true
+  # Lets `chainload history` show when each volume's engine was ready. Off, since every node could then read any pod in the
+  # cluster, with its environment. Turn it on where no pod has a secret in its spec. See journal/large-fleets.md.
+  readPods: false
   kubeletDir: /var/lib/kubelet
 
 ports:

@@ -20,6 +20,15 @@ pub struct Api {
     token: PathBuf,
 }
 
+#[derive(Debug)]
+pub struct Refusal(pub reqwest::StatusCode, pub String);
+
+impl std::fmt::Display for Refusal {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "the API server says {}: {}", self.0, self.1)
+    }
+}
+
 impl Api {
     pub fn new(server: Option<String>, account: &Path) -> anyhow::Result<Self> {
         let server = server.or_else(own_cluster).context("this is not a pod, so give --api-server")?;
@@ -43,7 +52,7 @@ impl Api {
         let answer = request.bearer_auth(fs::read_to_string(&self.token)?.trim()).send().await?;
         let status = answer.status();
         let said: Value = serde_json::from_slice(&answer.bytes().await?).unwrap_or_default();
-        ensure!(status.is_success(), "the API server says {status}: {}", said["message"]);
+        ensure!(status.is_success(), Refusal(status, said["message"].to_string()));
         Ok(said)
     }
 }

@@ -4,11 +4,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use chainload_client::Client;
 use chainload_model::ModelRef;
-use reqwest::Method;
+use reqwest::{Method, StatusCode};
 use serde_json::Value;
 use tokio::{task::spawn_blocking, time::sleep};
 
-use super::api::Api;
+use super::api::{Api, Refusal};
 use crate::request::Pod;
 
 /// The pod records the time, so it is looked at ever less often: 15 times in two hours.
@@ -19,7 +19,11 @@ pub async fn watch(api: Api, agent: Client, pod: Pod, model: ModelRef) {
     let (began, path) = (Instant::now(), format!("/api/v1/namespaces/{}/pods/{}", pod.namespace, pod.name));
     while began.elapsed() < LONGEST_START {
         sleep(LEAST_PAUSE.max(began.elapsed() / 2)).await;
-        let found = api.call(Method::GET, &path, None).await.unwrap_or_default();
+        let found = match api.call(Method::GET, &path, None).await {
+            // The chart grants that right only when asked to.
+            Err(error) if matches!(error.downcast_ref(), Some(Refusal(StatusCode::FORBIDDEN, ..))) => return,
+            found => found.unwrap_or_default(),
+        };
         let ago = ready_since(&found, &pod).map(|it| it.elapsed().unwrap_or_default());
         // After a reboot, it may still say what it said before.
         let Some(ago) = ago.filter(|ago| ago.as_secs() <= began.elapsed().as_secs()) else { continue };
