@@ -20,14 +20,28 @@ pub enum Echo {
 impl Roster {
     /// Those of the absent whose [`Echo`] can make a difference. A call to any other would only cost time.
     pub fn to_hail(&self) -> Vec<&Peer> {
-        let mut bearers = HashMap::<_, usize>::new();
-        for peer in self.registered.iter().chain(self.absent.iter().map(|(peer, _)| peer)) {
-            *bearers.entry(&peer.node).or_default() += 1;
-        }
+        let bearers = self.bearers();
         let unsure = self.absent.iter().filter(|(peer, trace)| {
             matches!(trace, Trace::Away | Trace::Forgotten) || bearers[&peer.node] > 1
         });
         unsure.map(|(peer, _)| peer).collect()
+    }
+
+    /// Those that are away, and whose name nobody has taken. They must answer, whatever their echo.
+    pub fn long_gone(&self) -> HashSet<&Peer> {
+        let bearers = self.bearers();
+        let gone =
+            self.absent.iter().filter(|(peer, trace)| *trace == Trace::Away && bearers[&peer.node] == 1);
+        gone.map(|(peer, _)| peer).collect()
+    }
+
+    /// How many have each name.
+    fn bearers(&self) -> HashMap<&String, usize> {
+        let mut bearers = HashMap::new();
+        for peer in self.registered.iter().chain(self.absent.iter().map(|(peer, _)| peer)) {
+            *bearers.entry(&peer.node).or_default() += 1;
+        }
+        bearers
     }
 
     /// Those of the absent that must answer, as all the registered must.
@@ -182,6 +196,7 @@ mod tests {
                 let absent = roster.must_answer(echo);
                 let if_hailed = |peer: &Peer| if roster.to_hail().contains(&peer) { echo(peer) } else { Echo::Silence };
                 prop_assert_eq!(&absent, &roster.must_answer(if_hailed));
+                prop_assert!(roster.long_gone().iter().all(|peer| absent.contains(peer)));
 
                 let told = Vec::from_iter(roster.registered.iter().chain(absent));
                 let succeeds = told.iter().all(|peer| echo(peer) == Echo::Alive);

@@ -21,6 +21,8 @@ use crate::rollout;
 pub(super) const REGISTRY_TIMEOUT: Duration = Duration::from_secs(5);
 /// For an agent that is probably gone.
 const HAIL_TIMEOUT: Duration = Duration::from_secs(3);
+const FOR_THE_LONG_GONE: Duration = Duration::from_millis(500);
+const MOST_LONG_GONE: usize = 64;
 
 /// Some of the fleet, as far as this agent can tell.
 pub struct Fleet {
@@ -52,9 +54,7 @@ impl Fleet {
         roster.absent.extend(unlisted.iter().map(|peer| (peer.clone(), Trace::Forgotten)));
         roster.absent.retain(|(peer, _)| targets.have_the_place_of(&member(peer)) && member(peer) != *me);
 
-        let calls = roster.to_hail().into_iter().map(async |peer| (peer, hail(peer, registry, relay).await));
-        let heard: HashMap<_, _> =
-            stream::iter(Vec::from_iter(calls)).buffer_unordered(MAX_QUESTIONS_AT_ONCE).collect().await;
+        let heard = hail_the_absent(&roster, registry, relay).await;
         let echo = |peer: &Peer| heard.get(peer).map_or(Echo::Silence, |(echo, _)| *echo);
         let is_old = |it: &&(Peer, Trace)| {
             matches!(it.1, Trace::Away | Trace::Forgotten) && echo(&it.0) != Echo::Alive
@@ -124,6 +124,27 @@ fn doubt(roster: &Roster, targets: &Targets, is_lost: bool) -> Option<String> {
     });
     let returning = is_lost.then(|| "agents may still be registering; allow them 30 s".into());
     roster.alarm.clone().or(clash).or(returning)
+}
+
+/// Those that have long been away pile up where nobody forgets them, so only a sample is called, and briefly. That
+/// excuses none of them. One that is alive soon has its peers put it on the roster again.
+async fn hail_the_absent<'a>(
+    roster: &'a Roster,
+    registry: &Registry,
+    relay: &Relay,
+) -> HashMap<&'a Peer, (Echo, Option<Peer>)> {
+    let (mut unsure, long_gone) = (roster.to_hail(), roster.long_gone());
+    unsure.retain(|peer| !long_gone.contains(peer));
+    let sample =
+        fastrand::choose_multiple(long_gone, MOST_LONG_GONE).into_iter().map(|it| (it, FOR_THE_LONG_GONE));
+    let calls = unsure.into_iter().map(|it| (it, Duration::MAX)).chain(sample);
+    let calls =
+        calls.map(async |(peer, most)| timeout(most, hail(peer, registry, relay)).await.map(|it| (peer, it)));
+    stream::iter(Vec::from_iter(calls))
+        .buffer_unordered(MAX_QUESTIONS_AT_ONCE)
+        .flat_map(stream::iter)
+        .collect()
+        .await
 }
 
 /// With whoever answers in the peer's place, unless that one is known to be of another fleet.

@@ -362,6 +362,25 @@ fn an_agent_fails_commands_however_long_it_is_away_until_it_is_forgotten_or_back
 }
 
 #[test]
+fn nodes_that_nobody_has_forgotten_all_count_but_only_a_few_are_called() -> Result<()> {
+    let cluster = start_joined(Spec { registry: Registry::Embedded, ..Spec::new(BINARY, &[1]) })?;
+    let mute = std::net::TcpListener::bind("127.0.0.1:0")?;
+    for node in (0..300).map(|it| format!("gone-{it}")) {
+        let (folder, addr) =
+            (format!("{}/recent/old/{node}", flag(&cluster, 0, "--registry-dir")), mute.local_addr()?);
+        std::fs::create_dir_all(&folder)?;
+        let mark = std::fs::File::create(format!("{folder}/{addr}"))?;
+        serde_json::to_writer(&mark, &json!({"node": node, "domain": "old", "addr": addr}))?;
+        mark.set_modified(std::time::UNIX_EPOCH)?;
+    }
+    let status = cluster.cli(0, &["status", "--json"])?.stdout;
+    assert_eq!(String::from_utf8(status)?.matches("gone-").count(), 300);
+    mute.set_nonblocking(true)?;
+    assert!(mute.incoming().map_while(Result::ok).count() <= 64);
+    Ok(())
+}
+
+#[test]
 fn a_node_can_be_forgotten_as_soon_as_it_has_died() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1, 2]))?;
     let model = held_by(&cluster, &[0, 2])?;
