@@ -56,6 +56,7 @@ impl Reporter {
             versions: Vec::new(),
             history: None,
             servers: self.servers.list(),
+            retired: self.relay.retired(),
             received: Sources {
                 tier: self.cache.manage().counters().restored_bytes,
                 domain: received(Supplier::Domain),

@@ -48,6 +48,7 @@ pub struct Lease {
     pub(crate) ranges: Mutex<Ranges>,
     pub(crate) sight: Sight,
     pub(crate) is_spread: bool,
+    is_retired: bool,
 }
 
 impl Lease {
@@ -73,6 +74,7 @@ impl Lease {
             ranges: Mutex::default(),
             sight,
             is_spread: showing.spread,
+            is_retired: showing.retired,
         })
     }
 
@@ -95,6 +97,11 @@ impl Lease {
         started.map_err(|source| Error::Lease { path: self.lock_path.clone(), source })?;
         self.guarded = Some(guarded);
         Ok(self)
+    }
+
+    /// Whether the agent had heard that `chainload gc` has retired the version.
+    pub fn is_retired(&self) -> bool {
+        self.is_retired
     }
 
     /// A read-only directory that holds exactly the version's files, or those of the part.

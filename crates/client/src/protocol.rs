@@ -228,7 +228,7 @@ pub struct Offer {
     pub showing: Showing,
 }
 
-/// Says nothing of an ordinary directory that is whole.
+/// Says nothing of an ordinary directory that is whole, and not retired.
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Showing {
@@ -243,4 +243,7 @@ pub struct Showing {
     /// Why there is no gate.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub no_gate: Option<String>,
+    /// `gc` has retired it, as far as the agent has heard.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub retired: bool,
 }

@@ -8,7 +8,7 @@ use std::{
     ops::AddAssign,
 };
 
-use chainload_model::ModelRef;
+use chainload_model::{Digest, ModelRef};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -66,6 +66,9 @@ pub struct NodeStatus {
     pub history: Option<History>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub servers: Vec<Server>,
+    /// The versions that it has lately heard to be retired.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retired: Vec<Digest>,
     /// Since the agent started.
     pub received: Sources,
     /// What those from peers and storage took on the wire. It is less where they travelled coded.

@@ -45,6 +45,7 @@ use crate::{
         lent_manifests::LentManifests,
         pack::LentPacks,
         precheck::{self, Precheck},
+        retired::Retired,
     },
     peers::{allowance::Allowances, loose::LooseManifests, server, serving::Serving},
     session::{
@@ -133,6 +134,7 @@ struct Shared {
     lent_manifests: LentManifests,
     lent_packs: LentPacks,
     precheck: Precheck,
+    retired: Retired,
     counters: Arc<Counters>,
     departure: Departure,
     troubles: Troubles,
@@ -171,6 +173,7 @@ impl Relay {
             store: store.with_open_patience(precheck::PATIENCE),
             view,
             refresher: OnceLock::new(),
+            retired: Retired::default(),
             sessions: Mutex::default(),
             index,
             loose: LooseManifests::default(),
@@ -250,6 +253,11 @@ impl Relay {
 
     pub fn lacking_lender(&self) -> Option<String> {
         self.0.troubles.lacking_lender()
+    }
+
+    /// The versions that storage has lately shown to be retired.
+    pub fn retired(&self) -> Vec<Digest> {
+        self.0.retired.versions()
     }
 
     /// The peers that this agent has lately found to be set up differently, and how.

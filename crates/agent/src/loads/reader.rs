@@ -127,6 +127,7 @@ impl Offered {
             spread: it.is_spread,
             no_gate: it.gate.as_ref().err().cloned(),
             gate: it.gate.ok(),
+            retired: false,
         });
         protocol::Offer {
             path: self.path.clone(),

@@ -282,6 +282,7 @@ impl Session<'_> {
             self.attend(self.share.draw(with.len()), behind_own_loads).await.context("it hung up")?;
         self.await_searches(&Vec::from_iter(with.iter().chain([&model]))).await?;
         let pid = visible_pid(self.client);
+        let versions = Vec::from_iter([&model].into_iter().chain(&with).map(|it| it.digest));
         let reader = Reader::begin(&agent.loader, model.clone(), part.clone(), with, pid, has_lease);
         let outcome = self
             .attend(reader.serve(placement, no_wait, early.then_some(&agent.early_loads)), || {
@@ -308,8 +309,11 @@ impl Session<'_> {
             }
         };
         agent.loader.metrics.served(seconds);
-        let Offer { path, lease, showing } = offered[0].offer();
-        let with = offered[1..].iter().map(Offered::offer).collect();
+        let (mut with, retired) = (Vec::from_iter(offered.iter().map(Offered::offer)), agent.relay.retired());
+        with.iter_mut()
+            .zip(versions)
+            .for_each(|(it, version)| it.showing.retired = retired.contains(&version));
+        let Offer { path, lease, showing } = with.remove(0);
         send(
             &mut self.replies,
             &Reply::Ready { path, lease, showing, with, unseen: pid.is_none(), part: part.is_some() },

@@ -166,6 +166,13 @@ fn note_choice(name: &AnyRef, model: &ModelRef) {
     }
 }
 
+fn warn_of_retirement(model: &ModelRef) {
+    let model = model.short();
+    crate::output::note(format_args!(
+        "warning: {model} is retired, and `chainload gc` will delete it; tag it to keep it"
+    ));
+}
+
 /// The targets that match none of `members`, in words.
 fn absent<'a>(targets: &Targets, members: impl Iterator<Item = &'a Member> + Clone) -> Option<String> {
     let domains = targets.domains.iter().filter(|&name| members.clone().all(|it| !it.is_within(name)));

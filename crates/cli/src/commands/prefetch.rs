@@ -82,6 +82,9 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
         return Ok(output::line(format_args!("{label}: rollout started"))?);
     }
     let (fleet, lost) = watch(&client, &mut rollout, args.share, deadline)?;
+    if fleet.nodes.iter().any(|it| it.retired.contains(&model.digest)) {
+        super::warn_of_retirement(&model);
+    }
     let tally = status::Tally::of(&rollout, &fleet);
     output::line(format_args!("{label}: {tally}"))?;
     if args.share.excuses_the_rest(tally.staged, tally.nodes) {

@@ -132,6 +132,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         client.load_for_any_program(&models[0], &models[1..], &options, on_progress, early::say_why_not);
     let mut leases = leases.map_err(|error| explain(error, &label))?;
     meter.finish(if args.early { "ready to start" } else { "ready" });
+    models.iter().zip(&leases).filter(|it| it.1.is_retired()).for_each(|it| super::warn_of_retirement(it.0));
     if caches.wait(time_left()) {
         // Root may have changed the files meanwhile, and the agent looks at them whenever it is asked.
         let left = |timeout: Duration| timeout.saturating_add(OVERTIME).saturating_sub(began.elapsed());

@@ -203,6 +203,8 @@ pub async fn lend(
         }
         let record =
             shared.precheck.run(locate(model.clone(), id, shared.clone())).await.ok_or(Reply::Failed)??;
+        shared.retired.handle_record(&model, &record);
+        super::retired::pass_on(model.digest, by, shared).await;
         // On a slow link it takes long to come. A borrower with another way to the chunk should take that meanwhile.
         let manifest = shared.lent_manifests.get(&model, (from, by), shared);
         let manifest =

@@ -7,5 +7,6 @@ pub mod names;
 pub mod pack;
 pub mod precheck;
 pub mod restorer;
+pub mod retired;
 pub mod storage;
 mod whereabouts;

@@ -35,6 +35,8 @@ pub enum Hello {
     LendManifest(ModelRef),
     /// Like `Control`, but between the agents' indexes, and so for all versions.
     Index,
+    /// The listener's readers are to be warned, for so long, that `gc` has retired this. Not answered.
+    Retired { version: Digest, for_seconds: u16 },
 }
 
 /// The chunk's number is in the low bits. Above it is one number for the other two fields.

@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, BufReader};
 use crate::{
     Count, Shared,
     background::Pacer,
-    origin::{lending, names},
+    origin::{lending, names, retired},
     peers::{
         allowance::{MAX_DISK_BYTES, MAX_MANIFEST_BYTES, Share, Use, give_back_after},
         manifests::manifest_from_storage,
@@ -79,6 +79,9 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
             );
             shared.cache.report_mismatch(version, chunk);
         }
+        Hello::Retired { version, for_seconds } => {
+            shared.retired.handle_word(version, std::time::Duration::from_secs(for_seconds.into()));
+        }
         Hello::Lend => {
             let (mut last, mut pacer) = (None, Pacer::default());
             let payer = Payer::of(&connection, &shared)?;
@@ -128,10 +131,10 @@ async fn serve_chunks(
     version: Digest,
     by: SocketAddr,
     payer: Option<Payer<'_>>,
-    shared: &Shared,
+    shared: &Arc<Shared>,
 ) -> io::Result<()> {
     let mut connection = BufReader::with_capacity(256, connection);
-    let (mut last, mut pacer) = (None, Pacer::default());
+    let (mut last, mut pacer, mut has_warned) = (None, Pacer::default(), false);
     loop {
         unless_abandoned(async {
             let request = Request::from_bits(next_request(&mut connection, &mut last).await?);
@@ -140,6 +143,7 @@ async fn serve_chunks(
                 last = None;
                 payer.rest().await;
             }
+            has_warned = has_warned || retired::pass_on(version, by, shared).await;
             last = shared.cache.chunk_in_memory(version, request.chunk);
             let whole = || shared.cache.manifest(version).map(|manifest| manifest.chunk_bytes());
             let len = last.as_ref().map(|extent| extent.len).or_else(whole).ok_or(io::ErrorKind::NotFound)?;

@@ -146,6 +146,9 @@ fn work(
     let ((tell, answer), asker, subject) = (mpsc::channel(), client.clone(), exact.clone());
     signals::spawn_deaf(move || _ = tell.send(asker.attributes(&subject)))?;
     let lease = client.load(&exact, &LoadOptions { no_wait: true, ..LoadOptions::default() }, |_| {})?;
+    if lease.is_retired() {
+        crate::commands::warn_of_retirement(&exact);
+    }
     let source = lease.path().to_owned();
     job.upgrade().context("it is no longer wanted")?.begin_to_copy(lease);
     let attributes = await_times(&answer, &job).unwrap_or_else(|error| {

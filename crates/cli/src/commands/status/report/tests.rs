@@ -63,6 +63,7 @@ fn fleet(racks: u8, rack_nodes: u8) -> FleetStatus {
         let staging = if (rack, place) == (1, 1) { Staging::Failed(too_small) } else { Staging::Staged };
         NodeStatus {
             history: None,
+            retired: Vec::new(),
             versions: Vec::new(),
             servers: Vec::new(),
             build: Build { version: "0.1.0".into(), protocol: 4, secrets: 1 },
