@@ -8,7 +8,7 @@ Hourly checkpoints of 640 GB add 15 TB a day, and nothing removed a version or a
 
 - `gc/rule.rs` is a pure function from the catalogue, the fleet's use and the date to each version's fate.
 - Retirement is a time in the record. Heads read that anyway, so the warning costs no request.
-- `gc` announces the paths that it may change, and then surveys the store again. A publisher writes its record, and then reads the announcements. One of the two always sees the other, as in Dekker's algorithm.
+- `gc` announces the paths that it may delete, and then surveys the store again. A publisher writes its record, and then reads the announcements. One of the two always sees the other, as in Dekker's algorithm.
   That costs a `publish` three listings of a small folder, and the `tag` of a version that is not retired nothing.
 - A removed tag is a numbered move like any other.
 
@@ -29,3 +29,31 @@ The tests freeze `gc` at each of its requests while a `publish` or a `tag` runs,
 ## What it cannot prevent
 
 A request to delete that is delayed for over half an hour, in a frozen process or on the network, may land after the same version has been published again.
+
+## A separate review
+
+| what broke | now |
+| --- | --- |
+| `--delete-files` took a hub cache's blob that an unpublished snapshot shared. | What a link leads to stays. A search of the store for other links would still miss a plain file that a fine-tune borrows. |
+| It took the tokenizer from a folder whose weights had been converted, since what was left matched. | The largest file must be there, and goes last, so a killed run is still finished. |
+| After one `gc` under umask 077, no other user could publish. | Announcements are readable by all who can enter `.chainload/`. |
+| A nightly job's version, an adapter or a compile cache was freed unless its lease happened to be seen.* | A load within the grace restores it. So does a follower that serves it. |
+| A stopped agent's readers did not count, and only the second of two surveys had to be whole.* | Both keep anything from being freed. |
+| A version that had just been retired could not be tagged until `gc` ended, or for an hour after a kill.* | Only deletions are announced. |
+| A half-freed version was called restored, and `--grace 7` meant seconds.* | Both are errors. |
+
+\* Found by reading.
+
+Three publishers, with packs, bases, tags and old folders published again, ran beside two `gc`s with a grace of 1 s that were killed at random.
+In a directory, 1,460 versions were published, 1,054 freed and 139 runs killed; all 329 tagged versions then loaded rightly through an agent. On an S3 mock it was 112, 79, 32 and 28.
+Uploads, flat folders, a store made by 0.2.0, a part's lease, and a chain of differences with a freed step also held.
+
+**The warning.** A head that sees a retired record tells those who fetch from it, and they tell the next. Eight cold nodes all warned, and one had read the record.
+Sending the word with the manifest would have put the record's read before every load. Telling the whole fleet would take a call from each head to each node.
+
+Left as they are:
+
+- The fleet is asked once, so a load that begins while `gc` hashes may lose its version. That has been retired for the whole grace by then.
+- An agent tells its last eight loads of a name, so a rarely used version among busier ones can be missed.
+- Of two `gc`s, one may fail on a file that the other has just deleted, or call a version restored that the other is freeing.
+- A tag's history lacks what 0.2.0 had set, once the tag has moved. 0.2.0 takes a removed tag for a damaged one.

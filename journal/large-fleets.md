@@ -46,3 +46,13 @@ It has not been run on 2,400 real agents. What recording costs a load was not me
 
 We first took whatever the relay had not counted for bytes from the node's own tiers. Under a load of 150, the test saw a cold node with one such chunk:
 it was in the tier before the relay had counted it. The loader now says how much must be fetched.
+
+## A separate review
+
+- **`volumes.readPods` is now off.** RBAC cannot limit that right to one node's pods, so any node could have read every environment in the cluster, for one column of `history`.
+  The plug-in stops asking about a pod once it is refused.
+- **Every listing called every agent that had ever left,** 1,024 at a time and for 3 s each. An autoscaler that forgets none would have made that half a minute at 10,000.
+  Now 64 are called, for half a second. The rest still count. Letting them expire would bring back the `evict` that misses a returning node.
+- **Recording** 300 loads in 63 s made 60 writes of at most 53 kB, and none in the idle 12 s after. Its CPU was not measured.
+- Shares, `--select` and `forget` held on eight agents, one of them killed. The guard and the rules for a restart and an adapter were read, and their tests run, but no kubelet was started.
+- The test of a slow and a frozen node passed twelve times with up to two copies on a core. With eight on one core it needs 95 s or more.
