@@ -121,11 +121,12 @@ fn relay(bytes: &[u8]) -> bool {
     RIG.with(|rig| {
         rig.runtime.block_on(async {
             let connection = rig.dialer.dial(rig.relay).await.expect("the relay still answers");
-            // Most control messages get no answer, and nor does a report of rot.
+            // Most control messages get no answer, and nor does a report of rot or of a retirement.
             !exchange(connection, bytes).await.is_empty()
                 || bytes.starts_with(&framed(&Hello::Control(sample::manifest().digest())))
                 || bytes.starts_with(&framed(&Hello::Index))
                 || bytes == framed(&Hello::Rotten(sample::manifest().digest(), 0))
+                || bytes == framed(&Hello::Retired { version: sample::manifest().digest(), for_seconds: 1 })
         })
     })
 }
@@ -141,6 +142,7 @@ fn relay_seeds() -> Vec<Vec<u8>> {
         [framed(&Hello::Chunks { version, by, is_bulk: true }), numbers].concat(),
         framed(&Hello::Ask(vec![1, 2, 3])),
         framed(&Hello::Rotten(version, 0)),
+        framed(&Hello::Retired { version, for_seconds: 1 }),
         framed(&Hello::LendManifest(model.clone())),
         errand(0),
         errand(1 << 20),
