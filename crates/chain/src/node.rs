@@ -18,6 +18,8 @@ use crate::{
 /// A node's parts talk to each other with no time passing, so whatever sets them going in circles would stop the agent.
 /// The longest honest exchange, a lone node's start, takes about twenty rounds. Any more wait for the next event.
 const MAX_ROUNDS: u32 = 100;
+/// In domains. Most agents know only the council, in which a few chairs may be vacant.
+const LARGE_FLEET: usize = crate::council::SIZE - 3;
 
 pub struct Node {
     config: Config,
@@ -56,6 +58,8 @@ impl Node {
     pub const TICK: Time = ms(50);
     /// See [`Outcome::Failed`](crate::Outcome::Failed).
     pub const STALL: Time = timing::STALL;
+    /// The longest that a planner may take to answer a call.
+    pub const BUSY: Time = timing::BUSY;
     /// Less silence than this is no reason to read a chunk again.
     pub const PROOF: Time = timing::PROOF;
 
@@ -193,7 +197,7 @@ impl Node {
         if step > ANSWER * 2 {
             self.member.handle_pause();
             // Our followers have moved on, and what we knew of them is stale. Start afresh.
-            self.resign_if(|_, _| true);
+            self.resign_if(|node, level| step > PROOF || !node.lines.may_be_busy(level));
         }
     }
 
@@ -366,6 +370,7 @@ impl Node {
                 if self.directory.as_deref().is_some_and(is_seat) && !is_seat(&directory) {
                     self.resign(Level::Fleet);
                 }
+                self.lines.is_large_fleet = directory.seats.len() >= LARGE_FLEET;
                 (self.directory, self.due.planners) = (Some(directory), true);
             }
             Event::Budget(budget) if budget == self.config.budget => return,

@@ -13,6 +13,9 @@ pub const SUCCESSION: Time = ms(2000);
 pub const FARTHEST: Time = ms(2500);
 /// Promise 5 calls this much silence a failure. Nothing shorter lets a domain read a chunk again, but a kernel's word.
 pub const PROOF: Time = ms(5000);
+/// How long a large fleet waits for its planner to answer a call. Thousands come at once, and any other would be as late.
+/// One that is frozen has left the registry by then.
+pub const BUSY: Time = ms(10_000);
 /// A fetch that gets no byte for this long has failed.
 pub const STALL: Time = ms(3000);
 /// No chunk for two stalls in a row, and the plan is no use to us.

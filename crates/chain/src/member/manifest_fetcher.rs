@@ -7,6 +7,9 @@
 use crate::{Action, Source, Time, ms, talk::Lines, timing::IDLE_BEAT};
 
 const PATIENCE: Time = ms(5000);
+/// In a large fleet, a late planner would send every loader to storage in the same second. So each adds a part of this:
+/// few add little, and their mates then have it from them.
+const STAGGER: Time = ms(20_000);
 /// Longer than a slow store takes to answer another node.
 const LONGEST: Time = ms(45_000);
 /// As long as a lender may take to begin its answer.
@@ -92,7 +95,8 @@ impl ManifestFetcher {
     }
 
     pub fn tick(&mut self, lines: &mut Lines) {
-        if self.fallback.min(self.deadline) <= lines.now {
+        let turn = if lines.is_large_fleet { crate::lot(lines.me, 0) % 1000 } else { 0 };
+        if self.fallback.min(self.deadline) + STAGGER.mul_f64((turn as f64 / 1000.0).cbrt()) <= lines.now {
             self.fetch(Source::Storage, lines);
         }
     }

@@ -120,7 +120,7 @@ impl DomainPlanner {
         if self.is_sought
             && (!(roll_call.is_over() && roll_call.is_complete()) || is_tick || self.roster.is_dirty)
         {
-            let recruits = self.recruiting.count(self.need(), lines.now);
+            let recruits = self.recruiting.count(self.need(), lines.is_large_fleet, lines.now);
             self.roster.call_roll(members, recruits, lines);
         }
         self.roster.recount();

@@ -171,7 +171,7 @@ impl FleetPlanner {
         if need != Need::Nobody && !mem::replace(&mut self.has_recruited, true) {
             self.roster.tell_all(&Message::Command(Command::Recruit), lines);
         }
-        self.roster.call_roll(seats, self.recruiting.count(need, lines.now), lines);
+        self.roster.call_roll(seats, self.recruiting.count(need, lines.is_large_fleet, lines.now), lines);
     }
 
     fn is_complete(&self, lines: &Lines) -> bool {

@@ -143,7 +143,7 @@ impl Election {
 
     /// The winner and an open line to it, unless someone more senior may yet answer.
     pub fn poll_winner(&mut self, seniors: &[Addr], lines: &mut Lines) -> Option<(Addr, ConnId)> {
-        let me = lines.me;
+        let (me, may_be_busy) = (lines.me, lines.may_be_busy(self.level));
         self.note_deputies(seniors, lines);
         let last_resort = self.deputies.clone().into_iter().chain([me]).filter(|it| !seniors.contains(it));
         let stranger = self.stranger.filter(|stranger| !seniors.contains(stranger));
@@ -167,8 +167,10 @@ impl Election {
             let knock = self.knock(addr, lines);
             match knock.live(lines) {
                 Some((conn, Standing::Ready)) => winner = Some((addr, conn)),
+                Some((conn, Standing::Aside)) if may_be_busy => winner = Some((addr, conn)),
                 Some((conn, _)) => aside.push((addr, conn)),
                 None if knock.answer.is_some() || knock.conn.is_none() || knock.first_at.is_some() => {}
+                None if may_be_busy => return None,
                 None => is_open |= lines.waited_for_answer(knock.at) <= ANSWER,
             }
             if winner.is_some() || aside.len() == MAX_ASIDE {
@@ -233,9 +235,12 @@ impl Knock {
     fn live(&self, lines: &Lines) -> Option<(ConnId, Standing)> {
         let may_be_ours =
             |conn| lines.is_clogged && lines.peer(conn).is_some_and(|it| !lines.has_prompt_peer_besides(it));
+        let may_be_busy =
+            |conn| matches!(lines.role(conn), Some(Role::Follower(it)) if lines.may_be_busy(it));
         self.conn
             .filter(|&conn| {
-                lines.overdue(conn) <= if may_be_ours(conn) { PROOF } else { IDLE_BEAT } && !self.is_leaving
+                lines.overdue(conn) <= if may_be_ours(conn) || may_be_busy(conn) { PROOF } else { IDLE_BEAT }
+                    && !self.is_leaving
             })
             .zip(self.answer)
     }

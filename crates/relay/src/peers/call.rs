@@ -64,6 +64,8 @@ impl Shared {
         tell(Sign::Reached);
         // A handshake takes two round trips with TLS, and a lost packet as many again.
         let allowance = began.elapsed() * 4;
+        let is_line = matches!(hello, Hello::Control(_) | Hello::Index);
+        let patience = if is_line { Node::BUSY } else { Node::STALL };
         let watch = async {
             run_for(STOPPED + allowance).await;
             if let Ok(_room) = self.room_for_stream(1)
@@ -76,7 +78,7 @@ impl Shared {
         };
         let introduced = tokio::select! {
             biased;
-            introduced = timeout(Node::STALL + allowance, self.introduce(tcp, peer)) => introduced?,
+            introduced = timeout(patience + allowance, self.introduce(tcp, peer)) => introduced?,
             never = watch => never,
         };
         let mut connection = introduced.map_err(|error| match error {

@@ -48,6 +48,8 @@ use crate::{
 
 /// Status, budget and idle inventory are refreshed five times a second.
 const CHORE_TICKS: u32 = 4;
+/// With more versions than this, those that we only plan tick less often, down to a quarter.
+const PROMPT_SESSIONS: usize = 32;
 /// Chunks for the disk tier are gathered in our own memory, so reads of storage wait while this much is in flight.
 const MAX_GATHERED_BYTES: u64 = 384 << 20;
 
@@ -205,7 +207,13 @@ impl Session {
                 lost = losses.recv() => if lost.ok().is_none_or(|version| version == self.status.version) {
                     self.restock();
                 },
-                _ = ticker.tick() => is_tick = payer.is_none_or(|payer| self.shared.upkeep.allows_tick(payer, ticked)),
+                _ = ticker.tick() => {
+                    is_tick = payer.is_none_or(|payer| self.shared.upkeep.allows_tick(payer, ticked));
+                    let ticks = self.shared.sessions.lock().len().div_ceil(PROMPT_SESSIONS).min(4) as u32;
+                    if ticks > 1 && !self.status.loading {
+                        ticker.reset_after(Node::TICK * ticks);
+                    }
+                }
                 () = std::future::ready(()), if self.lines.hearing.is_behind => {}
             }
             let (began, mut watch) = (Instant::now(), None);

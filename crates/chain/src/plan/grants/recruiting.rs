@@ -3,7 +3,10 @@
 //! While storage works, only a domain that is reading it recruits, and only for a load that lasts. While it fails, more
 //! and more are tried, so that one bad read calls few. Before a load is given up, everyone is.
 
-use crate::{Time, timing::BEAT};
+use crate::{
+    Time,
+    timing::{BEAT, PENALTY},
+};
 
 /// Enough to fill a link, when each lends a sixteenth of one.
 pub const MAX_LENDERS: usize = 16;
@@ -28,15 +31,16 @@ pub struct Recruiting {
 }
 
 impl Recruiting {
-    pub fn count(&mut self, need: Need, now: Time) -> usize {
+    pub fn count(&mut self, need: Need, is_large_fleet: bool, now: Time) -> usize {
         if std::mem::discriminant(&need) != std::mem::discriminant(&self.need) {
             (self.need, self.since) = (need, now);
         }
         let lasted = now - self.since;
+        let doubling = if is_large_fleet { PENALTY } else { BEAT * 2 };
         match need {
             Need::Speed(chunks) if chunks > FEW_CHUNKS || lasted >= BEAT => MAX_LENDERS.min(chunks as usize),
             Need::Nobody | Need::Speed(_) => 0,
-            Need::Access(first) => first << (lasted.div_duration_f32(BEAT * 2) as u32).min(16),
+            Need::Access(first) => first << (lasted.div_duration_f32(doubling) as u32).min(16),
             Need::Everyone => usize::MAX,
         }
     }
@@ -49,7 +53,7 @@ mod tests {
 
     fn counts(need: Need) -> [usize; 3] {
         let mut recruiting = Recruiting::default();
-        [5000, 5300, 7000].map(|at| recruiting.count(need, ms(at)))
+        [5000, 5300, 7000].map(|at| recruiting.count(need, false, ms(at)))
     }
 
     #[test]

@@ -33,6 +33,8 @@ use crate::{
 const PLANS_PER_TICK: usize = 160;
 /// A follower counts once for each slice. A plan for more than this many takes up the next ticks too.
 const PLACES_PER_TICK: usize = 4096;
+/// In a large fleet a domain counts for so many, so that 200 get a new plan twice a second.
+const SHARED_COST: usize = 200;
 
 #[derive(Default)]
 pub struct Roster {
@@ -72,6 +74,8 @@ pub struct Roster {
     /// The most bytes a second that any loader has received, since there were none.
     pub(super) peak: f64,
     pub(super) plans_this_tick: usize,
+    /// The thread may have many versions as large to plan.
+    is_shared: bool,
     pub(super) must_recount: bool,
 }
 
@@ -208,7 +212,8 @@ impl Roster {
         let should = self.plans_this_tick < PLANS_PER_TICK && mem::take(&mut self.is_dirty);
         if should {
             self.cut();
-            self.plans_this_tick += self.entries.len() * self.slices.len();
+            self.plans_this_tick +=
+                self.entries.len() * self.slices.len().max(if self.is_shared { SHARED_COST } else { 0 });
         }
         should
     }

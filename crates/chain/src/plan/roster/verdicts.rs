@@ -9,7 +9,7 @@ use crate::{
     Addr, Cause, Note, Part, Proof, Time, Want,
     health::{Health, OutlierDetector},
     talk::{Level, Lines, LinkStats},
-    timing::{ANSWER, BEAT, FAR, IDLE_BEAT, PENALTY, PROOF, SUCCESSION},
+    timing::{ANSWER, BEAT, DEAD, FAR, IDLE_BEAT, PENALTY, PROOF, SUCCESSION},
 };
 
 /// Heartbeats slow down with each so many followers, so that a planner hears about 100 a second at most.
@@ -38,6 +38,9 @@ impl Roster {
         let (collapsed, outrun, mut changed) = (self.collapsed(lines), self.outrun(), Vec::new());
         // A slow peer's queue looks like distance. But our lines to members were measured before any chunk flowed.
         let may_be_far = self.level == Level::Fleet || self.present().any(|it| lines.distance(it.conn) > FAR);
+        // Its word may be waiting for our thread.
+        let grace = if lines.may_be_busy(self.level) { DEAD } else { ANSWER - BEAT };
+        self.is_shared = lines.may_be_busy(self.level);
         let mut departed = Vec::new();
         for entry in self.entries.values_mut() {
             entry.heard = lines.heard(entry.conn).filter(|_| !entry.is_closed).unwrap_or(entry.heard);
@@ -56,7 +59,7 @@ impl Roster {
                     || entry.holds(&Part::WHOLE)
                     || detector.starves_a_loader(entry.addr));
             entry.grade.update(if is_excused { (Health::Good, Time::ZERO) } else { finding }, lines);
-            let is_silent = entry.is_closed || lines.overdue(entry.conn) > ANSWER - BEAT;
+            let is_silent = entry.is_closed || lines.overdue(entry.conn) > grace;
             let delay = if is_silent { lines.now - entry.heard } else { lines.queueing(entry.conn) };
             let late = lines.waited_for_answer(lines.now - delay);
             // A link that trickles answers late again as soon as it has work, unless messages have priority on it.

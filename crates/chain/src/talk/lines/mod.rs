@@ -12,7 +12,7 @@ use super::{Level, Message, Standing, Ticket};
 use crate::{
     Action, Addr, Cause, Event, Node, Note, Proof, Request, Time,
     health::{BUFFER_BYTES, FALLEN, Liveness},
-    timing::{BEAT, FARTHEST, IDLE_BEAT, PENALTY, PROOF},
+    timing::{BEAT, BUSY, FARTHEST, IDLE_BEAT, PENALTY, PROOF},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -47,6 +47,8 @@ pub struct Lines {
     pub is_clogged: bool,
     /// It was lately jammed, so what others say may be held up in our own queue.
     pub is_jammed: bool,
+    /// There are so many domains that to be late means overload, more often than failure, and haste would add to it.
+    pub is_large_fleet: bool,
     /// The most bytes a second that it has carried.
     pub peak: u64,
     /// What the index's lines show.
@@ -106,6 +108,7 @@ impl Lines {
             standing,
             is_incumbent: false,
             is_jammed: false,
+            is_large_fleet: false,
             is_choked: false,
             is_clogged: false,
             peak: 0,
@@ -480,7 +483,16 @@ impl Lines {
         let conn = &self.conns[&id];
         let is_held_up =
             !conn.liveness.has_heard() && conn.peer.is_some_and(|peer| self.silence(peer).is_none());
-        if is_held_up { PROOF * 2 } else { PROOF }
+        match conn.role {
+            Role::Follower(level) if self.may_be_busy(level) => BUSY,
+            _ if is_held_up => PROOF * 2,
+            _ => PROOF,
+        }
+    }
+
+    /// Whether the planner at this level has all the versions of a large fleet on its one thread.
+    pub fn may_be_busy(&self, level: Level) -> bool {
+        self.is_large_fleet && level == Level::Fleet
     }
 
     pub fn is_empty(&self) -> bool {
