@@ -294,7 +294,8 @@ impl FleetPlanner {
         let blames = || self.roster.present().map(|entry| entry.state.blame);
         let is_reading = blames().any(|blame| blame.is_reading);
         // A part may have no head, or no lender, until the others have been read.
-        let is_taking_turns = self.has_parts() && self.is_reading() && self.can_anyone_read();
+        let is_taking_turns =
+            self.has_parts() && self.can_anyone_read() && !self.roster.grants.granted().is_empty();
         let must_wait = is_taking_turns || (is_reading && blames().any(|blame| blame.by_any));
         if must_wait && self.reassured + IDLE_BEAT <= lines.now {
             self.reassured = lines.now;
