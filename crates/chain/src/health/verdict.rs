@@ -141,7 +141,8 @@ impl OutlierDetector {
     /// is passed once the link has cost the loaders their patience.
     pub fn grade(&self, addr: Addr, stats: &LinkStats, is_loading: bool, was: Health) -> (Health, Time) {
         let yardstick = if is_loading { self.fastest } else { self.potential };
-        let share = stats.speed as f64 / yardstick * if self.is_overloaded { OVERLOAD_MARGIN } else { 1.0 };
+        let may_be_cpu = self.is_overloaded && was < Health::Slow && stats.crawl.is_none();
+        let share = stats.speed as f64 / yardstick * if may_be_cpu { OVERLOAD_MARGIN } else { 1.0 };
         let health = match () {
             _ if stats.has_fallen => return (Health::Failed, Time::ZERO),
             _ if self.has_failed(addr, stats, was) => return (Health::Failed, BEAT),
