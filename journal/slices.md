@@ -74,8 +74,8 @@ Our own checker's `parts` stretch found that trimming ended an early reader of a
 
 ## What remains
 
-- Four of the simulator's first 6,000 seeds of `parts` fail, none on promise 5. In 4967, "wait" slows the backstop although nothing is granted.
-  In 5942 the simulated reader takes up an offer from an agent that has died, after a trim, which the real client does not do.
+- Two of the simulator's first 6,000 seeds of `parts` fail, neither on promise 5. Two more are mended. In 4967, "wait" slowed the backstop although nothing was granted.
+  In 5942 the simulated reader took up an offer from an agent that had died, after a trim, which the real client does not do.
   2461 stalls for a minute after every agent has crashed while one has no etcd, and 3279 does behind an uplink at a twentieth. Those two were not traced.
 - The node after a slow one can get too little from the one before, and is then judged slow itself. That is the 1.45 above.
 - Parts of very different sizes are right, but the narrow ones are slow: they share their upstreams' links, and slices are read abreast whoever waits for them.

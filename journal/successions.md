@@ -37,6 +37,7 @@ When a planner froze, the next in line might have a slow link. Its late answers 
 Now a junior whom most of the domain follows says so, and is kept. Two cannot both have most. It gives that up if a member that has not failed stays away for 10 s, since that one may be unable to reach it.
 
 A load beside a collapsed holder that plans took over 10 s in 24 of 200 orders, and up to 41 s. With this rule alone, none did, and the worst took 6.9 s.
+That was a rack of four. In a rack of two nobody has most of it, and 3 rounds of 8 still take 14 s.
 
 ## What the new messages shook out
 

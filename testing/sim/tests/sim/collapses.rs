@@ -65,7 +65,12 @@ fn a_collapsed_holder_is_not_waited_for_by_its_mate() {
 /// In one order of eight the holder plans, is left, and then answers an old knock.
 #[test]
 fn a_rack_does_not_go_back_to_a_collapsed_planner() {
-    fails_at_most((0, 8), "P5", "held up", || assert_prompt(&ALL[5..], Who::All, holder));
+    let scenario = fleet(&[4, 2], 4096, false).at(0.0, Step::Load(Who::All, 1));
+    let mut scenario = holder(scenario.at(10.0, for_good(Who::Host(0), Fault::Slow(1.0 / 160.0))));
+    scenario.starved *= 5;
+    fails_at_most((0, 8), "P5", "held up", || {
+        play(scenario.clone()).iter().for_each(|it| assert!(it.slowest(false) <= 10.0, "held up: {it}"));
+    });
 }
 
 #[test]
