@@ -143,7 +143,7 @@ impl Election {
 
     /// The winner and an open line to it, unless someone more senior may yet answer.
     pub fn poll_winner(&mut self, seniors: &[Addr], lines: &mut Lines) -> Option<(Addr, ConnId)> {
-        let (me, may_be_busy) = (lines.me, lines.may_be_busy(self.level));
+        let (me, mut may_be_busy) = (lines.me, lines.may_be_busy(self.level));
         self.note_deputies(seniors, lines);
         let last_resort = self.deputies.clone().into_iter().chain([me]).filter(|it| !seniors.contains(it));
         let stranger = self.stranger.filter(|stranger| !seniors.contains(stranger));
@@ -173,6 +173,8 @@ impl Election {
                 None if may_be_busy => return None,
                 None => is_open |= lines.waited_for_answer(knock.at) <= ANSWER,
             }
+            // We wait that long only once, since all the rest may be out of reach too.
+            may_be_busy &= knock.answer.is_some() || lines.now < knock.first_at.unwrap_or(knock.at) + DEAD;
             if winner.is_some() || aside.len() == MAX_ASIDE {
                 break;
             }

@@ -1,8 +1,8 @@
 //! Planners go in mid-load, and others take over.
 
-use chainload_sim::{Fault, Fleet, Model, Scenario, Time, Who};
+use chainload_sim::{Cut, Fault, Fleet, Model, Scenario, Time, Who};
 
-use crate::{LOAD_ALL, assert_copies_at_most, for_seconds};
+use crate::{LOAD_ALL, assert_copies_at_most, for_good, for_seconds, load, play, racks};
 
 /// Storage is three times as fast as a link, so each rack soon holds much that the other lacks.
 #[test]
@@ -14,4 +14,13 @@ fn a_rack_that_is_between_planners_keeps_its_chunks() {
         it.at(1.0 + 1.5 * turn as f64, for_seconds(0.5, Who::DomainPlanner(turn % 2), Fault::Crash))
     };
     assert_copies_at_most(1.04, (0..4).fold(Scenario::new(fleet, model).at(0.0, LOAD_ALL), crash));
+}
+
+#[test]
+fn a_rack_that_is_cut_from_a_large_fleet_does_not_wait_for_each_councillor() {
+    let scenario = racks(&[1; 24]).at(1.0, for_good(Who::Rack(3), Fault::Cut(Cut::Both)));
+    for report in play(scenario.at(1.1, load(3))) {
+        // Its own storage takes 25 s.
+        assert!(report.slowest(true).max(report.slowest(false)) < 45.0, "{report}");
+    }
 }
