@@ -89,16 +89,18 @@ impl Lanes {
 }
 
 impl Encoder {
-    /// Appends the changes, and returns the offset of the first. Both runs have the same whole number of values.
-    pub fn encode(&mut self, lanes: Lanes, old: &[u8], new: &[u8], coded: &mut Vec<u8>) -> Option<u32> {
+    /// Appends the changes, if there are any. Both runs have the same whole number of values.
+    pub fn encode(&mut self, lanes: Lanes, old: &[u8], new: &[u8], coded: &mut Vec<u8>) {
         assert!(old.len() == new.len() && old.len() <= RUN_BYTES as usize);
         match lanes.bytes() {
             1 => self.find::<1>(lanes.mantissa_bits(), old, new),
             2 => self.find::<2>(lanes.mantissa_bits(), old, new),
             _ => self.find::<4>(lanes.mantissa_bits(), old, new),
         }
-        let (first, width) = (self.changes.first()?.gap, lanes.bytes() as usize);
-        let start = coded.len();
+        if self.changes.is_empty() {
+            return;
+        }
+        let (start, width) = (coded.len(), lanes.bytes() as usize);
         coded.resize(start + MAX_CHANGE_BYTES * (self.changes.len() + 1), 0);
         let (Codes { is_crowded, gap_order, scale }, mut bits) =
             (Codes::best(&self.changes, width), BitWriter::new(&mut coded[start..]));
@@ -117,7 +119,6 @@ impl Encoder {
         }
         let len = bits.finish();
         coded.truncate(start + len);
-        Some(first * lanes.bytes())
     }
 
     fn find<const WIDTH: usize>(&mut self, mantissa_bits: u32, old: &[u8], new: &[u8]) {

@@ -14,7 +14,6 @@ mod tensors;
 
 pub use changes::Lanes;
 pub use matching::Matching;
-pub use patch::{Cipher, News, PatchWriter, RUN_BYTES, Run, Source};
+pub use patch::{Cipher, PatchWriter, RUN_BYTES, Run, Source};
 pub use rebuild::{Rebuilder, Step};
 pub use table::PatchFile;
-pub use tensors::{Tensor, tensors};

@@ -7,7 +7,10 @@ use std::{collections::HashMap, sync::Arc};
 
 use chainload_model::{Chunk, ChunkId, Digest, Manifest};
 
-use crate::{Lanes, RUN_BYTES, Run, Source, Tensor, tensors};
+use crate::{
+    Lanes, RUN_BYTES, Run, Source,
+    tensors::{Tensor, tensors},
+};
 
 pub struct Matching {
     new: Arc<Manifest>,

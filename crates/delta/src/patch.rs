@@ -17,9 +17,6 @@ use crate::{Lanes, changes::Encoder};
 
 /// A run is read, changed and hashed while a core's own cache holds it.
 pub const RUN_BYTES: u32 = 64 << 10;
-/// A stretch whose changes take this much cannot be guessed from the base.
-const SECRET_BYTES: usize = 32;
-const LEAST_SECRET_STRETCH: usize = 1 << 10;
 
 /// Encrypts a chunk's patch, and decrypts it alike.
 pub trait Cipher: Send + Sync {
@@ -48,18 +45,8 @@ pub struct PatchWriter {
     list: Vec<(Option<Run>, u32)>,
     body: Vec<u8>,
     last: Option<Run>,
-    offset: u32,
     /// With the size of its changes.
     witness: Option<(usize, Run, Vec<u8>)>,
-    news: Option<News>,
-}
-
-/// The bytes of a chunk that its base says least about.
-pub struct News {
-    /// The size of their run's changes.
-    pub weight: usize,
-    pub offset: u32,
-    pub bytes: Vec<u8>,
 }
 
 pub(crate) struct OpenPatch {
@@ -81,7 +68,9 @@ impl PatchWriter {
     /// `old` is unused if the run has no source.
     pub fn push(&mut self, mut run: Run, old: &[u8], new: &[u8]) {
         let before = self.body.len();
-        let first = run.source.and_then(|_| self.encoder.encode(run.lanes, old, new, &mut self.body));
+        if run.source.is_some() {
+            self.encoder.encode(run.lanes, old, new, &mut self.body);
+        }
         if run.source.is_none() || self.body.len() - before > new.len() {
             run.source = None;
             self.body.truncate(before);
@@ -91,16 +80,6 @@ impl PatchWriter {
         if run.source.is_some() && coded > self.witness.as_ref().map_or(0, |it| it.0) {
             self.witness = Some((coded, run, old.to_vec()));
         }
-        let weight = if run.source.is_some() { coded } else { 1 };
-        if weight > self.news.as_ref().map_or(0, |it| it.weight) {
-            let len = (new.len() * SECRET_BYTES / coded).max(LEAST_SECRET_STRETCH).min(new.len());
-            let start = (first.unwrap_or(0) as usize).min(new.len() - len);
-            self.news = Some(News {
-                weight,
-                offset: self.offset + start as u32,
-                bytes: new[start..][..len].to_vec(),
-            });
-        }
         self.list(run, coded);
     }
 
@@ -109,20 +88,19 @@ impl PatchWriter {
         self.list(run, 0);
     }
 
-    pub fn finish(self, id: ChunkId, cipher: &dyn Cipher) -> (Vec<u8>, Option<News>) {
+    pub fn finish(self, id: ChunkId, cipher: &dyn Cipher) -> Vec<u8> {
         let (witness, old) = self.witness.map(|(_, run, old)| (run, old)).unzip();
         let clear = postcard::to_stdvec(&witness).expect("a Vec takes any length");
         let (clear_len, mut bytes) =
             (clear.len(), postcard::to_extend(&self.list, clear).expect("a Vec takes any length"));
         bytes.extend_from_slice(&self.body);
         cipher.apply_to_patch(id, &old.unwrap_or_default(), &mut bytes[clear_len..]);
-        (bytes, self.news)
+        bytes
     }
 
     fn list(&mut self, run: Run, coded: usize) {
         let goes_on = self.last.replace(run).map(Run::next) == Some(run);
         self.list.push(((!goes_on).then_some(run), coded as u32));
-        self.offset += run.len;
     }
 }
 

@@ -89,7 +89,7 @@ impl Node {
                     new,
                 );
             }
-            file.push(&patch.finish(id, &Scramble).0);
+            file.push(&patch.finish(id, &Scramble));
             files.extend((rng.u8(..5) == 0).then(|| file.take().finish()));
         }
         files.push(file.finish());

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use crate::{
-    Packing, Store, StoreError, Unpacker,
+    Store, StoreError, Unpacker,
     backend::{Backend, parse_path},
     is_source,
 };
@@ -17,8 +17,8 @@ pub struct Stretch {
     pub offset: u64,
     /// As it is stored.
     pub len: u32,
-    /// If it lies in a pack.
-    pub packing: Option<Packing>,
+    /// The chunk's own length, if it is stored coded.
+    pub unpacks_to: Option<u32>,
 }
 
 /// Takes a chunk's bytes in order. It must not block.
@@ -38,8 +38,8 @@ struct Loan<S>(Arc<Mutex<Option<S>>>);
 impl Store {
     /// One attempt, like [`Self::read`]. After an error, the sink may have taken some of the bytes.
     pub async fn read_into<S: Sink>(&self, stretch: &Stretch, sink: S) -> (S, Result<(), StoreError>) {
-        let Some(packing) = stretch.packing.clone() else { return self.read_as_stored(stretch, sink).await };
-        let (unpacker, outcome) = self.read_as_stored(stretch, Unpacker::new(packing, sink)).await;
+        let Some(raw_len) = stretch.unpacks_to else { return self.read_as_stored(stretch, sink).await };
+        let (unpacker, outcome) = self.read_as_stored(stretch, Unpacker::new(raw_len, sink)).await;
         let (sink, unpacked) = unpacker.finish();
         (sink, outcome.and(unpacked.map_err(|cause| StoreError::damaged(&stretch.path, cause))))
     }
@@ -63,7 +63,7 @@ impl Store {
 
 impl Stretch {
     pub fn raw(path: String, offset: u64, len: u32) -> Self {
-        Self { path, offset, len, packing: None }
+        Self { path, offset, len, unpacks_to: None }
     }
 }
 

@@ -28,14 +28,13 @@ class Training:
         self.intercept = lambda exchange: None
         self.server = Server(lambda it: self.intercept(it) or served(it, cluster.store))
 
-    def expect_a_difference(self):
-        """A late index lets whole chunks begin. Here those fail until it takes the patches."""
+    def expect_a_difference(self, and_chunks=False):
+        """A late index lets whole chunks begin. Here those fail: for good, or until it takes the patches."""
 
         def refuse(exchange):
-            first, last = map(int, exchange.headers.get("Range", "bytes=0-0")[6:].split("-"))
-            is_chunk = last - first > 4500 and not re.match(r"/(\.chainload|step0|a)/", exchange.path)
-            has_asked = any(it.path.endswith("/0000000") for it in list(self.server.log))
-            return is_chunk and not has_asked and (503, {}, b"")
+            is_chunk = not re.match(r"/(\.chainload|step0|a)/", exchange.path)
+            is_due = and_chunks and any(it.path.endswith("/0000000") for it in list(self.server.log))
+            return is_chunk and not is_due and (503, {}, b"")
 
         self.intercept = refuse
 
@@ -123,7 +122,7 @@ def test_a_prefetch_to_disk_takes_the_difference(training, cluster):
     first, second = training.publish(), training.publish()
     agent = training.agent(first, disk_size="20MB", disk_dir=cluster.dir / "disk")
     agent.command("prefetch", second, "--tier=disk", check=True)
-    assert sum(it.sent_bytes for it in training.server.log if "/step1/" in it.path) < 20_000
+    assert not any(it.sent_bytes for it in training.server.log if "/step1/" in it.path)
     assert training.load(second, agent) == 0
 
 
@@ -138,7 +137,7 @@ def test_a_part_is_rebuilt_from_the_same_part_of_its_base(training):
 
 
 def test_only_what_has_changed_too_much_is_fetched_whole(training):
-    training.expect_a_difference()
+    training.expect_a_difference(and_chunks=True)
     first = training.publish()
     training.tensors["layers.3.weight"] = training.draw()
     second, agent = training.publish(), training.agent(first)
@@ -214,18 +213,6 @@ def test_a_base_that_fails_while_the_difference_comes_costs_only_time(training, 
     assert training.load(second, agent) > 0.06
 
 
-def test_a_difference_is_no_use_to_someone_who_may_read_only_its_base(training):
-    first, second = training.publish(), training.publish()
-    agent = training.agent(first)
-    training.intercept = lambda exchange: "/step1/" in exchange.path and (403, {}, b"")
-    assert_fails(agent.command("run", second, "--", "true", stderr=PIPE), BAD_DATA, "denied")
-    [step] = json.loads(training.stored(second, "index").read_text())
-    assert len(samples := step["seal"]["samples"]) == 2
-    for sample in samples:
-        secret = training.files[second][sample["file"]][sample["offset"] :][: sample["len"]]
-        assert len(secret) >= 1024 and not any(secret in it for it in training.files[first].values())
-
-
 def test_a_wrong_base_is_refused_at_once_and_an_overwritten_one_is_noticed(training, cluster):
     first, second = training.publish(), training.publish()
     assert_fails(cluster.try_index("step1", f"--base=m@{'0' * 64}", name="n"), NO_SUCH_VERSION, "--base")
@@ -254,5 +241,4 @@ def test_a_difference_in_the_first_format_still_rebuilds(training, cluster):
     shutil.copytree(Path(__file__).parent / "difference-1", cluster.store, dirs_exist_ok=True)
     first, second = ((cluster.store / f"{it}.ref").read_text() for it in "ab")
     training.files = {first: read_folder(cluster.store / "a"), second: read_folder(cluster.store / "b")}
-    training.load(second, training.agent(first))
-    assert [it.sent_bytes for it in training.server.log if "/b/" in it.path] == [1024, 1024]
+    assert training.load(second, training.agent(first)) < 1

@@ -11,7 +11,7 @@ import test_copying
 from bucket import Bucket
 from checks import load
 from conftest import require
-from server import Server, ranged, served
+from server import Server, served
 from test_oci import archive
 from test_umasks import ACL, OTHER
 
@@ -24,16 +24,9 @@ def bf16(size):
     return bytes(weights)
 
 
-def only_samples_of_files(exchange, *args):
-    answer = ranged(exchange, *args)
-    return answer if ".chainload/" in exchange.path or len(answer[2]) <= 4096 else (503, {}, b"")
-
-
 @pytest.mark.parametrize("flags", [[], ["--upload"]])
 @pytest.mark.parametrize("is_hub", [True, False])
-def test_a_sources_model_loads_from_its_pack_and_the_samples_that_seal_it(
-    hub, registry, cluster, monkeypatch, is_hub, flags
-):
+def test_a_sources_model_loads_from_its_pack_alone(hub, registry, cluster, is_hub, flags):
     files = {"a.bin": bf16(12_000_000), "b.bin": bf16(1 << 20)}
     hub.push("org/llama", files)
     registry.layers = [(None, archive(files))]
@@ -41,8 +34,8 @@ def test_a_sources_model_loads_from_its_pack_and_the_samples_that_seal_it(
         ref = cluster.index(
             "hf://org/llama" if is_hub else registry.artifact, "--pack", *flags, store=bucket.store
         )
-        for module in "bucket", "hub", "test_layers":
-            monkeypatch.setattr(f"{module}.ranged", only_samples_of_files)
+        bucket.objects = {key: it for key, it in bucket.objects.items() if key.startswith(".chainload/")}
+        hub.withheld, registry.layers = 404, []
         assert load(cluster.add_agent(store=bucket.store), ref) == files
     assert ref == cluster.publish("m", files)
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use chainload_delta::{Cipher, Lanes, PatchFile, PatchWriter, Rebuilder, Run, Source, Step};
 use chainload_model::{ChunkId, DifferenceName, Digest, FileEntry, Manifest, ReadChunks};
-use chainload_store::{Difference, Key, Seal};
+use chainload_store::Difference;
 
 use crate::Target;
 
@@ -63,14 +63,13 @@ fn seeds() -> Vec<Vec<u8>> {
             let source = (new.len() == 196).then_some(Source { chunk: 1, offset });
             patch.push(Run { len: new.len() as u32, source, lanes }, &OLD[..new.len()], new);
         }
-        let (patch, _) = patch.finish(0, &Clear);
+        let patch = patch.finish(0, &Clear);
         (0..2).for_each(|_| file.push(&patch));
         file.finish().1
     };
     let index = serde_json::json!([{
         "version": format!("m@{BASE}"), "base": BASE, "bytes": 1, "rebuilt_bytes": 9,
         "patches": format!("{}@{BASE}", DifferenceName { of: BASE, number: 1 }),
-        "seal": Seal::new(&Key::derive(b""), Vec::new(), b""),
     }]);
     [Lanes::E4M3, Lanes::Bf16, Lanes::F32].map(seed).into_iter().chain([index.to_string().into()]).collect()
 }

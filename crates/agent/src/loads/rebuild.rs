@@ -9,7 +9,7 @@ use chainload_cache::{Cache, Fill, Priority};
 use chainload_client::{ModelRef, Refusal};
 use chainload_delta::Step;
 use chainload_model::Digest;
-use chainload_store::{Difference, Key, StoreError, retrying};
+use chainload_store::{Difference, StoreError, retrying};
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -18,7 +18,7 @@ use super::loader::Loader;
 /// For the store to say whether there is a difference: longer than a slow bucket's first byte. After that, whole
 /// chunks are fetched until it does.
 const INDEX_PATIENCE: Duration = Duration::from_millis(300);
-/// For a difference's key, its manifest, or its next chunk. The chains go around a silent peer in 5 s.
+/// For a difference's manifest, or its next chunk. The chains go around a silent peer in 5 s.
 const STALL: Duration = Duration::from_secs(10);
 /// For peers that come a little later.
 const LINGER: Duration = Duration::from_secs(60);
@@ -88,17 +88,12 @@ impl Loader {
         let _linger = Linger(self.cache.clone(), way.iter().map(|it| it.patches.digest).collect());
         let (began, base) = (Instant::now(), way[way.len() - 1].base);
         let priority = if fill.is_for_a_reader() { Priority::Reader } else { Priority::Prefetch };
-        let take =
-            |step| async move { futures::try_join!(self.key_of(step), self.load_difference(step, priority)) };
-        let Some(taken) = try_join_all(way.iter().map(take)).await.map_or_else(|it| give_up(model, it), Some)
-        else {
-            return Ok(());
-        };
-        let (keys, fills): (Vec<_>, Vec<Arc<Fill>>) = taken.into_iter().unzip();
-        let steps = keys
-            .into_iter()
+        let fills = try_join_all(way.iter().map(|step| self.load_difference(step, priority))).await;
+        let Some(fills) = fills.map_or_else(|it| give_up(model, it), Some) else { return Ok(()) };
+        let steps = way
+            .iter()
             .zip(&fills)
-            .map(|(key, it)| Step { manifest: it.manifest().clone(), cipher: Box::new(key) });
+            .map(|(step, it)| Step { manifest: it.manifest().clone(), cipher: step.cipher() });
         let fetch_seconds = began.elapsed().as_secs_f32();
         let rebuilt_bytes = fill.rebuild(base, steps.collect()).await?;
         tracing::info!(
@@ -106,11 +101,6 @@ impl Loader {
             fetch_seconds, seconds = began.elapsed().as_secs_f32(), "rebuilt from a difference"
         );
         Ok(())
-    }
-
-    async fn key_of(&self, step: &Difference) -> Result<Key, String> {
-        let key = timeout(STALL, retrying(|| self.store.open_difference(step))).await;
-        key.or(Err("the store is silent"))?.map_err(|error| error.to_string())
     }
 
     async fn load_difference(&self, step: &Difference, priority: Priority) -> Result<Arc<Fill>, String> {

@@ -11,9 +11,6 @@ use chainload_lab::{Cluster, Data, Model, Shape, Spec, wait_until};
 
 use crate::{BINARY, MODEL_BYTES, all_served, spec};
 
-/// Of each sample in a seal, at the chunk size of these tests.
-const SAMPLE_BYTES: u64 = 1 << 10;
-
 fn pack_command(cluster: &Cluster, model: &Model) -> Command {
     let mut command = cluster.command();
     command.args(["publish", "--pack", &model.reference, "--store"]).arg(cluster.store_dir());
@@ -75,7 +72,6 @@ fn a_pack_that_is_missing_cut_wrong_or_refused_costs_little_and_blames_nobody() 
         all_served(&cluster.load_on([0, 2], &model)?)?;
         let (raw, wasted) = (cluster.reads(&model), cluster.reads(&pack).bytes());
         let copies = (raw.bytes() + wasted) as f64 / model.bytes as f64;
-        let raw = raw.only(|read| read.len != SAMPLE_BYTES);
         assert!(raw.bytes() > 0 && raw.repeated_bytes() == 0 && copies < 1.35, "{fault}: {copies:.2}");
     }
     let logs = String::from_iter(cluster.nodes.iter().map(|node| node.log()));

@@ -210,7 +210,7 @@ pub async fn lend(
         let manifest =
             if is_patient { manifest.await } else { timeout(PATIENCE, manifest).await.ok().flatten() };
         let manifest = manifest.ok_or(Reply::Failed)?;
-        let pack = record.is_packed().then(|| shared.lent_packs.get(&shared.store, &record, &manifest));
+        let pack = record.is_packed().then(|| shared.lent_packs.get(&shared.store, &manifest));
         Ok(Known { model: model.clone(), place: record.location, manifest, pack })
     };
     let Known { mut place, manifest, pack, .. } = match keep_waiting(connection, pin!(get_ready)).await? {
@@ -294,7 +294,7 @@ async fn read_packed(
 ) -> Result<Option<VerifiedChunk>, StoreError> {
     let Some(pack) = pack else { return Ok(None) };
     let Some(read) = pack.begin(id).await else { return Ok(None) };
-    let room = Vec::with_capacity(read.stretch.packing.as_ref().map_or(0, |it| it.raw_len) as usize);
+    let room = Vec::with_capacity(read.stretch.unpacks_to.unwrap_or_default() as usize);
     let (bytes, outcome) = store.read_into(&read.stretch, room).await;
     let wrong = |_| StoreError::Changed(read.stretch.path.clone());
     let outcome = outcome.and_then(|()| VerifiedChunk::check(bytes, hash).map_err(wrong));

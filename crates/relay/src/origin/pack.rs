@@ -1,7 +1,7 @@
 //! Whether a chunk is read from its version's pack, or from its file.
 //!
 //! The record says whether there is a pack, so a version without one costs no request. Reads wait only a moment for the
-//! index and its key. A pack that fails is rested for many times what that cost, so the worst one wastes little. But one that
+//! index. A pack that fails is rested for many times what that cost, so the worst one wastes little. But one that
 //! nearly always works is forgiven, since any bucket has a late read now and then, and its files would have them too.
 
 use std::{
@@ -11,7 +11,7 @@ use std::{
 };
 
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest};
-use chainload_store::{Key, PackIndex, Store, StoreError, Stretch, VersionRecord, retrying};
+use chainload_store::{PackIndex, Store, StoreError, Stretch, retrying};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -31,7 +31,7 @@ const LONG_FAILURE: Duration = Duration::from_secs(1);
 
 pub struct Pack {
     version: Digest,
-    index: watch::Receiver<Option<(PackIndex, Key)>>,
+    index: watch::Receiver<Option<PackIndex>>,
     wait_until: Instant,
     state: Mutex<State>,
 }
@@ -51,16 +51,13 @@ struct State {
 pub struct LentPacks(Mutex<HashMap<Digest, Weak<Pack>>>);
 
 impl Pack {
-    pub fn open(store: Store, record: VersionRecord, manifest: Arc<Manifest>) -> Self {
-        Self::with_index(
-            manifest.digest(),
-            async move { retrying(|| store.open_pack(&record, &manifest)).await },
-        )
+    pub fn open(store: Store, manifest: Arc<Manifest>) -> Self {
+        Self::with_index(manifest.digest(), async move { retrying(|| store.pack_index(&manifest)).await })
     }
 
     fn with_index(
         version: Digest,
-        read: impl Future<Output = Result<(PackIndex, Key), StoreError>> + Send + 'static,
+        read: impl Future<Output = Result<PackIndex, StoreError>> + Send + 'static,
     ) -> Self {
         let (found, index) = watch::channel(None);
         tokio::spawn(async move {
@@ -85,7 +82,7 @@ impl Pack {
     pub async fn begin(&self, chunk: ChunkId) -> Option<PackedRead<'_>> {
         let mut index = self.index.clone();
         let found = timeout_at(self.wait_until, index.wait_for(Option::is_some)).await;
-        let stretch = found.ok()?.ok()?.as_ref().and_then(|(index, key)| index.find(chunk, key))?;
+        let stretch = found.ok()?.ok()?.as_ref()?.find(chunk)?;
         let (mut state, began) = (self.state.lock(), Instant::now());
         let is_worth_trying =
             state.rests_until.is_none_or(|until| until <= began) && state.tried.insert(chunk);
@@ -136,12 +133,11 @@ impl PackedRead<'_> {
 }
 
 impl LentPacks {
-    pub fn get(&self, store: &Store, record: &VersionRecord, manifest: &Arc<Manifest>) -> Arc<Pack> {
+    pub fn get(&self, store: &Store, manifest: &Arc<Manifest>) -> Arc<Pack> {
         let mut packs = self.0.lock();
         packs.retain(|_, pack| pack.strong_count() > 0);
         let known = packs.get(&manifest.digest()).and_then(Weak::upgrade);
-        let pack =
-            known.unwrap_or_else(|| Pack::open(store.clone(), record.clone(), manifest.clone()).into());
+        let pack = known.unwrap_or_else(|| Pack::open(store.clone(), manifest.clone()).into());
         packs.insert(manifest.digest(), Arc::downgrade(&pack));
         pack
     }
@@ -157,7 +153,6 @@ fn warn(version: Digest, error: &StoreError) {
 #[cfg(test)]
 mod tests {
     use chainload_model::FileEntry;
-    use chainload_store::Seal;
     use tokio::time::sleep;
 
     use super::*;
@@ -167,9 +162,7 @@ mod tests {
         let manifest = Manifest::new(10, vec![file], vec![Digest::of(b""); 10]).unwrap();
         Pack::with_index(manifest.digest(), async move {
             sleep(index_delay).await;
-            let key = Key::derive(b"");
-            let index = PackIndex::encode([5; 10], &Seal::new(&key, Vec::new(), b""));
-            Ok((PackIndex::decode(&index, &manifest).unwrap(), key))
+            Ok(PackIndex::decode(&PackIndex::encode([5; 10]), &manifest).unwrap())
         })
     }
 

@@ -189,9 +189,7 @@ impl Reader {
     async fn look_up(&self) -> Result<(Whereabouts, Option<Pack>), StoreError> {
         let record = self.store.record(&self.load.model).await?;
         self.shared.retired.handle_record(&self.load.model, &record);
-        let pack = record
-            .is_packed()
-            .then(|| Pack::open(self.store.clone(), record.clone(), self.load.manifest.clone()));
+        let pack = record.is_packed().then(|| Pack::open(self.store.clone(), self.load.manifest.clone()));
         Ok((Whereabouts::new(record.places().cloned().collect()), pack))
     }
 

@@ -123,7 +123,7 @@ impl Job {
         let (Filling { slot, failure, coding, .. }, mut outcome) = store
             .read_into(stretch, Filling { slot, arrived, failure, coding: self.coding.take(), taken: 0 })
             .await;
-        if outcome.is_ok() && stretch.packing.is_some() && failure.is_none() && !slot.is_right() {
+        if outcome.is_ok() && stretch.unpacks_to.is_some() && failure.is_none() && !slot.is_right() {
             outcome = Err(StoreError::Changed(stretch.path.clone()));
         }
         match (&outcome, failure) {

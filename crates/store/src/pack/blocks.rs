@@ -1,51 +1,35 @@
-//! One packed chunk: the codec's blocks, each encrypted and after its length in four bytes, so that it can be decoded as it arrives.
+//! One packed chunk: the codec's blocks, each after its length in four bytes, so that it can be decoded as it arrives.
 
 use std::cell::RefCell;
 
 use chainload_codec::{BLOCK_BYTES, Malformed, best, max_coded_len};
-use chainload_model::ChunkId;
 
-use crate::{Key, Sink};
+use crate::Sink;
 
 const HEADER_BYTES: usize = size_of::<u32>();
 /// A chunk is stored a second time only if that saves this share of it.
 const LEAST_SAVING: f64 = 0.08;
 
 thread_local! {
-    /// Decrypted, and decoded.
-    static BLOCK: RefCell<(Vec<u8>, Vec<u8>)> = const { RefCell::new((Vec::new(), Vec::new())) };
-}
-
-/// What it takes to unpack a chunk.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Packing {
-    pub raw_len: u32,
-    pub key: Key,
-    pub id: ChunkId,
+    static BLOCK: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
 /// Decodes what it takes, and passes that on unverified.
 pub struct Unpacker<S> {
-    blocks: Blocks<S>,
+    sink: S,
+    raw_left: usize,
     /// The start of a block, with its header.
     gathered: Vec<u8>,
     outcome: Result<(), Malformed>,
 }
 
-struct Blocks<S> {
-    sink: S,
-    packing: Packing,
-    raw_done: usize,
-}
-
 /// Appends the chunk's packed form and returns its length, or appends nothing.
-pub fn pack_chunk(raw: &[u8], key: &Key, id: ChunkId, packed: &mut Vec<u8>) -> u32 {
+pub fn pack_chunk(raw: &[u8], packed: &mut Vec<u8>) -> u32 {
     let start = packed.len();
-    for (number, block) in (0..).zip(raw.chunks(BLOCK_BYTES)) {
+    for block in raw.chunks(BLOCK_BYTES) {
         let body = packed.len() + HEADER_BYTES;
         packed.resize(body, 0);
         best().encode(block, packed);
-        key.apply(id, number, &mut packed[body..]);
         let len = (packed.len() - body) as u32;
         packed[body - HEADER_BYTES..body].copy_from_slice(&len.to_le_bytes());
     }
@@ -56,15 +40,16 @@ pub fn pack_chunk(raw: &[u8], key: &Key, id: ChunkId, packed: &mut Vec<u8>) -> u
 }
 
 impl<S: Sink> Unpacker<S> {
-    pub fn new(packing: Packing, sink: S) -> Self {
-        Self { blocks: Blocks { sink, packing, raw_done: 0 }, gathered: Vec::new(), outcome: Ok(()) }
+    pub fn new(raw_len: u32, sink: S) -> Self {
+        Self { sink, raw_left: raw_len as usize, gathered: Vec::new(), outcome: Ok(()) }
     }
 
     /// Fails unless it has taken exactly one chunk.
     pub fn finish(self) -> (S, Result<(), Malformed>) {
-        let Blocks { sink, packing, raw_done } = self.blocks;
-        let is_whole = raw_done == packing.raw_len as usize && self.gathered.is_empty();
-        (sink, if is_whole { self.outcome } else { Err(Malformed) })
+        (
+            self.sink,
+            if self.raw_left == 0 && self.gathered.is_empty() { self.outcome } else { Err(Malformed) },
+        )
     }
 
     fn unpack(&mut self, mut piece: &[u8]) -> Result<(), Malformed> {
@@ -72,14 +57,14 @@ impl<S: Sink> Unpacker<S> {
             if self.gathered.is_empty()
                 && let Some(block) = piece.split_off(..wanted(piece)?)
             {
-                self.blocks.decode(block)?;
+                decode(block, &mut self.raw_left, &mut self.sink)?;
                 continue;
             }
             let (more, rest) = piece.split_at(piece.len().min(wanted(&self.gathered)? - self.gathered.len()));
             self.gathered.extend_from_slice(more);
             piece = rest;
             if self.gathered.len() == wanted(&self.gathered)? {
-                self.blocks.decode(&self.gathered)?;
+                decode(&self.gathered, &mut self.raw_left, &mut self.sink)?;
                 self.gathered.clear();
             }
         }
@@ -101,24 +86,18 @@ fn wanted(start: &[u8]) -> Result<usize, Malformed> {
     if len > max_coded_len(BLOCK_BYTES) { Err(Malformed) } else { Ok(HEADER_BYTES + len) }
 }
 
-impl<S: Sink> Blocks<S> {
-    fn decode(&mut self, block: &[u8]) -> Result<(), Malformed> {
-        let Packing { raw_len, ref key, id } = self.packing;
-        BLOCK.with_borrow_mut(|(coded, raw)| {
-            block[HEADER_BYTES..].clone_into(coded);
-            key.apply(id, (self.raw_done / BLOCK_BYTES) as u32, coded);
-            raw.resize(BLOCK_BYTES.min(raw_len as usize - self.raw_done), 0);
-            if raw.is_empty()
-                || coded.len() > max_coded_len(raw.len())
-                || !best().decode(coded, raw)?.is_empty()
-            {
-                return Err(Malformed);
-            }
-            self.raw_done += raw.len();
-            self.sink.take_decoded(raw, coded);
-            Ok(())
-        })
-    }
+fn decode(block: &[u8], raw_left: &mut usize, sink: &mut impl Sink) -> Result<(), Malformed> {
+    let coded = &block[HEADER_BYTES..];
+    BLOCK.with_borrow_mut(|raw| {
+        raw.resize(BLOCK_BYTES.min(*raw_left), 0);
+        if raw.is_empty() || coded.len() > max_coded_len(raw.len()) || !best().decode(coded, raw)?.is_empty()
+        {
+            return Err(Malformed);
+        }
+        *raw_left -= raw.len();
+        sink.take_decoded(raw, coded);
+        Ok(())
+    })
 }
 
 #[cfg(test)]
@@ -129,8 +108,7 @@ mod tests {
     use super::*;
 
     fn unpack(packed: &[u8], raw_len: usize, piece_bytes: usize) -> Result<Vec<u8>, Malformed> {
-        let mut unpacker =
-            Unpacker::new(Packing { raw_len: raw_len as u32, key: Key::derive(b""), id: 7 }, Vec::new());
+        let mut unpacker = Unpacker::new(raw_len as u32, Vec::new());
         packed.chunks(piece_bytes).for_each(|piece| unpacker.take(piece));
         let (raw, outcome) = unpacker.finish();
         outcome.map(|()| raw)
@@ -143,7 +121,7 @@ mod tests {
             len in 5000..3 * BLOCK_BYTES, piece_bytes in prop_oneof![1..9usize, 9..200_000usize], seed: u64,
         ) {
             let (raw, mut packed) = (Weights::new(Format::Bf16).draw(len, seed), Vec::new());
-            prop_assert!(pack_chunk(&raw, &Key::derive(b""), 7, &mut packed) > 0);
+            prop_assert!(pack_chunk(&raw, &mut packed) > 0);
             prop_assert!(unpack(&packed[..seed as usize % packed.len()], len, piece_bytes).is_err());
             prop_assert!(unpack(&[&packed[..], &[0; 4]].concat(), len, piece_bytes).is_err());
             prop_assert!(unpack(&packed, len, piece_bytes) == Ok(raw));

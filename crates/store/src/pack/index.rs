@@ -1,8 +1,7 @@
 //! Where each chunk lies in a pack.
 //!
 //! ```text
-//! index = "chainload pack floats-1\n", then each chunk's packed length in four bytes, or zero if it is left out,
-//!         and then the seal, in JSON
+//! index = "chainload pack floats-1\n", then each chunk's packed length in four bytes, or zero if it is left out
 //! ```
 //!
 //! The rest follows from the manifest. A chunk that has N × 32 MiB of the version's bytes before it, rounded down, is
@@ -13,16 +12,13 @@ use std::ops::Range;
 use chainload_model::{ChunkId, Digest, Manifest};
 
 use super::part_path;
-use crate::{Key, Packing, Seal, Stretch};
+use crate::Stretch;
 
 const MAGIC: &[u8] = b"chainload pack floats-1\n";
-/// Room for the most samples, with the longest paths.
-const MAX_SEAL_BYTES: usize = 512 << 10;
 /// Small enough to be written in one request, and many at once.
 pub const PART_BYTES: u64 = 32 << 20;
 
 pub struct PackIndex {
-    pub seal: Seal,
     version: Digest,
     /// One for each chunk.
     places: Vec<Place>,
@@ -37,17 +33,15 @@ struct Place {
 }
 
 impl PackIndex {
-    pub fn encode(lens: impl IntoIterator<Item = u32>, seal: &Seal) -> Vec<u8> {
-        let seal = serde_json::to_vec(seal).expect("a seal is plain data");
-        MAGIC.iter().copied().chain(lens.into_iter().flat_map(u32::to_le_bytes)).chain(seal).collect()
+    pub fn encode(lens: impl IntoIterator<Item = u32>) -> Vec<u8> {
+        MAGIC.iter().copied().chain(lens.into_iter().flat_map(u32::to_le_bytes)).collect()
     }
 
     pub fn decode(bytes: &[u8], manifest: &Manifest) -> Result<Self, &'static str> {
-        let rest = bytes.strip_prefix(MAGIC).ok_or("it is not a pack's index")?;
-        let (lens, seal) = rest
-            .split_at_checked(size_of::<u32>() * manifest.chunk_count() as usize)
-            .ok_or("it lists fewer chunks than the version has")?;
-        let (lens, seal) = (lens.as_chunks().0, serde_json::from_slice(seal).or(Err("it has no seal"))?);
+        let (lens, _) = bytes.strip_prefix(MAGIC).ok_or("it is not a pack's index")?.as_chunks();
+        if bytes.len() != Self::encoded_len(manifest) {
+            return Err("it lists another number of chunks than the version has");
+        }
         let mut places = Vec::with_capacity(lens.len());
         for (part, chunks) in parts(manifest) {
             let mut offset = 0;
@@ -60,22 +54,22 @@ impl PackIndex {
                 offset += len;
             }
         }
-        Ok(Self { seal, version: manifest.digest(), places })
+        Ok(Self { version: manifest.digest(), places })
     }
 
-    pub fn find(&self, chunk: ChunkId, key: &Key) -> Option<Stretch> {
+    pub fn find(&self, chunk: ChunkId) -> Option<Stretch> {
         let &Place { part, offset, len, raw_len } =
             self.places.get(chunk as usize).filter(|it| it.len > 0)?;
         Some(Stretch {
             path: part_path(self.version, part),
             offset: offset.into(),
             len,
-            packing: Some(Packing { raw_len, key: key.clone(), id: chunk }),
+            unpacks_to: Some(raw_len),
         })
     }
 
-    pub(super) fn max_len(manifest: &Manifest) -> usize {
-        MAGIC.len() + size_of::<u32>() * manifest.chunk_count() as usize + MAX_SEAL_BYTES
+    pub(super) fn encoded_len(manifest: &Manifest) -> usize {
+        MAGIC.len() + size_of::<u32>() * manifest.chunk_count() as usize
     }
 }
 
@@ -105,15 +99,9 @@ mod tests {
         let file = |path: &str, mib: u64| FileEntry { path: path.into(), size: mib << 20 };
         let files = vec![file("a", 1), file("b", 0), file("c", 30), file("d", 1), file("e", 81)];
         let manifest = Manifest::new(80 << 20, files, vec![Digest::of(b""); 5]).unwrap();
-        let key = Key::derive(b"");
-        let index = PackIndex::decode(
-            &PackIndex::encode([7, 0, 5, 9, 3], &Seal::new(&key, Vec::new(), b"")),
-            &manifest,
-        )
-        .unwrap();
-        let place = |id| {
-            index.find(id, &key).map(|it| (it.path.rsplit('/').next().unwrap().to_owned(), it.offset, it.len))
-        };
+        let index = PackIndex::decode(&PackIndex::encode([7, 0, 5, 9, 3]), &manifest).unwrap();
+        let place =
+            |id| index.find(id).map(|it| (it.path.rsplit('/').next().unwrap().to_owned(), it.offset, it.len));
         let at = |part: &str, offset, len| Some((part.to_owned(), offset, len));
         let expected = [at("0", 0, 7), None, at("0", 7, 5), at("1", 0, 9), at("3", 0, 3), None];
         assert_eq!(Vec::from_iter((0..6).map(place)), expected);

@@ -5,27 +5,22 @@
 mod blocks;
 mod index;
 
-pub use blocks::{Packing, Unpacker, pack_chunk};
+pub use blocks::{Unpacker, pack_chunk};
 use chainload_model::{Digest, Manifest};
 pub use index::{PART_BYTES, PackIndex, parts};
 
-use crate::{Key, Store, StoreError, VersionRecord, backend::OWN_FOLDER};
+use crate::{Store, StoreError, VersionRecord, backend::OWN_FOLDER};
 
 /// Names this coding in a record, and its folder. Another coding of a version gets another name.
 pub const FLOATS: &str = "floats-1";
 
 impl Store {
-    /// One attempt, like [`Self::read`]. It takes the right to read the version's files.
-    pub async fn open_pack(
-        &self,
-        record: &VersionRecord,
-        manifest: &Manifest,
-    ) -> Result<(PackIndex, Key), StoreError> {
+    /// One attempt, like [`Self::read`].
+    pub async fn pack_index(&self, manifest: &Manifest) -> Result<PackIndex, StoreError> {
         let path = index_path(manifest.digest());
         let decode =
             |bytes: &[u8]| PackIndex::decode(bytes, manifest).map_err(|it| StoreError::damaged(&path, it));
-        let index = self.read_decoded(&path, PackIndex::max_len(manifest), decode).await?;
-        self.unseal(record, &index.seal).await.map(|key| (index, key))
+        self.read_decoded(&path, PackIndex::encoded_len(manifest), decode).await
     }
 
     /// By the store itself, whatever a record says.

@@ -1,18 +1,18 @@
 //! Writing a published version's difference from a base: its files, then their manifest, and then the index that names it.
 //!
-//! Each run has a folder and a key of its own. So an interruption, or a second publisher, harms no earlier difference.
+//! Each run has a folder of its own. So an interruption, or a second publisher, harms no earlier difference.
 
 use chainload_delta::PatchFile;
 use chainload_model::{DifferenceName, Digest, FileEntry, Manifest, ModelRef};
 use futures::{StreamExt, TryStreamExt, future::ready};
 
 use super::{
-    patcher::{Patched, Patcher, Secret},
+    patcher::{Patched, Patcher},
     published::Published,
 };
 use crate::{
-    Difference, Key, Seal, Store, StoreError, blocking,
-    difference::{MAX_STEPS, folder, index_path, manifest_path},
+    Difference, Store, StoreError, blocking,
+    difference::{MAX_STEPS, PatchCipher, folder, index_path, manifest_path},
     retry::{Job, retrying},
 };
 
@@ -30,8 +30,6 @@ const LEAST_SHARE: u64 = 20;
 struct Tally {
     changed_bytes: u64,
     left_out_bytes: u64,
-    /// The best from each half of the version.
-    secrets: [Option<Secret>; 2],
 }
 
 impl Store {
@@ -90,15 +88,13 @@ async fn write_files(
     [new, old]: [Published<'_>; 2],
     mut progress: impl FnMut(u64, u64),
 ) -> Result<Option<Difference>, StoreError> {
-    let (manifest, key, access) = (&new.manifest, Key::derive(&crate::random::<32>()), new.access().await);
+    let (manifest, access) = (&new.manifest, new.access().await);
     let chunk_bytes = (manifest.chunk_bytes() / CHUNKS_PER_CHUNK).max(LEAST_CHUNK_BYTES);
-    let patcher = Patcher::new(&new, &old, key.clone()).await?;
+    let patcher = Patcher::new(&new, &old, PatchCipher::new(&name.to_string())).await?;
 
     let (mut tally, mut file, mut done) = (Tally::default(), PatchFile::default(), 0);
     let gather = |patched: Patched| {
         let len = u64::from(manifest.chunk(patched.id).len);
-        let half = &mut tally.secrets[usize::from(2 * done >= manifest.total_bytes())];
-        *half = half.take().into_iter().chain(patched.secret).max_by_key(|it| it.rank);
         tally.changed_bytes += if patched.is_changed { len } else { 0 };
         tally.left_out_bytes += if patched.patch.is_empty() { len } else { 0 };
         done += len;
@@ -127,15 +123,12 @@ async fn write_files(
     let own = Manifest::new(chunk_bytes, files, hashes.concat())
         .map_err(|cause| StoreError::Invalid(format!("cannot index the difference: {cause}")))?;
     new.store.write(&manifest_path(name), own.encode()).await?;
-    let (samples, secret): (Vec<_>, Vec<_>) =
-        tally.secrets.into_iter().flatten().map(|it| (it.sample, it.bytes)).unzip();
     Ok(Some(Difference {
         version: model.clone(),
         base: old.manifest.digest(),
         patches: ModelRef { name: name.to_string(), digest: own.digest() },
         bytes: own.total_bytes(),
         rebuilt_bytes: manifest.total_bytes() - tally.left_out_bytes,
-        seal: Seal::new(&key, samples, &secret.concat()),
     }))
 }
 

@@ -7,7 +7,6 @@ mod headers;
 mod pack;
 mod patcher;
 mod published;
-mod samples;
 mod upload;
 
 use std::time::Duration;

@@ -9,9 +9,9 @@ use chainload_model::{Chunk, ChunkId, Digest, ModelRef};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::PutPayload;
 
-use super::{MAX_BYTES_IN_FLIGHT, SPAN_BYTES, published::Published, samples};
+use super::{MAX_BYTES_IN_FLIGHT, SPAN_BYTES, published::Published};
 use crate::{
-    Key, PackIndex, Sample, Seal, Store, StoreError,
+    PackIndex, Store, StoreError,
     backend::{Backend, modes::Access, parse_path},
     pack::{PART_BYTES, folder, index_path, pack_chunk, part_path, parts},
     retry::{Job, retrying},
@@ -22,7 +22,6 @@ const SPANS_IN_FLIGHT: usize = 4;
 
 struct Packer<'a> {
     version: Published<'a>,
-    key: Key,
 }
 
 impl Store {
@@ -37,13 +36,9 @@ impl Store {
         let version = Published::open(self, model).await?;
         let manifest = &version.manifest.clone();
         let pack = async {
-            let Some((key, seal)) = seal(&version).await? else {
-                tracing::warn!("its files are so uniform that anyone could guess a pack's key");
-                return Ok((manifest.total_bytes(), manifest.total_bytes()));
-            };
-            let lens = Packer { version, key }.write_parts(progress).await?;
+            let lens = Packer { version }.write_parts(progress).await?;
             if lens.iter().any(|&len| len > 0) {
-                self.write(&index_path(model.digest), PackIndex::encode(lens.iter().copied(), &seal)).await?;
+                self.write(&index_path(model.digest), PackIndex::encode(lens.iter().copied())).await?;
                 self.rewrite_record(model, retrying(|| self.record(model)).await?).await?;
             }
             let read = (0..).zip(lens).map(|(id, len)| if len > 0 { len } else { manifest.chunk(id).len });
@@ -97,35 +92,15 @@ impl Packer<'_> {
 
     /// Neighbouring chunks of one file. Gives their lengths and bytes.
     async fn pack_span(&self, span: &[Chunk]) -> Result<(Vec<u32>, Vec<u8>), StoreError> {
-        let (first, _) = self.version.manifest.chunk_at(span[0].file, span[0].offset);
-        let (chunks, key) = (span.to_vec(), self.key.clone());
+        let chunks = span.to_vec();
         let verify_and_pack = move |bytes: Vec<u8>| {
             let (mut rest, mut packed) = (&bytes[..], Vec::with_capacity(bytes.len()));
-            let pack = |(id, chunk): (ChunkId, &Chunk)| {
+            let pack = |chunk: &Chunk| {
                 let raw = rest.split_off(..chunk.len as usize).filter(|raw| Digest::of(raw) == chunk.hash)?;
-                Some(pack_chunk(raw, &key, id, &mut packed))
+                Some(pack_chunk(raw, &mut packed))
             };
-            Some(((first..).zip(&chunks).map(pack).collect::<Option<_>>()?, packed))
+            Some((chunks.iter().map(pack).collect::<Option<_>>()?, packed))
         };
         self.version.read(span, verify_and_pack).await
     }
-}
-
-async fn seal(version: &Published<'_>) -> Result<Option<(Key, Seal)>, StoreError> {
-    let manifest = &version.manifest;
-    let read = |(id, range): (ChunkId, Range<usize>)| async move {
-        let chunk = manifest.chunk(id);
-        let (file, offset) = (manifest.files()[chunk.file].path.clone(), chunk.offset + range.start as u64);
-        let sample = Sample { file, offset, len: range.len() as u32 };
-        let cut = move |bytes: Vec<u8>| (Digest::of(&bytes) == chunk.hash).then(|| bytes[range].to_vec());
-        version.read(&[chunk], cut).await.map(|bytes| (sample, bytes))
-    };
-    let read = stream::iter(samples::choose(manifest)).map(read).buffered(SPANS_IN_FLIGHT);
-    let (samples, bytes): (Vec<_>, Vec<_>) = read.try_collect().await?;
-    let secret = bytes.concat();
-    let key = Key::derive(&secret);
-    Ok(bytes
-        .iter()
-        .any(|it| samples::is_varied(it))
-        .then(|| (key.clone(), Seal::new(&key, samples, &secret))))
 }

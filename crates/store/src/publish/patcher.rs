@@ -8,12 +8,12 @@ use std::{
     ops::Range,
 };
 
-use chainload_delta::{Matching, News, PatchWriter, RUN_BYTES, Run};
+use chainload_delta::{Matching, PatchWriter, RUN_BYTES, Run};
 use chainload_model::{ChunkId, Digest, Manifest};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
-use super::{MAX_BYTES_IN_FLIGHT, SPAN_BYTES, published::Published, samples::is_varied};
-use crate::{Key, Sample, StoreError, backend::Backend, blocking, retry::retrying};
+use super::{MAX_BYTES_IN_FLIGHT, SPAN_BYTES, published::Published};
+use crate::{StoreError, backend::Backend, blocking, difference::PatchCipher, retry::retrying};
 
 const SPOT_CHECKS: u32 = 16;
 /// For each span. It takes more than one only if its tensors lie otherwise in the base.
@@ -27,7 +27,7 @@ pub struct Patcher<'a> {
     new: &'a Published<'a>,
     old: &'a Published<'a>,
     matching: Matching,
-    key: Key,
+    cipher: PatchCipher,
 }
 
 pub struct Patched {
@@ -35,21 +35,16 @@ pub struct Patched {
     /// Empty if it would not halve the chunk. On the wire, the usual coding takes off a third.
     pub patch: Vec<u8>,
     pub is_changed: bool,
-    pub secret: Option<Secret>,
-}
-
-/// Bytes of the new version that might seal its difference.
-pub struct Secret {
-    /// The higher, the harder they are to guess.
-    pub rank: (bool, bool, usize),
-    pub sample: Sample,
-    pub bytes: Vec<u8>,
 }
 
 impl<'a> Patcher<'a> {
-    pub async fn new(new: &'a Published<'a>, old: &'a Published<'a>, key: Key) -> Result<Self, StoreError> {
+    pub async fn new(
+        new: &'a Published<'a>,
+        old: &'a Published<'a>,
+        cipher: PatchCipher,
+    ) -> Result<Self, StoreError> {
         futures::try_join!(spot_check(new), spot_check(old))?;
-        Ok(Self { new, old, matching: Matching::new(new.manifest.clone(), old.manifest.clone()), key })
+        Ok(Self { new, old, matching: Matching::new(new.manifest.clone(), old.manifest.clone()), cipher })
     }
 
     /// One for each chunk, in order.
@@ -81,11 +76,11 @@ impl<'a> Patcher<'a> {
             let unchanged = |(id, runs): (_, Vec<_>)| {
                 let mut patch = PatchWriter::default();
                 runs.into_iter().for_each(|run| patch.push_unchanged(run));
-                Patched { id, patch: patch.finish(id, &self.key).0, is_changed: false, secret: None }
+                Patched { id, patch: patch.finish(id, &self.cipher), is_changed: false }
             };
             return Ok(chunks.into_iter().map(unchanged).collect());
         }
-        let (manifest, key) = (self.new.manifest.clone(), self.key.clone());
+        let (manifest, cipher) = (self.new.manifest.clone(), self.cipher);
         let (first, len) = (manifest.chunk(span.start), span.map(|id| manifest.chunk(id).len).sum());
         let sources = stream::iter(sources(&self.old.manifest, chunks.iter().flat_map(|it| &it.1)));
         let old = sources.map(|it| self.old.stream(it)).buffered(BASE_READS_IN_FLIGHT).try_collect();
@@ -105,7 +100,7 @@ impl<'a> Patcher<'a> {
                     new.read_exact(new_run)?;
                     patch.push(run, old_run, new_run);
                 }
-                Ok(judge(&manifest, id, patch.finish(id, &key)))
+                Ok(judge(&manifest, id, patch.finish(id, &cipher)))
             };
             chunks.into_iter().map(patch_chunk).collect::<io::Result<_>>()
         };
@@ -128,25 +123,12 @@ fn sources<'a>(base: &Manifest, runs: impl Iterator<Item = &'a Run>) -> Vec<(usi
     reads
 }
 
-fn judge(manifest: &Manifest, id: ChunkId, (patch, news): (Vec<u8>, Option<News>)) -> Patched {
+fn judge(manifest: &Manifest, id: ChunkId, patch: Vec<u8>) -> Patched {
     let chunk = manifest.chunk(id);
     let file = &manifest.files()[chunk.file];
     let is_setting = !file.is_weights() && file.size <= SMALL_FILE_BYTES;
-    if patch.len() > TINY_PATCH_BYTES.max(chunk.len as usize / 2) && !is_setting {
-        return Patched { id, patch: Vec::new(), is_changed: true, secret: None };
-    }
-    let secret = news.map(|News { weight, offset, bytes }| {
-        let sample = Sample {
-            file: file.path.clone(),
-            offset: chunk.offset + u64::from(offset),
-            len: bytes.len() as u32,
-        };
-        // Anyone can read a header in the manifest.
-        let is_public =
-            sample.offset as usize + bytes.len() / 2 < manifest.header(chunk.file).map_or(0, str::len);
-        Secret { rank: (!is_public && is_varied(&bytes), file.is_weights(), weight), sample, bytes }
-    });
-    Patched { id, patch, is_changed: true, secret }
+    let is_kept = is_setting || patch.len() <= TINY_PATCH_BYTES.max(chunk.len as usize / 2);
+    Patched { id, patch: if is_kept { patch } else { Vec::new() }, is_changed: true }
 }
 
 async fn spot_check(version: &Published<'_>) -> Result<(), StoreError> {

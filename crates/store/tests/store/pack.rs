@@ -13,11 +13,10 @@ pub fn weights(len: usize) -> Vec<u8> {
 
 /// Checks every packed chunk, and returns the raw bytes that they stand for.
 pub async fn packed_bytes(store: &Store, model: &ModelRef) -> usize {
-    let record = store.record(model).await.unwrap();
-    assert!(record.is_packed());
+    assert!(store.record(model).await.unwrap().is_packed());
     let manifest = store.manifest(model).await.unwrap();
-    let ((index, key), mut total) = (store.open_pack(&record, &manifest).await.unwrap(), 0);
-    for (id, stretch) in (0..manifest.chunk_count()).filter_map(|id| Some((id, index.find(id, &key)?))) {
+    let (index, mut total) = (store.pack_index(&manifest).await.unwrap(), 0);
+    for (id, stretch) in (0..manifest.chunk_count()).filter_map(|id| Some((id, index.find(id)?))) {
         let (raw, outcome) = store.read_into(&stretch, Vec::new()).await;
         outcome.unwrap();
         assert_eq!(Digest::of(&raw), manifest.chunk(id).hash);
@@ -35,38 +34,6 @@ async fn a_pack_in_the_first_format_still_opens() {
     let store = open(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/floats-1"));
     let model = store.versions(None).await.unwrap().versions.remove(0).model;
     assert_eq!(packed_bytes(&store, &model).await, 184_039);
-}
-
-#[tokio::test]
-async fn a_pack_opens_only_for_someone_who_can_read_the_weights_in_one_of_their_places() {
-    let (root, secret, config) = (tempfile::tempdir().unwrap(), weights(20_000), weights(50_000));
-    for place in ["old", "new"] {
-        write(&root.path().join(place), &[("config", config.clone()), ("w.bin", secret.clone())]);
-    }
-    let store = open(root.path());
-    let [_, model] = [publish(&store, "old", "m").await, publish(&store, "new", "m").await];
-    store.pack(&model, |_, _| {}).await.unwrap();
-
-    let (part, mut coded) = (fs::read(pack_folder(root.path(), &model).join("0")).unwrap(), Vec::new());
-    secret.chunks(CHUNK_BYTES as usize).for_each(|chunk| chainload_codec::best().encode(chunk, &mut coded));
-    let stored = std::collections::HashSet::<_>::from_iter(part.windows(8));
-    assert!(!coded.windows(8).any(|it| stored.contains(it)));
-
-    fs::remove_file(root.path().join("new/w.bin")).unwrap();
-    assert_eq!(packed_bytes(&store, &model).await, 70_000);
-    let (record, manifest) = (store.record(&model).await.unwrap(), store.manifest(&model).await.unwrap());
-    write(root.path(), &[("old/w.bin", weights(20_000))]);
-    assert!(store.open_pack(&record, &manifest).await.is_err_and(|error| error.is_permanent()));
-}
-
-#[tokio::test]
-async fn no_pack_is_kept_under_a_key_that_anyone_could_guess() {
-    let root = tempfile::tempdir().unwrap();
-    write(root.path(), &[("m/w", [weights(2000), vec![0; 50_000]].concat())]);
-    let store = open(root.path());
-    let model = publish(&store, "m", "m").await;
-    assert_eq!(store.pack(&model, |_, _| {}).await.unwrap(), (52_000, 52_000));
-    assert!(!pack_folder(root.path(), &model).exists());
 }
 
 #[tokio::test]
