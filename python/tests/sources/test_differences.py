@@ -117,6 +117,13 @@ def test_a_node_with_memory_for_one_version_rebuilds_from_its_disk(training, clu
     assert training.load(second, agent) < 0.03
 
 
+def test_spent_differences_make_way_for_the_next(training):
+    training.expect_a_difference()
+    first, *later = (training.publish() for _ in range(5))
+    agent = training.agent(first, ram_size="8200KB")
+    assert all(training.load(ref, agent) < 0.03 for ref in later)
+
+
 def test_a_prefetch_to_disk_takes_the_difference(training, cluster):
     training.expect_a_difference()
     first, second = training.publish(), training.publish()

@@ -97,24 +97,17 @@ fn rebuild_chunk(rebuilder: &mut Rebuilder, id: ChunkId, len: u32, mut slot: Slo
 }
 
 impl Cache {
-    /// `None` if no tier has that much room free.
+    /// `None` if no tier has that much room free, even without the differences that no load is using.
     pub async fn admit_difference(
         &self,
         name: String,
         manifest: Arc<Manifest>,
         priority: Priority,
     ) -> Option<Arc<Fill>> {
-        let tier = {
-            let ledger = self.ledger();
-            let (free, sizes) = (
-                ledger.tiers.caps - ledger.plan(false, false).used,
-                Sizes::new(&manifest, ledger.tiers.granules),
-            );
-            let cached = ledger.versions.get(&manifest.digest()).map(|it| it.entries[0].replica.layout.home);
-            cached.or([Tier::Ram, Tier::Accel, Tier::Disk]
-                .into_iter()
-                .find(|&tier| sizes.whole(tier).fits_in(free)))?
-        };
+        let tier = self.tier_for_difference(&manifest).or_else(|| {
+            self.differences().into_iter().for_each(|digest| self.drop_difference(digest));
+            self.tier_for_difference(&manifest)
+        })?;
         let request = Request {
             name,
             manifest,
@@ -125,6 +118,16 @@ impl Cache {
             part: None,
         };
         self.admit(request, |_| {}).await.ok()
+    }
+
+    fn tier_for_difference(&self, manifest: &Arc<Manifest>) -> Option<Tier> {
+        let ledger = self.ledger();
+        let free = ledger.tiers.caps - ledger.plan(false, false).used;
+        let sizes = Sizes::new(manifest, ledger.tiers.granules);
+        let cached = ledger.versions.get(&manifest.digest()).map(|it| it.entries[0].replica.layout.home);
+        cached.or([Tier::Ram, Tier::Accel, Tier::Disk]
+            .into_iter()
+            .find(|&tier| sizes.whole(tier).fits_in(free)))
     }
 
     pub fn differences(&self) -> Vec<Digest> {
