@@ -2,6 +2,8 @@
 
 **The problem.** In five steps of a model in training, with the step before cached on every node, no chunk was reused. Storage and the wire carried about 90 times the bytes that had changed.
 
+The seal that this entry speaks of [was later dropped](packs.md#why-they-were-dropped).
+
 ## How it travels
 
 Only the chosen rows were built.
@@ -69,3 +71,21 @@ Memory that the virtual machine had never touched gave 2 GB/s, for any kind of l
 Making patches while hashing would save one read of three. That needs the headers before the manifest, and a folder before the digest.
 
 Each node reads the seal's samples itself, so a count of bytes shows 0.3% of a 64 MB model read twice in a domain. At full size it is the same 5 kB a node.
+
+## A separate review
+
+| what broke | fix |
+| --- | --- |
+| The seal's samples broke promise 5. | It is gone, and a patch's key rests on its base alone. A step now reads no byte of the version's files, and most tests refuse every such read. On a quiet machine 44 agents took a step in 1.4 s, with nothing read twice (one run). |
+| Spent differences stayed a minute and filled the free room. With 2.5% of a tier to spare, the third quick step and all after it were fetched whole. | A difference that finds no room drops those that no load is using. |
+| Tests let whole chunks through once any node had asked for the patches, so one late node could fail them. | Those chunks now fail for good. |
+
+What held, on real agents: a kill around each of eight steps, with and without `--early`, on nodes with memory for one to three versions; other shards, and chunks of 5001 bytes to 4 MiB;
+a base that is only a part, or only on disk after a reboot; a rollout; `gc` of a base that a node still holds; and nodes with and without a base behind a late index, with no chunk read twice.
+No hidden name showed in `ls`, `status`, `history` or the metrics. By reading only: a numbered move repeats only writes whose text cannot differ, and the HTTP client repeats none. `run --follow` was not tried.
+
+Left as they are:
+
+- Publishing a step's difference again deletes the old one, which later steps' indexes still name. A node that is several steps behind then loads whole.
+- `evict` leaves a version's difference until its minute is over.
+- While a difference comes, `status` shows the load as restoring, at 0%. `history` does not count the difference's bytes.

@@ -57,7 +57,7 @@ By reading only: a mount's thread writes to a lent slot under the lock that its 
 
 Left as it is: `--max-storage-rate` counts raw bytes, which errs on the store's side. In a bucket, a policy for the files' prefix did not cover their pack.
 
-## Seals
+## Seals, which were built and then dropped
 
 That last point was a leak, and a line in the manual is no fix. `publish` writes only under `.chainload/`, so the copy must guard itself. Only the last row was built.
 
@@ -72,3 +72,20 @@ That last point was a leak, and a line in the manual is no fix. `publish` writes
 Even steps alone were the first plan. A merged adapter changes about a tenth of the bytes, so 16 of them would all miss in one case of five. Hence a sample from each kind of tensor.
 The index lists the samples, so the choice can improve with no new format. That costs a head one more round trip, inside the half second that it already allowed the index.
 Each head reads the same samples, so a count of bytes shows a few kilobytes read twice in a domain. And a pack no longer loads once its files are gone, which is the point.
+
+### Why they were dropped
+
+A separate review found that those samples broke promise 5: an outside log showed 0.2 to 0.7% of a model read twice in a domain, and two tests had been loosened to allow it.
+The seal also still leaked a fine-tune that missed every sample, while the manual said that it was safe. The code is in 9c0909e2. These mends were weighed on paper:
+
+| option | why not |
+| --- | --- |
+| One node opens the seal, and passes the key to its peers | Its samples are still read twice whenever their chunks are read raw, as by a node with no base. |
+| Leave the sampled chunks out, let the chains carry them, and derive the key from those | It keeps the promise. But every head waits for up to 64 chunks to go around before its first packed read, a part must fetch chunks that it does not want, and the fine-tune still leaks. |
+| Seal only in buckets | That breaks the promise just where it is hardest to see. |
+| Wrap the key under the fleet's secret | It leaks nothing, and is the one to build if a policy proves too much to ask. But every trainer would hold the secret, and with none given the pack is open anyway. |
+
+So **a bucket's policy for the files' prefix again does not cover their pack.** `publish` warns of that, and [the manual](../docs/security.md#packs-and-differences) gives the one rule that closes it. Both tests are restored.
+
+The 64 agents seemed to have slowed from 12.0 s to 12.5 to 12.7 with the seal. In alternate runs on one quiet machine, the commit before it took 12.6, 12.3 and 12.2 s, and the one that drops it 12.4, 12.3 and 12.6, with nothing read twice.
+So the earlier code is as slow there, and no regression shows.
