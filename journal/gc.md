@@ -55,5 +55,5 @@ Left as they are:
 
 - The fleet is asked once, so a load that begins while `gc` hashes may lose its version. That has been retired for the whole grace by then.
 - An agent tells its last eight loads of a name, so a rarely used version among busier ones can be missed.
-- Of two `gc`s, one may fail on a file that the other has just deleted, or call a version restored that the other is freeing.
+- Of two `gc`s, one may fail on a file that the other has just deleted. One could also call a version restored that the other was freeing, until restoring took a publisher's precautions.
 - A tag's history lacks what 0.2.0 had set, once the tag has moved. 0.2.0 takes a removed tag for a damaged one.

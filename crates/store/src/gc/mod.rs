@@ -19,7 +19,7 @@ use crate::{
     catalog::manifest_path,
     record::record_path,
     retry::retrying,
-    sweep::{Sweep, unix_seconds},
+    sweep::{Lookout, Sweep, unix_seconds},
 };
 
 /// What `gc` does with one version.
@@ -68,10 +68,15 @@ impl Store {
     async fn mark(&self, version: &mut PublishedVersion, since: Option<u64>) -> Result<(), StoreError> {
         let model = &version.model;
         if since.is_none() {
-            // A run that was killed may have begun to free it.
+            // Another run may be freeing it, or have been killed at that.
+            let lookout = Lookout::post(self).await?;
             retrying(|| async { self.check_files(model, &self.manifest(model).await?).await }).await?;
+            lookout.around(&[record_path(model)], self.mark_retired(model, None)).await?;
+        } else {
+            self.mark_retired(model, since).await?;
         }
-        self.mark_retired(model, since).await.map(|()| version.record.retired_unix_seconds = since)
+        version.record.retired_unix_seconds = since;
+        Ok(())
     }
 
     /// A version stays, with all that it shares, unless its record `may_go`.

@@ -292,6 +292,16 @@ async fn a_publish_beside_gc_fails_or_else_loads() {
 }
 
 #[tokio::test]
+async fn a_gc_beside_another_restores_only_what_loads() {
+    race_with_gc(async |store, model| {
+        let verdicts = store.gc(&Policy { keep_newest: 1, ..ruthless() }).await?;
+        let is_restored = verdicts.iter().any(|it| it.error.is_none());
+        is_restored.then_some(model.clone()).ok_or(StoreError::UnknownVersion(model))
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_tag_beside_gc_fails_or_else_loads() {
     race_with_gc(async |store, model| store.tag(&model, "prod").await.map(|_| model)).await;
 }
