@@ -55,7 +55,7 @@ The retired test for an agent that never joined was expected to fail, and nothin
 ## Ten minutes were a wrong answer too
 
 A node that was away for a repair came back with a version that `evict --fleet` had called gone. A note on standard error does not help a script.
-So an agent now counts until an operator forgets it, or it is back under its name. Listings and `prefetch` only name it after ten minutes, as before.
+So an agent now counts until an operator forgets it, or it is back under its name. That is for `evict`. The other commands only name it after ten minutes, since 0.2.0 documents that they then succeed.
 
 | option | outcome |
 | --- | --- |

@@ -50,8 +50,10 @@ impl Commander {
             (member, outcome.unwrap_or(Outcome::NoAnswer))
         });
         let mut outcomes: Vec<_> = commands.buffer_unordered(MAX_QUESTIONS_AT_ONCE).collect().await;
-        outcomes.extend(fleet.away.into_iter().map(|member| (member, Outcome::NoAnswer)));
-        Report { outcomes, rollouts: fleet.rollouts, registry_error: fleet.doubt }
+        if matches!(action, Action::Evict | Action::EvictDryRun) {
+            outcomes.extend(fleet.away.drain(..).map(|member| (member, Outcome::NoAnswer)));
+        }
+        Report { outcomes, away: fleet.away, rollouts: fleet.rollouts, registry_error: fleet.doubt }
     }
 
     /// A peer's word is enough, since only an administrator of its node can have made it ask.

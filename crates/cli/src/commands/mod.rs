@@ -85,7 +85,7 @@ pub enum Command {
     Evict(manage::EvictArgs),
     /// Give up nodes or a disk that have gone for good, or a lost list of pins
     ///
-    /// A node that is absent may come back with its copies, so it fails `pin`, `unpin` and `evict` until you forget it
+    /// A node that is absent may come back with its copies, so it fails `evict` until you forget it
     /// with --nodes or --domains. It counts again if it returns.
     ///
     /// Without those, this is about the local node. While a disk tier that it has used is off or not mounted, `evict` fails. While its list of pins is

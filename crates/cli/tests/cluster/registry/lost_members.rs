@@ -349,6 +349,8 @@ fn an_agent_fails_commands_however_long_it_is_away_until_it_is_forgotten_or_back
             assert!(code == 0 && said.contains("10 minutes, and not counted: node-1-0"), "{said}");
             let (code, said) = evict_everywhere(&cluster, &model)?;
             assert!(code == 1 && said.contains("node-1-0") && said.contains("chainload forget"), "{said}");
+            let (code, said) = outcome(&cluster, 0, &["unpin", &model.reference, "--fleet"])?;
+            assert!(code != 1 && said.contains("10 minutes away: node-1-0"), "{code}: {said}");
         }
         if !is_back {
             assert_eq!([forget()?.0, forget()?.0, evict_everywhere(&cluster, &model)?.0], [0; 3]);
