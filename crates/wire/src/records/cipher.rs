@@ -92,3 +92,28 @@ impl Cipher {
 fn header_of(content: &[u8]) -> [u8; HEADER_BYTES] {
     (content.len() as u32).to_le_bytes()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The specification's second test vector for each strength. A tag depends on every byte before it.
+    #[test]
+    fn the_cipher_gives_the_published_answers() {
+        let published = [
+            (16, 0x5795544301997f93621b278809d6331b, 0x1aebc200804f405cab637f2adebb6d77),
+            (32, 0x72120c2ea8236180d67859001f472907, 0x635d391828520bf1512763f0c8f5cdbd),
+        ];
+        for (key_bytes, start, tag) in published {
+            let [key, iv] = [0, 16].map(|first| std::array::from_fn(|at| first + at as u8));
+            let mut cipher = Cipher { key, iv, ..Cipher::new(key_bytes, &key) };
+            let mut sealed = [0; 120];
+            let found = with_next!(cipher, |aead| {
+                let mut encryptor = aead.encryptor(&[1, 2, 3, 4].repeat(2));
+                encryptor.update(&[4, 5, 6, 7].repeat(30), &mut sealed);
+                encryptor.finalize()
+            });
+            assert_eq!([sealed.as_chunks().0[0], found].map(u128::from_be_bytes), [start, tag]);
+        }
+    }
+}
