@@ -338,3 +338,13 @@ A separate review read both.
 
 - **`uneven` 3303 plays 32 orders, and may fail 5,** as the build before did. Its one pinned order had passed by luck, and now fails: see [successions](successions.md).
 - **`adapters_hardly_delay_a_restart` allows 1.001 copies again.** It had been given room for hedges after it failed.
+- **`a_rack_does_not_go_back_to_a_collapsed_planner` lost its rack of two after that failed,** in 3 rounds of 8. A separate review found that weaker, and wrote the case again as an expected failure.
+  It also found the test of 3303 weaker for the one order that had passed, though it plays 31 more.
+
+## With the rings for parts
+
+A separate review read both.
+
+- **`what_nobody_wants_is_not_read…` allows `received < 1.002`,** where it asked for 1.0. As strict: one needless chunk would make it 1.0033.
+- **The simulated reader drops a dead agent's offer of a folder that lacks its part.** The real client drops every such offer, so that is right. But it also stopped checking that a whole version's folder is whole then.
+  With the excuse kept to parts, `parts` 5500 to 5999 pass.

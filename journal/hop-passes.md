@@ -111,3 +111,11 @@ An outside check ran on the new build alone.
 | 400 servers, random bytes | 58 s | **63.0**, once |
 
 The last two have chunks of 32 KiB, and spend 35 to 43 CPU-s a GB. In a profile of 40 such agents, the hop, cipher, codec and hash were 4% together, the kernel 53%, the chains and their sets 13%, and the runtime 9%.
+
+## A separate review
+
+- **The records.** Each direction has its own key, the nonce counts records, the length is authenticated, and no byte is handed on before its tag is checked. We found no fault.
+  The library's README cites RFC 10032. A test now has the specification's vectors, which other implementations give too. The library chooses its instructions at run time, but tunes for the machine that builds it.
+- **The codec.** Its new `unsafe` code takes no pointers. For 72,000 inputs, some made to fool the guess, the portable, AVX2 and AVX-512 code gave the same bytes, and none came from the unzeroed buffer.
+  0.2.0 and this build read each other's full codings. Every cut coding was refused, and 2.6 million altered or repeated ones caused no panic.
+- **Not shown.** Nothing was compiled for ARM64 or musl, since the machine has neither target. `disk/reading.rs` holds its sink's lock only between reads, but that was only read, and has no test.

@@ -72,6 +72,22 @@ Our own checker's `parts` stretch found that trimming ended an early reader of a
 - **Finished loaders did not lend,** since once nothing was left to read when one had finished. With the inquiry's haste, that failed 9 of the first 1,000 random seeds.
 - **"Wait" counted as hope for every part.** Two seeds in 1,900 then waited over a minute behind a mate that they could not reach. It now counts only for a node with no upstream, while no failure is known.
 
+## A separate review
+
+It ran real agents on shaped links, at a load average of 80 to 200, once each. Every reader got the right bytes, and every load on a live node ended.
+
+| tried | found |
+| --- | --- |
+| 14 nodes: 2, 3, 5 and 7 parts, overlapping patterns beside whole loads, cancelled and staggered readers, seven loads on each node, and a class that storage refuses | No rack read a chunk twice. Links took in at most 1.05 of what was asked for, but 1.27 with seven parts of which most had 1.4 MB. That was not traced. |
+| Crashes, freezes, reboots and no etcd, together | All live nodes loaded. |
+| 64 classes of experts, in 2,000 files | 18.5 s, where storage needs 16. One copy was read, links took in 1.10, and the busiest agent used a fifth of a core. A real model has a hundred times as many chunks, which was not tried. |
+| **64 nodes that each want a random quarter** | 34.8 s, and 27.7 on a later build. Links took in 1.72 and 1.40. The first run had some 280 verdicts, and changed its fleet planner. Agents logged 13 and 4 reads of storage that timed out, and racks read 0.2% again though no fault was injected. We suspect full queues, but did not show it. Not mended. |
+| `split-replicas`, seed 4, cold, on a later build | 37.5 s. That does not explain the 41.6 s above, which stays a miss. |
+| Simulated: whole loads beside a holder of a half or a tenth, whose link has 1% to 50% | 21 to 24 s, against 23 to 29 beside a whole holder; but 32.7 for a tenth at 1%. No rack read again. |
+
+**`split_replicas_go_round_their_faults` plays one order, and others miss its limit.** Of twelve, three were over its 43.3 s, with 43.6, 44.5 and 47.0, and a fourth was on the line. The best took 37.9.
+Two of the three other orders that were first tried had missed too.
+
 ## What remains
 
 - Two of the simulator's first 6,000 seeds of `parts` fail, neither on promise 5. Two more are mended. In 4967, "wait" slowed the backstop although nothing was granted.

@@ -59,3 +59,21 @@ The new fields now travel in the annex, so a run with no fault sends the same by
 
 - **A false verdict of half speed can last.** In a rack of two, the mate then exports everything, and has only half of its upload left for the node that was judged. One order of 64 took 32 s for 23.
 - **Agents that all keep stopping** take 62 s in the simulator, with these mends or without, where 50.5 is the goal. Copies fell from 1.15 to 1.11.
+
+## A separate review
+
+On 12 real agents, every load was right through crashes in turn, pauses of up to 0.7 s, and disks that fed a ring while others rotted, froze or died. The pauses caused no second read.
+No rule that proves a link's fall was changed or added. But **a recalled peak is new evidence for those rules.** Six nodes that rebooted onto links 25 times slower read 12% again, and none before. At 17 and 4 times, they read nothing again.
+
+**A large fleet pays for keeping its planner.** These are the slowest healthy waits in 22 racks, in seconds, on a busy machine. The floor is 3.2 s, and no rack read a chunk twice.
+
+| | without that rule | with it |
+| --- | --: | --: |
+| no fault | 3.8 | 3.7 |
+| the two senior racks freeze | 6.0 | 9.3 |
+| two racks are cut off, and load (their own wait) | 5.2 | 8.1 |
+| five senior racks and etcd are lost | 5.8 | 9.7 |
+| three senior racks' links fall to 2%, behind plain queues; three seeds | 7.2, 6.8, 9.3 | **15.1**, 6.7, **18.9** |
+
+The last row breaks promise 6. In its first run the racks left the planner after 11 s, where they had after 3. Its queue holds about 5 s, so it is probably late and never silent for long enough.
+The rule should tell a slow link from a busy thread. That was not tried, since only 2,400 agents could show that the collapse does not return. No test has this case yet.
