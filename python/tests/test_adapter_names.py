@@ -31,6 +31,13 @@ def test_only_an_exact_version_of_a_listed_name_is_allowed(ref):
     ("base", "doubt"),
     [
         ("org/m", None),
+        ("Org/M", None),
+        ("/data/models/m/", None),
+        ("./m", None),
+        ("/cache/hub/models--org--m/snapshots/0e9e39f2", None),
+        ("/cache/hub/models--other--m/snapshots/0e9e39f2", "add it to --served-model-name"),
+        ("/data/m/checkpoint-500", "add it to --served-model-name"),
+        ("other/m", "add it to --served-model-name"),
         (f"any@{DIGEST}", None),
         (f"/dev/shm/chainload-ram/{DIGEST}/", None),
         (f"org/m@{'b' * 64}", "another version"),

@@ -36,6 +36,8 @@ def open(
     end_if_spoilt: bool = True,
     timeout: float | None = None,
     on_progress: Callable[[Progress], object] | None = None,
+    # Other versions, which the caller holds. The agent refuses a load that can never fit beside them.
+    _beside: Iterable[str] = (),
 ) -> Model:
     """Waits until `ref` is verified and in memory, through any absence of the agent, and leases it.
 
@@ -66,6 +68,8 @@ def open(
     is_whole = only is None and tensors is None and ranges is None
     part = None if is_whole else part_of(only or (), places, ranges or {})
     request: dict[str, object] = {"op": "load", "model": ref, "tier": tier} | ({"part": part} if part else {})
+    if others := list(_beside):
+        request["with"] = others
 
     def load(early: bool, may_queue: bool) -> Model:
         model = ask(

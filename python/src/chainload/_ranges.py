@@ -56,7 +56,11 @@ def zeros(size: int) -> memoryview:
 
 
 def unreadable(size: int) -> memoryview:
-    _call("mprotect", addresses := zeros(size), PROT_NONE)
+    return make_unreadable(zeros(size))
+
+
+def make_unreadable(addresses: memoryview) -> memoryview:
+    _call("mprotect", addresses, PROT_NONE)
     return addresses
 
 

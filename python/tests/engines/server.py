@@ -34,6 +34,8 @@ RELEASES = {
         "TRITON_INTERPRET": "1",
     },
 }
+# For a server that imports a module of this folder.
+OUR_MODULES = {"PYTHONPATH": f"{Path(__file__).parent}:{ENVIRONMENT.get('PYTHONPATH', '')}"}
 WARM = "Chainload: warm, and taking each shard"
 FIRST = "Chainload: the weights come before the warm-up, because "
 QUESTION = {"prompt": "The capital of France is", "temperature": 0, "max_tokens": 24, "stream": True}

@@ -11,7 +11,7 @@ import pytest
 from cases import small, trained
 from conftest import wait_until
 from endpoints import QUESTIONS, SETTINGS, post
-from server import ENVIRONMENT, Server
+from server import OUR_MODULES, Server
 from smollm import checkpoint
 from traffic import FOLLOW, NAMED, TOLERANCE, ask, leased, room_for_two, servers, swap_ten_times, tag, write
 
@@ -105,9 +105,8 @@ def test_a_request_that_goes_around_the_middleware_is_refused(cluster):
     publish(cluster, count=1)
     # The last that is given comes first, and `run` adds ours to the end.
     launcher = ["sh", "-c", 'exec "$@" --middleware=side_door.SideDoor', "sh"]
-    variables = {"PYTHONPATH": f"{Path(__file__).parent}:{ENVIRONMENT.get('PYTHONPATH', '')}"}
     with Server(
-        cluster.add_agent(), "m:prod", FOLLOW, flags=FLAGS, variables=variables, wrapper=launcher
+        cluster.add_agent(), "m:prod", FOLLOW, flags=FLAGS, variables=OUR_MODULES, wrapper=launcher
     ) as server:
         server.answer()
         with pytest.raises(AssertionError, match="500"):
@@ -152,7 +151,7 @@ def test_a_swap_that_fails_on_one_rank_ends_the_server_with_no_answer(cluster):
     flags = [*FLAGS, "--tensor-parallel-size=2", "--worker-extension-cls=forgetful.Worker"]
     variables = {
         "FAIL_TO_LOAD": "1",
-        "PYTHONPATH": f"{Path(__file__).parent}:{ENVIRONMENT.get('PYTHONPATH', '')}",
+        **OUR_MODULES,
     }
     with Server(cluster.add_agent(), "m:prod", FOLLOW, flags=flags, variables=variables) as server:
         server.answer()

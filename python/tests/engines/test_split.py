@@ -2,15 +2,20 @@
 
 import json
 import re
+import signal
+import subprocess
+import sys
+import time
 from contextlib import ExitStack, contextmanager
-from pathlib import Path
 from urllib.request import urlopen
 
 import pytest
 import torch
 from cases import small, trained, without
-from safetensors.torch import load, load_file
-from server import ENVIRONMENT, RELEASES, Server, reserve_port
+from quantised import FORMATS, quantised
+from safetensors.torch import load, load_file, save
+from server import ENVIRONMENT, OUR_MODULES, RELEASES, Server, reserve_port
+from test_engines import EMBED, ORIGINAL, parse
 
 pytestmark = pytest.mark.timeout(1800)
 
@@ -76,10 +81,7 @@ def test_each_stage_of_a_pipeline_takes_in_little_more_than_it_reads(cluster, ki
 
 def test_each_rank_has_its_own_experts_and_takes_in_little_more(cluster, tmp_path):
     files = trained(small("qwen3_moe", "60MB", num_experts=16, moe_intermediate_size=4096), 1)
-    variables = {
-        "PARAMETERS_DIR": str(tmp_path),
-        "PYTHONPATH": f"{Path(__file__).parent}:{ENVIRONMENT.get('PYTHONPATH', '')}",
-    }
+    variables = OUR_MODULES | {"PARAMETERS_DIR": str(tmp_path)}
     taken = check(cluster, files, [*EXPERTS, "--worker-extension-cls=telltale.Worker"], variables)
     source = tensors_of(files)
     for rank in range(2):
@@ -114,3 +116,55 @@ def test_a_withheld_tensor_is_refused_in_a_part_too(cluster):
     ref = cluster.publish("m", without(small("llama"), "model.layers.1.self_attn.k_proj.weight"))
     with Server(cluster.add_agent(), ref, SPLIT, flags=PIPELINE) as server:
         assert "leaves all or part of model.layers.1.self_attn.qkv_proj.weight" in server.await_failure()
+
+
+def test_an_embedder_keeps_the_layer_that_lies_beside_its_shards(cluster):
+    files = {str(it.relative_to(ORIGINAL)): it.read_bytes() for it in ORIGINAL.rglob("*") if it.is_file()}
+    modules = json.loads(files["modules.json"])
+    modules.insert(2, {"path": "2_Dense", "type": "sentence_transformers.models.Dense"})
+    files |= {
+        "modules.json": json.dumps(modules).encode(),
+        "2_Dense/config.json": b'{"in_features": 384, "out_features": 384, "bias": false}',
+        "2_Dense/model.safetensors": save({"linear.weight": torch.randn(384, 384)}),
+    }
+    ref, agent = cluster.publish("m", files), cluster.add_agent()
+    split, plain = (
+        parse(agent.command("run", ref, *it, "--", *EMBED, "vllm", "{}", env=ENVIRONMENT))
+        for it in (SPLIT, [])
+    )
+    assert split == plain
+
+
+@pytest.mark.parametrize("is_other_version", [False, True])
+def test_a_part_that_can_never_fit_beside_what_run_holds_is_refused(cluster, is_other_version):
+    files, notes = small("llama", "1GB", num_hidden_layers=16), {"notes.txt": bytes(15_000_000)}
+    ref = cluster.publish("m", files if is_other_version else files | notes)
+    flags = [f"--with=notes={cluster.publish('notes', notes)}"] * is_other_version
+    with Server(cluster.add_agent(ram_size="30MB"), ref, SPLIT + flags) as server:
+        while server.process.poll() is None:
+            assert "this rank's weights: queued" not in server.log() and not server.is_healthy()
+            time.sleep(0.05)
+        assert "TooLarge" in server.await_failure()
+
+
+@pytest.mark.parametrize("form", FORMATS)
+def test_a_quantised_checkpoint_passes_the_checks_and_answers_as_a_plain_start(cluster, form):
+    ref, agent = cluster.publish("m", quantised(small("qwen2", "1GB"), form)), cluster.add_agent()
+    with Server(agent, ref, SPLIT) as split, Server(agent, ref) as plain:
+        assert split.log_probabilities() == plain.log_probabilities()
+
+
+def test_a_tensor_that_is_kept_from_the_rehearsal_gives_no_zeros():
+    program = """
+import resource, torch
+from chainload import TensorPlace
+from chainload.vllm.rehearsal import Rehearsal
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+rehearsal = Rehearsal({"f": 8}, 0)
+with rehearsal.of(torch.nn.Linear(1, 1)):
+    kept = rehearsal.stand_in(TensorPlace("w", "F32", (2,), "f", 0, 8))
+print("rehearsed", flush=True)
+print(kept.tolist())
+"""
+    result = subprocess.run([sys.executable, "-c", program], stdout=subprocess.PIPE, text=True)
+    assert (result.returncode, result.stdout) == (-signal.SIGSEGV, "rehearsed\n")

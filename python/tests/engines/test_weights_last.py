@@ -6,7 +6,7 @@ import sys
 import pytest
 from cases import CASES, COMPILED, ODD_LAYERS, TIED, TWO_RANKS, small, trained, without
 from safetensors.torch import load, save
-from server import FIRST, RELEASES, Server
+from server import FIRST, OUR_MODULES, RELEASES, Server
 
 pytestmark = pytest.mark.timeout(1800)
 
@@ -128,3 +128,9 @@ def test_a_withheld_tensor_is_refused_also_after_a_restart(
 def test_it_is_refused_in_a_plain_start_of_an_unproven_engine_too(cluster, kind, tensor, parameter):
     with Server(cluster.add_agent(), cluster.publish("m", without(small(kind), tensor))) as server:
         assert f"leaves all or part of {parameter} without values" in server.await_failure()
+
+
+def test_values_that_the_model_sets_itself_are_not_missed(cluster):
+    ref, flags = cluster.publish("m", small("llama")), ["--worker-extension-cls=padded.Worker"]
+    with Server(cluster.add_agent(), ref, flags=flags, variables=OUR_MODULES) as server:
+        assert server.log_probabilities()

@@ -152,8 +152,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     signals::pass_on_sigpipe(&mut command);
     let release = args.vllm.follow.then(Release::listen).transpose()?;
     let (asked, first) = (&versions[0].model, client.arriving(&models[0], &leases[0]));
-    args.vllm
-        .apply(&mut command, vllm::Launch { asked, first, options: &options, release: release.as_ref() });
+    let launch =
+        vllm::Launch { asked, first, others: &models[1..], options: &options, release: release.as_ref() };
+    args.vllm.apply(&mut command, launch);
     // A lease that is to end before the command does must have no copies.
     leases.iter().skip(release.is_some().into()).try_for_each(hand_down)?;
     let mut awaited = Vec::new();

@@ -29,6 +29,7 @@ from .revision import revision_of
 
 EXACT = re.compile(r"([\w./-]{1,128})@[0-9a-f]{64}", re.ASCII)
 DIGEST = re.compile(r"[0-9a-f]{64}")
+IN_HUB_CACHE = re.compile(r"models--([^/]+)/snapshots/[^/]+$")
 SAGEMAKER_HEADER = b"x-amzn-sagemaker-adapter-identifier"
 SETTINGS_FILE = "adapter_config.json"
 # For each step of a load. It outlasts a restart of the agent.
@@ -197,10 +198,21 @@ def doubt_of_base(adapter: Path, names: list[str], revision: str) -> str | None:
         base = json.loads((adapter / SETTINGS_FILE).read_bytes())["base_model_name_or_path"].rstrip("/")
     except (AttributeError, LookupError, TypeError, ValueError):
         return f"its {SETTINGS_FILE} has no base_model_name_or_path; make that one of {names}"
-    if digest := DIGEST.search(base):
+    if (digest := DIGEST.search(base)) and base not in names:
         return None if digest[0] in revision else f"it was made for another version, {base}"
+    if base in names or any(_is_named(base, it) for it in names):
+        return None
     advice = "if that is this model, add it to --served-model-name"
-    return None if base in names else f"it was made for {base!r}, which is none of {names}; {advice}"
+    return f"it was made for {base!r}, which is none of {names}; {advice}"
+
+
+def _is_named(base: str, name: str) -> bool:
+    """PEFT records what the trainer was given: a name on the hub, a folder of its cache, or a download."""
+    if cached := IN_HUB_CACHE.search(base):
+        base = cached[1].replace("--", "/")
+    elif base.startswith(("/", "./", "../")) and not name.startswith("/"):
+        base, name = Path(base).name, Path(name).name
+    return base.casefold() == name.casefold()
 
 
 def lease_adapter(ref: str, settings: launch.Launch) -> Model | None:

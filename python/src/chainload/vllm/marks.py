@@ -7,6 +7,7 @@ would answer from whatever was in their memory. So we mark those before the load
 
 import re
 from collections.abc import Iterator
+from contextlib import nullcontext
 from typing import Any
 
 from .missing import refuse_unfilled
@@ -23,9 +24,16 @@ ALWAYS_STORED = re.compile(r"bias|(w13_|w2_)?(q?weight(_packed|_scale_inv)?|scal
 
 
 def check_plain_loads() -> None:
+    from vllm.model_executor.model_loader import base_loader
     from vllm.model_executor.model_loader.default_loader import DefaultModelLoader
 
-    load = DefaultModelLoader.load_weights
+    build, load = base_loader.initialize_model, DefaultModelLoader.load_weights
+
+    def initialize_model(vllm_config: Any, *args: Any, **kwargs: Any) -> Any:
+        from .defaults import noting_defaults
+
+        with noting_defaults() if revision_of(vllm_config.model_config.model) else nullcontext():
+            return build(vllm_config, *args, **kwargs)
 
     def load_weights(loader: Any, model: Any, model_config: Any) -> None:
         is_judged = revision_of(model_config.model) and not or_doubt(lambda: _mark(model))
@@ -33,7 +41,7 @@ def check_plain_loads() -> None:
         if is_judged:
             refuse_unfilled([name for name, words in _marked_words(model) if (words == MARK).any()])
 
-    DefaultModelLoader.load_weights = load_weights
+    base_loader.initialize_model, DefaultModelLoader.load_weights = initialize_model, load_weights
 
 
 def _mark(model: Any) -> str | None:
@@ -65,8 +73,10 @@ def _always_stored(layer: Any, prefix: str = "") -> Iterator[tuple[str, Any]]:
     from vllm.model_executor.layers.linear import LinearBase
     from vllm.model_executor.layers.vocab_parallel_embedding import VocabParallelEmbedding
 
+    from .defaults import has_defaults
+
     for name, it in layer.named_parameters(recurse=False):
-        if not ALWAYS_STORED.fullmatch(name):
+        if not ALWAYS_STORED.fullmatch(name) or has_defaults(it):
             continue
         if isinstance(layer, VocabParallelEmbedding):
             if getattr(it, "output_dim", None) == 0 != getattr(it, "packed_dim", None):

@@ -15,7 +15,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
 from .._errors import Error
-from .._ranges import Range, zeros
+from .._ranges import Range, make_unreadable, zeros
 from .._tensors import TensorPlace, as_tensor
 from .coverage import spans
 
@@ -49,6 +49,9 @@ class Rehearsal(TorchDispatchMode):  # type: ignore[misc]
             raise Error(f"{name} gets its memory only as it loads, as with --quantization")
         with self:
             yield
+        # Some loaders keep a weight until its scale comes, even from one load to the next.
+        for addresses in self._files.values():
+            make_unreadable(addresses)
         if changed := before ^ _outline(model):
             raise Error(f"its load replaces {min(changed)[0]}")
 

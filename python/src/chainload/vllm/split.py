@@ -20,7 +20,7 @@ from unittest.mock import patch
 
 from .._client import contents_of, open
 from .._contents import Contents
-from .._errors import Error
+from .._errors import Error, WeightsLost
 from .._model import Model
 from .._progress import Progress
 from .._ranges import Range, merged, unreadable
@@ -38,10 +38,11 @@ LINGER_SECONDS = 5
 def load_only_what_is_read() -> None:
     """Unlike most hooks, it ends the process if it does not fit."""
     from vllm.model_executor.model_loader.default_loader import DefaultModelLoader
-    from vllm.transformers_utils import config
+    from vllm.transformers_utils import config, repo_utils
 
     split = _Split(json.loads(os.environ[VARIABLE]))
     load, describe = DefaultModelLoader.load_weights, config._read_safetensors_metadata_in_dir
+    find = repo_utils.try_get_local_file
 
     def load_weights(loader: Any, model: Any, model_config: Any) -> None:
         load_plainly = functools.partial(load, loader, model, model_config)
@@ -56,13 +57,22 @@ def load_only_what_is_read() -> None:
             return describe(folder)
         return {it.name: {"dtype": it.dtype, "shape": list(it.shape)} for it in split.tensors}
 
+    def find_or_fetch(model: str | Path, file_name: str, *args: Any, **kwargs: Any) -> Any:
+        """vLLM goes on without weights that it misses beside the shards, such as an embedder's last layer."""
+        found = find(model, file_name, *args, **kwargs)
+        return split.side_file(file_name) if found is None and split.is_at(model) else found
+
     DefaultModelLoader.load_weights, config._read_safetensors_metadata_in_dir = load_weights, headers
+    repo_utils.try_get_local_file = find_or_fetch
 
 
 class _Split:
     def __init__(self, settings: dict[str, Any]) -> None:
         self._ref, self._folder, self._socket = (settings["first"][it] for it in ("model", "path", "socket"))
         self._options = {it: settings[it] for it in ("tier", "wait_for_room", "timeout")}
+        # These stay leased for as long as we run.
+        self._held_files: list[str] = settings["first"].get("part", {}).get("only", [])
+        self._held_versions: list[str] = settings["others"]
 
     def is_at(self, path: str | Path) -> bool:
         return bool(os.path.realpath(path) == os.path.realpath(self._folder))
@@ -72,6 +82,16 @@ class _Split:
         return self._contents.tensors(
             it for it in self._contents.sizes if re.fullmatch(r"[^./][^/]*\.safetensors", it)
         )
+
+    def side_file(self, name: str) -> Path | None:
+        """Loads a file that the folder leaves out, if the version has it."""
+        try:
+            if (name := os.path.normpath(name)) not in self._contents.sizes:
+                return None
+            self._held_files.append(name)
+            return self._fetch({}).path / name
+        except Exception as cause:
+            raise WeightsLost(f"cannot load {name}: {cause}") from cause
 
     def load(self, loader: Any, model: Any, model_config: Any, load_plainly: Callable[[], None]) -> None:
         from .rehearsal import Rehearsal
@@ -113,6 +133,7 @@ class _Split:
         return contents_of(self._ref, self._socket, lambda: self._options["timeout"])
 
     def _fetch(self, ranges: dict[str, list[Range]]) -> Model:
+        """It asks for all that we hold too, or else it might queue for room that only our exit would free."""
         due = time.monotonic() + BETWEEN_REPORTS_SECONDS
 
         def report(progress: Progress) -> None:
@@ -121,7 +142,15 @@ class _Split:
                 due = time.monotonic() + BETWEEN_REPORTS_SECONDS
                 log.info("Chainload: this rank's weights: %s", progress)
 
-        return open(self._ref, socket=self._socket, ranges=ranges, on_progress=report, **self._options)
+        return open(
+            self._ref,
+            socket=self._socket,
+            only=self._held_files,
+            ranges=ranges,
+            on_progress=report,
+            _beside=self._held_versions,
+            **self._options,
+        )
 
     def _giving(self, loader: Any, make: Callable[[TensorPlace], Any]) -> Any:
         """A context in which `loader` takes our tensors from `make`."""

@@ -90,6 +90,7 @@ impl Flags {
     pub fn apply(&self, command: &mut Command, launch: Launch) {
         let settings = serde_json::json!({
             "first": launch.first,
+            "others": launch.others,
             "tier": launch.options.tier,
             "wait_for_room": !launch.options.no_wait,
             "timeout": launch.options.timeout.map(|it| it.as_secs_f64()),
@@ -128,6 +129,8 @@ fn tag(model: &AnyRef) -> Option<&str> {
 pub struct Launch<'a> {
     pub asked: &'a AnyRef,
     pub first: Arriving,
+    /// Those of `--with`.
+    pub others: &'a [ModelRef],
     pub options: &'a LoadOptions,
     pub release: Option<&'a Release>,
 }
