@@ -30,7 +30,7 @@ So the client maps only the pages of its ranges, into addresses that are otherwi
 ## Leases
 
 Each rank asks for its own ranges, and parts on a node share their bytes. If ranks kept their leases, then on a node too small for their union one would queue for ever behind another.
-So a lease ends once vLLM has its copy. A part that fits the tier, but not beside `run`'s lease on the small files, still queues until `--timeout`.
+So a lease ends once vLLM has its copy. A part that fits the tier, but not beside `run`'s lease on the small files, at first queued until `--timeout`.
 Our first test met that: 28 MB of small experts were charged 42 MB, since a tier counts in pages of 2 MiB.
 
 ## One version
@@ -54,3 +54,21 @@ vLLM's kernel for a CPU ignores which experts are its rank's, and crashes. The t
 
 The transfer overlaps neither the boot nor the warm-up. The first would need the part before there is a model to rehearse on.
 The second needs a proof of [weights last](weights-last.md), and `prove` starts only one node.
+
+## A separate review
+
+It looked for zeros in an answer, and for sound models that the plug-in's guards refuse.
+
+| what broke | mend |
+| --- | --- |
+| Under `--split`, an embedder gave wrong vectors with no error. The folder lacked `2_Dense/model.safetensors`, and vLLM skips a layer whose file it misses. Jina's task adapters are read in the same way. | vLLM's look-up of such a file now loads it. Showing all other weights in the folder would have fetched `original/` and `onnx/` too. |
+| A rank queued for room that only its own `run` held. | It asks for `run`'s files and the versions of `--with` too, so the agent sees that they can never fit together. [A sliver is left](bugs/T18p-part-misses-by-a-folder.md). |
+| The check for missing tensors refused a matrix that its model zeroes as it is built. Kimi's attention pads one so; we imitated that in a Llama. | A parameter that the model zeroes or fills is not marked. Its contents cannot tell, since fresh memory is zeros too. |
+| An adapter whose base was a downloaded folder, or the hub's cache, was refused. | Such a path goes by its last part, or by its repository. |
+| DeepSeek's loader keeps a weight until its scale comes, even from one load to the next. We found no checkpoint that leaves one over. | The rehearsal's zeros become unreadable when it ends. A copy of them that a loader kept would still go unseen. |
+
+These held:
+
+- Dense models in GPTQ, AWQ, W4A16 and W8A8 passed the check, and had equal parameters with and without `--split`, on two ranks. This CPU has no kernels for FP8 or quantised experts.
+- So did 12 architectures with tensor parallelism, and 10 as pipelines with a tied output layer. Tied GPT-OSS and Qwen3-Next were refused, and rightly: vLLM does not tie them.
+- 201 random parts, in chunks that ended within pages, kept their bytes through evictions, kills of the agent and the ends of their leases.

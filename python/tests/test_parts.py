@@ -6,9 +6,11 @@ import random
 import signal
 import subprocess
 import sys
+from functools import partial
 
 import numpy
 import pytest
+from conftest import known_bug
 from safetensors.numpy import save
 
 import chainload
@@ -144,3 +146,12 @@ def test_split_starts_its_command_on_the_settings_alone_and_needs_a_digest(node)
     assert node.command("run", node.ref, "--split", "--", "ls", "{}").stdout == "config.json\n"
     for words in ["m:prod"], [node.ref, "--only=*.json"]:
         assert node.command("run", *words, "--split", "--", "true").returncode == 2
+
+
+def test_a_wider_part_fits_beside_its_readers_own_or_is_too_large(cluster):
+    ref = cluster.publish("m", {f"{it}.json": b"{}" for it in range(40)} | {"w.bin": bytes(1 << 20)})
+    opening = partial(chainload.open, ref, socket=cluster.add_agent(ram_size=1_550_000).socket, only="*.json")
+    with opening(), pytest.raises(chainload.Error) as refusal:
+        opening(ranges={"w.bin": [(0, 1 << 20)]}, wait_for_room=False)
+    with known_bug("T18p", "it would queue"):
+        assert refusal.type is chainload.TooLarge, "it would queue"
