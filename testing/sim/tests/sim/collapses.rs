@@ -73,6 +73,12 @@ fn a_rack_does_not_go_back_to_a_collapsed_planner() {
     });
 }
 
+/// No junior can have most of a rack of two, so none is kept.
+#[test]
+fn a_rack_of_two_does_not_always_go_back_to_a_collapsed_planner() {
+    fails_at_most((3, 8), "P5", "s in [2, 2]", || assert_prompt(&ALL[5..], Who::All, holder));
+}
+
 #[test]
 fn a_collapsed_holder_is_not_waited_for_on_an_agents_first_load() {
     assert_prompt(&ALL[..5], Who::Host(0), holder);
