@@ -110,10 +110,10 @@ impl GrantTable {
 
     /// Whether it is waited for or not.
     pub fn granted_to(&self, reader: Addr) -> ChunkSet {
-        self.readers
-            .get(&reader)
-            .map(|it| it.granted.iter().chain(it.forgone.iter()).collect())
-            .unwrap_or_default()
+        let Some(reader) = self.readers.get(&reader) else { return ChunkSet::default() };
+        let mut all = reader.granted.clone();
+        all.add_all(&reader.forgone);
+        all
     }
 
     /// The same for one chunk.
