@@ -55,6 +55,19 @@ Three more ideas for it gained little or nothing: keeping reads when alone on a 
 
 The new fields now travel in the annex, so a run with no fault sends the same bytes as before. In the messages themselves they took [R1](bugs/R1-false-fall.md)'s test from 5 rounds of 32 to 6, with every new rule switched off too.
 
+## On real links
+
+An outside check ran each of these once, on a quiet machine, with all of the above and with a large fleet keeping its planner. No older build ran beside them.
+
+| | seconds | limit | choices of a planner |
+| --- | --: | --: | --: |
+| 400 nodes with faults, until the last healthy one serves | 86.2 | 90 | 441 |
+| 64 racks beside 128 adapters | 28.6 | 30 | 764 |
+| 1,008 nodes | 31.97 | 32 | 5,344 |
+
+The first missed only one run in four before, so one run shows little. On a busy machine, the 64 nodes whose planners freeze took 39.8, 39.5 and 39.6 s, where one run of three had taken 46.
+Promise 6 failed in 2 of 176 collapses, at 10.7 and 13.0 s, both in racks of two. Verdicts there swung between slow and half speed, so the margin for CPU no longer covers a link that is slow already or crawls. That was not timed again.
+
 ## Not mended
 
 - **A false verdict of half speed can last.** In a rack of two, the mate then exports everything, and has only half of its upload left for the node that was judged. One order of 64 took 32 s for 23.
@@ -77,3 +90,5 @@ No rule that proves a link's fall was changed or added. But **a recalled peak is
 
 The last row breaks promise 6. In its first run the racks left the planner after 11 s, where they had after 3. Its queue holds about 5 s, so it is probably late and never silent for long enough.
 The rule should tell a slow link from a busy thread. That was not tried, since only 2,400 agents could show that the collapse does not return. No test has this case yet.
+  On real processes one run took 69.6 s, and read 1.15 copies.
+- **A fleet planner behind a lossy uplink** still costs the other racks 34.7 s, against 29.3. It hears each of them late in turn, calls it slow, and lays the ring again several times a second. It should stand aside.
