@@ -121,7 +121,8 @@ impl World<'_> {
         let folder = kernel.folders.get_mut(&id).filter(|folder| folder.has_lease_file);
         let folder = folder.filter(|folder| part.is_whole() || folder.parts.iter().any(|it| **it == part));
         // A client drops an offer that its agent has not lived to confirm. That matters only after a trim.
-        let folder = folder.filter(|folder| claim.is_some() || part.is_whole() || folder.contents.holds_part(&part));
+        let folder =
+            folder.filter(|folder| claim.is_some() || part.is_whole() || folder.contents.holds_part(&part));
         let is_locked = folder.map(|folder| folder.leases.push((number, part))).is_some();
         drop(kernel);
         if is_locked {
