@@ -90,5 +90,8 @@ No rule that proves a link's fall was changed or added. But **a recalled peak is
 
 The last row breaks promise 6. In its first run the racks left the planner after 11 s, where they had after 3. Its queue holds about 5 s, so it is probably late and never silent for long enough.
 The rule should tell a slow link from a busy thread. That was not tried, since only 2,400 agents could show that the collapse does not return. No test has this case yet.
+
+The rule now holds only for five minutes after an agent has had three versions at once, as every server of the region has. The last row then took 6.8, 7.7 and 7.0 s.
+That narrows the breach and does not close it: a fleet with many versions still waits as long.
   On real processes one run took 69.6 s, and read 1.15 copies.
 - **A fleet planner behind a lossy uplink** still costs the other racks 34.7 s, against 29.3. It hears each of them late in turn, calls it slow, and lays the ring again several times a second. It should stand aside.

@@ -391,6 +391,7 @@ impl Node {
             Event::Stopped(addr) => return lines.handle_stopped(addr),
             Event::Traffic(traffic) => {
                 lines.is_choked = traffic.is_choked;
+                lines.has_many_versions = traffic.has_many_versions;
                 lines.is_clogged = traffic.is_choked && traffic.inflow.is_some_and(|rate| rate > 0.0);
                 lines.peak = traffic.peaks.link;
                 lines.set_shared(&traffic.samples);

@@ -50,6 +50,7 @@ pub struct Meter {
     /// How long the agent had queued for a core, and when.
     queued: (Time, Time),
     short_of_cpu_until: Time,
+    crowd: super::crowd::Crowd,
     /// Until then, something other than the link may be setting its pace.
     excused_until: Time,
     /// The bytes of the reads that we are making for others, and since when nothing else has begun or ended.
@@ -124,6 +125,7 @@ pub struct Traffic {
     pub peaks: PeakRates,
     /// The agent has lately spent much of its time queueing for a core.
     pub is_short_of_cpu: bool,
+    pub has_many_versions: bool,
     /// It works at a sliver of its peak rate, and no cap or disk explains that.
     pub is_trickling: bool,
     /// It has work in one direction or the other, and is getting a sliver of its peak rate through.
@@ -372,6 +374,7 @@ impl Meter {
             should_rest: is_trickling && !may_be_sending && self.first_byte.is_due(now),
             memory,
             peaks: self.coded_peaks(),
+            has_many_versions: self.crowd.note(version, now),
             is_short_of_cpu: now < self.short_of_cpu_until,
             is_trickling,
             is_choked,

@@ -2,6 +2,7 @@
 
 mod backoff;
 mod crawl;
+mod crowd;
 mod first_byte;
 mod inflow;
 mod liveness;

@@ -49,6 +49,7 @@ pub struct Lines {
     pub is_jammed: bool,
     /// There are so many domains that to be late means overload, more often than failure, and haste would add to it.
     pub is_large_fleet: bool,
+    pub has_many_versions: bool,
     /// The most bytes a second that it has carried.
     pub peak: u64,
     /// What the index's lines show.
@@ -109,6 +110,7 @@ impl Lines {
             is_incumbent: false,
             is_jammed: false,
             is_large_fleet: false,
+            has_many_versions: false,
             is_choked: false,
             is_clogged: false,
             peak: 0,
@@ -490,9 +492,9 @@ impl Lines {
         }
     }
 
-    /// Whether the planner at this level has all the versions of a large fleet on its one thread.
+    /// Whether the planner at this level has the many versions of a large fleet on its one thread.
     pub fn may_be_busy(&self, level: Level) -> bool {
-        self.is_large_fleet && level == Level::Fleet
+        self.is_large_fleet && self.has_many_versions && level == Level::Fleet
     }
 
     pub fn is_empty(&self) -> bool {
