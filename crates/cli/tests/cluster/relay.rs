@@ -64,8 +64,9 @@ fn a_senior_without_relay_between_domains_lets_the_others_find_each_other() -> R
 
 #[test]
 fn a_slow_heads_ranges_are_stolen_and_no_chunk_is_read_twice() -> Result<()> {
-    // One head's storage link collapses once it has a range. Returns what it read from then on.
-    let read_while_slow = |stealing: &str| -> Result<u64> {
+    // One head's storage link collapses once it has a range. Returns what it read from then on,
+    // and how much of that it began only when the others had no more to begin.
+    let read_while_slow = |stealing: &str| -> Result<(u64, u64)> {
         let agent_args = vec!["--stealing".into(), stealing.into()];
         let cluster = Cluster::start(Spec { agent_args, ..spec(&[3]) })?;
         let model = cluster.publish("m", Shape { chunk_bytes: 16 << 10, ..Shape::of(MODEL_BYTES) })?;
@@ -78,10 +79,15 @@ fn a_slow_heads_ranges_are_stolen_and_no_chunk_is_read_twice() -> Result<()> {
         assert_read_once(&cluster, &model);
         let has_stolen = cluster.nodes.iter().any(|node| node.log().contains("stole"));
         assert_eq!(has_stolen, stealing == "true");
-        Ok(cluster.reads(&model).bytes_by(head) - before)
+        let reads = cluster.reads(&model);
+        let last = reads.0.iter().rev().take_while(|read| read.node == head);
+        Ok((reads.bytes_by(head) - before, last.map(|read| read.len).sum()))
     };
-    let (robbed, left_alone) = (read_while_slow("true")?, read_while_slow("false")?);
-    assert!(robbed < left_alone, "the slow head read {robbed} bytes with stealing, {left_alone} without");
+    let ((read, robbed), (_, left_alone)) = (read_while_slow("true")?, read_while_slow("false")?);
+    println!("with stealing it read {read} bytes and kept {robbed}; without, it kept {left_alone}");
+    // Reads that have begun cannot be stolen, and how many those are differs from run to run.
+    assert!(2 * robbed <= left_alone, "too little was stolen");
+    assert!(read < 64 * (16 << 10), "it read more than a head may have in flight");
     Ok(())
 }
 
