@@ -5,7 +5,9 @@ use std::{
     future::poll_fn,
     os::unix::fs::symlink,
     pin::{Pin, pin},
+    sync::mpsc,
     task::Poll,
+    thread,
     time::Duration,
 };
 
@@ -251,59 +253,84 @@ async fn a_version_that_is_half_freed_is_not_called_restored() {
 }
 
 /// Freezes one of them at each of its requests in turn, while the other runs to its end.
-async fn race_with_gc(rival: impl AsyncFn(&Store, ModelRef) -> Result<ModelRef, StoreError>) {
-    let (mut wins, mut losses) = (0, 0);
-    for is_gc_frozen in [true, false] {
-        for waits in 0.. {
-            let root = tempfile::tempdir_in("/dev/shm").unwrap();
-            let store = &open(root.path());
-            let old = publish_step(store, root.path(), "f", "m", 1).await;
-            store.gc(&ruthless()).await.unwrap();
-            let policy = ruthless();
-            let (mut gc, mut rival) = (pin!(store.gc(&policy)), pin!(rival(store, old)));
-            let outcome = if is_gc_frozen {
-                let None = advance(gc.as_mut(), waits).await else { break };
-                // A frozen one may have the directory's lock, which the other outwaits.
-                let early = tokio::time::timeout(Duration::from_secs(1), rival.as_mut()).await;
-                gc.await.unwrap();
-                if let Ok(outcome) = early { outcome } else { rival.await }
-            } else {
-                let None = advance(rival.as_mut(), waits).await else { break };
-                gc.await.unwrap();
-                rival.await
-            };
-            *if outcome.is_ok() { &mut wins } else { &mut losses } += 1;
-            for model in outcome.into_iter().chain(store.resolve(&"m:prod".parse().unwrap()).await) {
-                assert!(loads(store, &model).await, "after {waits} requests; gc was frozen: {is_gc_frozen}");
+///
+/// The races overlap, since one whose frozen side has the directory's lock takes half a minute.
+fn race_with_gc(rival: impl AsyncFn(&Store, ModelRef) -> Result<ModelRef, StoreError> + Sync) {
+    let wins: Vec<bool> = thread::scope(|scope| {
+        let mut races = Vec::new();
+        for is_gc_frozen in [true, false] {
+            for waits in 0.. {
+                let ((froze, has_frozen), rival) = (mpsc::channel(), &rival);
+                races.push(scope.spawn(move || {
+                    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+                    runtime.block_on(race(rival, is_gc_frozen, waits, froze))
+                }));
+                let Ok(()) = has_frozen.recv() else { break };
             }
         }
-    }
-    assert!(wins > 0 && losses > 0, "{wins} wins and {losses} losses");
+        races.into_iter().filter_map(|race| race.join().unwrap()).collect()
+    });
+    assert!(wins.contains(&true) && wins.contains(&false), "{wins:?}");
 }
 
-#[tokio::test]
-async fn a_publish_beside_gc_fails_or_else_loads() {
-    for (name, chunk_bytes) in [("m", CHUNK_BYTES), ("other", CHUNK_BYTES), ("other", 2 * CHUNK_BYTES)] {
-        race_with_gc(async |store, _| {
-            store.publish("f", name, &Selection::default(), chunk_bytes, |_, _| {}).await
-        })
-        .await;
+/// Whether the rival succeeded. `None` if the one to be frozen ended first.
+async fn race(
+    rival: impl AsyncFn(&Store, ModelRef) -> Result<ModelRef, StoreError>,
+    is_gc_frozen: bool,
+    waits: usize,
+    froze: mpsc::Sender<()>,
+) -> Option<bool> {
+    let root = tempfile::tempdir_in("/dev/shm").unwrap();
+    let store = &open(root.path());
+    let old = publish_step(store, root.path(), "f", "m", 1).await;
+    store.gc(&ruthless()).await.unwrap();
+    let policy = ruthless();
+    let (mut gc, mut rival) = (pin!(store.gc(&policy)), pin!(rival(store, old)));
+    let outcome = if is_gc_frozen {
+        let None = advance(gc.as_mut(), waits).await else { return None };
+        froze.send(()).unwrap();
+        // A frozen one may have the directory's lock, which the other outwaits.
+        let early = tokio::time::timeout(Duration::from_secs(1), rival.as_mut()).await;
+        gc.await.unwrap();
+        if let Ok(outcome) = early { outcome } else { rival.await }
+    } else {
+        let None = advance(rival.as_mut(), waits).await else { return None };
+        froze.send(()).unwrap();
+        gc.await.unwrap();
+        rival.await
+    };
+    let has_won = outcome.is_ok();
+    for model in outcome.into_iter().chain(store.resolve(&"m:prod".parse().unwrap()).await) {
+        assert!(loads(store, &model).await, "after {waits} requests; gc was frozen: {is_gc_frozen}");
     }
+    Some(has_won)
 }
 
-#[tokio::test]
-async fn a_gc_beside_another_restores_only_what_loads() {
+#[test]
+fn a_publish_beside_gc_fails_or_else_loads() {
+    thread::scope(|scope| {
+        for (name, chunk_bytes) in [("m", CHUNK_BYTES), ("other", CHUNK_BYTES), ("other", 2 * CHUNK_BYTES)] {
+            scope.spawn(move || {
+                race_with_gc(async |store, _| {
+                    store.publish("f", name, &Selection::default(), chunk_bytes, |_, _| {}).await
+                })
+            });
+        }
+    });
+}
+
+#[test]
+fn a_gc_beside_another_restores_only_what_loads() {
     race_with_gc(async |store, model| {
         let verdicts = store.gc(&Policy { keep_newest: 1, ..ruthless() }).await?;
         let is_restored = verdicts.iter().any(|it| it.error.is_none());
         is_restored.then_some(model.clone()).ok_or(StoreError::UnknownVersion(model))
-    })
-    .await;
+    });
 }
 
-#[tokio::test]
-async fn a_tag_beside_gc_fails_or_else_loads() {
-    race_with_gc(async |store, model| store.tag(&model, "prod").await.map(|_| model)).await;
+#[test]
+fn a_tag_beside_gc_fails_or_else_loads() {
+    race_with_gc(async |store, model| store.tag(&model, "prod").await.map(|_| model));
 }
 
 #[tokio::test]
