@@ -166,3 +166,34 @@ This was 04d2ee3c with the rule for standing aside, on a quiet machine, without 
 **So the rule is not enough.** In the bad run a whole rack was late. Its worst node had again left a healthy planner for one that a fault had hit, 20 s into the run. We do not know why that one did not stand aside.
 Next try staying with a planner that works until the load is over, and keeping an early load in order unless a fault has hit its own node.
 At 1,008 nodes, the slowest changed planners only from the 40th second, when the first loads were ending.
+
+## A slowdown that was the host's
+
+400 servers with quick engines had served after 45.5 s at a506d6af, and then after 50.6 s at 2c1ba1e2 on another host. We suspected parts, slices, the record of loads and the new cipher.
+**Run in turn on one host, builds from before and after those changes do not differ,** and both miss the limit of 41.4 s. We did not run a506d6af there, so a loss between it and 7b495528 is not ruled out.
+
+| | 7b495528 | 42d469d6 |
+| --- | --- | --- |
+| the last serves (s) | 53.9, 49.5, 50.6 | 51.2, 52.3, 50.3 |
+| agents' CPU-s for each GB | 45.5, 42.6, 43.1 | 43.2, 44.1, 42.4 |
+| the machine waited for its host (CPU-s) | 69, 21, 26 | 32, 31, 4 |
+
+A run takes about 1,650 CPU-s with its setting up, and 32 cores have 1,325 in 41.4 s. The agents also started over 4 to 9 s.
+A warm `run` of 20,000 files took 1.0 to 1.3 s at 7b495528 and 0.7 to 1.0 s at d4f5433b, on a busy machine. So the cost of its last look is older too.
+
+With 48 nodes the profile is flat, and no function has 2% of an agent's time. Packets take 19%, socket calls and `epoll` 12%, the chains and their sets 11%, and the runtime 8%.
+Two changes were tried, and **neither was kept**. [The patch](small-chunks.patch) has both, and applies to d4f5433b. Its two tests have not been run.
+
+| change | its own gain, in one profile of 46,000 samples |
+| --- | --- |
+| Small chunks go on in the coding that came, on slow links too | About 2%, in opening, reading and coding. But the largest agent grew from 9 MB to 17. |
+| Short work on a message is timed by the wall clock | 0.2% |
+
+| 48 nodes, side by side on a busy machine | 7b495528 | d4f5433b | with the patch |
+| --- | --- | --- | --- |
+| the last serves (s) | 39.4, 40.3, 39.5 | 40.5, **43.8**, 38.9 | 40.2, 40.0, 40.2 |
+| agents' CPU-s for each GB | 56.9, 53.7, 61.1 | 57.7, 54.6, 61.0 | 55.7, 52.8, 60.3 |
+
+In two more pairs, the patch served after 39.9 and 40.0 s, against 39.8 and 39.1. In the run of 43.8 s only two nodes were late, and a healthy node had been judged to be at half speed for 11 s.
+
+Each file also costs about 19 `stat`s, which are 2.5%. They guard against links and writes by root, so we left them.
