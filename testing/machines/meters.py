@@ -98,7 +98,7 @@ class Usage:
         self.samples.append((record.now(), self.cpu))
 
     def totals(self):
-        spans = zip(self.samples, self.samples[BUSIEST_SECONDS:], strict=False)
+        spans = zip(self.samples, self.samples[BUSIEST_SECONDS:] or self.samples[1:][-1:], strict=False)
         cores = max(((cpu - before) / (end - start) for (start, before), (end, cpu) in spans), default=0)
         return {"cpu": self.cpu, "cores": cores, "memory": self.memory}
 

@@ -14,9 +14,34 @@ BUSY = 0.1
 
 def text(runs):
     parts = [Path(__file__).with_suffix(".md").read_text()]
+    regions = [run for run in runs if "median_floor" in run["figures"]]
+    runs = [run for run in runs if run not in regions]
     parts += section("On one machine", [run for run in runs if run["machines"] == 1], ROWS)
     parts += section("On separate machines", [run for run in runs if run["machines"] > 1], [])
-    return "\n".join(parts)
+    return "\n".join([*parts, *(region_section(regions) if regions else [])])
+
+
+def region_section(runs):
+    """A line for each run of the commit that was measured last, since they differ so much."""
+    last = runs[-1]
+    yield "## A region comes back\n"
+    yield Path(__file__).with_name("page_region.md").read_text()
+    yield f"Commit {last['commit']}, on {last['machines']} machines, with {last['hardware']}.\n"
+    lines = [
+        "| scenario | slowest | limit | floor | median | its floor | copies | planner's cores | etcd's | |"
+    ]
+    lines.append("| --- |" + " --: |" * 8 + " --- |")
+    for run in (run for run in runs if run["commit"] == last["commit"]):
+        figures = run["figures"]
+        # The waits of those that ended would flatter a run in which others did not.
+        slowest, median = (None if run["problems"] else figures[key] for key in ("slowest", "median"))
+        floor = figures.get("floor", 0)
+        times = [slowest, run["limits"]["over_floor"] * floor, floor, median, figures["median_floor"]]
+        counts = [f"{figures[key]:.2f}" for key in ("storage_copies", "agent_cores", "etcd_cores")]
+        outcome = "**missed**" if run["missed"] else ""
+        outcome = f"**failed:** {', '.join(run['problems'])}" if run["problems"] else outcome
+        lines.append(f"| {' | '.join([label(run, True), *map(number, times), *counts, outcome])} |")
+    yield "\n".join(lines) + "\n"
 
 
 def section(title, runs, expected):
