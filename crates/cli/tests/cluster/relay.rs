@@ -86,7 +86,7 @@ fn a_slow_heads_ranges_are_stolen_and_no_chunk_is_read_twice() -> Result<()> {
     let ((read, robbed), (_, left_alone)) = (read_while_slow("true")?, read_while_slow("false")?);
     println!("with stealing it read {read} bytes and kept {robbed}; without, it kept {left_alone}");
     // Reads that have begun cannot be stolen, and how many those are differs from run to run.
-    assert!(2 * robbed <= left_alone, "too little was stolen");
+    assert!(2 * robbed < left_alone, "too little was stolen");
     assert!(read < 64 * (16 << 10), "it read more than a head may have in flight");
     Ok(())
 }
