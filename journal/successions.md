@@ -72,6 +72,8 @@ Promise 6 failed in 2 of 176 collapses, at 10.7 and 13.0 s, both in racks of two
 
 - **A false verdict of half speed can last.** In a rack of two, the mate then exports everything, and has only half of its upload left for the node that was judged. One order of 64 took 32 s for 23.
 - **Agents that all keep stopping** take 62 s in the simulator, with these mends or without, where 50.5 is the goal. Copies fell from 1.15 to 1.11.
+  On real processes one run took 69.6 s, and read 1.15 copies.
+- **A fleet planner behind a lossy uplink** still costs the other racks 34.7 s, against 29.3. It hears each of them late in turn, calls it slow, and lays the ring again several times a second. It should stand aside.
 
 ## A separate review
 
@@ -93,5 +95,6 @@ The rule should tell a slow link from a busy thread. That was not tried, since o
 
 The rule now holds only for five minutes after an agent has had three versions at once, as every server of the region has. The last row then took 6.8, 7.7 and 7.0 s.
 That narrows the breach and does not close it: a fleet with many versions still waits as long.
-  On real processes one run took 69.6 s, and read 1.15 copies.
-- **A fleet planner behind a lossy uplink** still costs the other racks 34.7 s, against 29.3. It hears each of them late in turn, calls it slow, and lays the ring again several times a second. It should stand aside.
+
+An outside check of all promises then ran once on 9bc4da44, on a busy machine. It found two breaches, both of time. One collapse of 152, in a rack of two, held its mate up for 10.5 s.
+And one load of 16 beside a flood took 59.4 s, against 53.3. They look like [P6](bugs/P6-collapsed-loader.md) and [P13](bugs/P13-flooded-link.md), but were not traced. The same check had found none at 7b495528.
