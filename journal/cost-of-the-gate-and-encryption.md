@@ -197,3 +197,6 @@ Two changes were tried, and **neither was kept**. [The patch](small-chunks.patch
 In two more pairs, the patch served after 39.9 and 40.0 s, against 39.8 and 39.1. In the run of 43.8 s only two nodes were late, and a healthy node had been judged to be at half speed for 11 s.
 
 Each file also costs about 19 `stat`s, which are 2.5%. They guard against links and writes by root, so we left them.
+
+The restart of 400 with faults kept its 90 s in three runs of db1fb0a1: 86.6, 86.2 and 88.2 s, with 46 CPU-s for each GB and under 1.04 copies from storage.
+7b495528 had taken 85.7, 87.7 and 85.9 s in an earlier sitting. 0.2.0 did not run beside db1fb0a1.
