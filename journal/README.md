@@ -26,6 +26,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [rifts](rifts.md): Racks that cannot reach the planner's, dead links in a bundle, and agents that start without etcd.
 - [slices](slices.md): Chains for nodes that want different parts of a version.
 - [successions](successions.md): Changing planners in mid-load, and racks that are short of CPU.
+- [last-mends-of-chains](last-mends-of-chains.md): Fault tests made strict again, few holders, and what still misses.
 - [many-disks](many-disks.md): Peers' disks feed a ring together, and a link's peak rate is remembered.
 - [one-control-plane](one-control-plane.md): Many versions at once: the design, what is built, and what remains.
 - [joining-the-registry](joining-the-registry.md): An agent joins etcd in two round trips.
@@ -47,6 +48,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [tls-cost](tls-cost.md): What mutual TLS costs.
 - [hop](hop.md): Our own records, and codings that go on as they came. An encrypted hop is 1.5 times as fast, where we aimed at 2.
 - [hop-passes](hop-passes.md): Where a hop's CPU goes on Zen 3; AEGIS, a quick coding and a faster restore. Memory is now the limit.
+- [hop-fused](hop-fused.md): Pages are zeroed without the address space's lock, and the hash's loop stores each block.
 - [early-start](early-start.md): An engine starts on a directory of links, before its weights.
 - [reaching-native-engines](reaching-native-engines.md): Why `--early` stayed unsafe outside Python: each attempt, measured.
 - [gate](gate.md): A mount replaces those links, and makes any program wait for a late file.
@@ -107,6 +109,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [local-cluster](local-cluster.md): A cluster of real processes that needs no root.
 - [independent-check](independent-check.md): What a checker written from the documents alone found.
 - [checking-the-fixes](checking-the-fixes.md): The fixes, run against the list of promises and the first reproductions.
+- [the-last-check](the-last-check.md): The features of 0.3.0 under load and faults, and why a flood once broke promise 13.
 - [reviews-on-real-processes](reviews-on-real-processes.md): What five separate reviews found in a build that had passed its checks, and in the fixes.
 - [hostile-review](hostile-review.md): Bugs where the fixes meet.
 - [bugs/](bugs/README.md): One file for each bug, fixed or open.
@@ -120,6 +123,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [streams-on-a-full-link](streams-on-a-full-link.md): One stream is enough for a link that it fills.
 - [serving-at-scale](serving-at-scale.md): Where 400 servers lost their seconds.
 - [real-machines](real-machines.md): Runs on up to 400 separate machines.
+- [trunks](trunks.md): many versions' lines on one connection.
 - [region](region.md): 2,400 agents, twenty models and 500 adapters, on real processes.
 - [baseline](baseline.md): The first commit that did the whole job.
 - [earlier-benchmarks](earlier-benchmarks.md): The figures of earlier commits.

@@ -44,3 +44,9 @@ The sweeps are the longest since they run one test at a time, and yield to the r
 
 The crowd has a price. Three tests failed in it and were mended: [one of polling](changed-checks.md), [P6f's](bugs/P6f-idle-mate-that-loses-packets.md), and one that
 showed that a long `publish` warned of an outage only after six tries, however slow. At a load of 230 several tests that watch a clock failed too, and those stand as they were.
+
+## Two sweeps at a time
+
+With fifteen families the sweeps took 539 s, since most cores waited for each test's last seeds. Two tests at a time took 484 s, on a machine whose load others had raised to 140.
+`a_seed_replays_exactly` had come within 23 s of the five minutes that end a test, so its families now play side by side.
+The test of the ledger's growth read the wall clock, and once gave 228 for a bound of 200. It now reads its thread's time, with the same bound.

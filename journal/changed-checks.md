@@ -340,6 +340,7 @@ A separate review read both.
 - **`adapters_hardly_delay_a_restart` allows 1.001 copies again.** It had been given room for hedges after it failed.
 - **`a_rack_does_not_go_back_to_a_collapsed_planner` lost its rack of two after that failed,** in 3 rounds of 8. A separate review found that weaker, and wrote the case again as an expected failure.
   It also found the test of 3303 weaker for the one order that had passed, though it plays 31 more.
+  Both tests [now allow no failure](last-mends-of-chains.md).
 
 ## With the rings for parts
 

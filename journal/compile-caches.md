@@ -43,5 +43,5 @@ An outside check ran real ninja on our copy, and it built 4 of 4 steps again, wh
 | **a file beside the manifest, read only for a compile cache** | It needs the store, which a cached version does not. So `run` gives it half of its wait, and then warns and does without. |
 
 The copy used to begin once the model was ready, so all of it was waited for. It now begins when the cache arrives, eight files at a time. If it has ended before the model is ready, there is
-no wait and no second look at the model, which narrows [W5c](bugs/W5c-last-look-waits-for-a-slow-agent.md) to caches that are late. A copy that is late was first dropped (H39b), and then waited for (H39c).
+no wait and no second look at the model, which narrowed [W5c](bugs/W5c-last-look-waits-for-a-slow-agent.md) to caches that are late. A copy that is late was first dropped (H39b), and then waited for (H39c).
 Since `run` stays, there is a third way: it goes on beside the command, and adds only what is not there, since the engine may be writing too.

@@ -2,7 +2,7 @@
 
 **The problem.** In five steps of a model in training, with the step before cached on every node, no chunk was reused. Storage and the wire carried about 90 times the bytes that had changed.
 
-The seal that this entry speaks of [was later dropped](packs.md#why-they-were-dropped).
+The seal that this entry speaks of [was later dropped](packs.md#why-they-were-dropped), and [a lock took its place](packs.md#keys-that-cost-no-second-read).
 
 ## How it travels
 
@@ -27,7 +27,7 @@ A difference can be undone. So with a public version and a private base, the sea
 
 ## The coding
 
-Gaps and sizes are in Rice or exponential Golomb codes, and a size's order follows the old value's exponent. [The manual](../docs/differences.md#sizes) has the sizes on real weights: half of XOR with zstd.
+Gaps and sizes are in Rice or exponential Golomb codes, and a size's order follows the old value's exponent. [The manual](../docs/guides/differences.md#sizes) has the sizes on real weights: half of XOR with zstd.
 Synthetic steps that hold 1.2% of the model in information take 1.25%.
 
 | change | gain by itself |
@@ -89,3 +89,31 @@ Left as they are:
 - Publishing a step's difference again deletes the old one, which later steps' indexes still name. A node that is several steps behind then loads whole.
 - `evict` leaves a version's difference until its minute is over.
 - While a difference comes, `status` shows the load as restoring, at 0%. `history` does not count the difference's bytes.
+
+## A second try at both goals, which misses them again
+
+A change's codes now lie in three lists, so that finding one waits for no other's old value. The bits are the same: a fresh run of the real optimiser gave 385 kB for one step, where XOR with zstd took 830.
+These are CPU-s a GB for one core with AVX-512, on cached runs with 2% changed. The machine was busy, so each is the best of several runs.
+
+| | coding | decoding |
+| --- | --: | --: |
+| one list | 0.19 | 0.11 |
+| three lists, with the comparison left to the compiler | 0.31 | 0.06 |
+| explicit vectors, and ones listed by a table | 0.17 | 0.05 |
+| ones listed by compressing a vector; with AVX2 only, coding took 0.63 | 0.13 | 0.05 |
+| **ones listed four at a time** | 0.15 | 0.06 |
+
+The rest is from a quiet EPYC without AVX-512, with 8 GB and 16 cores. The earlier code did not run beside it, so **no gain is shown for a whole step.** [The switches](rebuild-switches.patch) were dropped.
+
+| | GB/s |
+| --- | --- |
+| as kept | 17.5, 16.4, 17.2; and 17.1, 17.4, 15.6 in the rounds that warm memory |
+| the base through a mapping | 16.8, 16.4, 18.2 |
+| batches of 8 MiB | 17.3, 16.5, 16.0 |
+| storing from inside the hash's loop | 16.7, 16.7, 16.9 |
+| zeroing pages while the difference comes, which only held that up | 13.9, 13.7, 15.2 |
+
+**The roofline.** Of 0.8 CPU-s a GB, hashing is 41%, copying the base 19%, zeroing fresh pages 14% and decoding 13%. So fresh pages were a wrong guess.
+The first three cannot be spared, and alone allow 27 GB/s. With the 0.05 s in which the difference comes, that is 23, even if decoding were free.
+
+**`publish --base` took 2.0 to 2.5 times a plain one's time,** with a median of 2.4. It now also reads 64 openers again. Making patches while hashing is still the thing to build.

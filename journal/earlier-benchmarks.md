@@ -68,7 +68,7 @@ A neighbouring build [missed `ten-gigabit`](streams-on-a-full-link.md) on three 
 | | incompressible | | 17.1 | 17.6 |
 | | bf16-with-faults | | 12.0 | 13 |
 
-[From restart to first token](../docs/first-token.md) has the steps to serving, and a real vLLM's times.
+[From restart to first token](../docs/guides/first-token.md) has the steps to serving, and a real vLLM's times.
 
 ### On separate machines (scaled, 1/1000)
 

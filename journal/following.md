@@ -56,6 +56,22 @@ SmolLM2 only just met the test's limit of 2 s. In a later run, at low priority a
 The small models took 0.11 to 0.50 s in that run. It has not been timed on a quiet machine.
 With the emptying of the prefix cache taken out, the test failed at its first swap, as it should.
 
+### Where SmolLM2's pause goes
+
+A load took about 1 CPU-second, two fifths of it in the kernel, with 90,000 page faults. In a profile of 1.1 s, oneDNN's packing was 0.36 s and the copies 0.26. Most of the rest was vLLM's Python.
+We packed the tied output layer a second time, for 0.11 s, and now share the embedding's copy. That gain is from the profile: the runs are too noisy to show it.
+Packing while the old version serves would take most of the rest out of the pause. It was not built, since it needs a second model's memory in the engine, and a reload of our own.
+
+**The limit of 2 s is still missed.** These are three runs side by side, twice. Every answer was right.
+
+| load average, on 32 cores | longest pause of each run | pauses over 2 s | drain | the rest |
+| --- | --- | --: | --- | --- |
+| 90 to 200 | 3.33, 2.50, 3.67 | 7 of 30 | 0.21 to 2.84 | 0.68 to 1.39 |
+| 20 to 40 | 2.13, 2.64, 1.70 | 3 of 30 | 0.22 to 1.64 | 0.64 to 1.00 |
+
+A single run at about 100 had a pause of 3.78 s. In the second row, each pause over the limit had over 1.2 s of drain, which is the running requests' own time.
+We tried a quiet machine, but gave each run 170 s without having timed one, and all were cut off. A run takes over four minutes, much of it to convert the model and to serve it from the test's store.
+
 ## A separate review
 
 It used real vLLM 0.32, and the stand-in on real agents for faults. Each of these has a test that fails without its fix.

@@ -53,7 +53,13 @@ Sending the word with the manifest would have put the record's read before every
 
 Left as they are:
 
-- The fleet is asked once, so a load that begins while `gc` hashes may lose its version. That has been retired for the whole grace by then.
-- An agent tells its last eight loads of a name, so a rarely used version among busier ones can be missed.
 - Of two `gc`s, one may fail on a file that the other has just deleted. One could also call a version restored that the other was freeing, until restoring took a publisher's precautions.
 - A tag's history lacks what 0.2.0 had set, once the tag has moved. 0.2.0 takes a removed tag for a damaged one.
+
+## Two losses that were closed later
+
+**A version in rare use.** `gc` went by `history`, which tells eight loads of a name and keeps 128. Raising those would only have moved the loss. Each agent now keeps the last use of 32,768 versions, and is asked by digest, so the answer is small.
+What it has forgotten, or lost with a damaged file, counts as used at that moment. A use also counts against retiring, and any use since the retirement counts against freeing, however late `gc` runs.
+
+**A load that began during the hashing.** `gc` now hashes all that it may delete, asks the fleet again, plans again, and only then deletes. Asking before each version's turn would not do, since an earlier one may share its files.
+A load that begins in the deletion itself is like one that begins after it. To withdraw the record first, and then ask, would fail such a load just the same.

@@ -10,7 +10,7 @@ tests, so CI would have compiled the dependencies twice. A small Hatchling hook 
 have just built: the test of the wheel takes about 5 s. The hook reads the wheel's glibc tag from the binary. A release
 wheel built without LTO was 7.4 MB.
 
-`scripts/test-quickstart` runs [the quickstart](../docs/quickstart.md) word for word. Its first run crashed in llama.cpp, which
+`scripts/test-quickstart` runs [the quickstart](../docs/start/quickstart.md) word for word. Its first run crashed in llama.cpp, which
 looked like our fault until the same happened on the original file. Its portable build worked, but took minutes to compile, and the page
 needed an OCI registry too.
 
@@ -49,3 +49,11 @@ Its estimate against a real load, on 16 agents of the lab with 64 MB and 12.5 MB
 | 6 MB/s in all | 5.1 s, by the link | 11.1 s |
 
 The last is a miss: one node cannot see a limit that all readers share. `--max-storage-rate` tells it, and the documents say so.
+
+## Other processors
+
+The cipher is C that chooses its instructions at run time, and its build passes `-maes` and `-mtune=native`, so we feared a crash on an older processor. There is none.
+`scripts/test-arm` now has an agent under QEMU read storage and exchange encrypted models with a native one. That held as qemu64 and Nehalem, which lack AES, as Westmere, Sandy Bridge and Haswell,
+and on ARM64 as Cortex-A53 and Neoverse N1. The first five held for the static binary too. QEMU's ARM processors all have AES, so one without it has not been tried.
+
+No ARM64 library for Rust 1.95 could be had on that machine. That build used conda-forge's Rust 1.94, with the features turned on that 1.95 made stable, so the script ran in two halves.

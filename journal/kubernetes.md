@@ -57,7 +57,7 @@ and were done half a minute before the relay began. `kube` was not tried, for th
 
 - While an agent's pod is replaced, its memory request is free. A pending pod can take that room, and is then preempted. To put the request on the gate's pod would close the gap,
   but would make the agent the first to be evicted.
-- Under `run`, `ls` names a pod only by its UID, from its cgroup. Its name would need the API server, or the folder of every pod's logs.
+- A Deployment that must keep its old pod until the new one is ready still waits for ever, on a tier that holds one version: see [the last section](#the-four-findings-that-had-only-a-warning).
 
 ## A separate review
 
@@ -98,6 +98,14 @@ The guard is in place before the target shows a gate, or the mount fails. When t
 It also kills one whose working directory is in a gate that has been covered, which used to wait for the agent. A running plug-in replaces a guard that dies in mid-load.
 
 What is left takes root on the node: to kill the guard by hand, and then the gate before a plug-in has replaced the guard.
+The container's calls then fail, and the agent or the next plug-in kills it, but a Job that ignores the error may exit with 0 first. We weighed these, and built none:
+
+| option | why not |
+| --- | --- |
+| More processes keep the device, or replace each other | One `kill` can name them all. |
+| The guard traces each container, with `PTRACE_O_EXITKILL` | Every signal would pass through the guard, no debugger could attach, and a later container is missed. |
+| A thread of the guard waits, unkillably, in a FUSE mount of its own | By reading, it would hold. But a killed guard would then keep its pod from ending, until someone aborted that mount. |
+| The kernel keeps the device, through `nbd` or `9p` | Nodes need not have those modules. |
 
 The first build passed every test without a kubelet, and on a real one the Job still exited with 0. With cgroup v1 the kubelet makes no cgroup for a pod under `devices`,
 so the guard stayed in the plug-in's there, and that is the tree by which runc kills a container. It now makes the pod's cgroup in every tree.
@@ -115,3 +123,30 @@ A part's folder in the tier has absolute links, which lead nowhere in a pod.
 To start early, the pod first gets the part's gate. That bind is private, or the gate's own cover of links would reach the pod. The plug-in covers it instead, as it does for a
 container without `HostToContainer`. Without passthrough a private bind is served by plain FUSE reads, at 1 s a GiB, so there a part waits until it is whole.
 Nodes are not labelled for parts, since a pod could not name the part that it prefers.
+
+## The four findings that had only a warning
+
+**A change of model can wait for ever.** `maxSurge: 0` was not enough, even in our example: with several replicas, the controller ends one old pod, and the scheduler may put the new one beside another.
+
+| option | outcome |
+| --- | --- |
+| The plug-in deletes the old pod | Weighed. It ends a server that its Deployment asked to keep, and every node would need the right to delete pods. |
+| It deletes the new pod | Weighed. The scheduler would choose the same node again. |
+| The tier as an extended resource | Weighed. Each pod would have to name its model's size, and pods that share a version would be counted twice. |
+| Refuse such Deployments | Weighed. They are right wherever a tier holds two versions, and a policy cannot see sizes. |
+| **The example keeps replicas apart, and a policy warns of other Deployments** | Built. A user's own can still wait, with its old pods serving. So can the chart's example under `run`, if its replicas share a node. One node cannot show replicas that keep apart. |
+
+**A tool that sizes requests by use takes the tier's reservation away.** If it lowers the limit too, the agent already shrank its tier. If it lowers only the request, the scheduler gave the same memory out twice, in silence.
+The agent now gets its pod's request from the downward API, and keeps within that too. To refuse such a pod at admission would have left the node with no agent. A resize in place is seen only at the next restart,
+and a restarted agent's usage still does not show the tier.
+
+**Our pods can preempt a server.** The chart refused any larger request, even on empty nodes, which taught operators to leave `mayPreempt` on. It also missed the two small pods that the upgrade from 0.2.0 adds.
+It now adds up what each node has free, and refuses only where that is too little. With `mayPreempt`, the test's added pod does preempt its server. The check lists every pod, which was not timed on a large cluster.
+A class with `preemptionPolicy: Never` for the small pods was weighed, but a pod with a volume cannot end without the plug-in, so a full node would never make room.
+A pod that only holds the reservation would close the gap of a restart, but the upgrade would need the tier's memory twice. The test restarts an agent on a full node beside a pending pod, and the running server stays.
+
+**A reader under `run` was named by its pod's UID.** We had thought that the name needs the API server or every pod's logs. But `/var/log/containers` has only links, whose text has the namespace, the name and the UID.
+
+The first run of the new tests failed three times, by their own faults: they left the trial's etcd out of a full node's sum, and gave a bare pod the example's anti-affinity.
+In that run, with a load of about 100, servers under `run --early` served after 16.3, 16.0 and 16.6 s, and those on a volume after 15.6, 15.7 and 15.7 s.
+All 22 tests then passed on the static binary that we ship, with 16.7, 16.4 and 16.5 s against 15.5, 15.5 and 15.7 s.

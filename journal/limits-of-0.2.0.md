@@ -26,7 +26,7 @@ That is a breach of [promise 10](../docs/promises.md). No test shows it, since i
 - On a link that is faster than the agents, a load now and then still codes some chunks. One of six unshaped loads took 1.14 s, against 0.73 to 0.93 s bare.
 - Eight nodes on 1 GB/s links, with one frozen, took up to 7.9 s against a floor of 6 s. All three runs missed our limit of 7.2.
 - 10,000 nodes have been [simulated](../docs/sizing.md) at true size only with very large chunks, and were serving after 127 s.
-- [Coding](../docs/coding.md) needs spare CPU, or weights go raw. Weights that are quantised to integers shrink little or not at all.
+- [Coding](../docs/concepts/coding.md) needs spare CPU, or weights go raw. Weights that are quantised to integers shrink little or not at all.
 - On a busy machine, two hops took [1.9 to 2.7 times as long](readying-pages.md#against-a-bare-copy) as a bare, unverified copy.
 - A prefetch on a serving node takes nearly twice as long, and its pacing has [known gaps](prefetch-pacing.md#what-is-left).
 - Models of few chunks pay for the length of the chain: 50 chunks on 16 nodes took 27 s against a floor of 16 s.†

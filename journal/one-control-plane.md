@@ -1,6 +1,6 @@
 # One control plane for all versions
 
-**State.** The index, which ends the collapse, and the sharing of storage are in the product. Elections and lines still belong to each version.
+**State.** The index, which ends the collapse, and the sharing of storage are in the product. Elections and lines still belong to each version, but the lines share [trunks](trunks.md).
 
 ## The problem
 

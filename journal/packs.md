@@ -85,7 +85,57 @@ The seal also still leaked a fine-tune that missed every sample, while the manua
 | Seal only in buckets | That breaks the promise just where it is hardest to see. |
 | Wrap the key under the fleet's secret | It leaks nothing, and is the one to build if a policy proves too much to ask. But every trainer would hold the secret, and with none given the pack is open anyway. |
 
-So **a bucket's policy for the files' prefix again does not cover their pack.** `publish` warns of that, and [the manual](../docs/security.md#packs-and-differences) gives the one rule that closes it. Both tests are restored.
+So for a while **a bucket's policy for the files' prefix again did not cover their pack.** `publish` warned of that, and [the manual](../docs/concepts/security.md#packs-and-differences) gave the one rule that closed it. Both tests are restored.
 
 The 64 agents seemed to have slowed from 12.0 s to 12.5 to 12.7 with the seal. In alternate runs on one quiet machine, the commit before it took 12.6, 12.3 and 12.2 s, and the one that drops it 12.4, 12.3 and 12.6, with nothing read twice.
 So the earlier code is as slow there, and no regression shows.
+
+## Keys that cost no second read
+
+An agent has only `GET`, and a publisher writes only under `.chainload/` and has no secret. So a key can only come from the files' bytes, and promise 5 holds only if those are bytes that the load fetches once anyway.
+
+| for | option | why |
+| --- | --- | --- |
+| either | A random key beside the files, as `PATH/.chainload/key` | It would leak nothing. But `publish` must not write there, and a trainer's folder may be read-only. |
+| a pack | One key, from a few chunks that the chains carry | Heads wait for it, lenders hold no chunks, and a fine-tune that misses those chunks leaks whole. |
+| | **For each chunk, a sample that is cut out of the pack** | Whoever is granted the chunk reads both, so planners, lenders and parts know nothing of it. It doubles the requests. |
+| a difference | A sample for each chunk | Every node would read it, or it would be read again by a node with no base. |
+| | **One whole chunk, fetched as a part of the version** | The publisher knows which chunks have changed most. A node with no base gets the same chunk by the same chain. |
+
+The sample for each chunk had been dropped on paper, since it might fall in a frozen tensor. One range that spans every edge between tensors in the chunk ends that, in one request.
+If the pack fails, the file is read around the sample, so even then no byte is read twice. The index is now deflated, which pays for its two new columns.
+
+A node that skips steps gets their keys from the newest. Fetching an opener of each would need their manifests, room for each, and their files, which trainers delete.
+So one who may read both ends of up to eight steps can learn those between. The manual lists that, and what else follows from knowing the key's bytes by other means.
+
+| what it costs | before | after |
+| --- | --- | --- |
+| 64 agents from a bucket in which one request in a hundred takes 5 to 30 s, on a busy machine. With no pack they took 22.5 s. | 16.6, 17.5 s | 19.8, 21.2, 22.2, 23.8 |
+| The same, if one read in 25 may be hedged and not one in 50 | | 18.4, 18.8, 19.0 |
+| The share of SmolLM2-135M that a load reads. Its tensors are smaller than a chunk, so the sample spans whole ones. | 0.67 | 0.86 |
+
+A range for each edge would mend the last, at a request for each tensor. That was not built.
+
+From a store that answers at once, on a quiet machine, the 64 agents took 12.4, **12.9** and 12.5 s against a limit of 12.8, with nothing read twice. Before, they took 12.2 to 12.6.
+
+### A separate review of these keys
+
+| what broke | fix |
+| --- | --- |
+| A lock held earlier steps' keys, and each of those opened its own lock. So a run's first and last versions gave every step between, however many. Found by reading. | Patches are encrypted under a hash of the lock's secret, and later locks hold only that. |
+| A short header followed by zeros, as a `.npy` file may begin, was a sample that anyone could guess. Found by reading. | A sample goes on until a quarter of its usual length repeats nothing. |
+| One of the two chunks of the difference's fixture had become its opener, so its runs were never decoded. | The fixture has an opener of its own, and three steps. |
+| The test of a source's pack passed with half of the pack unread. | Every read of a file that is larger than a sample fails. |
+
+What held, on real agents: six nodes with other bases or none, wanting parts or the whole, read no byte twice. Nor did loads that were cancelled while they waited for an opener or a sample.
+A kill or a hang at the opener, a lost or spoilt lock, and samples that hung, failed or were spoilt cost only time. A node eight steps behind took the differences.
+`gc` kept a retired version that had been used once, also as a part or a compile cache, on a node that was then killed.
+In four minutes each, the fuzzer gave packs 2.4 million inputs and differences 2.5 million, with no finding.
+
+Left as they are:
+
+- No key and counter cover two secrets: a difference's key is random, and a packed chunk's includes its hash. Two codings of one and the same chunk may share them.
+- A long header that is public, such as a GGUF file's vocabulary, opens the chunk in which it ends. A patch with no witness opens to a reader of a later step. The manual lists both.
+- A file that is denied or has changed is first reported as a failing pack.
+- `evict` was refused as busy just after a load that waited for its opener had been cancelled. It worked once the store had answered.
+- A version's last use is when a reader asked for it, and not when its lease ended. So a server that ran for longer than the grace gives only one grace after it stops.

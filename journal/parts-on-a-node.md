@@ -49,6 +49,11 @@ These ran together with the chains' half, on a machine with a load of 50 to 90, 
 | Random files and ranges on six real agents with too little memory, under each kind of gate, with 81 kills | All 2,650 loads that were served were right, none was stuck, and `evict` left nothing. |
 | A warm whole load of 20,000 files | The agent took 0.30 to 0.32 s, and 0.2.0 took 0.28 to 0.35. `run` took 0.5 s in all, where it took 0.3. The rest is the lease's last look, a `stat` for each file. |
 
+For the release, `split-replicas` on three seeds, `tiers` and `early` ran once each, side by side on one machine of 32 cores. `split-replicas` took 37.4, 38.9 and 38.5 s cold, and
+40.2, 39.7 and 41.2 s with faults. All kept their limits but `early`, whose latecomers served after 21.76 s where 21.5 is allowed.
+That run kept no logs, and its cause is not known. The phase [has long been borderline](cost-of-the-fixes.md). In turn with 0.2.0, at a load of 100, it then took 21.01, 21.16 and 21.01 s,
+against 20.81, 21.35 and 20.84. In those runs the first phase took 20.14 to 20.43 s, against 0.2.0's 19.87 to 19.99 and a limit of 20.6.
+
 ## A separate review
 
 | what broke, on real agents | the mend |
@@ -69,12 +74,29 @@ These held:
 - 0.2.0 listed a trimmed copy as partial, and completed it rightly.
 - Nothing took a part for the whole: not the version's path, `ls --fleet` or `prefetch`.
 
+## A rollback under a part's reader
+
+0.2.0 did not see a part's lease, and evicted the files of a running reader. It does follow `heir-of-` links, so the replica's folder now has one for each part, which we ourselves skip.
+
+That alone was worse. The real 0.2.0 took the leased copy for a damaged one and completed it, to 16 MB in a tier of 10. So while a copy has parts and is not whole, its record has another name.
+0.2.0 keeps a copy with no record until its leases end, and charges what it measures. Marking the record's contents would have needed a second write that a crash could tear.
+
+## Holes, for a program on the socket
+
+`open` gave any client a descriptor of the file, holes and all. The protocol now has `read` instead, which sends the bytes of a range and refuses any other.
+
+| option | outcome |
+| --- | --- |
+| **Bytes through the socket** | Built, for other programs. |
+| The same for our two clients, or a sealed `memfd` for each range | Weighed. A rank's part would be in memory twice, and overlapping parts would share nothing. |
+| A file in the gate that fails on holes | Weighed. Passthrough is for whole files, plain FUSE reads cost 1 s a GiB, and not every node has a gate. |
+
+So our clients still get the descriptor, by a private request, `_map_with_holes`, and confine it themselves. A program that copies that request from our source can read holes.
+
 ## What is left
 
 - Ranges, and a part's links, are not made immutable. A change by root ends their readers, as on a node that cannot set the flag.
 - Old ranges stay in a file for as long as any part uses that file. On a tight node, ranks should ask for their union at once, which trims them first.
-- 0.2.0 does not see a part's lease. After a rollback it evicted the files of a running reader, whose `run` exited with 65. The manual says to stop such servers first.
 - By reading: the disk takes all that memory holds of a version or none, so a disk that is smaller than memory may lack the part in use. `status` says so.
 - By reading: parts of one copy take turns to restore from disk, and a part that is rebuilt fetches the whole version's difference.
-- A program that speaks the socket's protocol itself can read the holes beside its ranges. Both of our clients refuse to.
 - A lease's last look covers its files. A write to a range is found only by the agent, within a second.

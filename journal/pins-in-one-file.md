@@ -155,6 +155,28 @@ The machine's part of the name now includes the address of its first network car
 
 So a clone with a new name and no tier folder is a new node, and inherits no pins.
 
+## Containers
+
+Containers have no card, so two of them still deleted each other's lists. Two rules close that, and the test of clones has its first set-up again: two host names, and no other difference.
+
+- A list is deleted only if its node's name, one of its tier folders or its last host name is ours. Otherwise it is copied. So a second container starts with the first one's pins, which loses nothing,
+  and a host that gets a former name back, with no tier folder left, gets that name's pins back.
+- In a home folder, which follows its user, the host name is part of the machine's.
+
+Putting the host name in every machine's name was dropped on paper: a container with no disk that is made anew after a reboot would lose its pins.
+
+## The last count
+
+Both sides are the whole files named [above](#a-separate-review), without tests. For rollouts they are the agent's `rollout/` and the registry's `rollouts.rs`.
+
+| | 0.2.0 | 0.3.0 | the same without comments and blank lines |
+| --- | --: | --: | --- |
+| pins | 1,524 | 1,775 | 1,251 and 1,421 |
+| rollouts | 1,062 | 890 | 860 and 731 |
+
+**Pins miss the goal of less code.** A last reading found about 20 lines to spare, and no dead function. The migration is 85 of the 251 more, and finding a renamed node's list about 70.
+The rest would take the redesign that puts the list in every tier folder, or giving up a disk that is mounted under a running agent.
+
 ## What no design can know
 
 - **Every record is gone.** After a reboot, a disk and a spare that are both old look exactly like a node that was off for that time.

@@ -1,6 +1,6 @@
 # The security table, attacked afresh
 
-Someone who wrote none of the fixes tried the rows of [the table](../docs/security.md) that concern the network, etcd and peers. The agents were
+Someone who wrote none of the fixes tried the rows of [the table](../docs/concepts/security.md) that concern the network, etcd and peers. The agents were
 real, with a real etcd, in private network namespaces.
 
 | attacker | what was tried | what came of it |

@@ -62,7 +62,7 @@ It looked for zeros in an answer, and for sound models that the plug-in's guards
 | what broke | mend |
 | --- | --- |
 | Under `--split`, an embedder gave wrong vectors with no error. The folder lacked `2_Dense/model.safetensors`, and vLLM skips a layer whose file it misses. Jina's task adapters are read in the same way. | vLLM's look-up of such a file now loads it. Showing all other weights in the folder would have fetched `original/` and `onnx/` too. |
-| A rank queued for room that only its own `run` held. | It asks for `run`'s files and the versions of `--with` too, so the agent sees that they can never fit together. [A sliver is left](bugs/T18p-part-misses-by-a-folder.md). |
+| A rank queued for room that only its own `run` held. | It asks for `run`'s files and the versions of `--with` too, so the agent sees that they can never fit together. [A sliver was left](bugs/T18p-part-misses-by-a-folder.md), and has been closed. |
 | The check for missing tensors refused a matrix that its model zeroes as it is built. Kimi's attention pads one so; we imitated that in a Llama. | A parameter that the model zeroes or fills is not marked. Its contents cannot tell, since fresh memory is zeros too. |
 | An adapter whose base was a downloaded folder, or the hub's cache, was refused. | Such a path goes by its last part, or by its repository. |
 | DeepSeek's loader keeps a weight until its scale comes, even from one load to the next. We found no checkpoint that leaves one over. | The rehearsal's zeros become unreadable when it ends. A copy of them that a loader kept would still go unseen. |

@@ -61,6 +61,21 @@ A version that lacks a tensor fell outside an operator's proof, and vLLM then se
 We built a small random model of each text architecture that both transformers and vLLM 0.32 know. 68 of them loaded on a CPU. None was refused, and each was once a matrix had been taken out.
 The others could not be made small, or failed in vLLM for other reasons. No quantised checkpoint was among them.
 
+### Pooling, multimodal and drafted engines
+
+The check at first skipped every engine that never takes its weights last, and padded experts. Those engines keep a plain start's order and refuse swaps, so no placeholder of ours
+could stay in them. But they served a checkpoint that lacked a tensor, and the largest models are all multimodal.
+
+| option | result |
+| --- | --- |
+| Refuse their start too | We loaded small models of 44 such architectures. Jamba's classifier has an output layer that it neither loads nor uses, so it would have been refused. Another 43 could not be made small or failed in vLLM, and any of them may be alike. |
+| Refuse a layer whose like in another block was filled | Not built. It misses heads and projectors. |
+| **Let the start pass, and have the layer raise when it is used** | Chosen. It cannot refuse a layer that is never used. But the server may be healthy until its first request, and a kernel that reads the weight without calling its layer goes unseen. |
+
+A tower that is wholly absent only warns, since the warm-up runs it and such a checkpoint serves text rightly. A draft is not judged, but its main model now is.
+Padded experts are marked in the first row of each matrix. Marks that are left are taken back, in case they covered values that the model had set.
+Reading for this, we found that placeholders also went into the experts' padding, which no load writes. They are zeros there now.
+
 ## The newest vLLM
 
 0.36 has no CPU wheel, and wants `triton-cpu`, which we could not get. Forcing its runner for other processors failed on seven missing kernels.
@@ -81,7 +96,7 @@ against 0.66 to 1.05. The manual's figures are from a machine that ran nothing e
 
 ## No GPU
 
-We asked for an H200 seven times, and none could be started. So the experiments on the last hop have still not run, and neither has any of this on a GPU.
+We asked for an H200 eight times, and none could be started. So the experiments on the last hop have still not run, and neither has any of this on a GPU.
 Untried there are captured graphs, the direct reload, the audit on FP8, and whether two compilations agree bit for bit, which a proof needs.
 
 ## A separate review
@@ -106,3 +121,9 @@ These are left:
   since the agent tries again for 6 s before it complains.
 - A proof compares one version's values. A value that an engine freezes during its warm-up, such as a KV cache's scale, goes unnoticed if that version has the default. We had no engine on which to try that.
 - Variables that are not on or off are not in the key, since some name a node's cores or addresses.
+
+## A stall that is not explained
+
+An outside check holds back an embedder's last layer, and starts vLLM early without the plug-in. It gave the right embedding in two of four runs, and no answer in 300 s in the others.
+We have the log of one of those. While the read of that one file hung, the agent read no other weights for four minutes, until it read without a grant.
+Six tries with files of the same sizes and no engine did not repeat it.

@@ -6,7 +6,8 @@ metadata: { name: llama }
 spec:
   replicas: 1
   # A new pod beside an old one would wait for its room in the tier, while the old one waits for it to be ready.
-  # If replicas share a node whose tier holds only one version, use `type: Recreate` instead.
+  # So the old one goes first, and replicas keep apart. For them to share nodes, drop the podAntiAffinity, and
+  # use `type: Recreate` unless the tier holds two versions.
   strategy:
     rollingUpdate: { maxSurge: 0, maxUnavailable: 1 }
   selector:
@@ -23,6 +24,9 @@ spec:
             volumeAttributes: { model: llama@9f2c41d07a3b }
         - { name: shm, emptyDir: { medium: Memory } }
       affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: { app: llama } } }
         nodeAffinity:
           # Never require it, or no pod would ever go to a new node.
           preferredDuringSchedulingIgnoredDuringExecution:

@@ -20,7 +20,7 @@ and 5 s of reads or 10 s of fetches. Grants grow with it, a peer gets up to eigh
 
 The outside check's `flood` held on seven seeds of seven. Its collapses passed 10 s in 3 of 308 trials, by up to 2.4 s, against 1 of 132 before; those three were not traced. 24 MB took 36 to 54 s. In 160 traced collapses, one node took a delay for foreign, and was held up for 2.6 s.
 **The first load.** A head now sizes its reads by their mean time, which needs no peak rate ([buckets](../buckets.md)). That passes the test's recorded delays, but a separate review found it no cure on real links: a first load of 4 MB took 37 to 51 s. Fetches from a holder have no such depth.
-**What is left.** An agent that has never seen its link free has no peak rate to go by. To it the flood looks like a slow, far link, where a larger window would only
+**What is left.** Any load can lose tens of seconds to [rests that a straggler outlasts](../the-last-check.md#the-flood). An agent that has never seen its link free has no peak rate to go by. To it the flood looks like a slow, far link, where a larger window would only
 deepen the queue. Healthy racks still wait up to half a minute for a flooded one, as before. A lent chunk was once lost in the flood and read again. Chunks of 4 MiB were not tried.
 **Test.** `crates/chain/tests/flooded_link.rs::a_load_gets_a_third_of_its_share_of_a_flooded_link`, which failed before the fix.
 `an_agent_that_has_never_seen_its_link_free_gets_as_much`, beside it, passes too. The one after that, which draws the same delays at random, is expected to fail.

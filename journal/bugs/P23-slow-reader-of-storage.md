@@ -12,6 +12,8 @@ That is worse than the bug. Another attempt needs each domain's pace in bytes, a
 With a budget of one reader, as with 17 versions at once, the slow node may draw the only permit and read everything: 195 s against 10 in the simulator.
 Nobody knows the rate of a node that has not read, so the attempt moved the permit to a second domain after 2 s, and then left it with the quicker.
 That gave 12 to 17 s between racks, and no gain within one. But every healthy load then had two readers for a while, so that over 32 versions at once could break promise 20 with nothing wrong. It was not kept.
+With [four versions at once](../trunks.md#a-separate-review), and one node of eight that reads 50 kB/s, the others took 8 to 42 s, and over 10 s in 23 of 24 trials.
+In a fleet of one domain, the deeper reads of 0.3.0 [made this worse](../the-last-check.md#three-fresh-seeds-on-the-release).
 **Test.** In `testing/sim/tests/sim/slow_readers.rs`, `what_a_slow_reader_has_begun_is_read_by_another_rack` passes, and two are expected to fail.
 `storage_that_is_slow_for_everyone_is_read_once_although_some_racks_draw_only_small_files` fails with the fix that was undone.
 **Cost.** None.

@@ -21,6 +21,7 @@ In the simulator, a lender in a rack of two that collapses in mid-load behind a 
 A loader whose chunks of 32 KiB keep coming, behind a queue of 0.5 s, may never be proven to have fallen. Its mate, which fetches from it, is then judged slow too, and took 28 s.
 With no queue, a node that is still asked for chunks cannot test itself: 11 to 12 s, and once 52 s beside a first load. Probing a lender after 2 s instead of 3 lost: 24 of the 648.
 On real links at a load of 30 to 80, 3 of 176 of the outside check's trials passed 10 s, by 0.7 s at most. The external judge's `collapse` met its 6 s in one run of five: its only mate took 5.5 to 11.2 s.
+With [four versions at once](../trunks.md#a-separate-review), 10 of 105 trials passed 10 s, and the worst took 22 s. In one, two versions proved the fall together, and a third 7 s later.
 **Test.** `testing/sim/tests/sim/collapses.rs::a_collapsed_loader_is_not_waited_for_by_its_mate`, `..._in_another_rack` and `a_collapsed_lender_is_not_waited_for`,
 whose cases fail without the fix. `a_collapsed_loader_or_lender_is_never_waited_for` is expected to fail, as is `crawl.rs::a_fellow_loader_that_is_only_judged_slow_holds_up_nobody`.
 **Cost.** The reads that are given up are made again. The protocol gains `Test`. A node whose storage is very slow sends a mate up to 4 MiB of ballast every few seconds.

@@ -13,4 +13,5 @@ Once a chunk has been read, the borrower cannot tell this from losses on its own
 It tries 36 loads, and any slow one counts. It tried eight, until all of those were once quick beside the other stages of the suite. On an idle machine 16 of 17 loads took 16 s.
 Starved of CPU, about one in four did, and the rest took 5 s. We guessed that TLS was the cause, but 40 runs in the clear gave the same.
 A separate review, by reading, found it at least as strict: the first eight loads, the fault and the 13 s limit are the same, and 28 more loads must meet that limit.
+At a load of 140 it then needed over three minutes to meet a slow load, so four racks now make those 36 loads side by side.
 **Cost.** None.

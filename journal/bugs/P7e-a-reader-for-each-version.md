@@ -4,6 +4,7 @@ Status: open
 **How it showed.** Twelve nodes each loaded another version on a budget of 2, and 8 read at once.
 **Found by.** A separate review of the fleet, on real processes.
 **Cause.** Versions share the budget, but each gets at least one reader, and all of the budget for its first 200 ms.
+Versions with few chunks left [count for at most a quarter](../region.md#with-trunks) of the budget, so more of them than that exceed it too.
 With `--cross-domain false` each domain also has the whole budget of readers, as it has [the whole rate](P7c-domains-each-take-the-cap.md).
 **Fix.** None. An attempt gave no readers to the versions beyond the budget. Of four slow loads on a budget of 1, three then waited, and within 30 s their backstops had them all reading.
 The backstop keeps promise 4, which allows no minute without a chunk. So versions would have to take short turns, and nothing plans across versions.

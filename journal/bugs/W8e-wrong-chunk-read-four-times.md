@@ -15,5 +15,5 @@ The judge's phase then read 1.09 to 1.10 copies on three seeds.
 
 **Review.** The test fails with the fix taken out. Real agents read from a store that spoilt the first reads of each chunk, also while root wrote into their files. No wrong byte was served, and no load hung.
 One wrong read of each chunk failed no load. A store that was always wrong gave 65 on every node, and a stale mirror was named. The test of a corrupting relay passes.
-Two wrong reads in a row can now give 65, where it took four. One wrong read of a small chunk is logged as "has changed since it was published". By reading, fe1f93d did both, and [stores.md](../../docs/stores.md) says twice.
+Two wrong reads in a row can now give 65, where it took four. One wrong read of a small chunk is logged as "has changed since it was published". By reading, fe1f93d did both, and [stores.md](../../docs/reference/stores.md) says twice.
 Only read: a chunk that a planner asks to have checked is again blamed on one read, which six late joiners did not meet. The private copies count against no allowance, only against the 256 MiB that each load may have under way.

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -198,3 +199,30 @@ def test_only_a_file_of_the_version_can_have_arrived(cluster, agent):
             assert not model.has_arrived(name)
             with pytest.raises(chainload.NoSuchFile):
                 model.wait_for(name)
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_early"),
+    [
+        ({"tier": None, "no_wait": False, "with": []}, False),
+        ({"tier": "ram", "no_wait": False}, False),
+        ({"tier": "ram", "no_wait": False, "knows_gate": True}, True),
+        ({"tier": None, "no_wait": False}, True),
+    ],
+    ids=["the run of 0.2.0", "its package", "one that knows the gate", "the manual's example"],
+)
+def test_a_client_that_would_miss_a_failure_behind_the_gate_waits_and_hears_of_it(
+    cluster, ref, agent, held, fields, is_early
+):
+    request = {"protocol": 1, "op": "load", "model": ref, "early": True} | fields
+    with chainload.open(ref, socket=agent.socket, early=True), socket.socket(socket.AF_UNIX) as line:
+        line.connect(str(agent.socket))
+        line.sendall(json.dumps(request).encode() + b"\n")
+        for reply in map(json.loads, line.makefile()):
+            if reply["event"] != "progress":
+                break
+            if not is_early:
+                with open(cluster.store / "llama" / SECOND, "r+b") as file:
+                    file.write(bytes(len(FILES[SECOND])))
+                held.release_all()
+    assert reply.get("kind", reply["event"]) == ("ready" if is_early else "bad_source")

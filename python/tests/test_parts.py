@@ -4,13 +4,14 @@ import json
 import os
 import random
 import signal
+import socket
 import subprocess
 import sys
 from functools import partial
 
 import numpy
 import pytest
-from conftest import known_bug
+from conftest import wait_until
 from safetensors.numpy import save
 
 import chainload
@@ -153,5 +154,27 @@ def test_a_wider_part_fits_beside_its_readers_own_or_is_too_large(cluster):
     opening = partial(chainload.open, ref, socket=cluster.add_agent(ram_size=1_550_000).socket, only="*.json")
     with opening(), pytest.raises(chainload.Error) as refusal:
         opening(ranges={"w.bin": [(0, 1 << 20)]}, wait_for_room=False)
-    with known_bug("T18p", "it would queue"):
-        assert refusal.type is chainload.TooLarge, "it would queue"
+    assert refusal.type is chainload.TooLarge, "it would queue"
+
+
+@pytest.mark.parametrize(
+    "wrong",
+    [{"op": "open"}, {"file": "b.safetensors"}]
+    + [{"range": it} for it in ([9, 20], [10, CHUNK + 6], [4 * CHUNK, 5 * CHUNK], [20, 10])],
+)
+def test_a_client_of_the_socket_gets_its_ranges_and_no_hole(node, wrong):
+    wait_until(node.socket.exists)
+    with socket.socket(socket.AF_UNIX) as agent:
+        agent.connect(str(node.socket))
+        replies = agent.makefile("rb")
+
+        def ask(request):
+            agent.sendall(json.dumps({"protocol": 1} | request).encode() + b"\n")
+            return next(it for it in map(json.loads, replies) if it["event"] != "progress")
+
+        part = {"ranges": {"a.safetensors": [[99, CHUNK + 5], [10, 99]]}}
+        assert ask({"op": "load", "model": node.ref, "part": part})["event"] == "ready"
+        read = {"op": "read", "file": "a.safetensors", "range": [10, CHUNK + 5]}
+        assert ask(read)["event"] == "done"
+        assert replies.read(CHUNK - 5) == FILES["a.safetensors"][10 : CHUNK + 5]
+        assert ask(read | wrong)["kind"] == "bad_request"

@@ -12,6 +12,7 @@ from contextlib import suppress
 
 import pytest
 from conftest import BINARY, known_bug, make_mutable, require, wait_until
+from traffic import leased
 
 # Runs a command as another user, whose home is a FUSE mount that never answers. If it is told to, the
 # mount's server first takes a request, which the kernel then lets no signal withdraw.
@@ -103,11 +104,18 @@ def waiting(cluster, held):
 def test_a_model_that_is_leased_starts_though_the_agent_fails_while_its_cache_is_awaited(waiting, fault):
     agent, run, _ = waiting
     agent.process.send_signal(fault)
-    with suppress(subprocess.TimeoutExpired):
-        run.wait(25)
-    with known_bug("W5c", "it waits"):
-        assert run.poll() is not None, "it waits"
-        assert (run.returncode, run.stdout.read()) == (0, "weights")
+    assert (run.wait(), run.stdout.read()) == (0, "weights")
+
+
+@pytest.mark.parametrize("flag", ["--early", "--only=w"])
+def test_so_does_one_that_is_still_arriving_or_only_a_part(gates, cluster, held, flag):
+    ref = cluster.publish("m", {"w": b"weights", "late.safetensors": b"late"})
+    cache, agent = cluster.publish("k", {"k.safetensors": b"k"}), cluster.add_agent(store=held.url)
+    flags = [flag, f"--compile-cache={cache}={cluster.dir}/copy", "--compile-cache-wait=5"]
+    run = agent.spawn("run", ref, *flags, "--", "cat", "{}/w")
+    wait_until(lambda: (leased(agent) and cache in agent.command("ls").stdout) or run.poll() is not None)
+    agent.kill()
+    assert run.stdout.read(7) == "weights"
 
 
 @pytest.mark.parametrize("is_mapped", [False, True])

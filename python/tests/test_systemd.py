@@ -18,7 +18,7 @@ def test_the_documented_install_shows_the_secret_to_the_agent_and_not_to_its_ser
     require("root", os.geteuid() == 0)
     cluster.dir.chmod(0o755)
     [line] = re.findall(
-        r"^install .* secret /etc/.*$", (ROOT / "docs/deploying.md").read_text(), re.MULTILINE
+        r"^install .* secret /etc/.*$", (ROOT / "docs/start/deploying.md").read_text(), re.MULTILINE
     )
     line = re.sub(r"(-[og]) chainload", rf"\1 {AGENT}", line).replace(" /etc/", " etc/")
     subprocess.run(line, shell=True, check=True, cwd=cluster.dir, umask=umask)

@@ -13,6 +13,7 @@ EXCUSE_GRACE_SECONDS = 2  # Answers already on the wire when a fault heals.
 CTIME_LAG_SECONDS = 0.01  # The kernel stamps files by its last tick.
 EVICTION_LAG_SECONDS = 0.25  # An eviction that is under way as the load it is for is served or killed.
 OVERHEAD_BYTES = 256 << 10  # What a cap counts besides the files' bytes, for a tier's few versions.
+STARVED_SECONDS = 1  # Promise 5 counts a process that has not run for this long as a failure.
 NEVER = {"t": float("inf")}
 WEIGHTS = (".safetensors", ".bin")
 STEPS = ("asked", "started", "stopped", "first", "released", "last", "killed", "due", "timed", "ended")
@@ -282,6 +283,12 @@ def was_in_the_way(history, ref, copy):
     return bool(waiting - {ref}) and wanted > history.nodes[copy["node"]]["caps"][copy["tier"]]
 
 
+def end_of(history: History, calm: dict) -> float:
+    """A calm is over once the machine has starved the rig, which is also the store."""
+    stalls = (it for it in history.of["stall"] if it["seconds"] >= STARVED_SECONDS and calm["since"] < it["t"])
+    return min([calm["t"], *(it["t"] - it["seconds"] for it in stalls)])
+
+
 def once_per_domain(history):
     names = {node["ip"]: node["name"] for node in history.of["node"]}
     for calm in history.of["calm"]:
@@ -290,7 +297,7 @@ def once_per_domain(history):
             forbidden = [
                 f"{chunk} by {[(names[read['ip']], read['since']) for read in reads]}: {why}"
                 for chunk, *reads in repeats(history, calm, ref)
-                if (why := objection(history, ref, chunk, *reads))
+                if reads[1]["since"] <= end_of(history, calm) and (why := objection(history, ref, chunk, *reads))
             ]
             if forbidden:
                 yield (
@@ -324,7 +331,7 @@ def run_is_transparent(history):
         if ended and "killed" not in load:
             if "last" in load and not was_stopped(load) and ended["code"] != asked["code"]:
                 yield f"{name(load)}: the command's exit code was not run's own"
-            if started := load.get("started"):
+            if (started := load.get("started")) and asked["style"] != "ranges":  # That one has no `run`.
                 if started["parent"] != ended["pid"] or started["group"] != ended["pid"]:
                     yield f"{name(load)}: the command's process or group was not run's own"
             if ("started" not in load or was_stopped(load)) and not ended["stderr"].strip():
@@ -404,8 +411,10 @@ def summary(history):
         for repeat in repeats(history, calm, ref)
         if not objection(history, ref, *repeat)
     )
+    starved = sum(end_of(history, calm) < calm["t"] for calm in history.of["calm"])
     return (
         f"{agents} agents, {len(history.of['fault'])} faults, {len(history.loads)} loads, {served} served, "
+        f"{starved} of {len(history.of['calm'])} calms cut short by starvation, "
         f"errors {dict(errors)}, {sum(reads)} reads of {len(reads)} chunks in calm, repeats excused {dict(excused)}"
     ) + (f", slowest beside a crawler {max(wait for _, wait in waits(history)):.1f} s" if waits(history) else "")
 

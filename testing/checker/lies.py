@@ -46,6 +46,16 @@ def read_again(history):
             history.of["served"] += [reads[0] for reads in judge.chunk_reads(history, calm, ref).values()]
 
 
+def read_again_after_short_stalls(history: judge.History) -> None:
+    history.of["stall"] += [{"t": calm["since"] + 0.001, "seconds": 0.99} for calm in history.of["calm"]]
+    read_again(history)
+
+
+def stall_after_the_repeat(history: judge.History) -> None:
+    history.of["stall"].append({"t": excused(history).again["since"] + 1.001, "seconds": 1})
+    excused(history).again["looks"].clear()
+
+
 def ask_for_one_file(history: judge.History) -> None:
     for asked in history.of["asked"]:
         asked["only"] = list(history.hashes(asked))[:1]
@@ -125,6 +135,8 @@ LIES = [
     (judge.errors_have_cause, refuse_what_fits),
     (judge.whole_readers_run_on, lambda h: reader(h)["last"].update(is_told_to_stop=True)),
     (judge.once_per_domain, read_again),
+    (judge.once_per_domain, read_again_after_short_stalls),
+    (judge.once_per_domain, stall_after_the_repeat),
     (judge.once_per_domain, lambda h: excused(h).again["looks"].clear()),
     (judge.once_per_domain, lambda h: excused(h).look.update(twin=True)),
     (judge.once_per_domain, lambda h: excused(h).look["copies"].clear()),
@@ -159,9 +171,10 @@ LIES = [
 assert {check for check, _ in LIES} == set(judge.CHECKS)
 
 
-def missed_lies(events):
+def missed_lies(events, lies=LIES):
+    events = [event for event in events if event["kind"] != "stall"]  # A real one might excuse a lie.
     text, honest = json.dumps(events), judge.History(events)
-    for number, (check, lie) in enumerate(LIES):
+    for number, (check, lie) in enumerate(lies):
         doctored = judge.History(json.loads(text))
         lie(doctored)
         if not set(check(doctored)) - set(check(honest)):

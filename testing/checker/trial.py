@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 
+import features
 from cases import (
     calm,
     coded,
@@ -16,6 +17,7 @@ from cases import (
     contracts,
     council,
     crawl,
+    crowd,
     delays,
     drops,
     early,
@@ -46,9 +48,15 @@ RECOVERY_SECONDS = 30  # From the last fault until promise 5 applies again. The 
 # These come last and draw from their own generators, so adding one changes nothing else that a seed draws.
 MODULES = [crawl, rollouts, tiers, commands, fleets, council, mounts, views]
 MODULES += [mirrors, uneven, coded, exhaustion, neighbours, early, restore, sites, tempest, delays, stalls, upgrade]
-MODULES += [orders, parts]
+MODULES += [orders, parts, crowd]
 DIRECTED = {module.__name__.removeprefix("cases."): module for module in MODULES}
-STRETCHES = ["storms", *DIRECTED, "combinations"]
+STRETCHES = ["calms", "storms", *DIRECTED, "combinations", *features.ALL]
+ON_GUESTS_ALONE = {"early", "combinations"}
+
+
+def has_calms(stretches: list[str]) -> bool:
+    """They come before any stretch that uses the cluster's own agents, which so learn their links."""
+    return not ON_GUESTS_ALONE.issuperset(stretches)
 
 
 def main(binary, next_binary, out, seed, seconds, stretches):
@@ -63,31 +71,43 @@ def main(binary, next_binary, out, seed, seconds, stretches):
     # Copies that an unprivileged reader can reach.
     binary = shutil.copy(binary, work / "chainload")
     next_binary = next_binary and shutil.copy(next_binary, work / "chainload-next")
-    for program in ("reader.py", "intruder.py"):
+    for program in ("reader.py", "intruder.py", "ranger.py"):
         shutil.copy(pathlib.Path(__file__).parent / "rig" / program, work)
     record = Record(out / "record.jsonl")
     record.add("trial", seed=seed, seconds=seconds, unix_time=time.time())
-    cluster = Cluster(binary, next_binary, work, out, record, random.Random(f"{seed} cluster"))
-
-    cluster.wait_until_whole()
-    calm.run(cluster, random.Random(f"{seed} before"), "before any fault")
-    contracts.run(cluster)
-    if seconds and "storms" in stretches:
-        storms_and_recovery(cluster, seed, seconds)
-    for name, stretch in DIRECTED.items():
-        if name in stretches:
-            cluster.models.rng = random.Random(f"{seed} {name} models")
-            with record.span("stretch", name=name):
-                stretch.run(cluster, random.Random(f"{seed} {name}"))
-    if seconds and "combinations" in stretches:
-        cluster.models.rng = random.Random(f"{seed} combinations models")
-        combinations.run(cluster, random.Random(f"{seed} combinations"), seconds)
-    drops.run(cluster, random.Random(f"{seed} drops"))  # Always, since `lies.py` needs its record.
+    setting = binary, next_binary, work, out, record, random.Random(f"{seed} cluster")
+    if feature := features.ALL.get(stretches[0]):
+        shutil.copytree(pathlib.Path(__file__).parents[2] / "python/src", work / "packages")
+        cluster = Cluster(*setting, features.MOST_AGENTS, feature.SHAPE)
+        cluster.wait_until_whole()
+        feature.run(cluster, random.Random(f"{seed} {stretches[0]}"), seconds * features.SHARE_OF_SECONDS)
+    else:
+        cluster = Cluster(*setting)
+        cluster.wait_until_whole()
+        course(cluster, seed, seconds, stretches)
 
     for node in cluster.nodes + cluster.guests:
         node.notice_trouble()
     with record.lock:
         os._exit(0)  # This is process 1, so the kernel ends everything else.
+
+
+def course(cluster, seed, seconds, stretches):
+    if has_calms(stretches):
+        calm.run(cluster, random.Random(f"{seed} before"), "before any fault")
+        contracts.run(cluster)
+    if seconds and "storms" in stretches:
+        storms_and_recovery(cluster, seed, seconds)
+    for name, stretch in DIRECTED.items():
+        if name in stretches:
+            cluster.models.rng = random.Random(f"{seed} {name} models")
+            with cluster.record.span("stretch", name=name):
+                stretch.run(cluster, random.Random(f"{seed} {name}"))
+    if seconds and "combinations" in stretches:
+        cluster.models.rng = random.Random(f"{seed} combinations models")
+        combinations.run(cluster, random.Random(f"{seed} combinations"), seconds)
+    if has_calms(stretches):
+        drops.run(cluster, random.Random(f"{seed} drops"))  # `lies.py` needs its record.
 
 
 def storms_and_recovery(cluster, seed, seconds):

@@ -28,7 +28,7 @@ VALUES = {
     "nodeLabels": ["example.com/rack", "example.com/absent"],
     "tiers": {"ram": {"gibibytes": 1}, "disk": {"gibibytes": 1}},
     "resources": {"cpu": "1", "extraGibibytes": 1},
-    "volumes": {"namespaces": ["tenant"], "readPods": True},
+    "volumes": {"namespaces": ["tenant"]},
     "example": {"image": "localhost/engine:chainload", "gpus": 0},
 }
 T = TypeVar("T")
@@ -127,6 +127,13 @@ def example(name: str, model: str) -> list[Object]:
 def server(model: str, propagation: str = "HostToContainer") -> Object:
     spec: Object = example("deployment", model)[0]["spec"]["template"]["spec"]
     spec["containers"][0]["volumeMounts"][0]["mountPropagation"] = propagation
+    del spec["affinity"]["podAntiAffinity"]
+    return spec
+
+
+def under_run(model: str) -> Object:
+    flags = [f"--set=example.enabled=true,example.model={model}", "-s=templates/example-vllm.yaml"]
+    spec: Object = yaml.safe_load(helm("template", *flags))["spec"]["template"]["spec"]
     return spec
 
 

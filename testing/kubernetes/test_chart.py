@@ -4,7 +4,23 @@ import json
 
 import pytest
 
-from node import RATE, Model, Pod, chainload, daemon, example, install, kubectl, on_node, server, until
+from node import (
+    RATE,
+    Model,
+    Object,
+    Pod,
+    chainload,
+    daemon,
+    example,
+    helm,
+    install,
+    kubectl,
+    on_node,
+    replace,
+    server,
+    under_run,
+    until,
+)
 
 
 def test_the_example_changes_its_model_in_a_tier_that_holds_one_version() -> None:
@@ -23,15 +39,39 @@ def test_the_example_changes_its_model_in_a_tier_that_holds_one_version() -> Non
     assert "maxSurge: 0" in queued.events()
 
 
+def test_a_deployment_that_could_wait_for_its_own_pods_is_warned_of() -> None:
+    def create(**changes: object) -> str:
+        [deployment] = example("deployment", "llama:prod")
+        deployment["spec"] |= changes
+        return kubectl("-n tenant create --dry-run=server --warnings-as-errors -f -", given=deployment)
+
+    sharing = example("deployment", "llama:prod")[0]["spec"]["template"]
+    del sharing["spec"]["affinity"]["podAntiAffinity"]
+    create(replicas=8)
+    create(template=sharing)
+    create(template=sharing, replicas=8, strategy={"type": "Recreate"})
+    for risky in [{"strategy": {}}, {"replicas": 8}]:
+        with pytest.raises(RuntimeError, match="wait for ever"):
+            create(template=sharing, **risky)
+
+
+def test_a_failed_run_leaves_its_cause_in_the_pods_status() -> None:
+    Model("llama", 1)
+    pod = Pod("unknown", under_run(f"llama@{'0' * 64}") | {"restartPolicy": "Never"}, "default")
+    end = until(lambda: pod.status()["state"].get("terminated"))
+    assert end["exitCode"] == 66 and "llama@000000000000" in end["message"]
+
+
 def patch_agent(change: dict[str, object]) -> None:
     patch = json.dumps({"spec": {"template": {"spec": {"containers": [{"name": "agent"} | change]}}}})
     kubectl("-n chainload patch daemonset chainload --patch", patch)
     kubectl("-n chainload rollout status daemonset/chainload --timeout=120s")
 
 
-def test_a_load_that_the_agents_limit_cannot_hold_is_refused() -> None:
-    patch_agent({"resources": {kind: {"memory": "200Mi"} for kind in ["requests", "limits"]}})
-    assert "cgroup" in daemon("chainload").kubectl("logs")
+@pytest.mark.parametrize(("kinds", "words"), [(["requests", "limits"], "cgroup"), (["requests"], "request")])
+def test_a_load_beyond_the_agents_limit_or_request_is_refused(kinds: list[str], words: str) -> None:
+    patch_agent({"resources": {kind: {"memory": "200Mi"} for kind in kinds}})
+    assert f"the agent's {words}" in daemon("chainload").kubectl("logs")
     large, small = Model("large", 60), Model("small", 2)
     pod = Pod("large", server(large.version))
     until(lambda: "FailedMount" in pod.events() and large.digits in pod.events())
@@ -39,23 +79,56 @@ def test_a_load_that_the_agents_limit_cannot_hold_is_refused() -> None:
     assert daemon("chainload").status()["restartCount"] == 0
 
 
-@pytest.mark.parametrize(
-    ("setting", "words"),
-    [
-        ("domainLabels={example.com/rak}", "remove every agent"),
-        ("tiers.ram.gibibytes=2", "preempts servers"),
-        ("resources.cpu=1500m", "preempts servers"),
-    ],
-)
-def test_an_upgrade_that_would_do_harm_is_refused(setting: str, words: str) -> None:
+def test_an_upgrade_that_would_remove_every_agent_is_refused() -> None:
     before = daemon("chainload").name
-    with pytest.raises(RuntimeError, match=words):
-        install(setting)
+    with pytest.raises(RuntimeError, match="remove every agent"):
+        install("domainLabels={example.com/rak}")
     assert daemon("chainload").name == before
 
 
-def test_the_tier_grows_once_that_is_allowed() -> None:
-    install("tiers.ram.gibibytes=2", "resources.mayPreempt=true")
+def asking(spec: Object, **requests: str) -> Object:
+    spec["containers"][0]["resources"]["requests"] = requests
+    return spec
+
+
+def fill_the_node(spec: Object, small_pods: int, namespace: str = "tenant") -> Pod:
+    """With a server that asks for all that the agent, etcd and the small pods leave."""
+    has = json.loads(kubectl("get node node1 -o jsonpath={.status.allocatable}"))
+    cpu = int(has["cpu"]) * 1000 - (1000 + 100 + small_pods * 100)
+    memory = int(has["memory"].removesuffix("Ki")) - (2048 + 256 + small_pods * 64) * 1024
+    return Pod("full", asking(spec, cpu=f"{cpu}m", memory=f"{memory}Ki"), namespace)
+
+
+def test_on_a_full_node_no_upgrade_or_restart_preempts_a_server() -> None:
+    model, before = Model("llama", 2), daemon("chainload").name
+    pod = fill_the_node(server(model.version), small_pods=2)
+    pod.await_serving(model)
+    for kind, setting in {"memory": "tiers.ram.gibibytes=2", "cpu": "resources.cpu=1001m"}.items():
+        with pytest.raises(RuntimeError, match=f"more {kind} .*node1.* preempts servers"):
+            install(setting)
+    assert daemon("chainload").name == before
+    pending = Pod("pending", asking(server(model.version), memory="2Gi"))
+    until(lambda: "Insufficient memory" in pending.events())
+    replace("chainload")
+    pod.await_serving(model)
+    assert pod.status()["restartCount"] == 0 and "Preempted" not in pod.events()
+
+
+def test_an_upgrade_that_adds_a_pod_to_a_full_node_preempts_only_if_that_is_allowed() -> None:
+    helm("upgrade", "--set=volumes.enabled=false")
+    until(lambda: not daemon("chainload-csi").name)
+    model = Model("llama", 2)
+    pod = fill_the_node(under_run(model.version), small_pods=1, namespace="default")
+    pod.await_serving(model)
+    with pytest.raises(RuntimeError, match="preempts servers"):
+        install()
+    pod.await_serving(model)
+    install("resources.mayPreempt=true")
+    assert "Preempted" in pod.events()
+
+
+def test_the_tier_grows_where_there_is_room() -> None:
+    install("tiers.ram.gibibytes=2")
     assert (
         daemon("chainload").kubectl("get -o jsonpath={.spec.containers[0].resources.requests.memory}")
         == "3Gi"

@@ -4,7 +4,6 @@ import json
 from statistics import median
 
 import pytest
-import yaml
 
 from node import (
     HERE,
@@ -16,13 +15,13 @@ from node import (
     chainload,
     daemon,
     example,
-    helm,
     install,
     kubectl,
     on_node,
     replace,
     run,
     server,
+    under_run,
     until,
 )
 
@@ -118,20 +117,17 @@ def test_a_mistake_is_an_event_on_the_pod() -> None:
 
 
 def test_a_server_starts_within_two_seconds_of_one_under_run_early() -> None:
+    install("volumes.readPods=true")
     seconds: dict[str, list[float]] = {"run": [], "volume": []}
     for kind in [*seconds] * 3:
         model = Model("llama", 16)
         spec, namespace = server(model.version), "tenant"
         if kind == "run":
-            flags = [
-                f"--set=example.enabled=true,example.model={model.version}",
-                "-s=templates/example-vllm.yaml",
-            ]
-            spec, namespace = yaml.safe_load(helm("template", *flags))["spec"]["template"]["spec"], "default"
+            spec, namespace = under_run(model.version), "default"
         pod = Pod(f"{kind}-{model.digits}", spec, namespace, BOOT_SECONDS="12")
         seconds[kind].append(round(pod.await_serving(model), 1))
         if kind == "run":
-            assert pod.kubectl("get -o jsonpath={.metadata.uid}") in str(model.cached()["holders"])
+            assert [it["pod"] for it in model.cached()["holders"]] == [f"default/{pod.name}"]
     print("seconds until serving:", seconds)
     assert median(seconds["volume"]) <= median(seconds["run"]) + 2
     assert max(seconds["volume"]) < 16 + 12, "the engine did not boot while its weights arrived"

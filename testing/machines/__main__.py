@@ -113,6 +113,7 @@ def main():
     flag = command("reproduce", measure)
     flag("names", nargs="*", metavar="SCENARIO[:YARDSTICK]", help="default: all that the page lists")
     flag("--binary", type=program, required=True)
+    flag("--previous", type=program, required=True, help="the binary of the last release")
     flag("--runs", type=int, default=1, metavar="N", help="of each")
     flag("--flags", default="", help="for `here`; such runs are not saved")
 

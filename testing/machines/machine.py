@@ -129,7 +129,7 @@ class Machine:
         loads = [(load, self.agents[load.node]) for load in phase.loads if load.node in self.agents]
         for load, agent in loads:
             if load.restart and not self.args.resume:
-                agent.power_off(keep_disk=False)
+                agent.power_off(keep_disk=load.keep_disk)
         gauges = [meters.AgentUsage(agent) for agent in self.agents.values()]
         gauges += [meters.Usage(self.etcd)] if self.etcd else []
         first_read = len(self.storage.requests("reads")) if self.storage else 0

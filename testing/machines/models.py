@@ -4,27 +4,48 @@ import json
 import multiprocessing
 import os
 import random
+import shutil
 import struct
 import subprocess
+from pathlib import Path
 from statistics import NormalDist
 
 import reader
 
 BLOCK = 1 << 20
+HEADER_BYTES = 120
+MOVED_IN_A_STEP = 0.02
 # Of a split model's files, one in so many is needed by every part.
 SHARED_EVERY = 10
 
 
 def publish_all(models, chunk_kib, store, binary):
     """Returns each one's version, and for each part a checksum that owes nothing to Chainload's own."""
-    files = [file for name, model in models.items() for file in lay_out(store / name, model)]
+    fresh = {name: model for name, model in models.items() if not model.base}
+    files = [file for name, model in fresh.items() for file in lay_out(store / name, model)]
     # Each forked process seeds `random` anew.
     with multiprocessing.get_context("fork").Pool(len(os.sched_getaffinity(0))) as pool:
         pool.starmap(write, files)
-        facts = pool.starmap(publish, [(*it, chunk_kib, store, binary) for it in models.items()])
+        facts = pool.starmap(publish, [(*it, chunk_kib, store, binary) for it in fresh.items()])
         pool.close()
         pool.join()
-    return dict(zip(models, facts, strict=True))
+    made = dict(zip(fresh, facts, strict=True))
+    for name, model in models.items():
+        if model.base:
+            train(store / model.base, store / name)
+            made[name] = publish(name, model, chunk_kib, store, binary, f"--base={made[model.base]['ref']}")
+    return made
+
+
+def train(base: Path, folder: Path) -> None:
+    """Copies BF16 weights, and moves some of them to a neighbouring value."""
+    shutil.copytree(base, folder)
+    for path in folder.glob("*.safetensors"):
+        data = bytearray(path.read_bytes())
+        low_bytes = range(8 + HEADER_BYTES, len(data), 2)
+        for at in random.sample(low_bytes, int(len(low_bytes) * MOVED_IN_A_STEP)):
+            data[at] = (data[at] + random.choice((-1, 1))) % 256
+        path.write_bytes(data)
 
 
 def lay_out(folder, model):
@@ -44,8 +65,10 @@ def part_size(model):
     return shared + (model.size - shared) // model.parts
 
 
-def publish(name, model, chunk_kib, store, binary):
-    command = [binary, "publish", name, f"--store={store}", f"--name={name}", f"--chunk-size={chunk_kib}KiB"]
+def publish(name, model, chunk_kib, store, binary, *flags):
+    command = [binary, "publish", name, f"--store={store}", f"--chunk-size={chunk_kib}KiB"]
+    # The checkpoints of one run share a name.
+    command += [f"--name={model.base or name}", *flags, *["--pack"] * model.pack]
     published = subprocess.run(command, text=True, capture_output=True, check=False)
     if published.returncode:
         raise RuntimeError(published.stderr)
@@ -81,10 +104,9 @@ def tensor(weights, number, size):
         "bf16": ("BF16", 2, normal_bf16, 0.02),
         "fp8": ("F8_E4M3", 1, normal_fp8, 48),
     }[weights]
-    header_bytes = 120
-    count = (size - 8 - header_bytes) // width
+    count = (size - 8 - HEADER_BYTES) // width
     entry = {"dtype": dtype, "shape": [count], "data_offsets": [0, width * count]}
-    header = json.dumps({f"layers.{number}.weight": entry}, separators=(",", ":")).ljust(header_bytes)
+    header = json.dumps({f"layers.{number}.weight": entry}, separators=(",", ":")).ljust(HEADER_BYTES)
     yield struct.pack("<Q", len(header)) + header.encode()
     spread *= 2 ** random.uniform(-1, 1)
     for start in range(0, count, BLOCK):

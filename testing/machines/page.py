@@ -4,12 +4,19 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 # What `scripts/reproduce` plays, in the page's order. After a colon comes a yardstick.
-ROWS = ["serving", "nightly", "fp8", "bad-night", "incompressible", "hundred-gigabit", "weights"]
+ROWS = ["serving", "nightly", "fp8", "bad-night", "bad-night:0.2.0", "incompressible", "hundred-gigabit"]
+ROWS += ["fast", "bucket", "adapters", "adapters:0.2.0", "split", "training", "returning", "weights"]
 ROWS += ["packed", "packed:ring", "packed:torrent", "scattered", "scattered:ring", "scattered:torrent"]
 ROWS += ["mixed", "sites", "churn", "trickle"]
-YARDSTICKS = {"ring": "a plain TCP ring", "torrent": "libtorrent"}
+PREVIOUS = "0.2.0"
+YARDSTICKS = {
+    "ring": "a plain TCP ring",
+    "torrent": "libtorrent",
+    PREVIOUS: f"{PREVIOUS}, which does not encrypt",
+}
 # Other work on this share of the cores makes a run's times doubtful.
 BUSY = 0.1
+REGION_LIMITS = {"over_floor": "time", "storage_copies": "copies", "agent_cores": "planner's cores"}
 
 
 def text(runs):
@@ -38,20 +45,22 @@ def region_section(runs):
         floor = figures.get("floor", 0)
         times = [slowest, run["limits"]["over_floor"] * floor, floor, median, figures["median_floor"]]
         counts = [f"{figures[key]:.2f}" for key in ("storage_copies", "agent_cores", "etcd_cores")]
-        outcome = "**missed**" if run["missed"] else ""
+        missed = ", ".join(REGION_LIMITS.get(key, key) for key in run["missed"])
+        outcome = f"**missed:** {missed}" if missed else ""
         outcome = f"**failed:** {', '.join(run['problems'])}" if run["problems"] else outcome
         lines.append(f"| {' | '.join([label(run, True), *map(number, times), *counts, outcome])} |")
     yield "\n".join(lines) + "\n"
 
 
 def section(title, runs, expected):
-    """Only the commit that was measured last."""
+    """Only the commit that was measured last, and the yardsticks, which no commit changes."""
     yield f"## {title}\n"
     if not runs:
         yield "No runs are saved.\n"
         return
     commit = runs[-1]["commit"]
-    runs, rows = [run for run in runs if run["commit"] == commit], defaultdict(list)
+    runs = [run for run in runs if run["commit"] == commit or ":" in run["name"]]
+    rows = defaultdict(list)
     for run in sorted(runs, key=lambda run: [*ROWS, run["name"]].index(run["name"])):
         rows[run["name"], run["phase"], run["machines"], run["about"]].append(run)
     yield f"Commit {commit}, on {' or '.join(sorted({run['hardware'] for run in runs}))}.\n"

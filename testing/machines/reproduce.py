@@ -21,16 +21,16 @@ def play(args):
             seed = saved.count(name) if not flags else len(verdicts)
             scenario, _, yardstick = name.partition(":")
             results = Path(tempfile.mkdtemp(prefix=f"chainload-{scenario}-"))
-            command = [sys.executable, "-B", Path(__file__).parent, "here", scenario, "--binary", args.binary]
-            command += [
-                "--results",
-                results,
-                f"--seed={seed}",
-                *[f"--yardstick={yardstick}"] * bool(yardstick),
-            ]
+            command = [sys.executable, "-B", Path(__file__).parent, "here", scenario, f"--seed={seed}"]
+            command += ["--results", results]
+            if yardstick == page.PREVIOUS:
+                command += ["--binary", args.previous]
+            else:
+                command += ["--binary", args.binary, *[f"--yardstick={yardstick}"] * bool(yardstick)]
             as_root = ["sudo", "env", f"PATH={os.environ['PATH']}"] if os.geteuid() else []
             print(f"\n== {name}, seed {seed}", file=sys.stderr, flush=True)
-            verdicts.append(subprocess.run([*as_root, *command, *flags], check=False).returncode == 0)
+            played = subprocess.run([*as_root, *command, *flags], check=False)
+            verdicts.append(played.returncode == 0 or yardstick == page.PREVIOUS)
             if not flags:
-                saved.add(summary.runs([results]))
+                saved.add([{**run, "name": run["name"] and name} for run in summary.runs([results])])
     return all(verdicts)

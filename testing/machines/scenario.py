@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from bucket import Bucket
+from models import part_size
 
 MB = 1e6
 
@@ -58,6 +59,9 @@ class Model:
     weights: str = "random"
     # Over how many servers a replica is split.
     parts: int = 1
+    pack: bool = False
+    # The model that this one is a step of training after.
+    base: str | None = None
 
 
 @dataclass
@@ -76,6 +80,7 @@ class Load:
     flags: list[str] = field(default_factory=list)
     engine: Engine | None = None
     restart: bool = False
+    keep_disk: bool = False
     # How many nodes before this one drew the same first model. Neighbours thus take its parts in turn.
     rank: int = 0
 
@@ -127,10 +132,11 @@ class Plan:
         self.phases = [self.phase(**text.get("every_phase", {}) | phase) for phase in text["phase"]]
 
     def floor(self, phase, node, model):
-        """Seconds for the model to cross the tightest link between storage and the node."""
+        """Seconds for the model to cross the tightest link to the node. A rack wants every part."""
         nic = self.fleet.nic * phase.speed("slow", node)
         uplink = self.fleet.uplink * phase.speed("slow-uplink", node)
-        return self.models[model].size / min(nic, uplink, self.fleet.site_link, self.fleet.storage)
+        whole = self.models[model].size / min(uplink, self.fleet.site_link, self.fleet.storage)
+        return max(whole, part_size(self.models[model]) / nic)
 
     def scaled(self, table, *keys):
         return {key: value * self.unit if key in keys else value for key, value in table.items()}

@@ -65,7 +65,7 @@ class Storage(Daemon):
         caller = functools.cache(self.layout.caller)
         counts, spans = Counter(bytes=0, reread_bytes=0, index_bytes=0), defaultdict(list)
         for address, path, status, length, span, port, *_ in self.requests("reads")[first:]:
-            if path.startswith("/.chainload/"):
+            if path.startswith("/.chainload/") and not path.startswith("/.chainload/packs/"):
                 counts["index_bytes"] += int(length)
             elif status in ("200", "206"):
                 start = int(found[1]) if (found := re.match(r"bytes=(\d+)", span)) else 0

@@ -19,7 +19,7 @@ use tracing::warn;
 use crate::{
     Config, TieKeeper,
     access::{Access, find_group},
-    doctor::{Doctor, within_the_cgroup},
+    doctor::{Doctor, tiers_that_fit},
     fleet::{Commander, Surveyor},
     history::Recorder,
     loads::{LinkRates, Loader, SlowDisk, early::EarlyLoads},
@@ -60,7 +60,7 @@ impl Agent {
         if let Some(prefixes) = &config.sources {
             store = store.with_only_sources(prefixes);
         }
-        let cache = Cache::open(within_the_cgroup(config.tiers.clone()))?;
+        let cache = Cache::open(tiers_that_fit(config))?;
         cache.admit_readers(readers(config)?).context("cannot open the tiers to the --socket-group")?;
         let (addr, listener) = ports::listen(config, has_dead_holder)?;
         let source = Some(config.listen.ip()).filter(|ip| !ip.is_unspecified());

@@ -41,6 +41,8 @@ pub struct Config {
     pub registry: Backend,
     pub state_dir: PathBuf,
     pub tiers: chainload_cache::Config,
+    /// The memory that a scheduler has set aside for the agent and its tiers.
+    pub reserved_bytes: Option<u64>,
     /// Off, a version that is on disk is restored with no network.
     pub restore_from_peers: bool,
     /// How often all that the tiers hold is verified again. Zero is never.

@@ -13,6 +13,7 @@ mod loads;
 mod manage;
 mod monitoring;
 mod order;
+mod pods;
 mod ports;
 mod reload;
 mod report;

@@ -21,6 +21,7 @@ use crate::{
     blocking,
     loads::{LoadState, LoadTable},
     order::{Order, Subject, Wish},
+    pods::Pods,
     refusal,
     state_dir::is_lost_in_a_reboot,
 };
@@ -65,7 +66,7 @@ impl Manager {
         if let Some((_, versions)) = last.as_ref().filter(|(began, _)| *began > asked) {
             return versions.clone();
         }
-        let list = move || (Instant::now(), cache.manage().list().into_iter().map(describe).collect());
+        let list = move || (Instant::now(), describe(cache.manage().list()));
         blocking(move || last.insert(list()).1.clone()).await
     }
 
@@ -204,8 +205,9 @@ fn check_evictable(cache: &Cache, digest: Digest, is_wanted: impl Fn() -> bool) 
     }
 }
 
-pub fn describe(version: VersionStatus) -> CachedVersion {
-    CachedVersion {
+pub fn describe(versions: Vec<VersionStatus>) -> Vec<CachedVersion> {
+    let pods = Pods::default();
+    let describe = |version: VersionStatus| CachedVersion {
         model: version.model,
         total_bytes: version.total_bytes,
         tiers: version.tiers.into_iter().collect(),
@@ -216,18 +218,8 @@ pub fn describe(version: VersionStatus) -> CachedVersion {
         holders: version
             .holders
             .into_iter()
-            .map(|it| Holder { pid: it.pid, command: it.command, pod_uid: other_pod_of(it.pid) })
+            .map(|it| Holder { pid: it.pid, command: it.command, pod: pods.name_of(it.pid) })
             .collect(),
-    }
-}
-
-/// The kubelet names a pod's cgroup for its UID.
-fn other_pod_of(pid: u32) -> Option<String> {
-    let pod_of = |pid| {
-        let cgroups = std::fs::read_to_string(format!("/proc/{pid}/cgroup")).ok()?;
-        let mut uids =
-            cgroups.split("pod").skip(1).filter_map(|rest| Some(rest.get(..36)?.replace('_', "-")));
-        uids.find(|it| it.chars().all(|it| it == '-' || it.is_ascii_hexdigit()))
     };
-    pod_of(pid).filter(|theirs| Some(theirs) != pod_of(std::process::id()).as_ref())
+    versions.into_iter().map(describe).collect()
 }

@@ -36,6 +36,8 @@ pub enum Detail {
     Versions,
     /// Past loads, perhaps of only the model with this name.
     History(Option<String>),
+    /// Which of these versions were asked for, each within so many seconds.
+    Uses(Vec<(chainload_model::Digest, f64)>),
 }
 
 impl Reporter {
@@ -93,24 +95,24 @@ impl Reporter {
     }
 
     pub async fn status_with(&self, detail: &Detail) -> NodeStatus {
+        let past = |history| NodeStatus {
+            loads: Vec::new(),
+            staging: Vec::new(),
+            history: Some(history),
+            ..self.status()
+        };
         match detail {
             Detail::Loads => self.status(),
             Detail::Versions => self.status_with_versions().await,
-            Detail::History(name) => {
-                let history = Some(self.loader.recorder.tell(name.as_deref()));
-                NodeStatus { loads: Vec::new(), staging: Vec::new(), history, ..self.status() }
-            }
+            Detail::History(name) => past(self.loader.recorder.tell(name.as_deref())),
+            Detail::Uses(versions) => past(self.loader.recorder.tell_uses(versions)),
         }
     }
 
     /// Without its loads, which are most of a busy node's status.
     async fn status_with_versions(&self) -> NodeStatus {
         self.cache.untie_dead_readers().await;
-        NodeStatus {
-            loads: Vec::new(),
-            versions: self.cache.manage().versions().into_iter().map(describe).collect(),
-            ..self.status()
-        }
+        NodeStatus { loads: Vec::new(), versions: describe(self.cache.manage().versions()), ..self.status() }
     }
 }
 

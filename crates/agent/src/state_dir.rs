@@ -10,7 +10,7 @@ use std::{
 
 use chainload_cache::PinFiles;
 use chainload_model::Digest;
-use rustix::{fs::statfs, process::geteuid};
+use rustix::{fs::statfs, process::geteuid, system::uname};
 
 const TMPFS: u32 = 0x0102_1994;
 const RAMFS: u32 = 0x8584_58f6;
@@ -25,7 +25,12 @@ pub fn state_places(
     let (fixed, name) = (lasting_state_dir(socket), name_for(&std::path::absolute(socket)?));
     let dir = given.map(PathBuf::from).or(disk_dir.map(|it| it.join("state"))).unwrap_or(fixed.clone());
     // Machines may share a folder. Any one part may also change, and the cache finds the list by the other two.
-    let list = format!("pins-{name}-{}-{}.json", name_for(&machine()), name_for(&node));
+    let mut machine = machine();
+    // A home folder follows its user from host to host, so there another host name is another machine.
+    if given.is_none() && users_state_dir().is_some_and(|it| fixed.starts_with(it)) {
+        machine += &uname().nodename().to_string_lossy();
+    }
+    let list = format!("pins-{name}-{}-{}.json", name_for(&machine), name_for(&node));
     let pins = PinFiles {
         list: std::path::absolute(dir.join(&list))?,
         spare: std::path::absolute(fixed.join(format!("spare-{list}")))?,
@@ -44,9 +49,7 @@ fn lasting_state_dir(socket: &Path) -> PathBuf {
         return beside;
     }
     let name = &name_for(&socket);
-    let users = env::var_os("XDG_STATE_HOME").map(PathBuf::from);
-    let users = users.or(env::home_dir().map(|it| it.join(".local/state"))).filter(|it| it.is_absolute());
-    let places = [Some(PathBuf::from("/var/lib")), users].into_iter().flatten();
+    let places = [Some(PathBuf::from("/var/lib")), users_state_dir()].into_iter().flatten();
     // One that has become read-only still has the pins.
     let is_usable = |dir: &PathBuf| {
         !is_lost_in_a_reboot(dir)
@@ -55,6 +58,11 @@ fn lasting_state_dir(socket: &Path) -> PathBuf {
                 .is_ok_and(|it| it.uid() == geteuid().as_raw())
     };
     places.map(|place| place.join("chainload/state").join(name)).find(is_usable).unwrap_or(beside)
+}
+
+fn users_state_dir() -> Option<PathBuf> {
+    let chosen = env::var_os("XDG_STATE_HOME").map(PathBuf::from);
+    chosen.or(env::home_dir().map(|it| it.join(".local/state"))).filter(|it| it.is_absolute())
 }
 
 /// Clones of one image have one id, but each has its own network card. Cards that are added later have later paths.

@@ -184,11 +184,12 @@ impl Cache {
         self.review.tick(self.manage());
     }
 
+    /// A version that a load waits for keeps none, or a reader that has leased it could wait for their room for ever.
     fn forget_old_parts(&self) {
-        for entry in
-            self.ledger().versions.values_mut().flat_map(|it| &mut it.entries).filter(|it| !it.is_claimed())
-        {
-            let old = entry.replica.parts().len().saturating_sub(KEPT_PARTS);
+        let Ledger { versions, queue, .. } = &mut *self.ledger();
+        for entry in versions.values_mut().flat_map(|it| &mut it.entries).filter(|it| !it.is_claimed()) {
+            let kept = if queue.wants(entry.replica.manifest.digest()) { 0 } else { KEPT_PARTS };
+            let old = entry.replica.parts().len().saturating_sub(kept);
             for folder in entry.replica.part_folders().skip(1).take(old) {
                 if !folder.leases().are_held()
                     && !folder.gate.may_be_mounted()

@@ -2,7 +2,7 @@
 //!
 //! A load is [`Cache::admit`], which reserves a version or a part of one; [`Fill::restore`], which copies what
 //! the node already has; a [`Slot`] for each chunk still missing; and [`Fill::seal`], which gives the
-//! directory. `docs/tiers.md` has the rules, and what a crash does at each step.
+//! directory. `docs/concepts/tiers.md` has the rules, and what a crash does at each step.
 //!
 //! Each module imports only from those listed before it. These do no I/O: `space`, `request`, `status`,
 //! `policy`, `queue`, `ledger` and `admission`. These work on files: `leases`, `tiers`, `shared`, `disk`,
@@ -77,5 +77,6 @@ pub use tiers::early::Arrivals;
 pub use tiers::extent::Extent;
 pub use tiers::gate::Gated;
 pub use tiers::open::{Config, OpenError, PinFiles, TierConfig};
+pub use tiers::record::manifest_beside;
 pub use tiers::root::Readers;
 pub use tiers::stable_path::View;

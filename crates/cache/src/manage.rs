@@ -126,7 +126,7 @@ impl Manager {
 
     /// Gives up the tier folders that are away, and the list of pins if that is lost. Blocks, but not for long.
     pub fn forget(&self) -> Result<(), ManageError> {
-        if self.ledger.lock().tiers.root(Tier::Disk).is_none() {
+        if self.disk.root().is_none() {
             self.pins.view.lock().here.remove(&Tier::Disk);
         }
         self.change_pins(List::forget_all_but).map(|()| self.pins.hold_in(&mut self.ledger.lock()))
@@ -215,7 +215,7 @@ impl Manager {
         if let Some(cause) = self.disk_trouble() {
             return Err(ManageError::DiskFails(format!("off since the start: {cause}")));
         }
-        let Some(root) = self.ledger.lock().tiers.root(Tier::Disk).cloned() else { return Ok(T::default()) };
+        let Some(root) = self.disk.root() else { return Ok(T::default()) };
         let work = move || root.renew_root().and_then(|()| work(&root));
         let done = self.disk.ask_through(&mut DiskThread::with_timeout(SYNC_TIMEOUT), work);
         done.ok_or(ManageError::DiskHangs)?.map_err(|error| ManageError::DiskFails(error.to_string()))

@@ -31,6 +31,8 @@ pub struct Demand {
     pub(crate) loaders: u32,
     /// The most that could be reading it.
     pub(crate) readers: u32,
+    /// One reader could have all that is left in flight at once.
+    pub(crate) is_brief: bool,
 }
 
 /// From a node, for the agent's [`Index`](crate::Index).

@@ -202,12 +202,13 @@ impl Node {
     }
 
     fn announce_standing(&mut self) {
-        let Traffic { is_jammed, has_fallen, .. } = *self.member.traffic();
+        let Traffic { is_jammed, has_fallen, is_unwell, .. } = *self.member.traffic();
         let stays_aside = self.lines.now < self.aside_until || self.lines.was_lately_swamped();
         self.lines.set_standing(match () {
             _ if has_fallen => Standing::Fallen,
-            _ if is_jammed || stays_aside => Standing::Aside,
-            _ => Standing::Ready,
+            _ if !is_jammed && !stays_aside => Standing::Ready,
+            _ if !is_unwell && self.lines.may_be_busy(Level::Fleet) => Standing::Busy,
+            _ => Standing::Aside,
         });
         let is_fit = !has_fallen && !is_jammed && !self.lines.was_lately_swamped();
         self.lines.set_incumbent(is_fit && self.has_taken_over());
@@ -227,9 +228,12 @@ impl Node {
     fn has_taken_over(&self) -> bool {
         let Some((planner, all)) = self.domain.as_ref().zip(self.directory.as_ref()) else { return false };
         let (followers, roll_call) = (planner.roster.present().count(), &planner.roster.roll_call);
+        // A pair has only one junior. If others answer it at once, it was the senior's link that made that one late.
+        // One that is only far away is soon back, and the two would pass the duty to and fro.
+        let is_sound_half = || matches!(all.members[..], [senior, _] if self.lines.has_prompt_peer_besides(senior) && !self.lines.was_always_far(senior));
         all.members.first() != Some(&self.config.me)
             && self.aside_until <= planner.born + PENALTY
-            && followers > roll_call.absent().count().max(1)
+            && (followers > roll_call.absent().count().max(1) || is_sound_half())
             && !roll_call.is_shunned(&self.lines)
     }
 
@@ -538,6 +542,10 @@ impl Node {
                     None => lines.close(conn),
                 }
                 self.member.is_sought |= level == Level::Fleet;
+                // It may go by an old list of seats. Our domain then answers for us, or its roll call would never end.
+                let is_junior =
+                    self.directory.as_ref().is_some_and(|it| it.members.first() != Some(&lines.me));
+                self.member.has_planned |= level == Level::Fleet && is_junior;
                 (self.member.is_enlisted, self.due.member) = (true, true);
             }
             Message::Join { level, .. } => {

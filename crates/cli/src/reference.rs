@@ -11,7 +11,7 @@ const NOTICE: &str =
 
 const COMMANDS: &str = "# Commands and flags
 
-A flag overrides its variable. Each of the agent's flags is also a key in its [config file](../operating.md), which both override.
+A flag overrides its variable. Each of the agent's flags is also a key in its [config file](../guides/operating.md), which both override.
 A size is like `640GB`, `4MiB` or `4096`, and a time is like `90` (seconds) or `5m`.
 
 | command | what it does |

@@ -27,9 +27,9 @@ pub struct Holder {
     /// Zero for a lease that no process holds. `command` then names its holder, such as a pod.
     pub pid: u32,
     pub command: String,
-    /// If the process is in a Kubernetes pod other than the agent's.
+    /// If the process is in a Kubernetes pod other than the agent's, its `NAMESPACE/NAME`, or failing that its UID.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub pod_uid: Option<String>,
+    pub pod: Option<String>,
 }
 
 impl CachedVersion {
@@ -45,7 +45,7 @@ impl fmt::Display for Holder {
             0 => f.write_str(&self.command),
             pid => write!(f, "pid {pid} ({})", self.command),
         }?;
-        self.pod_uid.iter().try_for_each(|uid| write!(f, " in pod {uid}"))
+        self.pod.iter().try_for_each(|pod| write!(f, " in pod {pod}"))
     }
 }
 

@@ -326,6 +326,14 @@ impl Client {
         }
     }
 
+    /// See [`Request::Uses`].
+    pub fn uses(&self, versions: &[(chainload_model::Digest, f64)]) -> Result<FleetStatus, Error> {
+        match self.ask(Request::Uses { versions: versions.into() })? {
+            Reply::Status(status) => Ok(status),
+            other => Err(unexpected(&other)),
+        }
+    }
+
     /// Records when the engine that loaded this version began to answer.
     pub fn note_engine_ready(&self, model: &ModelRef, ago: Duration) -> Result<(), Error> {
         self.command(Request::EngineReady { model: model.clone(), seconds_ago: ago.as_secs_f64() }).map(drop)
@@ -380,10 +388,11 @@ impl Client {
         connection.send(Request::Load {
             model: model.clone(),
             tier: options.tier,
-            no_wait: options.no_wait,
+            no_wait: Some(options.no_wait),
             has_lease: options.has_lease,
             early: options.early,
-            with: with.into(),
+            knows_gate: options.early,
+            with: Some(with.into()),
             part: part.clone(),
         })?;
         let mut leases: Result<Vec<_>, _> = match self.outcome(&mut connection, deadline, on_progress)? {
@@ -407,7 +416,7 @@ impl Client {
         for (file, ranges) in
             part.iter().flat_map(|part| &part.ranges).filter(|it| it.1.iter().any(|it| it.0 < it.1))
         {
-            connection.send(Request::Open { file: file.clone() })?;
+            connection.send(Request::MapWithHoles { file: file.clone() })?;
             let Some(_) = connection.receive(deadline)? else { return Ok(None) };
             let opened =
                 connection.take_descriptor().and_then(|it| mapped.insert(file, &it.into(), Some(ranges)));

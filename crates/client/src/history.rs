@@ -2,6 +2,7 @@
 
 use std::{net::SocketAddr, time::SystemTime};
 
+use chainload_model::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::{ModelRef, status::Sources};
@@ -12,6 +13,9 @@ pub struct History {
     /// Its clock, as it answered.
     pub now_unix_seconds: f64,
     pub loads: Vec<LoadRecord>,
+    /// Of the versions that it was asked about, those that a reader has or may have asked for in their time.
+    #[serde(default)]
+    pub used: Vec<Digest>,
 }
 
 /// One version's load on one node, however many readers shared it. Its times are seconds since it was asked for.

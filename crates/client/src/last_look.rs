@@ -74,6 +74,6 @@ impl LastLook {
 }
 
 /// A reader that has dropped its privileges may no longer be able to tell.
-fn seems_changed(file: &Path) -> bool {
+pub(crate) fn seems_changed(file: &Path) -> bool {
     fs::metadata(file).map_or_else(|it| it.kind() == ErrorKind::NotFound, |it| it.mtime() != FINISHED_TIME)
 }

@@ -17,6 +17,7 @@ mod connection;
 pub mod doctor;
 mod early;
 mod error;
+mod hashing;
 pub mod history;
 pub mod labels;
 mod last_look;

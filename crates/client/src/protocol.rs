@@ -1,4 +1,4 @@
-//! What travels over the agent's Unix socket: one JSON object a line. `docs/socket-protocol.md` tells
+//! What travels over the agent's Unix socket: one JSON object a line. `docs/reference/socket-protocol.md` tells
 //! it for other languages.
 
 use std::path::PathBuf;
@@ -17,6 +17,8 @@ use crate::{
 pub const PROTOCOL: u32 = 1;
 /// Enough for 40,000 ranges.
 pub const MAX_REQUEST_BYTES: usize = 1 << 20;
+/// So many fit in one question to a peer.
+pub const MAX_USES: usize = 256;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Envelope {
@@ -33,16 +35,19 @@ pub enum Request {
         #[serde(default)]
         tier: Option<Tier>,
         #[serde(default)]
-        no_wait: bool,
+        no_wait: Option<bool>,
         /// The client has leases on these versions already.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         has_lease: bool,
         /// Be ready once every file but the weights is there.
         #[serde(default)]
         early: bool,
+        /// The client takes no file for arrived just because it shows. 0.2.0's own clients do.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        knows_gate: bool,
         /// More versions, which are admitted together with `model` or not at all.
         #[serde(default)]
-        with: Vec<ModelRef>,
+        with: Option<Vec<ModelRef>>,
         /// Of `model`. With none, all of it.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         part: Option<Selection>,
@@ -57,8 +62,16 @@ pub enum Request {
     Files {
         model: ModelRef,
     },
-    /// May follow [`Reply::Ready`], for a file of the part's ranges. [`Reply::Done`] comes with a descriptor.
-    Open {
+    /// May follow [`Reply::Ready`], for bytes within the part's ranges. Just those follow [`Reply::Done`].
+    Read {
+        file: String,
+        range: (u64, u64),
+    },
+    /// The same with no copy: [`Reply::Done`] comes with a descriptor. The kernel cannot confine that to ranges, so
+    /// this is no part of the published protocol. Our two clients map it, and give it to nobody.
+    #[doc(hidden)]
+    #[serde(rename = "_map_with_holes")]
+    MapWithHoles {
         file: String,
     },
     Describe {
@@ -137,6 +150,11 @@ pub enum Request {
         /// Only those of the model with this name.
         #[serde(default)]
         name: Option<String>,
+    },
+    /// The same, but each node's history only says which of these versions were used.
+    Uses {
+        /// At most [`MAX_USES`], each with how many seconds to look back.
+        versions: Vec<(chainload_model::Digest, f64)>,
     },
     /// For the record of the version's latest load.
     EngineReady {

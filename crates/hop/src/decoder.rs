@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use chainload_codec::{Malformed, max_coded_len};
+use chainload_codec::{BLOCK_BYTES, Malformed, max_coded_len};
 use chainload_wire::ReadHalf;
 
 use crate::{
@@ -27,7 +27,7 @@ pub struct Decoder {
     coded: Coded,
     /// How much has come of `next`.
     filled: usize,
-    /// A piece that did not fit where it was wanted, and how much of it has been handed out since.
+    /// A block that did not fit where it was wanted, and how much of it has been handed out since.
     spilled: (Vec<u8>, usize),
     wire_bytes: u64,
     /// Counted when they came, and yet to be read.
@@ -37,9 +37,16 @@ pub struct Decoder {
 #[derive(Clone, Copy)]
 enum Next {
     Header,
-    /// Of this coded length.
-    Piece(usize),
+    Piece(Piece),
     Bare,
+}
+
+#[derive(Clone, Copy)]
+struct Piece {
+    coded_len: usize,
+    /// So much of that has been decoded, and has given so many raw bytes.
+    used: usize,
+    given: usize,
 }
 
 /// Where headers and coded pieces arrive: one after another if the whole is to be kept, and otherwise each over the last.
@@ -82,6 +89,11 @@ impl Decoder {
         self.coded.whole.take().filter(|_| self.left == 0 && matches!(self.next, Next::Piece(_)))
     }
 
+    /// Whether the chunk's next bytes are known to come bare, and so in no set amounts.
+    pub fn is_bare(&self) -> bool {
+        matches!(self.next, Next::Bare)
+    }
+
     /// Due before anything else reads the connection.
     pub fn finish(mut self, from: &ReadHalf) -> io::Result<()> {
         self.alarm.set(from, 1)
@@ -109,10 +121,10 @@ impl Decoder {
             match self.next {
                 Next::Header => {
                     self.fill(from, HEADER_BYTES).await?;
-                    self.next = read_header(self.coded.accept(HEADER_BYTES), self.left)?;
+                    self.next = read_header(self.coded.last(HEADER_BYTES), self.left)?;
                 }
-                Next::Piece(len) => {
-                    if let count @ 1.. = self.read_piece(from, len, raw).await? {
+                Next::Piece(piece) => {
+                    if let count @ 1.. = self.read_piece(from, piece, raw).await? {
                         break count;
                     }
                 }
@@ -128,13 +140,22 @@ impl Decoder {
         Ok(count)
     }
 
-    /// Returns 0 if the piece was spilled. The next header is read with it, which saves a wake-up.
-    async fn read_piece(&mut self, from: &mut ReadHalf<'_>, len: usize, raw: &mut [u8]) -> io::Result<usize> {
-        let raw_len = self.left.min(PIECE_BYTES);
-        let is_last = raw_len == self.left;
-        let due = if is_last { len } else { len + HEADER_BYTES };
-        self.fill(from, due).await?;
-        let (coded, header) = self.coded.accept(due).split_at(len);
+    /// Decodes as many blocks as fit, or spills one and returns 0. The next header is read with a piece, which saves a wake-up.
+    async fn read_piece(
+        &mut self,
+        from: &mut ReadHalf<'_>,
+        piece: Piece,
+        raw: &mut [u8],
+    ) -> io::Result<usize> {
+        let Piece { coded_len, used, given } = piece;
+        let owed = self.left.min(PIECE_BYTES - given);
+        let is_last = owed == self.left;
+        let due = if is_last { coded_len } else { coded_len + HEADER_BYTES };
+        if given == 0 {
+            self.fill(from, due).await?;
+        }
+        let (coded, header) = self.coded.last(due).split_at(coded_len);
+        let raw_len = owed.min((raw.len() / BLOCK_BYTES).max(1) * BLOCK_BYTES);
         let (place, count) = match raw.get_mut(..raw_len) {
             Some(place) => (place, raw_len),
             None => {
@@ -143,10 +164,13 @@ impl Decoder {
                 (&mut self.spilled.0[..], 0)
             }
         };
-        if chainload_codec::best().decode(coded, place) != Ok(&[]) {
+        let rest = chainload_codec::best().decode(&coded[used..], place).map_err(|Malformed| malformed())?;
+        if raw_len < owed {
+            self.next =
+                Next::Piece(Piece { coded_len, used: coded_len - rest.len(), given: given + raw_len });
+        } else if !rest.is_empty() {
             return Err(malformed());
-        }
-        if !is_last {
+        } else if !is_last {
             self.next = read_header(header, self.left - raw_len)?;
         }
         Ok(count)
@@ -158,6 +182,7 @@ impl Decoder {
             self.filled += self.count(arrival)?;
         }
         self.filled = 0;
+        self.coded.whole.iter_mut().for_each(|whole| whole.len += len);
         Ok(())
     }
 
@@ -186,11 +211,9 @@ impl Coded {
         }
     }
 
-    /// Its room has been filled.
-    fn accept(&mut self, len: usize) -> &[u8] {
-        let Some(whole) = &mut self.whole else { return &self.piece[..len] };
-        whole.len += len;
-        &whole[whole.len - len..]
+    /// The room that was last filled.
+    fn last(&self, len: usize) -> &[u8] {
+        self.whole.as_ref().map_or_else(|| &self.piece[..len], |whole| &whole[whole.len - len..])
     }
 }
 
@@ -198,7 +221,9 @@ impl Coded {
 fn read_header(header: &[u8], left: usize) -> io::Result<Next> {
     match u32::from_le_bytes(header.try_into().expect("a whole header")) as usize {
         0 => Ok(Next::Bare),
-        len if len <= max_coded_len(left.min(PIECE_BYTES)) => Ok(Next::Piece(len)),
+        len if len <= max_coded_len(left.min(PIECE_BYTES)) => {
+            Ok(Next::Piece(Piece { coded_len: len, used: 0, given: 0 }))
+        }
         _ => Err(malformed()),
     }
 }

@@ -58,7 +58,8 @@ impl Headroom {
     }
 }
 
-fn time_awake() -> Duration {
+/// All the time that this thread has run, or queued for a core.
+pub fn time_awake() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default() + time_queued()
 }
 

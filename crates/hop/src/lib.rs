@@ -24,7 +24,7 @@ pub use chainload_codec::Effort;
 pub use content::Content;
 pub use decoder::Decoder;
 pub use headroom::Headroom;
-pub use headroom::time_queued;
+pub use headroom::{time_awake, time_queued};
 pub use kept::{Coding, Kept};
 pub use sender::Sender;
 

@@ -40,6 +40,15 @@ impl Selection {
         (!only.is_empty()).then(|| Self { only, ..Self::default() })
     }
 
+    /// Whether there are such bytes, and each lies in one of its ranges.
+    pub fn has_range(&self, file: &str, bytes: std::ops::Range<u64>) -> bool {
+        let mut ranges = self.ranges.get(file).cloned().unwrap_or_default();
+        ranges.sort_unstable();
+        let reach =
+            ranges.iter().fold(bytes.start, |at, &(start, end)| if start <= at { at.max(end) } else { at });
+        !bytes.is_empty() && bytes.end <= reach
+    }
+
     /// Finds the mistakes that show with no manifest.
     pub fn check(&self) -> Result<(), BadSelection> {
         self.only.iter().try_for_each(|text| parse(text).map(drop))

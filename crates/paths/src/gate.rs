@@ -1,4 +1,4 @@
-//! The names by which a gate and its readers understand each other. `docs/socket-protocol.md` tells them for
+//! The names by which a gate and its readers understand each other. `docs/reference/socket-protocol.md` tells them for
 //! other languages. Both also ask here who is inside a gate.
 
 use std::{fs, path::Path};

@@ -10,6 +10,7 @@ mod session;
 mod stats;
 #[cfg(test)]
 mod tests;
+mod trunk;
 
 use std::{
     collections::HashMap,
@@ -37,6 +38,7 @@ pub use session::order::InOrder;
 pub use stats::counters::{Count, Supplier};
 pub use stats::trouble::{StorageFault, StorageTrouble};
 use tokio::sync::{Semaphore, oneshot, watch};
+pub use trunk::Frame as TrunkFrame;
 
 use crate::{
     background::Background,
@@ -55,6 +57,7 @@ use crate::{
         input::{Inbox, Input},
     },
     stats::{counters::Counters, traffic::Link, trouble::Troubles},
+    trunk::Trunks,
 };
 
 #[derive(Clone, Debug)]
@@ -119,6 +122,7 @@ struct Shared {
     refresher: OnceLock<Refresher>,
     sessions: Mutex<HashMap<Digest, Handle>>,
     index: Inbox,
+    trunks: Trunks,
     loose: LooseManifests,
     /// One entry for each [`InOrder`].
     in_order: Mutex<Vec<Digest>>,
@@ -176,6 +180,7 @@ impl Relay {
             retired: Retired::default(),
             sessions: Mutex::default(),
             index,
+            trunks: Trunks::default(),
             loose: LooseManifests::default(),
             in_order: Mutex::default(),
             allowances: Allowances::default(),

@@ -1,7 +1,7 @@
 //! Connections between agents.
 //!
 //! A [`Connection`] exists only once both ends have shown that they have a protocol in common and belong to
-//! the same cluster. Nothing here outlives the process. `docs/security.md` has the threat model.
+//! the same cluster. Nothing here outlives the process. `docs/concepts/security.md` has the threat model.
 
 mod connection;
 mod crowd;

@@ -1,7 +1,7 @@
 //! Which protocol two agents speak: the older one's, if they are neighbours.
 //!
 //! So a build of version N must also speak N - 1, on every connection whose [`crate::Connection::protocol`]
-//! says so. `docs/upgrading.md` has the rule that a change must follow.
+//! says so. `docs/guides/upgrading.md` has the rule that a change must follow.
 
 use crate::WireError;
 

@@ -28,8 +28,8 @@ secrets:
   # Has the key `secret`, which every agent shares. Agents pick up a change without a restart.
   cluster: chainload
   # Has ca.crt, tls.crt and tls.key, and turns on mutual TLS between agents.
-  # That hides traffic from whoever can tap the network, so set it if anyone can. It is off since it adds 0.6 to 0.9 CPU-s a GB to
-  # each hop (journal/tls-cost.md).
+  # Agents encrypt without it, but with it a stolen secret is not enough to join them. It is off since it needs an authority of
+  # yours, so set it if you have one (journal/encrypting-by-default.md).
   tls: ""
   # Its keys become the agent's variables, such as AWS_ACCESS_KEY_ID or HF_TOKEN. It need not exist.
   storage: chainload-storage
@@ -38,7 +38,7 @@ secrets:
 
 tiers:
   ram:
-    # Raising this on a full node preempts a server: see resources.mayPreempt.
+    # An upgrade may raise this only by what every node has free: see resources.mayPreempt.
     gibibytes: 700
     # A privileged init container mounts a tmpfs here, on the host, whenever there is none.
     # Set mount to false if the node does that itself. A spare copy of the pins goes in `state`, beside this folder.
@@ -82,10 +82,10 @@ resources:
   # All that the agent is sure of on a busy node, at about 0.45 GB/s a core. See docs/sizing.md.
   cpu: "8"
   # The RAM tier is charged to the agent, so its request and limit are the tier's size and this much more.
-  # Only that request reserves the tier, and a restarted agent's usage does not show it. Let no autoscaler lower it.
+  # Only that request reserves the tier, and a restarted agent's usage does not show it. If an autoscaler lowers it, the tier shrinks.
   extraGibibytes: 4
-  # Lets an upgrade raise the agents' requests. Off, since on a full node that preempts a running server. Turn it on for
-  # that upgrade, once the nodes have the room or the servers can move (journal/kubernetes.md).
+  # Lets an upgrade ask for more than some node has free, and spares it a listing of all pods. Off, since that preempts a
+  # running server. Turn it on for just that upgrade, if the servers can move (journal/kubernetes.md).
   mayPreempt: false
 
 priorityClass:
@@ -128,7 +128,7 @@ example:
   # Off, since it takes GPUs and needs your image and model; turn it on for a first server. No cluster has run it
   # (journal/installing.md). It uses --early, whose gain is in journal/early-start.md.
   enabled: false
-  # vLLM's image with Chainload's wheel installed: see docs/deploying.md.
+  # vLLM's image with Chainload's wheel installed: see docs/start/deploying.md.
   image: ""
   # Each is NAME@DIGEST, as `chainload publish` prints it. The cache is optional.
   model: ""

@@ -11,6 +11,7 @@ from ._connection import Connection
 from ._contents import Contents
 from ._early.guard import Guard
 from ._errors import BadRequest, Error, ProtocolError
+from ._keeper import has_a_part_of
 from ._model import Model
 from ._part import Part, part_of
 from ._progress import Progress
@@ -36,8 +37,8 @@ def open(
     end_if_spoilt: bool = True,
     timeout: float | None = None,
     on_progress: Callable[[Progress], object] | None = None,
-    # Other versions, which the caller holds. The agent refuses a load that can never fit beside them.
-    _beside: Iterable[str] = (),
+    # Other versions, which a `run` holds with some of this one. What can never fit beside them fails.
+    _beside: Iterable[str] | None = None,
 ) -> Model:
     """Waits until `ref` is verified and in memory, through any absence of the agent, and leases it.
 
@@ -68,13 +69,15 @@ def open(
     is_whole = only is None and tensors is None and ranges is None
     part = None if is_whole else part_of(only or (), places, ranges or {})
     request: dict[str, object] = {"op": "load", "model": ref, "tier": tier} | ({"part": part} if part else {})
-    if others := list(_beside):
+    if others := list(_beside or ()):
         request["with"] = others
+    if _beside is not None or has_a_part_of(ref, path):
+        request["has_lease"] = True
 
     def load(early: bool, may_queue: bool) -> Model:
         model = ask(
             path,
-            request | {"no_wait": not may_queue, "early": early},
+            request | {"no_wait": not may_queue, "early": early} | ({"knows_gate": True} if early else {}),
             "ready",
             lambda agent, ready: _take_lease(agent, ref, part, path, ready, early, end_if_spoilt, time_left),
             subject=ref,

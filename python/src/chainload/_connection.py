@@ -1,4 +1,4 @@
-"""One connection to one life of an agent. `docs/socket-protocol.md` describes what it carries."""
+"""One connection to one life of an agent. `docs/reference/socket-protocol.md` describes what it carries."""
 
 import json
 import os
@@ -100,7 +100,7 @@ class Connection:
         """The descriptor of a file that the load has ranges of."""
         self._descriptors = descriptors = list[int]()
         try:
-            self.send(op="open", file=name)
+            self.send(op="_map_with_holes", file=name)
             self.receive("done")
             if not descriptors:
                 raise Error(f"cannot open {name}: this process has no descriptor left")

@@ -1,6 +1,6 @@
 """What a reader can learn from the gate, the mount that makes `open` wait for a late file.
 
-`docs/socket-protocol.md` describes the attributes and the FIFO.
+`docs/reference/socket-protocol.md` describes the attributes and the FIFO.
 """
 
 import errno

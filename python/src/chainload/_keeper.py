@@ -36,6 +36,7 @@ class Keeper:
         self._last_look = LastLook(version) if end_if_spoilt else None
         self._process: _Process | None = None
         self.start()
+        self.part_of = (version.ref, version._socket) if version._part else None
         _open.add(self)
 
     def start(self) -> None:
@@ -162,6 +163,10 @@ def _find_python() -> str:
 def _start_time(pid: int) -> bytes:
     """With the pid, this names a process for good."""
     return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[19]
+
+
+def has_a_part_of(ref: str, socket_path: str) -> bool:
+    return any(keeper.part_of == (ref, os.path.abspath(socket_path)) for keeper in list(_open))
 
 
 @atexit.register

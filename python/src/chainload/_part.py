@@ -1,4 +1,4 @@
-"""How `open`'s arguments become the `part` of a request. `docs/socket-protocol.md` describes that."""
+"""How `open`'s arguments become the `part` of a request. `docs/reference/socket-protocol.md` has its form."""
 
 from collections.abc import Iterable, Mapping
 from operator import index

@@ -56,10 +56,14 @@ def traits_of(kind, dtype, extras):
 def small(kind, shard_size="1MB", **settings):
     config = AutoConfig.for_model(kind, **SIZES | (EXPERTS if kind == "qwen3_moe" else {}) | settings)
     torch.manual_seed(0)
+    model = AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
+    return saved(model, tokenizer(config.vocab_size), shard_size)
+
+
+def saved(model, processor, shard_size):
     with tempfile.TemporaryDirectory() as folder:
-        model = AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
         model.save_pretrained(folder, max_shard_size=shard_size)
-        tokenizer(config.vocab_size).save_pretrained(folder)
+        processor.save_pretrained(folder)
         return {path.name: path.read_bytes() for path in Path(folder).iterdir()}
 
 

@@ -103,12 +103,12 @@ class Server:
 
     def await_line(self, phrase):
         while phrase not in self.log():
-            self._pause()
+            self.pause()
 
     def await_warm_up(self, ranks):
         while self.log().count(WARM) < ranks:
             assert FIRST not in self.log()
-            self._pause()
+            self.pause()
 
     def await_failure(self):
         """The log of a server that fails without ever having been healthy."""
@@ -126,7 +126,7 @@ class Server:
                 events = [(line, time.monotonic()) for line in stream if line.startswith(b"data: {")]
                 text = "".join(json.loads(line[6:])["choices"][0]["text"] for line, _ in events)
                 return text, events[0][1] - self.launched
-            self._pause()
+            self.pause()
 
     def is_healthy(self):
         with suppress(OSError), urlopen(f"http://127.0.0.1:{self.port}/health", timeout=5):
@@ -152,7 +152,7 @@ class Server:
         assert len(places) == 36
         return places
 
-    def _pause(self):
+    def pause(self):
         assert self.process.poll() is None, self.log()
         time.sleep(0.05)
 

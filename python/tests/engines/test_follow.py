@@ -1,9 +1,9 @@
-"""A real `vllm serve` that follows a tag. `../test_following.py` is the short form."""
+"""A real `vllm serve` that follows a tag. `../test_following.py` has more faults, on a stand-in."""
 
 import re
 import socket
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -30,23 +30,50 @@ def publish(cluster, kind="llama", count=3):
     return refs, room_for_two(files)
 
 
-def fresh_answers(cluster, refs):
+@contextmanager
+def fresh_starts(cluster, refs):
     stranger = cluster.add_agent(registry_dir=cluster.dir / "another fleet", ram_size="1GB")
     with ExitStack() as stack:
-        started = {ref: stack.enter_context(Server(stranger, ref, flags=FLAGS)) for ref in refs}
-        answers = {ref: server.answer() and ask(server.port)[1] for ref, server in started.items()}
-    assert answers[refs[0]] != pytest.approx(answers[refs[1]], abs=100 * TOLERANCE)
+        yield {ref: stack.enter_context(Server(stranger, ref, flags=FLAGS)) for ref in refs}
+
+
+def answers_of(started):
+    answers = {ref: server.answer() and ask(server.port)[1] for ref, server in started.items()}
+    first, second, *_ = answers.values()
+    assert first != pytest.approx(second, abs=100 * TOLERANCE)
     return answers
+
+
+def fresh_answers(cluster, refs):
+    with fresh_starts(cluster, refs) as started:
+        return answers_of(started)
 
 
 def check_pauses(server):
     pauses = [float(it) for it in re.findall(r"after a pause of ([\d.]+) s", server.log())]
-    print("pauses:", pauses)
+    print("pauses:", *pauses, "of which to drain:", *re.findall(r"([\d.]+) of it to drain", server.log()))
     assert len(pauses) == 10 and max(pauses) < 2
 
 
+@pytest.mark.short
+def test_a_server_takes_its_weights_last_and_then_swaps_ten_times(gates, cluster, held):
+    """It watches no clock. It has no experts, since those are not proven on every x86 CPU."""
+    refs, room = publish(cluster)
+    agent = cluster.add_agent(store=held.url, ram_size=room)
+    with Server(agent, "m:prod", [*FOLLOW, "--early"], flags=FLAGS) as server:
+        with fresh_starts(cluster, refs) as started:
+            exact, expected = started[refs[0]].log_probabilities(), answers_of(started)
+        server.await_warm_up(ranks=1)
+        assert not server.is_healthy()
+        held.release_all()
+        assert server.log_probabilities() == exact
+        swap_ten_times(cluster, [agent], server.port, expected)
+
+
+@pytest.mark.timed
+@pytest.mark.parametrize("run", range(3))
 @pytest.mark.parametrize(("kind", "is_compiled"), [("llama", False), ("qwen3_moe", True), ("smollm", False)])
-def test_ten_swaps_answer_as_fresh_starts_do(gates, cluster, held, kind, is_compiled):
+def test_ten_swaps_answer_as_fresh_starts_do(gates, cluster, held, run, kind, is_compiled):
     refs, room = publish(cluster, kind)
     agent = cluster.add_agent(store=held.url, ram_size=room)
     with Server(agent, "m:prod", [*FOLLOW, "--early"], is_compiled, flags=FLAGS) as server:
@@ -130,6 +157,7 @@ def test_scoring_does_not_change_the_rest_of_its_batch(cluster):
         assert scoring.result()[1] == scores
 
 
+@pytest.mark.timed
 def test_two_nodes_of_a_replica_that_start_on_different_versions_serve_one(cluster):
     refs, room = publish(cluster)
     agents = [cluster.add_agent(ram_size=room) for _ in range(2)]

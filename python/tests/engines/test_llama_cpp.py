@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 from server import await_the_gate
-from smollm import GGUF, SOURCE
+from smollm import GGUF, source
 
 pytestmark = pytest.mark.timeout(600)
 
@@ -27,7 +27,7 @@ def test_llama_cpp_waits_for_each_shard_and_answers_as_from_the_original_folder(
     folder = cluster.store / "smollm"
     folder.mkdir()
     subprocess.run(
-        ["llama-gguf-split", "--split-max-tensors", "100", SOURCE / GGUF, folder / "m"], check=True
+        ["llama-gguf-split", "--split-max-tensors", "100", source() / GGUF, folder / "m"], check=True
     )
     shards = sorted(path.name for path in folder.iterdir())
     expected = subprocess.check_output([*COMPLETE, "-m", folder / shards[0]], input="", text=True)

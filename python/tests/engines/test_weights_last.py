@@ -7,6 +7,7 @@ import pytest
 from cases import CASES, COMPILED, ODD_LAYERS, TIED, TWO_RANKS, small, trained, without
 from safetensors.torch import load, save
 from server import FIRST, OUR_MODULES, RELEASES, Server
+from smollm import checkpoint
 
 pytestmark = pytest.mark.timeout(1800)
 
@@ -14,8 +15,6 @@ EARLY = ["--early"]
 ENGINES = [[], [COMPILED], [TWO_RANKS], [COMPILED, TWO_RANKS]]
 MODELS = [("llama", [TIED]), ("qwen3_moe", [])]
 MATRIX = [(kind, "bfloat16", model + engine) for (kind, model), engine in itertools.product(MODELS, ENGINES)]
-# It must be proven on any x86 CPU, and experts on one with AMX are not.
-SHORT = ("llama", "bfloat16", [TIED])
 
 
 def shards(files):
@@ -44,10 +43,7 @@ def check(cluster, held, files, ranks=1, dtype="auto", is_compiled=False, flags=
 
 @pytest.mark.parametrize(
     ("kind", "dtype", "extras"),
-    [
-        pytest.param(*case, marks=[pytest.mark.short] * (case == SHORT))
-        for case in MATRIX + [it for it in CASES if it not in MATRIX]
-    ],
+    MATRIX + [it for it in CASES if it not in MATRIX],
     ids=str,
 )
 def test_it_gives_the_log_probabilities_of_a_plain_start(gates, cluster, held, kind, dtype, extras):
@@ -75,8 +71,6 @@ def test_so_does_the_runner_that_vllm_uses_where_it_has_triton(cluster, held, tm
 
 
 def test_so_does_a_trained_model(cluster, held):
-    from smollm import checkpoint  # The short form does not install it.
-
     check(cluster, held, checkpoint())
 
 

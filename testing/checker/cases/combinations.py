@@ -15,6 +15,7 @@ import time
 
 from cases.contracts import expect, restart
 from rig import tampering
+from rig.faults import despite_immutability
 from rig.load import NOBODY, Load, finish
 from rig.models import KIB, MIB, is_filling
 from rig.record import wait_until
@@ -140,9 +141,8 @@ class Episode:
         if paths := [path for it in idle for path in files_in_memory(node, it) + files_filling(node, it)]:
             path, how = rng.choice(paths), rng.choice(tampering.WAYS)
             self.cluster.record.add("tampered", node=node.name, path=path, how=how.__name__)
-            tampering.make_mutable(path)
             with unless_withdrawn():
-                how(path, self.bystander, rng)
+                despite_immutability(how, path, self.bystander, rng)
 
     def rot(self):
         """The scrub finds a changed byte in a pinned version, whatever prefetch is waiting for its room."""
@@ -162,8 +162,7 @@ class Episode:
                 if other is not version:
                     self.prefetch(node, other, rng)
             time.sleep(1)
-            tampering.make_mutable(path := rng.choice(files_in_memory(node, version)))
-            tampering.write(path, self.bystander, rng)
+            despite_immutability(tampering.write, rng.choice(files_in_memory(node, version)), self.bystander, rng)
             expect(node, f"the scrub on {node.name} finds a changed byte", True, wait_until(is_found, PATIENCE_SECONDS))
         finish([Load(node, version.ref)], "after the scrub", PATIENCE_SECONDS)
 

@@ -133,7 +133,7 @@ def exit_codes(node, version):
 
 
 def protocol(node, version):
-    """A client written from docs/socket-protocol.md."""
+    """A client written from docs/reference/socket-protocol.md."""
 
     def ask(line, **request):
         print(json.dumps({"protocol": 1, **request}), file=line, flush=True)

@@ -1,6 +1,7 @@
 """Readers that start before their weights, and runs that take several versions."""
 
 import contextlib
+import json
 import os
 import signal
 import time
@@ -95,9 +96,16 @@ def failure(cluster, rng):
                 if restarts_first:
                     restart(node, signal.SIGKILL)
                 finish([load], "when a shard is wrong in storage")
+                # The agent tries again while the lease lasts, and a reader who joined that try would share its fate.
+                is_idle = wait_until(lambda: not loads_of(node), 60)
+                expect(node, "a failed early load is given up with its reader", True, is_idle)
                 replace(path, version.files["w-4.bin"])
             expect(node, "a failed early load names the cause", True, "w-4.bin" in load.errors.read_text())
             is_served(node, version, "once storage is mended")
+
+
+def loads_of(node):
+    return json.loads(node.ask("status", "--json", seconds=60).stdout)["nodes"][0]["loads"]
 
 
 def timeout(cluster, rng):

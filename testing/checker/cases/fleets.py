@@ -72,7 +72,7 @@ def registry_dir(cluster, rng):
 
 
 def mutual_tls(cluster, rng):
-    """By the rules for certificates in docs/security.md."""
+    """By the rules for certificates in docs/concepts/security.md."""
     script = """new='openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 365'
         $new -subj /CN=chainload-ca -keyout ca.key -out ca.pem
         $new -subj /CN=agent -keyout key.pem -out cert.pem -CA ca.pem -CAkey ca.key \

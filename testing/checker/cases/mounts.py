@@ -12,7 +12,7 @@ from cases.fleets import own_registry
 from rig.load import Load, await_answers, finish
 from rig.record import wait_until
 
-RETRY_SECONDS = 30  # From docs/stores.md.
+RETRY_SECONDS = 30  # From docs/reference/stores.md.
 BESIDE_SECONDS = 4  # For a load that takes one, and "a second or two" from docs/limits.md.
 LIBC, MNT_DETACH = ctypes.CDLL(None, use_errno=True), 2
 LOAD_SECONDS = 10  # As beside a crawler: for a load that takes one.

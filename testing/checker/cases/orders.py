@@ -1,4 +1,4 @@
-"""What docs/operating.md promises of `ls`, `status`, `pin`, `unpin`, `evict` and `prefetch` on many nodes.
+"""What docs/guides/operating.md promises of `ls`, `status`, `pin`, `unpin`, `evict` and `prefetch` on many nodes.
 
 Each answer is held against what the nodes themselves list. The orders aim at rack9, which holds only guests.
 """

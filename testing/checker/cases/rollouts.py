@@ -1,4 +1,4 @@
-"""What docs/operating.md promises of `prefetch`. The rollouts aim at rack9, which holds only guests."""
+"""What docs/guides/operating.md promises of `prefetch`. The rollouts aim at rack9, which holds only guests."""
 
 import signal
 import time

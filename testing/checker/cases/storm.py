@@ -33,6 +33,11 @@ class Storm:
         self.versions = [base, cluster.models.fine_tune(base), self.fresh("beta")]
 
     def run(self, seconds):
+        if seconds:
+            self.rage(seconds)
+            self.aftermath(random.Random(self.rng.random()))
+
+    def rage(self, seconds):
         actions = [self.one_load, self.rollout, self.passing_fault, self.evict, self.prefetch]
         end = time.monotonic() + seconds
         while time.monotonic() < end:
@@ -41,7 +46,6 @@ class Storm:
             rng.choices(actions, [50, 6, 16, 8, 1])[0](rng)
             time.sleep(rng.uniform(0, 0.2))
             self.heal(lambda strike: strike.until < time.monotonic())
-        self.aftermath(random.Random(self.rng.random()))
 
     def start(self, node, version, rng):
         waiting = sum(load.node is node and not load.ended for load in self.cluster.loads)
@@ -57,13 +61,15 @@ class Storm:
     def fresh(self, name):
         return self.cluster.models.fresh(name)
 
+    def successor(self, base, rng):
+        return self.cluster.models.fine_tune(base) if rng.random() < 0.6 else self.fresh(base.name)
+
     def one_load(self, rng):
         self.start(rng.choice(self.cluster.nodes), rng.choice(self.versions), rng)
 
     def rollout(self, rng):
         """A mass restart on a new version, usually with a fault in the middle."""
-        models, base = self.cluster.models, rng.choice(self.versions)
-        version = models.fine_tune(base) if rng.random() < 0.6 else self.fresh(base.name)
+        version = self.successor(rng.choice(self.versions), rng)
         self.versions = [*self.versions[-4:], version]
         for node in rng.sample(self.cluster.nodes, rng.randint(2, len(self.cluster.nodes))):
             self.start(node, version, rng)

@@ -1,4 +1,4 @@
-"""What docs/tiers.md promises of chunks that a node already has, of the queue, and of `evict`."""
+"""What docs/concepts/tiers.md promises of chunks that a node already has, of the queue, and of `evict`."""
 
 import os
 import signal

@@ -55,7 +55,7 @@ def swap(node, binary):
 
 
 def protocols(node):
-    """From the table in docs/upgrading.md."""
+    """From the table in docs/guides/upgrading.md."""
     table = node.ask("status").stdout.partition("PROTOCOL")[2].partition("\n\n")[0]
     return len({row.split()[1] for row in table.splitlines()[1:]})
 

@@ -20,10 +20,11 @@ MOST_AGENTS = 12
 TIERS = ("accel", "ram", "disk")
 # MiB in each tier, for versions of 6 MiB: room for one or two in memory, whole or spread.
 SHAPES = [(0, 15, 0), (8, 8, 26), (0, 8, 30), (4, 12, 14), (15, 0, 20), (4, 5, 0), (0, 15, 30)]
+ROOMY = (0, 2048, 2048)  # Nothing need be evicted.
 
 
 class Cluster:
-    def __init__(self, binary, next_binary, work, logs, record, rng):
+    def __init__(self, binary, next_binary, work, logs, record, rng, most_agents=MOST_AGENTS, shape=None):
         self.binary, self.next_binary, self.work, self.logs, self.record = binary, next_binary, work, logs, record
         self.network = Network()
         self.store = Store(work / "store", record)
@@ -34,11 +35,11 @@ class Cluster:
         (work / "secret").chmod(0o600)
         self.start_etcd()
         count = rng.randint(2, 4)
-        racks = [rng.randint(2, MOST_AGENTS // count) for _ in range(count)]
+        racks = [rng.randint(2, most_agents // count) for _ in range(count)]
         places = [(rack, slot) for rack, size in enumerate(racks) for slot in range(size)]
         shapes = SHAPES[:3] + [rng.choice(SHAPES) for _ in places[3:]]
         rng.shuffle(shapes)
-        self.nodes = [Node(self, *place, shape) for place, shape in zip(places, shapes)]
+        self.nodes = [Node(self, *place, shape or drawn) for place, drawn in zip(places, shapes)]
         threading.Thread(target=self.watch, daemon=True).start()
 
     def start_etcd(self):
@@ -81,7 +82,7 @@ class Cluster:
             for node in self.nodes + [guest for guest in self.guests if guest.agent]:
                 before = time.monotonic()
                 time.sleep(0.04)
-                if (late := time.monotonic() - before) > 0.25:
+                if (late := time.monotonic() - before - 0.04) > 0.25:
                     self.record.add("stall", seconds=round(late, 2))
                 node.inspect()
 

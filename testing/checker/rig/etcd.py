@@ -1,4 +1,4 @@
-"""An etcd server, and the keys that docs/registry.md describes."""
+"""An etcd server, and the keys that docs/concepts/registry.md describes."""
 
 import base64
 import contextlib

@@ -8,7 +8,8 @@ import resource
 import shutil
 import signal
 import subprocess
-from contextlib import contextmanager, suppress
+from collections.abc import Callable
+from contextlib import contextmanager, nullcontext, suppress
 from mmap import PAGESIZE
 
 from rig.models import NAMES, holds_weights
@@ -62,13 +63,19 @@ def corrupt(cluster, node, rng, versions):
     node.kill_readers()
     for path in node.files("accel") + node.files("ram"):
         if holds_weights(path):
-            try:
-                flip_bytes(path, rng)
-            except FileNotFoundError:
-                pass
+            with suppress(FileNotFoundError):
+                despite_immutability(flip_bytes, path, rng)
     yield
     node.power_off()
     node.power_on()
+
+
+def despite_immutability(change: Callable[..., None], path: str, *arguments: object) -> None:
+    """A version is immutable until a moment after its last reader, and the agent may be quick to make it so again."""
+    for tries_left in reversed(range(20)):
+        subprocess.run(["chattr", "-f", "-i", path, os.path.dirname(path)])
+        with suppress(PermissionError) if tries_left else nullcontext():
+            return change(path, *arguments)
 
 
 def flip_bytes(path, rng):

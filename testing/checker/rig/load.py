@@ -1,6 +1,7 @@
 """One `chainload run`, as an unprivileged user, with everything it was asked and answered put on record."""
 
 import contextlib
+import itertools
 import json
 import os
 import signal
@@ -11,6 +12,7 @@ from rig.record import wait_until
 
 NOBODY = 65534
 PYTHON = "/usr/bin/python3"  # The system's, which any user can run.
+IDS = itertools.count()
 PATIENCE_SECONDS = 120  # "Eventually", for loads that take a second.
 
 
@@ -22,20 +24,16 @@ class Load:
         """
         cluster = node.cluster
         self.node, self.ref, self.hold, self.style, self.record = node, ref, hold, style, node.record
-        self.id = len(cluster.loads)
+        self.id = next(IDS)
         self.started = self.holding = self.ended = False
         self.code = None
         code = self.id % 3 * 21  # None of chainload's own.
         lists = {"flags": list(flags), "also": list(also), "only": list(only)}
         self.note("asked", node=node.name, ref=ref, style=style, code=code, **lists)
-        reader = [PYTHON, "-IS", cluster.work / "reader.py", style, str(code), "{}"]
-        reader += [f"{{with{number}}}" for number in range(len(also))]
-        flags = [*flags, *(f"--with=with{number}={other}" for number, other in enumerate(also))]
-        flags += ["--early"] * (style == "early") + [f"--only={path}" for path in only]
         self.errors = cluster.work / f"load-{self.id}.log"
         with open(self.errors, "w") as errors:
             self.process = subprocess.Popen(
-                [cluster.binary, "run", ref, "--socket", node.socket, *flags, "--", *reader],
+                self.command(code, **lists),
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 stderr=errors,
@@ -47,6 +45,14 @@ class Load:
             )
         cluster.loads.append(self)
         threading.Thread(target=self.follow, daemon=True).start()
+
+    def command(self, code, flags, also, only):
+        cluster = self.node.cluster
+        reader = [PYTHON, "-IS", cluster.work / "reader.py", self.style, str(code), "{}"]
+        reader += [f"{{with{number}}}" for number in range(len(also))]
+        flags = [*flags, *(f"--with=with{number}={other}" for number, other in enumerate(also))]
+        flags += ["--early"] * (self.style == "early") + [f"--only={path}" for path in only]
+        return [cluster.binary, "run", self.ref, "--socket", self.node.socket, *flags, "--", *reader]
 
     def note(self, kind, **fields):
         self.record.add(kind, load=self.id, **fields)

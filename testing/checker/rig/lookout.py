@@ -90,7 +90,8 @@ class Lookout:
 
     def dropped(self, file):
         stat = os.fstat(file.handle.fileno())
-        return None if stat.st_nlink else round(self.record.now() - (time.time() - stat.st_ctime), 4)
+        offset = max(self.record.now() - time.time() for _ in range(3))  # A thread may stall between the two clocks.
+        return None if stat.st_nlink else round(stat.st_ctime + offset, 4)
 
     def used(self, node, tier, when):
         """The bytes in a tier just before a drop, holes included."""

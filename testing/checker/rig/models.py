@@ -4,6 +4,7 @@ import dataclasses
 import hashlib
 import json
 import subprocess
+import threading
 
 KIB, MIB = 1 << 10, 1 << 20
 NAMES = ["w-1.safetensors", "w-2.safetensors", "deep/er/w 3%41#é+.bin", "w-4.bin", "deep/w-5.bin"]
@@ -46,6 +47,8 @@ class Models:
     def __init__(self, binary, root, record, rng):
         self.binary, self.root, self.record, self.rng = binary, root, record, rng
         self.count = 0
+        self.lock = threading.Lock()
+        self.is_sole_writer = True  # Of checkpoints. Only then can a stray write be laid to `publish`.
 
     def fresh(self, name, scale=1):
         """About 6 MiB, with the awkward cases: empty, tiny, whole chunks exactly, and repeated chunks."""
@@ -79,13 +82,25 @@ class Models:
         files[shifted] = files[shifted][base.chunk_bytes :] + files[shifted][: base.chunk_bytes]
         return self.publish(base.name, files, base.chunk_bytes)
 
-    def publish(self, name, files, chunk_bytes):
+    def small(self, name: str) -> Version:
+        """About an adapter's share of a model."""
+        return self.publish(name, {path: self.rng.randbytes(70 * KIB) for path in ("a.bin", "b.bin")}, 32 * KIB)
+
+    def write(self, name: str, files: dict[str, bytes]) -> str:
+        """Into a new folder."""
         self.count += 1
         folder = f"{name}/v{self.count}"
         for path, data in files.items():
             target = self.root / folder / path
             target.parent.mkdir(parents=True, exist_ok=True)
             target.write_bytes(data)
+        return folder
+
+    def publish(self, name, files, chunk_bytes):
+        with self.lock:
+            return self.index(name, self.write(name, files), files, chunk_bytes)
+
+    def index(self, name, folder, files, chunk_bytes):
         before = self.listing()
         command = [self.binary, "publish", self.root / folder, "--store", self.root, "--name", name]
         done = subprocess.run([*command, "--chunk-size", str(chunk_bytes)], capture_output=True, text=True, check=True)
@@ -102,5 +117,6 @@ class Models:
         return Version(ref, name, folder, chunk_bytes, files)
 
     def listing(self):
-        stats = {path: path.stat() for path in self.root.rglob("*") if path.is_file()}
+        tops = [top for top in self.root.iterdir() if top.name != ".chainload" and self.is_sole_writer]
+        stats = {path: path.stat() for top in tops for path in (top, *top.rglob("*")) if path.is_file()}
         return {(str(path.relative_to(self.root)), s.st_size, s.st_mtime_ns) for path, s in stats.items()}

@@ -122,6 +122,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         ip, lookout = self.client_address[0], store.lookout
         looks = lookout.look(ip, path, start, end) if lookout else []
         stop = (start + end) // 2 if store.trouble == "cut_short" else end
+        read = {"since": since, "ip": ip, "path": path, "start": start, "asked_end": end, "looks": looks}
         gone = select.poll()
         gone.register(self.connection, select.POLLRDHUP)
         try:
@@ -132,10 +133,11 @@ class Handler(http.server.BaseHTTPRequestHandler):
                     break
                 with store.lock:
                     store.bytes_sent[ip, path] += len(piece)
+                read["t"] = store.record.now()  # This thread may not run again until the chunk has come and gone.
                 self.wfile.write(piece)
                 at += len(piece)
         finally:
             self.close_connection |= at < end
-            store.record.add("served", since=since, ip=ip, path=path, start=start, end=at, asked_end=end, looks=looks)
+            store.record.add("served", end=at, **read)
             if lookout:
                 lookout.note_sent(ip, path, start, at)

@@ -2,7 +2,6 @@
 
 import mmap
 import os
-import subprocess
 
 from rig.faults import filled_pages, flip_bytes
 
@@ -20,11 +19,6 @@ class Bystander:
 
     def is_untouched(self):
         return self.path.read_bytes() == self.TEXT and self.path.stat().st_mode & 0o777 == 0o600
-
-
-def make_mutable(path):
-    """A version stays immutable for a moment after its last reader."""
-    subprocess.run(["chattr", "-f", "-i", path, os.path.dirname(path)])
 
 
 def delete(path, bystander, rng):

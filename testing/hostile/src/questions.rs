@@ -67,6 +67,7 @@ impl Rig {
             state_dir: root.path().join("state"),
             tiers: sample::tiers(root.path()),
             restore_from_peers: false,
+            reserved_bytes: None,
             scrub_period: Default::default(),
             relay: sample::relay_config(),
             tie_keeper: None,

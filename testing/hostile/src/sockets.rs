@@ -5,7 +5,7 @@ use std::{net::SocketAddr, time::Duration};
 use chainload_cache::{Placement, Tier};
 use chainload_chain::{Level, Message};
 use chainload_registry::View;
-use chainload_relay::{Hello, Relay};
+use chainload_relay::{Hello, Relay, TrunkFrame};
 use chainload_store::Store;
 use chainload_wire::{Dialer, Listener, Secret, Security};
 use tempfile::TempDir;
@@ -125,6 +125,7 @@ fn relay(bytes: &[u8]) -> bool {
             !exchange(connection, bytes).await.is_empty()
                 || bytes.starts_with(&framed(&Hello::Control(sample::manifest().digest())))
                 || bytes.starts_with(&framed(&Hello::Index))
+                || bytes.starts_with(&framed(&Hello::Trunk))
                 || bytes == framed(&Hello::Rotten(sample::manifest().digest(), 0))
                 || bytes == framed(&Hello::Retired { version: sample::manifest().digest(), for_seconds: 1 })
         })
@@ -152,6 +153,12 @@ fn relay_seeds() -> Vec<Vec<u8>> {
     let index =
         |message| [framed(&Hello::Index), framed(&Message::Watch(Level::Fleet)), framed(message)].concat();
     seeds.extend(crate::sorts::blanks::<Message>().iter().map(index));
+    let knock = framed(&Message::Knock(Level::Fleet));
+    let opening =
+        [TrunkFrame::Check(1), TrunkFrame::Open(2, version), TrunkFrame::Piece(2, knock.len() as u16)];
+    let ending = [TrunkFrame::Checked(1), TrunkFrame::Close(2)];
+    let frames = |frames: &[TrunkFrame]| frames.iter().flat_map(framed).collect();
+    seeds.push([framed(&Hello::Trunk), frames(&opening), knock, frames(&ending)].concat());
     seeds
 }
 

@@ -173,7 +173,7 @@ fn is_fetched(cache: &Cache, claim: &Arc<Claim<Replica>>) -> bool {
     stages.any(|stage| matches!(stage, Stage::Fetching(fill) if Arc::ptr_eq(&fill.claim, claim)))
 }
 
-/// In one tier, with the allowance that `docs/tiers.md` asks for and three pages more.
+/// In one tier, with the allowance that `docs/concepts/tiers.md` asks for and three pages more.
 fn fits(manifest: &Manifest, reader: Reader, room: Space) -> bool {
     let part = reader.part(manifest);
     let for_its_folder = if part.is_whole() { 0 } else { 2 * part.files().len() as u64 + 1 };

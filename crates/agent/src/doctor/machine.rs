@@ -139,6 +139,7 @@ mod tests {
             has_swap: false,
             huge_pages: Some("never".into()),
             memory_limit: Some(704 * GB),
+            reserved_bytes: Some(704 * GB),
             cpu_limit: None,
             link_speed: None,
         };
@@ -158,6 +159,7 @@ mod tests {
         assert_eq!(complaints(|it| it.huge_pages = Some("deny".into())), "Warn huge pages");
         assert_eq!(complaints(|it| it.has_swap = true), "Warn ram tier");
         assert_eq!(complaints(|it| it.memory_limit = Some(700 * GB)), "Fail memory");
+        assert_eq!(complaints(|it| it.reserved_bytes = Some(700 * GB)), "Fail memory");
         assert_eq!(complaints(|it| it.memory_bytes = 512 * GB), "Fail memory");
         assert_eq!(complaints(|it| it.cpu_limit = Some(2.0)), "Warn cpu limit");
     }

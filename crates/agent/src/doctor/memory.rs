@@ -1,32 +1,43 @@
-//! The memory tiers are charged to the agent's cgroup. A load beyond its limit would get the agent killed, so the caps
-//! are lowered to fit, and such a load is refused or queued like any other.
+//! The memory tiers are charged to the agent's cgroup. A load beyond its limit would get the agent killed, and one beyond
+//! its reservation would take memory that a scheduler has promised to servers. So the caps are lowered to fit, and such
+//! a load is refused or queued like any other.
 
-use chainload_cache::{Config, TierConfig};
+use chainload_cache::TierConfig;
 use chainload_client::doctor::Finding;
 
 use super::{
     probe::{Machine, own_limits},
     size,
 };
+use crate::Config;
 
 /// Beside the tiers: buffers, page tables and the disk's write-back. Small tiers need only a quarter of their size.
 const OWN_BYTES: u64 = 2 << 30;
 
-pub fn within_the_cgroup(mut tiers: Config) -> Config {
-    let (Some(limit), _) = own_limits() else { return tiers };
-    lower([&mut tiers.accel, &mut tiers.ram].into_iter().flatten(), limit);
+/// Bytes, and the words that go before them.
+type Bound = (u64, &'static str);
+
+pub fn tiers_that_fit(config: &Config) -> chainload_cache::Config {
+    let mut tiers = config.tiers.clone();
+    if let Some(bound) = tighter(own_limits().0, config.reserved_bytes) {
+        lower([&mut tiers.accel, &mut tiers.ram].into_iter().flatten(), bound);
+    }
     tiers
 }
 
-fn lower<'a>(tiers: impl Iterator<Item = &'a mut TierConfig>, limit: u64) {
+fn tighter(limit: Option<u64>, reserved: Option<u64>) -> Option<Bound> {
+    let bounds =
+        [(limit, "the agent's cgroup allows"), (reserved, "the agent's request (--reserved-memory) is")];
+    bounds.into_iter().filter_map(|(bytes, what)| Some((bytes?, what))).min()
+}
+
+fn lower<'a>(tiers: impl Iterator<Item = &'a mut TierConfig>, (limit, what): Bound) {
     let mut room = room_for_tiers(limit);
     for tier in tiers {
         if tier.cap_bytes > room {
             let (limit, dir, asked, left) =
                 (size(limit), tier.dir.display(), size(tier.cap_bytes), size(room));
-            tracing::warn!(
-                "the agent's cgroup allows {limit}, so {dir} gets {left}, not {asked}; raise that limit"
-            );
+            tracing::warn!("{what} {limit}, so {dir} gets {left}, not {asked}; raise that limit");
             // A cap of 0 would turn it off, with whatever is leased or pinned there.
             tier.cap_bytes = room.max(1);
         }
@@ -35,12 +46,11 @@ fn lower<'a>(tiers: impl Iterator<Item = &'a mut TierConfig>, limit: u64) {
 }
 
 pub fn judge(machine: &Machine) -> Finding {
-    let (all, what, remedy) = match machine.memory_limit.filter(|&limit| limit < machine.memory_bytes) {
-        Some(limit) => (
-            limit,
-            "the agent's cgroup allows",
-            "raise that limit and restart it; until then its tiers are smaller",
-        ),
+    let bound = tighter(machine.memory_limit, machine.reserved_bytes);
+    let (all, what, remedy) = match bound.filter(|&(limit, _)| limit < machine.memory_bytes) {
+        Some((limit, what)) => {
+            (limit, what, "raise that limit and restart it; until then its tiers are smaller")
+        }
         None => {
             (machine.memory_bytes, "the machine has", "lower the caps, or the agent is killed in mid-load")
         }
@@ -65,7 +75,7 @@ mod tests {
     #[test]
     fn a_tier_for_which_nothing_is_left_stays_on() {
         let mut tiers = ["accel", "ram"].map(|dir| TierConfig { dir: dir.into(), cap_bytes: 1000 });
-        lower(tiers.iter_mut(), 1000);
+        lower(tiers.iter_mut(), (1000, ""));
         assert_eq!(tiers.map(|it| it.cap_bytes), [800, 1]);
     }
 

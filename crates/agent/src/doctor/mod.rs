@@ -25,7 +25,7 @@ use chainload_wire::Dialer;
 use tokio::{sync::oneshot, time::timeout};
 
 use self::{cpu::Capacity, estimate::Speeds, probe::Machine};
-pub use self::{memory::within_the_cgroup, setup::warn_of_setup};
+pub use self::{memory::tiers_that_fit, setup::warn_of_setup};
 use crate::{Config, manage::Manager};
 
 /// For each thing that may hang: a disk, storage, etcd or a peer.
@@ -46,9 +46,10 @@ impl Doctor {
     pub async fn diagnose(&self, model: Option<&ModelRef>, link_speed: Option<u64>) -> Diagnosis {
         let (tiers, addr) = (self.config.tiers.clone(), self.config.listen.ip());
         let addr = if addr.is_unspecified() { self.me.addr.ip() } else { addr };
+        let reserved_bytes = self.config.reserved_bytes;
         let disk_dir = tiers.disk.as_ref().filter(|tier| tier.cap_bytes > 0).map(|tier| tier.dir.clone());
         let (machine, disk, storage, fleet, setup) = tokio::join!(
-            apart(move || Machine::probe(&tiers, addr)),
+            apart(move || Machine::probe(&tiers, reserved_bytes, addr)),
             apart(move || disk_dir.map(|dir| probe::disk(&dir))),
             storage::examine(self, model),
             fleet::examine(self),

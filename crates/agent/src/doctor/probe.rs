@@ -29,6 +29,7 @@ pub struct Machine {
     pub huge_pages: Option<String>,
     /// The tightest of this cgroup's and its ancestors'.
     pub memory_limit: Option<u64>,
+    pub reserved_bytes: Option<u64>,
     pub cpu_limit: Option<f64>,
     pub link_speed: Option<u64>,
 }
@@ -48,7 +49,7 @@ pub struct Disk {
 }
 
 impl Machine {
-    pub fn probe(tiers: &Config, addr: IpAddr) -> Self {
+    pub fn probe(tiers: &Config, reserved_bytes: Option<u64>, addr: IpAddr) -> Self {
         let memory_tiers = [(Tier::Accel, &tiers.accel), (Tier::Ram, &tiers.ram)].into_iter();
         let memory_tiers = memory_tiers.filter_map(|(tier, config)| {
             let dir = &config.as_ref().filter(|config| config.cap_bytes > 0)?.dir;
@@ -68,6 +69,7 @@ impl Machine {
             has_swap: system.totalswap > 0,
             huge_pages: huge_pages.and_then(|all| Some(all.split_once('[')?.1.split_once(']')?.0.to_owned())),
             memory_limit,
+            reserved_bytes,
             cpu_limit,
             link_speed: link_speed(addr),
         }

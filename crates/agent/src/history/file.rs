@@ -2,7 +2,8 @@
 
 use std::{
     fs::{self, File},
-    io::{self, BufReader, Read},
+    io::{self, BufReader, Read, Write},
+    os::unix::fs::OpenOptionsExt,
     path::Path,
 };
 
@@ -19,7 +20,12 @@ pub fn read(folder: &Path) -> Vec<LoadRecord> {
 }
 
 pub fn write(folder: &Path, records: &[LoadRecord]) -> io::Result<()> {
-    let (file, draft) = (folder.join(NAME), folder.join(NAME).with_extension("draft"));
-    fs::write(&draft, serde_json::to_vec(records)?)?;
+    replace(&folder.join(NAME), &records)
+}
+
+pub fn replace(file: &Path, content: &impl serde::Serialize) -> io::Result<()> {
+    let draft = file.with_extension("draft");
+    let mut private = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+    private.write_all(&serde_json::to_vec(content)?)?;
     fs::rename(draft, file)
 }

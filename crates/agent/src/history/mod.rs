@@ -5,6 +5,7 @@
 mod choice;
 mod course;
 mod file;
+mod last_uses;
 mod open;
 
 use std::{
@@ -29,7 +30,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use self::{choice::is_companion, open::Open};
+use self::{choice::is_companion, last_uses::LastUses, open::Open};
 
 /// [`Recorder::beat`] is called each second. A gap this long means that the agent did not run.
 const LEAST_PAUSE: Duration = Duration::from_secs(2);
@@ -64,10 +65,15 @@ pub struct Recording {
     number: u64,
 }
 
+/// What the last agent left.
+#[derive(Default)]
+pub struct Stored(Vec<LoadRecord>, LastUses);
+
 struct Book {
     /// In the order in which they ended.
     ended: Vec<LoadRecord>,
     open: HashMap<u64, Open>,
+    uses: LastUses,
     next_number: u64,
     last_beat: Instant,
     last_pause: Option<(Instant, Instant)>,
@@ -75,18 +81,18 @@ struct Book {
 
 impl Recorder {
     /// Blocks.
-    pub fn read(folder: &Path) -> Vec<LoadRecord> {
+    pub fn read(folder: &Path) -> Stored {
         let mut records = file::read(folder);
         let unfinished = records.iter_mut().filter(|it| it.course.last_byte_at.is_none());
         unfinished.for_each(|it| _ = it.course.failure.get_or_insert(CUT_SHORT.into()));
-        records
+        Stored(records, LastUses::read(folder))
     }
 
-    pub fn start(cache: Cache, stored: Option<(PathBuf, Vec<LoadRecord>)>) -> Arc<Self> {
-        let ((folder, ended), started) = (stored.unzip(), Instant::now());
+    pub fn start(cache: Cache, stored: Option<(PathBuf, Stored)>) -> Arc<Self> {
+        let ((folder, stored), started) = (stored.unzip(), Instant::now());
         let (open, next_number, last_pause, news, writer) = Default::default();
-        let ended = ended.unwrap_or_default();
-        let book = Book { ended, open, next_number, last_beat: started, last_pause };
+        let Stored(ended, uses) = stored.unwrap_or_default();
+        let book = Book { ended, open, uses, next_number, last_beat: started, last_pause };
         let recorder = Arc::new(Self { book: book.into(), cache, folder, started, news, writer });
         tokio::spawn(recorder.clone().keep_saved());
         recorder
@@ -94,6 +100,7 @@ impl Recorder {
 
     pub fn begin(self: &Arc<Self>, model: &ModelRef, part: &Option<Selection>) -> Recording {
         let (mut book, now) = self.book();
+        book.uses.handle_use(model.digest, unix_seconds());
         let same = book.open.iter_mut().find(|(_, it)| it.model.digest == model.digest && it.part == *part);
         if let Some((&number, open)) = same {
             open.loads += 1;
@@ -149,7 +156,19 @@ impl Recorder {
     }
 
     pub fn tell(&self, name: Option<&str>) -> History {
-        History { now_unix_seconds: unix_seconds(), loads: choice::told(self.records(), name) }
+        History {
+            now_unix_seconds: unix_seconds(),
+            loads: choice::told(self.records(), name),
+            used: Vec::new(),
+        }
+    }
+
+    /// Takes versions, each with how many seconds to look back.
+    pub fn tell_uses(&self, versions: &[(Digest, f64)]) -> History {
+        let (book, now) = (self.book.lock(), unix_seconds());
+        let used =
+            versions.iter().filter(|&&(version, seconds)| book.uses.of(version) > (now - seconds).max(0.0));
+        History { now_unix_seconds: now, loads: Vec::new(), used: used.map(|it| it.0).collect() }
     }
 
     pub async fn save_before_exit(&self) {
@@ -177,9 +196,10 @@ impl Recorder {
     async fn save(&self) {
         let Some(folder) = self.folder.clone() else { return };
         let mut records = self.records();
+        let uses = self.book.lock().uses.clone();
         let write = move || {
             choice::trim(&mut records);
-            if let Err(error) = file::write(&folder, &records) {
+            if let Err(error) = uses.write(&folder).and(file::write(&folder, &records)) {
                 tracing::debug!(%error, "the record of loads will not outlast this agent");
             }
         };

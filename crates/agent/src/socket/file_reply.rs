@@ -1,7 +1,14 @@
-//! The answers to `describe`, `files` and `open`. A header may be 32 MiB, and six times that as JSON, for each client that does not read.
+//! The answers to `describe`, `files` and `read`. A header may be 32 MiB, and six times that as JSON, for each client that does not read.
 //! So it goes out in pieces, straight from the manifest.
 
-use std::{fs::File, io::IoSlice, mem::MaybeUninit, os::fd::AsFd};
+use std::{
+    fs::File,
+    io::IoSlice,
+    mem::MaybeUninit,
+    ops::Range,
+    os::{fd::AsFd, unix::fs::FileExt},
+    time::Duration,
+};
 
 use chainload_client::protocol::Reply;
 use chainload_model::Manifest;
@@ -9,6 +16,7 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg}
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt, BufWriter, Interest},
     net::unix::WriteHalf,
+    time::timeout,
 };
 
 const PIECE_BYTES: usize = 16 << 10;
@@ -48,10 +56,30 @@ pub async fn write_list(to: impl AsyncWrite + Unpin, manifest: &Manifest) -> any
     Ok(to.flush().await?)
 }
 
+/// Writes the line of a [`Reply::Done`], and then these bytes. The client has `patience` for each piece.
+pub async fn write_bytes(
+    to: &mut (impl AsyncWrite + Unpin),
+    file: File,
+    range: Range<u64>,
+    patience: Duration,
+) -> anyhow::Result<()> {
+    timeout(patience, to.write_all(done()?.as_bytes())).await??;
+    let mut piece = vec![0; PIECE_BYTES];
+    for start in range.clone().step_by(PIECE_BYTES) {
+        piece.truncate((range.end - start) as usize);
+        file.read_exact_at(&mut piece, start)?;
+        timeout(patience, to.write_all(&piece)).await??;
+    }
+    Ok(timeout(patience, to.flush()).await??)
+}
+
+fn done() -> serde_json::Result<String> {
+    Ok(serde_json::to_string(&Reply::Done { until_reboot: false, rollout: None })? + "\n")
+}
+
 /// Writes the line of a [`Reply::Done`], whose first byte carries the descriptor.
 pub async fn hand_over(to: &mut WriteHalf<'_>, file: File) -> anyhow::Result<()> {
-    let line = serde_json::to_string(&Reply::Done { until_reboot: false, rollout: None })? + "\n";
-    let stream = to.as_ref();
+    let (line, stream) = (done()?, to.as_ref());
     let send = || {
         let (mut room, descriptors) =
             ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [file.as_fd()]);

@@ -118,14 +118,19 @@ impl Session<'_> {
                     | Request::Serving(_)
                     | Request::Status { .. }
                     | Request::History { .. }
+                    | Request::Uses { .. }
                     | Request::EngineReady { .. }
             )
         {
             agent.access.require_admin(self.client).await?;
         }
         match request {
-            Request::Load { model, tier, no_wait, has_lease, early, with, part } => {
-                self.load((model, part), with, tier, no_wait, has_lease, early).await?
+            Request::Load { model, tier, no_wait, has_lease, early, knows_gate, with, part } => {
+                // 0.2.0's own clients take a gated version for whole, so they would hang if its load failed, and
+                // miss files if the gate died. They name no release, but always spell out these fields.
+                let may_be_old = !knows_gate && no_wait.is_some() && (with.is_some() || tier.is_some());
+                let (with, no_wait) = (with.unwrap_or_default(), no_wait.unwrap_or_default());
+                self.load((model, part), with, tier, no_wait, has_lease, early && !may_be_old).await?
             }
             Request::Wait { model, until, part } => {
                 self.await_searches(&[&model]).await?;
@@ -136,7 +141,9 @@ impl Session<'_> {
                 return self.describe(model, Some(&file)).await.map(|()| None);
             }
             Request::Files { model } => return self.describe(model, None).await.map(|()| None),
-            Request::Open { .. } => return Err(bad_request("`open` only follows `ready`").into()),
+            Request::Read { .. } | Request::MapWithHoles { .. } => {
+                return Err(bad_request("`read` only follows `ready`").into());
+            }
             Request::Leased { .. } => return Err(bad_request("`leased` only follows `ready`").into()),
             Request::List => return Ok(Some(Reply::Versions { versions: agent.manager.list().await })),
             Request::CanSelect => {}
@@ -187,6 +194,14 @@ impl Session<'_> {
             Request::History { targets, name } => {
                 return Ok(Some(Reply::Status(
                     agent.surveyor.survey(&targets, &Detail::History(name)).await,
+                )));
+            }
+            Request::Uses { versions } if versions.len() > chainload_client::protocol::MAX_USES => {
+                return Err(bad_request("ask about fewer versions at once").into());
+            }
+            Request::Uses { versions } => {
+                return Ok(Some(Reply::Status(
+                    agent.surveyor.survey(&Default::default(), &Detail::Uses(versions)).await,
                 )));
             }
             Request::EngineReady { model, seconds_ago } => {
@@ -321,25 +336,35 @@ impl Session<'_> {
         .await?;
         info!(model = %name, seconds, early, pid = self.client.pid(), "load served");
 
+        let open = |file: &str| {
+            let explain = |error| format!("cannot open {file}: {error}");
+            offered[0]
+                .fill
+                .open(file)
+                .map_err(|it| refusal(&agent.me, RefusalKind::Failed, &model, explain(it)))
+        };
         let whole_process = loop {
             match self.listen().await?.context("it hung up")?? {
                 Request::Leased { whole_process } => break whole_process,
-                Request::Open { file } if part.as_ref().is_some_and(|it| it.ranges.contains_key(&file)) => {
-                    let opened = offered[0].fill.open(&file).map_err(|error| {
-                        refusal(
-                            &agent.me,
-                            RefusalKind::Failed,
-                            &model,
-                            format_args!("cannot open {file}: {error}"),
-                        )
-                    })?;
-                    timeout(IDLE_TIMEOUT, file_reply::hand_over(self.replies.get_mut(), opened)).await??;
+                Request::Read { file, range: (start, end) } => {
+                    if !part.as_ref().is_some_and(|it| it.has_range(&file, start..end)) {
+                        let cause =
+                            format!("bytes {start} to {end} of {file:?} are not among this load's ranges");
+                        return Err(bad_request(cause).into());
+                    }
+                    file_reply::write_bytes(self.replies.get_mut(), open(&file)?, start..end, IDLE_TIMEOUT)
+                        .await?;
+                }
+                Request::MapWithHoles { file }
+                    if part.as_ref().is_some_and(|it| it.ranges.contains_key(&file)) =>
+                {
+                    timeout(IDLE_TIMEOUT, file_reply::hand_over(self.replies.get_mut(), open(&file)?))
+                        .await??;
                 }
                 _ => {
-                    return Err(bad_request(
-                        "only `leased` may follow `ready`, or `open` for a file of its ranges",
-                    )
-                    .into());
+                    return Err(
+                        bad_request("only `leased` may follow `ready`, or `read` for its ranges").into()
+                    );
                 }
             }
         };

@@ -40,6 +40,17 @@ impl Item {
         Need { sizes: &self.sizes, cached, held }
     }
 
+    /// For a reader that has a lease on this already: the space which that keeps, and the need beside it.
+    /// If two copies are leased, either may be another's, and so neither counts.
+    pub fn beside_own_lease<M: TierBackend>(&self, ledger: &Ledger<M>) -> (Space, Need<'_>) {
+        let need = Need { sizes: &self.sizes, cached: None, held: None };
+        let leased =
+            self.entries(ledger).filter_map(|it| Some((it.replica.id, it.kept_within(&self.sizes.part)?)));
+        let [(id, [kept, growth])] = Vec::from_iter(leased)[..] else { return (Space::default(), need) };
+        let held = self.suitable(ledger).any(|it| it.replica.id == id).then_some((id, growth));
+        (kept, Need { held, ..need })
+    }
+
     /// The best replica that would do, and holds the part.
     pub fn whole<'l, M: TierBackend>(&self, ledger: &'l Ledger<M>) -> Option<&'l Entry<M::Replica>> {
         self.covering(ledger)

@@ -252,6 +252,9 @@ impl Ticket {
         if !plan.could_ever_fit(&needs, self.placement) {
             return Ok(Move::Refuse(self.never_fits(&ledger.tiers)));
         }
+        if let Some(error) = self.check_own_leases(ledger, &plan, &needs) {
+            return Ok(Move::Refuse(error));
+        }
         if self.items.iter().any(|it| it.is_shrinking(ledger)) {
             return Err(COPYING);
         }
@@ -292,6 +295,23 @@ impl Ticket {
         }
         self.review_drains(ledger, &plan, &needs, now);
         self.take_step(ledger, &plan, step)
+    }
+
+    /// Refuses a load that has no room now, and would have none with only its own reader's leases left.
+    fn check_own_leases<M: TierBackend>(
+        &self,
+        ledger: &Ledger<M>,
+        plan: &RoomPlan,
+        needs: &[Need],
+    ) -> Option<AdmitError> {
+        self.has_lease.then(|| plan.wait_for(needs, self.placement))??;
+        let (kept, rest): (Vec<_>, Vec<_>) = self.items.iter().map(|it| it.beside_own_lease(ledger)).unzip();
+        let kept: Space = kept.into_iter().sum();
+        let alone = RoomPlan { caps: plan.caps - kept, ..plan.among(|_| false) };
+        let more = rest.iter().map(|it| it.held.map_or(it.sizes.whole(Tier::Ram), |(_, growth)| growth));
+        let needed = kept + more.sum();
+        (!alone.could_ever_fit(&rest, self.placement))
+            .then(|| self.too_large(needed.0.iter().sum(), plan.caps))
     }
 
     /// A load trims where it would have to wait, or to evict the copy that has some of its own part.
@@ -475,10 +495,7 @@ impl Ticket {
 
     fn never_fits(&self, tiers: &impl TierBackend) -> AdmitError {
         let (caps, sizes) = (tiers.caps(), Vec::from_iter(self.items.iter().map(|it| &it.sizes)));
-        let files =
-            sizes.iter().flat_map(|it| it.part.files().iter().map(|&file| &it.manifest.files()[file]));
         let needed_bytes = self.whole_bytes(self.items.iter());
-        let largest_file_bytes = files.map(|file| file.size).max().unwrap_or(0);
         if !tiers.can_spread() && pack(&sizes, self.placement, caps, true).is_some() {
             return AdmitError::NeedsGate {
                 needed_bytes,
@@ -487,13 +504,25 @@ impl Ticket {
             };
         }
         if tiers.can_spread() && !rules_out(&sizes, self.placement, caps) {
-            return AdmitError::TooTight { needed_bytes, largest_file_bytes };
+            return AdmitError::TooTight { needed_bytes, largest_file_bytes: self.largest_file_bytes() };
         }
+        self.too_large(needed_bytes, caps)
+    }
+
+    fn too_large(&self, needed_bytes: u64, caps: Space) -> AdmitError {
         AdmitError::NeverFits {
             needed_bytes,
-            largest_file_bytes,
+            largest_file_bytes: self.largest_file_bytes(),
             caps: self.placement.tiers().into_iter().map(|tier| (tier, caps[tier])).collect(),
         }
+    }
+
+    fn largest_file_bytes(&self) -> u64 {
+        let sizes = self.items.iter().map(|it| &it.sizes);
+        sizes
+            .flat_map(|it| it.part.files().iter().map(|&file| it.manifest.files()[file].size))
+            .max()
+            .unwrap_or(0)
     }
 
     fn whole_bytes<'a>(&self, items: impl Iterator<Item = &'a Item>) -> u64 {

@@ -49,6 +49,11 @@ impl Disk {
         Self { ledger, watchdog, turns: Arc::new(Semaphore::new(CHUNKS_AT_ONCE)) }
     }
 
+    /// `None` if the tier is off.
+    pub fn root(&self) -> Option<TierPath> {
+        self.ledger.lock().tiers.root(Tier::Disk).cloned()
+    }
+
     /// [`apart`], for the work of one chunk.
     pub async fn in_turn<T: Send + 'static>(
         &self,
@@ -173,7 +178,7 @@ impl Disk {
     /// Blocks. Fails if the disk could not remove a copy, so it is due before any is evicted: a read-only disk would
     /// otherwise lose one after another. Also finds a hang that only removals and backups have met, which wait for ever.
     pub fn probe(&self) -> io::Result<()> {
-        let Some(root) = self.ledger.lock().tiers.root(Tier::Disk).cloned() else { return Ok(()) };
+        let Some(root) = self.root() else { return Ok(()) };
         let helper = &mut DiskThread::with_timeout(SYNC_TIMEOUT);
         self.ask_through(helper, move || probe_removal(&root)).ok_or_else(hangs)?
     }

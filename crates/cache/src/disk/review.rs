@@ -68,9 +68,7 @@ struct Stall {
 impl Review {
     /// Due every second. It waits for nothing, and starts no work while the last of its kind goes on.
     pub fn tick(&self, manager: Manager) {
-        let ledger = manager.ledger.lock();
-        let Some(root) = ledger.tiers.root(Tier::Disk).cloned() else { return };
-        drop(ledger);
+        let Some(root) = manager.disk.root() else { return };
         if manager.disk.watchdog.is_hanging() {
             return;
         }

@@ -30,7 +30,7 @@ pub use mark::{drop_mark, mark_descendants};
 use parking_lot::Mutex;
 use process::Process;
 
-use crate::{Holder, crash};
+use crate::{Holder, crash, tiers::folders::MARKS};
 
 /// Of a replica's folder. Readers pass through, but must not see the names of each other's leases.
 pub(crate) const FOLDER_MODE: u32 = 0o711;
@@ -149,6 +149,11 @@ impl Leases<'_> {
         Ok(())
     }
 
+    /// The link by which 0.2.0, after a rollback, counts the leases on one of this replica's parts as the replica's.
+    pub fn link_to_part(self, part: Leases) -> PathBuf {
+        self.0.join(format!("{HEIR_PREFIX}{}", part.0.file_name().unwrap_or_default().display()))
+    }
+
     /// If nobody holds a lease, makes sure that nobody ever will.
     pub fn end(self) -> bool {
         let ended = !self.are_held() && (fs::remove_file(self.0.join(LEASE)).is_ok() || self.have_ended());
@@ -248,10 +253,14 @@ impl Leases<'_> {
     }
 
     fn predecessors(self) -> io::Result<Vec<PathBuf>> {
+        // A lease on a part is none on the whole.
+        let is_own_part = |name: &str| name.contains('-') && self.0.join(MARKS).exists();
         let mut folders = Vec::new();
         for entry in fs::read_dir(self.0)? {
             let entry = entry?;
-            if let Some(name) = entry.file_name().to_string_lossy().strip_prefix(HEIR_PREFIX) {
+            if let Some(name) = entry.file_name().to_string_lossy().strip_prefix(HEIR_PREFIX)
+                && !is_own_part(name)
+            {
                 match chainload_paths::resolve(&fs::read_link(entry.path())?) {
                     Err(error) if error.kind() == ErrorKind::NotFound => {}
                     root => folders.push(root?.join(name)),

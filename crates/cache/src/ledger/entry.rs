@@ -215,6 +215,18 @@ impl<R: StoredReplica> Entry<R> {
         self.new_folder(part) + if part.is_whole() { rest } else { rest.least(alone()) }
     }
 
+    /// The space that the leases on `part`, or on less, keep if all else is trimmed, and what `part` would add to that.
+    pub fn kept_within(&self, part: &Part) -> Option<[Space; 2]> {
+        let is_kept =
+            |it: &&Arc<Part>| it.chunks().is_subset(part.chunks()) && self.replica.is_leased_for(it);
+        let (leased, mut chunks) = (Vec::from_iter(self.parts.iter().filter(is_kept)), ChunkSet::default());
+        leased.iter().for_each(|it| chunks.add_all(it.chunks()));
+        let [kept, all] =
+            [&chunks, part.chunks()].map(|it| self.replica.layout.space_for(&self.replica.manifest, it));
+        let folders = leased.iter().filter(|&&it| **it != *part).map(|it| self.folder(it)).sum();
+        (!leased.is_empty()).then(|| [kept + folders, all - kept + self.folder(part)])
+    }
+
     pub fn new_folder(&self, part: &Part) -> Space {
         if self.parts.iter().any(|it| **it == *part) { Space::default() } else { self.folder(part) }
     }

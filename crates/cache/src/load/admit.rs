@@ -142,7 +142,7 @@ impl Admitter {
             apart(move || disk.create(replica)).await??;
         } else {
             self.backups.back_up(&mut self.ledger.lock(), replica.manifest.digest());
-            replica.create().and_then(|()| fill.folder.create())?;
+            replica.create_with(&fill.folder)?;
         }
         names::keep(&self.ledger.lock(), &self.copier.disk);
         Ok(Arc::new(fill))

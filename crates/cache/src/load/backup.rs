@@ -53,8 +53,7 @@ impl Backups {
         let work = move || {
             let copied = claim
                 .0
-                .create()
-                .and_then(|()| claim.0.folder_of(claim.part()).create())
+                .create_with(&claim.0.folder_of(claim.part()))
                 .and_then(|()| copier.restore(&claim, Pace::Urgent, &AtomicBool::new(false)));
             let mut ledger = ledger.lock();
             match copied {

@@ -6,6 +6,7 @@ use std::{
     sync::Arc,
 };
 
+use chainload_hash::{Hasher, STEP_BYTES};
 use chainload_model::{Chunk, ChunkId, Digest};
 
 use crate::{
@@ -16,8 +17,9 @@ use crate::{
     tiers::coded::{DiskWindow, Sink},
 };
 
-/// BLAKE3 runs at full width only on aligned runs of this much.
-const HASH_STEP_BYTES: usize = 16 << 10;
+/// What is decoded and hashed at a time. It stays in a core's own cache.
+const STAGE_BYTES: usize = chainload_codec::BLOCK_BYTES;
+const LINE_BYTES: usize = 64;
 
 /// The one writer of a chunk. Dropping it gives the chunk up.
 pub struct Slot {
@@ -25,8 +27,12 @@ pub struct Slot {
     /// Dropped before `writer`, so that the next writer never overlaps it.
     window: Option<Box<dyn Window>>,
     writer: Writer,
-    hasher: blake3::Hasher,
+    hasher: Hasher,
     filled: usize,
+    /// Empty until it is needed.
+    stage: Vec<u8>,
+    /// The room that was last given out is in `stage`.
+    is_staging: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -78,8 +84,10 @@ impl Slot {
         Ok(Self {
             window: None,
             writer: Writer { claim: claim.clone(), id, verifier, watched_by: None },
-            hasher: blake3::Hasher::new(),
+            hasher: Hasher::new(claim.0.manifest.chunk(id).len),
             filled: 0,
+            stage: Vec::new(),
+            is_staging: false,
         })
     }
 
@@ -93,8 +101,21 @@ impl Slot {
         self.at_least(1)
     }
 
-    /// The same, with room for `len` bytes or for the rest of the chunk.
+    /// The same, for a writer that will fill all that it is given. That may be one block of our own memory,
+    /// which goes to the tier as it is hashed, so that the writer never waits for the tier's memory.
+    pub fn spare_blocks(&mut self) -> io::Result<&mut [u8]> {
+        let len = self.at_least(STAGE_BYTES)?.len().min(STAGE_BYTES);
+        if !self.hasher.copies_for_free() || !self.is_exposed() {
+            return self.spare();
+        }
+        self.stage.resize(STAGE_BYTES + LINE_BYTES, 0);
+        self.is_staging = true;
+        Ok(&mut aligned(&mut self.stage)[..len])
+    }
+
+    /// Like [`Self::spare`], with room for `len` bytes or for the rest of the chunk.
     fn at_least(&mut self, len: usize) -> io::Result<&mut [u8]> {
+        self.is_staging = false;
         let end = (self.filled + len).min(self.writer.chunk().len as usize);
         let failed = |error: &io::Error| self.writer.claim.0.handle_write_error(error);
         let window = match &mut self.window {
@@ -107,19 +128,26 @@ impl Slot {
         Ok(&mut window.bytes()[self.filled..])
     }
 
-    /// Takes in the first `count` bytes of [`Self::spare`], and hashes them while the CPU has them cached.
+    /// Takes in the first `count` bytes of the room last given, and hashes them while the CPU has them cached.
     pub fn advance(&mut self, count: usize) -> io::Result<()> {
         let bytes = self.window.as_mut().map(|window| window.bytes()).unwrap_or_default();
-        if count > bytes.len() - self.filled {
+        let is_staged = std::mem::take(&mut self.is_staging);
+        if count > bytes.len() - self.filled || is_staged && count > STAGE_BYTES {
             return Err(too_many_bytes());
         }
-        self.filled += count;
-        let end = if self.filled == self.writer.chunk().len as usize {
-            self.filled
-        } else {
-            self.filled / HASH_STEP_BYTES * HASH_STEP_BYTES
-        };
-        self.hasher.update(&bytes[self.hasher.count() as usize..end]);
+        let new = self.filled..self.filled + count;
+        let is_last = new.end == self.writer.chunk().len as usize;
+        let due = self.hasher.count()..if is_last { new.end } else { new.end - new.end % STEP_BYTES };
+        self.filled = new.end;
+        if is_staged {
+            let staged = &aligned(&mut self.stage)[..count];
+            if due == new {
+                self.hasher.update_and_copy(staged, &mut bytes[new]);
+                return Ok(());
+            }
+            bytes[new].copy_from_slice(staged);
+        }
+        self.hasher.update(&bytes[due]);
         Ok(())
     }
 
@@ -160,7 +188,7 @@ impl Slot {
 
     /// Forgets all that has been written.
     pub fn rewind(&mut self) {
-        (self.hasher, self.filled) = Default::default();
+        (self.hasher, self.filled) = (Hasher::new(self.writer.chunk().len), 0);
     }
 
     /// If the chunk is all there and wrong, forgets it and returns true. The slot is then no longer exposed.
@@ -210,7 +238,8 @@ impl Slot {
 
 impl Sink for Slot {
     fn take(&mut self, len: usize, write: impl FnOnce(&mut [u8])) -> io::Result<()> {
-        write(self.at_least(len)?.get_mut(..len).ok_or_else(too_many_bytes)?);
+        let room = if len == STAGE_BYTES { self.spare_blocks() } else { self.at_least(len) };
+        write(room?.get_mut(..len).ok_or_else(too_many_bytes)?);
         self.advance(len)
     }
 }
@@ -277,6 +306,12 @@ impl Drop for Writer {
     fn drop(&mut self) {
         self.claim.0.chunks.lock().writing.remove(self.id);
     }
+}
+
+/// A vector that straddles two of the cache's lines costs twice as much.
+fn aligned(stage: &mut [u8]) -> &mut [u8] {
+    let start = stage.as_ptr().align_offset(LINE_BYTES);
+    &mut stage[start..]
 }
 
 fn too_many_bytes() -> io::Error {

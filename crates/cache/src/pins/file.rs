@@ -5,6 +5,7 @@
 use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
@@ -34,6 +35,7 @@ pub(super) fn read(path: &Path) -> io::Result<List> {
 /// Takes in what this node wrote under another name: any list that explains a folder which its own does not. With
 /// no list of its own, it also takes one that differs in only one part of its name, unless that one's memory is still
 /// there. Returns the files that must then go, or a node that got its former name back would believe them.
+/// One that may be another container's stays.
 pub(super) fn inherit(files: &PinFiles, list: &mut List, here: &Here) -> Vec<PathBuf> {
     let (is_new, ahead) = (list.is_blank(), Vec::from_iter(here.values().filter(|it| !list.explains(it))));
     let mut outdated = Vec::new();
@@ -47,10 +49,12 @@ pub(super) fn inherit(files: &PinFiles, list: &mut List, here: &Here) -> Vec<Pat
         let [node, machine, socket] = same[..] else { continue };
         let is_akin = is_new && same.iter().filter(|&&it| it).count() == 2;
         let Some(Ok(other)) = (is_akin || !ahead.is_empty()).then(|| read(&path)) else { continue };
-        if is_akin && !stamp::is_in_memory(&other) || ahead.iter().any(|it| other.explains(it)) {
+        let has_its_folder = ahead.iter().any(|it| other.explains(it));
+        if is_akin && !stamp::is_in_memory(&other) || has_its_folder {
             tracing::warn!(?path, "taking over the pins that this node seems to have had under another name");
+            let is_surely_ours = node || has_its_folder || other.was_last_on_the_host_of(here);
+            outdated.extend((is_surely_ours && socket && !(node && machine)).then_some(path));
             list.join(other);
-            outdated.extend((socket && !(node && machine)).then_some(path));
         }
     }
     outdated
@@ -70,14 +74,16 @@ pub(super) fn draft<'a>(
     let (bytes, draft) = (with_checksum(&serde_json::to_vec(list)?), path.with_added_extension("next"));
     let folder = chainload_paths::make_dirs(folder_of(path))?;
     require_own(&folder)?;
-    let mut file = File::options().write(true).create(true).truncate(false).open(&draft)?;
+    let open =
+        |draft: &Path| File::options().write(true).create(true).truncate(false).mode(0o600).open(draft);
+    let mut file = open(&draft)?;
     file.write_all(&bytes).and_then(|()| file.set_len(bytes.len() as u64))?;
     file.sync_all()?;
     Ok(move || {
         fs::rename(&draft, path)?;
         sync_with_those_above(&File::open(&folder)?, &folder)?;
         // Keeps room for the next one, since `unpin` may be the only way to free a full disk.
-        _ = fs::write(draft, vec![b' '; bytes.len()]);
+        _ = open(&draft).and_then(|mut next| next.write_all(&vec![b' '; bytes.len()]));
         Ok(())
     })
 }

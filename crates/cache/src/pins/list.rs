@@ -45,6 +45,7 @@ pub(crate) struct Folder {
     pub mount: String,
     /// A folder in memory ends with this boot.
     pub boot: String,
+    pub host: String,
 }
 
 #[derive(Clone, Debug)]
@@ -131,6 +132,13 @@ impl List {
         self.commands.retain(|_, (at, name)| name.is_some() || *at >= self.unpins_from);
         self.evictions.retain(|_, at| *at >= self.evictions_from);
         self.folders.retain(|_, (at, _)| *at >= self.folders_from);
+    }
+
+    pub fn was_last_on_the_host_of(&self, here: &Here) -> bool {
+        self.folders
+            .values()
+            .max()
+            .is_some_and(|(_, last)| here.values().any(|it| it.folder.host == last.host))
     }
 
     /// Whether the list has all that this folder has heard.

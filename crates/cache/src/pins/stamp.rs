@@ -22,7 +22,8 @@ const PREFIX: &str = "folder.";
 pub(super) fn read(tier: Tier, root: &TierPath, names: &[String]) -> Seen {
     let (path, mount) = (root.shown_root().display().to_string(), mount_of(root.shown_root()));
     let (heard, id, has_pins) = latest(names).unwrap_or((0, fastrand::u64(..), false));
-    Seen { id, folder: Folder { tier, path, mount, boot: BOOT.clone() }, heard, has_pins }
+    let host = rustix::system::uname().nodename().to_string_lossy().into();
+    Seen { id, folder: Folder { tier, path, mount, boot: BOOT.clone(), host }, heard, has_pins }
 }
 
 /// It replaces 0.2.0's pins, which the list has by now. A thread that comes late takes no stamp back.

@@ -18,7 +18,7 @@ use crate::{
 
 /// Blocks, but not for long. For a command, which cannot wait for the next review. Its own calls meet a bad disk.
 pub(crate) fn follow_disk(disk: &Disk, pins: &Arc<Pins>) -> io::Result<()> {
-    let Some(root) = disk.ledger.lock().tiers.root(Tier::Disk).cloned() else { return Ok(()) };
+    let Some(root) = disk.root() else { return Ok(()) };
     if disk.ask(move || root.renew_root().is_ok() && root.is_stale()) != Some(true) {
         return Ok(());
     }

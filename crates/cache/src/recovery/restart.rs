@@ -32,7 +32,7 @@ use crate::{
         names,
         open::Tiers,
         part_folder::owner_of,
-        record::{BOOT, RECORD, Record},
+        record::{BOOT, RECORD, RECORD_OF_PARTS, Record},
         removal::Removal,
         replica::Replica,
         root::{TierPath, replica_folders},
@@ -131,23 +131,13 @@ impl Found {
 
     pub fn take_from_disk(&mut self, ledger: &mut Ledger, folder: DiskFolder) {
         let (removal, is_kept) = (folder.removal(), folder.lacks_only_its_record());
-        let DiskFolder {
-            id,
-            digest,
-            dir,
-            record,
-            marks,
-            data_bytes,
-            occupied,
-            other_names,
-            staged_seconds_left,
-        } = folder;
-        self.staged.push((id, staged_seconds_left));
+        let DiskFolder { id, digest, dir, record, .. } = folder;
+        self.staged.push((id, folder.staged_seconds_left));
         ledger.next_id = ledger.next_id.max(id.saturating_add(1));
         match record.and_then(|record| self.rebuild(&ledger.tiers, id, Tier::Disk, &dir, record)) {
             Ok(replica) => {
-                *replica.other_names.lock() = other_names;
-                replica.adopt_on_disk(marks.as_deref(), data_bytes, occupied);
+                *replica.other_names.lock() = folder.other_names;
+                replica.adopt_on_disk(folder.marks.as_deref(), folder.data_bytes, folder.occupied);
                 self.replicas.push(replica);
                 self.keep_one_on_disk(digest);
             }
@@ -192,9 +182,12 @@ impl Found {
         let tiers = &ledger.tiers;
         let mut causes = Vec::new();
         for (home, dir) in &dirs {
-            let read = Record::read(&dir.join(RECORD), *home).and_then(|record| {
-                Ok((self.rebuild(tiers, id, *home, dir, record)?, files::read(&dir.join(MARKS))?))
-            });
+            let record = |name| Record::read(&dir.join(name), *home);
+            let read = record(RECORD_OF_PARTS)
+                .or_else(|it| if is_shortage(&it) { Err(it) } else { record(RECORD) })
+                .and_then(|record| {
+                    Ok((self.rebuild(tiers, id, *home, dir, record)?, files::read(&dir.join(MARKS))?))
+                });
             match read {
                 Ok((replica, marks)) => {
                     *replica.other_names.lock() = names::read(dir);
@@ -303,23 +296,18 @@ impl DiskFolder {
             Err(error) if is_shortage(&error) => return Err(error),
             record => record,
         };
-        let marks = unless_shortage(twice(|| files::read(&dir.join(MARKS))))?;
-        let data_bytes = unless_shortage(data_bytes(&dir))?.unwrap_or(u64::MAX);
-        let occupied = measure(&dir)?;
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let staged_seconds_left = files::stat(&dir.join(PREFETCHED))
-            .map_or(0, |note| STAGED_SECONDS.saturating_sub(now.saturating_sub(note.st_mtime as u64)));
-        let other_names = names::read(&dir);
         Ok(Some(Self {
+            marks: unless_shortage(twice(|| files::read(&dir.join(MARKS))))?,
+            data_bytes: unless_shortage(data_bytes(&dir))?.unwrap_or(u64::MAX),
+            occupied: measure(&dir)?,
+            other_names: names::read(&dir),
+            staged_seconds_left: files::stat(&dir.join(PREFETCHED))
+                .map_or(0, |note| STAGED_SECONDS.saturating_sub(now.saturating_sub(note.st_mtime as u64))),
             id,
             digest,
             dir,
             record,
-            marks,
-            data_bytes,
-            occupied,
-            other_names,
-            staged_seconds_left,
         }))
     }
 }

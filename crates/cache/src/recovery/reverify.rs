@@ -119,7 +119,7 @@ impl Verifier {
         });
         sealed.inspect_err(|error| replica.handle_write_error(error))?;
         if replica.holds_part(part) {
-            replica.forget_write_errors();
+            replica.handle_seal();
         }
         Ok(())
     }

@@ -35,6 +35,7 @@ mod rising;
 mod rot;
 mod scribbles;
 mod spreading;
+mod staging;
 mod tampering;
 mod tiers;
 mod together;

@@ -363,3 +363,49 @@ proptest! {
         tokio::runtime::Builder::new_current_thread().enable_time().build()?.block_on(play(caps, steps));
     }
 }
+
+#[tokio::test]
+async fn a_parts_lease_lies_where_0_2_0_looks_and_is_none_on_the_whole() {
+    let (node, model) = (Node::new([0, room(20), 0]), model("m"));
+    let cache = node.open();
+    let reader = PartReader::load(&cache, &model, part(&model, [0], &[])).await;
+    let replica = cache.ledger().entries().next().unwrap().1.replica.clone();
+    let inherited = fs::read_dir(replica.home()).unwrap().flatten().filter_map(|link| {
+        Some(fs::read_link(link.path()).ok()?.join(link.file_name().to_str()?.strip_prefix("heir-of-")?))
+    });
+    assert_eq!(Vec::from_iter(inherited), [reader.lease.path.parent().unwrap()]);
+    assert!(replica.is_leased() && !replica.is_leased_for(&replica.whole));
+    // With a record, 0.2.0 would fetch all the rest.
+    assert!(!replica.home().join("record").exists());
+    PartReader::load(&cache, &model, model.request(Placement::Memory)).await;
+    assert!(replica.home().join("record").exists());
+}
+
+#[tokio::test]
+async fn a_wider_part_waits_for_the_leases_of_others_but_never_for_its_readers_own() {
+    let (model, mut outcomes) = (model("m"), Vec::new());
+    for cap in (room(5)..room(7)).step_by(4096) {
+        let node = Node::new([0, cap, 0]);
+        let cache = node.open();
+        let _own = PartReader::load(&cache, &model, part(&model, 0..3, &[])).await;
+        let other = PartReader::load(&cache, &model, part(&model, [9, 10], &[])).await;
+        let wider = Request { has_lease: true, no_wait: true, ..part(&model, 0..6, &[]) };
+        let is_refused =
+            matches!(cache.admit(wider.clone(), |_| {}).await, Err(AdmitError::NeverFits { .. }));
+        drop(other);
+        let waiting = cache.admit(Request { no_wait: false, ..wider }, |_| {});
+        let tidying = async {
+            for _ in 0..3000 {
+                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+                cache.tidy();
+            }
+        };
+        tokio::select! {
+            outcome = waiting => assert_eq!(outcome.is_err(), is_refused, "in {cap} bytes"),
+            () = tidying => panic!("it queues for good in {cap} bytes"),
+        }
+        outcomes.push(is_refused);
+    }
+    outcomes.dedup();
+    assert_eq!(outcomes, [true, false]);
+}

@@ -69,8 +69,13 @@ impl Node {
         let mount = if matches!(place, Place::Disk | Place::SpareDisk) { "/mnt" } else { "/" };
         let &mut Contents { stamp, has_pins, .. } = self.places.entry(place).or_default();
         self.ids += 1;
-        let folder =
-            Folder { tier, path: tier.to_string(), mount: mount.into(), boot: self.boots.to_string() };
+        let folder = Folder {
+            tier,
+            path: tier.to_string(),
+            mount: mount.into(),
+            host: String::new(),
+            boot: self.boots.to_string(),
+        };
         let (id, heard) = stamp.unwrap_or((self.ids, 0));
         self.seen.insert(tier, (place, Seen { id, folder, heard, has_pins }));
     }

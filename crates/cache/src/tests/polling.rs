@@ -77,9 +77,9 @@ fn growth_of(work: impl Fn(&Cache)) -> f64 {
             );
         }
         let time = |_| {
-            let began = Instant::now();
+            let began = thread_time();
             work(&cache);
-            began.elapsed()
+            thread_time() - began
         };
         times.extend((0..100).map(time).min());
     }

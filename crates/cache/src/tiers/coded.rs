@@ -153,7 +153,8 @@ impl Unpacker {
                 Some(end) if end == read_to => raw_len,
                 Some(_) => rest.len() / max_coded_len(BLOCK_BYTES) * BLOCK_BYTES,
             };
-            let len @ 1.. = certain.min(PIECE_BYTES).min(raw_len - self.given) else { break };
+            let most = if self.coded_end.is_some() { BLOCK_BYTES } else { PIECE_BYTES };
+            let len @ 1.. = certain.min(most).min(raw_len - self.given) else { break };
             let mut left = None;
             sink.take(len, |place| match self.coded_end {
                 Some(_) => left = chainload_codec::best().decode(rest, place).ok(),

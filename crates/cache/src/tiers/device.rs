@@ -248,6 +248,7 @@ impl Window for MappedWindow {
     }
 
     /// A huge page at a time, so that the CPU still has it cached, from zeroing it, when it is filled.
+    #[allow(unsafe_code, reason = "see `Mapping::touch`")]
     fn grow(&mut self) -> io::Result<()> {
         let more = self.ready_to..(self.ready_to + 1).next_multiple_of(HUGE_PAGE_BYTES).min(self.range.end);
         if !more.is_empty() {
@@ -255,6 +256,10 @@ impl Window for MappedWindow {
                 self.huge_to =
                     (more.start + COLLAPSED_BYTES).min(self.range.end - self.range.end % HUGE_PAGE_BYTES);
                 self.region.collapse(&self.map, more.start..self.huge_to);
+            }
+            if more.len() == HUGE_PAGE_BYTES {
+                // SAFETY: as in `bytes`, and these have yet to be written.
+                unsafe { self.map.touch(&self.region.file, &more) };
             }
             self.region.populate(&self.map, &more)?;
             self.ready_to = more.end;

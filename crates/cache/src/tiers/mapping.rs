@@ -2,7 +2,14 @@
 
 #![allow(unsafe_code, reason = "no library maps a file at a huge page's boundary, or collapses its pages")]
 
-use std::{ffi::c_void, fs::File, io, ops::Range, ptr};
+use std::{
+    ffi::c_void,
+    fs::File,
+    io,
+    ops::Range,
+    ptr,
+    sync::atomic::{Ordering::SeqCst, compiler_fence},
+};
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
 
@@ -58,6 +65,28 @@ impl Mapping {
         let range = range.start - range.start % rustix::param::page_size()..range.end;
         // SAFETY: the range is mapped, and this changes none of its bytes.
         unsafe { madvise(self.at(&range).cast(), range.len(), Advice::LinuxPopulateWrite) }
+    }
+
+    /// Has the kernel find and zero the page that begins the range, as [`Self::populate`] would, but without its lock of the whole address space.
+    /// One thread that starts, or one file that is mapped, would wait for all who hold that, and all others for it.
+    ///
+    /// # Safety
+    /// Nobody else uses the range, and its bytes may be lost.
+    pub unsafe fn touch(&self, file: &File, range: &Range<usize>) {
+        let (page, page_bytes) = (self.at(range), rustix::param::page_size());
+        assert!(
+            range.start.is_multiple_of(page_bytes) && range.len() >= page_bytes,
+            "the page is the caller's"
+        );
+        // SAFETY: it is mapped, and if the tmpfs is full or the file cut, `bus_error` puts another page there.
+        unsafe { page.write_volatile(0) };
+        compiler_fence(SeqCst);
+        if self.guard.as_ref().is_some_and(Guard::has_fired) {
+            let (access, kind) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::FIXED);
+            // SAFETY: this puts back what was mapped there.
+            unsafe { mmap(page.cast(), page_bytes, access, kind, file, range.start as u64) }
+                .expect("a page of a mapped file can be mapped again");
+        }
     }
 
     /// Makes huge pages of the range, whose ends are multiples of one, whatever the mount would give.
@@ -134,6 +163,22 @@ mod tests {
         assert_eq!(mapping.get(5000..5004), Some(&[0; 4][..]));
         file.write_all_at(b"kept", 5000).unwrap();
         assert_eq!(mapping.get(5000..5004), None);
+    }
+
+    #[test]
+    fn a_touch_that_gets_no_page_leaves_the_file_mapped() {
+        let (file, mapping) = mapped(2 * HUGE_PAGE_BYTES);
+        let (second, mut found) = (HUGE_PAGE_BYTES..2 * HUGE_PAGE_BYTES, [0]);
+        file.set_len(0).unwrap();
+        // SAFETY: nobody else has the file.
+        unsafe { mapping.touch(&file, &second) };
+        assert!(mapping.populate(&(second.start..second.start + 1)).is_err());
+        file.set_len(second.end as u64).unwrap();
+        mapping.populate(&second).unwrap();
+        // SAFETY: that page has just been readied.
+        unsafe { mapping.at(&second).write_volatile(7) };
+        file.read_exact_at(&mut found, second.start as u64).unwrap();
+        assert_eq!(found, [7]);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 mod backend;
 mod bus_error;
 pub(crate) mod coded;
+mod creation;
 pub(crate) mod device;
 pub(crate) mod disk_copy;
 pub(crate) mod early;
@@ -25,7 +26,9 @@ pub(crate) mod record;
 pub(crate) mod removal;
 pub(crate) mod replica;
 pub(crate) mod root;
+mod spoiling;
 pub(crate) mod stable_path;
+mod stored;
 pub(crate) mod tracking;
 pub(crate) mod unsynced;
 pub(crate) mod watcher;

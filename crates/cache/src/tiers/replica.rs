@@ -1,26 +1,16 @@
 //! One copy of a version: its files, and which of its chunks are verified.
 //!
-//! Its folder in its home tier holds:
-//!
-//! - `record`: the manifest and the layout;
-//! - `marks`: a byte for each chunk, set only after the chunk is verified and written;
-//! - the version's other [names](super::names);
-//! - in memory, the leases and `model/`, with the files that lie in that tier;
-//! - in each memory tier, `filling/`: the files that are not whole and verified yet, and `opening/`;
-//! - if a reader has started early, a note of that, and the files of its [`super::gate`];
-//! - on disk, `data`: all the files end to end.
-//!
-//! Beside it lies [a folder](super::part_folder) for each part that readers have asked for.
+//! [`super::creation`] says what its folder holds.
 //!
 //! A killed agent loses only the chunks it had not marked. On disk, power loss and rot can falsify a mark, so every
 //! chunk is verified on its way back. [`super::disk_copy`] knows which of them are durable.
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    fs::{self, File},
+    fs::File,
     io,
     ops::Deref,
-    os::unix::fs::{DirBuilderExt, FileExt},
+    os::unix::fs::FileExt,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
@@ -33,24 +23,18 @@ use parking_lot::Mutex;
 
 use crate::{
     Device, Extent, Region, SharedMemory, Tier, crash,
-    leases::{FOLDER_MODE, Leases},
-    ledger::{backend::StoredReplica, contents::Contents, layout::extent_list_bytes},
-    space::Space,
+    ledger::{backend::StoredReplica, contents::Contents},
     tiers::{
         disk_copy::DiskCopy,
-        extent::{LINGER_TIMEOUT, OpenFiles},
-        files::{is_own, kind, make_dirs, measure_whole, open_existing, open_for_writing, remove_tree, stat},
+        extent::OpenFiles,
+        files::{kind, open_existing, open_for_writing, stat},
         folders::{Folders, MARKS},
         immutable::Immutable,
         model_dir::ModelDir,
         open::Tiers,
         part_folder::PartFolder,
-        readers_view::{Flaw, find_plain_flaw},
-        record::{RECORD, Record},
-        removal::Removal,
+        readers_view::Flaw,
         root::TierPath,
-        stable_path::remove_link_to,
-        tracking::Observed,
     },
 };
 
@@ -89,13 +73,13 @@ pub struct Replica {
     is_forbidden: AtomicBool,
     pub(crate) immutable: Immutable,
     pub(crate) open_files: Arc<OpenFiles>,
-    links: Option<TierPath>,
+    pub(super) links: Option<TierPath>,
     accel: Arc<dyn Device>,
-    watchdog: Arc<Watchdog>,
+    pub(super) watchdog: Arc<Watchdog>,
     regions: Mutex<BTreeMap<usize, Arc<dyn Region>>>,
     /// Open while a replica in memory is being filled.
     marks: Mutex<Option<File>>,
-    is_created: Mutex<bool>,
+    pub(super) is_created: Mutex<bool>,
 }
 
 impl Replica {
@@ -169,71 +153,6 @@ impl Replica {
         holders
     }
 
-    /// Makes the home folder, once, or on disk whenever it has gone. In memory the replica exists when its lease file does.
-    pub fn create(&self) -> io::Result<()> {
-        let mut is_created = self.is_created.lock();
-        if *is_created {
-            self.folders.all().filter(|_| !self.is_on_disk()).for_each(|dir| Leases(dir).unlock_folder());
-            self.model_dir.tree.measure_set_aside();
-            let Some(copy) = &self.on_disk else { return Ok(()) };
-            copy.check()?;
-            if self.home().try_exists()? {
-                return Ok(());
-            }
-        }
-        self.folders.renew_roots()?;
-        self.home().require_fresh()?;
-        for dir in self.folders.all() {
-            fs::DirBuilder::new().recursive(true).mode(FOLDER_MODE).create(dir)?;
-        }
-        for tier in self.layout.tiers().filter(|&tier| tier != self.layout.home) {
-            Leases(self.folders.of(tier)).refer_to(self.home().shown_root())?;
-        }
-        crash::point("folder made");
-        let marks = vec![0; self.manifest.chunk_count() as usize];
-        open_for_writing(&self.home().join(MARKS))?.write_all_at(&marks, 0)?;
-        crash::point("marks cleared");
-        Record::of(self).write(&self.home().join(RECORD), self.layout.home)?;
-        crash::point("record written");
-        if !self.is_on_disk() {
-            make_dirs(&self.model_dir.path())?;
-            Leases(self.home()).begin()?;
-        }
-        *is_created = true;
-        Ok(())
-    }
-
-    /// Takes up the folders that an earlier agent made in memory. Only a shortage is an error.
-    pub fn adopt(&self, marks: &[u8], dirs: &[(Tier, TierPath)]) -> io::Result<()> {
-        for (_, dir) in dirs.iter().filter(|(_, dir)| dir.file_name() != self.home().file_name()) {
-            if PartFolder::read(dir, self)?.map(|part| self.folder_of(&part.into())).is_none() {
-                Leases(dir).spoil("its folder no longer says which part it has");
-                _ = remove_tree(dir);
-            }
-        }
-        for (id, _) in (0..self.manifest.chunk_count()).zip(marks).filter(|&(_, &mark)| mark != 0) {
-            self.set_held(id, true);
-        }
-        self.immutable.adopt(&self.model_dir);
-        for file in self.model_dir.adopt() {
-            self.manifest.chunks_of_file(file).for_each(|id| _ = self.forget(id));
-        }
-        if self.home().join(REVERIFYING).exists() {
-            *self.suspects.lock() = self.held();
-        }
-        let begun = self.model_dir.find_begun();
-        self.chunks.lock().begun = begun;
-        self.part_folders().for_each(|folder| folder.gate.adopt());
-        *self.is_created.lock() = true;
-        Ok(())
-    }
-
-    /// The same on disk. Touches no file.
-    pub(crate) fn adopt_on_disk(&self, marks: Option<&[u8]>, data_bytes: u64, occupied: u64) {
-        self.on_disk.iter().for_each(|copy| copy.adopt(marks, data_bytes, occupied));
-        *self.is_created.lock() = true;
-    }
-
     /// Takes a whole file from another copy in the same tier. It is hashed before a reader gets it.
     pub(crate) fn take_file(&self, source: &Self, file: usize) -> io::Result<()> {
         let chunks = self.manifest.chunks_of_file(file);
@@ -247,7 +166,7 @@ impl Replica {
     }
 
     /// For a file that has been trimmed.
-    fn discard(&self, file: usize) -> io::Result<()> {
+    pub(super) fn discard(&self, file: usize) -> io::Result<()> {
         let chunks = self.manifest.chunks_of_file(file);
         self.regions.lock().remove(&file);
         self.open_marks()?.write_all_at(&vec![0; chunks.len()], chunks.start.into())?;
@@ -317,6 +236,13 @@ impl Replica {
         if self.chunks.lock().writing.range_cardinality(self.manifest.chunks_of_file(file)) == 0 {
             regions.remove(&file).into_iter().for_each(|region| self.model_dir.close_region(file, region));
         }
+    }
+
+    pub(super) fn end_filling(&self) {
+        self.is_restored.store(false, Relaxed);
+        *self.marks.lock() = None;
+        let regions = std::mem::take(&mut *self.regions.lock());
+        regions.into_iter().for_each(|(file, region)| self.model_dir.close_region(file, region));
     }
 
     /// The chunk's bytes are verified and in place. Returns its file if that is now whole, yet not ready for readers.
@@ -389,8 +315,8 @@ impl Replica {
         }
     }
 
-    /// It has been sealed whole.
-    pub(crate) fn forget_write_errors(&self) {
+    pub(crate) fn handle_seal(&self) {
+        self.name_record();
         [&self.ran_out, &self.is_forbidden].into_iter().for_each(|it| it.store(false, Relaxed));
     }
 
@@ -423,67 +349,9 @@ impl Replica {
         was_held
     }
 
-    /// Readies a file to be hashed. That takes one of the wrong shape from its readers, so they are told.
-    pub(crate) fn observe_afresh(&self, file: usize) -> io::Result<Option<Observed>> {
-        let was_shown = self.holds_file(file) && self.folders.is_in_model(file);
-        let look = || {
-            if was_shown
-                && let Ok(Some(flaw)) = find_plain_flaw(&self.manifest, file, &self.folders.in_model(file))
-            {
-                self.tell_readers(file, flaw);
-            }
-        };
-        look();
-        let observed = self.model_dir.observe_afresh(file);
-        look();
-        observed
-    }
-
-    /// Tells everyone who has a lease on the file now that they must not go on.
-    pub(crate) fn tell_readers(&self, file: usize, flaw: Flaw) {
-        self.tell(|part| part.uses(&self.manifest, file), file, flaw);
-    }
-
-    /// They have a chunk whether or not its file is whole.
-    fn tell_readers_of_ranges(&self, id: ChunkId) {
-        let file = self.manifest.chunk(id).file;
-        let has_it = |part: &Part| part.chunks().contains(id) && part.place_of(file).is_none();
-        self.tell(has_it, file, Flaw::Changed(id));
-    }
-
-    fn tell(&self, is_hit: impl Fn(&Part) -> bool, file: usize, flaw: Flaw) {
-        let cause = format!("{} {flaw}", self.manifest.files()[file].path);
-        let hit = self.part_folders().filter(|folder| is_hit(&folder.part));
-        let readers: usize = hit.map(|folder| folder.leases().spoil(&cause)).sum();
-        if readers > 0 {
-            tracing::error!(model = %self.model().short(), readers, cause, "ending the readers of a spoilt copy");
-        }
-    }
-
-    /// The same for a chunk that is about to be forgotten, if they may have had it.
-    pub(crate) fn tell_readers_of_rot(&self, id: ChunkId) {
-        self.flaw_for_readers(id).inspect(|&flaw| self.tell_readers(self.manifest.chunk(id).file, flaw));
-    }
-
     /// If this fails, so does the change.
     pub(crate) fn allow_changes(&self) {
         _ = self.immutable.turn(&self.model_dir, false);
-    }
-
-    /// What readers would see of a chunk that is about to be forgotten. They keep a file that root has given away,
-    /// and the sentinel hashes that.
-    fn flaw_for_readers(&self, id: ChunkId) -> Option<Flaw> {
-        let file = self.manifest.chunk(id).file;
-        let may_have_had_it = || self.folders.is_in_model(file) || self.is_lost_since_last_agent(file);
-        (self.holds_file(file) && may_have_had_it()).then_some(())?;
-        let place = self.folders.in_model(file);
-        let is_given_away = stat(&place).is_ok_and(|found| !is_own(&found));
-        let plain = find_plain_flaw(&self.manifest, file, &place).ok().flatten();
-        plain.or((!is_given_away).then_some(Flaw::Changed(id)))
-    }
-
-    fn is_lost_since_last_agent(&self, file: usize) -> bool {
-        !*self.is_created.lock() && stat(&self.folders.in_filling(file)).is_err()
     }
 
     pub fn extent(&self, id: ChunkId) -> io::Result<Extent> {
@@ -508,99 +376,5 @@ impl Deref for Replica {
 
     fn deref(&self) -> &Contents {
         &self.contents
-    }
-}
-
-impl StoredReplica for Replica {
-    type Removal = Removal;
-
-    fn is_leased(&self) -> bool {
-        self.part_folders().any(|folder| folder.leases().are_held())
-    }
-
-    fn parts(&self) -> Vec<Arc<Part>> {
-        self.part_folders().skip(1).map(|folder| folder.part.clone()).collect()
-    }
-
-    fn is_leased_for(&self, part: &Part) -> bool {
-        self.part_folders().any(|folder| *folder.part == *part && folder.leases().are_held())
-    }
-
-    fn lease_ids(&self) -> Vec<u64> {
-        self.part_folders().flat_map(|folder| folder.leases().ids()).collect()
-    }
-
-    fn end_leases(&self) -> bool {
-        self.is_on_disk()
-            || !self.part_folders().skip(1).any(|it| it.leases().are_held()) && Leases(self.home()).end()
-    }
-
-    fn is_deleted(&self) -> bool {
-        self.is_given_up() || self.home().is_stale() || !self.is_on_disk() && Leases(self.home()).have_ended()
-    }
-
-    fn is_in_doubt(&self) -> bool {
-        self.on_disk.as_ref().is_some_and(|copy| !copy.unreadable().is_empty())
-    }
-
-    fn has_the_path(&self) -> bool {
-        self.part_folders().next().is_some_and(|whole| whole.stable_path().leads_here())
-    }
-
-    fn measure(&self) -> Option<Space> {
-        if let Some(copy) = &self.on_disk {
-            let occupied = copy.occupied(!self.watchdog.is_hanging())?;
-            // A disk may not count its list of extents until it has written them.
-            let most = self.layout.space_for(&self.manifest, &self.held())[Tier::Disk].max(occupied);
-            return Some(Space::only(Tier::Disk, most.min(occupied + extent_list_bytes(&self.manifest))));
-        }
-        let in_tier = |tier| Some(Space::only(tier, measure_whole(self.folders.of(tier))?));
-        let found = self.folders.without_moves(|| self.layout.tiers().map(in_tier).sum::<Option<Space>>())?;
-        let parts = self.parts().iter().map(|part| self.layout.folder_space(&self.manifest, part)).sum();
-        Some(found + parts - self.model_dir.tree.space_set_aside())
-    }
-
-    fn set_aside(&self) -> Space {
-        self.model_dir.tree.space_set_aside()
-            + self.model_dir.orphans.space(|| self.lease_ids())
-            + self.open_files.trimmed_space()
-    }
-
-    /// A file that withstands it stays charged, and is tried again a second later.
-    fn unlink(self: Arc<Self>, files: Vec<usize>, busy: Arc<()>) {
-        // No path may lead to a folder whose files have gone.
-        for folder in
-            self.part_folders().filter(|it| files.iter().any(|&file| it.part.uses(&self.manifest, file)))
-        {
-            remove_link_to(&folder.dir, folder.stable_path().links);
-        }
-        let unlink = move || {
-            let (_busy, turn) = (busy, self.checking.lock());
-            self.allow_changes();
-            let outcome = files.into_iter().try_for_each(|file| self.discard(file));
-            drop(turn);
-            self.open_files.evict_unlinked();
-            if let Err(error) = outcome {
-                tracing::warn!(dir = ?self.home(), %error, "cannot evict a file");
-                std::thread::sleep(LINGER_TIMEOUT);
-            }
-        };
-        _ = std::thread::Builder::new().name("cache-unlink".into()).spawn(unlink);
-    }
-
-    fn close(&self) {
-        self.is_restored.store(false, Relaxed);
-        *self.marks.lock() = None;
-        let regions = std::mem::take(&mut *self.regions.lock());
-        regions.into_iter().for_each(|(file, region)| self.model_dir.close_region(file, region));
-    }
-
-    fn remove(&self, charge: Space) -> Removal {
-        let dirs = self.layout.tiers().map(|tier| (tier, self.folders.of(tier).clone()));
-        let dirs =
-            dirs.chain(self.part_folders().skip(1).map(|it| (self.layout.home, it.dir.clone()))).collect();
-        let links = self.links.clone().filter(|_| !self.is_on_disk());
-        Removal::new(dirs, links, charge + self.set_aside(), self.open_files.clone())
-            .through(&self.immutable.gate)
     }
 }

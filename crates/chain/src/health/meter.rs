@@ -19,6 +19,8 @@ const PEAK_SPANS: u32 = 16;
 const UNSENT_CHUNKS: f64 = 3.0;
 /// An agent that queues for a core for this share of its time is short of CPU.
 const SHORT_OF_CPU: f64 = 0.25;
+/// It has CPU to spare once it has wanted one for less than that, in so many samples in a row. A pause makes one.
+const CALM_SAMPLES: u32 = 3;
 
 #[derive(Default)]
 pub struct Meter {
@@ -47,9 +49,11 @@ pub struct Meter {
     /// Until then, another may still be receiving too.
     shared_until: Time,
     served: BTreeMap<(Digest, Addr), (Rate, Time)>,
-    /// How long the agent had queued for a core, and when.
-    queued: (Time, Time),
+    /// How long the agent had wanted a core, how much of that it had queued, and when.
+    cpu: ([Time; 2], Time),
     short_of_cpu_until: Time,
+    calm_samples: u32,
+    unwell_until: Time,
     crowd: super::crowd::Crowd,
     /// Until then, something other than the link may be setting its pace.
     excused_until: Time,
@@ -126,6 +130,8 @@ pub struct Traffic {
     /// The agent has lately spent much of its time queueing for a core.
     pub is_short_of_cpu: bool,
     pub has_many_versions: bool,
+    /// It has lately paused or been jammed, though it had CPU to spare.
+    pub is_unwell: bool,
     /// It works at a sliver of its peak rate, and no cap or disk explains that.
     pub is_trickling: bool,
     /// It has work in one direction or the other, and is getting a sliver of its peak rate through.
@@ -262,14 +268,17 @@ impl Meter {
         }
     }
 
-    /// `total` gives all the time that the agent has queued for a core. Due before each reading.
-    pub fn note_queueing(&mut self, total: impl FnOnce() -> Time, now: Time) {
-        let (before, since) = self.queued;
+    /// `total` gives all the time that the agent has wanted a core, and how much of that it has queued. Due before each reading.
+    pub fn note_cpu(&mut self, total: impl FnOnce() -> [Time; 2], now: Time) {
+        let (before, since) = self.cpu;
         if since + BEAT * 2 <= now {
-            self.queued = (total(), now);
-            if self.queued.0.saturating_sub(before) > (now - since).mul_f64(SHORT_OF_CPU) {
+            self.cpu = (total(), now);
+            let [awake, queued] = [0, 1].map(|at| self.cpu.0[at].saturating_sub(before[at]));
+            let much = (now - since).mul_f64(SHORT_OF_CPU);
+            if queued > much {
                 self.short_of_cpu_until = now + STALL;
             }
+            self.calm_samples = if awake > much { 0 } else { CALM_SAMPLES.min(self.calm_samples + 1) };
         }
     }
 
@@ -289,7 +298,15 @@ impl Meter {
         self.lending.1 = now;
     }
 
+    /// The agent has paused, or is jammed.
+    pub(crate) fn note_lateness(&mut self, now: Time) {
+        if self.calm_samples == CALM_SAMPLES {
+            self.unwell_until = now + PENALTY;
+        }
+    }
+
     pub(crate) fn note_jam(&mut self, has_fallen: bool, now: Time) {
+        self.note_lateness(now);
         self.jammed = Some((now, has_fallen || self.jammed.is_some_and(|(_, had)| had)));
     }
 
@@ -375,6 +392,7 @@ impl Meter {
             memory,
             peaks: self.coded_peaks(),
             has_many_versions: self.crowd.note(version, now),
+            is_unwell: now < self.unwell_until,
             is_short_of_cpu: now < self.short_of_cpu_until,
             is_trickling,
             is_choked,

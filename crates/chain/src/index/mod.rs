@@ -127,7 +127,10 @@ impl Index {
     /// Tells the agent's nodes what our lines show of its link, and learns whom they have heard. Due before every tick.
     pub fn consult(&mut self, meter: &mut Meter, now: Time) {
         self.advance(now);
-        meter.aside_until = meter.aside_until.max(self.aside_until);
+        if meter.aside_until < self.aside_until {
+            meter.aside_until = self.aside_until;
+            meter.note_lateness(now);
+        }
         meter.samples = (self.lines.share_samples(), now);
         self.lines.is_choked = now < meter.choked_until;
         for addr in self.contacts.iter().flat_map(Contacts::addrs) {

@@ -1,6 +1,9 @@
 //! Sharing the storage budget among the versions that this agent plans for the fleet.
 //!
 //! Each has one reader, so that none starves. The rest go where they start the most servers, as far as they can be used.
+//!
+//! Versions with only a few chunks left count for at most a quarter of the readers. They mostly wait for their plans, and
+//! hundreds of adapters would leave every model one reader.
 
 use std::collections::{BTreeMap, BinaryHeap};
 
@@ -45,14 +48,21 @@ fn share(whole: Budget, demands: &[Demand]) -> Vec<Budget> {
     let (count, mut readers) = (demands.len() as u32, vec![1; demands.len()]);
     // The square lets the most wanted end first, which costs the others nothing once they have. In plain proportion all end late.
     let claim = |at: usize, has: u32| {
-        let Demand { loaders, readers } = demands[at];
-        (has < readers).then(|| ((u128::from(loaders).pow(2) << 32) / u128::from(has + 1), at))
+        let Demand { loaders, readers, .. } = demands[at];
+        // A third of the readers fill most links. More gain its own servers less than they cost the rest.
+        let discount = if has >= whole.readers.div_ceil(3) { 16 } else { 1 };
+        (has < readers).then(|| ((u128::from(loaders).pow(2) << 32) / discount / u128::from(has + 1), at))
     };
     let mut claims: BinaryHeap<_> = (0..demands.len()).filter_map(|at| claim(at, 1)).collect();
     let mut used = count;
-    while used < whole.readers
+    let brief = demands.iter().filter(|it| it.is_brief).count() as u32;
+    let uncounted = brief.saturating_sub(whole.readers.div_ceil(4));
+    while used < whole.readers + uncounted
         && let Some((_, at)) = claims.pop()
     {
+        if used >= whole.readers && demands[at].is_brief {
+            continue;
+        }
         (readers[at], used) = (readers[at] + 1, used + 1);
         claims.extend(claim(at, readers[at]));
     }
@@ -75,15 +85,35 @@ fn share(whole: Budget, demands: &[Demand]) -> Vec<Budget> {
 mod tests {
     use super::*;
 
+    fn readers(loaders: &[u32], adapters: usize) -> Vec<u32> {
+        let models = loaders.iter().map(|&loaders| Demand { loaders, readers: 32, is_brief: false });
+        let all = models.chain(vec![Demand { loaders: 5, readers: 1, is_brief: true }; adapters]);
+        let shares = share(Budget { readers: 32, bytes_per_second: None }, &Vec::from_iter(all));
+        shares.iter().take(loaders.len()).map(|it| it.readers).collect()
+    }
+
+    #[test]
+    fn adapters_take_at_most_a_quarter_of_the_readers_from_a_model() {
+        assert_eq!([0, 5, 8, 30, 500].map(|adapters| readers(&[600], adapters)[0]), [32, 27, 24, 24, 24]);
+    }
+
+    #[test]
+    fn the_most_wanted_leaves_room_for_other_popular_models_but_not_for_lone_loads() {
+        assert_eq!(readers(&[600, 300, 200], 0), [11, 11, 10]);
+        assert_eq!(readers(&[400, 1, 1], 0), [30, 1, 1]);
+    }
+
     #[test]
     fn shares_keep_to_the_budget_leave_nobody_out_and_favour_the_most_wanted() {
         let mut rng = fastrand::Rng::with_seed(1);
         for _ in 0..2000 {
             let (rate, count) = (rng.u64(1000..), rng.u32(1..40));
             let whole = Budget { readers: rng.u32(1..100), bytes_per_second: Some(rate) };
-            let demands = Vec::from_iter(
-                (0..count).map(|_| Demand { loaders: rng.u32(0..50), readers: rng.u32(0..20) }),
-            );
+            let demands = Vec::from_iter((0..count).map(|_| Demand {
+                loaders: rng.u32(0..50),
+                readers: rng.u32(0..20),
+                is_brief: count <= whole.readers / 4 && rng.bool(),
+            }));
             let shares = share(whole, &demands);
             assert!(count > 1 || shares == [whole]);
             assert!(shares.iter().map(|it| it.readers).sum::<u32>() <= whole.readers.max(count));

@@ -45,6 +45,11 @@ impl Backstop {
         self.hunger += length.min(STUCK);
     }
 
+    /// The manifest took so long through our own jammed link. The load has waited that long already.
+    pub fn handle_late_manifest(&mut self, took: Time) {
+        self.hunger += took.min(STUCK * 2);
+    }
+
     /// A failure is proven, so promise 5 gives no reason to wait.
     pub fn handle_proof(&mut self, proof: Proof, lines: &mut Lines) {
         lines.note(Note::Proven { proof, chunks: None });

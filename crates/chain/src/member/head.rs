@@ -424,10 +424,10 @@ impl Head {
     }
 
     /// What we are reading when our link falls is better read by others, and its queue keeps us from saying so.
-    pub fn set_fallen(&mut self, has_fallen: bool, lines: &mut Lines) {
+    pub fn set_fallen(&mut self, has_fallen: bool, has_peers: bool, lines: &mut Lines) {
         self.has_fallen = has_fallen;
-        // Only once, or no read might ever end.
-        if has_fallen && !self.only_borrows && !std::mem::replace(&mut self.has_let_go, true) {
+        // Only once, or no read might ever end. With nobody else to fetch from, we would only begin them again.
+        if has_fallen && has_peers && !self.only_borrows && !std::mem::replace(&mut self.has_let_go, true) {
             self.abandon_reads(lines);
             self.abandoned = self.windows().flat_map(Window::chunks).map(|(chunk, _)| chunk).collect();
             self.abort_borrowing(|_| true, lines);

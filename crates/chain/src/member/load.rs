@@ -236,7 +236,8 @@ impl Load {
         {
             self.backstop.handle_proof(proof, lines);
         }
-        self.head.set_fallen(traffic.has_fallen || self.is_condemned, lines);
+        let has_peers = self.downloader.windows().next().is_some();
+        self.head.set_fallen(traffic.has_fallen || self.is_condemned, has_peers, lines);
         // The backstop would only begin them again.
         let may_replace = !self.backstop.is_due(lines);
         self.head.watch_late(&self.needs, lines, |read, window, lines| {

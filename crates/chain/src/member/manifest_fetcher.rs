@@ -38,11 +38,12 @@ impl ManifestFetcher {
         Self { began: now, fallback: now + PATIENCE, deadline: now + PATIENCE * 2, ..Self::default() }
     }
 
-    /// The load is cancelled, or has its manifest.
-    pub fn end(&mut self, now: Time) {
+    /// The load is cancelled, or has its manifest. Returns how long that took.
+    pub fn end(&mut self, now: Time) -> Time {
         if self.is_borrowing(now) {
             self.borrowed += now - self.asked;
         }
+        now - self.began
     }
 
     /// For the next load. One that keeps timing out and retrying must not hold others up for ever beside a silent lender.

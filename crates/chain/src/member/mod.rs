@@ -50,6 +50,8 @@ pub struct Member {
     uploader: Uploader,
     plan: Plan,
     manifest_fetcher: ManifestFetcher,
+    /// Until the backstop has counted it, or a chunk has landed.
+    manifest_took: Time,
     /// Why we do not read our own storage, for ourselves or for others. Each new load tries it again.
     blame: Option<OwnBlame>,
     /// The last chunk that we were asked to check. A lender takes turns until it has failed on that one.
@@ -162,7 +164,7 @@ impl Member {
         match (self.want == Want::Manifest, want == Want::Manifest) {
             (false, true) => self.manifest_fetcher.begin_again(lines.now),
             (true, false) => {
-                self.manifest_fetcher.end(lines.now);
+                self.manifest_took = self.manifest_fetcher.end(lines.now);
                 self.lends_from = lines.now + BEAT;
             }
             _ => {}
@@ -368,6 +370,9 @@ impl Member {
             ..LinkStats::default()
         };
         let Some(load) = &mut self.load else { return self.follower.set_stats(stats) };
+        if self.traffic.is_jammed && load.is_running && self.gained_at.is_none() {
+            load.backstop.handle_late_manifest(mem::take(&mut self.manifest_took));
+        }
         load.tick(&self.traffic, budget, lines.now < self.waits_until, lines);
         if let Some(crawl) = self.complaints.poll(load.crawl(&self.traffic, lines)) {
             load.downloader.complain(crawl, lines);

@@ -34,6 +34,8 @@ const MAX_STANDBYS: usize = 4;
 const TURN: Time = ms(20_000);
 /// Idle domains that are summoned as soon as no loader can read storage.
 const FIRST_RECRUITS: usize = 2;
+/// See [`Demand::is_brief`]. An adapter of 160 MB has 40.
+const BRIEF_CHUNKS: u32 = 64;
 
 #[derive(Default)]
 pub struct FleetPlanner {
@@ -113,6 +115,14 @@ impl FleetPlanner {
         self.roster.recount();
         self.missed.add_all(&self.roster.take_census(lines).unwrap_or_default());
         if !self.roster.roll_call.is_over() {
+            // In mid-load, a domain that has changed its planner too imports nothing until it has a route.
+            let is_unfed = |it: &Entry| it.is_loading() && it.state.was_fed && it.state.fed_by.is_none();
+            if self.born + BEAT <= lines.now
+                && self.roster.present().any(is_unfed)
+                && self.roster.take_dirty()
+            {
+                self.reroute(budget, lines);
+            }
             return true;
         }
         if is_tick || self.roster.is_dirty {
@@ -133,7 +143,7 @@ impl FleetPlanner {
         // One far domain may only be behind a queue, so reads that have begun are not stopped for it.
         let may_wait = || lines.typical_round_trip() > FAR || self.roster.grants.granted().is_empty();
         let was_hasty = self.roster.roll_call.was_hasty(lines) && may_wait();
-        if !was_hasty && !self.misses_a_domain(lines) {
+        if !was_hasty && !self.roster.is_anyone_spared && !self.misses_a_domain(lines) {
             self.grant(lines);
         }
         if is_tick {
@@ -363,7 +373,8 @@ impl FleetPlanner {
         let loaders = loading().fold(0u32, |sum, it| sum.saturating_add(it.loaders));
         let readers = loading().fold(loaders, |sum, it| sum.saturating_add(it.lenders.len() as u32));
         // Each change of share costs a new plan, so the last chunks do not count down one by one.
-        Demand { loaders, readers: readers.min(self.roster.lacking().next_power_of_two()) }
+        let left = self.roster.lacking().next_power_of_two();
+        Demand { loaders, readers: readers.min(left), is_brief: left <= BRIEF_CHUNKS }
     }
 
     fn refill_pool(&mut self) {

@@ -5,7 +5,7 @@
 //! candidate that we have passed over, so one that was only late is followed as soon as it is heard, and is never
 //! taken for dead.
 //!
-//! But a domain stays with an *incumbent*: a junior whom most of it follows. A senior who answers late is seldom fit
+//! But a domain stays with an *incumbent*: a junior whom most of it follows, or the sound one of a pair. A senior who answers late is seldom fit
 //! to plan, and each election stops the reads and lays the ring again. The incumbent summons that senior, who joins it too.
 //!
 //! Domains know each other only by their seats. So if no seat is ready, the deputies that they name come next.
@@ -143,7 +143,7 @@ impl Election {
 
     /// The winner and an open line to it, unless someone more senior may yet answer.
     pub fn poll_winner(&mut self, seniors: &[Addr], lines: &mut Lines) -> Option<(Addr, ConnId)> {
-        let (me, mut may_be_busy) = (lines.me, lines.may_be_busy(self.level));
+        let (me, level, mut may_be_busy) = (lines.me, self.level, lines.may_be_busy(self.level));
         self.note_deputies(seniors, lines);
         let last_resort = self.deputies.clone().into_iter().chain([me]).filter(|it| !seniors.contains(it));
         let stranger = self.stranger.filter(|stranger| !seniors.contains(stranger));
@@ -167,7 +167,7 @@ impl Election {
             let knock = self.knock(addr, lines);
             match knock.live(lines) {
                 Some((conn, Standing::Ready)) => winner = Some((addr, conn)),
-                Some((conn, Standing::Aside)) if may_be_busy => winner = Some((addr, conn)),
+                Some((conn, Standing::Busy)) if level == Level::Fleet => winner = Some((addr, conn)),
                 Some((conn, _)) => aside.push((addr, conn)),
                 None if knock.answer.is_some() || knock.conn.is_none() || knock.first_at.is_some() => {}
                 None if may_be_busy => return None,

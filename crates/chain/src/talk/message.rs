@@ -31,6 +31,8 @@ pub enum Standing {
     Aside,
     /// The same, and its link is known to have fallen.
     Fallen,
+    /// It is late for all the planning that it does for the fleet. Any other would be too, so it stands aside only in its domain.
+    Busy,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -400,7 +400,7 @@ impl Downloader {
         let able = |other: &&Upstream| able(other) && !(must_be_near && other.feed.distance > 0);
         let left = needs.time_left(traffic);
         let mut others = self.upstreams.iter().filter(able).map(|upstream| &upstream.window).chain(storage);
-        !lines.is_swamped()
+        !lines.is_full()
             && others.any(|other| is_overdue(lines.waited(asked), &from.window, other, left, lines.now))
     }
 
@@ -413,7 +413,7 @@ impl Downloader {
         lines: &Lines,
     ) -> bool {
         let mut able = self.upstreams.iter().filter(|up| up.is_usable(lines) && up.can_serve(chunk, needs));
-        !lines.is_swamped()
+        !lines.is_full()
             && able.any(|up| is_overdue(lines.waited(asked), reads, &up.window, Time::ZERO, lines.now))
     }
 

@@ -13,7 +13,7 @@ use crate::{
     Addr, Node, Time, Traffic,
     health::Shortfall,
     talk::{ConnId, Feed, Lines, Message, Offer},
-    timing::BEAT,
+    timing::{BEAT, DEAD, IDLE_BEAT},
 };
 
 /// Once primaries use this share of our upload again, standbys must wait for a new shortfall.
@@ -111,6 +111,10 @@ impl Uploader {
     /// `left` is `None` once we have stopped loading. Even standbys that may take nothing hear of `first`.
     pub fn flush(&mut self, left: Option<u32>, first: Option<&ChunkSet>, lines: &mut Lines) {
         for (&conn, subscriber) in &mut self.subscribers {
+            // Each would wait seconds behind the last, on a link that has no room for them.
+            if subscriber.told.is_some_and(|(at, _)| lines.now < at + IDLE_BEAT) && lines.delay(conn) > DEAD {
+                continue;
+            }
             let has_first = first.is_some_and(|first| first.meets(&subscriber.unsent));
             if has_first || subscriber.has_news(left.is_some(), self.offers > PROMPT_OFFERS, lines.now) {
                 self.offers += 1;

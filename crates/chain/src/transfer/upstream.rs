@@ -144,6 +144,11 @@ impl Upstream {
     pub fn handle_message(&mut self, message: Message, needs: &Needs, now: Time) {
         self.fault.take_if(|(_, trouble)| matches!(trouble, Trouble::Silent | Trouble::Unreachable));
         let Message::Offer(Offer { chunks, left, allowance }) = message else { return };
+        // The first answer to each new subscription has no rates, and a fall is measured against the peak.
+        let allowance = Allowance {
+            peak: if allowance.peak == 0 { self.allowance.peak } else { allowance.peak },
+            ..allowance
+        };
         (self.left, self.allowance, self.has_answered) = (left, allowance, true);
         self.offered.add_all(&chunks);
         let chunks = self.ours(&chunks, needs);

@@ -43,7 +43,7 @@ pub struct Args {
     store: StoreLocation,
     // Keeps whoever can publish from sending agents, with their tokens, to any source; there is no gain to measure.
     // Off, since only the operator knows the list. Set it whenever agents hold tokens. No
-    // journal entry weighs it; see docs/sources.md.
+    // journal entry weighs it; see docs/reference/sources.md.
     /// The hubs and registries that it may read, such as hf://our-org,oci://ghcr.io/our-org [default: any]
     #[arg(long, env = "CHAINLOAD_SOURCES", value_name = "PREFIXES", value_delimiter = ',')]
     sources: Option<Vec<String>>,
@@ -94,6 +94,10 @@ struct Tiers {
     /// Its cap [default: a quarter of the machine's memory]
     #[arg(long, env = "CHAINLOAD_RAM_SIZE", value_name = "SIZE", value_parser = parse_size)]
     ram_size: Option<u64>,
+    /// The memory that a scheduler has set aside for the agent, such as its pod's request. The memory tiers are kept
+    /// within that, as they are within its cgroup's limit
+    #[arg(long, env = "CHAINLOAD_RESERVED_MEMORY", value_name = "SIZE", value_parser = parse_size)]
+    reserved_memory: Option<u64>,
     /// A directory on a local disk
     #[arg(long, env = "CHAINLOAD_DISK_DIR", value_name = "DIR", default_value = "/var/cache/chainload")]
     disk_dir: PathBuf,
@@ -274,6 +278,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         registry,
         state_dir,
         tiers: tiers.config(pins)?,
+        reserved_bytes: tiers.reserved_memory,
         tie_keeper: tie_keeper::on_demand(),
         scrub_period: tiers.scrub_every,
         restore_from_peers: transfers.restore_from_peers,

@@ -66,19 +66,24 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         deletes_files: args.delete_files,
     };
     let mut is_known = Ok(());
-    if !args.without_fleet {
-        let plan = args.store.with(async |store| store.plan_gc(&policy).await)?;
-        let due = Vec::from_iter(plan.iter().filter(|it| it.fate == Fate::Free).map(|it| &it.version.model));
-        let uses = Uses::find(&args.socket.client(), &due, args.grace).context(
+    let mut ask_fleet = |plan: &[Verdict], policy: &mut Policy| -> anyhow::Result<()> {
+        if args.without_fleet {
+            return Ok(());
+        }
+        let uses = Uses::find(&args.socket.client(), plan, args.grace).context(
             "cannot ask the fleet what it uses; run this beside an agent, or give --without-fleet",
         )?;
-        is_known = ensure_whole(&uses.attendance, &Targets::default(), args.share);
-        (policy.in_use, policy.grace) = (uses.versions, is_known.is_ok().then_some(args.grace));
-    }
+        policy.in_use.extend(uses.versions);
+        if let Err(doubt) = ensure_whole(&uses.attendance, &Targets::default(), args.share) {
+            (is_known, policy.grace) = (Err(doubt), None);
+        }
+        Ok(())
+    };
+    ask_fleet(&args.store.with(async |store| store.plan_gc(&policy).await)?, &mut policy)?;
     let verdicts = args.store.with(async |store| match args.dry_run {
-        true => store.plan_gc(&policy).await,
-        false => store.gc(&policy).await,
-    })?;
+        true => store.plan_gc(&policy).await.map(Ok),
+        false => Ok(store.gc_asking(&policy, ask_fleet).await),
+    })??;
     if let Some(name) = &policy.name {
         ensure!(
             !verdicts.is_empty(),

@@ -5,6 +5,7 @@ mod compile_cache;
 mod early;
 mod held;
 mod readiness;
+mod second_look;
 pub mod supervisor;
 mod vllm;
 mod words;
@@ -134,13 +135,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     meter.finish(if args.early { "ready to start" } else { "ready" });
     models.iter().zip(&leases).filter(|it| it.1.is_retired()).for_each(|it| super::warn_of_retirement(it.0));
     if caches.wait(time_left()) {
-        // Root may have changed the files meanwhile, and the agent looks at them whenever it is asked.
         let left = |timeout: Duration| timeout.saturating_add(OVERTIME).saturating_sub(began.elapsed());
         let timeout = args.timeout.map(|timeout| left(timeout).max(LEAST_FOR_A_LOOK));
         let options = LoadOptions { no_wait: false, has_lease: true, timeout, ..options.clone() };
-        let again =
-            client.load_for_any_program(&models[0], &models[1..], &options, |_| {}, early::say_why_not);
-        leases = again.map_err(|error| explain(error, &label))?;
+        leases =
+            second_look::take(&client, &models, &options, leases).map_err(|error| explain(error, &label))?;
     }
 
     let held = || versions.iter().zip(&leases);

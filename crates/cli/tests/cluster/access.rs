@@ -84,7 +84,7 @@ fn the_admin_group_may_evict() -> Result<()> {
     Ok(())
 }
 
-/// As an operator's own issuer would, by the rules in `docs/security.md`.
+/// As an operator's own issuer would, by the rules in `docs/concepts/security.md`.
 fn make_certificates(dir: &Path) -> Result<()> {
     let script = "set -e
         new='openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 365'

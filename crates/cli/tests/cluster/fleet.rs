@@ -12,7 +12,7 @@ use crate::{
     rollouts::start_joined,
 };
 
-const OPERATING: &str = include_str!("../../../../docs/operating.md");
+const OPERATING: &str = include_str!("../../../../docs/guides/operating.md");
 
 /// The exit code, and all that was printed, without progress.
 fn outcome(cluster: &Cluster, args: &[&str]) -> Result<(i32, String)> {

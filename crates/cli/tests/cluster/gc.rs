@@ -91,6 +91,24 @@ fn a_version_stays_if_it_was_loaded_within_the_grace_or_its_readers_agent_is_sto
 }
 
 #[test]
+fn a_version_in_rare_use_among_busy_ones_is_neither_retired_nor_freed() -> Result<()> {
+    let cluster = start_joined(spec(&[1]))?;
+    let publish_and_run = |step: u8| {
+        std::fs::write(cluster.store_dir().join(step.to_string()), [step])?;
+        let version = in_store(&cluster, &["publish", &step.to_string(), "--name=m"])?.trim().to_owned();
+        ensure!(cluster.cli(0, &["run", &version, "--", "true"])?.status.success());
+        Ok(version)
+    };
+    let versions = Result::<Vec<_>>::from_iter((0..10).map(publish_and_run))?;
+    let idle = cluster.publish("idle", Shape::of(100_000))?;
+    let gc = || in_store(&cluster, &["gc", "--keep=0"]).map(|it| it.matches("in use").count());
+    assert_eq!(gc()?, 10);
+    retire_long_ago(&cluster, &Model { reference: versions[0].clone(), ..idle })?;
+    assert_eq!(gc()?, 10);
+    Ok(())
+}
+
+#[test]
 fn run_and_prefetch_warn_of_a_retired_version_even_where_it_came_from_a_peer() -> Result<()> {
     let cluster = start_joined(spec(&[2]))?;
     let model = cluster.publish("old", Shape::of(100_000))?;

@@ -89,22 +89,26 @@ fn a_crawling_holder_is_not_waited_for() -> Result<()> {
 
 #[test]
 fn an_idle_mate_that_loses_large_packets_is_not_waited_for() -> Result<()> {
-    let cluster = Cluster::start(spec(&[3]))?;
-    let _strike = cluster.strike(Fault::LoseBulk, &[2])?;
     // It does not always hold the load up, least of all on a busy machine.
-    let slow_load = || -> Result<Option<Duration>> {
-        for round in 0..36 {
+    let slow_load = std::sync::OnceLock::new();
+    let try_loads = || -> Result<()> {
+        let cluster = Cluster::start(spec(&[3]))?;
+        let _strike = cluster.strike(Fault::LoseBulk, &[2])?;
+        for round in (0..36).take_while(|_| slow_load.get().is_none()) {
             let model = cluster.publish(&format!("m{round}"), Shape::of(4_000_000 + round * 1000))?;
             let began = Instant::now();
             cluster.load(0, &model)?.served()?;
             // Storage alone takes under 3 s.
             if began.elapsed() > Duration::from_secs(13) {
-                return Ok(Some(began.elapsed()));
+                slow_load.get_or_init(|| began.elapsed());
             }
         }
-        Ok(None)
+        Ok(())
     };
-    let took = slow_load()?;
+    std::thread::scope(|scope| {
+        [(); 4].map(|()| scope.spawn(try_loads)).into_iter().try_for_each(|it| it.join().unwrap())
+    })?;
+    let took = slow_load.get();
     known_bug("P6f", "held up", || assert!(took.is_none(), "held up for {took:?}"));
     Ok(())
 }

@@ -41,6 +41,7 @@ fn heads_and_lenders_read_the_pack_once_in_place_of_the_files() -> Result<()> {
         let packed = cluster.reads(&pack).only(|read| !read.path.ends_with("index"));
         let copies = (packed.bytes() + cluster.reads(&model).bytes()) as f64 / model.bytes as f64;
         assert!(copies < 0.72 && packed.repeated_bytes() == 0 && packed.readers().len() > 1, "{copies:.3}");
+        assert_eq!(cluster.reads(&model).repeated_bytes(), 0);
     }
     Ok(())
 }

@@ -11,7 +11,7 @@ const SOURCES: [&str; 5] =
 /// Serialized, but never sent to a peer in postcard.
 const NOT_SENT: [&str; 6] = ["Attributes", "ShortRef", "Status", "Tier", "TransferStatus", "UpstreamStatus"];
 
-const ADVICE: &str = "If this version has been released, raise PROTOCOL_VERSION and follow docs/upgrading.md. \
+const ADVICE: &str = "If this version has been released, raise PROTOCOL_VERSION and follow docs/guides/upgrading.md. \
     Then accept the change with `INSTA_UPDATE=always cargo test --test cluster protocol::`.";
 
 #[test]

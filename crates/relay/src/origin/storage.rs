@@ -13,7 +13,7 @@ use std::{
 use chainload_chain::{Failure, Outcome, Source};
 use chainload_hop::Kept;
 use chainload_model::{Chunk, ChunkId, Digest, Manifest, ModelRef};
-use chainload_store::{Store, StoreError, Stretch};
+use chainload_store::{Location, Store, StoreError, Stretch};
 use tokio::{
     sync::{OnceCell, mpsc, watch},
     task::JoinSet,
@@ -44,8 +44,11 @@ struct Load {
     model: ModelRef,
     manifest: Arc<Manifest>,
     found: OnceCell<(Whereabouts, Option<Pack>)>,
+    failed_lookups: AtomicU64,
     /// Storage has given this load wrong bytes, and will probably give more.
     has_erred: AtomicBool,
+    /// The next load has begun. The source may have been mended for that one, so our reads must not fail it.
+    is_over: AtomicBool,
     crew: Crew,
 }
 
@@ -75,8 +78,18 @@ struct Read {
 impl Origin {
     /// It can abort the reads that the `earlier` one has left in flight.
     pub fn new(model: ModelRef, manifest: Arc<Manifest>, shared: Arc<Shared>, earlier: Option<Self>) -> Self {
-        let (found, has_erred, lenders, queued_bytes) = Default::default();
-        let load = Load { model, manifest, found, has_erred, crew: Crew::new(threads::cores()) }.into();
+        earlier.iter().for_each(|it| it.own.load.is_over.store(true, Relaxed));
+        let (found, failed_lookups, has_erred, is_over, lenders, queued_bytes) = Default::default();
+        let load = Load {
+            model,
+            manifest,
+            found,
+            failed_lookups,
+            has_erred,
+            is_over,
+            crew: Crew::new(threads::cores()),
+        }
+        .into();
         let own = Reader { load, store: shared.store.clone(), lenders, kept: None, queued_bytes, shared };
         Self { own: own.into(), threads: Vec::new(), aborts: earlier.map(|it| it.aborts).unwrap_or_default() }
     }
@@ -163,6 +176,7 @@ impl Reader {
                 tracing::debug!(%lender, "a lender failed: {error}");
             }
         } else if let Err(failure) = self.read_own(&file, job).await {
+            let failure = failure.filter(|_| !self.load.is_over.load(Relaxed));
             job.outcome = failure.map_or(Outcome::Failed, Outcome::BadSource);
         }
         if job.outcome == Outcome::Landed {
@@ -173,17 +187,36 @@ impl Reader {
     async fn read_own(&self, file: &str, job: &mut Job) -> Result<(), Option<Failure>> {
         let _room = self.shared.allowances.at(self.shared.me.ip(), Use::OwnReads).take(1).await;
         let attempt = Attempt { version: self.load.model.digest, chunk: job.id, shared: &self.shared };
-        let found = self.load.found.get_or_try_init(|| self.look_up()).await;
-        let (whereabouts, pack) = found.map_err(|error| attempt.failed(&error))?;
-        let packed = self.read_packed(pack.as_ref(), job).await.map_err(|error| attempt.failed(&error))?;
+        let (whereabouts, pack) = self.find(&attempt).await?;
+        let place = whereabouts.of(job.id);
+        let stretch = Stretch::raw(place.path_of(file), job.chunk.offset, job.chunk.len);
+        let packed =
+            self.read_packed(pack.as_ref(), &stretch, job).await.map_err(|error| attempt.failed(&error))?;
         if packed.is_none() {
-            self.read_file(file, whereabouts, job, attempt).await?;
+            self.read_file((file, &place, &stretch), whereabouts, job, attempt).await?;
         }
         if job.outcome == Outcome::Landed {
             self.shared.counters.add(Count::WireReceivedBytes, packed.unwrap_or(job.chunk.len).into());
         }
         self.shared.troubles.handle_good_read();
         Ok(())
+    }
+
+    /// A lookup that fails takes with it all the reads that waited for it. If each made its own in turn, they would
+    /// keep their chunks from other nodes for a timeout each.
+    async fn find(&self, attempt: &Attempt<'_>) -> Result<&(Whereabouts, Option<Pack>), Option<Failure>> {
+        let Load { found, failed_lookups, .. } = &*self.load;
+        let failed_before = failed_lookups.load(Relaxed);
+        let look_up = || async {
+            if failed_lookups.load(Relaxed) > failed_before {
+                return Err(None);
+            }
+            self.look_up().await.map_err(|error| {
+                failed_lookups.fetch_add((!error.is_permanent()).into(), Relaxed);
+                attempt.failed(&error)
+            })
+        };
+        found.get_or_try_init(look_up).await
     }
 
     async fn look_up(&self) -> Result<(Whereabouts, Option<Pack>), StoreError> {
@@ -194,11 +227,18 @@ impl Reader {
     }
 
     /// Gives the chunk's packed length, or `None` if it is to be read from its file.
-    async fn read_packed(&self, pack: Option<&Pack>, job: &mut Job) -> Result<Option<u32>, StoreError> {
+    async fn read_packed(
+        &self,
+        pack: Option<&Pack>,
+        raw: &Stretch,
+        job: &mut Job,
+    ) -> Result<Option<u32>, StoreError> {
         let Some(pack) = pack else { return Ok(None) };
         let Some(read) = pack.begin(job.id).await else { return Ok(None) };
         job.coding = self.kept.as_ref().and_then(|kept| kept.room_for(job.chunk.len));
-        let outcome = job.read(&self.store, &read.stretch, false).await.map(|()| read.stretch.len);
+        let len = read.packed.len + read.packed.sample.len() as u32;
+        let outcome =
+            job.read(&self.store, &raw.through(&read.packed, job.chunk.hash), false).await.map(|()| len);
         if let Some(kept) = self.kept.as_ref().filter(|_| job.outcome == Outcome::Landed) {
             kept.handle_verified((self.load.model.digest, job.id), job.coding.take());
         }
@@ -207,16 +247,15 @@ impl Reader {
 
     async fn read_file(
         &self,
-        file: &str,
+        (file, place, stretch): (&str, &Location, &Stretch),
         whereabouts: &Whereabouts,
         job: &mut Job,
         attempt: Attempt<'_>,
     ) -> Result<(), Option<Failure>> {
-        let (place, Chunk { offset, len, hash, .. }) = (whereabouts.of(job.id), job.chunk);
-        let stretch @ Stretch { path, .. } = &Stretch::raw(place.path_of(file), offset, len);
+        let (path, Chunk { offset, len, hash, .. }) = (&stretch.path, job.chunk);
         let mut read = job.read(&self.store, stretch, self.load.has_erred.load(Relaxed)).await;
         if read.is_ok() && job.wants_second_try() {
-            read = job.read(&self.store, stretch, true).await;
+            read = job.read(&self.store, &Stretch::raw(path.clone(), offset, len), true).await;
             if job.outcome == Outcome::Landed {
                 tracing::warn!(
                     "a chunk of {path} was spoilt on its way or in its tier, so it was read again"
@@ -226,7 +265,7 @@ impl Reader {
         let is_down = read.as_ref().is_err_and(|error| !error.is_permanent());
         if whereabouts.handle_read(is_down) || job.outcome == Outcome::Corrupt || (read.is_err() && !is_down)
         {
-            let found = self.store.read_elsewhere(&self.load.model, &place, file, (offset, len, hash)).await;
+            let found = self.store.read_elsewhere(&self.load.model, place, file, (offset, len, hash)).await;
             if is_down && found.is_err() {
                 whereabouts.handle_no_answer();
             }

@@ -48,6 +48,8 @@ pub enum Use {
     OwnBufferBytes,
     /// Control messages to it that the socket has yet to take. A connection that is sent one more is closed.
     UnsentBytes,
+    /// What its trunks have brought, and their lines have yet to read. A line that gets more is closed.
+    UnreadBytes,
     /// Those that it has started, for versions that we do not have. A call that would start one more is closed.
     Sessions,
     /// The sizes that its connections have claimed for versions, where no manifest of ours agrees. One that claims more is closed.
@@ -117,7 +119,7 @@ impl Use {
             Self::Manifests => 64,
             Self::LentManifests | Self::BorrowersManifests => 8,
             Self::ManifestBytes => MAX_MANIFEST_BYTES as usize,
-            Self::MessageBytes | Self::UnsentBytes => 2 * MAX_MESSAGE_BYTES,
+            Self::MessageBytes | Self::UnsentBytes | Self::UnreadBytes => 2 * MAX_MESSAGE_BYTES,
             // Thousands of honest followers of a version of 640 GB, at 25 to 75 kB each.
             Self::KeptBytes => 256 << 20,
             Self::Decodings | Self::Rests => 1,
@@ -149,10 +151,11 @@ impl Allowances {
     }
 
     pub fn messages(&self, connection: &Connection) -> io::Result<Messages> {
-        Ok(Messages {
-            bytes: self.of(connection, Use::MessageBytes)?,
-            decoding: self.of(connection, Use::Decodings)?,
-        })
+        Ok(self.messages_from(connection.tcp().peer_addr()?.ip()))
+    }
+
+    pub fn messages_from(&self, peer: IpAddr) -> Messages {
+        Messages { bytes: self.at(peer, Use::MessageBytes), decoding: self.at(peer, Use::Decodings) }
     }
 }
 

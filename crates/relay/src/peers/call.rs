@@ -64,7 +64,7 @@ impl Shared {
         tell(Sign::Reached);
         // A handshake takes two round trips with TLS, and a lost packet as many again.
         let allowance = began.elapsed() * 4;
-        let is_line = matches!(hello, Hello::Control(_) | Hello::Index);
+        let is_line = matches!(hello, Hello::Control(_) | Hello::Index | Hello::Trunk);
         let patience = if is_line { Node::BUSY } else { Node::STALL };
         let watch = async {
             run_for(STOPPED + allowance).await;

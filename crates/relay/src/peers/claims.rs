@@ -1,11 +1,10 @@
 //! A few bytes can name millions of chunks, and a planner works on each. So what a peer says of chunks
 //! counts against its allowances, unless we have the manifest and they are in it. The memory that it may take counts in any case.
 
-use std::{io, time::Duration};
+use std::{io, net::IpAddr, time::Duration};
 
 use chainload_chain::Message;
 use chainload_model::{ChunkSet, Digest};
-use chainload_wire::Connection;
 
 use crate::{
     Shared,
@@ -44,10 +43,10 @@ struct Kept {
 }
 
 impl<'a> Claims<'a> {
-    pub fn new(connection: &Connection, version: Option<Digest>, shared: &'a Shared) -> io::Result<Self> {
-        let claimed = shared.allowances.of(connection, Use::ClaimedChunks)?;
-        let named = shared.allowances.of(connection, Use::NamedChunks)?;
-        let room = shared.allowances.of(connection, Use::KeptBytes)?;
+    pub fn new(peer: IpAddr, version: Option<Digest>, shared: &'a Shared) -> io::Result<Self> {
+        let claimed = shared.allowances.at(peer, Use::ClaimedChunks);
+        let named = shared.allowances.at(peer, Use::NamedChunks);
+        let room = shared.allowances.at(peer, Use::KeptBytes);
         let kept = Kept { share: room.try_take(0)?, room, size: 0, set_bytes: Vec::new(), most_listed: 0 };
         Ok(Self { shared, version, held: claimed.try_take(0)?, claimed, named, kept })
     }

@@ -37,6 +37,8 @@ pub enum Hello {
     Index,
     /// The listener's readers are to be warned, for so long, that `gc` has retired this. Not answered.
     Retired { version: Digest, for_seconds: u16 },
+    /// Many lines like `Control`, in [frames](crate::TrunkFrame).
+    Trunk,
 }
 
 /// The chunk's number is in the low bits. Above it is one number for the other two fields.

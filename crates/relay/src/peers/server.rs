@@ -19,7 +19,8 @@ use crate::{
         protocol::{Hello, Request, step},
         serving::Payer,
     },
-    session,
+    session::{self, control::Carrier, input::Input},
+    trunk,
 };
 
 /// Frees what a peer that vanished without a word would hold for ever.
@@ -35,13 +36,15 @@ pub async fn serve(mut listener: Listener, shared: Arc<Shared>) {
 }
 
 async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<()> {
-    let open = shared.allowances.of(&connection, Use::Connections)?.try_one()?;
+    let peer = connection.tcp().peer_addr()?.ip();
+    let open = shared.allowances.at(peer, Use::Connections).try_one()?;
     let (hello, room) = step(shared.allowances.messages(&connection)?.read(&mut connection)).await?;
     // Only a question may be of any length.
     let _room = matches!(hello, Hello::Ask(_)).then_some(room);
     match hello {
-        Hello::Control(version) => session::accept(&shared, version, connection, open)?,
-        Hello::Index => _ = shared.index.send(session::input::Input::Accepted(connection, open)),
+        Hello::Control(version) => session::accept(&shared, version, peer, Carrier::Own(connection), open)?,
+        Hello::Trunk => Box::pin(trunk::serve(connection, shared)).await?,
+        Hello::Index => _ = shared.index.send(Input::Accepted(peer, Carrier::Own(connection), open)),
         Hello::Chunks { version, by, is_bulk } => {
             let thread = shared.allowances.of(&connection, Use::Threads)?.try_one();
             let Some(thread) = thread.ok().filter(|_| is_bulk && check_room(connection.tcp()).is_ok()) else {

@@ -1,16 +1,15 @@
-//! One conversation between state machines, on a connection of its own so that it never waits
-//! behind chunks.
+//! One conversation between state machines, which never shares a connection with chunks.
 
 use std::{future::Future, io, net::IpAddr, sync::Arc, time::Duration};
 
 use chainload_chain::{ConnId, Message};
 use chainload_model::Digest;
-use chainload_wire::{Connection, frame};
+use chainload_wire::{Connection, WriteHalf, frame};
 use tokio::{
     io::{AsyncWriteExt, BufReader},
     sync::{mpsc, oneshot},
 };
-use tokio_util::io::InspectReader;
+use tokio_util::{either::Either, io::InspectReader};
 
 use crate::{
     Count, Shared,
@@ -22,6 +21,7 @@ use crate::{
         hearing::Heard,
         input::{Backlog, Inbox, Input},
     },
+    trunk::{Strand, StrandWriter},
 };
 
 /// How long last words have to get through.
@@ -29,9 +29,9 @@ const FAREWELL: Duration = Duration::from_secs(1);
 /// Messages that the session has yet to hear, or the socket to take. With this many we stop reading, and
 /// look again after a pause. That allows a peer 200,000 a second, where a whole load takes thousands.
 pub const MAX_BACKLOG: usize = 1024;
-const PAUSE: Duration = Duration::from_millis(5);
+pub const PAUSE: Duration = Duration::from_millis(5);
 /// What a queued message takes besides its own bytes.
-const OVERHEAD_BYTES: usize = 128;
+pub const OVERHEAD_BYTES: usize = 128;
 
 type Unsent = (Vec<u8>, Backlog, Share);
 
@@ -44,11 +44,21 @@ pub struct Control {
     _open: oneshot::Sender<()>,
 }
 
+pub enum Carrier {
+    Own(Connection),
+    Shared(Strand),
+}
+
+enum Writer<'a> {
+    Own(WriteHalf<'a>),
+    Shared(StrandWriter),
+}
+
 impl Control {
     pub fn start(
         (version, id): (Option<Digest>, ConnId),
         peer: IpAddr,
-        connect: impl Future<Output = io::Result<Connection>> + Send + 'static,
+        connect: impl Future<Output = io::Result<Carrier>> + Send + 'static,
         share: Share,
         inbox: Inbox,
         shared: Arc<Shared>,
@@ -89,17 +99,43 @@ impl Control {
     }
 }
 
+impl Writer<'_> {
+    async fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        match self {
+            Self::Own(writer) => {
+                writer.write_all(bytes).await?;
+                writer.flush().await
+            }
+            Self::Shared(writer) => writer.write(bytes).await,
+        }
+    }
+
+    async fn close(self) -> io::Result<()> {
+        if let Self::Own(mut writer) = self { writer.shutdown().await } else { Ok(()) }
+    }
+}
+
 async fn converse(
     (version, id, from): (Option<Digest>, ConnId, IpAddr),
-    mut connection: Connection,
+    carrier: Carrier,
     mut queued: mpsc::UnboundedReceiver<Unsent>,
     backlog: &Backlog,
     inbox: &Inbox,
     shared: &Shared,
 ) -> io::Result<()> {
-    let heard = shared.allowances.messages(&connection)?;
-    let mut claims = Claims::new(&connection, version, shared)?;
-    let (reader, mut writer) = connection.split();
+    let heard = shared.allowances.messages_from(from);
+    let mut claims = Claims::new(from, version, shared)?;
+    let mut own = None;
+    let (reader, mut writer) = match carrier {
+        Carrier::Own(connection) => {
+            let (reader, writer) = own.insert(connection).split();
+            (Either::Left(BufReader::with_capacity(2048, reader)), Writer::Own(writer))
+        }
+        Carrier::Shared(strand) => {
+            let (reader, writer) = strand.split();
+            (Either::Right(reader), Writer::Shared(writer))
+        }
+    };
     // It owns the queue, so that a failed write clears the backlog.
     let speak = async move {
         let mut messages = Vec::new();
@@ -111,14 +147,13 @@ async fn converse(
                 rooms.push(room);
             }
             shared.counters.add(Count::ControlBytes, bytes.len() as u64);
-            writer.write_all(&bytes).await?;
-            writer.flush().await?;
+            writer.write(&bytes).await?;
         }
-        writer.shutdown().await
+        writer.close().await
     };
     let listen = async {
         let count = |bytes: &[u8]| _ = shared.counters.add(Count::ControlBytesReceived, bytes.len() as u64);
-        let mut reader = BufReader::with_capacity(2048, InspectReader::new(reader, count));
+        let mut reader = InspectReader::new(reader, count);
         while let Ok((message, room)) = heard.read(&mut reader).await
             && claims.admit(&message).await.is_ok()
         {

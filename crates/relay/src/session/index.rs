@@ -88,9 +88,8 @@ impl Indexer {
         match input {
             Input::Event(event) => self.tell(event),
             Input::Heard(heard) => self.lines.hearing.push(heard),
-            Input::Accepted(connection, share) => {
-                let Ok(peer) = connection.tcp().peer_addr() else { return };
-                self.lines.accept(self.index.accept(self.began.elapsed()), peer.ip(), connection, share);
+            Input::Accepted(peer, carrier, share) => {
+                self.lines.accept(self.index.accept(self.began.elapsed()), peer, carrier, share);
                 self.is_stale = true;
             }
             Input::Involved(version, session) => {

@@ -1,17 +1,16 @@
 //! Everything that a session or the index can be told.
 
-use std::sync::Arc;
+use std::{net::IpAddr, sync::Arc};
 
 use chainload_cache::Fill;
 use chainload_chain::{Event, Request, Source};
 use chainload_model::{ChunkId, Digest, Manifest, ModelRef};
-use chainload_wire::Connection;
 use tokio::sync::mpsc;
 
 use crate::{
     RelayError,
     peers::allowance::Share,
-    session::{hearing::Heard, waiters::Reply},
+    session::{control::Carrier, hearing::Heard, waiters::Reply},
 };
 
 /// Each queued message of a control connection has a clone, so its count is the backlog.
@@ -22,7 +21,7 @@ pub type Inbox = mpsc::UnboundedSender<Input>;
 pub enum Input {
     Event(Event),
     Heard(Heard),
-    Accepted(Connection, Share),
+    Accepted(IpAddr, Carrier, Share),
     Seek(ModelRef, Reply<Arc<Manifest>>),
     Fill(ModelRef, Arc<Fill>, Reply<()>),
     Manifest(Arc<Manifest>),

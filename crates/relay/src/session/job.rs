@@ -69,7 +69,9 @@ impl Job {
     pub async fn receive(&mut self, from: &mut ReadHalf<'_>, decoder: &mut Decoder) -> io::Result<()> {
         let Some(mut slot) = self.slot.take() else { return Ok(()) };
         decoder.arrived = Some(self.arrived.clone());
-        while let spare @ [_, ..] = slot.spare().inspect_err(|error| self.fail_cache(error))? {
+        loop {
+            let spare = if decoder.is_bare() { slot.spare() } else { slot.spare_blocks() };
+            let spare @ [_, ..] = spare.inspect_err(|error| self.fail_cache(error))? else { break };
             match decoder.read(from, spare).await {
                 Err(error) if error.get_ref().is_some_and(|cause| cause.is::<Malformed>()) => {
                     self.outcome = Outcome::Corrupt;
@@ -123,8 +125,12 @@ impl Job {
         let (Filling { slot, failure, coding, .. }, mut outcome) = store
             .read_into(stretch, Filling { slot, arrived, failure, coding: self.coding.take(), taken: 0 })
             .await;
-        if outcome.is_ok() && stretch.unpacks_to.is_some() && failure.is_none() && !slot.is_right() {
-            outcome = Err(StoreError::Changed(stretch.path.clone()));
+        if let Some((packed, _)) = &stretch.packed
+            && outcome.is_ok()
+            && failure.is_none()
+            && !slot.is_right()
+        {
+            outcome = Err(StoreError::Changed(packed.path.clone()));
         }
         match (&outcome, failure) {
             (Err(_), _) => self.slot.insert(slot).rewind(),

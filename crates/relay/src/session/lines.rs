@@ -8,7 +8,6 @@ use std::{
 
 use chainload_chain::{ConnId, Event, Message};
 use chainload_model::Digest;
-use chainload_wire::Connection;
 
 use crate::{
     Shared,
@@ -18,7 +17,7 @@ use crate::{
         protocol::Hello,
     },
     session::{
-        control::Control,
+        control::{Carrier, Control},
         hearing::{Heard, Hearing, Stopwatch},
         input::{Inbox, Input},
     },
@@ -30,25 +29,30 @@ pub struct Lines {
     /// `None` for the index.
     version: Option<Digest>,
     controls: HashMap<ConnId, Control>,
+    /// Calls, with their sponsors, that wait for their first message. That shows what they are for.
+    unspoken: HashMap<ConnId, (SocketAddr, Option<IpAddr>)>,
     pub hearing: Hearing,
 }
 
 impl Lines {
     pub fn new(shared: Arc<Shared>, inbox: Inbox, version: Option<Digest>) -> Self {
-        Self { shared, inbox, version, controls: HashMap::new(), hearing: Hearing::default() }
+        let (controls, unspoken, hearing) = Default::default();
+        Self { shared, inbox, version, controls, unspoken, hearing }
     }
 
-    pub fn accept(&mut self, conn: ConnId, peer: IpAddr, connection: Connection, share: Share) {
-        self.start(conn, peer, async { Ok(connection) }, share);
+    pub fn accept(&mut self, conn: ConnId, peer: IpAddr, carrier: Carrier, share: Share) {
+        self.start(conn, peer, async { Ok(carrier) }, share);
     }
 
     /// A `sponsor` is a peer on whose word alone we call.
     pub fn open(&mut self, conn: ConnId, peer: SocketAddr, sponsor: Option<IpAddr>) {
+        self.unspoken.insert(conn, (peer, sponsor));
+    }
+
+    fn call(&mut self, conn: ConnId, peer: SocketAddr, sponsor: Option<IpAddr>, first: &Message) {
         let (shared, inbox) = (self.shared.clone(), self.inbox.clone());
-        let allowance = match sponsor {
-            Some(caller) => shared.allowances.at(caller, Use::Connections),
-            None => shared.allowances.at(shared.me.ip(), Use::OwnCalls),
-        };
+        let (payer, what) = sponsor.map_or((shared.me.ip(), Use::OwnCalls), |it| (it, Use::Connections));
+        let allowance = shared.allowances.at(payer, what);
         let Ok(share) = allowance.try_one() else {
             return self.hearing.push(Heard { conn, from: peer.ip(), message: None });
         };
@@ -59,11 +63,29 @@ impl Lines {
             }));
         };
         let hello = self.version.map_or(Hello::Index, Hello::Control);
-        self.start(conn, peer.ip(), async move { shared.call_and_watch(peer, &hello, tell).await }, share);
+        // A test of a link is timed, and its ballast would hold others up. One version has too few lines to gain.
+        // And trunks outlast their lines, so they must leave room for calls.
+        let is_test = matches!(first, Message::Probe(_) | Message::Test(_) | Message::Ballast(_));
+        let on_trunk = self.version.filter(|_| {
+            !is_test && shared.sessions.lock().len() > 1 && !shared.allowances.is_half_used(payer, what)
+        });
+        let connect = async move {
+            match on_trunk {
+                Some(version) => {
+                    shared.call_on_trunk(peer, version, allowance, tell).await.map(Carrier::Shared)
+                }
+                None => shared.call_and_watch(peer, &hello, tell).await.map(Carrier::Own),
+            }
+        };
+        // Boxed, or the line would keep room for a handshake for as long as it is open.
+        self.start(conn, peer.ip(), Box::pin(connect), share);
     }
 
     /// Returns false if the connection has had to be closed.
     pub fn send(&mut self, conn: ConnId, message: &Message) -> bool {
+        if let Some((peer, sponsor)) = self.unspoken.remove(&conn) {
+            self.call(conn, peer, sponsor, message);
+        }
         let is_full = self.controls.get(&conn).is_some_and(|control| control.send(message).is_err());
         if is_full {
             self.close(conn);
@@ -71,7 +93,12 @@ impl Lines {
         !is_full
     }
 
+    pub fn len(&self) -> usize {
+        self.controls.len()
+    }
+
     pub fn close(&mut self, conn: ConnId) {
+        self.unspoken.remove(&conn);
         self.controls.remove(&conn);
     }
 
@@ -86,7 +113,7 @@ impl Lines {
         &mut self,
         conn: ConnId,
         peer: IpAddr,
-        connect: impl Future<Output = std::io::Result<Connection>> + Send + 'static,
+        connect: impl Future<Output = std::io::Result<Carrier>> + Send + 'static,
         share: Share,
     ) {
         let (inbox, shared) = (self.inbox.clone(), self.shared.clone());

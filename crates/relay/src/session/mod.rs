@@ -21,11 +21,10 @@ use std::{
 
 use chainload_cache::SlotError;
 use chainload_chain::{
-    Action, Config, Directory, Event, Failure, Inventory, Node, Outcome, Part, Source, Status, Want,
+    Action, Budget, Config, Directory, Event, Failure, Inventory, Node, Outcome, Part, Source, Status, Want,
 };
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use chainload_registry::View;
-use chainload_wire::Connection;
 use tokio::{sync::mpsc, task::AbortHandle, time::MissedTickBehavior};
 
 use crate::{
@@ -37,6 +36,7 @@ use crate::{
         pipe::Pipe,
     },
     session::{
+        control::Carrier,
         hearing::{SLICE, Stopwatch},
         input::{Inbox, Input},
         job::Job,
@@ -50,6 +50,10 @@ use crate::{
 const CHORE_TICKS: u32 = 4;
 /// With more versions than this, those that we only plan tick less often, down to a quarter.
 const PROMPT_SESSIONS: usize = 32;
+/// A server has a model and a few adapters.
+const FEW_SESSIONS: usize = 4;
+/// More than the planner of a rack has.
+const MANY_LINES: usize = 48;
 /// Chunks for the disk tier are gathered in our own memory, so reads of storage wait while this much is in flight.
 const MAX_GATHERED_BYTES: u64 = 384 << 20;
 
@@ -76,13 +80,18 @@ pub fn send(shared: &Arc<Shared>, version: Digest, input: Input) {
     deliver(shared, version, input, None);
 }
 
-/// Hands a peer's control connection to the version's session, unless that peer has started too many.
-pub fn accept(shared: &Arc<Shared>, version: Digest, connection: Connection, open: Share) -> io::Result<()> {
+/// Hands a peer's line to the version's session, unless that peer has started too many.
+pub fn accept(
+    shared: &Arc<Shared>,
+    version: Digest,
+    peer: IpAddr,
+    carrier: Carrier,
+    open: Share,
+) -> io::Result<()> {
     let is_running = shared.sessions.lock().contains_key(&version);
     let is_known = is_running || shared.cache.manifest(version).is_some();
-    let share =
-        if is_known { None } else { Some(shared.allowances.of(&connection, Use::Sessions)?.try_one()?) };
-    deliver(shared, version, Input::Accepted(connection, open), share);
+    let share = if is_known { None } else { Some(shared.allowances.at(peer, Use::Sessions).try_one()?) };
+    deliver(shared, version, Input::Accepted(peer, carrier, open), share);
     Ok(())
 }
 
@@ -133,6 +142,8 @@ struct Session {
     lines: Lines,
     /// The index has been told that we are involved.
     is_listed: bool,
+    /// The node no longer takes the whole of the storage budget for its own.
+    has_share: bool,
     /// Who called first. It pays for the session while nobody here wants the version.
     caller: Option<IpAddr>,
     pipes: HashMap<SocketAddr, Pipe>,
@@ -179,6 +190,7 @@ impl Session {
             manifest_fetches: Default::default(),
             name_calls: VecDeque::new(),
             is_listed: false,
+            has_share: false,
             caller: None,
             pipes: HashMap::new(),
             metered: HashMap::new(),
@@ -210,6 +222,9 @@ impl Session {
                 _ = ticker.tick() => {
                     is_tick = payer.is_none_or(|payer| self.shared.upkeep.allows_tick(payer, ticked));
                     let ticks = self.shared.sessions.lock().len().div_ceil(PROMPT_SESSIONS).min(4) as u32;
+                    if ticks > 1 && !self.has_share {
+                        self.start_with_few_readers();
+                    }
                     if ticks > 1 && !self.status.loading {
                         ticker.reset_after(Node::TICK * ticks);
                     }
@@ -244,10 +259,20 @@ impl Session {
                 // A message is paid for by its sender, with all that it sets off.
                 self.shared.debts.charge(speakers.into_iter(), work);
             }
-            if began.elapsed() >= SLICE {
+            if let Some(rest) = self.rest_after(work) {
+                tokio::time::sleep(rest).await;
+            } else if began.elapsed() >= SLICE {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    /// A turn costs as much as there are followers, however little they have said. So where many versions share the
+    /// thread, one with many lines lets its news add up.
+    fn rest_after(&self, work: Duration) -> Option<Duration> {
+        let is_costly = self.lines.len() > MANY_LINES && work > Duration::from_micros(200);
+        (is_costly && !self.lines.hearing.is_behind && self.shared.sessions.lock().len() > FEW_SESSIONS)
+            .then(|| (work * 16).min(Node::TICK / 2))
     }
 
     fn list_if_involved(&mut self) {
@@ -261,7 +286,17 @@ impl Session {
         self.caller.filter(|_| !self.status.loading)
     }
 
+    /// The index shares out the readers only once a version has loaders. A crowded agent takes up to a second over that,
+    /// in which each version would use them all, and its surplus readers would then hold up their successors.
+    fn start_with_few_readers(&mut self) {
+        let whole = self.shared.config.budget();
+        let (readers, bytes_per_second) =
+            (whole.readers.div_ceil(8), whole.bytes_per_second.map(|it| it.div_ceil(8)));
+        self.tell(Event::Budget(Budget { readers, bytes_per_second }));
+    }
+
     fn tell(&mut self, event: Event) {
+        self.has_share |= matches!(event, Event::Budget(_));
         self.node.handle(self.began.elapsed(), event);
     }
 
@@ -289,10 +324,9 @@ impl Session {
                 }
             }
             Input::Heard(heard) => return self.lines.hearing.push(heard),
-            Input::Accepted(connection, share) => {
-                let Ok(peer) = connection.tcp().peer_addr().map(|addr| addr.ip()) else { return };
+            Input::Accepted(peer, carrier, share) => {
                 self.caller.get_or_insert(peer);
-                return self.lines.accept(self.node.accept(self.began.elapsed()), peer, connection, share);
+                return self.lines.accept(self.node.accept(self.began.elapsed()), peer, carrier, share);
             }
             Input::Seek(model, reply) => {
                 self.model = Some(model);

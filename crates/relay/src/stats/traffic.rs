@@ -112,7 +112,7 @@ impl Link {
         meter.note_totals(raw, wire);
         meter.note_arrived(self.arrived.load(Relaxed), self.epoch.elapsed());
         meter.note_lending(self.lending.load(Relaxed), self.epoch.elapsed());
-        meter.note_queueing(chainload_hop::time_queued, self.epoch.elapsed());
+        meter.note_cpu(|| [chainload_hop::time_awake(), chainload_hop::time_queued()], self.epoch.elapsed());
         node.consult(&mut meter, version, self.epoch.elapsed())
     }
 }

@@ -121,7 +121,22 @@ async fn a_chunk_may_turn_bare_after_any_piece() {
         let (start, rest) = raw.split_at(raw.len().min(pieces * PIECE_BYTES));
         let mut answer: Vec<_> = start.chunks(PIECE_BYTES).flat_map(|piece| framed(&coded(piece))).collect();
         answer.extend(if rest.is_empty() { Vec::new() } else { bare(rest) });
-        assert_eq!(Loader::new(&raw).await.receive(&answer).await, Outcome::Landed, "{pieces}");
+        let loader = Loader::new(&raw).await;
+        assert_eq!(loader.receive(&answer).await, Outcome::Landed, "{pieces}");
+        assert!(loader.answer(false).await == raw, "{pieces}");
+    }
+}
+
+#[tokio::test]
+async fn a_piece_that_is_decoded_a_block_at_a_time_must_end_with_its_last() {
+    let raw = weights(4 * PIECE_BYTES);
+    let (loader, sound) = (Loader::new(&raw).await, Vec::from_iter(raw.chunks(PIECE_BYTES).map(quick)));
+    for (piece, change) in [(0, 1), (0, -1), (3, 1), (3, -1), (0, 0)] {
+        let mut pieces = sound.clone();
+        pieces[piece].resize(sound[piece].len().strict_add_signed(change), 0);
+        let outcome = loader.receive(&Vec::from_iter(pieces.iter().flat_map(|it| framed(it)))).await;
+        assert_eq!(outcome, if change == 0 { Outcome::Landed } else { Outcome::Corrupt });
+        assert!(loader.answer(false).await == if change == 0 { &raw[..] } else { &[] });
     }
 }
 

@@ -18,7 +18,10 @@ use super::{background::holder, listener, relay};
 use crate::{
     Count, Hello, Shared,
     peers::allowance::Use,
-    session::{self, control::MAX_BACKLOG},
+    session::{
+        self,
+        control::{Carrier, MAX_BACKLOG},
+    },
 };
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -29,7 +32,7 @@ async fn knock(relay: &Arc<Shared>, every_ms: u16) -> Connection {
     let (ours, theirs) = tokio::join!(relay.dialer.dial(listener.local_addr()), listener.accept());
     set_socket_send_buffer_size(theirs.tcp(), 16 << 10).unwrap();
     let open = relay.allowances.of(&theirs, Use::Connections).unwrap().try_one().unwrap();
-    session::accept(relay, Digest::of(b""), theirs, open).unwrap();
+    session::accept(relay, Digest::of(b""), relay.me.ip(), Carrier::Own(theirs), open).unwrap();
     let mut ours = ours.unwrap();
     // Its usual size. Unless it is set, small packets make it grow.
     set_socket_recv_buffer_size(ours.tcp(), 64 << 10).unwrap();

@@ -6,9 +6,11 @@ mod floods;
 mod forwarding;
 mod late_calls;
 mod lenders;
+mod lookups;
 mod scribbles;
 mod stalls;
 mod streams;
+mod trunks;
 
 use std::{path::Path, sync::Arc};
 

@@ -47,14 +47,26 @@ impl Store {
     }
 
     pub async fn gc(&self, policy: &Policy) -> Result<Vec<Verdict>, StoreError> {
+        self.gc_asking(policy, |_, _| Ok(())).await
+    }
+
+    /// Hashing may take hours. So after all of it, and before anything is deleted, `ask` brings the policy up to date.
+    pub async fn gc_asking<E: From<StoreError>>(
+        &self,
+        policy: &Policy,
+        ask: impl FnOnce(&[Verdict], &mut Policy) -> Result<(), E>,
+    ) -> Result<Vec<Verdict>, E> {
         let Plan { mut verdicts, paths } = self.survey(policy, |_| true).await?;
         if !paths.is_empty() {
             let work = async |sweep: &Sweep<'_>| {
-                let mut plan = self.survey(policy, |record| paths.contains(record)).await?;
-                plan.paths.retain(|it| paths.contains(it));
-                self.free(plan, sweep).await
+                let (plan, mut policy) = (self.survey_within(policy, &paths).await?, policy.clone());
+                let checked = self.check_folders(&plan.verdicts, &plan.paths).await;
+                if let Err(error) = ask(&plan.verdicts, &mut policy) {
+                    return Ok(Err(error));
+                }
+                self.free(self.survey_within(&policy, &plan.paths).await?, checked, sweep).await.map(Ok)
             };
-            verdicts = Sweep::around(self, &paths, work).await?;
+            verdicts = Sweep::around(self, &paths, work).await??;
         }
         for Verdict { version, fate, error, .. } in &mut verdicts {
             if let Fate::Retire | Fate::Restore(_) = fate {
@@ -109,14 +121,25 @@ impl Store {
         Ok(Plan { verdicts, paths })
     }
 
-    async fn free(&self, plan: Plan, sweep: &Sweep<'_>) -> Result<Vec<Verdict>, StoreError> {
+    async fn survey_within(&self, policy: &Policy, paths: &BTreeSet<String>) -> Result<Plan, StoreError> {
+        let mut plan = self.survey(policy, |record| paths.contains(record)).await?;
+        plan.paths.retain(|it| paths.contains(it));
+        Ok(plan)
+    }
+
+    async fn free(
+        &self,
+        plan: Plan,
+        mut checked: files::Checked,
+        sweep: &Sweep<'_>,
+    ) -> Result<Vec<Verdict>, StoreError> {
         let Plan { mut verdicts, mut paths } = plan;
         // All files first, since two names may have one manifest.
         for Verdict { version, freed_bytes, error, .. } in
             verdicts.iter_mut().filter(|it| it.fate == Fate::Free)
         {
             sweep.check()?;
-            match self.delete_files(version, &paths, sweep).await {
+            match self.delete_files(&version.model, &mut checked, &paths, sweep).await {
                 Ok(bytes) => *freed_bytes = bytes,
                 Err(cause) => {
                     paths.remove(&manifest_path(version.model.digest));

@@ -43,6 +43,12 @@ pub enum Reason {
     Newest,
 }
 
+impl Fate {
+    pub fn is_kept(self) -> bool {
+        matches!(self, Self::Keep(_) | Self::Restore(_))
+    }
+}
+
 /// `None` for a version of another model. Those of one second cannot be ordered, so they are kept together.
 pub fn fates(versions: &[PublishedVersion], policy: &Policy, now: u64) -> Vec<Option<Fate>> {
     let mut times = BTreeMap::<_, Vec<_>>::new();

@@ -3,7 +3,7 @@
 //! Each file appears whole, and the same version always gives the same files. So an interruption, or a second
 //! publisher, harms neither an earlier pack nor a load that is reading it.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use chainload_model::{Chunk, ChunkId, Digest, ModelRef};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -11,9 +11,9 @@ use object_store::PutPayload;
 
 use super::{MAX_BYTES_IN_FLIGHT, SPAN_BYTES, published::Published};
 use crate::{
-    PackIndex, Store, StoreError,
+    PackIndex, Sample, Store, StoreError,
     backend::{Backend, modes::Access, parse_path},
-    pack::{PART_BYTES, folder, index_path, pack_chunk, part_path, parts},
+    pack::{PART_BYTES, Sampler, folder, index_path, pack_chunk, part_path, parts},
     retry::{Job, retrying},
 };
 
@@ -22,7 +22,11 @@ const SPANS_IN_FLIGHT: usize = 4;
 
 struct Packer<'a> {
     version: Published<'a>,
+    sampler: Arc<Sampler>,
 }
+
+/// A chunk's packed length, or zero, and its sample.
+type Entry = (u32, Range<u32>);
 
 impl Store {
     /// Keeps a coded copy of a published version, or mends the one that it has. Returns how many bytes a load then
@@ -36,12 +40,15 @@ impl Store {
         let version = Published::open(self, model).await?;
         let manifest = &version.manifest.clone();
         let pack = async {
-            let lens = Packer { version }.write_parts(progress).await?;
-            if lens.iter().any(|&len| len > 0) {
-                self.write(&index_path(model.digest), PackIndex::encode(lens.iter().copied())).await?;
+            let entries =
+                Packer { version, sampler: Sampler::new(manifest).into() }.write_parts(progress).await?;
+            if entries.iter().any(|it| it.0 > 0) {
+                self.write(&index_path(model.digest), PackIndex::encode(&entries)).await?;
                 self.rewrite_record(model, retrying(|| self.record(model)).await?).await?;
             }
-            let read = (0..).zip(lens).map(|(id, len)| if len > 0 { len } else { manifest.chunk(id).len });
+            let read = (0..).zip(entries).map(|(id, (len, sample))| {
+                if len > 0 { len + sample.len() as u32 } else { manifest.chunk(id).len }
+            });
             Ok((read.map(u64::from).sum(), manifest.total_bytes()))
         };
         Job::of(manifest.total_bytes()).run(pack).await
@@ -49,26 +56,25 @@ impl Store {
 }
 
 impl Packer<'_> {
-    /// Returns each chunk's packed length.
-    async fn write_parts(&self, mut progress: impl FnMut(u64, u64)) -> Result<Vec<u32>, StoreError> {
+    async fn write_parts(&self, mut progress: impl FnMut(u64, u64)) -> Result<Vec<Entry>, StoreError> {
         let (manifest, access) = (&self.version.manifest, self.version.access().await);
         if let Backend::Directory(directory) = &*self.version.store.backend {
             directory.remove_drafts(&parse_path(&folder(manifest.digest()))?).await;
         }
         let in_flight = MAX_BYTES_IN_FLIGHT / (PART_BYTES as usize).max(manifest.chunk_bytes() as usize);
         let write = |(part, chunks): (u32, Range<ChunkId>)| async move {
-            self.write_part(part, chunks.clone(), access).await.map(|lens| chunks.zip(lens))
+            self.write_part(part, chunks.clone(), access).await.map(|entries| chunks.zip(entries))
         };
         let mut written = stream::iter(parts(manifest)).map(write).buffer_unordered(in_flight);
-        let (mut lens, mut done) = (vec![0; manifest.chunk_count() as usize], 0);
+        let (mut entries, mut done) = (vec![Entry::default(); manifest.chunk_count() as usize], 0);
         while let Some(part) = written.try_next().await? {
-            for (id, len) in part {
-                lens[id as usize] = len;
+            for (id, entry) in part {
+                entries[id as usize] = entry;
                 done += u64::from(manifest.chunk(id).len);
             }
             progress(done, manifest.total_bytes());
         }
-        Ok(lens)
+        Ok(entries)
     }
 
     async fn write_part(
@@ -76,28 +82,30 @@ impl Packer<'_> {
         part: u32,
         chunks: Range<ChunkId>,
         access: Access,
-    ) -> Result<Vec<u32>, StoreError> {
+    ) -> Result<Vec<Entry>, StoreError> {
         let manifest = &self.version.manifest;
         let chunks = Vec::from_iter(chunks.map(|id| manifest.chunk(id)));
         let span_chunks = (SPAN_BYTES / manifest.chunk_bytes()).max(1) as usize;
         let spans = chunks.chunk_by(|a, b| a.file == b.file).flat_map(|of_file| of_file.chunks(span_chunks));
         let packed = stream::iter(spans).map(|span| self.pack_span(span)).buffered(SPANS_IN_FLIGHT);
-        let (lens, packed): (Vec<_>, Vec<_>) = packed.try_collect().await?;
+        let (entries, packed): (Vec<_>, Vec<_>) = packed.try_collect().await?;
         let payload = PutPayload::from_iter(packed.into_iter().flat_map(PutPayload::from));
         if payload.content_length() > 0 {
             self.version.write(&part_path(manifest.digest(), part), payload, access).await?;
         }
-        Ok(lens.concat())
+        Ok(entries.concat())
     }
 
-    /// Neighbouring chunks of one file. Gives their lengths and bytes.
-    async fn pack_span(&self, span: &[Chunk]) -> Result<(Vec<u32>, Vec<u8>), StoreError> {
-        let chunks = span.to_vec();
+    /// Neighbouring chunks of one file. Gives their entries and bytes.
+    async fn pack_span(&self, span: &[Chunk]) -> Result<(Vec<Entry>, Vec<u8>), StoreError> {
+        let (chunks, sampler) = (span.to_vec(), self.sampler.clone());
         let verify_and_pack = move |bytes: Vec<u8>| {
             let (mut rest, mut packed) = (&bytes[..], Vec::with_capacity(bytes.len()));
             let pack = |chunk: &Chunk| {
                 let raw = rest.split_off(..chunk.len as usize).filter(|raw| Digest::of(raw) == chunk.hash)?;
-                Some(pack_chunk(raw, &mut packed))
+                let Range { start, end } = sampler.choose(chunk, raw);
+                let sample = Sample::new(chunk.hash, start, raw[start as usize..end as usize].to_vec());
+                Some((pack_chunk(raw, &sample, &mut packed), start..end))
             };
             Some((chunks.iter().map(pack).collect::<Option<_>>()?, packed))
         };

@@ -10,7 +10,7 @@ use object_store::PutPayload;
 
 use crate::{
     Store, StoreError, VersionRecord,
-    backend::{Backend, OWN_FOLDER, modes::Access, parse_path},
+    backend::{Backend, modes::Access, parse_path},
     blocking, is_source,
     retry::retrying,
 };
@@ -90,13 +90,7 @@ impl<'a> Published<'a> {
 
     /// In a directory, what is derived is no more open than the most private of the files, in any of their places.
     pub async fn access(&self) -> Access {
-        let Backend::Directory(directory) = &*self.store.backend else {
-            tracing::warn!(
-                "weights will lie in {OWN_FOLDER}/packs/{}/; if a policy guards the files by their prefix, it must cover that too",
-                self.manifest.digest()
-            );
-            return Access::PUBLIC;
-        };
+        let Backend::Directory(directory) = &*self.store.backend else { return Access::PUBLIC };
         let places = |file: &str| Vec::from_iter(self.record.places().map(|place| place.path_of(file)));
         let files = Vec::from_iter(self.manifest.files().iter().map(|file| places(&file.path)));
         let root = directory.root().to_owned();

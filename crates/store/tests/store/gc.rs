@@ -370,3 +370,26 @@ async fn a_late_untag_does_not_undo_a_later_tag_and_the_history_has_both() {
     let history = store.history(&tag, 9).await.unwrap();
     assert!(history.into_iter().map(|it| it.model).eq([Some(new), None, Some(old)]));
 }
+
+#[tokio::test]
+async fn a_load_or_a_write_that_begins_during_the_hashing_loses_nothing() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, store) = (root.path(), &open(root.path()));
+    let wanted = publish_step(store, root, "a", "m", 1).await;
+    write(&root.join("a"), &[("more", vec![1])]);
+    let sharer = publish(store, "a", "first").await;
+    publish_step(store, root, "b", "m", 2).await;
+    publish_step(store, root, "c", "m", 3).await;
+    store.gc(&ruthless()).await.unwrap();
+    let meanwhile = |_: &[_], policy: &mut Policy| {
+        policy.in_use.insert(wanted.digest);
+        write(&root.join("b"), &[("sub/weights", vec![9; 99])]);
+        Ok::<_, StoreError>(())
+    };
+    store.gc_asking(&ruthless(), meanwhile).await.unwrap();
+    assert!(
+        loads(store, &wanted).await && store.record(&wanted).await.unwrap().retired_unix_seconds.is_none()
+    );
+    assert!(store.record(&sharer).await.is_err());
+    assert_eq!(["a/more", "b/config", "c"].map(|it| root.join(it).exists()), [false, true, false]);
+}

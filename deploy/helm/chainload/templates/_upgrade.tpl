@@ -12,18 +12,75 @@
     {{- fail (printf "no node has all the domainLabels %v, so this would remove every agent" .Values.domainLabels) }}
   {{- end }}
 
-  {{- $now := (first $agents.spec.template.spec.containers).resources.requests }}
-  {{- range $kind, $wanted := dict "memory" (printf "%dGi" .gibibytes) "cpu" (toString .Values.resources.cpu) }}
-    {{- $grows := gt (include "chainload.number" $wanted | float64) (include "chainload.number" (get $now $kind) | float64) }}
-    {{- if and $grows (not $.Values.resources.mayPreempt) }}
-      {{- fail (printf "this raises each agent's %s from %s to %s, which preempts servers on a full node; make room, and set resources.mayPreempt=true" $kind (get $now $kind) $wanted) }}
+  {{- if not .Values.resources.mayPreempt }}
+    {{- $added := 0 }}
+    {{- range $name, $isWanted := dict "gate" .Values.gate.enabled "csi" .Values.volumes.enabled }}
+      {{- if and $isWanted (not (lookup "apps/v1" "DaemonSet" $.Release.Namespace (printf "%s-%s" $.Release.Name $name))) }}
+        {{- $added = add1 $added }}
+      {{- end }}
+    {{- end }}
+    {{- $small := (include "chainload.smallResources" . | fromYaml).resources.requests }}
+    {{- $now := (first $agents.spec.template.spec.containers).resources.requests }}
+    {{- range $kind, $wanted := dict "memory" (printf "%dGi" .gibibytes) "cpu" .Values.resources.cpu }}
+      {{- $raised := sub (include "chainload.number" $wanted) (include "chainload.number" (get $now $kind)) }}
+      {{- $beside := mul $added (include "chainload.number" (get $small $kind)) }}
+      {{- if or (gt $raised 0) $beside }}
+        {{- include "chainload.checkRoom" (dict "kind" $kind "wanted" $wanted "beside" $beside "Release" $.Release) }}
+      {{- end }}
     {{- end }}
   {{- end }}
 {{- end }}
 {{- end }}
 
-{{/* A quantity, as the API server writes those that we give it. */}}
-{{- define "chainload.number" -}}
-{{- $unit := regexFind "[A-Za-z]+" . -}}
-{{ mulf (trimSuffix $unit .) (get (dict "" 1 "m" 0.001 "Mi" 1 "Gi" 1024 "Ti" 1048576) $unit) }}
+{{/* Our pods outrank servers, so the scheduler would make their room by preempting one. */}}
+{{- define "chainload.checkRoom" }}
+{{- $taken := dict }}
+{{- $ours := dict }}
+{{- range (lookup "v1" "Pod" "" "").items }}
+  {{- if and .spec.nodeName (not (has .status.phase (list "Succeeded" "Failed"))) }}
+    {{- $request := include "chainload.podRequest" (dict "spec" .spec "kind" $.kind) }}
+    {{- $_ := set $taken .spec.nodeName (add (get $taken .spec.nodeName) $request) }}
+    {{- if and (eq .metadata.namespace $.Release.Namespace) (eq (.spec.serviceAccountName | default "") $.Release.Name) }}
+      {{- $node := .spec.nodeName }}
+      {{- range .spec.containers }}
+        {{- if eq .name "agent" }}{{ $_ := set $ours $node (dig "resources" "requests" $.kind 0 .) }}{{ end }}
+      {{- end }}
+    {{- end }}
+  {{- end }}
+{{- end }}
+{{- $full := list }}
+{{- range (lookup "v1" "Node" "" "").items }}
+  {{- if hasKey $ours .metadata.name }}
+    {{- $free := sub (include "chainload.number" (get .status.allocatable $.kind)) (get $taken .metadata.name) }}
+    {{- /* The last upgrade may not have reached this node's agent. And new pods come before any agent has shrunk. */}}
+    {{- $raised := sub (include "chainload.number" $.wanted) (include "chainload.number" (get $ours .metadata.name)) }}
+    {{- if lt $free (add (max 0 $raised) $.beside) }}{{ $full = append $full .metadata.name }}{{ end }}
+  {{- end }}
+{{- end }}
+{{- with $full }}
+  {{- fail (printf "this needs more %s than is free on %d nodes (%s), which preempts servers there; make room, or set resources.mayPreempt=true" $.kind (len .) (join ", " . | abbrev 200)) }}
+{{- end }}
+{{- end }}
+
+{{/* No less than the scheduler counts. */}}
+{{- define "chainload.podRequest" }}
+{{- $running := 0 }}
+{{- $starting := 0 }}
+{{- $beside := include "chainload.number" (dig "overhead" .kind 0 .spec) }}
+{{- range .spec.containers }}
+  {{- $running = add $running (include "chainload.number" (dig "resources" "requests" $.kind 0 .)) }}
+{{- end }}
+{{- range .spec.initContainers }}
+  {{- $request := include "chainload.number" (dig "resources" "requests" $.kind 0 .) }}
+  {{- if .restartPolicy }}{{ $beside = add $beside $request }}{{ else }}{{ $starting = max $starting $request }}{{ end }}
+{{- end }}
+{{- add $beside (max $running $starting (include "chainload.number" (dig "resources" "requests" .kind 0 .spec))) }}
+{{- end }}
+
+{{/* A quantity, in thousandths. */}}
+{{- define "chainload.number" }}
+{{- $text := toString (. | default 0) }}
+{{- $unit := regexFind "[A-Za-z]*$" $text }}
+{{- $units := dict "m" 1e-3 "" 1 "k" 1e3 "M" 1e6 "G" 1e9 "T" 1e12 "Ki" 0x1p10 "Mi" 0x1p20 "Gi" 0x1p30 "Ti" 0x1p40 }}
+{{- mulf (trimSuffix $unit $text) (get $units $unit) 1000 | int64 }}
 {{- end }}

@@ -109,6 +109,8 @@ spec:
             {{- end }}
           env:
             - { name: NODE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
+            # The pod's own, in case something has lowered it. The tier then takes no memory that is promised to others.
+            - { name: CHAINLOAD_RESERVED_MEMORY, valueFrom: { resourceFieldRef: { resource: requests.memory, divisor: "1" } } }
             {{- if $secrets.registries }}
             - { name: REGISTRY_AUTH_FILE, value: /secrets/registries/.dockerconfigjson }
             {{- end }}
@@ -144,6 +146,8 @@ spec:
             # The agent's default place for the spare copy of its pins.
             - { name: spare, mountPath: /var/lib/chainload/state }
             - { name: config, mountPath: /config, readOnly: true }
+            # Only links, which name the pods that hold leases. The logs to which they lead stay out of sight.
+            - { name: pod-names, mountPath: /var/log/containers, readOnly: true }
             {{- range $use, $name := $secrets }}{{ if $name }}
             - { name: {{ $use }}-secret, mountPath: /secrets/{{ $use }}, readOnly: true }
             {{- end }}{{ end }}
@@ -159,6 +163,7 @@ spec:
         - { name: disk, hostPath: { path: {{ $disk.hostPath }}, type: DirectoryOrCreate } }
         - { name: spare, hostPath: { path: {{ dir $ram.hostPath }}/state/{{ .Release.Name }}, type: DirectoryOrCreate } }
         - { name: config, emptyDir: {} }
+        - { name: pod-names, hostPath: { path: /var/log/containers, type: DirectoryOrCreate } }
         {{- range $use, $name := $secrets }}{{ if $name }}
         - { name: {{ $use }}-secret, secret: { secretName: {{ $name }}, defaultMode: 256 } }
         {{- end }}{{ end }}

@@ -12,7 +12,13 @@ import torch
 from torch.nn.modules.module import register_module_parameter_registration_hook
 from torch.overrides import TorchFunctionMode
 
-SETTERS = torch.Tensor.zero_, torch.Tensor.fill_
+SETTERS = (
+    torch.Tensor.zero_,
+    torch.Tensor.fill_,
+    torch.Tensor.copy_,
+    torch.Tensor.__setitem__,
+    torch.nn.init.constant_,
+)
 
 
 @contextmanager
@@ -35,8 +41,9 @@ class _Watch(TorchFunctionMode):  # type: ignore[misc]
 
     def __torch_function__(self, function: Any, _: object, args: Any = (), kwargs: Any = None) -> Any:
         if function in SETTERS:
+            target = args[0] if args else kwargs["tensor"]
             for it in self._parameters.values():
                 with suppress(RuntimeError, ValueError):  # Not every kind of tensor has a storage.
-                    if it.untyped_storage() is args[0].untyped_storage():
+                    if it.untyped_storage() is target.untyped_storage():
                         it.chainload_has_defaults = True
         return function(*args, **kwargs or {})

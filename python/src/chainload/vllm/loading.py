@@ -5,6 +5,7 @@ The caller must keep the worker from computing until `load_into` has returned, a
 """
 
 import os
+import weakref
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
@@ -47,6 +48,13 @@ def expert_layers(model: Any) -> list[Any]:
     return [it for it in model.modules() if isinstance(it, RoutedExperts)]
 
 
+def is_padded(experts: Any) -> bool:
+    sizes = vars(experts.moe_config)
+    return any(
+        sizes[it] != sizes[f"{it}_unpadded"] for it in ("hidden_dim", "intermediate_size_per_partition")
+    )
+
+
 def _addresses(model: Any) -> set[tuple[str, int]]:
     return {(name, it.data_ptr()) for name, it in model.named_parameters(remove_duplicate=False)}
 
@@ -55,7 +63,7 @@ def _addresses(model: Any) -> set[tuple[str, int]]:
 def _packing(config: Any, model: Any) -> Iterator[None]:
     """Two steps of a start on a CPU that vLLM's reload leaves out. It then answers wrongly, with no error."""
     from vllm.config import set_current_vllm_config
-    from vllm.model_executor.layers.vocab_parallel_embedding import ParallelLMHead
+    from vllm.model_executor.layers.vocab_parallel_embedding import ParallelLMHead, VocabParallelEmbedding
 
     # Experts are left in the checkpoint's layout, which their kernel takes for its own. Each layer is packed
     # as it arrives, since that takes a second for each gigabyte.
@@ -63,6 +71,8 @@ def _packing(config: Any, model: Any) -> Iterator[None]:
         process(layer)
         layer.quant_method.moe_kernel.fused_experts.process_weights_after_loading(layer)
 
+    embeddings = (it for it in model.modules() if type(it) is VocabParallelEmbedding)
+    packed = {it: weakref.ref(it.cpu_linear) for it in embeddings if getattr(it, "cpu_linear", None)}
     with ExitStack() as patches:
         for method in (it.quant_method for it in expert_layers(model)):
             if hasattr(method, "unquantized_backend"):
@@ -71,7 +81,12 @@ def _packing(config: Any, model: Any) -> Iterator[None]:
         yield
     # A tied output layer still multiplies by a packed copy of the old weights.
     uses = Counter(id(it) for _, it in model.named_parameters(remove_duplicate=False))
+    fresh = {id(it.weight): it.cpu_linear for it, old in packed.items() if it.cpu_linear is not old()}
     with set_current_vllm_config(config):
         for layer in model.modules():
             if isinstance(layer, ParallelLMHead) and any(uses[id(it)] > 1 for it in layer.parameters()):
-                layer.quant_method.process_weights_after_loading(layer)
+                # vLLM has just packed the same matrix for the embedding, and that is a tenth of a small load.
+                if multiply := fresh.get(id(getattr(layer, "weight", None))):
+                    layer.cpu_linear = multiply
+                else:
+                    layer.quant_method.process_weights_after_loading(layer)

@@ -7,7 +7,7 @@ import platform
 from typing import Any
 
 from .cache_key import may_freeze_weights
-from .loading import expert_layers
+from .loading import expert_layers, is_padded
 
 # `tests/engines/cases.py` has an engine with each of these, which the tests compare with a plain start.
 # Weights last brought a compiled engine's first token from 78 s after the last byte to 0.3. It is off for any
@@ -61,7 +61,7 @@ def traits_of(config: Any, model: Any) -> list[str]:
         for layer in expert_layers(model):
             kernel, size = layer.quant_method.experts_cls, layer.moe_config.intermediate_size_per_partition
             traits[f"the kernel {kernel.__name__}"] = True
-            if size % EXPERT_ALIGNMENT:
+            if size % EXPERT_ALIGNMENT or is_padded(layer):
                 traits["experts that are padded for their kernel"] = True
     return [trait for trait, applies in traits.items() if applies] + unprovable(config)
 

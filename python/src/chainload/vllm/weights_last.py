@@ -14,7 +14,7 @@ from unittest.mock import patch
 
 from .._version import Version
 from . import front_end, order
-from .loading import load_into, prepare_for_loads
+from .loading import expert_layers, is_padded, load_into, prepare_for_loads
 from .traits import unprovable
 
 log = logging.getLogger("vllm.chainload")
@@ -79,9 +79,14 @@ def _fill_with_placeholders(model: Any) -> None:
 
     pattern = torch.empty(PATTERN_ITEMS, dtype=torch.float32, device="cpu")
     pattern.uniform_(-PLACEHOLDER_BOUND, PLACEHOLDER_BOUND, generator=torch.Generator().manual_seed(0))
-    for _, _, it in stored_parameters(model):
-        values = pattern.to(it.device, it.dtype).repeat(it.numel() // PATTERN_ITEMS + 1)
-        it.data.copy_(values[: it.numel()].view(it.shape))
+    # No load writes to their padding, so a placeholder there could stay for good.
+    padded = set(filter(is_padded, expert_layers(model)))
+    for layer, _, it in stored_parameters(model):
+        if layer in padded:
+            it.data.zero_()
+        else:
+            values = pattern.to(it.device, it.dtype).repeat(it.numel() // PATTERN_ITEMS + 1)
+            it.data.copy_(values[: it.numel()].view(it.shape))
 
 
 def _load_after_warm_up(wrapper: Any, version: Version) -> None:

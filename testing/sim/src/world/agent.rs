@@ -302,6 +302,8 @@ impl World<'_> {
         let lending = self.count_lending(host);
         self.hosts[host].meter.note_lending(lending, self.agenda.now);
         let agent = &mut self.hosts[host];
+        let ran = self.report.traffic[host].cpu.div_f64(self.scenario.fleet.cores.unwrap_or(1.0));
+        agent.meter.note_cpu(|| [ran, Time::ZERO], self.agenda.now);
         agent.meter.note_arrived(agent.arrived_bytes, self.agenda.now);
         let node = &agent.copies[model].transfer.as_ref().expect("the node is awake").node;
         node.consult(&mut agent.meter, self.manifests[model].digest(), self.agenda.now)

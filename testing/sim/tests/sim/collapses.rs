@@ -73,10 +73,9 @@ fn a_rack_does_not_go_back_to_a_collapsed_planner() {
     });
 }
 
-/// No junior can have most of a rack of two, so none is kept.
 #[test]
-fn a_rack_of_two_does_not_always_go_back_to_a_collapsed_planner() {
-    fails_at_most((3, 8), "P5", "s in [2, 2]", || assert_prompt(&ALL[5..], Who::All, holder));
+fn a_rack_of_two_does_not_go_back_to_a_collapsed_planner() {
+    fails_at_most((0, 8), "P5", "s in [2, 2]", || assert_prompt(&ALL[5..], Who::All, holder));
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! A region comes back with many versions at once, and planning takes time.
 
-use chainload_sim::{Fault, Fleet, Model, Report, Scenario, Step, Who, run};
+use chainload_sim::{Cut, Fault, Fleet, Model, Report, Scenario, Step, Who, run};
 
-use crate::{LOAD_ALL, for_seconds, load, play, racks};
+use crate::{LOAD_ALL, for_good, for_seconds, load, play, racks};
 
 fn model(kb: u64) -> Model {
     Model { bytes: kb * 1000, files: 8, chunk_bytes: 32 << 10 }
@@ -58,6 +58,34 @@ fn an_idle_holder_is_found_among_many_who_are_never_summoned() {
     for report in play(scenario) {
         // The two, their planners, and the fleet's.
         assert!(report.storage_copies == 0.0 && report.notes["Domain election"] <= 5, "{report}");
+    }
+}
+
+/// Hosts 10 to 23 each hold this share of a small version.
+fn held_widely(share: f64) -> Scenario {
+    let scenario = Scenario { models: vec![model(300)], ..region(vec![1; 24]) };
+    scenario.at(0.0, Step::Hold(Who::Hosts((10..24).collect()), 0, share))
+}
+
+#[test]
+fn a_latecomer_has_only_one_of_many_holders_summoned() {
+    let scenario = (0..10).fold(held_widely(1.0), |it, host| it.at(1.0 + 5.0 * host as f64, load(host)));
+    for report in play(scenario) {
+        // Its own rack, a holder's, and the planner's. The first may come before the lists.
+        assert!(report.storage_copies == 0.0 && report.notes["Fleet election"] <= 10 * 3 + 5, "{report}");
+    }
+}
+
+#[test]
+fn holders_are_summoned_until_one_can_supply_the_version() {
+    let others = || Who::Hosts((11..24).collect());
+    let faults = [Fault::Freeze, Fault::Crash, Fault::Cut(Cut::Both)];
+    let struck = faults.map(|it| held_widely(1.0).at(1.0, load(1)).at(5.99, for_good(others(), it)));
+    let partial = held_widely(0.1).at(0.0, Step::Hold(Who::Host(9), 0, 1.0));
+    for scenario in struck.into_iter().chain([partial]) {
+        for report in play(scenario.at(6.0, load(0))) {
+            assert!(report.storage_copies == 0.0 && report.slowest(false) < 5.0, "{report}");
+        }
     }
 }
 

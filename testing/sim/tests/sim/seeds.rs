@@ -231,7 +231,13 @@ fn loads_of_a_bad_source_behind_a_slow_uplink_can_end_within_a_minute() {
 /// In about a third of the orders, the faults leave one host 6 KB/s for three versions.
 #[test]
 fn three_loads_on_a_crawling_link_can_end() {
-    fails_at_most((5, 32), "P12", "promise 4", || assert_pass(&[(Family::Uneven, 3303)]));
+    fails_at_most((0, 32), "P12", "promise 4", || assert_pass(&[(Family::Uneven, 3303)]));
+}
+
+/// The fleet's planner has no etcd, and summons a node that has since lost its seat.
+#[test]
+fn a_domain_answers_for_a_member_that_is_summoned_by_an_old_list_of_seats() {
+    (0..8).for_each(|order| assert_pass_in_order(Family::Parts, 2461, order));
 }
 
 #[test]
@@ -257,11 +263,15 @@ fn seeds_that_once_failed_pass() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for family in Family::ALL {
-        for seed in 0..20 {
-            assert_eq!(run(&family.draw(seed), false), run(&family.draw(seed), false));
+    std::thread::scope(|scope| {
+        for family in Family::ALL {
+            scope.spawn(move || {
+                for seed in 0..20 {
+                    assert_eq!(run(&family.draw(seed), false), run(&family.draw(seed), false));
+                }
+            });
         }
-    }
+    });
 }
 
 #[test]

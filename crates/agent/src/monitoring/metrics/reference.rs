@@ -17,7 +17,7 @@ const OPENING: &str =
 # Metrics
 
 An agent with `--metrics-listen` serves these at `/metrics`. Many series appear only at their first event.
-[Operating](../operating.md#metrics-health-and-logs) says which to watch.
+[Operating](../guides/operating.md#metrics-health-and-logs) says which to watch.
 
 | metric | type | labels | meaning |
 | --- | --- | --- | --- |

@@ -5,6 +5,7 @@ mod collapse;
 pub mod entry;
 mod manifest_scheduler;
 mod roll_call;
+mod suppliers;
 mod verdicts;
 
 use std::{
@@ -68,6 +69,10 @@ pub struct Roster {
     /// Reads that followers have called late, until the planner takes them.
     pub late: Vec<(Addr, ChunkSet)>,
     pub roll_call: RollCall,
+    /// See [`suppliers`].
+    pub is_anyone_spared: bool,
+    /// Since when some follower has always needed a supplier.
+    needy_since: Option<Time>,
     manifest_scheduler: ManifestScheduler,
     /// Something that plans depend on has changed.
     pub is_dirty: bool,
@@ -127,6 +132,7 @@ impl Roster {
     /// Whether we know what everyone holds. One who comes after the roll call may bring anything.
     pub fn is_whole(&self, lines: &Lines) -> bool {
         self.roll_call.is_complete()
+            && !self.is_anyone_spared
             && self.roll_call.missing(lines).all(|addr| self.entries.contains_key(&addr))
     }
 
@@ -257,7 +263,10 @@ impl Roster {
         };
         let expected = self.roll_call.poll_expected(known, lines);
         let absent = expected.iter().chain(self.entries.keys()).filter(is_absent);
-        let absent = absent.map(|addr| (*addr, self.entries.contains_key(addr))).collect();
+        let mut absent = absent.map(|addr| (*addr, self.entries.contains_key(addr))).collect();
+        if self.level == Level::Fleet && lines.is_large_fleet {
+            self.spare(&mut absent, lines);
+        }
         let detour = self.present().find_map(|entry| entry.state.detour);
         // Few know every seat. But a domain that follows us, though we have none, goes by an old list.
         let is_stale =

@@ -116,6 +116,23 @@ impl RollCall {
         self.replies.keys().chain(&self.recruits).copied().chain(me).collect()
     }
 
+    /// Whether it has listed the version, and nothing else calls for a summons.
+    pub fn is_uncalled(&self, addr: Addr) -> bool {
+        self.replies.get(&addr).is_some_and(|reply| reply.is_involved)
+            && !self.recruits.contains(&addr)
+            && self.absent.get(&addr).is_none_or(|call| call.conn.is_none())
+    }
+
+    pub fn is_prompt(&self, addr: Addr) -> bool {
+        self.replies.get(&addr).is_some_and(|reply| reply.answer == Answer::Prompt)
+    }
+
+    /// Whether it may still join in good time, if it has been summoned.
+    pub fn is_coming(&self, addr: Addr, lines: &Lines) -> Option<bool> {
+        let call = self.absent.get(&addr).filter(|call| call.conn.is_some())?;
+        Some(call.is_present != Some(false) && lines.waited_for_answer(call.first_at) <= ANSWER)
+    }
+
     pub fn absent(&self) -> impl Iterator<Item = Addr> {
         self.absent.keys().copied()
     }

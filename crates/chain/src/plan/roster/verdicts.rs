@@ -41,6 +41,8 @@ impl Roster {
         // Its word may be waiting for our thread.
         let grace = if lines.may_be_busy(self.level) { DEAD } else { ANSWER - BEAT };
         self.is_shared = lines.may_be_busy(self.level);
+        // Hundreds of small versions would otherwise add up to tens of thousands of beats a second.
+        let beat = if self.is_shared { beat.max(IDLE_BEAT) } else { beat };
         let mut departed = Vec::new();
         for entry in self.entries.values_mut() {
             entry.heard = lines.heard(entry.conn).filter(|_| !entry.is_closed).unwrap_or(entry.heard);
@@ -100,9 +102,11 @@ impl Roster {
                 changed.push((entry.addr, proof));
             }
             let is_bystander = entry.state.want == Want::Nothing && entry.have.is_empty();
+            // Beats that wait seconds in a queue tell nothing, and can take half of a link that crawls.
+            let is_queued = lines.round_trip_of(entry.conn) > DEAD;
             lines.set_beat(
                 entry.conn,
-                if is_bystander || entry.is_closed { beat.max(IDLE_BEAT) } else { beat },
+                if is_bystander || entry.is_closed || is_queued { beat.max(IDLE_BEAT) } else { beat },
             );
         }
         // The last able loader was probably held up by the one that has just been judged.

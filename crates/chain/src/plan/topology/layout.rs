@@ -183,7 +183,11 @@ fn add(feeds: &mut Vec<Feed>, feed: Feed) -> bool {
         return false;
     }
     match feeds.iter_mut().find(|known| known.from == feed.from) {
-        Some(known) if known.rank == feed.rank => known.lane = known.lane.span(feed.lane),
+        Some(known) if known.rank == feed.rank => {
+            known.lane = known.lane.span(feed.lane);
+            // A slow node may be one of few in its class, though one of many in the ring that all share.
+            known.is_meshed |= feed.is_meshed;
+        }
         Some(_) => return false,
         None => feeds.push(feed),
     }

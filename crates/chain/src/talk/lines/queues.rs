@@ -89,6 +89,11 @@ impl Lines {
         self.now < self.swamped_until
     }
 
+    /// The same by the rate that it has now, so that it also holds for a link that has fallen.
+    pub fn is_full(&self) -> bool {
+        self.is_swamped() || (self.is_jammed && self.now < self.clogged_until)
+    }
+
     /// Such a link's jam ends with each chunk that lands, since that is its full rate, and begins again with the next.
     pub fn was_lately_swamped(&self) -> bool {
         !self.swamped_until.is_zero() && self.now < self.swamped_until + PENALTY
@@ -99,11 +104,17 @@ impl Lines {
         let is_queued =
             |conn: &Conn| conn.liveness.is_near() == Some(true) && conn.liveness.round_trip() > Some(BEAT);
         let is_theirs = || self.conns.values().any(|conn| conn.peer == Some(addr) && is_queued(conn));
-        self.silence(addr).is_none() && (self.is_swamped() || is_theirs())
+        self.silence(addr).is_none() && (self.is_full() || is_theirs())
     }
 
     pub fn is_far(&self, id: ConnId) -> bool {
         self.conns.get(&id).is_some_and(|conn| conn.liveness.is_near() == Some(false))
+    }
+
+    pub fn was_always_far(&self, addr: Addr) -> bool {
+        let lines = self.conns.values().filter(|conn| conn.peer == Some(addr));
+        let known = self.distances.get(&addr).copied().filter(|&it| it != Time::MAX);
+        lines.filter_map(|conn| conn.liveness.least()).chain(known).min() > Some(FAR)
     }
 
     /// Whether we trade chunks with a peer that is [`FAR`].

@@ -7,9 +7,12 @@ use std::{
 
 use chainload_client::{
     Client, Error,
+    history::unix_seconds,
+    protocol::MAX_USES,
     status::{FleetStatus, NodeStatus, Targets},
 };
 use chainload_model::{Digest, ModelRef};
+use chainload_store::Verdict;
 
 #[derive(Default)]
 pub struct Uses {
@@ -19,14 +22,18 @@ pub struct Uses {
 }
 
 impl Uses {
-    /// A batch job, an adapter or a compile cache has its lease too briefly to be seen. So one of those that are `due` to
-    /// be freed also counts if it was loaded `lately`.
-    pub fn find(client: &Client, due: &[&ModelRef], lately: Duration) -> Result<Self, Error> {
+    /// A batch job, an adapter or a compile cache has its lease too briefly to be seen. So a version that the `plan` would
+    /// not keep also counts if it was asked for within the `grace`, or since it was retired.
+    pub fn find(client: &Client, plan: &[Verdict], grace: Duration) -> Result<Self, Error> {
         let (everyone, mut uses) = (Targets::default(), Self::default());
-        for name in BTreeSet::from_iter(due.iter().map(|it| &it.name)) {
-            let fleet = client.history(&everyone, Some(name.clone()))?;
-            let loaded = BTreeSet::from_iter(fleet.nodes.iter().flat_map(|it| loaded(it, lately)));
-            uses.versions.extend(due.iter().map(|it| it.digest).filter(|it| loaded.contains(it)));
+        let doubted = Vec::from_iter(plan.iter().filter(|it| !it.fate.is_kept()).map(|it| &it.version));
+        for versions in doubted.chunks(MAX_USES) {
+            // A record has only the second in which it was retired.
+            let since = |retired: u64| unix_seconds() - retired as f64 - 1.0;
+            let seconds = |retired: Option<u64>| retired.map_or(0.0, since).max(grace.as_secs_f64());
+            let asked = versions.iter().map(|it| (it.model.digest, seconds(it.record.retired_unix_seconds)));
+            let fleet = client.uses(&Vec::from_iter(asked))?;
+            uses.versions.extend(fleet.nodes.iter().flat_map(|it| &it.history).flat_map(|it| &it.used));
             uses.add(fleet);
         }
         // In this order, since a load ends in a lease.
@@ -51,12 +58,4 @@ impl Uses {
 fn in_use(node: &NodeStatus) -> impl Iterator<Item = &ModelRef> {
     let held = node.versions.iter().filter(|it| it.leased || it.pinned).map(|it| &it.model);
     held.chain(node.loads.iter().map(|it| &it.model)).chain(node.servers.iter().map(|it| &it.model))
-}
-
-/// By the node's own clock.
-fn loaded(node: &NodeStatus, lately: Duration) -> impl Iterator<Item = Digest> {
-    node.history.iter().flat_map(move |history| {
-        let since = history.now_unix_seconds - lately.as_secs_f64();
-        history.loads.iter().filter(move |it| it.asked_unix_seconds > since).map(|it| it.model.digest)
-    })
 }

@@ -71,7 +71,9 @@ fn those_looks_share_one_allowance_beyond_the_timeout() -> Result<()> {
     let host = Host::new()?;
     let (cache, model) = (host.publish("a", &[CHUNK])?, host.publish("b", &[CHUNK])?);
     let _agent = host.agent(&[])?;
-    host.load(&cache).and_then(|_| host.load(&model))?;
+    let dir = host.load(&cache).and_then(|_| host.load(&model))?;
+    // Or else `run` would prove the model by itself.
+    File::options().write(true).truncate(true).open(dir.canonicalize()?.with_file_name("record"))?;
     // Passes on the requests for the two versions, and answers no other.
     let (listener, agent) = (UnixListener::bind(host.path("between"))?, host.path("home/socket"));
     let (note, first_unanswered) = mpsc::channel();

@@ -98,7 +98,7 @@ fn a_config_file_that_names_another_is_refused() -> Result<()> {
 
 #[test]
 fn the_quickstarts_agents_start_with_any_umask() -> Result<()> {
-    let page = include_str!("../../../../../docs/quickstart.md");
+    let page = include_str!("../../../../../docs/start/quickstart.md");
     let (_, section) = page.split_once("## Start four agents").unwrap();
     let commands = section.split("```").nth(1).unwrap().trim_start_matches("sh");
     for umask in ["002", "000", "077"] {

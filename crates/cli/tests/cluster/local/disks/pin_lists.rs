@@ -132,6 +132,35 @@ fn machines_that_share_a_state_folder_and_a_socket_path_do_not_undo_each_others_
 }
 
 #[test]
+fn containers_with_one_machine_id_and_one_state_folder_lose_no_pin() -> Result<()> {
+    if !chainload_abilities::can_mount() {
+        return Ok(());
+    }
+    for card in ["none", "device"] {
+        let host = Host::new()?;
+        let boot = |name: &str| {
+            let script = r#"hostname $1 && mkdir -p net/eth0/$2 && echo $1 >net/eth0/address &&
+                mount --bind net /sys/class/net && exec "$0" agent --state-dir home/state"#;
+            let mut agent = host.program(None, "unshare");
+            agent.args(["--mount", "--uts", "sh", "-c", script, crate::BINARY, name, card]);
+            host.start(agent, "home/socket")
+        };
+        // With no card, the second may as well be the first, made anew.
+        let (model, inherits) = (host.publish("m", &[CHUNK])?, card == "none");
+        for (name, was_pinned, command) in
+            [("one", false, "pin"), ("two", inherits, "unpin"), ("one", true, "pin"), ("two", false, "pin")]
+        {
+            let agent = boot(name)?;
+            host.load(&model)?;
+            assert_eq!(is_pinned(&host, &model), was_pinned, "on {name}, with {card}");
+            host.must(&[command, &model])?;
+            host.power_off(agent)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn a_disk_that_comes_back_old_brings_no_evicted_copy() -> Result<()> {
     let host = Host::new()?;
     let (model, agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);

@@ -1,0 +1,72 @@
+//! Which of a replica's readers must be told that they cannot go on, and why.
+
+use std::io;
+
+use chainload_model::{ChunkId, Part};
+
+use super::{
+    files::{is_own, stat},
+    readers_view::{Flaw, find_plain_flaw},
+    replica::Replica,
+    tracking::Observed,
+};
+
+impl Replica {
+    /// Readies a file to be hashed. That takes one of the wrong shape from its readers, so they are told.
+    pub(crate) fn observe_afresh(&self, file: usize) -> io::Result<Option<Observed>> {
+        let was_shown = self.holds_file(file) && self.folders.is_in_model(file);
+        let look = || {
+            if was_shown
+                && let Ok(Some(flaw)) = find_plain_flaw(&self.manifest, file, &self.folders.in_model(file))
+            {
+                self.tell_readers(file, flaw);
+            }
+        };
+        look();
+        let observed = self.model_dir.observe_afresh(file);
+        look();
+        observed
+    }
+
+    /// Tells everyone who has a lease on the file now that they must not go on.
+    pub(crate) fn tell_readers(&self, file: usize, flaw: Flaw) {
+        self.tell(|part| part.uses(&self.manifest, file), file, flaw);
+    }
+
+    /// They have a chunk whether or not its file is whole.
+    pub(super) fn tell_readers_of_ranges(&self, id: ChunkId) {
+        let file = self.manifest.chunk(id).file;
+        let has_it = |part: &Part| part.chunks().contains(id) && part.place_of(file).is_none();
+        self.tell(has_it, file, Flaw::Changed(id));
+    }
+
+    fn tell(&self, is_hit: impl Fn(&Part) -> bool, file: usize, flaw: Flaw) {
+        let cause = format!("{} {flaw}", self.manifest.files()[file].path);
+        let hit = self.part_folders().filter(|folder| is_hit(&folder.part));
+        let readers: usize = hit.map(|folder| folder.leases().spoil(&cause)).sum();
+        if readers > 0 {
+            tracing::error!(model = %self.model().short(), readers, cause, "ending the readers of a spoilt copy");
+        }
+    }
+
+    /// The same for a chunk that is about to be forgotten, if they may have had it.
+    pub(crate) fn tell_readers_of_rot(&self, id: ChunkId) {
+        self.flaw_for_readers(id).inspect(|&flaw| self.tell_readers(self.manifest.chunk(id).file, flaw));
+    }
+
+    /// What readers would see of a chunk that is about to be forgotten. They keep a file that root has given away,
+    /// and the sentinel hashes that.
+    pub(super) fn flaw_for_readers(&self, id: ChunkId) -> Option<Flaw> {
+        let file = self.manifest.chunk(id).file;
+        let may_have_had_it = || self.folders.is_in_model(file) || self.is_lost_since_last_agent(file);
+        (self.holds_file(file) && may_have_had_it()).then_some(())?;
+        let place = self.folders.in_model(file);
+        let is_given_away = stat(&place).is_ok_and(|found| !is_own(&found));
+        let plain = find_plain_flaw(&self.manifest, file, &place).ok().flatten();
+        plain.or((!is_given_away).then_some(Flaw::Changed(id)))
+    }
+
+    fn is_lost_since_last_agent(&self, file: usize) -> bool {
+        !*self.is_created.lock() && stat(&self.folders.in_filling(file)).is_err()
+    }
+}

@@ -1,0 +1,198 @@
+//! A trunk is one connection that carries the lines of many versions, from the agent that made it to one peer.
+//!
+//! A planner of 500 versions then has a handshake for each rack, and not for each version in each rack. What its
+//! sessions say to one rack at one time also shares a packet. A trunk knows nothing of what its lines say.
+
+mod calls;
+mod strand;
+
+use std::{
+    collections::HashMap,
+    io,
+    net::IpAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use chainload_model::Digest;
+use chainload_wire::{Connection, ReadHalf, WriteHalf, frame};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::{AsyncWriteExt, BufReader},
+    sync::{mpsc, watch},
+    time::sleep,
+};
+
+pub use self::{
+    calls::Trunks,
+    strand::{Strand, StrandWriter},
+};
+use crate::{
+    Shared,
+    peers::allowance::{Share, Use},
+    session::{
+        self,
+        control::{Carrier, MAX_BACKLOG, OVERHEAD_BYTES, PAUSE},
+        input::Backlog,
+    },
+};
+
+/// A line has one piece in the queue at a time, so a long message holds up the other lines by no more than this.
+pub const PIECE_BYTES: usize = 8 << 10;
+const MAX_FRAME_BYTES: usize = 128;
+/// Reading pauses after every [`MAX_BACKLOG`] frames, and a new line counts as this many. That allows 6,400 a second.
+const FRAMES_PER_OPEN: usize = 32;
+
+/// Only the agent that made the trunk opens lines, and it uses no number twice.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Frame {
+    /// Does this trunk still get through?
+    Check(u64),
+    /// Answers that check, and all before it.
+    Checked(u64),
+    Open(u64, Digest),
+    /// So many of the line's bytes follow.
+    Piece(u64, u16),
+    /// Ends both directions. What was sent before still arrives.
+    Close(u64),
+}
+
+/// A frame, and a piece's bytes with its line's turn.
+type Unsent = (Frame, Option<(Vec<u8>, Share)>, Backlog);
+type Unread = (Vec<u8>, Share);
+
+struct Trunk {
+    /// It closes when the trunk has ended.
+    outbox: mpsc::UnboundedSender<Unsent>,
+    backlog: Backlog,
+    lines: Mutex<HashMap<u64, mpsc::UnboundedSender<Unread>>>,
+    /// Counts lines and our checks, and so gives them their numbers.
+    uses: AtomicU64,
+    checked: watch::Sender<u64>,
+}
+
+/// Carries a trunk that a peer has made, until it ends.
+pub async fn serve(connection: Connection, shared: Arc<Shared>) -> io::Result<()> {
+    let (trunk, queued) = Trunk::new();
+    trunk.carry(connection, queued, End::Listener, shared).await
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum End {
+    Caller,
+    Listener,
+}
+
+impl Trunk {
+    fn new() -> (Arc<Self>, mpsc::UnboundedReceiver<Unsent>) {
+        let (outbox, queued) = mpsc::unbounded_channel();
+        let (backlog, lines, uses, checked) = Default::default();
+        (Arc::new(Self { outbox, backlog, lines, uses, checked }), queued)
+    }
+
+    fn next_number(&self) -> u64 {
+        self.uses.fetch_add(1, Relaxed) + 1
+    }
+
+    fn say(&self, frame: Frame) {
+        _ = self.outbox.send((frame, None, self.backlog.clone()));
+    }
+
+    async fn carry(
+        self: Arc<Self>,
+        mut connection: Connection,
+        queued: mpsc::UnboundedReceiver<Unsent>,
+        end: End,
+        shared: Arc<Shared>,
+    ) -> io::Result<()> {
+        let peer = connection.tcp().peer_addr();
+        let (reader, writer) = connection.split();
+        // Their last words count even if ours no longer get through.
+        let outcome = tokio::select! {
+            ended = async { self.listen(reader, peer?.ip(), end, &shared).await } => ended,
+            never = async { _ = speak(writer, queued).await; std::future::pending().await } => never,
+            () = self.until_idle(end) => Ok(()),
+        };
+        self.lines.lock().clear();
+        outcome
+    }
+
+    /// It never waits for one line. One that is too far behind in reading is closed.
+    async fn listen(
+        self: &Arc<Self>,
+        reader: ReadHalf<'_>,
+        peer: IpAddr,
+        end: End,
+        shared: &Arc<Shared>,
+    ) -> io::Result<()> {
+        let unread = shared.allowances.at(peer, Use::UnreadBytes);
+        let (mut reader, mut frames) = (BufReader::with_capacity(2048, reader), 0);
+        loop {
+            match frame::read(&mut reader, MAX_FRAME_BYTES).await? {
+                Frame::Check(number) => self.say(Frame::Checked(number)),
+                Frame::Checked(number) => _ = self.checked.send_replace(number),
+                Frame::Open(number, _) if end == End::Caller || self.lines.lock().contains_key(&number) => {
+                    return Err(io::ErrorKind::InvalidData.into());
+                }
+                Frame::Open(number, version) => {
+                    frames += FRAMES_PER_OPEN;
+                    let carrier = Carrier::Shared(Strand::new(self.clone(), number));
+                    self.next_number();
+                    if let Ok(open) = shared.allowances.at(peer, Use::Connections).try_one() {
+                        _ = session::accept(shared, version, peer, carrier, open);
+                    }
+                }
+                Frame::Piece(number, len) => {
+                    let bytes = frame::read_body(&mut reader, len.into()).await?;
+                    let (mut lines, room) =
+                        (self.lines.lock(), unread.try_take((bytes.capacity() + OVERHEAD_BYTES) as u32));
+                    match lines.get(&number).zip(room.ok()) {
+                        Some((line, room)) => _ = line.send((bytes, room)),
+                        None => _ = lines.remove(&number),
+                    }
+                }
+                Frame::Close(number) => _ = self.lines.lock().remove(&number),
+            }
+            frames += 1;
+            // A peer that does not read earns no more answers.
+            while frames >= MAX_BACKLOG
+                || Arc::strong_count(&self.backlog) >= MAX_BACKLOG + self.lines.lock().len()
+            {
+                frames = 0;
+                sleep(PAUSE).await;
+            }
+        }
+    }
+
+    /// The caller hangs up first, so that no line is opened on a trunk that the listener is closing.
+    async fn until_idle(&self, end: End) {
+        let mut unused_since = None;
+        loop {
+            sleep(Duration::from_secs(if end == End::Caller { 5 } else { 30 })).await;
+            let uses = self.lines.lock().is_empty().then(|| self.uses.load(Relaxed));
+            if uses.is_some() && uses == unused_since {
+                return;
+            }
+            unused_since = uses;
+        }
+    }
+}
+
+async fn speak(mut writer: WriteHalf<'_>, mut queued: mpsc::UnboundedReceiver<Unsent>) -> io::Result<()> {
+    let mut batch = Vec::new();
+    while queued.recv_many(&mut batch, 256).await > 0 {
+        let mut bytes = Vec::new();
+        for (frame, piece, _) in &batch {
+            frame::encode(frame, &mut bytes);
+            piece.iter().for_each(|(piece, _)| bytes.extend_from_slice(piece));
+        }
+        writer.write_all(&bytes).await?;
+        writer.flush().await?;
+        batch.clear();
+    }
+    Ok(())
+}

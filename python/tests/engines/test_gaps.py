@@ -1,0 +1,136 @@
+"""Engines that never take their weights last serve a whole checkpoint, and none that lacks a tensor."""
+
+import base64
+import io
+import json
+import re
+from contextlib import ExitStack, suppress
+from urllib.request import Request, urlopen
+
+import pytest
+import torch
+import transformers
+from cases import SIZES, saved, small, tokenizer, trained, without
+from PIL import Image
+from server import FIRST, OUR_MODULES, Server
+
+pytestmark = pytest.mark.timeout(1800)
+
+TEXT = "/v1/completions", {"prompt": [5, 6, 7], "temperature": 0, "max_tokens": 8, "logprobs": 0}
+GUESSING = {"method": "draft_model", "model": "{draft}", "num_speculative_tokens": 2}
+
+
+def with_eyes():
+    words = tokenizer(900)
+    names = "vision_start", "vision_end", "image_pad", "video_pad"
+    words.add_special_tokens({"additional_special_tokens": [f"<|{it}|>" for it in names]})
+    ids = {f"{it.removesuffix('_pad')}_token_id": words.convert_tokens_to_ids(f"<|{it}|>") for it in names}
+    rope = {"rope_type": "default", "rope_theta": 1e4, "mrope_section": [8, 12, 12]}
+    eyes = {"depth": 2, "embed_dim": 128, "num_heads": 2, "hidden_size": SIZES["hidden_size"]}
+    config = transformers.Qwen2VLConfig(
+        text_config=SIZES | {"rope_parameters": rope}, vision_config=eyes, **ids
+    )
+    processor = transformers.Qwen2VLProcessor(
+        transformers.Qwen2VLImageProcessor(max_pixels=112 * 112),
+        words,
+        transformers.Qwen2VLVideoProcessor(),
+        chat_template="<|vision_start|><|image_pad|><|vision_end|>What is it?",
+    )
+    return saved(transformers.Qwen2VLForConditionalGeneration(config).to(torch.bfloat16), processor, "1MB")
+
+
+def about_a_picture():
+    Image.new("RGB", (56, 56), "red").save(picture := io.BytesIO(), "PNG")
+    url = "data:image/png;base64," + base64.b64encode(picture.getvalue()).decode()
+    message = {"role": "user", "content": [{"type": "image_url", "image_url": {"url": url}}]}
+    return "/v1/chat/completions", {
+        "messages": [message],
+        "temperature": 0,
+        "max_tokens": 4,
+        "logprobs": True,
+    }
+
+
+# The model, the engine's flags, a question, and a tensor that it needs.
+KINDS = {
+    "pooling": (
+        lambda: without(small("llama"), "lm_head.weight"),
+        ["--runner=pooling", "--worker-extension-cls=spare.Worker"],
+        ("/v1/embeddings", {"input": [5, 6, 7]}),
+        "model.layers.1.self_attn.k_proj.weight",
+    ),
+    "multimodal": (
+        with_eyes,
+        ["--limit-mm-per-prompt.video=0"],
+        about_a_picture(),
+        "visual.blocks.1.mlp.fc2.weight",
+    ),
+    "drafted": (
+        lambda: small("llama"),
+        [f"--speculative-config.{name}={it}" for name, it in GUESSING.items()],
+        TEXT,
+        "model.layers.1.mlp.up_proj.weight",
+    ),
+    "padded experts": (
+        lambda: small("qwen3_moe", moe_intermediate_size=96),
+        ["--worker-extension-cls=padded.Worker"],
+        TEXT,
+        "model.layers.1.mlp.experts.2.up_proj.weight",
+    ),
+}
+
+
+def answer_of(server, path, question):
+    """`None` if the server ends without one."""
+    url, headers = f"http://127.0.0.1:{server.port}{path}", {"Content-Type": "application/json"}
+    with suppress(AssertionError):
+        while True:
+            with suppress(OSError), urlopen(Request(url, json.dumps(question).encode(), headers)) as reply:
+                found = json.load(reply)
+                return found.get("choices") or found["data"]
+            server.pause()
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_whole_checkpoint_answers_as_without_the_plug_in(gates, cluster, held, kind):
+    make, flags, question, _ = KINDS[kind]
+    ref, draft = cluster.publish("m", trained(make(), 1)), publish_draft(cluster)
+    agent, stranger = cluster.add_agent(store=held.url), cluster.add_agent(registry_dir=cluster.dir / "other")
+    with ExitStack() as stack:
+        early, split, plain = (
+            stack.enter_context(Server(node, ref, [draft, *own], flags=flags, variables=OUR_MODULES | more))
+            for node, own, more in [
+                (agent, ["--early"], {}),
+                (stranger, ["--split"], {}),
+                (stranger, [], {"VLLM_PLUGINS": ""}),
+            ]
+        )
+        early.await_line(FIRST)
+        held.release_all()
+        assert answer_of(early, *question) == answer_of(split, *question) == answer_of(plain, *question)
+        assert plain.is_healthy()
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_one_that_lacks_a_tensor_gives_no_answer(cluster, kind):
+    make, flags, question, tensor = KINDS[kind]
+    ref, draft = cluster.publish("m", without(make(), tensor)), publish_draft(cluster)
+    with Server(cluster.add_agent(), ref, [draft], flags=flags, variables=OUR_MODULES) as server:
+        assert answer_of(server, *question) is None
+        assert "the checkpoint leaves all or part of" in server.log()
+
+
+def test_one_that_was_saved_without_its_tower_still_serves_text(cluster):
+    files = with_eyes()
+    # vLLM misses the norms by itself, unless the model is quantised.
+    for name in json.loads(files["model.safetensors.index.json"])["weight_map"]:
+        if re.match(r"visual\..*(attn|mlp)", name):
+            files = without(files, name)
+    with Server(cluster.add_agent(), cluster.publish("m", files), flags=KINDS["multimodal"][1]) as server:
+        assert answer_of(server, *TEXT) and "has none of visual" in server.log()
+
+
+def publish_draft(cluster):
+    """It lacks a tensor, which can cost only time."""
+    files = without(small("llama"), "model.layers.0.self_attn.k_proj.weight")
+    return f"--with=draft={cluster.publish('draft', files)}"
