@@ -76,6 +76,7 @@ impl Reporter {
                 .disk_advice()
                 .or_else(|| self.relay.lacking_lender())
                 .or_else(|| self.loader.slow_disk.advice()),
+            cannot_vouch: self.cache.manage().cannot_vouch(),
         }
     }
 
@@ -112,7 +113,9 @@ impl Reporter {
     /// Without its loads, which are most of a busy node's status.
     async fn status_with_versions(&self) -> NodeStatus {
         self.cache.untie_dead_readers().await;
-        NodeStatus { loads: Vec::new(), versions: describe(self.cache.manage().versions()), ..self.status() }
+        // In this order, or a list of pins that came back in between would be vouched for and not shown.
+        let status = self.status();
+        NodeStatus { loads: Vec::new(), versions: describe(self.cache.manage().versions()), ..status }
     }
 }
 

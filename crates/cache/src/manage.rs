@@ -100,6 +100,23 @@ impl Manager {
         self.pins.trouble()
     }
 
+    /// Why the node may have pins, leases or copies that a later call of [`Self::versions`] leaves out.
+    pub fn cannot_vouch(&self) -> Option<String> {
+        if let Some(trouble) = self.pins_trouble() {
+            return Some(trouble.to_string());
+        }
+        if let Some(cause) = self.disk_trouble() {
+            return Some(format!("its disk tier is off ({cause}); mend the disk, and restart the agent"));
+        }
+        self.pins.hold_in(&mut self.ledger.lock());
+        let view = self.pins.view.lock();
+        let path = view.list.require_tiers(&view.here).err()?;
+        Some(format!(
+            "its tier in {path} is off or not mounted; bring that back, or run `chainload forget` on that node if it \
+             has gone for good"
+        ))
+    }
+
     /// Keeps a version in the tiers where it is, or is later loaded, until it is unpinned. Blocks, but not for long.
     pub fn pin(&self, digest: Digest) -> Result<(), ManageError> {
         self.require_pins()?;

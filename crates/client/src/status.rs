@@ -81,6 +81,13 @@ pub struct NodeStatus {
     /// A setting that costs this node time, and what to do about it.
     #[serde(default)]
     pub advice: Option<String>,
+    /// Why it may have pins, leases or copies that `versions` lacks.
+    #[serde(default = "too_old_to_vouch")]
+    pub cannot_vouch: Option<String>,
+}
+
+fn too_old_to_vouch() -> Option<String> {
+    Some("its agent is too old to say whether it knows all its pins; upgrade it".into())
 }
 
 /// A server that follows a tag, in its own words.

@@ -170,6 +170,13 @@ impl List {
         away.map_or(Ok(()), |(_, (_, it))| Err(it.path.clone()))
     }
 
+    /// Like [`Self::require_disks`], and also fails for memory of this boot that no tier has now. It may have readers.
+    pub fn require_tiers(&self, here: &Here) -> Result<(), String> {
+        let mut memory = self.folders.values().map(|(_, it)| it).filter(|it| it.tier != Tier::Disk);
+        let away = memory.find(|it| here.get(&it.tier).is_none_or(|now| now.folder.path != it.path));
+        away.map_or_else(|| self.require_disks(here), |it| Err(it.path.clone()))
+    }
+
     fn tick(&mut self, now: Time) -> Time {
         self.clock = now.max(self.clock + 1);
         self.began.get_or_insert(self.clock);

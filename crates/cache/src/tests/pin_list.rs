@@ -227,3 +227,23 @@ async fn a_list_that_is_old_in_both_places_is_noticed_and_stops_evictions() {
     let (_, reason) = queue(&cache, Model::new("b").request(Placement::Memory)).await;
     assert!(reason.to_string().contains("chainload forget"), "{reason}");
 }
+
+#[tokio::test]
+async fn a_node_cannot_vouch_while_its_list_or_a_tier_is_away_until_that_is_forgotten() {
+    for away in [None, Some(Tier::Ram), Some(Tier::Disk)] {
+        let (mut node, cache, model) = loaded().await;
+        cache.manage().pin(model.digest()).unwrap();
+        assert_eq!(node.reboot(cache).manage().cannot_vouch(), None);
+        match away {
+            Some(tier) => node.caps[tier as usize] = 0,
+            None => [node.config().pins.list, node.config().pins.spare]
+                .iter()
+                .try_for_each(fs::remove_file)
+                .unwrap(),
+        }
+        let cache = node.open();
+        assert!(cache.manage().cannot_vouch().is_some(), "{away:?}");
+        cache.manage().forget().unwrap();
+        assert_eq!(cache.manage().cannot_vouch(), None);
+    }
+}

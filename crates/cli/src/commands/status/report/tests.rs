@@ -76,6 +76,7 @@ fn fleet(racks: u8, rack_nodes: u8) -> FleetStatus {
             storage_trouble: None,
             refusals: Vec::new(),
             advice: None,
+            cannot_vouch: None,
         }
     };
     let places = (0..racks).flat_map(|rack| (0..rack_nodes).map(move |place| (rack, place)));
