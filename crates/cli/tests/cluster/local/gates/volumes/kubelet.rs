@@ -112,6 +112,11 @@ impl Kubelet {
         fs::read_to_string(self.rig.host.path("api")).unwrap_or_default()
     }
 
+    pub fn is_barred(&self) -> bool {
+        let bar = format!("no-model {} ", self.target().display());
+        fs::read_to_string("/proc/thread-self/mounts").is_ok_and(|it| it.contains(&bar))
+    }
+
     pub fn target(&self) -> PathBuf {
         self.rig.host.path(&format!("kubelet/pods/{}/mount", self.uid))
     }

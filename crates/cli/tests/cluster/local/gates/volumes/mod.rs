@@ -99,6 +99,7 @@ fn the_death_of_a_gate_that_is_needed_ends_its_containers_even_if_the_plugin_was
         }
         node.plugin = None;
         kill(&node.rig.gate()?)?;
+        wait_until("the guard has barred the volume", || node.is_barred())?;
         node.replace_plugin()?;
         await_death(container)?;
         node.rig.let_the_weights_go()?;
