@@ -1,35 +1,14 @@
-//! What a store says about itself: manifests, versions and tags.
-
-use std::{cell::RefCell, collections::BTreeMap};
+//! Reading, writing and listing a store's own files.
 
 use chainload_model::{DifferenceName, Digest, Manifest, ManifestError, ModelRef, ShortRef};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use object_store::{ObjectStoreExt, PutPayload};
-use serde::Serialize;
 
 use crate::{
-    Store, StoreError, Tag, VersionRecord,
+    Store, StoreError,
     backend::{Backend, OWN_FOLDER, parse_path},
     retry::retrying,
 };
-
-const RECORDS_IN_FLIGHT: usize = 16;
-
-#[derive(Clone, Debug, Serialize)]
-pub struct PublishedVersion {
-    pub model: ModelRef,
-    pub tags: Vec<String>,
-    #[serde(flatten)]
-    pub record: VersionRecord,
-}
-
-/// What `versions` found.
-#[derive(Debug)]
-pub struct Catalog {
-    pub versions: Vec<PublishedVersion>,
-    /// Why each tag or record that is not in the list could not be read.
-    pub damage: Vec<StoreError>,
-}
 
 impl Store {
     /// One attempt, like [`Self::read`].
@@ -73,40 +52,6 @@ impl Store {
         }
         let models = names.into_iter().filter_map(|name| format!("{parent}{name}").parse().ok());
         Ok(models.filter(|model| short.matches(model)).collect())
-    }
-
-    /// Every published version, or those of one name: by name, and newest first.
-    pub async fn versions(&self, name: Option<&str>) -> Result<Catalog, StoreError> {
-        let damage = &RefCell::default();
-        let wanted = |other: &str| name.is_none_or(|name| name == other);
-        let tags = self.entries("tags").await?.into_iter();
-        let tags = tags.filter_map(|entry| entry.replace('@', ":").parse::<Tag>().ok());
-        let mut resolved = stream::iter(tags.filter(|tag| wanted(&tag.name)))
-            .map(|tag| async move {
-                unless_damaged(self.resolve(&tag).await.map(|model| (model, tag.label)), damage)
-            })
-            .buffered(RECORDS_IN_FLIGHT);
-        let mut labels = BTreeMap::<ModelRef, Vec<String>>::new();
-        while let Some(found) = resolved.try_next().await? {
-            found.into_iter().for_each(|(model, label)| labels.entry(model).or_default().push(label));
-        }
-
-        let models = self.entries("versions").await?.into_iter();
-        let models = models.filter_map(|entry| entry.parse::<ModelRef>().ok());
-        let describe = |model: ModelRef| {
-            let tags = labels.remove(&model).unwrap_or_default();
-            async move {
-                let record = retrying(|| self.record(&model)).await;
-                unless_damaged(record.map(|record| PublishedVersion { record, model, tags }), damage)
-            }
-        };
-        let versions = stream::iter(models.filter(|model| wanted(&model.name))).map(describe);
-        let versions: Vec<_> = versions.buffered(RECORDS_IN_FLIGHT).try_collect().await?;
-        let mut versions = Vec::from_iter(versions.into_iter().flatten());
-        versions.sort_by_key(|version| {
-            (version.model.name.clone(), std::cmp::Reverse(version.record.published_unix_seconds))
-        });
-        Ok(Catalog { versions, damage: damage.take() })
     }
 
     pub(crate) async fn write(&self, path: &str, bytes: Vec<u8>) -> Result<(), StoreError> {
@@ -160,22 +105,6 @@ impl Store {
         let mut entries = retrying(list).await?;
         entries.sort();
         Ok(entries)
-    }
-}
-
-/// One bad entry does not hide the rest.
-fn unless_damaged<T>(
-    entry: Result<T, StoreError>,
-    damage: &RefCell<Vec<StoreError>>,
-) -> Result<Option<T>, StoreError> {
-    match entry {
-        Err(error @ (StoreError::Damaged { .. } | StoreError::Invalid(_))) => {
-            damage.borrow_mut().push(error);
-            Ok(None)
-        }
-        // It has just been withdrawn.
-        Err(error) if error.is_not_found() => Ok(None),
-        entry => entry.map(Some),
     }
 }
 

@@ -6,6 +6,7 @@
 //! .chainload/manifests/DIGEST            the manifest
 //! .chainload/versions/NAME@DIGEST        the record: which folders hold the files
 //! .chainload/versions/NAME@DIGEST.HASH   a note of one such folder
+//! .chainload/versions/NAME@DIGEST.KIND-* a confirmation: when it was published or restored
 //! .chainload/trails/NAME@DIGEST.tDIGITS  markers that lead to the notes without a listing
 //! .chainload/tags/NAME@TAG               the digest that a tag points to
 //! .chainload/tags/NAME@TAG@...           its numbered moves
@@ -22,10 +23,12 @@ mod backend;
 mod buffer;
 mod catalog;
 mod checkpoint;
+mod confirmation;
 mod delete;
 mod difference;
 mod error;
 mod gc;
+mod inventory;
 mod key;
 mod lock;
 mod lookup;
@@ -48,10 +51,11 @@ mod turn;
 use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 
 pub use buffer::ManifestBuffer;
-pub use catalog::{Catalog, PublishedVersion};
+pub use confirmation::Confirmation;
 pub use difference::Difference;
 pub use error::StoreError;
 pub use gc::{Fate, Policy, Reason, Verdict};
+pub use inventory::{Catalog, PublishedVersion};
 pub use key::Key;
 pub use lock::{LOCK_FILE, Lock};
 use object_store::ObjectStore;

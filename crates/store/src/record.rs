@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Store, StoreError,
+    Confirmation, Store, StoreError,
     backend::{Backend, OWN_FOLDER, parse_path},
     catalog::unknown,
     is_source,
@@ -36,9 +36,16 @@ pub struct VersionRecord {
     pub fallbacks: Vec<Location>,
     pub files: usize,
     pub bytes: u64,
+    /// The latest time.
     pub published_unix_seconds: u64,
+    /// If that was an earlier one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_published_unix_seconds: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retired_unix_seconds: Option<u64>,
+    /// Those that its writer knew of. `None` if that was an earlier build.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub confirmations: Option<BTreeSet<Confirmation>>,
     /// The codings in which the store also kept the version, when this was written.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub packs: BTreeSet<String>,
@@ -149,11 +156,16 @@ impl Store {
 
     /// The paths of the version's notes.
     pub(crate) async fn notes(&self, model: &ModelRef) -> Result<BTreeSet<String>, StoreError> {
-        let record = record_path(model);
-        let (folder, name) = record.rsplit_once('/').expect("it is in our folder");
-        let names = self.names_in(folder).await?.into_iter();
-        let is_note = |it: &String| it.strip_prefix(name).is_some_and(|end| end.len() == 1 + NOTE_DIGITS);
-        Ok(names.filter(is_note).map(|name| format!("{folder}/{name}")).collect())
+        let endings = self.beside_record(model).await?.into_iter().filter(|it| is_note(it));
+        Ok(endings.map(|ending| format!("{}.{ending}", record_path(model))).collect())
+    }
+
+    /// What follows the record's name, and a dot, in the names of other files.
+    pub(crate) async fn beside_record(&self, model: &ModelRef) -> Result<Vec<String>, StoreError> {
+        let start = record_path(model) + ".";
+        let (folder, start) = start.rsplit_once('/').expect("it is in our folder");
+        let names = self.names_in(folder).await?;
+        Ok(names.iter().filter_map(|it| it.strip_prefix(start)).map(Into::into).collect())
     }
 
     /// `None` if the note is gone or damaged.
@@ -184,6 +196,16 @@ impl VersionRecord {
 
     pub fn places(&self) -> impl Iterator<Item = &Location> {
         [&self.location].into_iter().chain(&self.fallbacks)
+    }
+
+    pub(crate) fn first_published(&self) -> u64 {
+        self.first_published_unix_seconds.unwrap_or(self.published_unix_seconds)
+    }
+
+    pub(crate) fn add_publishing(&mut self, unix_seconds: u64) {
+        let first = self.first_published().min(unix_seconds);
+        self.published_unix_seconds = self.published_unix_seconds.max(unix_seconds);
+        self.first_published_unix_seconds = (first < self.published_unix_seconds).then_some(first);
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -244,6 +266,10 @@ impl Location {
         }
         Ok(())
     }
+}
+
+pub fn is_note(ending: &str) -> bool {
+    ending.len() == NOTE_DIGITS
 }
 
 pub fn record_path(model: &ModelRef) -> String {

@@ -119,7 +119,7 @@ impl<'a> Lookout<'a> {
         self.check(paths).await.map(|()| written)
     }
 
-    async fn check(&self, paths: &[String]) -> Result<(), StoreError> {
+    pub async fn check(&self, paths: &[String]) -> Result<(), StoreError> {
         for name in names(self.store).await? {
             if self.past.contains(&name) || name.contains(['.', '#']) {
                 continue;

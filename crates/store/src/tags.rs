@@ -45,8 +45,15 @@ impl Store {
     /// Points `NAME:label` at a published version whose files can be served, atomically.
     pub async fn tag(&self, model: &ModelRef, label: &str) -> Result<Tag, StoreError> {
         let tag: Tag = format!("{}:{label}", model.name).parse()?;
-        self.restore(model).await?;
-        self.move_tag(&tag, Some(model.digest)).await.map(|()| tag)
+        self.prepare_to_name(model).await?;
+        let number = self.move_tag(&tag, Some(model.digest)).await?;
+        let kept = self.keep_named(model).await;
+        if kept.is_err()
+            && let Err(error) = self.take_back(&tag, number).await
+        {
+            tracing::warn!("{tag} has moved all the same, and cannot be moved back: {error}");
+        }
+        kept.map(|()| tag)
     }
 
     /// Gives what it pointed to, unless it was damaged.
@@ -56,7 +63,7 @@ impl Store {
             Err(StoreError::Invalid(_) | StoreError::Damaged { .. }) => None,
             was => Some(was?),
         };
-        self.move_tag(tag, None).await.map(|()| was)
+        self.move_tag(tag, None).await.map(|_| was)
     }
 
     /// Its latest moves, newest first.
@@ -101,9 +108,21 @@ impl Store {
         }
     }
 
-    async fn move_tag(&self, tag: &Tag, digest: Option<Digest>) -> Result<(), StoreError> {
+    /// Gives the move's number.
+    async fn move_tag(&self, tag: &Tag, digest: Option<Digest>) -> Result<u64, StoreError> {
         let number = tag.moves(self).contend(|| self.try_to_move(tag, digest)).await?;
-        self.write(&tag.path(), Head::encode(tag, digest, number).into()).await
+        self.write(&tag.path(), Head::encode(tag, digest, number).into()).await.map(|()| number)
+    }
+
+    /// Follows move `number` with the one before it, unless another has followed it already.
+    async fn take_back(&self, tag: &Tag, number: u64) -> Result<(), StoreError> {
+        let before = self.history(tag, 2).await?.into_iter().nth(1).and_then(|it| Some(it.model?.digest));
+        let (moves, next) = (tag.moves(self), number + 1);
+        if moves.take_number(number).await? != Some(next) {
+            return Ok(());
+        }
+        moves.write(next, word(before) + "\n").await?;
+        self.write(&tag.path(), Head::encode(tag, before, next).into()).await
     }
 
     /// Returns the move's number, or `None` if a rival was in the way.

@@ -135,7 +135,9 @@ fn catalog_seeds() -> Vec<Vec<u8>> {
         files: 1,
         bytes: 2,
         published_unix_seconds: 3,
+        first_published_unix_seconds: Some(2),
         retired_unix_seconds: Some(4),
+        confirmations: serde_json::from_value(json!(["published-3-0a"])).ok(),
         packs: ["floats-1".into()].into(),
     };
     let mut at_source = record.clone();

@@ -211,9 +211,9 @@ impl Directory {
                     Ok(entry) => {
                         files.extend(entry.path().strip_prefix(&top).map(|it| it.display().to_string()))
                     }
-                    Err(error) if error.io_error().is_some_and(|it| it.kind() == io::ErrorKind::NotFound) => {
-                    }
-                    Err(error) => return Err(error.into()),
+                    Err(error)
+                        if error.depth() == 0 && error.io_error().is_some_and(|it| is_absent(&top, it)) => {}
+                    Err(error) => return Err(doubt_absence(error.into())),
                 }
             }
             Ok(files)
@@ -242,13 +242,37 @@ impl Directory {
         let (root, place) = (self.root.clone(), folder.clone());
         let names = self.mount.call(
             self.open_patience,
-            move |_| std::fs::read_dir(real_root(&root)?.join(place.as_ref())),
-            |entries, _| entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect(),
+            move |_| {
+                let folder = real_root(&root)?.join(place.as_ref());
+                match std::fs::read_dir(&folder) {
+                    Err(error) if is_absent(&folder, &error) => Ok(None),
+                    entries => entries.map(Some),
+                }
+            },
+            |entries, _| {
+                entries.into_iter().flatten().map(|it| Ok(it?.file_name().to_string_lossy().into())).collect()
+            },
         );
-        match names.await {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-            names => names.map_err(|error| StoreError::from_io(folder, error)),
+        names.await.map_err(|error| StoreError::from_io(folder, doubt_absence(error)))
+    }
+}
+
+/// Some mounts at times deny having a folder, so the one above must agree.
+fn is_absent(folder: &path::Path, error: &io::Error) -> bool {
+    let is_unlisted = |(above, name): (&path::Path, _)| match std::fs::read_dir(above) {
+        Ok(mut entries) => entries.all(|it| it.is_ok_and(|it| it.file_name() != name)),
+        Err(error) => error.kind() == io::ErrorKind::PermissionDenied || is_absent(above, &error),
+    };
+    error.kind() == io::ErrorKind::NotFound
+        && folder.parent().zip(folder.file_name()).is_some_and(is_unlisted)
+}
+
+fn doubt_absence(error: io::Error) -> io::Error {
+    match error.kind() {
+        io::ErrorKind::NotFound => {
+            io::Error::other(format!("something is listed, but is not found: {error}"))
         }
+        _ => error,
     }
 }
 

@@ -93,6 +93,12 @@ impl Requests {
         if is_listing && let Some(fault) = fault_of_listing(&String::from_utf8_lossy(&body)) {
             head.status = StatusCode::UNPROCESSABLE_ENTITY;
             body = fault.into();
+        } else if is_listing
+            && head.status.is_success()
+            && !String::from_utf8_lossy(&body).contains("ListBucketResult")
+        {
+            // S3 may report an error after it has sent 200. `object_store` would take that for an empty listing.
+            head.status = StatusCode::BAD_GATEWAY;
         }
         Ok(HttpResponse::from_parts(head, body.into()))
     }

@@ -83,9 +83,9 @@ impl Store {
             // Another run may be freeing it, or have been killed at that.
             let lookout = Lookout::post(self).await?;
             retrying(|| async { self.check_files(model, &self.manifest(model).await?).await }).await?;
-            lookout.around(&[record_path(model)], self.mark_retired(model, None)).await?;
+            self.unretire(model, &lookout).await?;
         } else {
-            self.mark_retired(model, since).await?;
+            self.retire(model, &retrying(|| self.record(model)).await?, &version.record).await?;
         }
         version.record.retired_unix_seconds = since;
         Ok(())

@@ -49,10 +49,10 @@ impl Store {
         self.objects()?;
         let (new, old) = futures::try_join!(Published::open(self, model), Published::open(self, base))?;
         let total = new.manifest.total_bytes();
-        if model.digest == base.digest {
-            return Ok((0, total));
-        }
         let keep = async {
+            if model.digest == base.digest {
+                return Ok((0, total));
+            }
             let name = DifferenceName { of: model.digest, number: u32::from_le_bytes(crate::random()) };
             let (earlier, keys) = self.way_to(&old).await?;
             let Some(step) = write_files(model, name, [new, old], &keys, progress).await? else {
@@ -62,7 +62,7 @@ impl Store {
             let fetched = step.bytes + total - step.rebuilt_bytes;
             self.enter_difference(step, earlier).await.map(|()| (fetched, total))
         };
-        Job::of(total).run(keep).await
+        Job::of(total).run(self.adding_to(model, Box::pin(keep))).await
     }
 
     async fn steps_to(&self, version: Digest) -> Result<Vec<Difference>, StoreError> {

@@ -13,14 +13,8 @@ use chainload_model::{Manifest, ModelRef};
 use object_store::ObjectStoreExt;
 
 use crate::{
-    Location, Store, StoreError, VersionRecord,
-    backend::parse_path,
-    catalog::manifest_path,
-    pack::FLOATS,
-    record::record_path,
-    retry::retrying,
-    sweep::{Lookout, unix_seconds},
-    turn::Turn,
+    Confirmation, Location, Store, StoreError, VersionRecord, backend::parse_path, catalog::manifest_path,
+    pack::FLOATS, record::record_path, retry::retrying, sweep::Lookout, turn::Turn,
 };
 
 impl Store {
@@ -34,27 +28,40 @@ impl Store {
         fallbacks: Vec<Location>,
     ) -> Result<ModelRef, StoreError> {
         let model = ModelRef { name: name.to_owned(), digest: manifest.digest() };
+        let confirmation = Confirmation::of_publishing();
         let mut own = VersionRecord {
             location,
             fallbacks: Vec::new(),
             files: manifest.files().len(),
             bytes: manifest.total_bytes(),
-            published_unix_seconds: unix_seconds(),
+            published_unix_seconds: confirmation.unix_seconds(),
+            first_published_unix_seconds: None,
             retired_unix_seconds: None,
+            confirmations: None,
             packs: BTreeSet::new(),
         };
         own.add(fallbacks);
         own.encode()?;
         let mut needed = vec![record_path(&model), manifest_path(model.digest)];
         needed.extend(manifest.files().iter().map(|file| own.location.path_of(&file.path)));
-        lookout.around(&needed, self.write_entries(&model, manifest, own)).await.map(|()| model)
+        let stake_claim = async {
+            self.write_entries(&model, manifest, &own).await?;
+            self.confirm(&model, &confirmation).await
+        };
+        // `gc` heeds those already, so a publisher that must give way does so before the version is listed.
+        let earlier = lookout.around(&needed, stake_claim).await?;
+        own = own.in_view_of(&earlier.iter().chain([&confirmation]).cloned().collect());
+        self.rewrite_record(&model, own).await?;
+        lookout.check(&needed).await?;
+        self.thin_out(&model, &earlier, &confirmation).await;
+        Ok(model)
     }
 
     async fn write_entries(
         &self,
         model: &ModelRef,
         manifest: &Manifest,
-        own: VersionRecord,
+        own: &VersionRecord,
     ) -> Result<(), StoreError> {
         self.write(&manifest_path(model.digest), manifest.encode()).await?;
         let mut new_notes = Vec::from_iter(own.places().map(|place| place.note(model)));
@@ -66,7 +73,7 @@ impl Store {
         for (path, _) in &new_notes {
             self.lay_trail(model, path, &notes).await?;
         }
-        self.rewrite_record(model, own).await
+        Ok(())
     }
 
     /// Writes `own`, with every other place and pack that the store knows of.
@@ -112,6 +119,8 @@ impl Store {
         let old = match self.record(model).await {
             Ok(old)
                 if has_had_turn.load(Relaxed)
+                    && old.retired_unix_seconds == record.retired_unix_seconds
+                    && old.published_unix_seconds >= record.published_unix_seconds
                     && old.is_packed() == is_packed
                     && (old.is_full() || old.lacks(model, notes).is_empty()) =>
             {
@@ -133,6 +142,9 @@ impl Store {
             others.extend(self.read_note(note).await?);
         }
         others.extend(old.iter().flat_map(VersionRecord::places).cloned());
+        for time in old.iter().flat_map(|old| [old.first_published(), old.published_unix_seconds]) {
+            record.add_publishing(time);
+        }
         record.packs = old.map(|old| old.packs).unwrap_or_default();
         if is_packed {
             record.packs.insert(FLOATS.to_owned());

@@ -51,7 +51,7 @@ impl Store {
             });
             Ok((read.map(u64::from).sum(), manifest.total_bytes()))
         };
-        Job::of(manifest.total_bytes()).run(pack).await
+        Job::of(manifest.total_bytes()).run(self.adding_to(model, Box::pin(pack))).await
     }
 }
 

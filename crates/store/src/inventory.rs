@@ -1,0 +1,168 @@
+//! Every version and tag of a store. `gc` deletes by this, so what cannot be read is damage, and never absence.
+//!
+//! A listing may pass over a file that is replaced meanwhile. So tags are also found by their moves, and records by the
+//! files beside them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use chainload_model::ModelRef;
+use futures::{StreamExt, stream};
+use serde::Serialize;
+
+use crate::{
+    Store, StoreError, Tag, VersionRecord,
+    backend::OWN_FOLDER,
+    confirmation::Confirmation,
+    record::{is_note, record_path},
+    retry::retrying,
+};
+
+const RECORDS_IN_FLIGHT: usize = 16;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct PublishedVersion {
+    pub model: ModelRef,
+    pub tags: Vec<String>,
+    #[serde(flatten)]
+    pub record: VersionRecord,
+}
+
+/// What `versions` found.
+#[derive(Debug)]
+pub struct Catalog {
+    pub versions: Vec<PublishedVersion>,
+    /// Why each tag or record that is not in the list could not be read.
+    pub damage: Vec<StoreError>,
+}
+
+/// What lies under `versions/` for one version.
+#[derive(Default)]
+pub struct Entries {
+    /// As it is stored. `None` if a publisher has yet to write it.
+    pub record: Option<VersionRecord>,
+    /// Their paths.
+    pub notes: BTreeSet<String>,
+    confirmations: BTreeSet<Confirmation>,
+}
+
+impl Store {
+    /// Every published version, or those of one name: by name, and newest first.
+    pub async fn versions(&self, name: Option<&str>) -> Result<Catalog, StoreError> {
+        Ok(self.inventory(name).await?.0)
+    }
+
+    pub(crate) async fn inventory(
+        &self,
+        name: Option<&str>,
+    ) -> Result<(Catalog, BTreeMap<ModelRef, Entries>), StoreError> {
+        let (mut versions, mut damage) = (Vec::new(), Vec::new());
+        let is_wanted = |other: &str| name.is_none_or(|name| name == other);
+        let mut labels = self.labels(is_wanted, &mut damage).await?;
+        let mut all = BTreeMap::from_iter(labels.keys().map(|it| (it.clone(), Entries::default())));
+        for entry in self.entries("versions").await? {
+            let Some((name, rest)) = entry.split_once('@').filter(|it| is_wanted(it.0)) else { continue };
+            let (digest, ending) = rest.split_once('.').unwrap_or((rest, ""));
+            let Ok(model) = format!("{name}@{digest}").parse() else { continue };
+            let entries = all.entry(model).or_default();
+            entries.notes.extend(is_note(ending).then(|| format!("{OWN_FOLDER}/versions/{entry}")));
+            entries.confirmations.extend(Confirmation::parse(ending));
+        }
+        let read = |model| async move {
+            self.unless_absent(&record_path(model), || retrying(|| self.record(model))).await
+        };
+        let records = sort_out(all.keys().map(read), &mut damage).await?;
+        for ((model, entries), record) in all.iter_mut().zip(records) {
+            let tags = labels.remove(model).unwrap_or_default();
+            match record {
+                Found::Sound(stored) => {
+                    let record = entries.record.insert(stored).clone().in_view_of(&entries.confirmations);
+                    versions.push(PublishedVersion { model: model.clone(), tags, record });
+                }
+                Found::Absent => damage.extend(tags.iter().map(|label| {
+                    StoreError::Invalid(format!(
+                        "the tag {}:{label} names {model}, which is not published; \
+                         set it with `chainload tag`, or remove it with `chainload untag`",
+                        model.name
+                    ))
+                })),
+                Found::Damaged => {}
+            }
+        }
+        versions.sort_by_key(|version| {
+            (version.model.name.clone(), std::cmp::Reverse(version.record.published_unix_seconds))
+        });
+        Ok((Catalog { versions, damage }, all))
+    }
+
+    async fn labels(
+        &self,
+        is_wanted: impl Fn(&str) -> bool,
+        damage: &mut Vec<StoreError>,
+    ) -> Result<BTreeMap<ModelRef, Vec<String>>, StoreError> {
+        let mut tags = BTreeMap::new();
+        for entry in self.entries("tags").await? {
+            let [name, label, ..] = Vec::from_iter(entry.split('@'))[..] else { continue };
+            let tag = format!("{name}:{label}").parse::<Tag>().ok().filter(|_| is_wanted(name));
+            tags.extend(tag.map(|tag| (format!("{OWN_FOLDER}/tags/{name}@{label}"), tag)));
+        }
+        let reads = tags.iter().map(|(path, tag)| self.unless_absent(path, move || self.resolve(tag)));
+        let mut labels = BTreeMap::<_, Vec<_>>::new();
+        for (tag, found) in tags.values().zip(sort_out(reads, damage).await?) {
+            if let Found::Sound(model) = found {
+                labels.entry(model).or_default().push(tag.label.clone());
+            }
+        }
+        Ok(labels)
+    }
+
+    /// What `read` makes of the file at `path`. A mount may deny having a file that it lists, which is then damage.
+    pub(crate) async fn unless_absent<T, F: Future<Output = Result<T, StoreError>>>(
+        &self,
+        path: &str,
+        read: impl Fn() -> F,
+    ) -> Result<Option<T>, StoreError> {
+        let found = |outcome: Result<T, StoreError>| match outcome {
+            Err(error) if error.is_not_found() => Ok(None),
+            outcome => outcome.map(Some),
+        };
+        if let sound @ Some(_) = found(read().await)? {
+            return Ok(sound);
+        }
+        let (folder, name) = path.rsplit_once('/').expect("it is in our folder");
+        let is_missing =
+            || async { retrying(|| self.read(path, 0, 1)).await.is_err_and(|it| it.is_not_found()) };
+        if is_missing().await
+            && retrying(|| self.names_in(folder)).await?.iter().any(|it| it == name)
+            && is_missing().await
+        {
+            return Err(StoreError::Invalid(format!(
+                "{path} is listed, but cannot be read; check the store"
+            )));
+        }
+        found(read().await)
+    }
+}
+
+enum Found<T> {
+    Sound(T),
+    Absent,
+    Damaged,
+}
+
+/// One bad entry does not hide the rest.
+async fn sort_out<T>(
+    reads: impl Iterator<Item = impl Future<Output = Result<Option<T>, StoreError>>>,
+    damage: &mut Vec<StoreError>,
+) -> Result<Vec<Found<T>>, StoreError> {
+    let (mut reads, mut all) = (stream::iter(reads).buffered(RECORDS_IN_FLIGHT), Vec::new());
+    while let Some(read) = reads.next().await {
+        all.push(match read {
+            Err(error @ (StoreError::Damaged { .. } | StoreError::Invalid(_))) => {
+                damage.push(error);
+                Found::Damaged
+            }
+            read => read?.map_or(Found::Absent, Found::Sound),
+        });
+    }
+    Ok(all)
+}
