@@ -49,7 +49,7 @@ impl Confirmation {
         self.0.starts_with(PUBLISHED)
     }
 
-    fn path(&self, model: &ModelRef) -> String {
+    pub(crate) fn path(&self, model: &ModelRef) -> String {
         format!("{}.{}", record_path(model), self.0)
     }
 }

@@ -1,13 +1,13 @@
 //! Deleting from either kind of store. What is gone already is no error, and no link is followed at a path's end.
 
-use std::{fs, io, os::unix::fs::MetadataExt};
+use std::{collections::BTreeMap, fs, io};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{ObjectStoreExt, path::Path};
+use object_store::ObjectStoreExt;
 
 use crate::{
     Store, StoreError,
-    backend::{Backend, ListedFile, parse_path},
+    backend::{Backend, parse_path},
     blocking,
     retry::retrying,
 };
@@ -15,63 +15,87 @@ use crate::{
 const FILES_AT_ONCE: usize = 32;
 
 impl Store {
-    /// Gives the bytes that it had.
-    pub(crate) async fn delete(&self, path: &str) -> Result<u64, StoreError> {
-        let (Some(file), path) = (retrying(|| self.stat(path)).await?, parse_path(path)?) else {
-            return Ok(0);
-        };
-        retrying(|| self.delete_once(&path)).await.map(|()| file.size)
-    }
-
-    pub(crate) async fn delete_folder(&self, folder: &str) -> Result<u64, StoreError> {
-        if let Backend::Directory(directory) = &*self.backend {
-            let place = directory.root().join(folder);
-            let deleted = blocking(move || {
-                let files = walkdir::WalkDir::new(&place).into_iter().flatten().flat_map(|it| it.metadata());
-                let bytes = files.filter(fs::Metadata::is_file).map(|it| it.len()).sum();
-                fs::remove_dir_all(place).map(|()| bytes)
-            });
-            return Ok(unless_gone(folder, deleted.await)?.unwrap_or(0));
-        }
-        let (objects, folder) = (self.objects()?, parse_path(folder)?);
-        let list =
-            || objects.list(Some(&folder)).map_err(|it| StoreError::from_objects(&folder, it)).try_collect();
-        let files: Vec<_> = retrying(list).await?;
-        let deletions = stream::iter(&files).map(|file| retrying(|| self.delete_once(&file.location)));
+    pub(crate) async fn delete_folder(&self, folder: &str) -> Result<(), StoreError> {
+        let folder = format!("{folder}/");
+        let files = self.sizes_at(&folder).await?;
+        let deletions = stream::iter(files.keys()).map(|file| retrying(|| self.delete_once(file)));
         deletions.buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
-        Ok(files.iter().map(|it| it.size).sum())
+        self.delete_empty_tree(&folder);
+        Ok(())
     }
 
-    /// One attempt. `None` unless a file is there.
-    pub(crate) async fn stat(&self, path: &str) -> Result<Option<ListedFile>, StoreError> {
-        let found = if let Backend::Directory(directory) = &*self.backend {
-            let place = directory.root().join(path);
-            let found = unless_gone(path, blocking(move || place.symlink_metadata()).await)?;
-            let stamp = |it: &fs::Metadata| format!("{} {}.{}", it.ino(), it.ctime(), it.ctime_nsec());
-            found.filter(|it| !it.is_dir()).map(|it| (it.len(), stamp(&it)))
-        } else {
-            match self.objects()?.head(&parse_path(path)?).await {
-                Ok(it) => Some((it.size, format!("{:?} {}", it.e_tag, it.last_modified))),
-                Err(object_store::Error::NotFound { .. }) => None,
-                Err(error) => return Err(StoreError::from_objects(path, error)),
-            }
-        };
-        Ok(found.map(|(size, stamp)| ListedFile { path: path.into(), target: None, size, stamp }))
-    }
-
-    async fn delete_once(&self, path: &Path) -> Result<(), StoreError> {
+    pub(crate) async fn delete_once(&self, path: &str) -> Result<(), StoreError> {
+        let parsed = parse_path(path)?;
         if let Backend::Directory(directory) = &*self.backend {
-            let place = directory.root().join(path.as_ref());
-            return unless_gone(path.as_ref(), blocking(move || fs::remove_file(place)).await).map(drop);
+            let place = directory.root().join(parsed.as_ref());
+            return unless_gone(path, blocking(move || fs::remove_file(place)).await).map(drop);
         }
-        match self.objects()?.delete(path).await {
+        match self.objects()?.delete(&parsed).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(StoreError::from_objects(path, error)),
         }
     }
+
+    /// The file at `path`, or all those under it if it ends in a slash.
+    pub(crate) async fn sizes_at(&self, path: &str) -> Result<BTreeMap<String, u64>, StoreError> {
+        let parsed = parse_path(path)?;
+        if let Backend::Directory(directory) = &*self.backend {
+            let root = directory.root().to_owned();
+            let sizes = blocking(move || {
+                let mut sizes = BTreeMap::new();
+                for entry in walkdir::WalkDir::new(root.join(parsed.as_ref())).follow_root_links(false) {
+                    let found = entry.and_then(|it| Ok((it.metadata()?, it.into_path()))).map_err(Into::into);
+                    if let Some((meta, place)) =
+                        unless_gone(parsed.as_ref(), found)?.filter(|it| !it.0.is_dir())
+                    {
+                        sizes.extend(
+                            place.strip_prefix(&root).map(|it| (it.display().to_string(), meta.len())),
+                        );
+                    }
+                }
+                Ok(sizes)
+            });
+            return sizes.await;
+        }
+        if !path.ends_with('/') {
+            return Ok(retrying(|| self.head(path))
+                .await?
+                .map(|it| (path.into(), it.0))
+                .into_iter()
+                .collect());
+        }
+        let objects = self.objects()?;
+        let list = || objects.list(Some(&parsed)).map_err(|it| StoreError::from_objects(path, it));
+        retrying(|| list().map_ok(|it| (it.location.into(), it.size)).try_collect()).await
+    }
+
+    /// One attempt. The size of a file in a bucket, and a text that changes when the file does.
+    pub(crate) async fn head(&self, path: &str) -> Result<Option<(u64, String)>, StoreError> {
+        match self.objects()?.head(&parse_path(path)?).await {
+            Ok(it) => Ok(Some((it.size, format!("{:?} {}", it.e_tag, it.last_modified)))),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(StoreError::from_objects(path, error)),
+        }
+    }
+
+    /// From a file's own up to `top`, but never the store's root.
+    pub(crate) fn delete_empty_folders(&self, file: &str, top: &str) {
+        if let Backend::Directory(directory) = &*self.backend {
+            let mut folders = file.rmatch_indices('/').take_while(|&(at, _)| at >= top.len());
+            _ = folders.try_for_each(|(at, _)| fs::remove_dir(directory.root().join(&file[..at])));
+        }
+    }
+
+    /// Does nothing unless `top` ends in a slash.
+    pub(crate) fn delete_empty_tree(&self, top: &str) {
+        if let (Backend::Directory(directory), Some(top)) = (&*self.backend, top.strip_suffix('/')) {
+            let tree = walkdir::WalkDir::new(directory.root().join(top)).follow_root_links(false);
+            tree.contents_first(true).into_iter().flatten().for_each(|it| _ = fs::remove_dir(it.path()));
+        }
+    }
 }
 
-fn unless_gone<T>(path: &str, outcome: io::Result<T>) -> Result<Option<T>, StoreError> {
+pub fn unless_gone<T>(path: &str, outcome: io::Result<T>) -> Result<Option<T>, StoreError> {
     match outcome.map_err(|error| StoreError::from_io(path, error)) {
         Err(StoreError::Missing(_)) => Ok(None),
         outcome => outcome.map(Some),

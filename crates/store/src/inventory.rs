@@ -45,6 +45,13 @@ pub struct Entries {
     confirmations: BTreeSet<Confirmation>,
 }
 
+impl Entries {
+    /// Of all but the record.
+    pub fn paths(&self, model: &ModelRef) -> Vec<String> {
+        self.notes.iter().cloned().chain(self.confirmations.iter().map(|it| it.path(model))).collect()
+    }
+}
+
 impl Store {
     /// Every published version, or those of one name: by name, and newest first.
     pub async fn versions(&self, name: Option<&str>) -> Result<Catalog, StoreError> {

@@ -208,6 +208,11 @@ impl VersionRecord {
         self.first_published_unix_seconds = (first < self.published_unix_seconds).then_some(first);
     }
 
+    /// Whether both tell of one retirement, of the same places.
+    pub(crate) fn is_retired_as(&self, other: &Self) -> bool {
+        self.retired_unix_seconds == other.retired_unix_seconds && self.places().eq(other.places())
+    }
+
     pub(crate) fn is_full(&self) -> bool {
         self.fallbacks.len() == MAX_FALLBACKS
     }

@@ -10,6 +10,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::{
@@ -25,12 +26,16 @@ const BETWEEN_RENEWALS: Duration = Duration::from_secs(600);
 /// Longer than any `publish` takes.
 const KEPT_SECONDS: u64 = 7 * 24 * 3600;
 const MAX_BYTES: usize = 1 << 30;
+const DELETIONS_AT_ONCE: usize = 32;
 
 /// `gc`'s side.
 pub struct Sweep<'a> {
     store: &'a Store,
-    marks: Vec<u8>,
+    paths: BTreeSet<String>,
     name: Mutex<String>,
+    deleted: Mutex<HashSet<String>>,
+    /// The announced path of each request that has had no clear answer, and so may yet land.
+    unsettled: Mutex<Vec<String>>,
 }
 
 /// A publisher's side.
@@ -41,28 +46,65 @@ pub struct Lookout<'a> {
 }
 
 impl<'a> Sweep<'a> {
-    /// `work` may change these paths, each after [`Self::check`].
+    /// `work` may [delete](Self::delete) these paths.
     pub async fn around<T>(
         store: &'a Store,
-        paths: &BTreeSet<String>,
+        paths: BTreeSet<String>,
         work: impl AsyncFnOnce(&Self) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
-        let sweep = Self { store, marks: paths.iter().flat_map(mark).collect(), name: Mutex::default() };
-        sweep.renew().await?;
+        let (name, deleted, unsettled) = Default::default();
+        let sweep = Self { store, paths, name, deleted, unsettled };
+        sweep.renew(&sweep.paths).await?;
         let renewals = async {
             loop {
                 tokio::time::sleep(BETWEEN_RENEWALS).await;
                 sweep.check()?;
-                sweep.end(sweep.renew().await?).await?;
+                sweep.end(sweep.renew(&sweep.paths).await?).await?;
             }
         };
         let outcome = tokio::select! { outcome = work(&sweep) => outcome, failure = renewals => failure };
         let name = sweep.name.lock().clone();
+        let unsettled = BTreeSet::from_iter(sweep.unsettled.lock().drain(..));
+        if !unsettled.is_empty() {
+            tracing::warn!("a deletion may yet land, so what it names cannot be published for an hour");
+            sweep.renew(&unsettled).await?;
+        }
         sweep.end(name).await?;
         for old in names(store).await?.iter().filter(|it| age(it) > KEPT_SECONDS) {
-            _ = store.delete(&path(old)).await;
+            _ = store.delete_once(&path(old)).await;
         }
         outcome
+    }
+
+    pub fn has(&self, path: &str) -> bool {
+        self.paths.contains(path)
+    }
+
+    pub fn has_deleted(&self, path: &str) -> bool {
+        self.deleted.lock().contains(path)
+    }
+
+    /// One attempt. `announced` is the path that stands for this one.
+    pub async fn delete(&self, path: &str, announced: &str) -> Result<(), StoreError> {
+        assert!(self.has(announced), "publishers have not been told of {announced}");
+        self.check()?;
+        self.unsettled.lock().push(announced.into());
+        let outcome = self.store.delete_once(path).await;
+        if outcome.as_ref().err().is_none_or(StoreError::is_permanent) {
+            let mut unsettled = self.unsettled.lock();
+            let at = unsettled.iter().position(|it| it == announced).expect("it was added");
+            unsettled.swap_remove(at);
+        }
+        outcome.map(|()| _ = self.deleted.lock().insert(path.into()))
+    }
+
+    pub async fn delete_all(
+        &self,
+        paths: impl Iterator<Item = &String>,
+        announced: &str,
+    ) -> Result<(), StoreError> {
+        let deletions = stream::iter(paths).map(|path| retrying(|| self.delete(path, announced)));
+        deletions.buffer_unordered(DELETIONS_AT_ONCE).try_collect().await
     }
 
     pub fn check(&self) -> Result<(), StoreError> {
@@ -77,9 +119,13 @@ impl<'a> Sweep<'a> {
     }
 
     /// Gives the name that it had.
-    async fn renew(&self) -> Result<String, StoreError> {
+    async fn renew(&self, paths: &BTreeSet<String>) -> Result<String, StoreError> {
         let name = format!("{}-{:016x}", unix_seconds(), fastrand::u64(..));
-        self.post(&name, self.marks.clone()).await?;
+        self.post(
+            &name,
+            BTreeSet::from_iter(paths.iter().flat_map(|it| marks_of(it))).into_iter().flatten().collect(),
+        )
+        .await?;
         Ok(std::mem::replace(&mut self.name.lock(), name))
     }
 
@@ -127,7 +173,7 @@ impl<'a> Lookout<'a> {
             let sweep = path(&name);
             let marks = retrying(|| self.store.read_whole(&sweep, MAX_BYTES)).await?;
             let marks: HashSet<_> = marks.as_chunks().0.iter().collect();
-            if let Some(path) = paths.iter().find(|it| marks.contains(&mark(it))) {
+            if let Some(path) = paths.iter().find(|it| marks_of(it).iter().any(|it| marks.contains(it))) {
                 let cause = "`chainload gc` is deleting it; try again once that has ended, \
                              or an hour after it was killed";
                 return Err(StoreError::Unavailable { path: path.clone(), cause: cause.into() });
@@ -154,8 +200,10 @@ fn age(name: &str) -> u64 {
     unix_seconds().saturating_sub(began(name).unwrap_or(0))
 }
 
-fn mark(path: impl AsRef<[u8]>) -> [u8; 8] {
-    *blake3::hash(path.as_ref()).as_bytes().first_chunk().expect("a hash is longer")
+/// The second is for a store that ignores letter case.
+fn marks_of(path: &str) -> [[u8; 8]; 2] {
+    [path, &path.to_lowercase()]
+        .map(|it| *blake3::hash(it.as_bytes()).as_bytes().first_chunk().expect("a hash is longer"))
 }
 
 fn path(name: &str) -> String {

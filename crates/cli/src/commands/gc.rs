@@ -3,12 +3,12 @@ mod uses;
 use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, ensure};
-use chainload_client::{ShortRef, status::Targets};
+use chainload_client::ShortRef;
 use chainload_store::{Fate, Policy, Reason, Verdict};
 use clap::builder::BoolishValueParser;
 
 use self::uses::Uses;
-use super::{Share, Socket, StoreLocation, status::ensure_whole};
+use super::{Share, Socket, StoreLocation};
 use crate::{
     output,
     units::{date, size},
@@ -58,7 +58,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         args.store.with(async |store| store.restore(&model).await)?;
         return Ok(output::line(model)?);
     }
-    let mut policy = Policy {
+    let policy = Policy {
         name: args.name,
         keep_newest: args.keep,
         in_use: BTreeSet::new(),
@@ -66,24 +66,26 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         deletes_files: args.delete_files,
     };
     let mut is_known = Ok(());
-    let mut ask_fleet = |plan: &[Verdict], policy: &mut Policy| -> anyhow::Result<()> {
-        if args.without_fleet {
-            return Ok(());
+    let mut is_reached = Ok(());
+    let mut ask_fleet = |plan: &[Verdict], policy: &mut Policy| {
+        // One doubt lasts for the run.
+        if args.without_fleet || policy.grace.is_none() {
+            return;
         }
-        let uses = Uses::find(&args.socket.client(), plan, args.grace).context(
-            "cannot ask the fleet what it uses; run this beside an agent, or give --without-fleet",
-        )?;
-        policy.in_use.extend(uses.versions);
-        if let Err(doubt) = ensure_whole(&uses.attendance, &Targets::default(), args.share) {
-            (is_known, policy.grace) = (Err(doubt), None);
+        match Uses::find(&args.socket.client(), plan, args.grace) {
+            Ok(uses) => {
+                is_known = uses.ensure_whole(args.share);
+                policy.in_use.extend(uses.versions);
+            }
+            Err(error) => is_reached = Err(error),
         }
-        Ok(())
+        policy.grace = policy.grace.filter(|_| is_known.is_ok() && is_reached.is_ok());
     };
-    ask_fleet(&args.store.with(async |store| store.plan_gc(&policy).await)?, &mut policy)?;
     let verdicts = args.store.with(async |store| match args.dry_run {
-        true => store.plan_gc(&policy).await.map(Ok),
-        false => Ok(store.gc_asking(&policy, ask_fleet).await),
-    })??;
+        true => store.plan_gc_asking(&policy, &mut ask_fleet).await,
+        false => store.gc_asking(&policy, &mut ask_fleet).await,
+    })?;
+    let has_changed = verdicts.iter().any(|it| matches!(it.fate, Fate::Retire | Fate::Free));
     if let Some(name) = &policy.name {
         ensure!(
             !verdicts.is_empty(),
@@ -96,12 +98,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let rows = verdicts.iter().map(|it| row(it, args.grace, args.dry_run));
         output::line(output::table("VERSION\tSIZE\tPUBLISHED\tFOLDER\tFATE", rows))?;
     }
-    if !args.delete_files && verdicts.iter().any(|it| matches!(it.fate, Fate::Retire | Fate::Free)) {
+    if !args.delete_files && has_changed {
         output::note("a freed version's own files stay in its folder, unless you give --delete-files");
     }
+    is_reached
+        .context("cannot ask the fleet what it uses; run this beside an agent, or give --without-fleet")?;
     let failures = verdicts.iter().filter(|it| it.error.is_some()).count();
     ensure!(failures == 0, "{failures} version(s) failed, as shown above; the next run tries again");
-    is_known.context("nothing was freed")
+    is_known.context(if has_changed {
+        "nothing more was freed or retired"
+    } else {
+        "nothing was freed or retired"
+    })
 }
 
 /// Elsewhere a bare number is seconds. Here whoever gives one means days.
@@ -109,10 +117,16 @@ fn parse_grace(text: &str) -> Result<Duration, &'static str> {
     humantime::parse_duration(text).map_err(|_| "give a duration with its unit, such as 7d or 12h")
 }
 
-fn row(Verdict { version, fate, freed_bytes, error }: &Verdict, grace: Duration, is_dry: bool) -> String {
+fn row(
+    Verdict { version, urls, fate, freed_bytes, error }: &Verdict,
+    grace: Duration,
+    is_dry: bool,
+) -> String {
     let (record, mood) = (&version.record, if is_dry { "would be " } else { "" });
     let why = |reason| match reason {
         Reason::Tagged => format!("tagged {}", version.tags.join(",")),
+        Reason::Url => format!("published as {}", urls.join(",")),
+        Reason::Doubt => "may be in use".into(),
         Reason::InUse => "in use".into(),
         Reason::Newest => "among the newest".into(),
     };
@@ -127,7 +141,9 @@ fn row(Verdict { version, fate, freed_bytes, error }: &Verdict, grace: Duration,
         (Fate::Free, _) if is_dry => format!("{mood}freed"),
         (Fate::Free, _) => format!("freed {}", size(*freed_bytes)),
     };
-    let folder = Some(&*record.location.folder).filter(|it| !it.is_empty()).unwrap_or(".");
+    let folders = record.places().map(|it| if it.folder.is_empty() { "." } else { &it.folder });
+    let mut named = BTreeSet::new();
+    let folder = Vec::from_iter(folders.filter(|&it| named.insert(it))).join(",");
     let (model, published) = (version.model.short(), date(record.published_unix_seconds));
     format!("{model}\t{}\t{published}\t{folder}\t{fate}", size(record.bytes))
 }

@@ -1,202 +1,158 @@
-//! A checkpoint's own files. They may be the only copy, so a file goes only if no version that stays has it, and if
-//! it and the others of its folder are, byte for byte, still those that were published.
-//!
-//! What a link leads to is only borrowed: it may belong to a checkpoint that was never published.
+//! A checkpoint's own files. They may be the only copy, so one goes only if nobody else needs it, and if it and the
+//! others of its folder are, byte for byte, still those that were published.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::Cell;
 
 use chainload_model::{Manifest, ModelRef};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 
-use super::{Fate, Verdict};
+use super::{claims::own_path, sight::Stamp, survey::Surveyor};
 use crate::{
     Location, PublishedVersion, Store, StoreError,
     backend::{Backend, ListedFile},
-    is_source,
     retry::retrying,
     sweep::Sweep,
 };
 
 const FILES_AT_ONCE: usize = 16;
 
-/// For each version, the folders that were as published.
-pub(super) struct Checked(BTreeMap<ModelRef, Result<Vec<Folder>, StoreError>>);
-
-struct Folder {
+/// One that was as published.
+pub struct Folder {
     path: String,
-    /// As they were when they were hashed, the largest last. No other folder has them.
-    files: Vec<ListedFile>,
+    /// As they were when they were hashed, the largest last.
+    files: Vec<(String, Stamp)>,
 }
 
-impl Store {
-    /// The paths in the store that those `going` have, and those `staying` do not.
-    pub(super) async fn files_of_only(
-        &self,
-        going: &[&PublishedVersion],
-        staying: &[&PublishedVersion],
-    ) -> Result<BTreeSet<String>, StoreError> {
-        let mut paths = BTreeSet::new();
-        for version in going {
-            if let Some(manifest) = self.manifest_unless_lost(version).await? {
-                let files = version.record.places().flat_map(|place| own_paths_at(place, &manifest));
-                paths.extend(files.map(|(_, path)| path));
-            }
-        }
-        for version in staying {
-            if paths.is_empty() {
-                break;
-            }
-            let manifest = self.manifest_unless_lost(version).await?;
-            for place in self.all_places(version).await? {
-                let Some(manifest) = &manifest else {
-                    paths.retain(|it| !it.starts_with(&place.folder));
-                    place.targets.values().for_each(|it| _ = paths.remove(it));
-                    continue;
-                };
-                for path in paths_at(&place, manifest) {
-                    self.behind_links(&path).inspect(|it| _ = paths.remove(it));
-                    paths.remove(&path);
-                }
-            }
-        }
-        Ok(paths)
-    }
-
-    /// Hashes the files that are to be freed, and are among `allowed`.
-    pub(super) async fn check_folders(&self, verdicts: &[Verdict], allowed: &BTreeSet<String>) -> Checked {
-        let (mut checked, mut taken) = (BTreeMap::new(), BTreeSet::new());
-        for Verdict { version, .. } in verdicts.iter().filter(|it| it.fate == Fate::Free) {
-            checked.insert(version.model.clone(), self.folders_of(version, allowed, &mut taken).await);
-        }
-        Checked(checked)
-    }
-
-    /// Those of the version's files that are still `allowed`, unless their folder has changed. Gives their bytes.
-    pub(super) async fn delete_files(
-        &self,
-        model: &ModelRef,
-        checked: &mut Checked,
-        allowed: &BTreeSet<String>,
-        sweep: &Sweep<'_>,
-    ) -> Result<u64, StoreError> {
-        let mut bytes = 0;
-        for Folder { path, mut files } in checked.0.remove(model).transpose()?.unwrap_or_default() {
-            files.retain(|it| allowed.contains(&it.path));
-            if self.look_at(&Vec::from_iter(files.iter().map(|it| it.path.clone()).enumerate())).await?.1
-                != files
-            {
-                warn_of_change(&path, model);
-                continue;
-            }
-            let Some((largest, others)) = files.split_last() else { continue };
-            let delete = async |file: &ListedFile| {
-                sweep.check()?;
-                self.delete(&file.path).await
-            };
-            let sizes: Vec<_> =
-                stream::iter(others).map(delete).buffered(FILES_AT_ONCE).try_collect().await?;
-            bytes += sizes.iter().sum::<u64>() + delete(largest).await?;
-            files.iter().for_each(|file| self.delete_empty_folders(&file.path, &path));
-        }
-        Ok(bytes)
-    }
-
-    /// What is `taken` goes with an earlier version, and so counts as gone.
-    async fn folders_of(
-        &self,
+impl Folder {
+    /// Those of the version's folders that have something to delete.
+    pub async fn hash_all(
+        store: &Store,
         version: &PublishedVersion,
-        allowed: &BTreeSet<String>,
-        taken: &mut BTreeSet<String>,
-    ) -> Result<Vec<Folder>, StoreError> {
-        let mut folders = Vec::new();
-        let Some(manifest) = self.manifest_unless_lost(version).await? else { return Ok(folders) };
-        for place in version.record.places() {
-            let (model, folder) = (version.model.short(), &place.folder);
+        surveyor: &Surveyor<'_>,
+    ) -> Result<Vec<Self>, StoreError> {
+        let (PublishedVersion { model, record, .. }, mut folders) = (version, Vec::<Self>::new());
+        if !surveyor.has_needless_files() {
+            return Ok(folders);
+        }
+        let Some(manifest) = store.manifest_unless_lost(model).await? else { return Ok(folders) };
+        for place in record.places() {
             if !place.targets.is_empty() {
-                tracing::warn!("leaving what the links in {folder}/ lead to, since others may use it too");
+                tracing::warn!(
+                    "leaving what the links in {}/ lead to, since others may use it too",
+                    place.folder
+                );
             }
-            let mut paths =
-                Vec::from_iter(own_paths_at(place, &manifest).filter(|it| allowed.contains(&it.1)));
-            // The largest goes last. So if that is missing, no run of ours took it, and the rest may be another's.
-            let largest = paths.iter().map(|it| it.0).max_by_key(|&at| manifest.files()[at].size);
-            paths.retain(|(_, path)| !taken.contains(path));
-            let (numbers, mut files) = self.look_at(&paths).await?;
-            if files.is_empty() {
-                continue;
+            if folders.iter().all(|it| it.path != place.folder) {
+                folders.extend(Self::hash(store, model, &manifest, place, surveyor).await?);
             }
-            tracing::info!("checking {} file(s) of {model} in {folder}/", files.len());
-            let largest = numbers.iter().position(|&it| Some(it) == largest);
-            let chunks = numbers.iter().flat_map(|&file| manifest.chunks_of_file(file));
-            let is_as_published = largest.is_some()
-                && numbers.iter().zip(&files).all(|(&at, it)| it.size == manifest.files()[at].size)
-                && chunks
-                    .map(|id| manifest.chunk(id).hash)
-                    .eq(self.hash_files(&files, manifest.chunk_bytes(), |_, _| {}).await?)
-                && self.look_at(&paths).await?.1 == files;
-            let Some(largest) = largest.filter(|_| is_as_published).map(|at| files.remove(at)) else {
-                warn_of_change(folder, &version.model);
-                continue;
-            };
-            files.push(largest);
-            taken.extend(files.iter().map(|it| it.path.clone()));
-            folders.push(Folder { path: folder.clone(), files });
         }
         Ok(folders)
     }
 
-    /// Those that are there, and their numbers.
-    async fn look_at(&self, paths: &[(usize, String)]) -> Result<(Vec<usize>, Vec<ListedFile>), StoreError> {
+    async fn hash(
+        store: &Store,
+        model: &ModelRef,
+        manifest: &Manifest,
+        place: &Location,
+        surveyor: &Surveyor<'_>,
+    ) -> Result<Option<Self>, StoreError> {
+        let own = manifest.files().iter().enumerate();
+        let mut own =
+            Vec::from_iter(own.filter_map(|(at, it)| Some((it.size, at, own_path(place, &it.path)?))));
+        own.sort();
+        let Some((.., largest)) = own.iter().rfind(|it| surveyor.is_needless(&it.2)) else { return Ok(None) };
+        let (mut files, mut listed, mut hashes, mut is_as_published) = (vec![], vec![], vec![], true);
+        for ((size, at, path), stamp) in own.iter().zip(stamps(store, own.iter().map(|it| &it.2)).await?) {
+            let Some(stamp) = stamp else {
+                // The largest goes last. So if that is missing, no run of ours took it, and the rest may be another's.
+                is_as_published &= path != largest && surveyor.is_needless(path);
+                continue;
+            };
+            is_as_published &= stamp.is_plain && stamp.size == *size;
+            hashes.extend(manifest.chunks_of_file(*at).map(|id| manifest.chunk(id).hash));
+            listed.push(ListedFile { path: path.clone(), target: None, size: *size, stamp: String::new() });
+            files.push((path.clone(), stamp));
+        }
         // A link such as `latest` may lead to another checkpoint by now.
-        let paths =
-            Vec::from_iter(paths.iter().filter(|(_, path)| self.behind_links(path).as_ref() == Some(path)));
-        let found = stream::iter(&paths).map(|(_, path)| retrying(|| self.stat(path)));
-        let found: Vec<_> = found.buffered(FILES_AT_ONCE).try_collect().await?;
-        Ok(paths.iter().zip(found).filter_map(|((number, _), file)| Some((*number, file?))).unzip())
-    }
-
-    /// With those that only a note names.
-    async fn all_places(&self, version: &PublishedVersion) -> Result<Vec<Location>, StoreError> {
-        let PublishedVersion { model, record, .. } = version;
-        let mut places = Vec::from_iter(record.places().cloned());
-        for note in record.lacks(model, &retrying(|| self.notes(model)).await?) {
-            places.extend(retrying(|| self.read_note(note)).await?);
+        if !files.iter().any(|(path, stamp)| stamp.is_plain && surveyor.is_needless(path)) {
+            return Ok(None);
         }
-        Ok(places)
-    }
-
-    async fn manifest_unless_lost(&self, version: &PublishedVersion) -> Result<Option<Manifest>, StoreError> {
-        match retrying(|| self.manifest(&version.model)).await {
-            Err(StoreError::UnknownVersion(_) | StoreError::Damaged { .. }) => Ok(None),
-            manifest => manifest.map(Some),
+        tracing::info!("checking {} file(s) of {} in {}/", files.len(), model.short(), place.folder);
+        let folder = Self { path: place.folder.clone(), files };
+        if is_as_published && hashes == store.hash_files(&listed, manifest.chunk_bytes(), |_, _| {}).await? {
+            return Ok(Some(folder));
         }
+        folder.warn_of_change(model);
+        Ok(None)
     }
 
-    /// `None` if it leads nowhere in the store.
-    fn behind_links(&self, path: &str) -> Option<String> {
-        let Backend::Directory(directory) = &*self.backend else { return Some(path.into()) };
-        let root = directory.root().canonicalize().ok()?;
-        Some(root.join(path).canonicalize().ok()?.strip_prefix(root).ok()?.to_str()?.to_owned())
-    }
-
-    /// From a file's own up to `top`, but never the store's root.
-    fn delete_empty_folders(&self, file: &str, top: &str) {
-        if let Backend::Directory(directory) = &*self.backend {
-            let mut folders = file.rmatch_indices('/').take_while(|&(at, _)| at >= top.len());
-            _ = folders.try_for_each(|(at, _)| std::fs::remove_dir(directory.root().join(&file[..at])));
+    /// Gives the bytes. It stops at the first sign that the folder has changed, or that the version is needed.
+    pub async fn delete(
+        &self,
+        store: &Store,
+        model: &ModelRef,
+        surveyor: &mut Surveyor<'_>,
+        sweep: &Sweep<'_>,
+    ) -> Result<u64, StoreError> {
+        // A pause can come between a look and its deletion, so in a directory only one is ever under way.
+        let width = if matches!(&*store.backend, Backend::Directory(_)) { 1 } else { FILES_AT_ONCE };
+        let left = Vec::from_iter(self.files.iter().filter(|it| !sweep.has_deleted(&it.0)));
+        let (going, shared): (Vec<_>, Vec<_>) = left.into_iter().partition(|it| sweep.has(&it.0));
+        let (mut bytes, mut rest, mut has_waited) = (0, &going[..], true);
+        // Another run may be deleting them too.
+        let may_be_gone = |path: &String| sweep.has(path) && going.last().is_some_and(|it| it.0 != *path);
+        let are_unchanged = async |files: &[&(String, Stamp)]| {
+            let mut all = files.iter().zip(stamps(store, files.iter().map(|it| &it.0)).await?);
+            Ok::<_, StoreError>(
+                all.all(|((path, old), now)| now.map_or(may_be_gone(path), |it| it.is_still(old))),
+            )
+        };
+        while !rest.is_empty() && surveyor.is_going(model) {
+            // The largest goes alone.
+            let (next, later) = rest.split_at((rest.len() - 1).clamp(1, width));
+            has_waited |= surveyor.keep_fresh().await?;
+            let checked = if has_waited { &[&shared, later, next].concat() } else { next };
+            if !are_unchanged(checked).await? || surveyor.keep_fresh().await? && !are_unchanged(next).await? {
+                self.warn_of_change(model);
+                break;
+            }
+            let next = next.iter().filter(|it| surveyor.is_going(model) && surveyor.is_needless(&it.0));
+            bytes += join_all(next.map(|it| delete(store, it, sweep)))
+                .await
+                .into_iter()
+                .sum::<Result<u64, _>>()?;
+            (rest, has_waited) = (later, false);
         }
+        for (file, _) in going.iter().filter(|it| rest.is_empty() && sweep.has_deleted(&it.0)) {
+            store.delete_empty_folders(file, &self.path);
+        }
+        Ok(bytes)
+    }
+
+    fn warn_of_change(&self, model: &ModelRef) {
+        tracing::warn!("leaving {}/, since its files are no longer those of {}", self.path, model.short());
     }
 }
 
-fn warn_of_change(folder: &str, model: &ModelRef) {
-    tracing::warn!("leaving {folder}/, since its files are no longer those of {}", model.short());
+/// The file has just been looked at, which will not do for a second attempt.
+async fn delete(
+    store: &Store,
+    (path, hashed): &(String, Stamp),
+    sweep: &Sweep<'_>,
+) -> Result<u64, StoreError> {
+    let is_repeat = Cell::new(false);
+    retrying(|| async {
+        if !is_repeat.replace(true) || store.stamp(path).await?.is_some_and(|it| it.is_still(hashed)) {
+            sweep.delete(path, path).await?;
+        }
+        Ok(hashed.size)
+    })
+    .await
 }
 
-fn paths_at(place: &Location, manifest: &Manifest) -> impl Iterator<Item = String> {
-    manifest.files().iter().map(|file| place.path_of(&file.path))
-}
-
-/// With their numbers.
-fn own_paths_at(place: &Location, manifest: &Manifest) -> impl Iterator<Item = (usize, String)> {
-    let is_linked = |at: usize| place.targets.contains_key(&manifest.files()[at].path);
-    paths_at(place, manifest).enumerate().filter(move |(at, path)| !is_linked(*at) && !is_source(path))
+async fn stamps(
+    store: &Store,
+    paths: impl Iterator<Item = &String>,
+) -> Result<Vec<Option<Stamp>>, StoreError> {
+    stream::iter(paths).map(|path| retrying(|| store.stamp(path))).buffered(FILES_AT_ONCE).try_collect().await
 }

@@ -1,25 +1,29 @@
 //! Clears old versions away. One run retires a version, which only marks its record, and a later one frees it.
 //!
-//! A record goes last, so a run that is killed leaves the next one the same work. [`Sweep`] keeps publishers safe from
-//! what is freed. A mark needs none: one that a `publish` or `tag` has overtaken frees nothing, and the next run undoes it.
+//! A run fixes its candidates, hashes their files, and posts a [`Sweep`]. Each change then rests on a recent [`survey`],
+//! which can only take candidates away. A record goes last, so a run that is killed leaves the next one the same work.
 
+mod claims;
 mod files;
 mod rule;
+mod sight;
+mod survey;
 
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use chainload_model::ModelRef;
 use serde::Serialize;
 
 pub use self::rule::{Fate, Policy, Reason};
+use self::{files::Folder, survey::Surveyor};
 use crate::{
-    Catalog, PublishedVersion, Store, StoreError,
+    PublishedVersion, Store, StoreError,
     attributes::attributes_path,
     backend::OWN_FOLDER,
     catalog::manifest_path,
     record::record_path,
     retry::retrying,
-    sweep::{Lookout, Sweep, unix_seconds},
+    sweep::{Lookout, Sweep},
 };
 
 /// What `gc` does with one version.
@@ -27,6 +31,9 @@ use crate::{
 pub struct Verdict {
     #[serde(flatten)]
     pub version: PublishedVersion,
+    /// Those that stand for it, as `untag` takes them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub urls: Vec<String>,
     #[serde(flatten)]
     pub fate: Fate,
     pub freed_bytes: u64,
@@ -34,151 +41,124 @@ pub struct Verdict {
     pub error: Option<String>,
 }
 
-struct Plan {
-    verdicts: Vec<Verdict>,
-    /// All that may be deleted. A manifest's stands for everything that goes by its digest.
-    paths: BTreeSet<String>,
-}
+/// Adds what the fleet says of these versions to the policy.
+type Ask<'a> = &'a mut dyn FnMut(&[Verdict], &mut Policy);
 
 impl Store {
     /// What [`Self::gc`] would do.
     pub async fn plan_gc(&self, policy: &Policy) -> Result<Vec<Verdict>, StoreError> {
-        Ok(self.survey(&Policy { deletes_files: false, ..policy.clone() }, |_| true).await?.verdicts)
+        self.plan_gc_asking(policy, &mut |_, _| {}).await
+    }
+
+    pub async fn plan_gc_asking(&self, policy: &Policy, ask: Ask<'_>) -> Result<Vec<Verdict>, StoreError> {
+        Ok(Surveyor::start(self, policy, ask).await?.verdicts().to_vec())
     }
 
     pub async fn gc(&self, policy: &Policy) -> Result<Vec<Verdict>, StoreError> {
-        self.gc_asking(policy, |_, _| Ok(())).await
+        self.gc_asking(policy, &mut |_, _| {}).await
     }
 
-    /// Hashing may take hours. So after all of it, and before anything is deleted, `ask` brings the policy up to date.
-    pub async fn gc_asking<E: From<StoreError>>(
-        &self,
-        policy: &Policy,
-        ask: impl FnOnce(&[Verdict], &mut Policy) -> Result<(), E>,
-    ) -> Result<Vec<Verdict>, E> {
-        let Plan { mut verdicts, paths } = self.survey(policy, |_| true).await?;
-        if !paths.is_empty() {
-            let work = async |sweep: &Sweep<'_>| {
-                let (plan, mut policy) = (self.survey_within(policy, &paths).await?, policy.clone());
-                let checked = self.check_folders(&plan.verdicts, &plan.paths).await;
-                if let Err(error) = ask(&plan.verdicts, &mut policy) {
-                    return Ok(Err(error));
-                }
-                self.free(self.survey_within(&policy, &plan.paths).await?, checked, sweep).await.map(Ok)
-            };
-            verdicts = Sweep::around(self, &paths, work).await??;
+    /// `ask` is called for every survey.
+    pub async fn gc_asking(&self, policy: &Policy, ask: Ask<'_>) -> Result<Vec<Verdict>, StoreError> {
+        let mut surveyor = Surveyor::start(self, policy, ask).await?;
+        let mut done = Box::pin(self.free_all(&mut surveyor)).await?;
+        let is_marked = |it: &&Verdict| matches!(it.fate, Fate::Retire | Fate::Restore(_));
+        let models = surveyor.verdicts().iter().filter(is_marked).map(|it| it.version.model.clone());
+        for model in Vec::from_iter(models) {
+            surveyor.keep_fresh().await?;
+            let Some(mut verdict) = surveyor.verdict(&model).filter(is_marked).cloned() else { continue };
+            verdict.error = self.mark(&mut verdict, &surveyor).await.err().map(|it| it.to_string());
+            done.insert(model, verdict);
         }
-        for Verdict { version, fate, error, .. } in &mut verdicts {
-            if let Fate::Retire | Fate::Restore(_) = fate {
-                let since = (*fate == Fate::Retire).then(unix_seconds);
-                *error = self.mark(version, since).await.err().map(|it| it.to_string());
+        let rest = surveyor.verdicts().iter().filter(|it| !done.contains_key(&it.version.model));
+        let mut all = Vec::from_iter(rest.chain(done.values()).cloned());
+        all.sort_by_key(|Verdict { version: PublishedVersion { model, record, .. }, .. }| {
+            (model.name.clone(), Reverse(record.published_unix_seconds), model.digest)
+        });
+        Ok(all)
+    }
+
+    async fn mark(&self, verdict: &mut Verdict, surveyor: &Surveyor<'_>) -> Result<(), StoreError> {
+        let PublishedVersion { model, record, .. } = &mut verdict.version;
+        if verdict.fate == Fate::Retire {
+            *record = self.retire(model, surveyor.stored_record(model), record).await?;
+            if record.retired_unix_seconds.is_none() {
+                verdict.fate = Fate::Keep(Reason::InUse);
             }
+            return Ok(());
         }
-        Ok(verdicts)
-    }
-
-    async fn mark(&self, version: &mut PublishedVersion, since: Option<u64>) -> Result<(), StoreError> {
-        let model = &version.model;
-        if since.is_none() {
-            // Another run may be freeing it, or have been killed at that.
-            let lookout = Lookout::post(self).await?;
-            retrying(|| async { self.check_files(model, &self.manifest(model).await?).await }).await?;
-            self.unretire(model, &lookout).await?;
-        } else {
-            self.retire(model, &retrying(|| self.record(model)).await?, &version.record).await?;
-        }
-        version.record.retired_unix_seconds = since;
+        // Another run may be freeing it, or have been killed at that.
+        let lookout = Lookout::post(self).await?;
+        retrying(|| async { self.check_files(model, &self.manifest(model).await?).await }).await?;
+        self.unretire(model, &lookout).await?;
+        record.retired_unix_seconds = None;
         Ok(())
     }
 
-    /// A version stays, with all that it shares, unless its record `may_go`.
-    async fn survey(&self, policy: &Policy, may_go: impl Fn(&str) -> bool) -> Result<Plan, StoreError> {
-        self.check_is_mounted().await?;
-        let Catalog { versions, damage } = self.versions(None).await?;
-        if let Some(damage) = damage.first() {
-            return Err(StoreError::Invalid(format!("cannot tell what must be kept: {damage}")));
+    /// Gives those that it has freed.
+    async fn free_all(&self, surveyor: &mut Surveyor<'_>) -> Result<BTreeMap<ModelRef, Verdict>, StoreError> {
+        let mut hashed = BTreeMap::new();
+        for version in Vec::from_iter(surveyor.going().cloned()) {
+            match Folder::hash_all(self, &version, surveyor).await {
+                Ok(folders) => _ = hashed.insert(version.model, folders),
+                Err(error) => surveyor.give_up(&version.model, &error),
+            }
         }
-        let (fates, mut verdicts, mut staying) =
-            (rule::fates(&versions, policy, unix_seconds()), vec![], vec![]);
-        for (version, fate) in versions.iter().zip(fates) {
-            let must_wait = fate == Some(Fate::Free) && !may_go(&record_path(&version.model));
-            let fate = if must_wait { Some(Fate::Wait) } else { fate };
-            verdicts.extend(fate.map(|fate| Verdict {
-                version: version.clone(),
-                fate,
-                freed_bytes: 0,
-                error: None,
-            }));
-            staying.extend((fate != Some(Fate::Free)).then_some(version));
+        surveyor.keep_fresh().await?;
+        let (paths, mut freed) = (surveyor.needless_paths(), BTreeMap::new());
+        if paths.is_empty() {
+            return Ok(freed);
         }
-        let going = Vec::from_iter(verdicts.iter().filter(|it| it.fate == Fate::Free).map(|it| &it.version));
-        let mut paths = BTreeSet::from_iter(going.iter().map(|it| manifest_path(it.model.digest)));
-        staying.iter().for_each(|it| _ = paths.remove(&manifest_path(it.model.digest)));
-        paths.extend(going.iter().map(|it| record_path(&it.model)));
-        if policy.deletes_files {
-            paths.extend(self.files_of_only(&going, &staying).await?);
-        }
-        Ok(Plan { verdicts, paths })
-    }
-
-    async fn survey_within(&self, policy: &Policy, paths: &BTreeSet<String>) -> Result<Plan, StoreError> {
-        let mut plan = self.survey(policy, |record| paths.contains(record)).await?;
-        plan.paths.retain(|it| paths.contains(it));
-        Ok(plan)
-    }
-
-    async fn free(
-        &self,
-        plan: Plan,
-        mut checked: files::Checked,
-        sweep: &Sweep<'_>,
-    ) -> Result<Vec<Verdict>, StoreError> {
-        let Plan { mut verdicts, mut paths } = plan;
-        // All files first, since two names may have one manifest.
-        for Verdict { version, freed_bytes, error, .. } in
-            verdicts.iter_mut().filter(|it| it.fate == Fate::Free)
-        {
-            sweep.check()?;
-            match self.delete_files(&version.model, &mut checked, &paths, sweep).await {
-                Ok(bytes) => *freed_bytes = bytes,
-                Err(cause) => {
-                    paths.remove(&manifest_path(version.model.digest));
-                    *error = Some(cause.to_string());
+        let work = async |sweep: &Sweep<'_>| {
+            let trails = self.entries("trails").await?;
+            surveyor.look_again().await?;
+            for (model, folders) in hashed {
+                let Some(verdict) = surveyor.verdict(&model).cloned() else { continue };
+                match self.free(&model, &folders, &trails, surveyor, sweep).await {
+                    Ok(Some(freed_bytes)) => _ = freed.insert(model, Verdict { freed_bytes, ..verdict }),
+                    Ok(None) => {}
+                    Err(error) => {
+                        surveyor.give_up(&model, &error);
+                        sweep.check().and(surveyor.look_again().await)?;
+                    }
                 }
             }
-        }
-        let mut extras = BTreeSet::new();
-        for folder in ["trails", "versions"] {
-            extras.extend(self.entries(folder).await?.iter().map(|it| format!("{OWN_FOLDER}/{folder}/{it}")));
-        }
-        for verdict in verdicts.iter_mut().filter(|it| it.fate == Fate::Free && it.error.is_none()) {
-            sweep.check()?;
-            match self.delete_entries(&verdict.version.model, &paths, &extras).await {
-                Ok(bytes) => verdict.freed_bytes += bytes,
-                Err(cause) => verdict.error = Some(cause.to_string()),
-            }
-        }
-        Ok(verdicts)
+            Ok(freed)
+        };
+        Sweep::around(self, paths, work).await
     }
 
-    /// `extras` has the paths of all notes and trails.
-    async fn delete_entries(
+    /// Gives the bytes, or `None` if the version turns out to be needed. `trails` is the listing of that folder.
+    async fn free(
         &self,
         model: &ModelRef,
-        paths: &BTreeSet<String>,
-        extras: &BTreeSet<String>,
-    ) -> Result<u64, StoreError> {
-        let (mut bytes, digest) = (0, model.digest);
-        if paths.contains(&manifest_path(digest)) {
-            bytes += self.delete_folder(&format!("{OWN_FOLDER}/packs/{digest}")).await?;
-            bytes += self.delete(&attributes_path(digest)).await?;
-            bytes += self.delete(&manifest_path(digest)).await?;
+        folders: &[Folder],
+        trails: &[String],
+        surveyor: &mut Surveyor<'_>,
+        sweep: &Sweep<'_>,
+    ) -> Result<Option<u64>, StoreError> {
+        let (mut bytes, record, manifest) = (0, record_path(model), manifest_path(model.digest));
+        for folder in folders {
+            bytes += folder.delete(self, model, surveyor, sweep).await?;
         }
-        for start in ["trails", "versions"].map(|folder| format!("{OWN_FOLDER}/{folder}/{model}.")) {
-            for path in extras.range(start.clone()..).take_while(|it| it.starts_with(&start)) {
-                bytes += self.delete(path).await?;
+        let (pack, start) = (format!("{OWN_FOLDER}/packs/{}/", model.digest), format!("{model}."));
+        let trails = trails.iter().filter(|it| it.starts_with(&start));
+        let own = trails.map(|it| format!("{OWN_FOLDER}/trails/{it}")).chain(surveyor.beside_record(model));
+        let own = own.chain([record.clone()]).map(|path| (path, &record));
+        let shared = [pack, attributes_path(model.digest), manifest.clone()].map(|path| (path, &manifest));
+        for (path, announced) in shared.into_iter().chain(own) {
+            let files = self.sizes_at(&path).await?;
+            surveyor.keep_fresh().await?;
+            if !surveyor.is_going(model) {
+                return Ok(None);
+            }
+            if *announced == record || sweep.has(&manifest) && !surveyor.shares_digest(model) {
+                sweep.delete_all(files.keys(), announced).await?;
+                self.delete_empty_tree(&path);
+                bytes += files.values().sum::<u64>();
             }
         }
-        Ok(bytes + self.delete(&record_path(model)).await?)
+        surveyor.handle_freed(model);
+        Ok(Some(bytes))
     }
 }

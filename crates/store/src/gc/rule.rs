@@ -5,10 +5,11 @@ use std::{
     time::Duration,
 };
 
-use chainload_model::Digest;
+use chainload_model::{Digest, ModelRef};
 use serde::Serialize;
 
-use crate::PublishedVersion;
+use super::Verdict;
+use crate::{PublishedVersion, VersionRecord};
 
 #[derive(Clone, Debug, Default)]
 pub struct Policy {
@@ -18,7 +19,7 @@ pub struct Policy {
     pub keep_newest: usize,
     /// What the fleet wants, leases or pins, under any name.
     pub in_use: BTreeSet<Digest>,
-    /// How long a version stays retired. With `None`, nothing is freed.
+    /// How long a version stays retired. `None` if `in_use` may lack something, and then nothing is retired or freed.
     pub grace: Option<Duration>,
     pub deletes_files: bool,
 }
@@ -39,8 +40,12 @@ pub enum Fate {
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
     Tagged,
+    /// A published URL stands for it.
+    Url,
     InUse,
     Newest,
+    /// It may be in use.
+    Doubt,
 }
 
 impl Fate {
@@ -49,27 +54,51 @@ impl Fate {
     }
 }
 
-/// `None` for a version of another model. Those of one second cannot be ordered, so they are kept together.
-pub fn fates(versions: &[PublishedVersion], policy: &Policy, now: u64) -> Vec<Option<Fate>> {
+/// Leaves out the versions of other models.
+///
+/// The newest are kept both by when they were first published and by when they were last. So to publish a version again
+/// protects it, and displaces none that came after it. Those of one second cannot be ordered, so they are kept together.
+pub fn judge(
+    versions: &[PublishedVersion],
+    urls: &BTreeMap<ModelRef, Vec<String>>,
+    policy: &Policy,
+    now: u64,
+) -> Vec<Verdict> {
+    let dates =
+        |it: &VersionRecord| [it.first_published(), it.published_unix_seconds].into_iter().enumerate();
     let mut times = BTreeMap::<_, Vec<_>>::new();
-    for version in versions {
-        times.entry(&version.model.name).or_default().push(version.record.published_unix_seconds);
+    for PublishedVersion { model, record, .. } in versions {
+        dates(record).for_each(|(kind, time)| times.entry((&model.name, kind)).or_default().push(time));
     }
     times.values_mut().for_each(|it| it.sort_by(|a, b| b.cmp(a)));
-    let fate = |PublishedVersion { model, tags, record }: &PublishedVersion| {
-        let newer = times[&model.name].partition_point(|&it| it > record.published_unix_seconds);
-        let reason = (!tags.is_empty()).then_some(Reason::Tagged);
+    // On a mount that ignores letter case, `llama:prod` leads to the record of `Llama`.
+    let caseless = |it: &ModelRef| (it.name.to_lowercase(), it.digest);
+    let tagged =
+        BTreeSet::from_iter(versions.iter().filter(|it| !it.tags.is_empty()).map(|it| caseless(&it.model)));
+    let with_url = BTreeSet::from_iter(urls.keys().map(caseless));
+    let fate = |PublishedVersion { model, record, .. }: &PublishedVersion| {
+        let is_new =
+            |(kind, time)| times[&(&model.name, kind)].partition_point(|&it| it > time) < policy.keep_newest;
+        let reason = tagged.contains(&caseless(model)).then_some(Reason::Tagged);
+        let reason = reason.or(with_url.contains(&caseless(model)).then_some(Reason::Url));
         let reason = reason.or(policy.in_use.contains(&model.digest).then_some(Reason::InUse));
-        let reason = reason.or((newer < policy.keep_newest).then_some(Reason::Newest));
-        let is_due = |since: u64| policy.grace.is_some_and(|it| since.saturating_add(it.as_secs()) <= now);
-        match (reason, record.retired_unix_seconds) {
-            (Some(reason), None) => Fate::Keep(reason),
-            (Some(reason), Some(_)) => Fate::Restore(reason),
-            (None, None) => Fate::Retire,
-            (None, Some(since)) if is_due(since) => Fate::Free,
-            (None, Some(_)) => Fate::Wait,
+        let reason = reason.or(dates(record).any(is_new).then_some(Reason::Newest));
+        match (reason, record.retired_unix_seconds, policy.grace) {
+            (Some(reason), None, _) => Fate::Keep(reason),
+            (Some(reason), Some(_), _) => Fate::Restore(reason),
+            (None, None, None) => Fate::Keep(Reason::Doubt),
+            (None, None, Some(_)) => Fate::Retire,
+            (None, Some(since), Some(grace)) if since.saturating_add(grace.as_secs()) <= now => Fate::Free,
+            (None, Some(_), _) => Fate::Wait,
         }
     };
-    let is_judged = |name: &String| policy.name.as_ref().is_none_or(|only| only == name);
-    versions.iter().map(|it| is_judged(&it.model.name).then(|| fate(it))).collect()
+    let verdict = |version: &PublishedVersion| Verdict {
+        version: version.clone(),
+        urls: urls.get(&version.model).cloned().unwrap_or_default(),
+        fate: fate(version),
+        freed_bytes: 0,
+        error: None,
+    };
+    let is_judged = |it: &&PublishedVersion| policy.name.as_ref().is_none_or(|only| *only == it.model.name);
+    versions.iter().filter(is_judged).map(verdict).collect()
 }

@@ -381,12 +381,15 @@ async fn a_load_or_a_write_that_begins_during_the_hashing_loses_nothing() {
     publish_step(store, root, "b", "m", 2).await;
     publish_step(store, root, "c", "m", 3).await;
     store.gc(&ruthless()).await.unwrap();
-    let meanwhile = |_: &[_], policy: &mut Policy| {
+    let mut meanwhile = |_: &[_], policy: &mut Policy| {
+        // The sweep is posted after the hashing.
+        if !root.join(".chainload/sweeps").exists() {
+            return;
+        }
         policy.in_use.insert(wanted.digest);
         write(&root.join("b"), &[("sub/weights", vec![9; 99])]);
-        Ok::<_, StoreError>(())
     };
-    store.gc_asking(&ruthless(), meanwhile).await.unwrap();
+    store.gc_asking(&ruthless(), &mut meanwhile).await.unwrap();
     assert!(
         loads(store, &wanted).await && store.record(&wanted).await.unwrap().retired_unix_seconds.is_none()
     );

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use anyhow::Context;
 use chainload_client::{
     Client, Error,
     history::unix_seconds,
@@ -14,11 +15,16 @@ use chainload_client::{
 use chainload_model::{Digest, ModelRef};
 use chainload_store::Verdict;
 
+use crate::{
+    commands::{Share, status::ensure_whole},
+    output,
+};
+
 #[derive(Default)]
 pub struct Uses {
     pub versions: BTreeSet<Digest>,
-    /// Of all the questions together. A node is silent if it missed any.
-    pub attendance: FleetStatus,
+    /// Of all the questions together. A node is silent if it missed any, or cannot vouch for its answer.
+    attendance: FleetStatus,
 }
 
 impl Uses {
@@ -38,16 +44,36 @@ impl Uses {
         }
         // In this order, since a load ends in a lease.
         uses.add(client.status(&everyone)?);
-        uses.add(client.list_fleet(&everyone)?);
+        let mut fleet = client.list_fleet(&everyone)?;
+        for node in &fleet.nodes {
+            if let Some(why) = &node.cannot_vouch {
+                output::note(format_args!(
+                    "{} cannot vouch for its pins and leases: {why}",
+                    node.member.node
+                ));
+                fleet.silent.push(node.member.clone());
+            }
+        }
+        uses.add(fleet);
         Ok(uses)
+    }
+
+    pub fn ensure_whole(&self, share: Share) -> anyhow::Result<()> {
+        let whole = ensure_whole(&self.attendance, &Targets::default(), share);
+        if self.attendance.silent.is_empty() {
+            return whole;
+        }
+        whole.context(
+            "every node must vouch for what it uses, unless it is forgotten or --at-least excuses it",
+        )
     }
 
     fn add(&mut self, mut fleet: FleetStatus) {
         let wanted = fleet.rollouts.iter().map(|it| &it.model);
         self.versions.extend(wanted.chain(fleet.nodes.iter().flat_map(in_use)).map(|it| it.digest));
 
-        // Readers outlive their agent, so one that is being restarted is missed like any other.
-        let missed = [&mut self.attendance.silent, &mut fleet.silent, &mut fleet.stopped];
+        // Readers outlive their agent, so one that is stopped is missed like any other, however long ago that was.
+        let missed = [&mut self.attendance.silent, &mut fleet.silent, &mut fleet.stopped, &mut fleet.away];
         let missed: HashSet<_> = missed.into_iter().flat_map(std::mem::take).collect();
         fleet.nodes.retain(|it| !missed.contains(&it.member));
         let registry_error = self.attendance.registry_error.take().or(fleet.registry_error);

@@ -1,0 +1,116 @@
+//! Two questions about a file: whether it is still the one that was hashed, and whether it is one with another.
+
+use std::{
+    fs::Metadata,
+    io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
+
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+
+use crate::{Store, StoreError, backend::Backend, blocking, delete::unless_gone, is_source, retry::retrying};
+
+/// What was at a path.
+#[derive(Default)]
+pub struct Stamp {
+    pub size: u64,
+    /// It is a regular file, with no link on the way.
+    pub is_plain: bool,
+    content: String,
+    changed: (i64, i64),
+    names: u64,
+}
+
+pub enum Identity {
+    Absent,
+    /// A link on the way cannot be followed here, or leads out of the store.
+    Unknown,
+    /// In a bucket or at a source, where a file has one path.
+    Remote,
+    Local(Box<Local>),
+}
+
+pub struct Local {
+    real: PathBuf,
+    file: Metadata,
+    folder: Metadata,
+}
+
+impl Store {
+    /// One attempt.
+    pub(super) async fn stamp(&self, path: &str) -> Result<Option<Stamp>, StoreError> {
+        let Backend::Directory(directory) = &*self.backend else {
+            let stamp = |(size, content)| Stamp { size, is_plain: true, content, ..Stamp::default() };
+            return Ok(self.head(path).await?.map(stamp));
+        };
+        let (root, inside) = (directory.root().to_owned(), path.to_owned());
+        let stamp = blocking(move || {
+            let place = root.canonicalize()?.join(inside);
+            let is_direct = place.canonicalize().is_ok_and(|real| real == place);
+            // NFS would answer from its cache, for up to a minute.
+            _ = statx(CWD, &place, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS);
+            place.symlink_metadata().map(|it| Stamp {
+                size: it.len(),
+                is_plain: is_direct && it.is_file(),
+                content: format!("{} {}.{}", it.ino(), it.mtime(), it.mtime_nsec()),
+                changed: (it.ctime(), it.ctime_nsec()),
+                names: it.nlink(),
+            })
+        });
+        unless_gone(path, stamp.await)
+    }
+
+    pub(super) async fn identify(&self, path: &str) -> Result<Identity, StoreError> {
+        match &*self.backend {
+            _ if is_source(path) => Ok(Identity::Remote),
+            Backend::Remote(_) => {
+                Ok(retrying(|| self.head(path)).await?.map_or(Identity::Absent, |_| Identity::Remote))
+            }
+            Backend::Directory(directory) => {
+                let (root, path) = (directory.root().to_owned(), PathBuf::from(path));
+                Ok(blocking(move || identify(&root, &path).unwrap_or(Identity::Unknown)).await)
+            }
+        }
+    }
+}
+
+impl Stamp {
+    /// Deleting another name of a file changes its ctime too.
+    pub fn is_still(&self, old: &Self) -> bool {
+        (self.size, self.is_plain, &self.content) == (old.size, old.is_plain, &old.content)
+            && (self.changed == old.changed || self.names < old.names)
+    }
+}
+
+impl Identity {
+    pub fn is_found(&self) -> bool {
+        matches!(self, Self::Remote | Self::Local(_))
+    }
+
+    /// Whether deleting `other` might take this too.
+    pub fn may_be(&self, other: &Self) -> bool {
+        let (Self::Local(a), Self::Local(b)) = (self, other) else { return matches!(other, Self::Unknown) };
+        let times = |it: &Metadata| (it.mtime(), it.mtime_nsec(), it.ctime(), it.ctime_nsec());
+        // Two mounts of one share number its files as they like.
+        if a.file.dev() != b.file.dev() {
+            return times(&a.file) == times(&b.file);
+        }
+        let entry = |it: &Local| (it.folder.ino(), it.real.file_name().map(|name| name.to_ascii_lowercase()));
+        let are_hard_links = a.file.nlink() > 1 && entry(a) != entry(b);
+        a.file.ino() == b.file.ino() && !are_hard_links
+    }
+}
+
+fn identify(root: &Path, path: &Path) -> io::Result<Identity> {
+    let root = root.canonicalize()?;
+    let has_link = || path.ancestors().any(|above| root.join(above).is_symlink());
+    let is_gone =
+        |it: &io::Error| matches!(it.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory);
+    let real = match root.join(path).canonicalize() {
+        Err(error) if is_gone(&error) && !has_link() => return Ok(Identity::Absent),
+        real => real?,
+    };
+    let Some(folder) = real.parent().filter(|it| it.starts_with(&root)) else { return Ok(Identity::Unknown) };
+    Ok(Identity::Local(Local { file: real.metadata()?, folder: folder.metadata()?, real }.into()))
+}
