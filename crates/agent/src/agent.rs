@@ -80,6 +80,7 @@ impl Agent {
         let registry = Registry::start(RegistryConfig {
             me: Peer { node: node.clone(), domain: domain.clone(), addr },
             labels: config.labels.clone(),
+            home: crate::state_dir::home(&config.socket)?,
             backend: config.registry.clone(),
             state_dir: state_dir.as_ref().ok().map(|(dir, _)| dir.clone()),
         })?;

@@ -39,6 +39,11 @@ pub fn state_places(
     Ok((dir, pins))
 }
 
+/// Tells this agent from any other of its name.
+pub(crate) fn home(socket: &Path) -> io::Result<String> {
+    Ok(name_for(&(name_for(&std::path::absolute(socket)?) + &machine())))
+}
+
 /// A folder that no flag but `--socket` moves. If the socket is under `/run`, as by default, this is in the
 /// machine's or the user's place for state, in a folder that is named for the socket, since several agents may share
 /// a machine. Otherwise it is beside the socket, so that a trial in a scratch folder leaves nothing elsewhere.

@@ -25,9 +25,14 @@ fn main() -> Result<(), Box<dyn Error>> {
         let peers = (number % domains..agents).step_by(domains).count();
         gate.wait();
         let started = Instant::now();
-        let registry =
-            Registry::start(RegistryConfig { me, labels: Default::default(), backend, state_dir: None })
-                .expect("a good URL");
+        let registry = Registry::start(RegistryConfig {
+            me,
+            labels: Default::default(),
+            home: String::new(),
+            backend,
+            state_dir: None,
+        })
+        .expect("a good URL");
         let mut views = registry.view();
         _ = views.wait_for(Option::is_some).await;
         let first = started.elapsed();

@@ -276,7 +276,7 @@ fn poll(root: &Path, me: &Peer, places: &mut Places, reporter: &Reporter) -> io:
 
 fn look(root: &Path, me: &Peer, places: &mut Places, reporter: &Reporter) -> io::Result<View> {
     let (domain, seats) = (root.join("members").join(escape(&me.domain)), root.join("seats"));
-    recent::mark(root, me, &reporter.labels, places.member.is_none())?;
+    recent::mark(root, me, reporter, places.member.is_none())?;
     reporter.allegiance.tell(recent::fleet_id(root)?);
     if !Entry::shows(&places.member, me)? {
         if places.member.is_some() {

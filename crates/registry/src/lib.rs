@@ -12,6 +12,7 @@ mod publisher;
 mod roll_call;
 mod rollouts;
 mod roster;
+mod witness;
 
 use std::{collections::HashSet, io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
@@ -59,6 +60,8 @@ pub struct View {
 pub struct RegistryConfig {
     pub me: Peer,
     pub labels: Labels,
+    /// Tells this agent from another of its name, and outlasts a restart at another address.
+    pub home: String,
     pub backend: Backend,
     /// Where the last view is remembered across restarts.
     pub state_dir: Option<PathBuf>,
@@ -80,7 +83,7 @@ pub enum RegistryError {
     File { path: PathBuf, cause: io::Error },
     #[error("etcd is unavailable: {0}")]
     Etcd(String),
-    #[error("another rollout has been started meanwhile")]
+    #[error("its answer was lost, and the rollouts have been changed since; see `chainload status`")]
     Overtaken,
 }
 
@@ -110,19 +113,19 @@ enum Service {
 impl Registry {
     /// Joins in the background, on the current runtime. Fails only for a bad configuration.
     pub fn start(config: RegistryConfig) -> Result<Self, RegistryError> {
-        let RegistryConfig { me, labels, backend, state_dir } = config;
+        let RegistryConfig { me, labels, home, backend, state_dir } = config;
         check_label("a node's name", &me.node)?;
         check_label("a domain's name", &me.domain)?;
         let state_dir = state_dir.filter(|_| matches!(backend, Backend::Etcd(_)));
-        let (reporter, view) = publisher::start(me.clone(), labels, state_dir.clone());
+        let (reporter, view) = publisher::start(me.clone(), labels, home, state_dir.clone());
         let (refresher, requests) = mpsc::unbounded_channel();
         let (service, task) = match backend {
             Backend::Etcd(config) => {
-                if let Some(dir) = state_dir {
+                if let Some(dir) = state_dir.clone() {
                     tokio::spawn(reporter.allegiance.clone().remember_in(dir, config.endpoints.clone()));
                 }
-                let etcd = Arc::new(Etcd::new(config)?);
-                let task = tokio::spawn(etcd.clone().take_part(me.clone(), reporter.clone(), view.clone()));
+                let etcd = Arc::new(Etcd::new(config, state_dir)?);
+                let task = tokio::spawn(etcd.clone().take_part(me.clone(), reporter.clone()));
                 (Service::Etcd(etcd), Some(task))
             }
             Backend::Directory(path) => {
@@ -177,7 +180,7 @@ impl Registry {
                 let present = HashSet::<_>::from_iter(&roster.registered);
                 let mut marked = directory.recent().await?;
                 marked.absent.retain(|(peer, _)| !present.contains(peer));
-                Roster { absent: marked.absent, labels: marked.labels, ..roster }
+                Roster { absent: marked.absent, labels: marked.labels, homes: marked.homes, ..roster }
             }
             Service::Alone => {
                 only(vec![self.0.me.clone()], self.watch_rollouts().borrow().clone().unwrap_or_default())
@@ -200,12 +203,22 @@ impl Registry {
         views.flat_map(|view| view.members.iter().chain(&view.seats)).cloned().collect()
     }
 
+    /// Whether this peer is registered, or else on the roster. Only etcd can have a copy with the same [`FleetId`].
+    pub async fn knows(&self, peer: &Peer, as_registered: bool) -> Result<bool, RegistryError> {
+        match &self.0.service {
+            Service::Etcd(etcd) if !self.known_peers().contains(peer) => {
+                etcd.knows(peer, as_registered).await
+            }
+            _ => Ok(true),
+        }
+    }
+
     /// Whether an agent can be missing from it while it lives.
     pub fn has_roster(&self) -> bool {
         matches!(self.0.service, Service::Etcd(_))
     }
 
-    /// Puts an agent that cannot register on the roster, as [forgotten](Trace::Forgotten).
+    /// Puts an agent that cannot register on the roster.
     pub async fn enrol(&self, peer: &Peer) -> Result<(), RegistryError> {
         check_label("a node's name", &peer.node)?;
         check_label("a domain's name", &peer.domain)?;

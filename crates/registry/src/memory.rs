@@ -15,9 +15,9 @@ use crate::{Peer, View};
 
 const FILE: &str = "peers";
 /// A rack that starts together changes the view once for each member.
-const DEBOUNCE: Duration = Duration::from_millis(500);
+pub const DEBOUNCE: Duration = Duration::from_millis(500);
 /// The disk may hang.
-const RECALL_TIMEOUT: Duration = Duration::from_secs(5);
+pub const RECALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub fn recall(dir: &Path, me: &Peer) -> Option<View> {
     let path = dir.join(FILE);
@@ -44,7 +44,8 @@ pub fn save(dir: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
     fs::create_dir_all(dir)?;
     fs::write(&draft, bytes)?;
     fs::File::open(&draft)?.sync_data()?;
-    fs::rename(draft, dir.join(name))
+    fs::rename(draft, dir.join(name))?;
+    fs::File::open(dir)?.sync_all()
 }
 
 impl View {

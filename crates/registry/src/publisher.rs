@@ -33,6 +33,7 @@ pub struct Reporter {
     rollouts: watch::Sender<Option<Rollouts>>,
     pub allegiance: Allegiance,
     pub labels: crate::Labels,
+    pub home: String,
     current: Arc<AtomicBool>,
     /// We are registered, but hear no news.
     stalled: Arc<AtomicBool>,
@@ -62,6 +63,7 @@ pub struct Term {
 pub fn start(
     me: Peer,
     labels: crate::Labels,
+    home: String,
     state_dir: Option<PathBuf>,
 ) -> (Reporter, watch::Receiver<Option<View>>) {
     let (reports, inbox) = mpsc::unbounded_channel();
@@ -77,6 +79,7 @@ pub fn start(
         Reporter {
             allegiance: Allegiance::default(),
             labels,
+            home,
             reports,
             rollouts,
             current,
@@ -130,11 +133,6 @@ impl Reporter {
 
     pub fn forgotten(&self) {
         self.forgotten.send_replace(Some(Instant::now()));
-    }
-
-    /// Changes each time that we are [forgotten](Self::forgotten).
-    pub fn losses(&self) -> watch::Receiver<Option<Instant>> {
-        self.forgotten.subscribe()
     }
 
     pub fn was_lately_forgotten(&self) -> bool {

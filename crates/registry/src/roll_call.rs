@@ -54,7 +54,8 @@ impl Roster {
         // A name need only be distinct within its domain.
         let has_successor = |old: &Peer| {
             let mut same_name = present.get(&old.node).into_iter().flatten();
-            same_name.any(|new| new.domain == old.domain || new.addr == old.addr)
+            let has_its_home = |new| self.homes.get(old).zip(self.homes.get(new)).is_none_or(|(a, b)| a == b);
+            same_name.any(|&new| has_its_home(new) && (new.domain == old.domain || new.addr == old.addr))
         };
         let must = |(peer, trace): &&(Peer, Trace)| match (trace, echo(peer)) {
             (_, Echo::Alive) => true,

@@ -24,6 +24,8 @@ pub struct Roster {
     pub absent: Vec<(Peer, Trace)>,
     /// Those, registered or not, that have run beside another of their name. Neither of the two is the other's successor.
     pub namesakes: HashSet<Peer>,
+    /// Agents of one name are one node only if these are the same. Some may be unknown.
+    pub homes: HashMap<Peer, String>,
     /// As each last registered them. Nobody else can vouch for an agent's labels, so some may be unknown.
     pub labels: HashMap<Peer, Labels>,
     pub rollouts: Rollouts,
@@ -34,7 +36,7 @@ pub struct Roster {
 }
 
 /// What the registry knows of an agent that is not registered. The first two were, within the last ten minutes.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub enum Trace {
     /// Dead, paused or cut off.
     Lapsed,

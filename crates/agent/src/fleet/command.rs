@@ -10,7 +10,7 @@ use chainload_client::{
     command::{Action, Outcome, Report},
     status::{Member, Places, Rollout, Targets},
 };
-use chainload_registry::{FleetId, Registry};
+use chainload_registry::{FleetId, Peer, Registry};
 use chainload_relay::Relay;
 use chainload_wire::Security;
 use futures::{StreamExt, stream};
@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use super::{
     members::Fleet,
-    question::{MAX_QUESTIONS_AT_ONCE, Question},
+    question::{MAX_QUESTIONS_AT_ONCE, Question, Terms},
 };
 use crate::manage::{Manager, until_in_order};
 
@@ -26,6 +26,8 @@ use crate::manage::{Manager, until_in_order};
 const PICK_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The cache gives a slow disk 15 s to let go of a version.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(25);
+/// By now an agent that hears nothing from its registry has lost it, and obeys without.
+const CALLER_TIMEOUT: Duration = Duration::from_secs(7);
 
 #[derive(Clone)]
 pub struct Commander {
@@ -40,13 +42,13 @@ struct Silence;
 
 impl Commander {
     pub async fn command(&self, action: Action, model: &ModelRef, targets: &Targets) -> Report {
-        let mut fleet = Fleet::find(&self.me, &self.registry, &self.relay, targets).await;
+        let mut fleet = Fleet::find(&self.me, &self.registry, &self.relay, targets, true).await;
         let places = Places::of(&fleet.members);
         let is_meant = |it: &Rollout| it.model.digest == model.digest && it.targets.include_any(&places);
         fleet.rollouts.retain(is_meant);
         tracing::info!(?action, model = %model.short(), nodes = fleet.members.len(), "commanding the fleet");
         let commands = stream::iter(fleet.members).map(|member| async move {
-            let outcome = until_in_order(|| self.tell(&member, action, model)).await;
+            let outcome = until_in_order(|| self.tell(&member, action, model, targets)).await;
             (member, outcome.unwrap_or(Outcome::NoAnswer))
         });
         let mut outcomes: Vec<_> = commands.buffer_unordered(MAX_QUESTIONS_AT_ONCE).collect().await;
@@ -56,37 +58,54 @@ impl Commander {
         Report { outcomes, away: fleet.away, rollouts: fleet.rollouts, registry_error: fleet.doubt }
     }
 
-    /// A peer's word is enough, since only an administrator of its node can have made it ask.
-    pub(super) async fn obey_peer(
+    /// Why a peer's command is not for this agent. Else its word is enough, since only an administrator can have made it ask.
+    pub(super) async fn objection(
         &self,
-        action: Action,
-        model: &ModelRef,
         node: &str,
         domain: &str,
         fleet: Option<FleetId>,
-        picked_up: Instant,
-    ) -> Outcome {
+        terms: Option<Terms>,
+    ) -> Option<String> {
         if !self.security.authenticates() {
-            return Outcome::Failed("an --insecure agent takes no commands from the network".into());
+            return Some("an --insecure agent takes no commands from the network".into());
         }
         if (node, domain) != (&self.me.node, &self.me.domain) {
-            return Outcome::Failed(format!("its address leads to {} in {}", self.me.node, self.me.domain));
+            return Some(format!("its address leads to {} in {}", self.me.node, self.me.domain));
         }
         match (self.registry.fleet_id(), fleet) {
-            (None, _) => Outcome::Failed("it has yet to reach its registry".into()),
-            (_, None) => Outcome::Failed("the asked agent has yet to reach its registry".into()),
-            (ours, theirs) if ours != theirs => Outcome::Failed("it is of another fleet".into()),
-            _ => self.obey(action, model, picked_up).await,
+            (None, _) => return Some("it has yet to reach its registry".into()),
+            (_, None) => return Some("the asked agent has yet to reach its registry".into()),
+            (ours, theirs) if ours != theirs => return Some("it is of another fleet".into()),
+            _ => {}
         }
+        let Terms { caller, is_registered, select } = terms?;
+        if !select.iter().all(|it| it.is_met_by(&self.me.labels)) {
+            return Some("its labels have changed, and no longer match".into());
+        }
+        // A copy of our etcd has our fleet's id, but none of its agents is registered in ours.
+        let check = self.registry.is_connected().then(|| self.registry.knows(&caller, is_registered))?;
+        let is_stranger = matches!(timeout(CALLER_TIMEOUT, check).await, Ok(Ok(false)));
+        is_stranger
+            .then(|| "its registry does not list the asked agent, which may be of another fleet".into())
     }
 
-    async fn tell(&self, member: &Member, action: Action, model: &ModelRef) -> Result<Outcome, Silence> {
+    async fn tell(
+        &self,
+        member: &Member,
+        action: Action,
+        model: &ModelRef,
+        targets: &Targets,
+    ) -> Result<Outcome, Silence> {
         if *member == self.me {
             return Ok(self.obey(action, model, Instant::now()).await);
         }
+        let Member { node, domain, addr, .. } = self.me.clone();
+        let (is_registered, select) = (self.registry.is_connected(), targets.select.clone());
+        let terms = Terms { caller: Peer { node, domain, addr }, is_registered, select };
         let Member { node, domain, addr, .. } = member.clone();
         let fleet = self.registry.fleet_id();
-        let question = Question::Command { fleet, action, model: model.clone(), node, domain }.encode();
+        let question =
+            Question::Command { fleet, action, model: model.clone(), node, domain }.encode_with(&terms);
         let call = || timeout(PICK_UP_TIMEOUT, self.relay.ask(addr, question.clone()));
         let answer = match call().await {
             Ok(Ok(answer)) => answer,
@@ -100,7 +119,7 @@ impl Commander {
         answer.and_then(|it| serde_json::from_slice(&it).ok()).ok_or(Silence)
     }
 
-    async fn obey(&self, action: Action, model: &ModelRef, given: Instant) -> Outcome {
+    pub(super) async fn obey(&self, action: Action, model: &ModelRef, given: Instant) -> Outcome {
         match self.manager.act(action, model, given).await {
             Ok(outcome) => outcome,
             Err(ManageError::NotCached) => Outcome::NotCached,

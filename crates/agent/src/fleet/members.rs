@@ -15,7 +15,7 @@ use chainload_relay::Relay;
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
-use super::question::{Identity, MAX_QUESTIONS_AT_ONCE, Question};
+use super::question::{Identity, Introduction, MAX_QUESTIONS_AT_ONCE, Question};
 use crate::rollout;
 
 pub(super) const REGISTRY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -39,7 +39,14 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    pub async fn find(me: &Member, registry: &Registry, relay: &Relay, targets: &Targets) -> Self {
+    /// A command `acts_once`, so it also asks the registered agents that a selector would leave out for their labels.
+    pub async fn find(
+        me: &Member,
+        registry: &Registry,
+        relay: &Relay,
+        targets: &Targets,
+        acts_once: bool,
+    ) -> Self {
         // Before the listing, so that a newcomer is not taken for one whom the registry has lost.
         let known = registry.known_peers();
         let mut roster = match timeout(REGISTRY_TIMEOUT, registry.roster()).await {
@@ -47,7 +54,7 @@ impl Fleet {
             Ok(Err(error)) => return Self::remembered(me, registry, targets, error.to_string()),
             Err(_) => return Self::remembered(me, registry, targets, "the registry does not answer".into()),
         };
-        let labels = std::mem::take(&mut roster.labels);
+        let mut labels = std::mem::take(&mut roster.labels);
         let listed = roster.registered.iter().chain(roster.absent.iter().map(|(peer, _)| peer));
         let listed: HashSet<_> = listed.cloned().collect();
         let unlisted: HashSet<_> = known.into_iter().filter(|peer| !listed.contains(peer)).collect();
@@ -78,6 +85,15 @@ impl Fleet {
             tokio::spawn(async move { registry.strike(&gone).await });
         }
 
+        if !targets.select.is_empty() {
+            let is_left_out = |it: &&Peer| {
+                acts_once && targets.have_the_place_of(&member(it)) && choose(it, targets, &labels).is_none()
+            };
+            let unsure = absent.iter().copied().chain(roster.registered.iter().filter(is_left_out));
+            labels.extend(
+                ask_for_labels(unsure.filter(|it| member(it) != *me).cloned().collect(), relay).await,
+            );
+        }
         let chosen =
             |peers: &[&Peer]| Vec::from_iter(peers.iter().filter_map(|it| choose(it, targets, &labels)));
         let registered = Vec::from_iter(&roster.registered);
@@ -145,6 +161,17 @@ async fn hail_the_absent<'a>(
         .flat_map(stream::iter)
         .collect()
         .await
+}
+
+/// An agent may have restarted with other labels, and be unable to register them.
+async fn ask_for_labels(peers: Vec<Peer>, relay: &Relay) -> Vec<(Peer, Labels)> {
+    let calls = stream::iter(peers).map(|peer| async move {
+        let call = async { relay.ask(peer.addr, Question::Identity.encode()).await?.await };
+        let Introduction { identity, labels } =
+            serde_json::from_slice(&timeout(HAIL_TIMEOUT, call).await.ok()?.ok()?).ok()?;
+        Some(peer).filter(|it| *it == identity.peer).zip(labels)
+    });
+    calls.buffer_unordered(MAX_QUESTIONS_AT_ONCE).flat_map(stream::iter).collect().await
 }
 
 /// With whoever answers in the peer's place, unless that one is known to be of another fleet.

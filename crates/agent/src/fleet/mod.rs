@@ -8,7 +8,7 @@ mod packing;
 mod question;
 mod status;
 
-use chainload_client::status::Member;
+use chainload_client::{command::Outcome, status::Member};
 use chainload_registry::Peer;
 use chainload_relay::Relay;
 use futures::FutureExt;
@@ -16,7 +16,7 @@ use futures::FutureExt;
 pub use self::{command::Commander, status::Surveyor};
 use self::{
     enrol::Enroller,
-    question::{Identity, Question},
+    question::{Identity, Introduction, Question},
 };
 
 pub fn answer_peers(relay: &Relay, surveyor: Surveyor, commander: Commander) {
@@ -25,23 +25,29 @@ pub fn answer_peers(relay: &Relay, surveyor: Surveyor, commander: Commander) {
     relay.answer_with(move |question, picked_up| {
         let (surveyor, commander, enroller) = (surveyor.clone(), commander.clone(), enroller.clone());
         async move {
-            match Question::decode(&question) {
-                Some(Question::Status { others, detail }) => surveyor.answer_peer(others, &detail).await,
-                Some(Question::Command { fleet, action, model, node, domain }) => {
-                    let outcome = commander.obey_peer(action, &model, &node, &domain, fleet, picked_up).await;
+            let Some((question, terms)) = Question::decode(&question) else { return Vec::new() };
+            match question {
+                Question::Status { others, detail } => surveyor.answer_peer(others, &detail).await,
+                Question::Command { fleet, action, model, node, domain } => {
+                    let outcome = match commander.objection(&node, &domain, fleet, terms).await {
+                        Some(why) => Outcome::Failed(why),
+                        None => commander.obey(action, &model, picked_up).await,
+                    };
                     serde_json::to_vec(&outcome).expect("it is plain data")
                 }
-                Some(Question::Identity) => {
-                    let (Member { node, domain, addr, .. }, registry) = (commander.me, commander.registry);
+                Question::Identity => {
+                    let (Member { node, domain, addr, labels }, registry) =
+                        (commander.me, commander.registry);
                     let fleet = registry.fleet_id().filter(|_| registry.is_connected());
-                    serde_json::to_vec(&Identity { peer: Peer { node, domain, addr }, fleet })
+                    let identity = Identity { peer: Peer { node, domain, addr }, fleet };
+                    serde_json::to_vec(&Introduction { identity, labels: Some(labels) })
                         .expect("it is plain data")
                 }
                 // Or anyone at all could write to etcd.
-                Some(Question::Enrol { node, domain, addr }) if commander.security.authenticates() => {
+                Question::Enrol { node, domain, addr } if commander.security.authenticates() => {
                     enroller.answer_peer(Peer { node, domain, addr }).await
                 }
-                Some(Question::Enrol { .. }) | None => Vec::new(),
+                Question::Enrol { .. } => Vec::new(),
             }
         }
         .boxed()

@@ -1,6 +1,10 @@
 use std::net::SocketAddr;
 
-use chainload_client::{ModelRef, command::Action};
+use chainload_client::{
+    ModelRef,
+    command::Action,
+    labels::{Condition, Labels},
+};
 use chainload_registry::{FleetId, Peer};
 use serde::{Deserialize, Serialize};
 
@@ -32,12 +36,34 @@ pub struct Identity {
     pub fleet: Option<FleetId>,
 }
 
+/// An [`Identity`] with more fields, in JSON.
+#[derive(Serialize, Deserialize)]
+pub struct Introduction {
+    #[serde(flatten)]
+    pub identity: Identity,
+    pub labels: Option<Labels>,
+}
+
+/// What the target of a command checks for itself. It follows the question, in JSON.
+#[derive(Serialize, Deserialize)]
+pub struct Terms {
+    pub caller: Peer,
+    pub is_registered: bool,
+    pub select: Vec<Condition>,
+}
+
 impl Question {
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes.get(..MAX_BYTES).unwrap_or(bytes)).ok()
+    pub fn decode(bytes: &[u8]) -> Option<(Self, Option<Terms>)> {
+        let (question, rest) = postcard::take_from_bytes(bytes.get(..MAX_BYTES).unwrap_or(bytes)).ok()?;
+        let has_terms = matches!(question, Self::Command { .. }) && !rest.is_empty();
+        Some((question, has_terms.then(|| serde_json::from_slice(rest)).transpose().ok()?))
     }
 
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a Vec takes any length")
+    }
+
+    pub fn encode_with(&self, terms: &Terms) -> Vec<u8> {
+        [self.encode(), serde_json::to_vec(terms).expect("they are plain data")].concat()
     }
 }

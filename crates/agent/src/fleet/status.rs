@@ -63,7 +63,7 @@ impl Default for SpareCalls {
 impl Surveyor {
     pub async fn survey(&self, targets: &Targets, detail: &Detail) -> FleetStatus {
         let Fleet { members, lapsed, ended, away, rollouts, doubt } =
-            Fleet::find(&self.me, &self.registry, &self.relay, targets).await;
+            Fleet::find(&self.me, &self.registry, &self.relay, targets, false).await;
         let mut status = FleetStatus {
             asked: self.me.node.clone(),
             lapsed,

@@ -9,7 +9,8 @@ use walkdir::WalkDir;
 const SOURCES: [&str; 5] =
     ["agent/src/fleet", "client/src/command.rs", "chain/src", "model/src", "relay/src"];
 /// Serialized, but never sent to a peer in postcard.
-const NOT_SENT: [&str; 6] = ["Attributes", "ShortRef", "Status", "Tier", "TransferStatus", "UpstreamStatus"];
+const NOT_SENT: [&str; 8] =
+    ["Attributes", "Introduction", "ShortRef", "Status", "Terms", "Tier", "TransferStatus", "UpstreamStatus"];
 
 const ADVICE: &str = "If this version has been released, raise PROTOCOL_VERSION and follow docs/guides/upgrading.md. \
     Then accept the change with `INSTA_UPDATE=always cargo test --test cluster protocol::`.";

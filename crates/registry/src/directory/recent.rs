@@ -13,7 +13,7 @@ use chainload_model::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::{new_draft, paths_in};
-use crate::{FleetId, Labels, Peer, Roster, Trace, escape, roster::LATELY};
+use crate::{FleetId, Labels, Peer, Roster, Trace, escape, publisher::Reporter, roster::LATELY};
 
 const RENEW_EVERY: Duration = Duration::from_secs(60);
 
@@ -23,17 +23,18 @@ struct Mark {
     peer: Peer,
     #[serde(default)]
     labels: Labels,
+    home: Option<String>,
 }
 
 /// Leaves a mark that outlasts us, or renews it if that is due.
-pub fn mark(root: &Path, me: &Peer, labels: &Labels, is_joining: bool) -> io::Result<()> {
+pub fn mark(root: &Path, me: &Peer, reporter: &Reporter, is_joining: bool) -> io::Result<()> {
     let folder = folder(root, me);
     let path = folder.join(me.addr.to_string());
     if !is_joining && age(&path)?.is_some_and(|age| age < RENEW_EVERY) {
         return Ok(());
     }
     let (draft, mut file) = new_draft(&folder)?;
-    let mark = Mark { peer: me.clone(), labels: labels.clone() };
+    let mark = Mark { peer: me.clone(), labels: reporter.labels.clone(), home: Some(reporter.home.clone()) };
     let written = file.write_all(&serde_json::to_vec(&mark)?).and_then(|()| fs::rename(&draft, path));
     written.inspect_err(|_| _ = fs::remove_file(draft))
 }
@@ -67,7 +68,8 @@ pub fn list(root: &Path) -> io::Result<Roster> {
             read => read?,
         };
         let trace = if age(&path)?.is_some_and(|age| age < LATELY) { Trace::Stopped } else { Trace::Away };
-        if let Ok(Mark { peer, labels }) = serde_json::from_slice(&bytes) {
+        if let Ok(Mark { peer, labels, home }) = serde_json::from_slice(&bytes) {
+            roster.homes.extend(home.map(|home| (peer.clone(), home)));
             roster.labels.insert(peer.clone(), labels);
             roster.absent.push((peer, trace));
         }

@@ -19,7 +19,6 @@ use super::{
 };
 
 pub const RANGE: &str = "/etcdserverpb.KV/Range";
-pub const PUT: &str = "/etcdserverpb.KV/Put";
 pub const DELETE: &str = "/etcdserverpb.KV/DeleteRange";
 pub const TXN: &str = "/etcdserverpb.KV/Txn";
 pub const GRANT: &str = "/etcdserverpb.Lease/LeaseGrant";

@@ -6,18 +6,23 @@
 //! /chainload/council/NUMBER         ADDRESS DOMAIN/NODE    under the lease of a seat's holder
 //! /chainload/sites/SITE/NUMBER      ADDRESS DOMAIN/NODE    likewise, for the council of one site
 //! /chainload/rollouts/KEY           JSON                   under a lease of its lifetime
-//! /chainload/turn                                          written by each start or cancellation of a rollout
+//! /chainload/turn                   JSON                   written by each start or cancellation of a rollout
 //! /chainload/fleet                  CLUSTER ID             which fleet this is
 //! /chainload/roster/DOMAIN/NODE     ADDRESS                until the agent is found gone
 //! /chainload/recent/DOMAIN/NODE     MARK                   under the agent's long lease
 //! /chainload/recent/DOMAIN/NODE known    LABELS            until an operator forgets the node
+//! /chainload/lives/DOMAIN/NODE      JSON                   until a month after that
+//! /chainload/repair                                        held by the agent that is putting lost rollouts back
 //! ```
 //!
 //! After NODE may come a tab, and something that tells two agents of one name apart.
 //! Entries that do not parse are passed over.
 
-use super::messages::{KeyValue, Put};
-use crate::{Labels, Peer, escape, rollouts::has_expired, unescape};
+use super::{
+    messages::{Compare, KeyValue, Put},
+    turn::Turn,
+};
+use crate::{Labels, Peer, escape, rollouts::has_expired, unescape, witness::Life};
 
 pub const MEMBERS: &str = "/chainload/members/";
 pub const SEATS: &str = "/chainload/seats/";
@@ -28,6 +33,9 @@ pub const TURN: &str = "/chainload/turn";
 pub const FLEET: &str = "/chainload/fleet";
 pub const ROSTER: &str = "/chainload/roster/";
 pub const RECENT: &str = "/chainload/recent/";
+pub const LIVES: &str = "/chainload/lives/";
+pub const REPAIR: &str = "/chainload/repair";
+pub const PER_AGENT: usize = 4;
 /// The marks under [`RECENT`].
 pub const RUNNING: &str = "running";
 /// It runs beside another agent of its name, which is therefore not its successor.
@@ -50,7 +58,7 @@ pub fn put_namesake(peer: &Peer, lease: i64) -> Put {
     Put { key: format!("{}\t{lease:x}", member.key), ..member }
 }
 
-/// `list` is [`ROSTER`] or [`RECENT`].
+/// `list` is [`ROSTER`], [`RECENT`] or [`LIVES`].
 pub fn on(list: &str, Peer { node, domain, addr }: &Peer) -> String {
     format!("{list}{}/{node}\t{addr}", escape(domain))
 }
@@ -76,8 +84,23 @@ pub fn of_rollout(key: &str) -> String {
     format!("{ROLLOUTS}{key}")
 }
 
-pub fn next_turn() -> Put {
-    Put { key: TURN.to_owned(), ..Put::default() }
+pub fn put_life(peer: &Peer, life: &Life, lease: i64) -> Put {
+    Put { key: on(LIVES, peer), value: serde_json::json!(life).to_string(), lease }
+}
+
+/// The keys that outlast its membership: its entry on the roster, its mark, its labels and its life.
+pub fn of_agent(peer: &Peer) -> [String; PER_AGENT] {
+    [on(ROSTER, peer), on(RECENT, peer), put_known(peer).key, on(LIVES, peer)]
+}
+
+pub fn put_turn(turn: Turn) -> Put {
+    Put { key: TURN.to_owned(), value: serde_json::json!(turn).to_string(), lease: 0 }
+}
+
+/// With the condition that nobody has taken another since.
+pub fn turn(entry: Option<&KeyValue>) -> (Turn, Compare) {
+    let turn = entry.map_or(Turn::None, |it| serde_json::from_slice(&it.value).unwrap_or(Turn::Unknown));
+    (turn, Compare::modified(TURN, entry.map_or(0, |it| it.mod_revision)))
 }
 
 pub fn put_seat(peer: &Peer, lease: i64) -> Put {
@@ -111,6 +134,13 @@ pub fn member(entry: &KeyValue) -> Option<Peer> {
 
 pub fn on_roster(entry: &KeyValue) -> Option<Peer> {
     agent(entry, ROSTER)
+}
+
+/// The agent whose labels these are.
+pub fn known(entry: &KeyValue) -> Option<Peer> {
+    let (name, addr) = text(entry, RECENT)?.0.strip_suffix("\tknown")?.split_once('\t')?;
+    let (domain, node) = name.split_once('/')?;
+    Some(Peer { node: node.to_owned(), domain: unescape(domain), addr: addr.parse().ok()? })
 }
 
 fn agent(entry: &KeyValue, prefix: &str) -> Option<Peer> {

@@ -7,11 +7,15 @@ mod liveness;
 mod login;
 mod messages;
 mod mirror;
+mod recollection;
+mod repair;
 mod requests;
 mod roster;
 mod session;
+mod turn;
 
 use std::{
+    collections::HashSet,
     convert::Infallible,
     fmt,
     path::PathBuf,
@@ -34,9 +38,10 @@ use self::{
     client::{Client, describe, root_cause},
     liveness::Leases,
     login::Login,
+    recollection::Recollection,
     session::Session,
 };
-use crate::{Peer, RegistryError, View, publisher::Reporter};
+use crate::{Peer, RegistryError, publisher::Reporter};
 
 /// With a renewal every 3 s, this leaves 3 s of a 10 s lease in which to find another member.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -85,17 +90,30 @@ pub struct Etcd {
     created: AtomicI64,
     /// The last that etcd told us, or 0.
     revision: AtomicI64,
+    recollection: watch::Sender<Recollection>,
+    /// The peers in the last listing. Each registration counts as a change too.
+    present: watch::Sender<HashSet<Peer>>,
+    /// The last listing had older rollouts than we remember.
+    is_behind: watch::Sender<bool>,
 }
 
 impl Etcd {
-    pub fn new(config: EtcdConfig) -> Result<Self, RegistryError> {
+    pub fn new(config: EtcdConfig, state_dir: Option<PathBuf>) -> Result<Self, RegistryError> {
         let endpoints = config.endpoints()?;
         if endpoints.is_empty() {
             return Err(RegistryError::Invalid("etcd needs at least one URL".to_owned()));
         }
         let favourite = fastrand::usize(..endpoints.len()).into();
         let login = config.login.clone().map(Login::new);
+        let (recollection, changes) =
+            watch::channel(Recollection::recall(state_dir.as_deref(), &config.endpoints));
+        if let Some(dir) = state_dir {
+            tokio::spawn(Recollection::keep(dir, changes));
+        }
         Ok(Self {
+            recollection,
+            present: watch::Sender::default(),
+            is_behind: watch::Sender::default(),
             config,
             endpoints,
             rereading: Errand::default(),
@@ -132,15 +150,10 @@ impl Etcd {
         }
     }
 
-    pub async fn take_part(
-        self: Arc<Self>,
-        me: Peer,
-        reporter: Reporter,
-        view: watch::Receiver<Option<View>>,
-    ) {
+    pub async fn take_part(self: Arc<Self>, me: Peer, reporter: Reporter) {
         tokio::join!(
-            self.restore_leavers(&me, &reporter, view.clone()),
-            self.restore_after_losses(&me, &reporter, view),
+            self.repair_the_roster(&reporter),
+            self.repair_the_rollouts(),
             self.stay_registered(&me, &reporter)
         );
     }
@@ -184,7 +197,7 @@ impl Etcd {
         let (failure, next) = match admitted {
             Err(refusal) => (refusal, at + 1),
             Ok(()) => tokio::select! {
-                Err(failure) = Session::run(&client, me, &self.leases, &self.created, reporter) => (failure, at + 1),
+                Err(failure) = Session::run(self, &client, me, reporter) => (failure, at + 1),
                 better = self.await_better_member(&client, at, reporter) => {
                     (Status::deadline_exceeded("our member answers no reads, and another does"), better)
                 }

@@ -2,20 +2,23 @@
 //! applied long afterwards. So each write either names what can never come back, or is conditional.
 
 use std::{
+    collections::HashSet,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use serde_json::Value;
 use tokio::time::sleep;
 use tonic::{Code, Status};
 
 use super::{
     Etcd, PATIENCE,
-    client::{Client, DELETE, GRANT, PUT, RANGE, REVOKE, TXN, describe, is_silence},
+    client::{Client, DELETE, GRANT, RANGE, REVOKE, TXN, describe, is_silence},
     keys,
     messages::*,
     mirror::{List, too_long},
+    recollection::date,
 };
 use crate::{
     RegistryError, Rollouts,
@@ -27,23 +30,29 @@ const ELECTION: Duration = Duration::from_secs(1);
 /// A member with an old log can spoil election after election.
 const MOST_ELECTIONS: usize = 30;
 /// etcd's limit.
-const MAX_LEASE_SECONDS: u64 = 9_000_000_000;
+pub const MAX_LEASE_SECONDS: u64 = 9_000_000_000;
 /// Each lost race is another's start or cancellation that went through.
 const MOST_RACES: u32 = 200;
+/// Of a second each, for lost rollouts to be put back.
+const MOST_WAITS: u32 = 20;
 /// etcd takes values of up to 1.5 MB, so a page fits in an answer.
 const PAGE_ENTRIES: usize = 128;
 
 impl Etcd {
     /// In one transaction, which holds only if no rollout has been started or cancelled since we looked.
+    /// It is planned again only if it surely did not land, or it might undo a later change.
     pub async fn start_rollout(&self, new: &NewRollout<'_>) -> Result<Option<Value>, RegistryError> {
         let ttl_seconds = new.lifetime.as_secs().clamp(1, MAX_LEASE_SECONDS) as i64;
         let lease: Lease = self.send(GRANT, Grant { ttl_seconds }).await?;
+        let mut may_have_landed = false;
         for race in 1..=MOST_RACES {
-            let [entries, turns] =
-                self.ask(async |client| list(&client, [keys::ROLLOUTS, keys::TURN]).await).await?;
+            let [turns, entries] = self.list_once_repaired([keys::TURN, keys::ROLLOUTS]).await?;
             if let Some(entry) = entries.iter().find(|entry| entry.lease == lease.id) {
                 // A copy whose answer we did not get.
                 return Ok(keys::live_rollout(entry).map(|(_, value)| value));
+            }
+            if may_have_landed {
+                return Err(RegistryError::Overtaken);
             }
             if entries.is_cut() {
                 return Err(RegistryError::Invalid(too_long(keys::ROLLOUTS)));
@@ -51,46 +60,84 @@ impl Etcd {
             let Some((value, replaced)) = new.beside(&live(&entries))? else { return Ok(None) };
             let put = Put { key: keys::of_rollout(new.key), value: value.to_string(), lease: lease.id };
             let deletes = replaced.iter().map(|key| Step::from(Delete { key: keys::of_rollout(key) }));
-            let steps = deletes.chain([put, keys::next_turn()].map(Step::from)).collect();
-            let is_our_turn =
-                Compare::modified(keys::TURN, turns.iter().next().map_or(0, |it| it.mod_revision));
-            if self.send::<_, TxnDone>(TXN, Txn::only_if(is_our_turn, steps)).await?.succeeded {
+            let (turn, is_our_turn) = keys::turn(turns.iter().next());
+            let steps = deletes.chain([put, keys::put_turn(turn.next(date()))].map(Step::from)).collect();
+            let (change, copies) = (Txn::only_if(is_our_turn, steps), AtomicUsize::new(0));
+            let write = async |client: Client| {
+                copies.fetch_add(1, Relaxed);
+                client.call::<_, TxnDone>(TXN, change.clone()).await
+            };
+            if self.ask(write).await?.succeeded {
                 return Ok(Some(value));
             }
-            sleep(Duration::from_millis(fastrand::u64(..10 * u64::from(race.min(50))))).await;
+            may_have_landed = copies.into_inner() > 1;
+            after_losing(race).await;
         }
-        Err(RegistryError::Invalid("too many are being started at once; try again".into()))
+        Err(too_many_at_once())
     }
 
-    /// Page by page, so that it works however long the list is.
+    /// The first prefix is the turn's. A change to rollouts that have gone back in time would make the loss final.
+    async fn list_once_repaired<const N: usize>(
+        &self,
+        prefixes: [&str; N],
+    ) -> Result<[List; N], RegistryError> {
+        for _ in 0..MOST_WAITS {
+            let known = self.recollection.borrow().wishes.turn;
+            let lists = self.ask(async |client| list(&client, prefixes).await).await?;
+            if !keys::turn(lists[0].iter().next()).0.is_before(known) {
+                return Ok(lists);
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+        Err(RegistryError::Etcd("it has lost rollouts, which have yet to be put back".into()))
+    }
+
+    /// Returns the revision at which it did. A full etcd gives nobody a turn, which is as good.
+    async fn take_turn(&self) -> Result<i64, RegistryError> {
+        for race in 1..=MOST_RACES {
+            let [turns] = self.list_once_repaired([keys::TURN]).await?;
+            let (turn, is_our_turn) = keys::turn(turns.iter().next());
+            let take = Txn::only_if(is_our_turn, vec![keys::put_turn(turn.next(date())).into()]);
+            let take = async |client: Client| match client.call::<_, TxnDone>(TXN, take.clone()).await {
+                Err(status) if status.code() == Code::ResourceExhausted => client.probe().await.map(Some),
+                done => done.map(|it| it.succeeded.then(|| it.header.unwrap_or_default().revision)),
+            };
+            if let Some(revision) = self.ask(take).await? {
+                return Ok(revision);
+            }
+            after_losing(race).await;
+        }
+        Err(too_many_at_once())
+    }
+
+    /// Ends those that were there at its turn. Page by page, so that it works however long the list is.
     pub async fn cancel_rollouts(&self, chosen: Choice<'_>) -> Result<usize, RegistryError> {
-        // First, so that no start which is still on its way can follow. A full etcd would refuse that too.
-        let take_turn = async |client: Client| match client.call(PUT, keys::next_turn()).await {
-            Err(status) if status.code() == Code::ResourceExhausted => Ok(()),
-            outcome => outcome,
-        };
-        self.ask(take_turn).await?;
+        // First, so that no start which is still on its way can follow.
+        let revision = self.take_turn().await?;
         // Outside the walk, since that may begin again on another member.
-        let count = AtomicUsize::new(0);
+        let ended = Mutex::new(HashSet::new());
         let walk = async |client: Client| {
             let mut last = None;
             loop {
                 let range = Range::page(keys::ROLLOUTS, last.as_deref(), PAGE_ENTRIES);
                 let page: Ranged = client.call(RANGE, range).await?;
                 for entry in &page.kvs {
-                    if let Some((key, value)) = keys::live_rollout(entry).filter(|it| chosen(&it.1)) {
-                        count.fetch_add(1, Relaxed);
+                    let is_meant = |it: &(String, Value)| entry.mod_revision <= revision && chosen(&it.1);
+                    if let Some((key, value)) = keys::live_rollout(entry).filter(is_meant) {
+                        ended.lock().insert(key.clone());
                         end(&client, &key, &value, entry.lease).await?;
                     }
                     tokio::task::yield_now().await;
                 }
                 last = page.kvs.get(PAGE_ENTRIES - 1).map(|entry| entry.key.clone());
                 if last.is_none() {
-                    return Ok(count.load(Relaxed));
+                    return Ok(ended.lock().len());
                 }
             }
         };
-        self.ask(walk).await
+        let count = self.ask(walk).await?;
+        // Or a backup from the middle of the walk would pass for up to date.
+        self.take_turn().await.map(|_| count)
     }
 
     pub(super) async fn send<Q, A>(&self, method: &'static str, question: Q) -> Result<A, RegistryError>
@@ -142,6 +189,14 @@ impl Etcd {
             }
         }
     }
+}
+
+async fn after_losing(race: u32) {
+    sleep(Duration::from_millis(fastrand::u64(..10 * u64::from(race.min(50))))).await;
+}
+
+fn too_many_at_once() -> RegistryError {
+    RegistryError::Invalid("too many are being started at once; try again".into())
 }
 
 /// What lies under each prefix, at one moment.

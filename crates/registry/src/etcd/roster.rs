@@ -1,37 +1,64 @@
 //! Reading and changing the roster. As in `requests`, a write may be applied twice, and late.
 
-use std::{
-    collections::{HashMap, HashSet},
-    time::Duration,
-};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep, sleep_until, timeout},
-};
+use tokio::time::timeout;
 
 use super::{
     Etcd,
-    client::{Client, GRANT, REVOKE, STATUS, TXN, is_silence},
+    client::{Client, GRANT, RANGE, REVOKE, STATUS, TXN, is_silence},
     keys,
     messages::*,
     mirror::too_long,
+    recollection::date,
     requests::{list, live},
 };
-use crate::{LEAVE_TIMEOUT, Peer, RegistryError, Roster, Trace, View, publisher::Reporter, roster::LATELY};
+use crate::{
+    LEAVE_TIMEOUT, Peer, RegistryError, Roster, Trace,
+    publisher::Reporter,
+    roster::LATELY,
+    witness::{FORGOTTEN_FOR, Record},
+};
 
 /// Well under etcd's limit on the steps of a transaction.
-const MAX_STEPS: usize = 100;
-/// Well inside the 30 s for which the roster is in doubt after a loss.
-const RESTORE_EVERY: Duration = Duration::from_secs(5);
-/// While an agent knows of one that has lately left. One that is forgotten in this time before a loss must be forgotten again.
-const CHECK_LEAVERS_EVERY: Duration = Duration::from_secs(15);
-/// A script that removes a node forgets it at once.
-const FIRST_CHECK: Duration = Duration::from_secs(2);
+pub const MAX_STEPS: usize = 100;
+
+/// [The keys](keys::of_agent) of some agents, at one moment.
+pub struct Entries(HashMap<Vec<u8>, KeyValue>);
+
+impl FromIterator<KeyValue> for Entries {
+    fn from_iter<I: IntoIterator<Item = KeyValue>>(entries: I) -> Self {
+        Self(entries.into_iter().map(|it| (it.key.clone(), it)).collect())
+    }
+}
+
+impl Entries {
+    fn of(&self, peer: &Peer) -> [Option<&KeyValue>; keys::PER_AGENT] {
+        keys::of_agent(peer).map(|key| self.0.get(key.as_bytes()))
+    }
+
+    fn record_of(&self, peer: &Peer) -> Option<Record> {
+        let [listed, mark, known, life] = self.of(peer);
+        let trace = match mark {
+            Some(mark) if mark.value == keys::STOPPED.as_bytes() => Trace::Stopped,
+            Some(_) => Trace::Lapsed,
+            None if known.is_some() => Trace::Away,
+            None => listed.or(life).map(|_| Trace::Forgotten)?,
+        };
+        Some(Record {
+            life: life.and_then(|it| serde_json::from_slice(&it.value).ok()).unwrap_or_default(),
+            trace,
+        })
+    }
+}
 
 impl Etcd {
+    /// With what this agent knows and etcd has lost.
     pub async fn roster(&self, reporter: &Reporter) -> Result<Roster, RegistryError> {
-        let prefixes = [keys::MEMBERS, keys::RECENT, keys::ROSTER, keys::ROLLOUTS];
+        let prefixes = [keys::MEMBERS, keys::RECENT, keys::ROSTER, keys::LIVES, keys::ROLLOUTS, keys::TURN];
+        // Before the listing, so that news is not taken for something that etcd has lost.
+        let mut peers = BTreeSet::from_iter(self.recollection.borrow().witness.peers().cloned());
+        let wishes = self.recollection.borrow().wishes.clone();
         let look = async |client: Client| {
             let pulse = self.take_pulse(&client, reporter);
             let (lists, health, pulse) =
@@ -45,134 +72,107 @@ impl Etcd {
         };
         let (lists, errors) = self.ask(look).await?;
         let cut = lists.iter().zip(prefixes).find(|(list, _)| list.is_cut()).map(|(_, it)| too_long(it));
-        let [members, recent, all, rollouts] = lists;
+        let [members, recent, all, lives, rollouts, turns] = lists;
         let registered: Vec<_> = members.iter().filter_map(keys::member).collect();
-        let marks: HashMap<_, _> = recent.iter().map(|entry| (&*entry.key, &*entry.value)).collect();
+        peers.extend(all.iter().filter_map(keys::on_roster).chain(recent.iter().filter_map(keys::known)));
+        let entries = Entries::from_iter([recent, all, lives].iter().flat_map(|it| it.iter().cloned()));
+        let lost = if cut.is_none() { self.compare(&peers, &entries) } else { HashMap::new() };
+        // If this fails, as in a full etcd, a later look does it.
+        _ = self.put_back(&entries, &lost).await;
         let present: HashSet<_> = registered.iter().collect();
-        let (mut absent, mut namesakes, mut labels) = (Vec::new(), HashSet::new(), HashMap::new());
-        for peer in all.iter().filter_map(keys::on_roster) {
-            let mark = marks.get(keys::on(keys::RECENT, &peer).as_bytes()).map(|mark| str::from_utf8(mark));
-            namesakes.extend((mark == Some(Ok(keys::NAMESAKE))).then(|| peer.clone()));
-            let known = marks.get(keys::put_known(&peer).key.as_bytes());
-            labels.extend(known.and_then(|it| Some((peer.clone(), serde_json::from_slice(it).ok()?))));
-            let trace = match mark {
-                None if known.is_some() => Trace::Away,
-                None => Trace::Forgotten,
-                Some(Ok(keys::STOPPED)) => Trace::Stopped,
-                Some(_) => Trace::Lapsed,
+        let mut roster = Roster::default();
+        for peer in peers {
+            let Some(record) = lost.get(&peer).cloned().or_else(|| entries.record_of(&peer)) else {
+                continue;
             };
-            absent.extend((!present.contains(&peer)).then_some((peer, trace)));
+            let [listed, mark, known, _] = entries.of(&peer);
+            roster
+                .namesakes
+                .extend(mark.filter(|it| it.value == keys::NAMESAKE.as_bytes()).map(|_| peer.clone()));
+            roster
+                .labels
+                .extend(known.and_then(|it| Some((peer.clone(), serde_json::from_slice(&it.value).ok()?))));
+            let is_absent = !present.contains(&peer) && (listed.is_some() || !record.is_forgotten());
+            roster.homes.extend(record.life.home.map(|home| (peer.clone(), home)));
+            roster.absent.extend(is_absent.then_some((peer, record.trace)));
         }
+        let is_behind = keys::turn(turns.iter().next()).0.is_before(wishes.turn);
+        let rollouts = if is_behind { wishes.rollouts } else { live(&rollouts) };
         let alarm = errors.iter().find_map(|error| error.split_once("alarm:")).map(|(_, alarm)| {
             format!("etcd has raised the alarm {}, so agents cannot register", alarm.trim())
         });
-        Ok(Roster { registered, absent, namesakes, labels, rollouts: live(&rollouts), alarm, cut })
+        Ok(Roster { registered, rollouts, alarm, cut, ..roster })
     }
 
-    /// Writes only if it is not there. A late copy brings back a name that the next command strikes off.
+    pub async fn knows(&self, peer: &Peer, as_registered: bool) -> Result<bool, RegistryError> {
+        if as_registered {
+            let named: Ranged = self.send(RANGE, Range::under(&keys::put_member(peer, 0).key)).await?;
+            return Ok(named.kvs.iter().filter_map(keys::member).any(|it| it == *peer));
+        }
+        Ok(self.entries_of(std::slice::from_ref(peer)).await?.of(peer).iter().take(3).any(Option::is_some))
+    }
+
+    /// Writes only if it is not there. It has been heard alive, so this begins a life.
     pub async fn enrol(&self, peer: &Peer) -> Result<(), RegistryError> {
-        let entry = keys::put_on_roster(peer);
-        self.send(TXN, Txn::only_if(Compare::modified(&entry.key, 0), vec![entry.into()])).await
+        let entries = self.entries_of(std::slice::from_ref(peer)).await?;
+        let [None, ..] = entries.of(peer) else { return Ok(()) };
+        let last = self.compare([peer], &entries).remove(peer).or_else(|| entries.record_of(peer));
+        let mut life = last.map(|it| it.life).unwrap_or_default();
+        life.began = life.began.saturating_add(1);
+        self.put_back(&entries, &[(peer.clone(), Record { life, trace: Trace::Lapsed })].into()).await
     }
 
-    /// An etcd that has lost its data has no trace of an agent that is away just then. So whenever it has lost ours,
-    /// the first of each domain to be back vouches for the mates and seats that it knew.
-    pub async fn restore_after_losses(
+    /// Learns from these entries, and returns the records that should replace them.
+    pub(super) fn compare<'a>(
         &self,
-        me: &Peer,
-        reporter: &Reporter,
-        view: watch::Receiver<Option<View>>,
-    ) {
-        let (mut losses, view) = (reporter.losses(), || view.borrow().clone().unwrap_or_default());
-        while losses.changed().await.is_ok() {
-            let View { members, seats } = view();
-            let known = Vec::from_iter(HashSet::<_>::from_iter(members.into_iter().chain(seats)));
-            loop {
-                sleep(RESTORE_EVERY).await;
-                let is_first = || view().members.first() == Some(me);
-                if reporter.is_current()
-                    && (!is_first() || self.vouch_for(&known, keys::RUNNING, LATELY).await.is_ok())
-                {
-                    break;
-                }
+        peers: impl IntoIterator<Item = &'a Peer>,
+        entries: &Entries,
+    ) -> HashMap<Peer, Record> {
+        let mut lost = HashMap::new();
+        self.recollection.send_modify(|it| {
+            for peer in peers {
+                lost.extend(
+                    it.witness.compare(peer, entries.record_of(peer), date()).map(|it| (peer.clone(), it)),
+                );
             }
-        }
+        });
+        lost
     }
 
-    /// One that left shortly before the loss is in no view by then. Whoever saw it go vouches for it, unless an operator
-    /// had forgotten it.
-    pub async fn restore_leavers(
+    /// Writes each record, unless its agent's keys have changed since `entries` were read.
+    pub(super) async fn put_back(
         &self,
-        me: &Peer,
-        reporter: &Reporter,
-        mut view: watch::Receiver<Option<View>>,
-    ) {
-        let (mut losses, mut known) = (reporter.losses(), HashMap::new());
-        let (mut leavers, mut due, mut is_lost) = (HashMap::<_, (Peer, Instant)>::new(), None, false);
-        loop {
-            let (View { members, seats }, now) =
-                (view.borrow_and_update().clone().unwrap_or_default(), Instant::now());
-            let by_name =
-                members.into_iter().chain(seats).map(|it| ((it.domain.clone(), it.node.clone()), it));
-            let before = std::mem::replace(&mut known, by_name.collect());
-            leavers.extend(before.into_iter().map(|(name, peer)| (name, (peer, now + LATELY))));
-            leavers.retain(|name, _| !known.contains_key(name));
-            if !is_lost && leavers.values().any(|(_, until)| *until == now + LATELY) {
-                due = due.into_iter().chain([now + FIRST_CHECK]).min();
-            }
-            if due.take_if(|at| *at <= now).is_some() && reporter.is_current() {
-                let peers = Vec::from_iter(leavers.values().map(|(peer, _)| peer.clone()));
-                let until = leavers.values().map(|(_, until)| *until).max().unwrap_or(now);
-                if is_lost {
-                    is_lost = !peers.is_empty()
-                        && self.vouch_for(&peers, keys::STOPPED, until - now).await.is_err();
-                } else if let Ok(dismissed) = self.without_marks(me, &peers).await
-                    && losses.has_changed().is_ok_and(|has| !has)
-                {
-                    leavers.retain(|_, (peer, _)| !dismissed.contains(peer));
-                }
-            }
-            let pause = match leavers.values().any(|(_, until)| now < *until) {
-                _ if is_lost => RESTORE_EVERY,
-                true => CHECK_LEAVERS_EVERY,
-                false => LATELY,
-            };
-            due = due.or((is_lost || !leavers.is_empty()).then(|| Instant::now() + pause));
-            tokio::select! {
-                Ok(()) = view.changed() => {}
-                Ok(()) = losses.changed() => (due, is_lost) = (None, true),
-                () = sleep_until(due.unwrap_or(now)), if due.is_some() => {}
-                else => return,
-            }
+        entries: &Entries,
+        records: &HashMap<Peer, Record>,
+    ) -> Result<(), RegistryError> {
+        if records.is_empty() {
+            return Ok(());
         }
-    }
-
-    /// None, if the roster has lost `me` too.
-    async fn without_marks(&self, me: &Peer, peers: &[Peer]) -> Result<HashSet<Peer>, RegistryError> {
-        let mut unmarked = HashSet::new();
-        for batch in peers.chunks(MAX_STEPS) {
-            let look = Txn {
-                condition: Some(Compare::modified(&keys::on(keys::ROSTER, me), 0)),
-                then: Vec::new(),
-                otherwise: batch.iter().map(|it| Range::under(&keys::on(keys::RECENT, it)).into()).collect(),
+        let lately = self.grant(LATELY).await?;
+        let month =
+            if records.values().any(Record::is_forgotten) { self.grant(FORGOTTEN_FOR).await? } else { 0 };
+        let put_back = |(peer, Record { life, trace }): (&Peer, &Record)| {
+            let [_, _, known, last] = entries.of(peer);
+            let steps = if *trace == Trace::Forgotten {
+                vec![unless_registered(peer, erase(peer, keys::put_life(peer, life, month).into()))]
+            } else {
+                let mark = if *trace == Trace::Stopped { keys::STOPPED } else { keys::RUNNING };
+                let mut puts = vec![keys::put_on_roster(peer), keys::put_life(peer, life, 0)];
+                puts.extend(known.is_none().then(|| keys::put_known(peer)));
+                puts.extend((*trace != Trace::Away).then(|| keys::put_mark(peer, mark, lately)));
+                puts.into_iter().map(Step::from).collect()
             };
-            let found = self.send::<_, TxnDone>(TXN, look).await?.steps.into_iter().zip(batch);
-            let is_unmarked =
-                found.filter(|(step, _)| step.ranged.as_ref().is_some_and(|it| it.kvs.is_empty()));
-            unmarked.extend(is_unmarked.map(|(_, peer)| peer.clone()));
-        }
-        Ok(unmarked)
-    }
-
-    /// Puts those that the roster lacks on it, with this mark.
-    async fn vouch_for(&self, peers: &[Peer], mark: &str, lasting: Duration) -> Result<(), RegistryError> {
-        let lease: Lease = self.send(GRANT, Grant { ttl_seconds: lasting.as_secs().max(1) as i64 }).await?;
-        let vouch = |peer| {
-            let (entry, mark) = (keys::put_on_roster(peer), keys::put_mark(peer, mark, lease.id));
-            let is_lacking = Compare::modified(&entry.key, 0);
-            Step::from(Txn::only_if(is_lacking, [entry, mark, keys::put_known(peer)].map(Step::from).into()))
+            let if_unchanged = |key: &str, entry: Option<&KeyValue>, steps| {
+                Step::from(Txn::only_if(Compare::modified(key, entry.map_or(0, |it| it.mod_revision)), steps))
+            };
+            let [_, _, known_key, life_key] = keys::of_agent(peer);
+            if_unchanged(&known_key, known, vec![if_unchanged(&life_key, last, steps)])
         };
-        self.send_steps(peers.iter().map(vouch).collect()).await
+        self.send_steps(records.iter().map(put_back).collect()).await
+    }
+
+    async fn grant(&self, time: std::time::Duration) -> Result<i64, RegistryError> {
+        self.send(GRANT, Grant { ttl_seconds: time.as_secs() as i64 }).await.map(|it: Lease| it.id)
     }
 
     async fn send_steps(&self, steps: Vec<Step>) -> Result<(), RegistryError> {
@@ -184,23 +184,42 @@ impl Etcd {
 
     /// Takes these off the roster, unless they have been registered lately.
     pub async fn strike(&self, gone: &[Peer]) -> Result<(), RegistryError> {
-        let strike = |peer| {
-            let is_not_recent = Compare::leased(&keys::on(keys::RECENT, peer), 0);
-            Step::from(Txn::only_if(is_not_recent, erase(peer)))
+        let unless_recent = |peer: &Peer, steps| {
+            Step::from(Txn::only_if(Compare::leased(&keys::on(keys::RECENT, peer), 0), steps))
         };
-        self.send_steps(gone.iter().map(strike).collect()).await
+        self.end_lives(gone, unless_recent).await
     }
 
     /// Takes these off the roster, unless they are registered now.
     pub async fn forget(&self, gone: &[Peer]) -> Result<(), RegistryError> {
-        let forget = |peer| {
-            let Put { key, value, .. } = keys::put_member(peer, 0);
-            Step::from(Txn {
-                otherwise: erase(peer),
-                ..Txn::only_if(Compare::holds(&key, &value), Vec::new())
-            })
-        };
-        self.send_steps(gone.iter().map(forget).collect()).await
+        self.end_lives(gone, unless_registered).await
+    }
+
+    /// A late copy ends no later life.
+    async fn end_lives(
+        &self,
+        gone: &[Peer],
+        guard: fn(&Peer, Vec<Step>) -> Step,
+    ) -> Result<(), RegistryError> {
+        let month = if gone.is_empty() { 0 } else { self.grant(FORGOTTEN_FOR).await? };
+        for peers in gone.chunks(MAX_STEPS / keys::PER_AGENT) {
+            let entries = self.entries_of(peers).await?;
+            let end = |peer| {
+                let life = keys::put_life(
+                    peer,
+                    &entries.record_of(peer).map(|it| it.life).unwrap_or_default(),
+                    month,
+                );
+                let is_the_same = match entries.of(peer) {
+                    [.., Some(last)] => Compare::holds(&life.key, &String::from_utf8_lossy(&last.value)),
+                    [.., None] => Compare::modified(&life.key, 0),
+                };
+                Step::from(Txn::only_if(is_the_same, vec![guard(peer, erase(peer, life.into()))]))
+            };
+            self.send_steps(peers.iter().map(end).collect()).await?;
+            self.compare(peers, &self.entries_of(peers).await?);
+        }
+        Ok(())
     }
 
     /// Our mark stays, and tells our successor at another address from a namesake. If this fails, we look as if we had crashed.
@@ -215,7 +234,13 @@ impl Etcd {
     }
 }
 
-fn erase(peer: &Peer) -> Vec<Step> {
-    let its = [keys::on(keys::ROSTER, peer), keys::on(keys::RECENT, peer), keys::put_known(peer).key];
-    its.map(|key| Delete { key }.into()).into()
+fn unless_registered(peer: &Peer, steps: Vec<Step>) -> Step {
+    let Put { key, value, .. } = keys::put_member(peer, 0);
+    Txn { otherwise: steps, ..Txn::only_if(Compare::holds(&key, &value), Vec::new()) }.into()
+}
+
+/// Its `life` stays, to show that the rest was not lost.
+fn erase(peer: &Peer, life: Step) -> Vec<Step> {
+    let [rest @ .., _] = keys::of_agent(peer);
+    rest.map(|key| Delete { key }.into()).into_iter().chain([life]).collect()
 }

@@ -1,28 +1,27 @@
 //! Membership over one connection: register, mirror our part of etcd, and keep the lease alive.
 //! Any failure ends the session, and the next one lists everything again.
 
-use std::{
-    convert::Infallible,
-    sync::atomic::{AtomicI64, Ordering::Relaxed},
-    time::Duration,
-};
+use std::{convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use chainload_chain::council::{self, Move};
 use futures::channel::mpsc::{UnboundedSender, unbounded};
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tonic::{Code, Status, Streaming};
 
 use super::{
+    Etcd,
     client::{Client, RANGE, TXN, WATCH, ask},
     keys::{self, ROLLOUTS},
     liveness::{Leases, PROBE_EVERY},
     messages::*,
     mirror::{Mirror, is_cut_by_etcd},
+    recollection::date,
+    turn::Wishes,
 };
 use crate::{
     Peer, View,
     publisher::{Reporter, Term},
+    witness::Life,
 };
 
 /// Changes come in bursts, and each new view costs time in proportion to its size.
@@ -37,8 +36,7 @@ type Parse = fn(&KeyValue) -> Option<Peer>;
 pub struct Session<'a> {
     client: &'a Client,
     me: &'a Peer,
-    /// The revision at which our entry was created, or 0 if we are to have a new one. It outlives the session.
-    created: &'a AtomicI64,
+    etcd: &'a Etcd,
     lease: i64,
     long_lease: i64,
     /// Our entry among the members.
@@ -51,12 +49,12 @@ pub struct Session<'a> {
 
 impl<'a> Session<'a> {
     pub async fn run(
+        etcd: &'a Etcd,
         client: &'a Client,
         me: &'a Peer,
-        leases: &Mutex<Option<Leases>>,
-        created: &'a AtomicI64,
         reporter: &Reporter,
     ) -> Result<Infallible, Status> {
+        let leases = &etcd.leases;
         let mut earlier = *leases.lock();
         let (mut session, mut revision, held) = loop {
             let held = match earlier {
@@ -64,7 +62,7 @@ impl<'a> Session<'a> {
                 None => Leases::grant(client).await?,
             };
             *leases.lock() = Some(held);
-            let mut session = Self::new(client, me, held, created);
+            let mut session = Self::new(client, me, held, etcd);
             match session.register(reporter).await {
                 Err(status) if status.code() == Code::NotFound && earlier.take().is_some() => {
                     reporter.forgotten();
@@ -73,6 +71,7 @@ impl<'a> Session<'a> {
             }
         };
         tracing::info!(rank = session.rank(), "registered in etcd");
+        etcd.present.send_modify(|_| ());
         let following = async {
             loop {
                 session.follow(revision, reporter).await?;
@@ -89,13 +88,13 @@ impl<'a> Session<'a> {
         client: &'a Client,
         me: &'a Peer,
         Leases { short: lease, long: long_lease }: Leases,
-        created: &'a AtomicI64,
+        etcd: &'a Etcd,
     ) -> Self {
         let entry = keys::put_member(me, lease);
         Self {
             client,
             me,
-            created,
+            etcd,
             lease,
             long_lease,
             entry,
@@ -113,7 +112,10 @@ impl<'a> Session<'a> {
         let seat = keys::put_seat(self.me, self.lease).into();
         let chair = self.claim(keys::chair("", fastrand::usize(..council::SIZE)), 0).into();
         let lists: Vec<_> = prefixes(self.me).map(|prefix| Step::from(Range::under(&prefix))).collect();
+        let salt = self.etcd.recollection.borrow().salt.map(|it| format!("-{it:x}"));
+        let home = Some(reporter.home.clone() + &salt.unwrap_or_default());
         let join = [
+            keys::put_life(self.me, &Life { began: date().as_millis() as u64, home }, 0).into(),
             self.put_entry().into(),
             keys::put_on_roster(self.me).into(),
             keys::put_labels(self.me, &reporter.labels).into(),
@@ -215,7 +217,10 @@ impl<'a> Session<'a> {
                 let (node, addr) = (&self.me.node, String::from_utf8_lossy(&entry.value));
                 tracing::error!(node, %addr, "another agent has taken this node's name; give each its own");
                 self.entry = keys::put_namesake(self.me, self.lease);
-                self.created.store(0, Relaxed);
+                self.etcd
+                    .recollection
+                    .send_modify(|it| _ = it.salt.get_or_insert(crate::FleetId::random().0));
+                self.etcd.created.store(0, Relaxed);
                 return Ok(());
             }
             watched = self.take_office(watched, &watches).await?;
@@ -229,12 +234,12 @@ impl<'a> Session<'a> {
     /// If ours is gone, or has had to be created anew, those of others may have been deleted with it.
     fn check_entry(&self, reporter: &Reporter) {
         let now = self.own_entry().map_or(0, |entry| entry.create_revision);
-        if ![0, now].contains(&self.created.load(Relaxed)) {
+        if ![0, now].contains(&self.etcd.created.load(Relaxed)) {
             reporter.forgotten();
         }
         // While it is gone the last one stands, so that the doubt lasts from our return.
         if now != 0 {
-            self.created.store(now, Relaxed);
+            self.etcd.created.store(now, Relaxed);
         }
     }
 
@@ -365,14 +370,21 @@ impl<'a> Session<'a> {
         let seats = councils.chain(peers(keys::seat)).collect();
         let view = View { members: peers(keys::member).collect(), seats };
         let entry = self.own_entry().map_or(0, |entry| entry.create_revision);
+        let (turn, _) = keys::turn(self.mirror.get(keys::TURN));
+        let wishes = Wishes { turn, rollouts: self.mirror.values().filter_map(keys::live_rollout).collect() };
+        let rollouts = self.etcd.hear(view.members.iter().chain(&view.seats).cloned().collect(), wishes);
         reporter.listed(view, Term { lease: self.lease, entry });
-        reporter.set_rollouts(self.mirror.values().filter_map(keys::live_rollout).collect());
+        reporter.set_rollouts(rollouts);
     }
 }
 
 /// What every agent of this domain follows.
 fn prefixes(me: &Peer) -> impl Iterator<Item = String> {
-    me.scopes().map(keys::council_prefix).chain([keys::domain_prefix(&me.domain), ROLLOUTS.to_owned()])
+    me.scopes().map(keys::council_prefix).chain([
+        keys::domain_prefix(&me.domain),
+        ROLLOUTS.to_owned(),
+        keys::TURN.to_owned(),
+    ])
 }
 
 fn empty_mirror(me: &Peer, lease: i64) -> Mirror {

@@ -31,6 +31,7 @@ fn start(backend: &Backend, node: &str, state_dir: Option<&Path>) -> Registry {
     let config = RegistryConfig {
         me: peer(node),
         labels: Default::default(),
+        home: String::new(),
         backend: backend.clone(),
         state_dir: state_dir.map(Into::into),
     };

@@ -26,6 +26,11 @@ pub struct State {
     pub is_stalled: bool,
     /// A message with this text in it is this late.
     pub delay: Option<(&'static str, Duration)>,
+    /// The next message with these bytes in it is passed on, its connection gets no more answers, and the gate is held.
+    pub loses_answer_to: Option<Vec<u8>>,
+    deaf: Option<usize>,
+    /// New connections wait.
+    pub is_held: bool,
     connections: Vec<TcpStream>,
 }
 
@@ -65,7 +70,10 @@ impl Gate {
 }
 
 /// A frame of HTTP/2 at a time.
-fn pass_on(mut near: TcpStream, etcd: SocketAddr, state: &Mutex<State>) -> io::Result<()> {
+fn pass_on(mut near: TcpStream, etcd: SocketAddr, state: &Arc<Mutex<State>>) -> io::Result<()> {
+    while state.lock().unwrap().is_held {
+        thread::sleep(Duration::from_millis(10));
+    }
     let (mut far, mut frame) = (TcpStream::connect(etcd)?, vec![0; PREFACE_BYTES]);
     let number = {
         let mut state = state.lock().unwrap();
@@ -78,13 +86,28 @@ fn pass_on(mut near: TcpStream, etcd: SocketAddr, state: &Mutex<State>) -> io::R
     };
     let (mut answers, mut back) = (far.try_clone()?, near.try_clone()?);
     _ = (far.set_nodelay(true), near.set_nodelay(true));
-    thread::spawn(move || io::copy(&mut answers, &mut back));
+    let (shared, mut bytes) = (state.clone(), vec![0; 64 << 10]);
+    thread::spawn(move || {
+        while let len @ 1.. = answers.read(&mut bytes)? {
+            if shared.lock().unwrap().deaf != Some(number) {
+                back.write_all(&bytes[..len])?;
+            }
+        }
+        io::Result::Ok(())
+    });
     near.read_exact(&mut frame)?;
     let (mut is_new_call, mut stream, mut newest) = (false, 0, 0);
     loop {
         let (is_stalled, delay) = {
             let mut state = state.lock().unwrap();
             state.sent[number].extend(&frame);
+            if state
+                .loses_answer_to
+                .take_if(|it| frame.windows(it.len()).any(|window| window == *it))
+                .is_some()
+            {
+                (state.deaf, state.is_held) = (Some(number), true);
+            }
             (state.is_stalled, state.delay.filter(|(text, _)| contains(&frame, text)))
         };
         thread::sleep(delay.map_or(Duration::ZERO, |(_, delay)| delay));

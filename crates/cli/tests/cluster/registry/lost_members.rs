@@ -9,14 +9,14 @@ use crate::{
     rollouts::start_joined,
 };
 
-fn held_by(cluster: &Cluster, nodes: &[NodeId]) -> Result<Model> {
+pub fn held_by(cluster: &Cluster, nodes: &[NodeId]) -> Result<Model> {
     let model = cluster.publish("llama", Shape::of(100_000))?;
     nodes.iter().try_for_each(|&node| cluster.load(node, &model)?.served().map(drop))?;
     Ok(model)
 }
 
 /// Repeats it while the asked agent doubts its list, or a rollout is still at work, as on a busy machine.
-fn evict_everywhere(cluster: &Cluster, model: &Model) -> Result<(i32, String)> {
+pub fn evict_everywhere(cluster: &Cluster, model: &Model) -> Result<(i32, String)> {
     let mut last = Default::default();
     wait_until("the list is trusted", || {
         last = outcome(cluster, 0, &["evict", &model.reference, "--fleet"]).unwrap();
@@ -31,7 +31,7 @@ fn delete_the_marks(cluster: &Cluster) -> Result<()> {
     etcd(cluster, "kv/deleterange", &json!({"key": key, "range_end": end})).map(drop)
 }
 
-fn stop(cluster: &Cluster, node: NodeId) -> Result<()> {
+pub fn stop(cluster: &Cluster, node: NodeId) -> Result<()> {
     cluster.nodes[node].signal(Signal::TERM)?;
     wait_until("it has stopped", || cluster.nodes[node].exit_status().is_some())
 }
@@ -532,7 +532,7 @@ fn either_of_two_agents_with_one_name_fails_a_command_while_it_is_frozen() -> Re
 }
 
 #[test]
-fn a_frozen_agent_whose_name_is_then_taken_fails_a_command_until_it_is_gone() -> Result<()> {
+fn a_frozen_agent_whose_name_is_then_taken_fails_a_command_until_it_is_forgotten() -> Result<()> {
     let cluster = Cluster::without_agents(with_etcd(&[1, 2]))?;
     cluster.start_agents([0])?;
     let first = start_with(&cluster, 1, &[])?;
@@ -544,6 +544,8 @@ fn a_frozen_agent_whose_name_is_then_taken_fails_a_command_until_it_is_gone() ->
     let (code, said) = evict_everywhere(&cluster, &held_by(&cluster, &[0])?)?;
     assert!(code == 1 && said.contains("node-1-0"), "{said}");
     drop(first);
+    assert_eq!(evict_everywhere(&cluster, &held_by(&cluster, &[0])?)?.0, 1);
+    printed(&cluster, 0, &["forget", "--nodes=node-1-0"])?;
     let (code, said) = evict_everywhere(&cluster, &held_by(&cluster, &[0])?)?;
     assert_eq!(code, 0, "{said}");
     Ok(())
@@ -577,5 +579,56 @@ fn a_command_is_refused_by_a_node_that_has_taken_the_address_of_its_target() -> 
     let (code, said) = outcome(&cluster, 0, &["evict", &model.reference, "--nodes=old"])?;
     assert!(code == 1 && said.contains("leads to node-0-1"), "{said}");
     assert_eq!(cached(&cluster, 1, &model)["ready"], true);
+    Ok(())
+}
+
+#[test]
+fn an_agent_of_the_same_name_at_another_socket_is_no_successor() -> Result<()> {
+    for registry in [Registry::Etcd, Registry::Embedded] {
+        let cluster = Cluster::without_agents(Spec { registry, ..Spec::new(BINARY, &[2]) })?;
+        cluster.start_agents([1])?;
+        wait_until("it has joined", || is_connected(&cluster, 1))?;
+        let model = held_by(&cluster, &[1])?;
+        stop(&cluster, 1)?;
+        let _namesake = start_with(&cluster, 0, &[("--node", "node-0-1")])?;
+        assert!(matches!(evict_everywhere(&cluster, &model)?, (1, said) if said.contains("not answering")));
+    }
+    Ok(())
+}
+
+/// As 0.2.0's `status` does.
+#[test]
+fn to_strike_an_absent_node_off_the_roster_does_not_forget_it() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[1, 1]))?;
+    cluster.start_agents([1])?;
+    await_keys(&cluster, "members", 1)?;
+    let model = held_by(&cluster, &[1])?;
+    stop(&cluster, 1).and_then(|()| age_its_mark(&cluster, Registry::Etcd))?;
+    let [key, end] = ["/chainload/roster/", "/chainload/roster0"].map(|key| STANDARD.encode(key));
+    etcd(&cluster, "kv/deleterange", &json!({"key": key, "range_end": end}))?;
+    cluster.start_agents([0])?;
+    assert!(matches!(evict_everywhere(&cluster, &model)?, (1, said) if said.contains("node-1-0")));
+    Ok(())
+}
+
+#[test]
+fn a_selector_goes_by_the_labels_that_an_agent_could_not_register() -> Result<()> {
+    let (cluster, model, gate) = stopped_and_shut_out()?;
+    let _relabelled = start_with(&cluster, 1, &[("--etcd", &gate.url), ("--labels", "pool=new")])?;
+    for (selector, stays) in [("--select=pool!=new", true), ("--select=pool=new", false)] {
+        let (code, said) = outcome(&cluster, 0, &["evict", &model.reference, selector])?;
+        assert_eq!((code, !cached(&cluster, 1, &model).is_null()), (0, stays), "{selector}: {said}");
+    }
+    Ok(())
+}
+
+#[test]
+fn evict_does_not_pass_over_an_agent_that_has_never_reached_etcd() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
+    cluster.start_agents([0])?;
+    let _misconfigured = start_with(&cluster, 1, &[("--etcd", "http://127.0.0.1:1")])?;
+    let model = held_by(&cluster, &[1])?;
+    let is_missed = evict_everywhere(&cluster, &model)?.0 == 0 && !cached(&cluster, 1, &model).is_null();
+    chainload_abilities::known_bug("F5a", "missed in silence", || assert!(!is_missed, "missed in silence"));
     Ok(())
 }

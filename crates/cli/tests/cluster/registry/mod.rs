@@ -1,12 +1,14 @@
 //! Fleet commands and rollouts, while etcd or the path to it is in trouble.
 
 mod abandoned;
+mod backups;
 mod carried_over;
 mod floods;
 mod gate;
 mod large_fleets;
 mod listings;
 mod logins;
+mod lost_answers;
 mod lost_members;
 mod one_node;
 mod precedence;

@@ -1,0 +1,135 @@
+//! etcd is emptied, restored or copied, and nothing that an agent knows is lost.
+
+use chainload_lab::{Fault, Shape};
+
+use super::{
+    lost_members::{evict_everywhere, held_by, stop},
+    rollouts::{rollout_entries, wanted},
+    *,
+};
+use crate::{
+    cli::{cached, printed},
+    rollouts::start_joined,
+};
+
+fn everything() -> Value {
+    json!({"key": STANDARD.encode("/chainload/"), "range_end": STANDARD.encode("/chainload0")})
+}
+
+/// Without what lapses within minutes.
+fn back_up(cluster: &Cluster) -> Result<Vec<Value>> {
+    let mut entries =
+        etcd(cluster, "kv/range", &everything())?["kvs"].as_array().cloned().context("no keys")?;
+    entries.retain(|it| it["lease"].is_null());
+    Ok([entries, rollout_entries(cluster)?].concat())
+}
+
+/// The revision only rises, as with `--bump-revision`. No agent may be running.
+fn restore(cluster: &Cluster, backup: &[Value]) -> Result<()> {
+    etcd(cluster, "kv/deleterange", &everything())?;
+    backup.iter().try_for_each(|it| {
+        etcd(cluster, "kv/put", &json!({"key": it["key"], "value": it["value"]})).map(drop)
+    })
+}
+
+fn await_memory(cluster: &Cluster, node: NodeId, has: impl Fn(&str) -> bool) -> Result<()> {
+    let file = flag(cluster, node, "--state-dir") + "/registry";
+    wait_until("it remembers", || std::fs::read_to_string(&file).is_ok_and(|it| has(&it)))
+}
+
+#[test]
+fn what_one_agent_knew_outlasts_a_power_cut_after_which_etcd_is_empty_or_old() -> Result<()> {
+    for is_empty in [true, false] {
+        let cluster = Cluster::without_agents(with_etcd(&[4]))?;
+        cluster.start_agents([0, 1])?;
+        await_keys(&cluster, "members", 2)?;
+        let [old, new] = ["old", "new"].map(|name| cluster.publish(name, Shape::of(1000)).unwrap());
+        printed(&cluster, 0, &["prefetch", &old.reference])?;
+        let backup = if is_empty { Vec::new() } else { back_up(&cluster)? };
+
+        cluster.start_agents([2])?;
+        await_keys(&cluster, "members", 3)?;
+        stop(&cluster, 1)?;
+        printed(&cluster, 0, &["forget", "--nodes=node-0-1"])?;
+        printed(&cluster, 0, &["prefetch", &old.reference, "--cancel"])?;
+        printed(&cluster, 0, &["prefetch", &new.reference])?;
+        await_memory(&cluster, 0, |it| {
+            ["node-0-2", "Forgotten", &new.reference].iter().all(|word| it.contains(word))
+        })?;
+        [0, 2].into_iter().for_each(|node| cluster.nodes[node].kill_agent());
+        restore(&cluster, &backup)?;
+
+        cluster.start_agents([0])?;
+        let (code, said) = evict_everywhere(&cluster, &old)?;
+        assert!(code == 1 && said.contains("node-0-2") && !said.contains("node-0-1"), "{said}");
+        let is_new =
+            |it: &Value| gate::contains(&STANDARD.decode(it["value"].as_str().unwrap()).unwrap(), "new@");
+        wait_until(
+            "etcd has caught up",
+            || matches!(&rollout_entries(&cluster).unwrap()[..], [only] if is_new(only)),
+        )?;
+        cluster.start_agents([3])?;
+        wait_until("a newcomer stages it", || cached(&cluster, 3, &new)["ready"] == true)?;
+        assert!([0, 3].iter().all(|&node| cached(&cluster, node, &old).is_null()));
+        assert!(
+            matches!(outcome(&cluster, 3, &["evict", &old.reference, "--fleet"])?, (1, it) if it.contains("node-0-2"))
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn an_agent_that_was_paused_meanwhile_does_not_bring_a_forgotten_node_back() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[1, 2]))?;
+    await_memory(&cluster, 1, |it| it.contains("node-1-1"))?;
+    let (model, pause) = (held_by(&cluster, &[0])?, cluster.strike(Fault::Freeze, &[1])?);
+    await_keys(&cluster, "members", 2)?;
+    stop(&cluster, 2)?;
+    printed(&cluster, 0, &["forget", "--nodes=node-1-1"])?;
+    pause.heal()?;
+    await_memory(&cluster, 1, |it| it.contains("Forgotten"))?;
+    let (code, said) = evict_everywhere(&cluster, &model)?;
+    assert_eq!(code, 0, "{said}");
+    Ok(())
+}
+
+#[test]
+fn an_agent_of_a_copy_of_etcd_does_not_command_the_fleet() -> Result<()> {
+    let (cluster, copy) =
+        (Cluster::without_agents(with_etcd(&[2]))?, Cluster::without_agents(with_etcd(&[1]))?);
+    cluster.start_agents([0])?;
+    wait_until("it has joined", || is_connected(&cluster, 0))?;
+    let (model, mut backup) = (held_by(&cluster, &[0])?, back_up(&cluster)?);
+    // As if the two were set up alike, and so had one cluster id.
+    let header = etcd(&copy, "kv/range", &everything())?["header"].take();
+    let cluster_id: u64 = header["cluster_id"].as_str().context("no id")?.parse()?;
+    let fleet =
+        backup.iter_mut().find(|it| it["key"] == STANDARD.encode("/chainload/fleet")).context("no fleet")?;
+    let ids = String::from_utf8(STANDARD.decode(fleet["value"].as_str().context("no value")?)?)?;
+    fleet["value"] =
+        STANDARD.encode(format!("{cluster_id:x} {}", ids.split_once(' ').context("one id")?.1)).into();
+    restore(&copy, &backup)?;
+    let _drill = start_with(&cluster, 1, &[("--etcd", &flag(&copy, 0, "--etcd"))])?;
+    wait_until("it has joined the copy", || is_connected(&cluster, 1))?;
+    let (code, said) = outcome(&cluster, 1, &["evict", &model.reference, "--fleet"])?;
+    assert!(code == 1 && said.contains("does not list") && !cached(&cluster, 0, &model).is_null(), "{said}");
+    Ok(())
+}
+
+#[test]
+fn a_rollout_outlasts_a_start_that_reaches_an_emptied_etcd_before_any_agent_that_knew_it() -> Result<()> {
+    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
+    cluster.start_agents([0])?;
+    let [old, new] = ["old", "new"].map(|name| cluster.publish(name, Shape::of(1000)).unwrap().reference);
+    printed(&cluster, 0, &["prefetch", &old])?;
+    await_memory(&cluster, 0, |it| it.contains(&old))?;
+    cluster.nodes[0].kill_agent();
+    restore(&cluster, &[])?;
+    cluster.start_agents([1])?;
+    printed(&cluster, 1, &["prefetch", &new])?;
+    cluster.start_agents([0])?;
+    await_memory(&cluster, 0, |it| it.contains(&new))?;
+    let wanted = wanted(&cluster, 0);
+    chainload_abilities::known_bug("F12a", "it is lost", || assert!(wanted.contains(&old), "it is lost"));
+    Ok(())
+}
