@@ -90,9 +90,8 @@ impl Fleet {
                 acts_once && targets.have_the_place_of(&member(it)) && choose(it, targets, &labels).is_none()
             };
             let unsure = absent.iter().copied().chain(roster.registered.iter().filter(is_left_out));
-            labels.extend(
-                ask_for_labels(unsure.filter(|it| member(it) != *me).cloned().collect(), relay).await,
-            );
+            let unsure = unsure.filter(|it| labels.contains_key(it) && member(it) != *me).cloned().collect();
+            labels.extend(ask_for_labels(unsure, relay).await);
         }
         let chosen =
             |peers: &[&Peer]| Vec::from_iter(peers.iter().filter_map(|it| choose(it, targets, &labels)));
