@@ -1,9 +1,7 @@
-//! Numbers in unary and in binary, in bytes that fill from their lowest bit.
+//! Rice and exponential Golomb codes, in bytes that fill from their lowest bit.
 
 /// What eight bytes are sure to hold, wherever in the first of them they begin.
 const WORD_BITS: u32 = 56;
-/// What a reader or a writer needs after its last byte, and a list of ones after its last one.
-pub const SPARE: usize = 64;
 
 pub struct BitWriter<'a> {
     bytes: &'a mut [u8],
@@ -13,25 +11,59 @@ pub struct BitWriter<'a> {
     pending_bits: u32,
 }
 
+pub trait ReadBits {
+    /// At most 32.
+    fn bits(&mut self, count: u32) -> u32;
+
+    /// The zeros before the next one.
+    fn unary(&mut self) -> Option<usize>;
+
+    #[inline]
+    fn rice(&mut self, order: u32) -> Option<usize> {
+        Some(self.unary()? << order | self.bits(order) as usize)
+    }
+
+    #[inline]
+    fn golomb(&mut self, order: u32) -> Option<u32> {
+        let count = Some(self.unary()? + order as usize).filter(|&count| count < 32)? as u32;
+        Some((1 << count | self.bits(count)) - (1 << order))
+    }
+}
+
+/// Past the end there are zeros, so every code that begins there fails.
+pub struct BitReader<'a> {
+    bytes: &'a [u8],
+    position: usize,
+}
+
+/// A reader's next bits, in a register. Several short codes then cost one load.
+pub struct Word {
+    bits: u64,
+    used: u32,
+}
+
 impl<'a> BitWriter<'a> {
+    /// It needs eight bytes to spare.
     pub fn new(bytes: &'a mut [u8]) -> Self {
         Self { bytes, len: 0, pending: 0, pending_bits: 0 }
     }
 
-    /// The lowest `count`, which is at most 32.
-    #[inline(always)]
+    /// At most 32.
+    #[inline]
     pub fn bits(&mut self, value: u32, count: u32) {
-        self.put(u64::from(value) & ((1 << count) - 1), count);
+        self.put(low(value.into(), count), count);
     }
 
-    /// Each is so many zeros, and a one. The second is below 32.
     #[inline(always)]
-    pub fn unary_pair(&mut self, mut first: u32, second: u32) {
-        while first + second + 2 > WORD_BITS {
-            self.put(0, WORD_BITS - 32);
-            first -= WORD_BITS - 32;
-        }
-        self.put((2 << second | 1) << first, first + second + 2);
+    pub fn rice(&mut self, value: u32, order: u32) {
+        self.after_unary(value >> order, value, order);
+    }
+
+    /// `value` is below 2³¹.
+    #[inline(always)]
+    pub fn golomb(&mut self, value: u32, order: u32) {
+        let raised = value + (1 << order);
+        self.after_unary(raised.ilog2() - order, raised, raised.ilog2());
     }
 
     /// Returns the bytes written.
@@ -40,41 +72,93 @@ impl<'a> BitWriter<'a> {
         self.len
     }
 
-    /// With no branch, since where a byte ends cannot be predicted.
     #[inline(always)]
+    fn after_unary(&mut self, mut zeros: u32, value: u32, count: u32) {
+        while zeros + count >= WORD_BITS {
+            self.put(0, WORD_BITS - 32);
+            zeros -= WORD_BITS - 32;
+        }
+        self.put((low(value.into(), count) << 1 | 1) << zeros, zeros + 1 + count);
+    }
+
+    /// With no branch, since where a byte ends cannot be predicted.
+    #[inline]
     fn put(&mut self, bits: u64, count: u32) {
         let (word, count) = (self.pending | bits << self.pending_bits, self.pending_bits + count);
-        self.bytes[self.len..self.len + 8].copy_from_slice(&word.to_le_bytes());
+        self.bytes[self.len..][..8].copy_from_slice(&word.to_le_bytes());
         self.len += count as usize / 8;
         (self.pending, self.pending_bits) = (word >> (count / 8 * 8), count % 8);
     }
 }
 
-/// The 32 bits from this one on.
-#[inline(always)]
-pub fn bits_at(bytes: &[u8], position: u32) -> Option<u32> {
-    let start = position as usize / 8;
-    Some((u64::from_le_bytes(bytes.get(start..start + 8)?.try_into().ok()?) >> (position % 8)) as u32)
+pub fn rice_bits(value: u32, order: u32) -> u32 {
+    (value >> order) + 1 + order
 }
 
-/// Lists the places of the ones, modulo 2¹⁶, until only the spare room is left. Returns how many it has listed.
-/// It takes four at a time, since how many a word has cannot be predicted.
-#[inline(always)]
-pub fn list_ones(words: impl Iterator<Item = u64>, list: &mut [u16]) -> usize {
-    let (mut count, mut start) = (0, 0u16);
-    for mut word in words {
-        let Some(room) = list.get_mut(count..count + SPARE) else { break };
-        count += word.count_ones() as usize;
-        for places in room.as_chunks_mut::<4>().0 {
-            for place in places {
-                *place = start | word.trailing_zeros() as u16;
-                word &= word.wrapping_sub(1);
-            }
-            if word == 0 {
-                break;
-            }
-        }
-        start = start.wrapping_add(64);
+pub fn golomb_bits(value: u32, order: u32) -> u32 {
+    2 * (value + (1 << order)).ilog2() - order + 1
+}
+
+impl<'a> BitReader<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { bytes, position: 0 }
     }
-    count
+
+    #[inline]
+    pub fn word(&self) -> Word {
+        let rest = self.bytes.get(self.position / 8..).unwrap_or_default();
+        let word = rest.first_chunk().map_or_else(|| last_word(rest), |&word| u64::from_le_bytes(word));
+        Word { bits: word >> (self.position % 8), used: 0 }
+    }
+
+    /// Moves past what was read from `word`, unless that was more than it held.
+    #[inline]
+    pub fn pass(&mut self, word: &Word) -> bool {
+        self.position += if word.used <= WORD_BITS { word.used as usize } else { return false };
+        true
+    }
+}
+
+impl ReadBits for BitReader<'_> {
+    fn bits(&mut self, count: u32) -> u32 {
+        let value = self.word().bits(count);
+        self.position += count as usize;
+        value
+    }
+
+    fn unary(&mut self) -> Option<usize> {
+        let start = self.position;
+        while self.word().bits == 0 {
+            self.position += WORD_BITS as usize;
+            self.bytes.get(self.position / 8)?;
+        }
+        self.position += self.word().unary()? + 1;
+        Some(self.position - 1 - start)
+    }
+}
+
+impl ReadBits for Word {
+    #[inline]
+    fn bits(&mut self, count: u32) -> u32 {
+        let value = low(self.bits, count);
+        (self.bits, self.used) = (self.bits >> count, self.used + count);
+        value as u32
+    }
+
+    #[inline]
+    fn unary(&mut self) -> Option<usize> {
+        let zeros = self.bits.trailing_zeros();
+        (self.bits, self.used) = (self.bits.wrapping_shr(zeros + 1), self.used + zeros + 1);
+        Some(zeros as usize)
+    }
+}
+
+#[cold]
+fn last_word(rest: &[u8]) -> u64 {
+    rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+}
+
+#[inline]
+fn low(value: u64, count: u32) -> u64 {
+    value & ((1 << count) - 1)
 }

@@ -1,30 +1,27 @@
 //! Which values of a run have moved, and by how many units in their last place.
 //!
 //! ```text
-//! changes = nothing, or: count (17 bits), the gaps' code (1) and order (4), scale (10), and then three lists, of each change's
-//!           unary parts of its gap and its size; sign (1) and binary part of its gap; and binary part of its size
+//! changes = nothing, or: count (17 bits), the gaps' code (1) and order (4), scale (9), and then for each change:
+//!           the unchanged values before it (Rice or exponential Golomb), its sign (1), and its size less one (exponential Golomb)
 //! ```
-//!
-//! A gap is the unchanged values before a change, in Rice's or the exponential Golomb code. A size, less one, is in the latter.
-//! Their parts lie apart so that finding one change waits for no other's old value.
 //!
 //! An optimiser moves all of a tensor's values about equally far, which is more units for a smaller value. So the order of
 //! a size's code is the scale less the old value's exponent. Rice's code suits scattered changes, and the other
 //! those that crowd into some rows.
 
-use fearless_simd::{Level, dispatch, prelude::*, u8x64, u16x32, u32x16};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     RUN_BYTES,
-    bits::{BitWriter, SPARE, bits_at, list_ones},
+    bits::{BitReader, BitWriter, ReadBits, golomb_bits, rice_bits},
 };
 
 const COUNT_BITS: u32 = 17;
 const ORDER_BITS: u32 = 4;
-const SCALE_BITS: u32 = 10;
+const SCALE_BITS: u32 = 9;
 /// A gap takes at most 33 bits on average, and a sign and a size 64.
 const MAX_CHANGE_BYTES: usize = 13;
+const RUN_WORDS: usize = RUN_BYTES as usize / 8;
 /// The codes are chosen by about this many of a run's changes.
 const TRIED_CHANGES: usize = 48;
 
@@ -55,28 +52,10 @@ struct Codes {
     scale: u32,
 }
 
-/// One number's.
-struct Code {
-    unary: u32,
-    /// Only its lowest bits count.
-    binary: u32,
-    binary_bits: u32,
-}
-
 /// Reused from run to run.
 #[derive(Default)]
 pub struct Encoder {
     changes: Vec<Change>,
-    places: Vec<u16>,
-    /// Each change's bits in the last two lists, and their counts.
-    binary: Vec<[(u32, u32); 2]>,
-}
-
-/// The same.
-#[derive(Default)]
-pub struct Decoder {
-    lists: Vec<u8>,
-    ones: Vec<u16>,
 }
 
 impl Lanes {
@@ -112,16 +91,11 @@ impl Lanes {
 impl Encoder {
     /// Appends the changes, if there are any. Both runs have the same whole number of values.
     pub fn encode(&mut self, lanes: Lanes, old: &[u8], new: &[u8], coded: &mut Vec<u8>) {
-        dispatch!(Level::new(), simd => self.encode_with(simd, lanes, old, new, coded));
-    }
-
-    #[inline(always)]
-    fn encode_with(&mut self, simd: impl Simd, lanes: Lanes, old: &[u8], new: &[u8], coded: &mut Vec<u8>) {
         assert!(old.len() == new.len() && old.len() <= RUN_BYTES as usize);
         match lanes.bytes() {
-            1 => self.find::<1>(simd, lanes.mantissa_bits(), old, new),
-            2 => self.find::<2>(simd, lanes.mantissa_bits(), old, new),
-            _ => self.find::<4>(simd, lanes.mantissa_bits(), old, new),
+            1 => self.find::<1>(lanes.mantissa_bits(), old, new),
+            2 => self.find::<2>(lanes.mantissa_bits(), old, new),
+            _ => self.find::<4>(lanes.mantissa_bits(), old, new),
         }
         if self.changes.is_empty() {
             return;
@@ -134,137 +108,88 @@ impl Encoder {
         bits.bits(is_crowded.into(), 1);
         bits.bits(gap_order, ORDER_BITS);
         bits.bits(scale, SCALE_BITS);
-        let gap = |it: &Change| if is_crowded { golomb(it.gap, gap_order) } else { rice(it.gap, gap_order) };
-        let size = |it: &Change| golomb(it.units.unsigned_abs() - 1, size_order(scale, it.exponent, width));
-        self.binary.resize(self.changes.len(), Default::default());
-        for (change, binary) in self.changes.iter().zip(&mut self.binary) {
-            let (gap, size) = (gap(change), size(change));
-            bits.unary_pair(gap.unary, size.unary);
-            let signed = gap.binary << 1 | u32::from(change.units < 0);
-            *binary = [(signed, gap.binary_bits + 1), (size.binary, size.binary_bits)];
-        }
-        for list in 0..2 {
-            self.binary.iter().for_each(|it| bits.bits(it[list].0, it[list].1));
+        for change in &self.changes {
+            if is_crowded {
+                bits.golomb(change.gap, gap_order)
+            } else {
+                bits.rice(change.gap, gap_order)
+            }
+            bits.bits((change.units < 0).into(), 1);
+            bits.golomb(change.units.unsigned_abs() - 1, size_order(scale, change.exponent, width));
         }
         let len = bits.finish();
         coded.truncate(start + len);
     }
 
-    #[inline(always)]
-    fn find<const WIDTH: usize>(&mut self, simd: impl Simd, mantissa_bits: u32, old: &[u8], new: &[u8]) {
-        let (old, new) = (old.as_chunks::<WIDTH>().0, new.as_chunks::<WIDTH>().0);
-        self.places.resize(self.places.len().max(old.len() + SPARE), 0);
-        let groups = old.as_chunks().0.iter().zip(new.as_chunks().0);
-        let mut count = list_ones(
-            groups.map(
-                #[inline(always)]
-                |(old, new)| unequal(simd, old, new),
-            ),
-            &mut self.places,
-        );
-        for index in (old.len() / 64 * 64..old.len()).filter(|&index| old[index] != new[index]) {
-            self.places[count] = index as u16;
-            count += 1;
-        }
-        let mut next = 0;
+    fn find<const WIDTH: usize>(&mut self, mantissa_bits: u32, old: &[u8], new: &[u8]) {
+        let (old_words, new_words) = (old.as_chunks::<8>().0, new.as_chunks::<8>().0);
+        let mut words = [0; RUN_WORDS];
+        let count = list_unequal(old_words, new_words, &mut words);
         self.changes.clear();
-        self.changes.extend(self.places[..count].iter().map(|&index| usize::from(index)).map(|index| {
+        let (old, new) = (old.as_chunks::<WIDTH>().0, new.as_chunks::<WIDTH>().0);
+        let mut next = 0;
+        let mut note = |index: usize| {
             let (old, new, spare_bits) = (value(old[index]), value(new[index]), 32 - 8 * WIDTH);
-            Change {
+            let units = (new.wrapping_sub(old) << spare_bits) as i32 >> spare_bits;
+            self.changes.push(Change {
                 gap: (index - std::mem::replace(&mut next, index + 1)) as u32,
-                units: (new.wrapping_sub(old) << spare_bits) as i32 >> spare_bits,
+                units,
                 exponent: exponent::<WIDTH>(old, mantissa_bits),
-            }
-        }));
-    }
-}
-
-/// A bit for each value.
-#[inline(always)]
-fn unequal<const WIDTH: usize>(simd: impl Simd, old: &[[u8; WIDTH]; 64], new: &[[u8; WIDTH]; 64]) -> u64 {
-    let (old, new, mut equal) = (old.as_flattened(), new.as_flattened(), 0);
-    for at in 0..WIDTH {
-        let old = u8x64::from_slice(simd, &old[64 * at..][..64]);
-        let new = u8x64::from_slice(simd, &new[64 * at..][..64]);
-        let bits = match WIDTH {
-            1 => old.simd_eq(new).to_bitmask(),
-            2 => u16x32::from_bytes(old).simd_eq(u16x32::from_bytes(new)).to_bitmask(),
-            _ => u32x16::from_bytes(old).simd_eq(u32x16::from_bytes(new)).to_bitmask(),
+            });
         };
-        equal |= bits << (64 / WIDTH * at);
+        for word in words[..count].iter().map(|&at| usize::from(at)) {
+            let mut differs = u64::from_le_bytes(old_words[word]) ^ u64::from_le_bytes(new_words[word]);
+            while differs != 0 {
+                let lane = differs.trailing_zeros() as usize / (8 * WIDTH);
+                note(word * 8 / WIDTH + lane);
+                differs &= !(((1 << (8 * WIDTH)) - 1) << (8 * WIDTH * lane));
+            }
+        }
+        (old_words.len() * 8 / WIDTH..old.len()).filter(|&index| old[index] != new[index]).for_each(note);
     }
-    !equal
 }
 
-impl Decoder {
-    /// Turns the old bytes of a run into the new. `None` if `coded` is malformed.
-    pub fn apply(&mut self, lanes: Lanes, coded: &[u8], run: &mut [u8]) -> Option<()> {
-        dispatch!(Level::new(), _ => self.apply_with(lanes, coded, run))
+/// With no branch, since which words differ cannot be predicted. Returns how many do.
+fn list_unequal(old: &[[u8; 8]], new: &[[u8; 8]], list: &mut [u16; RUN_WORDS]) -> usize {
+    let mut count = 0;
+    for (at, (old, new)) in old.iter().zip(new).enumerate() {
+        list[count % RUN_WORDS] = at as u16;
+        count += usize::from(old != new);
     }
+    count
+}
 
-    #[inline(always)]
-    fn apply_with(&mut self, lanes: Lanes, coded: &[u8], run: &mut [u8]) -> Option<()> {
-        let Some((&head, lists)) = coded.split_first_chunk() else { return coded.is_empty().then_some(()) };
-        let mut head = u32::from_le_bytes(head);
-        let [count, is_crowded, gap_order, scale] = [COUNT_BITS, 1, ORDER_BITS, SCALE_BITS].map(|bits| {
-            let field = low(head, bits);
-            head >>= bits;
-            field
-        });
-        // The first stands just before the lists.
-        let listed = 1 + 2 * count as usize;
-        self.ones.resize(listed + SPARE, u16::MAX);
-        lists.clone_into(&mut self.lists);
-        self.lists.extend([0; SPARE]);
-        let words = self.lists.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word));
-        if list_ones(words, &mut self.ones[1..]) < listed - 1 {
-            return None;
-        }
-        self.ones.truncate(listed);
-        let orders = [gap_order, scale, lanes.mantissa_bits()];
-        match (lanes.bytes(), is_crowded) {
-            (1, 0) => self.apply_to::<1, false>(orders, run),
-            (1, _) => self.apply_to::<1, true>(orders, run),
-            (2, 0) => self.apply_to::<2, false>(orders, run),
-            (2, _) => self.apply_to::<2, true>(orders, run),
-            (_, 0) => self.apply_to::<4, false>(orders, run),
-            (_, _) => self.apply_to::<4, true>(orders, run),
-        }
+/// Turns the old bytes of a run into the new. `None` if `coded` is malformed.
+pub fn apply(lanes: Lanes, coded: &[u8], run: &mut [u8]) -> Option<()> {
+    match lanes.bytes() {
+        1 => apply_to::<1>(lanes.mantissa_bits(), coded, run.as_chunks_mut().0),
+        2 => apply_to::<2>(lanes.mantissa_bits(), coded, run.as_chunks_mut().0),
+        _ => apply_to::<4>(lanes.mantissa_bits(), coded, run.as_chunks_mut().0),
     }
+}
 
-    #[inline(always)]
-    fn apply_to<const WIDTH: usize, const IS_CROWDED: bool>(
-        &self,
-        [gap_order, scale, mantissa_bits]: [u32; 3],
-        run: &mut [u8],
-    ) -> Option<()> {
-        let (values, lists) = (run.as_chunks_mut::<WIDTH>().0, &self.lists[..]);
-        let between = |one: u16, next: u16| u32::from(next.wrapping_sub(one).wrapping_sub(1));
-        let pairs = self.ones.as_chunks().0.iter().zip(self.ones[1..].as_chunks().0);
-        let unary = pairs.map(|(&[before, gap], &[_, size])| (between(before, gap), between(gap, size)));
-        let count = unary.len() as u32;
-        let (gaps, sizes) =
-            unary.clone().fold((0, 0), |sum, it| (sum.0 + u64::from(it.0), sum.1 + u64::from(it.1)));
-        let mut gap_at = 2 * count + Some(gaps + sizes).filter(|&it| it < 1 << 30)? as u32;
-        let mut size_at = gap_at + count * (1 + gap_order) + if IS_CROWDED { gaps as u32 } else { 0 };
-        let mut index = 0;
-        for (gap, size) in unary {
-            let signed = bits_at(lists, gap_at)?;
-            index += match IS_CROWDED {
-                true => from_golomb(gap, gap_order, signed >> 1)?,
-                false => gap << gap_order | low(signed >> 1, gap_order),
-            } as usize;
-            gap_at += 1 + gap_order + if IS_CROWDED { gap } else { 0 };
-            let place = values.get_mut(index)?;
-            let old = value(*place);
-            let order = size_order(scale, exponent::<WIDTH>(old, mantissa_bits), WIDTH);
-            let less_one = from_golomb(size, order, bits_at(lists, size_at)?)?;
-            let units = std::hint::select_unpredictable(signed & 1 == 1, !less_one, less_one + 1);
-            place.copy_from_slice(&old.wrapping_add(units).to_le_bytes()[..WIDTH]);
-            (index, size_at) = (index + 1, size_at + size + order);
-        }
-        Some(())
+fn apply_to<const WIDTH: usize>(
+    mantissa_bits: u32,
+    coded: &[u8],
+    mut values: &mut [[u8; WIDTH]],
+) -> Option<()> {
+    let mut bits = BitReader::new(coded);
+    let count = bits.bits(COUNT_BITS);
+    let codes = Codes {
+        is_crowded: bits.bits(1) == 1,
+        gap_order: bits.bits(ORDER_BITS),
+        scale: bits.bits(SCALE_BITS),
+    };
+    for _ in 0..count {
+        let mut word = bits.word();
+        let (gap, new) = match codes.read(&mut word, mantissa_bits, values) {
+            Some(change) if bits.pass(&word) => change,
+            _ => codes.read(&mut bits, mantissa_bits, values)?,
+        };
+        values[gap].copy_from_slice(&new.to_le_bytes()[..WIDTH]);
+        values = &mut values[gap + 1..];
     }
+    Some(())
 }
 
 impl Codes {
@@ -273,7 +198,7 @@ impl Codes {
         let order = (changes.iter().map(|it| it.gap).sum::<u32>() / changes.len() as u32).max(1).ilog2();
         let gap_cost = |&(is_crowded, order): &(bool, u32)| -> u32 {
             tried()
-                .map(|it| if is_crowded { golomb(it.gap, order) } else { rice(it.gap, order) }.bits())
+                .map(|it| if is_crowded { golomb_bits(it.gap, order) } else { rice_bits(it.gap, order) })
                 .sum()
         };
         let typical =
@@ -282,7 +207,7 @@ impl Codes {
 
         let sizes = || tried().map(|it| (it.units.unsigned_abs(), it.exponent));
         let size_cost = |&scale: &u32| -> u32 {
-            sizes().map(|(size, exponent)| golomb(size - 1, size_order(scale, exponent, width)).bits()).sum()
+            sizes().map(|(size, exponent)| golomb_bits(size - 1, size_order(scale, exponent, width))).sum()
         };
         // A move of one unit may only be a rounding, and says nothing of the scale. Zero takes no heed of the exponent.
         let guesses =
@@ -293,37 +218,21 @@ impl Codes {
             scale: [0].into_iter().chain(guesses).min_by_key(size_cost).unwrap_or(0),
         }
     }
-}
 
-impl Code {
-    fn bits(&self) -> u32 {
-        self.unary + 1 + self.binary_bits
+    /// The next change's place among `values`, and its new value.
+    #[inline(always)]
+    fn read<const WIDTH: usize>(
+        self,
+        bits: &mut impl ReadBits,
+        mantissa_bits: u32,
+        values: &[[u8; WIDTH]],
+    ) -> Option<(usize, u32)> {
+        let gap =
+            if self.is_crowded { bits.golomb(self.gap_order)? as usize } else { bits.rice(self.gap_order)? };
+        let (old, is_negative) = (value(*values.get(gap)?), bits.bits(1) == 1);
+        let size = bits.golomb(size_order(self.scale, exponent::<WIDTH>(old, mantissa_bits), WIDTH))? + 1;
+        Some((gap, old.wrapping_add(std::hint::select_unpredictable(is_negative, size.wrapping_neg(), size))))
     }
-}
-
-#[inline]
-fn rice(value: u32, order: u32) -> Code {
-    Code { unary: value >> order, binary: value, binary_bits: order }
-}
-
-/// `value` is below 2³¹.
-#[inline]
-fn golomb(value: u32, order: u32) -> Code {
-    let raised = value + (1 << order);
-    let binary_bits = (raised | 1).ilog2();
-    Code { unary: binary_bits - order, binary: raised, binary_bits }
-}
-
-#[inline]
-fn from_golomb(unary: u32, order: u32, binary: u32) -> Option<u32> {
-    let top = 1u32.checked_shl(unary + order)?;
-    Some((top | binary & (top - 1)) - (1 << order))
-}
-
-/// `count` is below 32.
-#[inline]
-fn low(value: u32, count: u32) -> u32 {
-    value & ((1 << count) - 1)
 }
 
 #[inline]

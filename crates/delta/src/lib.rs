@@ -17,4 +17,3 @@ pub use matching::Matching;
 pub use patch::{Cipher, PatchWriter, RUN_BYTES, Run, Source};
 pub use rebuild::{Rebuilder, Step};
 pub use table::PatchFile;
-pub use tensors::{Tensor, tensors};

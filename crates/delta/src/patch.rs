@@ -65,8 +65,8 @@ impl Run {
 }
 
 impl PatchWriter {
-    /// `old` is unused if the run has no source. Returns the bytes that the run takes.
-    pub fn push(&mut self, mut run: Run, old: &[u8], new: &[u8]) -> usize {
+    /// `old` is unused if the run has no source.
+    pub fn push(&mut self, mut run: Run, old: &[u8], new: &[u8]) {
         let before = self.body.len();
         if run.source.is_some() {
             self.encoder.encode(run.lanes, old, new, &mut self.body);
@@ -81,7 +81,6 @@ impl PatchWriter {
             self.witness = Some((coded, run, old.to_vec()));
         }
         self.list(run, coded);
-        coded
     }
 
     /// For a run that is known to equal its source.

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, rc::Rc, sync::Arc};
 
 use chainload_model::{ChunkId, Digest, Manifest, ReadChunks};
 
-use crate::{Cipher, Run, Source, changes::Decoder, patch::OpenPatch, table::find_patch};
+use crate::{Cipher, Run, Source, changes, patch::OpenPatch, table::find_patch};
 
 /// A chunk draws on two of its base as a rule.
 const OPEN_PATCHES_PER_STEP: usize = 4;
@@ -29,23 +29,12 @@ pub struct Rebuilder<'a> {
     held: &'a mut dyn ReadChunks,
     /// For each step, the latest first.
     open: Vec<VecDeque<(ChunkId, Rc<OpenPatch>)>>,
-    /// For each step, the last run of which only some was asked for, with its place.
-    split: Vec<(Option<Source>, Vec<u8>)>,
     visits_left: u32,
-    decoder: Decoder,
 }
 
 impl<'a> Rebuilder<'a> {
     pub fn new(steps: &'a [Step], base: Digest, held: &'a mut dyn ReadChunks) -> Self {
-        Self {
-            steps,
-            base,
-            held,
-            open: vec![VecDeque::new(); steps.len()],
-            split: vec![Default::default(); steps.len()],
-            visits_left: 0,
-            decoder: Decoder::default(),
-        }
+        Self { steps, base, held, open: vec![VecDeque::new(); steps.len()], visits_left: 0 }
     }
 
     /// Fills the start of `into` with unverified bytes of a chunk, from `offset`, and says how many. `None` if
@@ -64,14 +53,9 @@ impl<'a> Rebuilder<'a> {
         if count == len {
             self.make_run(step, run, coded, &mut into[..len])?;
         } else {
-            let (place, mut whole) = std::mem::take(&mut self.split[step]);
-            let own = Some(Source { chunk: id, offset: start });
-            if place != own || whole.len() != len {
-                whole.resize(len, 0);
-                self.make_run(step, run, coded, &mut whole)?;
-            }
+            let mut whole = vec![0; len];
+            self.make_run(step, run, coded, &mut whole)?;
             into[..count].copy_from_slice(&whole[skipped..][..count]);
-            self.split[step] = (own, whole);
         }
         Some(count)
     }
@@ -82,7 +66,7 @@ impl<'a> Rebuilder<'a> {
             return Some(());
         };
         self.read_all(step + 1, source, into)?;
-        self.decoder.apply(run.lanes, coded, into)
+        changes::apply(run.lanes, coded, into)
     }
 
     fn read_all(&mut self, step: usize, Source { chunk, offset }: Source, into: &mut [u8]) -> Option<()> {

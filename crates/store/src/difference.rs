@@ -2,10 +2,12 @@
 //!
 //! Like a pack, a difference is only a shortcut. It lies in the folder of the version that it rebuilds, and goes with that.
 
+use aws_lc_rs::cipher::{AES_256, EncryptingKey, EncryptionContext, UnboundCipherKey};
+use chainload_delta::Cipher;
 use chainload_model::{ChunkId, DifferenceName, Digest, ModelRef};
 use serde::{Deserialize, Serialize};
 
-use crate::{LOCK_FILE, Location, Store, StoreError, VersionRecord, backend::OWN_FOLDER};
+use crate::{Location, Store, StoreError, VersionRecord, backend::OWN_FOLDER};
 
 /// Every node with a base reads the index, and each step adds 400 bytes to that.
 pub const MAX_STEPS: usize = 8;
@@ -22,9 +24,11 @@ pub struct Difference {
     pub bytes: u64,
     /// Of the chunks that have a patch.
     pub rebuilt_bytes: u64,
-    /// The best opener of its lock, so that a node can fetch that beside the patches.
-    pub opener: ChunkId,
 }
+
+/// It holds no secret, but only keeps two differences from one base from having the same keys.
+#[derive(Clone, Copy)]
+pub struct PatchCipher([u8; 32]);
 
 impl Store {
     /// The steps that lead to a version, the newest first. Each one's base is the next one's version. One attempt,
@@ -41,7 +45,27 @@ impl Store {
     }
 }
 
+impl PatchCipher {
+    pub fn new(name: &str) -> Self {
+        Self(blake3::derive_key("chainload difference 1", name.as_bytes()))
+    }
+}
+
+impl Cipher for PatchCipher {
+    fn apply_to_patch(&self, chunk: ChunkId, witness: &[u8], bytes: &mut [u8]) {
+        let counter = EncryptionContext::Iv128((u128::from(chunk) << 96).to_be_bytes().into());
+        UnboundCipherKey::new(&AES_256, blake3::keyed_hash(&self.0, witness).as_bytes())
+            .and_then(EncryptingKey::ctr)
+            .and_then(|it| it.less_safe_encrypt(bytes, counter))
+            .expect("the key and the counter have AES's lengths");
+    }
+}
+
 impl Difference {
+    pub fn cipher(&self) -> Box<dyn Cipher> {
+        Box::new(PatchCipher::new(&self.patches.name))
+    }
+
     pub fn decode(index: &[u8], version: Digest) -> Result<Vec<Self>, String> {
         let steps: Vec<Self> = serde_json::from_slice(index).map_err(|error| error.to_string())?;
         let versions = [version].into_iter().chain(steps.iter().map(|it| it.base));
@@ -68,10 +92,6 @@ pub fn folder(name: DifferenceName) -> String {
 
 pub fn manifest_path(name: DifferenceName) -> String {
     format!("{}/manifest", folder(name))
-}
-
-pub fn lock_path(name: DifferenceName) -> String {
-    format!("{}/{LOCK_FILE}", folder(name))
 }
 
 pub fn index_path(version: Digest) -> String {

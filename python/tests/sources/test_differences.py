@@ -7,7 +7,6 @@ import re
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 from subprocess import PIPE
 
@@ -23,8 +22,6 @@ from server import Server, served
 class Training:
     """Checkpoints of 4 MB, in a store behind a web server."""
 
-    chunk_bytes = 256 << 10
-
     def __init__(self, cluster):
         self.cluster, self.rng, self.files, self.refs = cluster, np.random.default_rng(), {}, []
         self.tensors = {f"layers.{it}.weight": self.draw() for it in range(8)}
@@ -36,25 +33,10 @@ class Training:
 
         def refuse(exchange):
             is_chunk = not re.match(r"/(\.chainload|step0|a)/", exchange.path)
-            is_chunk = is_chunk and not self.is_for_opener(exchange)
             is_due = and_chunks and any(it.path.endswith("/0000000") for it in list(self.server.log))
             return is_chunk and not is_due and (503, {}, b"")
 
         self.intercept = refuse
-
-    def is_for_opener(self, exchange):
-        """Whether it asks for the one chunk that opens its version's difference."""
-        for record in self.cluster.store.glob(f".chainload/versions/m@{'?' * 64}"):
-            folder = json.loads(record.read_text())["folder"]
-            with suppress(ValueError):
-                opener = json.loads(self.stored(record.name, "index").read_text())[0]["opener"]
-                files = sorted((self.cluster.store / folder).iterdir())
-                name, at = [
-                    (it.name, at) for it in files for at in range(0, it.stat().st_size, self.chunk_bytes)
-                ][opener]
-                if exchange.path == f"/{folder}/{name}":
-                    return exchange.headers["Range"].startswith(f"bytes={at}-")
-        return False
 
     def draw(self):
         return self.rng.standard_normal(250_000).astype(np.float16)
@@ -84,14 +66,11 @@ class Training:
         return agent
 
     def load(self, ref, *agents):
-        """Returns the copies of the version that storage sent, less one opener unless it sent all."""
+        """Returns the copies of the version that storage sent."""
         self.server.log.clear()
         with ThreadPoolExecutor(len(agents)) as pool:
             assert all(pool.map(lambda agent: load(agent, ref) == self.files[ref], agents))
-        log = list(self.server.log)
-        opener = max((it.sent_bytes for it in log if self.is_for_opener(it)), default=0)
-        is_whole = sum(it.sent_bytes for it in log) >= size(self.files[ref])
-        return (sum(it.sent_bytes for it in log) - (0 if is_whole else opener)) / size(self.files[ref])
+        return sum(it.sent_bytes for it in self.server.log) / size(self.files[ref])
 
     def stored(self, ref, pattern):
         [path] = self.cluster.store.glob(f".chainload/packs/{ref[-64:]}/difference-1/{pattern}")
@@ -150,23 +129,18 @@ def test_a_prefetch_to_disk_takes_the_difference(training, cluster):
     first, second = training.publish(), training.publish()
     agent = training.agent(first, disk_size="20MB", disk_dir=cluster.dir / "disk")
     agent.command("prefetch", second, "--tier=disk", check=True)
-    assert all(
-        training.is_for_opener(it) for it in training.server.log if "/step1/" in it.path and it.sent_bytes
-    )
-    assert training.load(second, agent) == training.server.file_bytes() == 0
+    assert not any(it.sent_bytes for it in training.server.log if "/step1/" in it.path)
+    assert training.load(second, agent) == 0
 
 
 def test_a_part_is_rebuilt_from_the_same_part_of_its_base(training):
-    training.expect_a_difference(and_chunks=True)
+    training.expect_a_difference()
     refs, agent = [training.publish(), training.publish()], training.agent()
     for ref in refs:
         training.server.log.clear()
         part = agent.command("run", ref, "--only=w1.*", "--", "sh", "-c", "cat {}/* | sha256sum").stdout
         assert part.split()[0] == hashlib.sha256(training.files[ref]["w1.safetensors"]).hexdigest()
-    assert (
-        sum(it.sent_bytes for it in training.server.log)
-        < size(training.files[ref]) * 0.03 + training.chunk_bytes
-    )
+    assert sum(it.sent_bytes for it in training.server.log) < size(training.files[ref]) * 0.03
 
 
 def test_only_what_has_changed_too_much_is_fetched_whole(training):
@@ -182,7 +156,7 @@ def test_only_what_has_changed_too_much_is_fetched_whole(training):
 
 
 @pytest.mark.parametrize("fault", ["gone", "cut", "wrong"])
-@pytest.mark.parametrize("part", ["index", "*/manifest", "*/lock", "*/0000000"])
+@pytest.mark.parametrize("part", ["index", "*/manifest", "*/0000000"])
 def test_a_damaged_difference_costs_only_time(training, part, fault):
     first, second = training.publish(), training.publish()
     content = (path := training.stored(second, part)).read_bytes()
@@ -254,15 +228,6 @@ def test_a_wrong_base_is_refused_at_once_and_an_overwritten_one_is_noticed(train
     assert_fails(cluster.try_index("step1", f"--base={first}"), BAD_DATA, f"{second} is published", "step0/")
 
 
-def test_a_reader_of_the_base_and_the_index_gets_no_step_whose_files_are_denied(training):
-    first, second, third = (training.publish() for _ in range(3))
-    agent = training.agent(first)
-    training.intercept = lambda it: re.match("/step[12]/", it.path) and (403, {}, b"")
-    for ref in second, third:
-        assert agent.command("run", ref, "--", "true").returncode != 0
-    assert any(it.sent_bytes for it in training.server.log if it.path.endswith("/difference-1/index"))
-
-
 def test_a_bucket_keeps_a_difference(training, cluster):
     training.expect_a_difference()
     steps = {"a": training.step(), "b": training.step()}
@@ -280,9 +245,7 @@ def test_a_bucket_keeps_a_difference(training, cluster):
 
 def test_a_difference_in_the_first_format_still_rebuilds(training, cluster):
     training.expect_a_difference()
-    training.chunk_bytes = 5501
     shutil.copytree(Path(__file__).parent / "difference-1", cluster.store, dirs_exist_ok=True)
-    first, last = ((cluster.store / f"{it}.ref").read_text() for it in "ac")
-    training.files = {first: read_folder(cluster.store / "a"), last: read_folder(cluster.store / "c")}
-    training.load(last, training.agent(first))
-    assert not any(it.sent_bytes for it in training.server.log if it.path.endswith(".safetensors"))
+    first, second = ((cluster.store / f"{it}.ref").read_text() for it in "ab")
+    training.files = {first: read_folder(cluster.store / "a"), second: read_folder(cluster.store / "b")}
+    assert training.load(second, training.agent(first)) < 1

@@ -11,7 +11,7 @@ import test_copying
 from bucket import Bucket
 from checks import load
 from conftest import require
-from server import Server, ranged, served
+from server import Server, served
 from test_oci import archive
 from test_umasks import ACL, OTHER
 
@@ -24,15 +24,9 @@ def bf16(size):
     return bytes(weights)
 
 
-def only_samples(exchange, *args):
-    """Larger reads of a file fail. They are tried again, since a late index lets some begin."""
-    answer = ranged(exchange, *args)
-    return answer if "/.chainload/" in exchange.path or len(answer[2]) < 2100 else (503, {}, b"")
-
-
 @pytest.mark.parametrize("flags", [[], ["--upload"]])
 @pytest.mark.parametrize("is_hub", [True, False])
-def test_a_sources_model_loads_from_its_pack(hub, registry, cluster, monkeypatch, is_hub, flags):
+def test_a_sources_model_loads_from_its_pack_alone(hub, registry, cluster, is_hub, flags):
     files = {"a.bin": bf16(12_000_000), "b.bin": bf16(1 << 20)}
     hub.push("org/llama", files)
     registry.layers = [(None, archive(files))]
@@ -40,17 +34,10 @@ def test_a_sources_model_loads_from_its_pack(hub, registry, cluster, monkeypatch
         ref = cluster.index(
             "hf://org/llama" if is_hub else registry.artifact, "--pack", *flags, store=bucket.store
         )
-        for server in "bucket", "hub", "test_layers":
-            monkeypatch.setattr(f"{server}.ranged", only_samples)
+        bucket.objects = {key: it for key, it in bucket.objects.items() if key.startswith(".chainload/")}
+        hub.withheld, registry.layers = 404, []
         assert load(cluster.add_agent(store=bucket.store), ref) == files
     assert ref == cluster.publish("m", files)
-
-
-def test_a_reader_of_the_index_gets_nothing_of_a_pack_whose_files_are_denied(cluster):
-    ref = cluster.publish("m", {"w": bf16(1 << 20)})
-    packed_part(cluster, ref)
-    with Server(lambda it: (403, {}, b"") if it.path == "/m/w" else served(it, cluster.store)) as store:
-        assert cluster.add_agent(store=store.url).command("run", ref, "--", "true").returncode != 0
 
 
 def test_a_part_that_hangs_is_not_waited_for_by_one_node_after_another(cluster):

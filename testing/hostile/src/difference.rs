@@ -68,7 +68,7 @@ fn seeds() -> Vec<Vec<u8>> {
         file.finish().1
     };
     let index = serde_json::json!([{
-        "version": format!("m@{BASE}"), "base": BASE, "bytes": 1, "rebuilt_bytes": 9, "opener": 0,
+        "version": format!("m@{BASE}"), "base": BASE, "bytes": 1, "rebuilt_bytes": 9,
         "patches": format!("{}@{BASE}", DifferenceName { of: BASE, number: 1 }),
     }]);
     [Lanes::E4M3, Lanes::Bf16, Lanes::F32].map(seed).into_iter().chain([index.to_string().into()]).collect()

@@ -1,10 +1,8 @@
 //! A pack's index and chunks, as a damaged store might give them.
 
-use std::sync::Arc;
-
 use chainload_codec::synthetic::{Format, Weights};
 use chainload_model::{Digest, FileEntry, Manifest};
-use chainload_store::{PackIndex, Sample, Sink, Unpacker, pack_chunk};
+use chainload_store::{PackIndex, Sink, Unpacker, pack_chunk};
 
 use crate::Target;
 
@@ -17,7 +15,7 @@ fn index(bytes: &[u8]) -> bool {
     let Ok(index) = PackIndex::decode(bytes, &manifest) else { return false };
     for (id, stretch) in (0..9).filter_map(|id| Some((id, index.find(id)?))) {
         let raw_len = manifest.chunk(id).len;
-        assert!(stretch.len < raw_len && stretch.sample.end <= raw_len && !stretch.sample.is_empty());
+        assert!(stretch.len < raw_len && stretch.unpacks_to == Some(raw_len));
     }
     true
 }
@@ -27,7 +25,7 @@ fn chunk(bytes: &[u8]) -> bool {
     let Some((&[piece_bytes, a, b, c], packed)) = bytes.split_first_chunk() else { return false };
     let raw_len = u32::from_le_bytes([a, b, c, 0]);
     let unpack = |piece_bytes| {
-        let mut unpacker = Unpacker::new(raw_len, Arc::new(sample().into()), Vec::new());
+        let mut unpacker = Unpacker::new(raw_len, Vec::new());
         packed.chunks(piece_bytes).for_each(|piece| unpacker.take(piece));
         unpacker.finish()
     };
@@ -37,21 +35,12 @@ fn chunk(bytes: &[u8]) -> bool {
     outcome.is_ok()
 }
 
-fn sample() -> Sample {
-    Sample::new(Digest::of(b""), 40, vec![7; 16])
-}
-
 fn seeds() -> Vec<Vec<u8>> {
     let seed = |raw: Vec<u8>| {
         let mut seed = ((raw.len() as u32) << 8 | 6).to_le_bytes().to_vec();
-        pack_chunk(&raw, &sample(), &mut seed);
+        pack_chunk(&raw, &mut seed);
         seed
     };
     let weights = [Format::Bf16, Format::Fp32].map(|format| Weights::new(format).draw(4000, 1));
-    weights
-        .into_iter()
-        .chain([vec![0; 66_000]])
-        .map(seed)
-        .chain([PackIndex::encode(&[70, 0, 9].map(|len| (len, 3..11)))])
-        .collect()
+    weights.into_iter().chain([vec![0; 66_000]]).map(seed).chain([PackIndex::encode([70, 0, 9])]).collect()
 }

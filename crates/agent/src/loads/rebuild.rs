@@ -1,17 +1,16 @@
 //! Taking a version's difference from one that the node holds, in place of its chunks.
 //!
-//! The difference is loaded as a hidden version, by the ordinary chains, among just the nodes that have a base. Its key
-//! takes one chunk of the version itself, which comes the same way. Whatever goes wrong here,
-//! the load then fetches what it still lacks.
+//! The difference is loaded as a hidden version, by the ordinary chains, among just the nodes that have a base. Whatever
+//! goes wrong here, the load then fetches what it still lacks.
 
 use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use chainload_cache::{Cache, Fill, Priority};
 use chainload_client::{ModelRef, Refusal};
 use chainload_delta::Step;
-use chainload_model::{ChunkId, Digest};
-use chainload_store::{Difference, LOCK_FILE, Lock, StoreError, retrying};
-use futures::future::{try_join, try_join_all};
+use chainload_model::Digest;
+use chainload_store::{Difference, StoreError, retrying};
+use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::loader::Loader;
@@ -21,7 +20,6 @@ use super::loader::Loader;
 const INDEX_PATIENCE: Duration = Duration::from_millis(300);
 /// For a difference's manifest, or its next chunk. The chains go around a silent peer in 5 s.
 const STALL: Duration = Duration::from_secs(10);
-const STALLED: &str = "it has stopped coming";
 /// For peers that come a little later.
 const LINGER: Duration = Duration::from_secs(60);
 /// A load that lacks less than one part in this many of the version gains little from a whole difference.
@@ -89,13 +87,15 @@ impl Loader {
     async fn rebuild(&self, model: &ModelRef, fill: &Fill, way: &[Difference]) -> io::Result<()> {
         let _linger = Linger(self.cache.clone(), way.iter().map(|it| it.patches.digest).collect());
         let (began, base) = (Instant::now(), way[way.len() - 1].base);
-        let Some((steps, _fills)) =
-            self.load_steps(fill, way).await.map_or_else(|it| give_up(model, it), Some)
-        else {
-            return Ok(());
-        };
+        let priority = if fill.is_for_a_reader() { Priority::Reader } else { Priority::Prefetch };
+        let fills = try_join_all(way.iter().map(|step| self.load_difference(step, priority))).await;
+        let Some(fills) = fills.map_or_else(|it| give_up(model, it), Some) else { return Ok(()) };
+        let steps = way
+            .iter()
+            .zip(&fills)
+            .map(|(step, it)| Step { manifest: it.manifest().clone(), cipher: step.cipher() });
         let fetch_seconds = began.elapsed().as_secs_f32();
-        let rebuilt_bytes = fill.rebuild(base, steps).await?;
+        let rebuilt_bytes = fill.rebuild(base, steps.collect()).await?;
         tracing::info!(
             model = %model.short(), ?base, steps = way.len(), rebuilt_bytes, missing_chunks = fill.missing().len(),
             fetch_seconds, seconds = began.elapsed().as_secs_f32(), "rebuilt from a difference"
@@ -103,57 +103,25 @@ impl Loader {
         Ok(())
     }
 
-    /// With the holds on their patches.
-    async fn load_steps(
-        &self,
-        fill: &Fill,
-        way: &[Difference],
-    ) -> Result<(Vec<Step>, Vec<Arc<Fill>>), String> {
-        let (Difference { version, patches, opener, .. }, damaged) = (&way[0], "its lock is damaged");
-        let priority = if fill.is_for_a_reader() { Priority::Reader } else { Priority::Prefetch };
-        let fills = try_join_all(way.iter().map(|step| self.load_difference(step, priority)));
-        let (fills, ()) = try_join(fills, self.fetch_opener(version, fill, *opener)).await?;
-        let manifest = fills[0].manifest();
-        let lock =
-            fills[0].read_held(manifest.chunks_of_file(manifest.find(LOCK_FILE).ok_or(damaged)?)).await;
-        let lock = lock.and_then(|it| Lock::decode(&it)).ok_or(damaged)?;
-        let id = lock.openers().find(|&id| fill.part().contains(id)).ok_or("this part has no key to it")?;
-        self.fetch_opener(version, fill, id).await?;
-        let bytes = fill.read_held(id..id + 1).await.ok_or("the chunk that opens it was lost")?;
-        let keys = lock.open((id, Lock::key_of(&patches.name, &bytes))).filter(|it| it.len() >= way.len());
-        let step =
-            |(it, key): (&Arc<Fill>, _)| Step { manifest: it.manifest().clone(), cipher: Box::new(key) };
-        Ok((fills.iter().zip(keys.ok_or(damaged)?).map(step).collect(), fills))
-    }
-
-    /// Unless it lies outside the load's part.
-    async fn fetch_opener(&self, model: &ModelRef, fill: &Fill, id: ChunkId) -> Result<(), String> {
-        self.fetch_unless_stalled(model, &fill.narrowed(id).into()).await
-    }
-
-    async fn fetch_unless_stalled(&self, model: &ModelRef, fill: &Arc<Fill>) -> Result<(), String> {
-        if fill.is_complete() {
-            return Ok(());
-        }
-        tokio::select! {
-            outcome = self.relay.fill(model, fill.clone()) => outcome.map_err(|it| it.to_string()),
-            () = stall_of(fill) => Err(STALLED.into()),
-        }
-    }
-
     async fn load_difference(&self, step: &Difference, priority: Priority) -> Result<Arc<Fill>, String> {
-        let model = &step.patches;
+        let (model, stalled) = (&step.patches, "it has stopped coming");
         let _awaited = (priority == Priority::Reader).then(|| self.relay.awaited(model.digest));
         let manifest = match self.cache.manifest(model.digest) {
             Some(manifest) => manifest,
             None => timeout(STALL, self.relay.manifest(model))
                 .await
-                .or(Err(STALLED))?
+                .or(Err(stalled))?
                 .map_err(|it| it.to_string())?,
         };
         let fill = self.cache.admit_difference(model.name.clone(), manifest, priority).await;
         let fill = fill.ok_or_else(|| format!("no tier has {} bytes free for it", step.bytes))?;
-        self.fetch_unless_stalled(model, &fill).await.map(|()| fill)
+        if !fill.is_complete() {
+            tokio::select! {
+                outcome = self.relay.fill(model, fill.clone()) => outcome.map_err(|it| it.to_string())?,
+                () = stall_of(&fill) => return Err(stalled.into()),
+            }
+        }
+        Ok(fill)
     }
 }
 

@@ -14,7 +14,7 @@ use std::{
 use chainload_chain::{Event, Failure, Node};
 use chainload_hop::{Content, Decoder, Effort};
 use chainload_model::{Chunk, ChunkId, Digest, MAX_CHUNKS, Manifest, ModelRef, VerifiedChunk};
-use chainload_store::{Location, Store, StoreError, Stretch, VersionRecord};
+use chainload_store::{Location, Store, StoreError, VersionRecord};
 use chainload_wire::{Connection, frame};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -240,10 +240,9 @@ pub async fn lend(
         }
         session::send(shared, model.digest, Input::Event(Event::Lent(id)));
         let _lent = shared.link.lend(len);
-        let raw = Stretch::raw(path.clone(), offset, len);
-        let read = match read_packed(pack.as_ref(), &raw, id, hash, &shared.store).await.transpose() {
+        let read = match read_packed(pack.as_ref(), id, hash, &shared.store).await.transpose() {
             Some(packed) => packed.map(Ok),
-            None => shared.store.read_stretch(&raw).await.map(|it| VerifiedChunk::check(it, hash)),
+            None => shared.store.read(&path, offset, len).await.map(|it| VerifiedChunk::check(it, hash)),
         };
         let is_refused = read.is_err();
         let is_down = read.as_ref().is_err_and(|error| !error.is_permanent());
@@ -289,16 +288,16 @@ pub async fn lend(
 /// `None` if the chunk is to be read from its file.
 async fn read_packed(
     pack: Option<&Arc<Pack>>,
-    raw: &Stretch,
     id: ChunkId,
     hash: Digest,
     store: &Store,
 ) -> Result<Option<VerifiedChunk>, StoreError> {
     let Some(pack) = pack else { return Ok(None) };
     let Some(read) = pack.begin(id).await else { return Ok(None) };
-    let wrong = |_| StoreError::Changed(read.packed.path.clone());
-    let bytes = store.read_stretch(&raw.through(&read.packed, hash)).await;
-    let outcome = bytes.and_then(|bytes| VerifiedChunk::check(bytes, hash).map_err(wrong));
+    let room = Vec::with_capacity(read.stretch.unpacks_to.unwrap_or_default() as usize);
+    let (bytes, outcome) = store.read_into(&read.stretch, room).await;
+    let wrong = |_| StoreError::Changed(read.stretch.path.clone());
+    let outcome = outcome.and_then(|()| VerifiedChunk::check(bytes, hash).map_err(wrong));
     let outcome = read.end(outcome, store).await;
     if !matches!(outcome, Ok(Some(_))) {
         pack.clone().linger();

@@ -11,7 +11,7 @@ use std::{
 };
 
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest};
-use chainload_store::{PackIndex, Packed, Store, StoreError, retrying};
+use chainload_store::{PackIndex, Store, StoreError, Stretch, retrying};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -82,16 +82,16 @@ impl Pack {
     pub async fn begin(&self, chunk: ChunkId) -> Option<PackedRead<'_>> {
         let mut index = self.index.clone();
         let found = timeout_at(self.wait_until, index.wait_for(Option::is_some)).await;
-        let packed = found.ok()?.ok()?.as_ref()?.find(chunk)?;
+        let stretch = found.ok()?.ok()?.as_ref()?.find(chunk)?;
         let (mut state, began) = (self.state.lock(), Instant::now());
         let is_worth_trying =
             state.rests_until.is_none_or(|until| until <= began) && state.tried.insert(chunk);
-        is_worth_trying.then_some(PackedRead { packed, pack: self, chunk, began })
+        is_worth_trying.then_some(PackedRead { stretch, pack: self, chunk, began })
     }
 }
 
 pub struct PackedRead<'a> {
-    pub packed: Packed,
+    pub stretch: Stretch,
     pack: &'a Pack,
     chunk: ChunkId,
     began: Instant,
@@ -162,7 +162,7 @@ mod tests {
         let manifest = Manifest::new(10, vec![file], vec![Digest::of(b""); 10]).unwrap();
         Pack::with_index(manifest.digest(), async move {
             sleep(index_delay).await;
-            Ok(PackIndex::decode(&PackIndex::encode(&vec![(5, 0..1); 10]), &manifest).unwrap())
+            Ok(PackIndex::decode(&PackIndex::encode([5; 10]), &manifest).unwrap())
         })
     }
 

@@ -13,7 +13,7 @@ use std::{
 use chainload_chain::{Failure, Outcome, Source};
 use chainload_hop::Kept;
 use chainload_model::{Chunk, ChunkId, Digest, Manifest, ModelRef};
-use chainload_store::{Location, Store, StoreError, Stretch};
+use chainload_store::{Store, StoreError, Stretch};
 use tokio::{
     sync::{OnceCell, mpsc, watch},
     task::JoinSet,
@@ -188,12 +188,9 @@ impl Reader {
         let _room = self.shared.allowances.at(self.shared.me.ip(), Use::OwnReads).take(1).await;
         let attempt = Attempt { version: self.load.model.digest, chunk: job.id, shared: &self.shared };
         let (whereabouts, pack) = self.find(&attempt).await?;
-        let place = whereabouts.of(job.id);
-        let stretch = Stretch::raw(place.path_of(file), job.chunk.offset, job.chunk.len);
-        let packed =
-            self.read_packed(pack.as_ref(), &stretch, job).await.map_err(|error| attempt.failed(&error))?;
+        let packed = self.read_packed(pack.as_ref(), job).await.map_err(|error| attempt.failed(&error))?;
         if packed.is_none() {
-            self.read_file((file, &place, &stretch), whereabouts, job, attempt).await?;
+            self.read_file(file, whereabouts, job, attempt).await?;
         }
         if job.outcome == Outcome::Landed {
             self.shared.counters.add(Count::WireReceivedBytes, packed.unwrap_or(job.chunk.len).into());
@@ -227,18 +224,11 @@ impl Reader {
     }
 
     /// Gives the chunk's packed length, or `None` if it is to be read from its file.
-    async fn read_packed(
-        &self,
-        pack: Option<&Pack>,
-        raw: &Stretch,
-        job: &mut Job,
-    ) -> Result<Option<u32>, StoreError> {
+    async fn read_packed(&self, pack: Option<&Pack>, job: &mut Job) -> Result<Option<u32>, StoreError> {
         let Some(pack) = pack else { return Ok(None) };
         let Some(read) = pack.begin(job.id).await else { return Ok(None) };
         job.coding = self.kept.as_ref().and_then(|kept| kept.room_for(job.chunk.len));
-        let len = read.packed.len + read.packed.sample.len() as u32;
-        let outcome =
-            job.read(&self.store, &raw.through(&read.packed, job.chunk.hash), false).await.map(|()| len);
+        let outcome = job.read(&self.store, &read.stretch, false).await.map(|()| read.stretch.len);
         if let Some(kept) = self.kept.as_ref().filter(|_| job.outcome == Outcome::Landed) {
             kept.handle_verified((self.load.model.digest, job.id), job.coding.take());
         }
@@ -247,15 +237,16 @@ impl Reader {
 
     async fn read_file(
         &self,
-        (file, place, stretch): (&str, &Location, &Stretch),
+        file: &str,
         whereabouts: &Whereabouts,
         job: &mut Job,
         attempt: Attempt<'_>,
     ) -> Result<(), Option<Failure>> {
-        let (path, Chunk { offset, len, hash, .. }) = (&stretch.path, job.chunk);
+        let (place, Chunk { offset, len, hash, .. }) = (whereabouts.of(job.id), job.chunk);
+        let stretch @ Stretch { path, .. } = &Stretch::raw(place.path_of(file), offset, len);
         let mut read = job.read(&self.store, stretch, self.load.has_erred.load(Relaxed)).await;
         if read.is_ok() && job.wants_second_try() {
-            read = job.read(&self.store, &Stretch::raw(path.clone(), offset, len), true).await;
+            read = job.read(&self.store, stretch, true).await;
             if job.outcome == Outcome::Landed {
                 tracing::warn!(
                     "a chunk of {path} was spoilt on its way or in its tier, so it was read again"
@@ -265,7 +256,7 @@ impl Reader {
         let is_down = read.as_ref().is_err_and(|error| !error.is_permanent());
         if whereabouts.handle_read(is_down) || job.outcome == Outcome::Corrupt || (read.is_err() && !is_down)
         {
-            let found = self.store.read_elsewhere(&self.load.model, place, file, (offset, len, hash)).await;
+            let found = self.store.read_elsewhere(&self.load.model, &place, file, (offset, len, hash)).await;
             if is_down && found.is_err() {
                 whereabouts.handle_no_answer();
             }

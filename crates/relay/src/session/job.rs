@@ -125,12 +125,8 @@ impl Job {
         let (Filling { slot, failure, coding, .. }, mut outcome) = store
             .read_into(stretch, Filling { slot, arrived, failure, coding: self.coding.take(), taken: 0 })
             .await;
-        if let Some((packed, _)) = &stretch.packed
-            && outcome.is_ok()
-            && failure.is_none()
-            && !slot.is_right()
-        {
-            outcome = Err(StoreError::Changed(packed.path.clone()));
+        if outcome.is_ok() && stretch.unpacks_to.is_some() && failure.is_none() && !slot.is_right() {
+            outcome = Err(StoreError::Changed(stretch.path.clone()));
         }
         match (&outcome, failure) {
             (Err(_), _) => self.slot.insert(slot).rewind(),

@@ -3,7 +3,7 @@
 use chainload_chain::{Event, Outcome, Source};
 use chainload_codec::{BLOCK_BYTES, Effort, max_coded_len};
 use chainload_hop::PIECE_BYTES;
-use chainload_store::{Packed, Sample, Stretch, pack_chunk};
+use chainload_store::{Stretch, pack_chunk};
 use chainload_wire::frame;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -123,9 +123,7 @@ async fn a_packs_blocks_go_on_as_pieces_but_only_if_the_chunk_is_right() {
     let (raw, pieces) = sample();
     for flip in [0, 1] {
         let (loader, mut packed) = (Loader::new(&raw).await, Vec::new());
-        let hash = loader.fill.manifest().chunk(0).hash;
-        let len = pack_chunk(&raw, &Sample::new(hash, 8, raw[8..264].to_vec()), &mut packed);
-        std::fs::write(loader.dir.path().join("sample"), &raw[..264]).unwrap();
+        let len = pack_chunk(&raw, &mut packed);
         packed[1000] ^= flip;
         std::fs::write(loader.dir.path().join("pack"), packed).unwrap();
         let (manifest, kept) = (loader.fill.manifest(), loader.relay.keep_codings());
@@ -134,8 +132,7 @@ async fn a_packs_blocks_go_on_as_pieces_but_only_if_the_chunk_is_right() {
         let (slot, inbox) = (loader.fill.slot(0).unwrap(), mpsc::unbounded_channel().0);
         let mut job = Job::new(Source::Storage, 0, manifest.chunk(0), slot, inbox);
         job.coding = kept.room_for(job.chunk.len);
-        let packed = Packed { path: "pack".into(), offset: 0, len, sample: 8..264 };
-        let stretch = Stretch::raw("sample".into(), 0, raw.len() as u32).through(&packed, hash);
+        let stretch = Stretch { path: "pack".into(), offset: 0, len, unpacks_to: Some(raw.len() as u32) };
         assert_eq!(job.read(&loader.relay.store, &stretch, false).await.is_ok(), flip == 0);
         assert!(job.coding.as_deref() == (flip == 0).then_some(&pieces.concat()[..]));
     }

@@ -1,25 +1,20 @@
 //! Where each chunk lies in a pack.
 //!
 //! ```text
-//! index = "chainload pack floats-1\n", and then in zlib three columns of four-byte numbers, each with one for each chunk:
-//!         its packed length, or zero if it is left out; where its sample begins; and where that ends
+//! index = "chainload pack floats-1\n", then each chunk's packed length in four bytes, or zero if it is left out
 //! ```
 //!
 //! The rest follows from the manifest. A chunk that has N × 32 MiB of the version's bytes before it, rounded down, is
 //! in part N. A part holds its packed chunks in order, with nothing between them.
 
-use std::{io::Read, ops::Range};
+use std::ops::Range;
 
 use chainload_model::{ChunkId, Digest, Manifest};
-use flate2::{
-    Compression,
-    read::{ZlibDecoder, ZlibEncoder},
-};
 
 use super::part_path;
+use crate::Stretch;
 
 const MAGIC: &[u8] = b"chainload pack floats-1\n";
-const COLUMNS: usize = 3;
 /// Small enough to be written in one request, and many at once.
 pub const PART_BYTES: u64 = 32 << 20;
 
@@ -29,81 +24,53 @@ pub struct PackIndex {
     places: Vec<Place>,
 }
 
-/// `len` is zero if the chunk is left out. With the sample, which lies inside the chunk, it is less than the chunk's.
+/// `len` is less than `raw_len`, and zero if the chunk is left out.
 struct Place {
     part: u32,
     offset: u32,
     len: u32,
-    sample: Range<u32>,
-}
-
-/// Where a chunk lies in its pack.
-#[derive(Clone)]
-pub struct Packed {
-    pub path: String,
-    pub offset: u64,
-    pub len: u32,
-    /// What must be read from the file, counted from the chunk's start.
-    pub sample: Range<u32>,
+    raw_len: u32,
 }
 
 impl PackIndex {
-    /// Takes each chunk's packed length and sample.
-    pub fn encode(chunks: &[(u32, Range<u32>)]) -> Vec<u8> {
-        let column = |at: usize| chunks.iter().map(move |(len, sample)| [*len, sample.start, sample.end][at]);
-        let (table, mut index) =
-            (Vec::from_iter((0..COLUMNS).flat_map(column).flat_map(u32::to_le_bytes)), MAGIC.to_vec());
-        ZlibEncoder::new(&table[..], Compression::default())
-            .read_to_end(&mut index)
-            .expect("all is in memory");
-        index
+    pub fn encode(lens: impl IntoIterator<Item = u32>) -> Vec<u8> {
+        MAGIC.iter().copied().chain(lens.into_iter().flat_map(u32::to_le_bytes)).collect()
     }
 
     pub fn decode(bytes: &[u8], manifest: &Manifest) -> Result<Self, &'static str> {
-        let (count, mut table) = (manifest.chunk_count() as usize, Vec::new());
-        let deflated = ZlibDecoder::new(bytes.strip_prefix(MAGIC).ok_or("it is not a pack's index")?);
-        deflated
-            .take(table_len(manifest) as u64 + 1)
-            .read_to_end(&mut table)
-            .or(Err("it is cut short or spoilt"))?;
-        if table.len() != table_len(manifest) {
+        let (lens, _) = bytes.strip_prefix(MAGIC).ok_or("it is not a pack's index")?.as_chunks();
+        if bytes.len() != Self::encoded_len(manifest) {
             return Err("it lists another number of chunks than the version has");
         }
-        let (numbers, mut places) = (table.as_chunks().0, Vec::with_capacity(count));
+        let mut places = Vec::with_capacity(lens.len());
         for (part, chunks) in parts(manifest) {
             let mut offset = 0;
             for id in chunks {
-                let [len, start, end] =
-                    std::array::from_fn(|at| u32::from_le_bytes(numbers[at * count + id as usize]));
-                let raw_len = manifest.chunk(id).len;
-                if len > 0 && (start >= end || end > raw_len || len >= raw_len - (end - start)) {
-                    return Err("it lists a chunk that has not shrunk, or has no sample");
+                let (len, raw_len) = (u32::from_le_bytes(lens[id as usize]), manifest.chunk(id).len);
+                if len >= raw_len {
+                    return Err("it lists a chunk that has not shrunk");
                 }
-                places.push(Place { part, offset, len, sample: start..end });
+                places.push(Place { part, offset, len, raw_len });
                 offset += len;
             }
         }
         Ok(Self { version: manifest.digest(), places })
     }
 
-    pub fn find(&self, chunk: ChunkId) -> Option<Packed> {
-        let &Place { part, offset, len, ref sample } =
+    pub fn find(&self, chunk: ChunkId) -> Option<Stretch> {
+        let &Place { part, offset, len, raw_len } =
             self.places.get(chunk as usize).filter(|it| it.len > 0)?;
-        Some(Packed {
+        Some(Stretch {
             path: part_path(self.version, part),
             offset: offset.into(),
             len,
-            sample: sample.clone(),
+            unpacks_to: Some(raw_len),
         })
     }
 
-    pub(super) fn max_len(manifest: &Manifest) -> usize {
-        2 * (MAGIC.len() + table_len(manifest))
+    pub(super) fn encoded_len(manifest: &Manifest) -> usize {
+        MAGIC.len() + size_of::<u32>() * manifest.chunk_count() as usize
     }
-}
-
-fn table_len(manifest: &Manifest) -> usize {
-    COLUMNS * size_of::<u32>() * manifest.chunk_count() as usize
 }
 
 /// Each part's number and chunks. Chunks that are larger than a part leave gaps in the numbers.
@@ -132,8 +99,7 @@ mod tests {
         let file = |path: &str, mib: u64| FileEntry { path: path.into(), size: mib << 20 };
         let files = vec![file("a", 1), file("b", 0), file("c", 30), file("d", 1), file("e", 81)];
         let manifest = Manifest::new(80 << 20, files, vec![Digest::of(b""); 5]).unwrap();
-        let index = PackIndex::decode(&PackIndex::encode(&[7, 0, 5, 9, 3].map(|len| (len, 0..8))), &manifest)
-            .unwrap();
+        let index = PackIndex::decode(&PackIndex::encode([7, 0, 5, 9, 3]), &manifest).unwrap();
         let place =
             |id| index.find(id).map(|it| (it.path.rsplit('/').next().unwrap().to_owned(), it.offset, it.len));
         let at = |part: &str, offset, len| Some((part.to_owned(), offset, len));

@@ -1,16 +1,13 @@
 //! A pack is a coded copy of a version, which spares storage a third of the bytes. docs/reference/stores.md has the format.
 //!
-//! Each chunk is encrypted under a sample that only its file has. The pack is only a shortcut.
-//! It is no part of the version, nothing in it is trusted, and every chunk is also in its file.
+//! It is only a shortcut. It is no part of the version, nothing in it is trusted, and every chunk is also in its file.
 
 mod blocks;
 mod index;
-mod sample;
 
-pub use blocks::{Sample, Unpacker, pack_chunk};
+pub use blocks::{Unpacker, pack_chunk};
 use chainload_model::{Digest, Manifest};
-pub use index::{PART_BYTES, PackIndex, Packed, parts};
-pub use sample::Sampler;
+pub use index::{PART_BYTES, PackIndex, parts};
 
 use crate::{Store, StoreError, VersionRecord, backend::OWN_FOLDER};
 
@@ -23,7 +20,7 @@ impl Store {
         let path = index_path(manifest.digest());
         let decode =
             |bytes: &[u8]| PackIndex::decode(bytes, manifest).map_err(|it| StoreError::damaged(&path, it));
-        self.read_decoded(&path, PackIndex::max_len(manifest), decode).await
+        self.read_decoded(&path, PackIndex::encoded_len(manifest), decode).await
     }
 
     /// By the store itself, whatever a record says.

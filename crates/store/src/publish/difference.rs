@@ -3,25 +3,22 @@
 //! Each run has a folder of its own. So an interruption, or a second publisher, harms no earlier difference.
 
 use chainload_delta::PatchFile;
-use chainload_model::{ChunkId, DifferenceName, Digest, FileEntry, Manifest, ModelRef};
-use futures::{StreamExt, TryStreamExt, future::ready, stream};
+use chainload_model::{DifferenceName, Digest, FileEntry, Manifest, ModelRef};
+use futures::{StreamExt, TryStreamExt, future::ready};
 
 use super::{
-    MAX_BYTES_IN_FLIGHT,
     patcher::{Patched, Patcher},
     published::Published,
 };
 use crate::{
-    Difference, Key, LOCK_FILE, Lock, Store, StoreError, blocking,
-    difference::{MAX_STEPS, folder, index_path, lock_path, manifest_path},
-    lock::choose_openers,
+    Difference, Store, StoreError, blocking,
+    difference::{MAX_STEPS, PatchCipher, folder, index_path, manifest_path},
     retry::{Job, retrying},
 };
 
 /// Small enough to be written in one request.
 const FILE_BYTES: usize = 16 << 20;
 const WRITES_IN_FLIGHT: usize = 8;
-const MAX_LOCK_BYTES: usize = 64 << 10;
 /// A difference is short, so a chain's depth would cost more than its bytes if its chunks were the version's size.
 const CHUNKS_PER_CHUNK: u32 = 8;
 const LEAST_CHUNK_BYTES: u32 = 8 << 10;
@@ -33,8 +30,6 @@ const LEAST_SHARE: u64 = 20;
 struct Tally {
     changed_bytes: u64,
     left_out_bytes: u64,
-    /// Of each chunk.
-    news: Vec<usize>,
 }
 
 impl Store {
@@ -54,45 +49,23 @@ impl Store {
                 return Ok((0, total));
             }
             let name = DifferenceName { of: model.digest, number: u32::from_le_bytes(crate::random()) };
-            let (earlier, keys) = self.way_to(&old).await?;
-            let Some(step) = write_files(model, name, [new, old], &keys, progress).await? else {
+            let Some(step) = write_files(model, name, [new, old], progress).await? else {
                 self.remove_difference(name).await;
                 return Ok((total, total));
             };
             let fetched = step.bytes + total - step.rebuilt_bytes;
-            self.enter_difference(step, earlier).await.map(|()| (fetched, total))
+            self.enter_difference(step).await.map(|()| (fetched, total))
         };
         Job::of(total).run(self.adding_to(model, Box::pin(keep))).await
     }
 
-    async fn steps_to(&self, version: Digest) -> Result<Vec<Difference>, StoreError> {
-        match retrying(|| self.differences(version)).await {
+    async fn enter_difference(&self, step: Difference) -> Result<(), StoreError> {
+        let steps_to = async |version| match retrying(|| self.differences(version)).await {
             Err(StoreError::Damaged { .. }) => Ok(Vec::new()),
             steps => steps,
-        }
-    }
-
-    /// The steps that lead to a version, and their keys. There are none if its lock does not open.
-    async fn way_to(&self, version: &Published<'_>) -> Result<(Vec<Difference>, Vec<Key>), StoreError> {
-        let steps = self.steps_to(version.manifest.digest()).await?;
-        let last = steps.first().filter(|it| it.opener < version.manifest.chunk_count());
-        let Some((name, id)) =
-            last.and_then(|it| Some((DifferenceName::parse(&it.patches.name)?, it.opener)))
-        else {
-            return Ok(Default::default());
         };
-        let path = lock_path(name);
-        let lock = match retrying(|| self.read_whole(&path, MAX_LOCK_BYTES)).await {
-            Err(error) if error.is_permanent() => None,
-            bytes => Lock::decode(&bytes?),
-        };
-        let opener = opener_key(version, name, id).await?;
-        Ok(lock.and_then(|lock| lock.open(opener)).map(|keys| (steps, keys)).unwrap_or_default())
-    }
-
-    async fn enter_difference(&self, step: Difference, earlier: Vec<Difference>) -> Result<(), StoreError> {
         let version = step.version.digest;
-        let replaced = self.steps_to(version).await?;
+        let (replaced, earlier) = futures::try_join!(steps_to(version), steps_to(step.base))?;
         let earlier = earlier.into_iter().take_while(|it| it.base != version);
         let steps = Vec::from_iter([step].into_iter().chain(earlier).take(MAX_STEPS));
         self.write(&index_path(version), serde_json::to_vec(&steps).expect("they are plain data")).await?;
@@ -113,20 +86,17 @@ async fn write_files(
     model: &ModelRef,
     name: DifferenceName,
     [new, old]: [Published<'_>; 2],
-    earlier_keys: &[Key],
     mut progress: impl FnMut(u64, u64),
 ) -> Result<Option<Difference>, StoreError> {
     let (manifest, access) = (&new.manifest, new.access().await);
     let chunk_bytes = (manifest.chunk_bytes() / CHUNKS_PER_CHUNK).max(LEAST_CHUNK_BYTES);
-    let secret = Key::random();
-    let patcher = Patcher::new(&new, &old, Lock::key_of_patches(secret)).await?;
+    let patcher = Patcher::new(&new, &old, PatchCipher::new(&name.to_string())).await?;
 
     let (mut tally, mut file, mut done) = (Tally::default(), PatchFile::default(), 0);
     let gather = |patched: Patched| {
         let len = u64::from(manifest.chunk(patched.id).len);
         tally.changed_bytes += if patched.is_changed { len } else { 0 };
         tally.left_out_bytes += if patched.patch.is_empty() { len } else { 0 };
-        tally.news.push(patched.news);
         done += len;
         progress(done, manifest.total_bytes());
         file.push(&patched.patch);
@@ -145,16 +115,10 @@ async fn write_files(
         Ok((FileEntry { path, size }, hashes))
     };
     let written = patcher.patches().try_filter_map(gather).map_ok(write).try_buffered(WRITES_IN_FLIGHT);
-    let (mut files, mut hashes): (Vec<_>, Vec<_>) = written.boxed_local().try_collect().await?;
-    let openers = choose_openers(manifest, &tally.news);
-    let Some(&opener) = openers.first().filter(|_| tally.is_worth_keeping()) else { return Ok(None) };
-    let keys = stream::iter(openers).map(|id| opener_key(new, name, id));
-    let keys: Vec<_> =
-        keys.buffered(MAX_BYTES_IN_FLIGHT / manifest.chunk_bytes() as usize).try_collect().await?;
-    let lock = Lock::new(secret, &keys, &earlier_keys[..earlier_keys.len().min(MAX_STEPS - 1)]).encode();
-    files.push(FileEntry { path: LOCK_FILE.into(), size: lock.len() as u64 });
-    hashes.push(lock.chunks(chunk_bytes as usize).map(Digest::of).collect());
-    new.write(&lock_path(name), lock.into(), access).await?;
+    let (files, hashes): (Vec<_>, Vec<_>) = written.boxed_local().try_collect().await?;
+    if !tally.is_worth_keeping() {
+        return Ok(None);
+    }
 
     let own = Manifest::new(chunk_bytes, files, hashes.concat())
         .map_err(|cause| StoreError::Invalid(format!("cannot index the difference: {cause}")))?;
@@ -165,20 +129,7 @@ async fn write_files(
         patches: ModelRef { name: name.to_string(), digest: own.digest() },
         bytes: own.total_bytes(),
         rebuilt_bytes: manifest.total_bytes() - tally.left_out_bytes,
-        opener,
     }))
-}
-
-async fn opener_key(
-    version: &Published<'_>,
-    name: DifferenceName,
-    id: ChunkId,
-) -> Result<(ChunkId, Key), StoreError> {
-    let chunk = version.manifest.chunk(id);
-    let derive = move |bytes: Vec<u8>| {
-        (Digest::of(&bytes) == chunk.hash).then(|| Lock::key_of(&name.to_string(), &bytes))
-    };
-    Ok((id, version.read(&[chunk], derive).await?))
 }
 
 impl Tally {

@@ -8,12 +8,12 @@ use std::{
     ops::Range,
 };
 
-use chainload_delta::{Matching, PatchWriter, Run};
-use chainload_model::{ChunkId, Digest, Manifest, ReadBuffer};
+use chainload_delta::{Matching, PatchWriter, RUN_BYTES, Run};
+use chainload_model::{ChunkId, Digest, Manifest};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
 use super::{MAX_BYTES_IN_FLIGHT, SPAN_BYTES, published::Published};
-use crate::{Key, StoreError, backend::Backend, blocking, retry::retrying};
+use crate::{StoreError, backend::Backend, blocking, difference::PatchCipher, retry::retrying};
 
 const SPOT_CHECKS: u32 = 16;
 /// For each span. It takes more than one only if its tensors lie otherwise in the base.
@@ -27,7 +27,7 @@ pub struct Patcher<'a> {
     new: &'a Published<'a>,
     old: &'a Published<'a>,
     matching: Matching,
-    cipher: Key,
+    cipher: PatchCipher,
 }
 
 pub struct Patched {
@@ -35,15 +35,13 @@ pub struct Patched {
     /// Empty if it would not halve the chunk. On the wire, the usual coding takes off a third.
     pub patch: Vec<u8>,
     pub is_changed: bool,
-    /// The bytes of its patch that neither the base nor the manifest tells.
-    pub news: usize,
 }
 
 impl<'a> Patcher<'a> {
     pub async fn new(
         new: &'a Published<'a>,
         old: &'a Published<'a>,
-        cipher: Key,
+        cipher: PatchCipher,
     ) -> Result<Self, StoreError> {
         futures::try_join!(spot_check(new), spot_check(old))?;
         Ok(Self { new, old, matching: Matching::new(new.manifest.clone(), old.manifest.clone()), cipher })
@@ -78,7 +76,7 @@ impl<'a> Patcher<'a> {
             let unchanged = |(id, runs): (_, Vec<_>)| {
                 let mut patch = PatchWriter::default();
                 runs.into_iter().for_each(|run| patch.push_unchanged(run));
-                Patched { id, patch: patch.finish(id, &self.cipher), is_changed: false, news: 0 }
+                Patched { id, patch: patch.finish(id, &self.cipher), is_changed: false }
             };
             return Ok(chunks.into_iter().map(unchanged).collect());
         }
@@ -89,25 +87,20 @@ impl<'a> Patcher<'a> {
         let (mut new, mut old): (_, VecDeque<_>) =
             futures::try_join!(self.new.stream((first.file, first.offset, len)), old)?;
         let patch_all = move || {
-            let (mut old_run, mut new_run) = (ReadBuffer::default(), ReadBuffer::default());
-            let header_end = manifest.header(first.file).map_or(0, |it| (size_of::<u64>() + it.len()) as u64);
+            let (mut old_run, mut new_run) = (vec![0; RUN_BYTES as usize], vec![0; RUN_BYTES as usize]);
             let patch_chunk = |(id, runs): (ChunkId, Vec<Run>)| {
-                let (mut patch, mut offset, mut news) =
-                    (PatchWriter::default(), manifest.chunk(id).offset, 0);
+                let mut patch = PatchWriter::default();
                 for run in runs {
-                    let old_run =
-                        old_run.place(run.source.map_or(0, |it| it.offset.into()), run.len as usize);
-                    let new_run = new_run.place(offset, run.len as usize);
+                    let (old_run, new_run) =
+                        (&mut old_run[..run.len as usize], &mut new_run[..run.len as usize]);
                     if run.source.is_some() {
                         old.pop_front_if(|it| it.limit() == 0);
                         old[0].read_exact(old_run)?;
                     }
                     new.read_exact(new_run)?;
-                    let coded = patch.push(run, old_run, new_run);
-                    news += if offset < header_end { 0 } else { coded };
-                    offset += u64::from(run.len);
+                    patch.push(run, old_run, new_run);
                 }
-                Ok(judge(&manifest, id, patch.finish(id, &cipher), news))
+                Ok(judge(&manifest, id, patch.finish(id, &cipher)))
             };
             chunks.into_iter().map(patch_chunk).collect::<io::Result<_>>()
         };
@@ -130,13 +123,12 @@ fn sources<'a>(base: &Manifest, runs: impl Iterator<Item = &'a Run>) -> Vec<(usi
     reads
 }
 
-fn judge(manifest: &Manifest, id: ChunkId, patch: Vec<u8>, news: usize) -> Patched {
+fn judge(manifest: &Manifest, id: ChunkId, patch: Vec<u8>) -> Patched {
     let chunk = manifest.chunk(id);
     let file = &manifest.files()[chunk.file];
     let is_setting = !file.is_weights() && file.size <= SMALL_FILE_BYTES;
     let is_kept = is_setting || patch.len() <= TINY_PATCH_BYTES.max(chunk.len as usize / 2);
-    let (patch, news) = if is_kept { (patch, news) } else { Default::default() };
-    Patched { id, patch, is_changed: true, news }
+    Patched { id, patch: if is_kept { patch } else { Vec::new() }, is_changed: true }
 }
 
 async fn spot_check(version: &Published<'_>) -> Result<(), StoreError> {

@@ -3,7 +3,7 @@
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
 use chainload_codec::synthetic::{Format, Weights};
-use chainload_store::{StoreError, Stretch};
+use chainload_store::StoreError;
 
 use crate::*;
 
@@ -16,14 +16,10 @@ pub async fn packed_bytes(store: &Store, model: &ModelRef) -> usize {
     assert!(store.record(model).await.unwrap().is_packed());
     let manifest = store.manifest(model).await.unwrap();
     let (index, mut total) = (store.pack_index(&manifest).await.unwrap(), 0);
-    let record = store.record(model).await.unwrap();
-    for (id, packed) in (0..manifest.chunk_count()).filter_map(|id| Some((id, index.find(id)?))) {
-        let (chunk, mut raw) = (manifest.chunk(id), Vec::new());
-        for path in record.places().map(|place| place.path_of(&manifest.files()[chunk.file].path)) {
-            let stretch = Stretch::raw(path, chunk.offset, chunk.len).through(&packed, chunk.hash);
-            raw = store.read_stretch(&stretch).await.unwrap_or(raw);
-        }
-        assert_eq!(Digest::of(&raw), chunk.hash);
+    for (id, stretch) in (0..manifest.chunk_count()).filter_map(|id| Some((id, index.find(id)?))) {
+        let (raw, outcome) = store.read_into(&stretch, Vec::new()).await;
+        outcome.unwrap();
+        assert_eq!(Digest::of(&raw), manifest.chunk(id).hash);
         total += raw.len();
     }
     total
@@ -52,10 +48,7 @@ async fn only_what_shrinks_is_stored_again() {
 
     let (read, _) = store.pack(&mixed, |_, _| {}).await.unwrap();
     assert_eq!(packed_bytes(&store, &mixed).await, 20_000);
-    assert_eq!(
-        pack_folder(root.path(), &mixed).join("0").metadata().unwrap().len(),
-        read - 50_000 - 20 * 256
-    );
+    assert_eq!(pack_folder(root.path(), &mixed).join("0").metadata().unwrap().len(), read - 50_000);
     assert_eq!(store.pack(&noise, |_, _| {}).await.unwrap(), (50_000, 50_000));
     assert!(!pack_folder(root.path(), &noise).exists() && !store.record(&noise).await.unwrap().is_packed());
 }
