@@ -54,7 +54,9 @@ pub struct Log;
 
 impl Write for Log {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        io::stderr().write_all(harmless(String::from_utf8_lossy(line)).as_bytes()).map(|()| line.len())
+        // A log that cannot be written must not stop the work.
+        _ = io::stderr().write_all(harmless(String::from_utf8_lossy(line)).as_bytes());
+        Ok(line.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {

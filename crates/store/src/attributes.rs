@@ -1,7 +1,7 @@
 //! The times and modes of a version's files, which a compile cache needs. They lie beside the version, as JSON, so that
 //! they never change its digest.
 
-use std::{os::unix::fs::MetadataExt, path::Path, time::SystemTime};
+use std::{fs::File, io::Read, os::unix::fs::MetadataExt, path::Path, time::SystemTime};
 
 use chainload_model::{Attributes, Digest, FileEntry, Manifest};
 
@@ -51,7 +51,23 @@ pub fn of(folder: &Path, files: &[FileEntry]) -> Attributes {
         found.modified_unix_nanos.extend(nanos.map(|nanos| (path.clone(), nanos)));
         found.executable.extend((meta.mode() & 0o100 != 0).then(|| path.clone()));
     }
+    let mut programs = found.executable.iter().filter(|path| is_program(&folder.join(path)));
+    if let Some(first) = programs.next() {
+        let more = Some(programs.count()).filter(|&it| it > 0).map(|it| format!(" and {it} more"));
+        tracing::warn!(
+            "readers see {first}{} as not executable, except in a compile cache; to run a program, copy it out first",
+            more.unwrap_or_default()
+        );
+    }
     found
+}
+
+/// Some mounts mark every file as executable, and a library loads without the mark.
+fn is_program(path: &Path) -> bool {
+    let mut start = [0; 4];
+    path.extension().is_none_or(|it| it != "so")
+        && File::open(path).and_then(|mut file| file.read_exact(&mut start)).is_ok()
+        && matches!(&start, b"\x7fELF" | [b'#', b'!', ..])
 }
 
 pub fn attributes_path(version: Digest) -> String {

@@ -13,8 +13,10 @@ use parking_lot::Mutex;
 
 use crate::{StoreError, backend::OWN_FOLDER};
 
-/// What downloaders leave beside a model. It differs from one download to the next. Ours is never taken.
-const LEFTOVERS: [&str; 3] = [".cache", ".git", OWN_FOLDER];
+/// What downloaders leave beside a model, which differs from one download to the next; and what is never taken.
+const LEFTOVERS: [&str; 4] = [".cache", ".git", OWN_FOLDER, DELETED];
+/// Stands for each name under which a mount keeps a deleted file until it is closed.
+const DELETED: &str = "a deleted file that is still open (.nfs*, .fuse_hidden* or .__smb*)";
 /// `run` copies a compile cache into a folder of this name and 32 digits, and may be stopped meanwhile.
 pub const DRAFT_PREFIX: &str = ".chainload-";
 
@@ -54,12 +56,18 @@ impl Selection {
     /// Whether nothing at or under `path` is taken, so that a walk need not look there.
     pub fn rules_out(&self, path: &str) -> bool {
         let is_asked_for = |name| {
-            name != OWN_FOLDER
+            can_be_taken(name)
                 && self.include.iter().any(|it| it.as_str().split('/').any(|part| part == name))
         };
         let matching = self.exclude.iter().filter(|(pattern, _)| covers(std::slice::from_ref(pattern), path));
         let is_excluded = matching.map(|(_, is_used)| is_used.store(true, Ordering::Relaxed)).count() > 0;
-        let parts = || path.split('/').map(|part| if is_draft(part) { OWN_FOLDER } else { part });
+        let parts = || {
+            path.split('/').map(|part| match part {
+                _ if is_draft(part) => OWN_FOLDER,
+                _ if is_deleted(part) => DELETED,
+                _ => part,
+            })
+        };
         let is_leftover = |name| parts().any(|part| part == name) && !is_asked_for(name);
         let leftover = || LEFTOVERS.into_iter().position(is_leftover);
         is_excluded || leftover().inspect(|&at| self.left_out[at].store(true, Ordering::Relaxed)).is_some()
@@ -70,7 +78,7 @@ impl Selection {
         let marks = LEFTOVERS.into_iter().zip(self.left_out.iter());
         marks
             .filter(|(_, was_met)| was_met.load(Ordering::Relaxed))
-            .map(|(name, _)| (name, name != OWN_FOLDER))
+            .map(|(name, _)| (name, can_be_taken(name)))
     }
 
     /// A version is only its files, so such a folder is lost, and the publisher must hear of that.
@@ -101,6 +109,15 @@ impl Selection {
             None => Ok(()),
         }
     }
+}
+
+fn can_be_taken(leftover: &str) -> bool {
+    !matches!(leftover, OWN_FOLDER | DELETED)
+}
+
+fn is_deleted(name: &str) -> bool {
+    let number = [".nfs", ".fuse_hidden", ".__smb"].into_iter().find_map(|start| name.strip_prefix(start));
+    number.is_some_and(|it| it.len() >= 4 && it.bytes().all(|it| it.is_ascii_hexdigit()))
 }
 
 pub fn is_draft(name: &str) -> bool {

@@ -94,7 +94,7 @@ def test_an_ollama_model_gets_its_names_from_its_media_types(registry, cluster):
 @pytest.mark.parametrize(
     ("layers", "phrase"),
     [
-        ([archive({"a": b"1", "../../../../out": b"2"}, "w:gz")], "cannot be a path"),
+        ([archive({"a": b"1", "../../../../out": b"2"}, "w:gz")], "has `..` in its path"),
         ([archive({"a": b"1"}, "w:gz"), archive({"a": b"2"})], "twice"),
         ([archive({"d/a": b"1", "b": b""}), archive({".wh.d": b""})], "deletes d/a"),
         ([archive({"d/a": b"1"}), archive({"d/.wh..wh..opq": b"", "d/b": b""})], "deletes d/a"),

@@ -235,7 +235,7 @@ def test_a_bucket_keeps_a_difference(training, cluster):
         {f"{name}/{path}": it for name, files in steps.items() for path, it in files.items()}
     ) as bucket:
         first = cluster.index("a", store=bucket.store)
-        second = cluster.index("b", f"--base={first}", store=bucket.store)
+        second = cluster.index("b", f"--base={first}", "--packs-guarded", store=bucket.store)
     for path, content in bucket.objects.items():
         (cluster.store / path).parent.mkdir(parents=True, exist_ok=True)
         (cluster.store / path).write_bytes(content)

@@ -169,7 +169,7 @@ def test_what_cannot_be_served_exactly_is_refused(registry, cluster):
         ((ORAS_FILE, titled, archive(checkpoint(), "w:gz")), "is compressed"),
         ((ORAS_FILE, titled, archive(checkpoint())), "is a tar with a file's name"),
         ((f"{MODELPACK}.raw", {}, b"nameless"), "has no file name"),
-        ((f"{MODELPACK}.tar", {}, archive({"../escape": b"x"})), "not a plain, distinct path"),
+        ((f"{MODELPACK}.tar", {}, archive({"../escape": b"x"})), "has `..` in its path"),
         ((f"{MODELPACK}.tar", {}, archive(checkpoint())[:100_000]), "cannot index the archive"),
     ]:
         registry.push_layers([layer])

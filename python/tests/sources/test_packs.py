@@ -9,10 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import test_copying
 from bucket import Bucket
-from checks import load
+from checks import BAD_REQUEST, assert_fails, load
 from conftest import require
 from server import Server, served
-from test_oci import archive
+from test_oci import archive, log_in
 from test_umasks import ACL, OTHER
 
 hub, registry = test_copying.hub, test_copying.registry
@@ -32,7 +32,11 @@ def test_a_sources_model_loads_from_its_pack_alone(hub, registry, cluster, is_hu
     registry.layers = [(None, archive(files))]
     with Bucket({}) as bucket:
         ref = cluster.index(
-            "hf://org/llama" if is_hub else registry.artifact, "--pack", *flags, store=bucket.store
+            "hf://org/llama" if is_hub else registry.artifact,
+            "--pack",
+            "--packs-guarded",
+            *flags,
+            store=bucket.store,
         )
         bucket.objects = {key: it for key, it in bucket.objects.items() if key.startswith(".chainload/")}
         hub.withheld, registry.layers = 404, []
@@ -85,3 +89,40 @@ def test_a_pack_is_as_private_as_the_folders_that_its_files_really_lie_in(cluste
     (cluster.store / "m").symlink_to("vault")
     (cluster.store / closed).chmod(0o700)
     assert stat.S_IMODE(packed_part(cluster, ref).stat().st_mode) == mode
+
+
+@pytest.mark.parametrize("flag", ["--pack", "--base={}"])
+def test_a_bucket_keeps_nothing_derived_until_it_is_said_to_be_guarded(cluster, flag):
+    with Bucket({"a/w": bf16(99_998), "b/w": bf16(99_998)}) as bucket:
+        base, before = cluster.index("a", store=bucket.store), dict(bucket.objects)
+        assert_fails(
+            cluster.try_index("b", flag.format(base), store=bucket.store), BAD_REQUEST, "--packs-guarded"
+        )
+        assert bucket.objects == before
+
+
+@pytest.mark.parametrize("guarded", ["m", "m/w"])
+@pytest.mark.parametrize(("kind", "rights", "mode"), [(0x02, 0, 0o600), (0x08, 0, 0o600), (0x02, 7, 0o644)])
+def test_an_acl_that_shuts_anyone_out_makes_a_pack_and_an_upload_private(
+    cluster, guarded, kind, rights, mode
+):
+    ref = cluster.publish("m", {"w": bf16(99_998)})
+    entries = sorted([(0x01, 7, -1), (kind, rights, OTHER), (0x04, 5, -1), (0x10, 5, -1), (0x20, 5, -1)])
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *it) for it in entries)
+    os.setxattr(cluster.store / guarded, ACL, acl)
+    cluster.command(
+        "publish", cluster.store / "m", "--upload", "--name=n", "--store", cluster.store, umask=0o022
+    )
+    [copy] = cluster.store.glob("chainload-uploads/**/w")
+    assert [stat.S_IMODE(it.stat().st_mode) for it in (packed_part(cluster, ref), copy)] == [mode, mode]
+
+
+@pytest.mark.parametrize("guard", ["none", "private", "gated", "registry"])
+def test_a_sources_pack_is_private_if_the_source_needs_a_login(hub, registry, cluster, monkeypatch, guard):
+    hub.push("org/llama", files := {"README.md": b"a card", "w": bf16(199_998)})
+    monkeypatch.setenv("HF_TOKEN", "hf_member")
+    getattr(hub, guard, set()).add("org/llama")
+    registry.layers, registry.login = [(None, archive(files))], "user:secret"
+    log_in(registry.host, registry.login)
+    ref = cluster.index(registry.artifact if guard == "registry" else "hf://org/llama")
+    assert stat.S_IMODE(packed_part(cluster, ref).stat().st_mode) == (0o644 if guard == "none" else 0o600)

@@ -52,9 +52,20 @@ pub struct Args {
     /// Also keep the difference from this version, which is all that a node with that one then fetches
     #[arg(long, env = "CHAINLOAD_BASE", value_name = "NAME@DIGEST|NAME:TAG")]
     base: Option<String>,
+    // Lets a bucket keep packs and differences. Off, since a policy for the files' prefix does not cover them. Turn it on
+    // once the policy covers .chainload/packs/ too, or if the model is no secret. See journal/packs.md.
+    /// Vouch that whoever may read .chainload/packs/ may read this model; in a bucket, --pack and --base need it
+    #[arg(long, env = "CHAINLOAD_PACKS_GUARDED", value_parser = BoolishValueParser::new())]
+    packs_guarded: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let derives = args.pack || args.base.is_some();
+    if derives && !args.packs_guarded && !args.store.with(async |store| Ok(store.can_guard_packs()))? {
+        let refusal = "--pack and --base put weights in .chainload/packs/, which a bucket's policy for the files does not \
+            cover; once whoever may read that folder may read this model, say so with --packs-guarded";
+        return Err(StoreError::Invalid(refusal.into()).into());
+    }
     let base = args.base.as_deref().map(|base| find_base(&args.store, base)).transpose()?;
     let model = match (&args.name, args.path.parse()) {
         (Some(name), _) => publish(&args, name)?,
@@ -105,8 +116,11 @@ fn publish(args: &Args, name: &str) -> anyhow::Result<ModelRef> {
         ));
     }
     for (name, can_be_taken) in selection.left_out() {
-        let advice =
-            if can_be_taken { "an --include that names it would take it" } else { "that name is ours" };
+        let advice = if can_be_taken {
+            "an --include that names it would take it"
+        } else {
+            "no version can have that name"
+        };
         output::note(format_args!("left out {name}; {advice}"));
     }
     if let empty @ [_, ..] = &selection.empty_folders()[..] {

@@ -1,4 +1,5 @@
 use chainload_client::AnyRef;
+use chainload_store::retrying;
 
 use super::StoreLocation;
 use crate::output;
@@ -14,7 +15,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let model = match args.tag.parse() {
-        Ok(AnyRef::Version(short)) => args.store.lengthen(&short)?,
+        Ok(AnyRef::Version(short)) => {
+            let model = args.store.lengthen(&short)?;
+            args.store.with(async |store| retrying(|| store.record(&model)).await).map(|_| model)?
+        }
         Err(bad) if args.tag.contains('@') => return Err(bad.into()),
         _ => args.store.with(async |store| store.resolve_movable(&args.tag).await)?,
     };

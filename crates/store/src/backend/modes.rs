@@ -7,8 +7,12 @@ use std::{
     path::Path,
 };
 
+use rustix::io::Errno;
+
 use super::ACL;
 
+const NFS4_ACL: &str = "system.nfs4_acl";
+const MAX_ACL_BYTES: usize = 64 << 10;
 const OWNER_READS: u32 = 0o400;
 const GROUP_READS: u32 = 0o040;
 const OWNER: u32 = 0o600;
@@ -49,7 +53,7 @@ impl Access {
             // With an ACL, the group's bits speak of those whom the list names.
             let is_plain = || rustix::fs::lgetxattr(&step, ACL, &mut [0u8; 0]).is_err();
             mode &= match (has_group, have_others) {
-                (true, true) => ALL,
+                (true, true) if acl_grants_all(&step, right) => ALL,
                 (true, false) if meta.gid() == group && is_plain() => OWNER_AND_GROUP,
                 _ => OWNER,
             };
@@ -99,4 +103,40 @@ impl Access {
         }
         Ok(file)
     }
+}
+
+/// Whether everyone whom the file's ACL names has this right, as is so if it has none.
+fn acl_grants_all(path: &Path, right: u32) -> bool {
+    let read = |name: &str| {
+        let mut acl = vec![0; MAX_ACL_BYTES];
+        match rustix::fs::lgetxattr(path, name, &mut acl[..]) {
+            Err(Errno::NODATA | Errno::NOTSUP) => Ok(Vec::new()),
+            len => len.map(|len| acl[..len].to_vec()),
+        }
+    };
+    // After a version, each entry has two bytes for its kind, two for its rights, and an id.
+    read(ACL).is_ok_and(|acl| acl.iter().skip(4 + 2).step_by(8).all(|&rights| u32::from(rights) & right != 0))
+        && read(NFS4_ACL).is_ok_and(|acl| acl.is_empty() || denies_reading(&acl) == Some(false))
+}
+
+/// RFC 7530, 6.2.1: a count, and for each entry its kind, its flags, its rights and a padded name.
+fn denies_reading(nfs4_acl: &[u8]) -> Option<bool> {
+    const DENY: u32 = 1;
+    const READ_OR_ENTER: u32 = 0x21;
+    let mut words = nfs4_acl.as_chunks().0.iter().map(|&word| u32::from_be_bytes(word));
+    (0..words.next()?).try_fold(false, |denies, _| {
+        let [kind, _, rights, name_bytes] = [words.next()?, words.next()?, words.next()?, words.next()?];
+        words.by_ref().take(name_bytes.div_ceil(4) as usize).for_each(drop);
+        Some(denies || kind == DENY && rights & READ_OR_ENTER != 0)
+    })
+}
+
+#[test]
+fn an_nfs4_acl_is_private_if_any_entry_denies_reading() {
+    let acl = |kind, rights| [2, 0, 0, 1, 6, 7, 7, kind, 0, rights, 3, 7].map(u32::to_be_bytes).concat();
+    assert_eq!(
+        [(0, 1), (1, 2), (1, 1)].map(|(kind, rights)| denies_reading(&acl(kind, rights))),
+        [false, false, true].map(Some)
+    );
+    assert_eq!(denies_reading(&acl(0, 1)[..32]), None);
 }

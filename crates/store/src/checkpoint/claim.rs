@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 
-use super::{gguf, names, onnx};
+use super::{gguf, names, onnx, safetensors::Header};
 
 /// Enough to know any format by, and for the header of a small file.
 const GLANCE_BYTES: u64 = 4 << 10;
@@ -121,10 +121,6 @@ impl<'a> Ends<'a> {
     }
 
     fn safetensors(&self) -> Result<Claim, Need> {
-        #[derive(Deserialize)]
-        struct Tensor {
-            data_offsets: Option<(u64, u64)>,
-        }
         let start = match self.head.split_first_chunk() {
             Some((&length, [b'{', ..])) if u64::from_le_bytes(length) <= MAX_HEAD_BYTES => {
                 8 + u64::from_le_bytes(length)
@@ -134,13 +130,13 @@ impl<'a> Ends<'a> {
         if start > self.size {
             return Ok(Claim::Cut { needs: None });
         }
-        let header = serde_json::from_slice::<BTreeMap<String, Option<Tensor>>>(&self.head(start)?[8..]);
-        let Ok(header) = header else { return Ok(Claim::Foreign) };
-        let ends = header.values().flatten().filter_map(|tensor| Some(tensor.data_offsets?.1));
-        Ok(match start.saturating_add(ends.max().unwrap_or(0)) {
+        let Ok(Header { data_bytes, tensors }) = serde_json::from_slice(&self.head(start)?[8..]) else {
+            return Ok(Claim::Foreign);
+        };
+        Ok(match start.saturating_add(data_bytes) {
             needs if needs > self.size => Claim::Cut { needs: Some(needs) },
             needs if needs < self.size => Claim::Overlong,
-            _ => Claim::Whole { tensors: Some(header.into_keys().collect()) },
+            _ => Claim::Whole { tensors },
         })
     }
 

@@ -7,6 +7,7 @@ mod gguf;
 mod names;
 mod onnx;
 mod rule;
+mod safetensors;
 #[cfg(test)]
 mod tests;
 mod vouch;

@@ -1,6 +1,6 @@
 //! The reads behind the rule, for `publish` and for `tag`.
 
-use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
+use chainload_model::{Chunk, Digest, FileEntry, Manifest, ModelRef};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
@@ -14,8 +14,7 @@ use crate::{
 const FILES_AT_ONCE: usize = 16;
 /// Of faults, and of warnings.
 const MAX_SHOWN: usize = 10;
-/// A few seconds' reading. It covers the last chunk of each file, up to about 128 large ones.
-const MAX_SAMPLE_BYTES: u64 = 256 << 20;
+const MAX_BYTES_IN_FLIGHT: u32 = 512 << 20;
 /// Where `hf download --local-dir` keeps a file until it is whole.
 const HUB_DOWNLOADS: &str = ".cache/huggingface/download";
 
@@ -100,45 +99,61 @@ impl Store {
         }
     }
 
-    /// Where each file still is. A trainer that saves over a checkpoint keeps every size, so as many last chunks as we
-    /// can afford are hashed too.
+    /// Where each file still is. A trainer that saves over a checkpoint keeps every size, so each last chunk is hashed too.
     async fn find_files<'a>(
         &self,
         manifest: &'a Manifest,
         record: &VersionRecord,
     ) -> Result<Vec<(&'a FileEntry, String)>, StoreError> {
-        let last_chunk = |file| manifest.chunks_of_file(file).next_back().map(|id| manifest.chunk(id));
-        let all_bytes: u64 =
-            (0..manifest.files().len()).filter_map(last_chunk).map(|it| u64::from(it.len)).sum();
-        let stride = all_bytes.div_ceil(MAX_SAMPLE_BYTES) as usize;
-        let found = stream::iter(manifest.files().iter().enumerate()).map(|(at, file)| async move {
-            let path = match last_chunk(at) {
+        let looks = stream::iter(manifest.files().iter().enumerate()).map(|(at, file)| async move {
+            match manifest.chunks_of_file(at).next_back() {
                 // Loads never read an empty file.
-                None => String::new(),
-                Some(chunk) if at % stride == 0 => {
-                    self.find_file(record, file, chunk.len, Some(chunk.hash)).await?
-                }
-                Some(_) => self.find_file(record, file, 1, None).await?,
-            };
-            Ok((file, path))
+                None => Ok((file, String::new())),
+                Some(id) => Ok((file, self.find_file(record, file, manifest.chunk(id)).await?)),
+            }
         });
-        found.buffer_unordered(FILES_AT_ONCE).try_collect().await
+        let mut looks = looks
+            .buffer_unordered(FILES_AT_ONCE.min((MAX_BYTES_IN_FLIGHT / manifest.chunk_bytes()) as usize));
+        let (mut found, mut refusal) = (Vec::new(), None);
+        while let Some(look) = looks.next().await {
+            match look {
+                // One file that we may not read must not hide the loss of another.
+                Err(error @ (StoreError::Denied { .. } | StoreError::Invalid(_))) => refusal = Some(error),
+                look => found.push(look?),
+            }
+        }
+        if let Some(StoreError::Denied { path, .. }) = &refusal
+            && found.iter().any(|(file, _)| file.size > 0)
+            && self.denies_what_it_lacks(path).await
+        {
+            return Err(StoreError::Incomplete(vec![format!(
+                "{path} is missing, or else denied though other files are not"
+            )]));
+        }
+        refusal.map_or(Ok(found), Err)
     }
 
-    /// The first place that has the file's last `len` bytes.
+    /// As S3 does to a login that may not list.
+    async fn denies_what_it_lacks(&self, beside: &str) -> bool {
+        let absent = format!("{beside}.{}", fastrand::u64(..));
+        matches!(&*self.backend, Backend::Remote(_))
+            && !is_source(beside)
+            && !matches!(retrying(|| self.read(&absent, 0, 1)).await, Err(StoreError::Missing(_)))
+    }
+
+    /// The first place that has this chunk of the file.
     async fn find_file(
         &self,
         record: &VersionRecord,
         file: &FileEntry,
-        len: u32,
-        hash: Option<Digest>,
+        chunk: Chunk,
     ) -> Result<String, StoreError> {
         use StoreError::{Incomplete, Invalid, Missing, NotAtSource, Shrunk};
         let (mut loss, mut doubt) = (None, None::<StoreError>);
         for path in record.places().map(|place| place.path_of(&file.path)) {
             let is_local = matches!(&*self.backend, Backend::Directory(_)) && !is_source(&path);
-            let lost = match retrying(|| self.read(&path, file.size - u64::from(len), len)).await {
-                Ok(bytes) if hash.is_none_or(|hash| hash == Digest::of(&bytes)) => return Ok(path),
+            let lost = match retrying(|| self.read(&path, chunk.offset, chunk.len)).await {
+                Ok(bytes) if chunk.hash == Digest::of(&bytes) => return Ok(path),
                 Ok(_) => format!("{path} has changed since it was published"),
                 Err(error @ (Missing(_) | Shrunk(_) | NotAtSource(_))) => error.to_string(),
                 // A broken link.

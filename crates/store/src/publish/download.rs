@@ -5,7 +5,6 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io::{self, Read, Write},
-    path::Path,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -28,7 +27,10 @@ use crate::{
     backend::{Backend, parse_path},
     blocking,
     retry::Job,
-    source::download::Download,
+    source::{
+        download::Download,
+        tree::{self, Changes},
+    },
 };
 
 /// Each has a thread, which checks about 1 GB/s, and less if it must also inflate.
@@ -53,8 +55,6 @@ struct Copy {
 }
 
 struct CopiedFile {
-    /// Of its blob.
-    position: usize,
     size: u64,
     hashes: Vec<Digest>,
 }
@@ -87,7 +87,7 @@ impl Store {
         let job = Job::of(total);
         self.try_a_write(&job).await?;
         let filling = job.run(async {
-            let manifest = copy.manifest(url, &copy.fill(blobs).await?)?;
+            let manifest = copy.manifest(url, copy.fill(blobs).await?)?;
             let location = Location { folder: copy.folder.clone(), ..Location::default() };
             self.vouch_for_files(manifest.files(), &location, selection).await.map(|()| manifest)
         });
@@ -108,42 +108,35 @@ impl Store {
 }
 
 impl Copy {
-    /// Returns what each blob deletes from those before it. After a failure it still waits for every writer to end.
-    async fn fill(self: &Arc<Self>, blobs: Vec<Download>) -> Result<Vec<(usize, String)>, StoreError> {
+    /// Returns what each blob does to the tree, by its position. After a failure it still waits for every writer to end.
+    async fn fill(self: &Arc<Self>, blobs: Vec<Download>) -> Result<BTreeMap<usize, Changes>, StoreError> {
         let largest = blobs.iter().map(|blob| blob.size).max().unwrap_or_default();
         let width = SPANS_IN_FLIGHT
             / blobs.iter().filter(|it| it.size > largest / 8).count().clamp(1, BLOBS_IN_FLIGHT);
-        let (outcome, failure) = (&RefCell::new(Ok(Vec::new())), &CancellationToken::new());
+        let (outcome, failure) = (&RefCell::new(Ok(BTreeMap::new())), &CancellationToken::new());
         let take = async |(position, blob): (usize, Download)| {
             let (blob, (pieces, arriving)) = (Arc::new(blob), mpsc::channel(2));
             let (copy, same, runtime) = (self.clone(), blob.clone(), Handle::current());
             let unpacking = blocking(move || {
                 same.unpack(arriving, &copy.selection, &mut |name, size, bytes| {
-                    copy.keep(&runtime, position, name, size, bytes)
+                    copy.keep(&runtime, name, size, bytes)
                 })
             });
             let fetching = failure.run_until_cancelled(self.store.sources.fetch(&blob, width, pieces));
             let (fetched, unpacked) = tokio::join!(fetching, unpacking);
             match (&mut *outcome.borrow_mut(), fetched.transpose().and(unpacked)) {
-                (Ok(all), Ok(deleted)) => all.extend(deleted.into_iter().map(|path| (position, path))),
+                (Ok(all), Ok(changes)) => _ = all.insert(position, changes),
                 (first @ Ok(_), Err(error)) => *first = Err(error).inspect_err(|_| failure.cancel()),
                 (Err(_), _) => {}
             }
         };
         let blobs = stream::iter(blobs.into_iter().enumerate()).take_until(failure.cancelled());
         blobs.for_each_concurrent(BLOBS_IN_FLIGHT, take).await;
-        outcome.replace(Ok(Vec::new()))
+        outcome.replace(Ok(BTreeMap::new()))
     }
 
     /// Blocks.
-    fn keep(
-        &self,
-        runtime: &Handle,
-        position: usize,
-        name: &str,
-        size: u64,
-        bytes: &mut dyn Read,
-    ) -> io::Result<()> {
+    fn keep(&self, runtime: &Handle, name: &str, size: u64, bytes: &mut dyn Read) -> io::Result<()> {
         let path = parse_path(&format!("{}/{name}", self.folder)).map_err(io::Error::other)?;
         let (mut files, chunks) =
             (self.files.lock(), size.div_ceil(self.chunk_bytes.into()).min(u32::MAX.into()));
@@ -154,7 +147,7 @@ impl Copy {
                 "a version cannot hold so many files or chunks; see --include and --chunk-size",
             ));
         }
-        if files.insert(name.to_owned(), CopiedFile { position, size, hashes: Vec::new() }).is_some() {
+        if files.insert(name.to_owned(), CopiedFile { size, hashes: Vec::new() }).is_some() {
             return Err(io::Error::other(format!(
                 "{name} is there twice; --exclude it, or push each file once"
             )));
@@ -176,7 +169,7 @@ impl Copy {
                 runtime.block_on(writing)?.map_err(io::Error::other).and(poured)?
             }
         };
-        self.files.lock().insert(name.to_owned(), CopiedFile { position, size, hashes });
+        self.files.lock().insert(name.to_owned(), CopiedFile { size, hashes });
         Ok(())
     }
 
@@ -206,15 +199,10 @@ impl Copy {
             .collect()
     }
 
-    fn manifest(&self, url: &str, deleted: &[(usize, String)]) -> Result<Manifest, StoreError> {
+    fn manifest(&self, url: &str, layers: BTreeMap<usize, Changes>) -> Result<Manifest, StoreError> {
         let (files, invalid) = (self.files.lock(), |cause| Err(StoreError::Invalid(cause)));
-        for (position, gone) in deleted {
-            let mut near = files.range(gone.clone()..).take_while(|(name, _)| name.starts_with(gone));
-            if let Some((name, _)) =
-                near.find(|(name, file)| file.position < *position && Path::new(name).starts_with(gone))
-            {
-                return invalid(format!("a later layer of {url} deletes {name}; --exclude it"));
-            }
+        if let Err(cause) = tree::check(layers.into_values(), &self.selection) {
+            return invalid(format!("cannot index {url}: {cause}"));
         }
         if files.is_empty() {
             return invalid(format!("there are no files to take in {url}; {CHECK_THE_CHOICE}"));

@@ -24,6 +24,13 @@ pub struct Published<'a> {
     pub manifest: Arc<Manifest>,
 }
 
+impl Store {
+    /// Whether what is derived from a version can be made as private as its files. A bucket's policy can be neither seen nor set.
+    pub fn can_guard_packs(&self) -> bool {
+        matches!(&*self.backend, Backend::Directory(_))
+    }
+}
+
 impl<'a> Published<'a> {
     pub async fn open(store: &'a Store, model: &ModelRef) -> Result<Self, StoreError> {
         let record = retrying(|| store.record(model)).await?;
@@ -94,9 +101,10 @@ impl<'a> Published<'a> {
         let places = |file: &str| Vec::from_iter(self.record.places().map(|place| place.path_of(file)));
         let files = Vec::from_iter(self.manifest.files().iter().map(|file| places(&file.path)));
         let root = directory.root().to_owned();
+        let at_sources = self.access_at_sources().await;
         let access = blocking(move || {
             let at = |path: &String| {
-                if is_source(path) { Some(Access::PUBLIC) } else { Access::below(&root, path).ok() }
+                if is_source(path) { Some(at_sources) } else { Access::below(&root, path).ok() }
             };
             let each = files
                 .iter()
@@ -110,5 +118,16 @@ impl<'a> Published<'a> {
             );
         }
         access
+    }
+
+    /// A gated repository shows its card to anyone, so it is the largest file that tells.
+    async fn access_at_sources(&self) -> Access {
+        let largest = self.manifest.files().iter().max_by_key(|file| file.size);
+        for path in self.record.places().filter_map(|place| Some(place.path_of(&largest?.path))) {
+            if is_source(&path) && !self.store.sources.is_public(&path).await {
+                return Access::PRIVATE;
+            }
+        }
+        Access::PUBLIC
     }
 }

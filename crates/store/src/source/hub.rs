@@ -117,6 +117,7 @@ impl Revision {
         what: impl fmt::Display,
     ) -> Result<Response, StoreError> {
         let Token { secret, origin } = Token::find().await?;
+        let secret = secret.filter(|_| !web.is_stranger);
         let login =
             Login { home: self.endpoint.origin(), value: secret.map(|token| format!("Bearer {token}")) };
         let answer = web.send(request, &login).await?;

@@ -17,8 +17,6 @@ pub struct Blob {
     pub size: u64,
     pub checksum: Checksum,
     pub files: Vec<BlobFile>,
-    /// Those that an archive has entries for.
-    pub folders: Vec<String>,
     pub glimpses: Vec<Glimpse>,
     pub is_archive: bool,
 }
@@ -93,7 +91,6 @@ impl Blob {
             size,
             checksum,
             files: vec![BlobFile { name, start: 0, size }],
-            folders: Vec::new(),
             glimpses: Vec::new(),
             is_archive: false,
         }

@@ -19,6 +19,7 @@ use std::{sync::Arc, time::Duration};
 use reqwest::{Response, StatusCode};
 use url::Url;
 
+pub use self::oci::tree;
 use self::{
     hub::HubFile,
     oci::{layer::Layer, repository::Logins},
@@ -70,6 +71,12 @@ impl Sources {
     /// Shares links, logins and rate limits with `self`, but no connection.
     pub fn reopen(&self) -> Self {
         Self { web: self.web.reopen(), ..self.clone() }
+    }
+
+    /// Whether the source has just given some of this file to someone with no login.
+    pub async fn is_public(&self, path: &str) -> bool {
+        let stranger = Self { web: Web::for_a_stranger(), allowed: self.allowed.clone(), ..Self::default() };
+        crate::retrying(|| stranger.read_to_vec(path, 0, 1)).await.is_ok()
     }
 
     /// Exactly `len` bytes, in one attempt.

@@ -10,6 +10,7 @@ use super::{
     oci::{
         archive::{self, Members},
         descriptor::{Compression, Packing, SNIFF_BYTES},
+        tree::{Changes, clean},
     },
 };
 use crate::{Selection, StoreError};
@@ -24,24 +25,24 @@ struct Arriving {
 }
 
 impl Download {
-    /// Blocks. Returns the paths that it deletes from earlier layers, each with all that is below it.
+    /// Blocks.
     pub fn unpack(
         &self,
         pieces: Receiver<Vec<u8>>,
         selection: &Selection,
         keep: Keep,
-    ) -> Result<Vec<String>, StoreError> {
+    ) -> Result<Changes, StoreError> {
         let mut bytes =
             Arriving { pieces, piece: Default::default(), checksum: self.checksum.begin(self.size) };
         let unsound = |cause| StoreError::Invalid(format!("cannot unpack {}: {cause}", self.path));
-        let deleted = self
+        let changes = self
             .take_files(&mut bytes, selection, keep)
             .map_err(|it| it.downcast().unwrap_or_else(unsound))?;
         _ = io::copy(&mut bytes, &mut io::sink());
-        self.checksum.verify(&self.path, bytes.checksum).map(|()| deleted)
+        self.checksum.verify(&self.path, bytes.checksum).map(|()| changes)
     }
 
-    fn take_files(&self, bytes: &mut Arriving, selection: &Selection, keep: Keep) -> io::Result<Vec<String>> {
+    fn take_files(&self, bytes: &mut Arriving, selection: &Selection, keep: Keep) -> io::Result<Changes> {
         let mut start = Vec::new();
         bytes.take(SNIFF_BYTES).read_to_end(&mut start)?;
         let packing = match &self.content {
@@ -52,37 +53,29 @@ impl Download {
         };
         let mut bytes = start.chain(bytes);
         let mut tar: Box<dyn Read> = match packing {
-            Packing::File { name } if selection.takes(name) => {
-                return keep(name, self.size, &mut bytes).map(|()| Vec::new());
+            Packing::File { name } => {
+                if selection.takes(name) {
+                    keep(name, self.size, &mut bytes)?;
+                }
+                return Ok(Changes::of_one_file(name, selection));
             }
-            Packing::File { .. } => return Ok(Vec::new()),
             Packing::Tar => Box::new(bytes),
             Packing::CompressedTar(Compression::Gzip) => {
                 Box::new(flate2::bufread::MultiGzDecoder::new(BufReader::with_capacity(1 << 18, bytes)))
             }
             Packing::CompressedTar(Compression::Zstd) => Box::new(zstd::Decoder::new(bytes)?),
         };
-        let (mut members, mut deleted) = (Members::default(), Vec::new());
+        let mut members = Members::default();
         for entry in tar::Archive::new(&mut tar).entries()? {
             let mut entry = entry?;
-            if let Some(path) = deleted_by(&String::from_utf8_lossy(&entry.path_bytes())) {
-                deleted.push(path);
-            } else if let Some(file) = members.add(&mut entry, selection)? {
+            let path = clean(&String::from_utf8_lossy(&entry.path_bytes()));
+            if !members.changes.add_if_deletion(&path).map_err(io::Error::other)?
+                && let Some(file) = members.add(&mut entry, selection)?
+            {
                 keep(&file.name, file.size, &mut entry)?;
             }
         }
-        members.note_empty_folders(selection);
-        archive::check_is_padding(tar, "its last entry").map(|()| deleted)
-    }
-}
-
-/// An image's layer has `.wh.NAME` for what it deletes, and `.wh..wh..opq` in a folder that it empties.
-fn deleted_by(entry: &str) -> Option<String> {
-    let entry = entry.trim_start_matches("./");
-    let (folder, name) = entry.split_at(entry.rfind('/').map_or(0, |at| at + 1));
-    match name.strip_prefix(".wh.")? {
-        ".wh..opq" => Some(folder.to_owned()),
-        name => Some(format!("{folder}{name}")),
+        archive::check_is_padding(tar, "its last entry").map(|()| members.changes)
     }
 }
 

@@ -36,6 +36,8 @@ pub struct Web {
     client: Arc<OnceCell<Client>>,
     holds: Arc<Mutex<HashMap<Origin, Instant>>>,
     paces: Arc<Mutex<HashMap<Origin, Arc<StallTimeout>>>>,
+    /// No login is looked for.
+    pub is_stranger: bool,
 }
 
 #[derive(Clone)]
@@ -65,6 +67,10 @@ impl Request {
 }
 
 impl Web {
+    pub fn for_a_stranger() -> Self {
+        Self { is_stranger: true, ..Self::default() }
+    }
+
     pub fn reopen(&self) -> Self {
         Self { client: Arc::default(), ..self.clone() }
     }

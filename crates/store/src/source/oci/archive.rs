@@ -1,7 +1,6 @@
 //! Finds the files in an uncompressed tar by reading its headers, so that each can then be read in place.
 
 use std::{
-    collections::HashSet,
     fmt::Display,
     io::{self, Read, Seek, SeekFrom},
 };
@@ -9,6 +8,7 @@ use std::{
 use tar::EntryType;
 use tokio::runtime::Handle;
 
+use super::tree::{Changes, Kind, clean};
 use crate::{
     Selection, StoreError, blocking,
     retry::retrying,
@@ -26,9 +26,7 @@ const MAX_PADDING_BYTES: u64 = 4 << 20;
 #[derive(Default)]
 pub struct Members {
     pub files: Vec<BlobFile>,
-    pub folders: Vec<String>,
-    /// The folders that have anything in them, taken or not.
-    filled: HashSet<String>,
+    pub changes: Changes,
 }
 
 /// Also returns all that it read, which has yet to be verified.
@@ -60,7 +58,6 @@ fn members(blob: &mut RemoteFile, selection: &Selection) -> io::Result<Members> 
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
-    members.note_empty_folders(selection);
     let end = format!("byte {}", blob.position);
     check_is_padding(blob, end).map(|()| members)
 }
@@ -73,34 +70,26 @@ impl Members {
         selection: &Selection,
     ) -> io::Result<Option<&BlobFile>> {
         let name = String::from_utf8(entry.path_bytes().into_owned()).map_err(io::Error::other)?;
-        let (name, start, size) = (name.trim_start_matches("./"), entry.raw_file_position(), entry.size());
+        let (name, start, size) = (clean(&name), entry.raw_file_position(), entry.size());
         check_is_plain(entry).map_err(|cause| io::Error::other(format!("{name} {cause}")))?;
-        self.filled
-            .extend(name.trim_end_matches('/').match_indices('/').map(|(at, _)| name[..at].to_owned()));
-        match entry.header().entry_type() {
+        let kind = match entry.header().entry_type() {
             EntryType::Directory if size > 0 => {
                 return Err(io::Error::other(format!("{name} is a folder that has a size")));
             }
-            EntryType::Directory => self.folders.push(name.trim_end_matches('/').to_owned()),
-            EntryType::XGlobalHeader => {}
-            _ if !selection.takes(name) => {}
-            EntryType::Regular => {
-                self.files.push(BlobFile { name: name.to_owned(), start, size });
-                return Ok(self.files.last());
+            EntryType::Directory => Kind::Folder,
+            EntryType::XGlobalHeader => return Ok(None),
+            EntryType::Symlink if !selection.takes(&name) => {
+                Kind::Link(String::from_utf8_lossy(&entry.link_name_bytes().unwrap_or_default()).into())
             }
+            _ if !selection.takes(&name) => Kind::Other,
+            EntryType::Regular => Kind::Chosen,
             _ => {
                 let advice = "--exclude it, or --include only the model's folder";
                 return Err(io::Error::other(format!("{name} is not a regular file; {advice}")));
             }
-        }
-        Ok(None)
-    }
-
-    pub fn note_empty_folders(&self, selection: &Selection) {
-        self.folders
-            .iter()
-            .filter(|it| !self.filled.contains(*it))
-            .for_each(|it| selection.note_empty_folder(it));
+        };
+        self.changes.add(&name, kind.clone()).map_err(io::Error::other)?;
+        Ok((kind == Kind::Chosen).then(|| &*self.files.push_mut(BlobFile { name, start, size })))
     }
 }
 
@@ -120,6 +109,9 @@ pub fn check_is_padding(rest: impl Read, end: impl Display) -> io::Result<()> {
 fn check_is_plain(entry: &mut tar::Entry<impl Read>) -> Result<(), &'static str> {
     if entry.path_bytes().split(|&byte| byte == b'/').any(|part| part.starts_with(b".wh.")) {
         return Err("deletes files of an earlier layer; push the files as they should end up");
+    }
+    if entry.path_bytes().split(|&byte| byte == b'/').any(|part| part == b"..") {
+        return Err("has `..` in its path");
     }
     let is_global = entry.header().entry_type() == EntryType::XGlobalHeader;
     let unreadable = |_| "has an extended header that makes no sense";

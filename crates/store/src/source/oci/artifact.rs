@@ -1,6 +1,6 @@
 //! Lists an artifact's files, for `publish`.
 
-use std::{collections::HashSet, fmt, str::FromStr};
+use std::{fmt, str::FromStr};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -11,6 +11,7 @@ use super::{
     archive::{self, Members},
     descriptor::{Descriptor, Packing, SNIFF_BYTES},
     repository::{Repository, is_digest},
+    tree::{self, Changes},
 };
 use crate::{
     Selection, StoreError,
@@ -50,11 +51,9 @@ impl Artifact {
     pub async fn list(&self, sources: &Sources, selection: &Selection) -> Result<Listing, StoreError> {
         let (folder, layers) = self.layers(sources, selection).await?;
         let blobs = stream::iter(layers).map(|layer| self.unpack(layer, sources, selection));
-        let blobs: Vec<Blob> = blobs.buffered(LAYERS_IN_FLIGHT).try_collect().await?;
-        let folders: HashSet<_> = blobs.iter().flat_map(|blob| &blob.folders).collect();
-        if let Some(file) = blobs.iter().flat_map(|blob| &blob.files).find(|it| folders.contains(&it.name)) {
-            return Err(StoreError::Invalid(format!("{} is both a file and a folder in {self}", file.name)));
-        }
+        let (blobs, changes): (_, Vec<_>) = blobs.buffered(LAYERS_IN_FLIGHT).try_collect().await?;
+        tree::check(changes, selection)
+            .map_err(|cause| StoreError::Invalid(format!("cannot index {self}: {cause}")))?;
         Ok(Listing { folder, blobs })
     }
 
@@ -81,6 +80,7 @@ impl Artifact {
         // `oras pull` writes out a config that has a title.
         let config = config.and_then(|config| Descriptor::deserialize(config).ok());
         layers.extend(config.filter(|config| config.name().is_some()));
+        Descriptor::number_repeats(&mut layers);
         layers.retain(|layer| layer.name().is_none() || !layer.names().all(|name| selection.rules_out(name)));
         Ok((format!("{}@{found}", self.repository.shown), layers))
     }
@@ -127,20 +127,20 @@ impl Artifact {
         layer: Descriptor,
         sources: &Sources,
         selection: &Selection,
-    ) -> Result<Blob, StoreError> {
+    ) -> Result<(Blob, Changes), StoreError> {
         let ((path, checksum), size) = (self.locate(&layer), layer.size);
         let start = retrying(|| sources.read_to_vec(&path, 0, size.min(SNIFF_BYTES) as u32)).await?;
         let glimpse = Glimpse::of(0, &start);
         match layer.packing(&start) {
-            Ok(Packing::File { name }) => Ok(Blob {
-                glimpses: vec![glimpse],
-                ..Blob::of_one_file(path, name.to_owned(), size, checksum)
-            }),
+            Ok(Packing::File { name }) => Ok((
+                Blob { glimpses: vec![glimpse], ..Blob::of_one_file(path, name.to_owned(), size, checksum) },
+                Changes::of_one_file(name, selection),
+            )),
             Ok(Packing::Tar) => {
-                let (Members { files, folders, .. }, mut glimpses) =
+                let (Members { files, changes }, mut glimpses) =
                     archive::list(sources, &path, size, selection).await?;
                 glimpses.push(glimpse);
-                Ok(Blob { path, size, checksum, files, folders, glimpses, is_archive: true })
+                Ok((Blob { path, size, checksum, files, glimpses, is_archive: true }, changes))
             }
             Ok(Packing::CompressedTar(_)) => Err(StoreError::Invalid(format!(
                 "layer {} of {self} is compressed, so it cannot be read in ranges ({}); give --upload to unpack it \

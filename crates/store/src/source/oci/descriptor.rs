@@ -63,6 +63,17 @@ impl Descriptor {
             .chain(self.ollamas_name())
     }
 
+    /// An Ollama model may have several layers of a kind. The second `license` becomes `license-2`.
+    pub fn number_repeats(layers: &mut [Self]) {
+        let mut counts = HashMap::new();
+        for layer in layers {
+            let Some(name) = layer.ollamas_name().map(str::to_owned) else { continue };
+            let count = *counts.entry(name.clone()).and_modify(|it| *it += 1).or_insert(1);
+            let (stem, ending) = name.split_at(name.find('.').unwrap_or(name.len()));
+            layer.annotations.extend((count > 1).then(|| (TITLE.into(), format!("{stem}-{count}{ending}"))));
+        }
+    }
+
     /// Ollama tells a model's parts apart only by their media types.
     fn ollamas_name(&self) -> Option<&str> {
         let is_named = [TITLE, FILE_PATH].iter().any(|key| self.annotations.contains_key(*key));
@@ -109,6 +120,8 @@ impl Descriptor {
             _ if name.ends_with(".tar") && start.iter().all(|&byte| byte == 0) => {
                 Err("is named as a tar, but has no entries")
             }
+            // PyTorch's examples save a zip as `model_best.pth.tar`.
+            false if start.starts_with(b"PK\x03\x04") => file,
             _ if is_called_a_tar || name.ends_with(".tar") => Ok(Packing::Tar),
             true if name.is_empty() => Ok(Packing::Tar),
             true => Err("is a tar with a file's name, so it is unclear whether to unpack it"),

@@ -6,3 +6,4 @@ mod credential;
 pub mod descriptor;
 pub mod layer;
 pub mod repository;
+pub mod tree;

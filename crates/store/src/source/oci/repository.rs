@@ -90,7 +90,7 @@ impl Repository {
 
     /// Returns the `Authorization` to try next.
     async fn log_in(&self, web: &Web, challenges: &str) -> Result<String, StoreError> {
-        let (credential, origin) = self.credential().await?.unzip();
+        let (credential, origin) = self.credential().await?.filter(|_| !web.is_stranger).unzip();
         let password = match &credential {
             Some(DockerCredential::UsernamePassword(user, password)) => Some(basic(user, password)),
             _ => None,

@@ -1,0 +1,101 @@
+"""`publish`, `tag` and `resolve` vouch only for what will load, and never abort."""
+
+import os
+import resource
+import subprocess
+from contextlib import contextmanager
+
+import pytest
+from bucket import Bucket
+from checks import BAD_DATA, NO_SUCH_VERSION, assert_fails
+from conftest import BINARY, known_bug
+from server import Server
+
+
+def test_tag_hashes_the_last_chunk_of_every_file(cluster):
+    for rank in range(70):
+        (folder := cluster.store / f"m/{rank:02}").mkdir(parents=True)
+        (folder / "a").write_bytes(b"small")
+        (folder / "w").touch()
+        os.truncate(folder / "w", 4 << 20)
+    ref = cluster.command("publish", "m", "--name=m", "--store", cluster.store, check=True).stdout.strip()
+    with open(folder / "w", "r+b") as file:
+        file.write(b"another step")
+    assert_fails(cluster.command("tag", ref, "prod", "--store", cluster.store), BAD_DATA, "69/w has changed")
+
+
+@contextmanager
+def tagging(cluster, is_denied):
+    """Gives a bucket's objects, and a way to tag its version through a gateway that denies some answers."""
+
+    def answer(exchange):
+        status, headers, body = bucket.answer(exchange)
+        return (403, {}, b"") if is_denied(exchange.path, status) else (status, headers, body)
+
+    with Bucket({f"m/{it}": it.encode() for it in "abc"}) as bucket, Server(answer) as gateway:
+        ref, store = cluster.index("m", store=bucket.store), bucket.store.replace(bucket.url, gateway.url)
+        yield bucket.objects, lambda: cluster.command("tag", ref, "prod", "--store", store)
+
+
+def test_tag_sees_a_lost_file_where_absence_is_denied(cluster):
+    with tagging(cluster, lambda path, status: status == 404) as (objects, tag):
+        assert tag().returncode == 0
+        del objects["m/b"]
+        assert_fails(tag(), BAD_DATA, "m/b is missing")
+
+
+def test_tag_sees_a_lost_folder_where_absence_is_denied(cluster):
+    with tagging(cluster, lambda path, status: status == 404) as (objects, tag):
+        del objects["m/a"], objects["m/b"], objects["m/c"]
+        with known_bug("B8a", "it was tagged"):
+            assert tag().returncode != 0, "it was tagged"
+
+
+def test_a_denied_file_only_warns_and_hides_no_loss(cluster):
+    with tagging(cluster, lambda path, status: path.endswith(("/m/a", "/m/b"))) as (objects, tag):
+        assert_fails(tag(), 0, "cannot check")
+        objects["m/c"] = b"x"
+        for _ in range(10):
+            assert_fails(tag(), BAD_DATA, "m/c has changed")
+
+
+@pytest.mark.parametrize(
+    "name", [".nfs0000000001a2b3c400000007", "d/.fuse_hidden0000000200000001", ".__smb01F3"]
+)
+def test_a_deleted_file_that_a_mount_still_shows_is_left_out(cluster, name):
+    ref = cluster.publish("m", {"d/w": b"new", ".nfsrc": b"ours"})
+    (cluster.store / "m" / name).write_bytes(b"old")
+    again = cluster.try_index("m")
+    assert again.stdout.strip() == ref and "left out a deleted file" in again.stderr
+
+
+def test_publish_names_a_program_that_readers_cannot_run(cluster):
+    cluster.publish("m", {"a-table": b"numbers", "stub": b"#!/bin/sh\n"})
+    for file in (cluster.store / "m").iterdir():
+        file.chmod(0o755)
+    assert_fails(cluster.try_index("m"), 0, "readers see stub as not executable")
+
+
+def test_resolve_refuses_a_whole_digest_that_is_not_published(cluster):
+    ref = cluster.publish("m", {"w": b"1"})
+    assert cluster.command("resolve", ref, "--store", cluster.store).stdout.strip() == ref
+    for wrong in "m@" + "0" * 64, "other" + ref:
+        assert_fails(cluster.command("resolve", wrong, "--store", cluster.store), NO_SUCH_VERSION)
+
+
+def test_publish_goes_on_though_its_log_cannot_be_written(cluster):
+    cluster.publish("m", {"w": b"1"})
+    with open("/dev/full", "w") as full:
+        argv = [BINARY, "publish", "m", "--name=n", "--store", cluster.store]
+        assert subprocess.check_output(argv, stderr=full).startswith(b"n@")
+
+
+def test_the_names_in_crowded_headers_are_not_kept(cluster):
+    header = ("{" + ",".join(f'"{it:x}":{{}}' for it in range(700_000)) + "}").encode()
+    (cluster.store / "m").mkdir()
+    for shard in range(16):
+        (cluster.store / f"m/{shard}.safetensors").write_bytes(len(header).to_bytes(8, "little") + header)
+    # The command ends after the check, and so before the hashing's many threads count against the limit.
+    (cluster.store / "m/empty.safetensors").touch()
+    capped = {"preexec_fn": lambda: resource.setrlimit(resource.RLIMIT_DATA, (500 << 20,) * 2)}
+    assert_fails(cluster.command("publish", "m", "--name=m", "--store", cluster.store, **capped), BAD_DATA)
