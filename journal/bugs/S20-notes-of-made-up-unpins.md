@@ -18,4 +18,4 @@ Status: fixed
 **Left open in 0.2.0.** Nothing thins the notes out, so that `unpin` fails from then on.
 `crates/cache/src/tests/flags.rs::old_notes_do_not_fail_the_unpin_of_a_version_that_the_node_lacks` is expected to fail.
 
-**Closed** with [pins in one file](../pins-in-one-file.md). An `unpin` leaves nothing behind: `commands_for_made_up_digests_leave_nothing`.
+**Closed** with [pins in one file](../pins-in-one-file.md). An `unpin` leaves nothing behind: `unpins_of_made_up_digests_leave_nothing`.

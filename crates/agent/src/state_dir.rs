@@ -27,13 +27,15 @@ pub fn state_places(
     // Machines may share a folder. Any one part may also change, and the cache finds the list by the other two.
     let mut machine = machine();
     // A home folder follows its user from host to host, so there another host name is another machine.
-    if given.is_none() && users_state_dir().is_some_and(|it| fixed.starts_with(it)) {
+    let is_at_home = users_state_dir().is_some_and(|it| fixed.starts_with(it));
+    if given.is_none() && is_at_home {
         machine += &uname().nodename().to_string_lossy();
     }
     let list = format!("pins-{name}-{}-{}.json", name_for(&machine), name_for(&node));
     let pins = PinFiles {
         list: std::path::absolute(dir.join(&list))?,
         spare: std::path::absolute(fixed.join(format!("spare-{list}")))?,
+        spare_is_local: !is_at_home && (given.is_none() || fixed.starts_with("/var/lib")),
         old_notes: std::path::absolute(given.unwrap_or(&fixed).join(format!("unpins-{name}")))?,
     };
     Ok((dir, pins))

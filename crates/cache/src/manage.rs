@@ -95,6 +95,11 @@ impl Manager {
         self.pins.files.list.clone()
     }
 
+    /// A list of pins that this node may have had under another name, and has not taken over.
+    pub fn pins_passed_over(&self) -> Option<PathBuf> {
+        self.pins.view.lock().passed_over.clone()
+    }
+
     /// Why `pin` and `unpin` would fail.
     pub fn pins_trouble(&self) -> Option<ManageError> {
         self.pins.trouble()
@@ -146,6 +151,7 @@ impl Manager {
         if self.disk.root().is_none() {
             self.pins.view.lock().here.remove(&Tier::Disk);
         }
+        self.pins.view.lock().passed_over = None;
         self.change_pins(List::forget_all_but).map(|()| self.pins.hold_in(&mut self.ledger.lock()))
     }
 
@@ -202,7 +208,7 @@ impl Manager {
         }
         drop(ledger);
         let was_here = withdrawn? || was_cached;
-        self.change_pins(move |list, here, now| list.evict(digest, was_here, here, now))?
+        self.change_pins(move |list, here, now| list.evict(digest, later_ids, here, now))?
             .map_err(ManageError::DiskAway)?;
         // A disk that came meanwhile may have been taken up before the list had this.
         disk.iter().try_for_each(TierPath::require_fresh)?;

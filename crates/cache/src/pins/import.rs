@@ -13,6 +13,7 @@ use std::{
 use chainload_model::{Digest, Tier};
 use chainload_watchdog::Watchdog;
 
+use super::list::Time;
 use crate::{
     disk::DiskThread,
     tiers::{
@@ -25,14 +26,14 @@ use crate::{
 
 const IN_COPY: &str = "pinned";
 
-/// Finishes its evictions from a folder, and returns the pins there: with a name, unless they were undone.
+/// Finishes its evictions from a folder, and returns the pins there: with a date and a name, unless they were undone.
 pub(super) fn read(
     tier: Tier,
     root: &TierPath,
     names: &[String],
     notes: &Path,
     memory: &[(Tier, TierPath)],
-) -> io::Result<BTreeMap<Digest, Option<String>>> {
+) -> io::Result<BTreeMap<Digest, (Time, Option<String>)>> {
     let (watchdog, mut helper) = (Watchdog::default(), DiskThread::default().thread);
     let mut noted =
         |dir: PathBuf, digest| watchdog.attempt(&mut helper, move || note_in(&dir, digest)).ok()?;
@@ -56,12 +57,16 @@ pub(super) fn read(
             withdraw(&dir)?;
         }
     }
-    let undone = names.iter().filter_map(|file| Some((file.strip_prefix("unpin.")?.parse().ok()?, None)));
+    let undone =
+        names.iter().filter_map(|file| Some((file.strip_prefix("unpin.")?.parse().ok()?, (0, None))));
     let mut pins = BTreeMap::from_iter(undone);
     for (digest, (at, name)) in latest {
         let in_memory = memory.iter().filter_map(|(_, root)| modified(&root.join(format!("unpin.{digest}"))));
         let unpinned = in_memory.chain(noted(notes.into(), digest)).max();
-        pins.insert(digest, (Some(at) > unpinned).then_some(name));
+        pins.insert(
+            digest,
+            if Some(at) > unpinned { (at.as_millis() as Time, Some(name)) } else { (0, None) },
+        );
     }
     Ok(pins)
 }

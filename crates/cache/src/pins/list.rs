@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 /// Of one tier. Each wipe leaves one behind, so the one that has been away longest is forgotten.
 const MOST_FOLDERS: usize = 8;
-/// Of unpins, and of evictions. Each kind then takes under 80 kB.
+/// Of unpins, and of evictions. Together they then take under 230 kB.
 pub(crate) const MOST_KEPT: usize = 800;
 
 /// Milliseconds since 1970, or more.
@@ -29,6 +29,9 @@ pub(crate) struct List {
     /// Each version's last `pin`, with its name, or `unpin`.
     commands: BTreeMap<Digest, (Time, Option<String>)>,
     evictions: BTreeMap<Digest, Time>,
+    /// Of each evicted version, the copies with lower ids than this are older, in whatever folder they turn up.
+    #[serde(default)]
+    evicted_ids: BTreeMap<Digest, (Time, u64)>,
     /// By id, each with the latest stamp that it may have.
     pub folders: BTreeMap<u64, (Time, Folder)>,
     /// Entries from before these times have been dropped.
@@ -45,6 +48,7 @@ pub(crate) struct Folder {
     pub mount: String,
     /// A folder in memory ends with this boot.
     pub boot: String,
+    #[serde(default)]
     pub host: String,
 }
 
@@ -79,6 +83,7 @@ impl List {
         other.commands.retain(|_, (at, _)| other.began != self.began || *at >= self.unpins_from);
         keep_later(&mut self.commands, other.commands);
         keep_later(&mut self.evictions, other.evictions);
+        keep_later(&mut self.evicted_ids, other.evicted_ids);
         keep_later(&mut self.folders, other.folders);
         self.began = self.began.max(other.began);
         self.clock = self.clock.max(other.clock);
@@ -86,25 +91,52 @@ impl List {
         self.folders_from = self.folders_from.max(other.folders_from);
     }
 
+    pub fn began_with(&self, other: &Self) -> bool {
+        self.began == other.began
+    }
+
+    /// For a list that may be another node's. It also explains those of the `folders` that it has stamped.
+    pub fn take_pins_of(&mut self, mut other: Self, folders: &[&Seen]) {
+        other.commands.retain(|_, (at, name)| name.is_some() && *at >= self.unpins_from);
+        keep_later(&mut self.commands, other.commands);
+        self.clock = self.clock.max(other.clock);
+        if self.is_blank() {
+            self.tick(0);
+            // They may be ours, and away.
+            let disks = other.folders.iter().filter(|(_, (_, it))| it.tier == Tier::Disk);
+            self.folders.extend(disks.map(|(&id, (_, it))| (id, (0, it.clone()))));
+        }
+        other.folders.retain(|id, _| folders.iter().any(|it| it.id == *id));
+        keep_later(&mut self.folders, other.folders);
+    }
+
     /// Pins a version under this name, or with none unpins it.
     pub fn command(&mut self, digest: Digest, name: Option<String>, now: Time) {
         let at = self.tick(now);
+        // Whichever copy it has by now is wanted.
+        self.evicted_ids.get_mut(&digest).filter(|_| name.is_some()).into_iter().for_each(|it| *it = (at, 0));
         self.commands.insert(digest, (at, name));
     }
 
-    /// A command of 0.2.0's, which is older than any that the list has.
-    pub fn import(&mut self, digest: Digest, name: Option<String>) {
-        self.commands.entry(digest).or_insert((0, name));
+    /// A command of 0.2.0's. It was written apart, so its date says whether it is the later.
+    pub fn import(&mut self, digest: Digest, at: Time, name: Option<String>) {
+        keep_later(&mut self.commands, [(digest, (at, name))].into());
+        self.clock = self.clock.max(at);
     }
 
-    /// The version has left the folders that are `here`. Fails with the path of a disk that is away.
-    pub fn evict(&mut self, digest: Digest, was_here: bool, here: &Here, now: Time) -> Result<(), String> {
+    /// The version has left the folders that are `here`, and no copy of it has an id from `later_ids` on. That is kept even
+    /// if there was none, since a backup may have one. Fails with the path of a disk that is away.
+    pub fn evict(&mut self, digest: Digest, later_ids: u64, here: &Here, now: Time) -> Result<(), String> {
         self.require_disks(here)?;
-        if was_here || self.may_have_more_than(here) {
-            let at = self.tick(now);
-            self.evictions.insert(digest, at);
-        }
+        let at = self.tick(now);
+        self.evictions.insert(digest, at);
+        self.evicted_ids.insert(digest, (at, later_ids));
         Ok(())
+    }
+
+    /// No new copy may have a lower id, whatever the date.
+    pub fn first_free_id(&self) -> u64 {
+        self.evicted_ids.values().map(|(_, id)| *id).max().unwrap_or(0)
     }
 
     /// From now on, these are the node's only folders, and they have heard nothing that the list lacks.
@@ -131,6 +163,7 @@ impl List {
             start_of_last(MOST_KEPT, self.evictions.values().copied()).max(self.evictions_from);
         self.commands.retain(|_, (at, name)| name.is_some() || *at >= self.unpins_from);
         self.evictions.retain(|_, at| *at >= self.evictions_from);
+        self.evicted_ids.retain(|digest, _| self.evictions.contains_key(digest));
         self.folders.retain(|_, (at, _)| *at >= self.folders_from);
     }
 
@@ -152,11 +185,19 @@ impl List {
     }
 
     /// Whether a folder that has come back must give up its copy of this version.
-    pub fn has_missed(&self, seen: &Seen, digest: Digest) -> bool {
-        seen.heard < *self.evictions.get(&digest).unwrap_or(&self.evictions_from) && !self.has_pin(digest)
+    pub fn has_missed(&self, seen: &Seen, id: u64, digest: Digest) -> bool {
+        // Where no stamp dates a copy, its id does: that is when its agent started, in microseconds.
+        let heard = if seen.heard == 0 { id / 1000 } else { seen.heard };
+        let is_older = heard < *self.evictions.get(&digest).unwrap_or(&self.evictions_from);
+        self.explains(seen) && (is_older && !self.has_pin(digest) || self.has_evicted(id, digest))
     }
 
-    /// If not, a command for a version that the node lacks need not be kept. A disk of 0.2.0's is in no list.
+    /// Whether this copy was made before its version was evicted.
+    pub fn has_evicted(&self, id: u64, digest: Digest) -> bool {
+        self.evicted_ids.get(&digest).is_some_and(|(_, later_ids)| id < *later_ids) && !self.has_pin(digest)
+    }
+
+    /// If not, an unpin of a version that the node lacks need not be kept. A disk of 0.2.0's is in no list.
     pub fn may_have_more_than(&self, here: &Here) -> bool {
         !here.contains_key(&Tier::Disk) || self.folders.keys().any(|id| here.values().all(|it| it.id != *id))
     }

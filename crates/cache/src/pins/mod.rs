@@ -5,12 +5,14 @@
 
 mod file;
 mod import;
+mod inherit;
 pub(crate) mod list;
 mod stamp;
 
 use std::{
     collections::BTreeMap,
     io,
+    path::PathBuf,
     sync::Arc,
     thread,
     time::{Duration, SystemTime},
@@ -23,8 +25,9 @@ use self::list::{Here, List, Time};
 use crate::{
     ManageError, PinFiles,
     disk::{STALL_TIMEOUT, SYNC_TIMEOUT, hangs},
+    leases::Leases,
     shared::{Ledger, SharedLedger},
-    tiers::{open::Tiers, root::TierPath, withdrawal::withdraw_each},
+    tiers::{open::Tiers, part_folder::owner_of, root::TierPath, withdrawal::withdraw_each},
 };
 
 /// Between looks at a list that has no pins and no trouble. Any other is looked at every tick.
@@ -49,6 +52,10 @@ pub(crate) struct View {
     pinned_since: Vec<ModelRef>,
     /// Why the last look at the file failed.
     trouble: Option<String>,
+    /// Other names' lists have been looked for.
+    has_searched: bool,
+    /// Another name's list with pins, which was there when this node began its own.
+    pub passed_over: Option<PathBuf>,
     ticks: u64,
 }
 
@@ -76,16 +83,13 @@ impl Pins {
         if root.is_stale() || view.has_caught_up(tier) {
             return root.require_fresh();
         }
-        for (digest, name) in old_pins {
+        for (digest, (at, name)) in old_pins {
             match name {
                 Some(name) if seen.heard > 0 => view.pinned_since.push(ModelRef { name, digest }),
-                name => view.list.import(digest, name),
+                name => view.list.import(digest, at, name),
             }
         }
-        // A backup that takes its own folder's place under a running agent was restored on purpose.
-        if view.caught_up.remove(&tier).and(view.here.get(&tier)).is_some_and(|it| it.id == seen.id) {
-            view.caught_up.insert(tier, root.clone());
-        }
+        view.caught_up.remove(&tier);
         view.here.insert(tier, seen);
         Ok(())
     }
@@ -95,12 +99,17 @@ impl Pins {
         self.rewrite_within(STALL_TIMEOUT, |_, _, _| ())
     }
 
-    /// Withdraws the copies that were evicted while the folder was away. Blocks, on a disk for ever.
+    /// Withdraws the copies that were evicted while the folder was away, but none that is leased. Blocks, on a disk for ever.
     pub fn catch_up(&self, tier: Tier, root: &TierPath) -> io::Result<()> {
-        withdraw_each(root, |_, digest| {
+        let names = if tier == Tier::Disk { Vec::new() } else { root.names()? };
+        withdraw_each(root, |id, digest| {
             let view = self.view.lock();
-            !view.has_caught_up(tier)
-                && view.here.get(&tier).is_some_and(|it| view.list.has_missed(it, digest))
+            let has_missed = !view.has_caught_up(tier)
+                && view.here.get(&tier).is_some_and(|it| view.list.has_missed(it, id, digest));
+            drop(view);
+            let mut folders =
+                names.iter().filter(|it| owner_of(it) == Some((id, digest))).map(|it| root.join(it));
+            has_missed && !folders.any(|it| Leases(&it).are_held() || Leases(&it).are_held_elsewhere())
         })?;
         let mut view = self.view.lock();
         root.require_fresh().map(|()| _ = view.caught_up.insert(tier, root.clone()))?;
@@ -138,6 +147,7 @@ impl Pins {
         let View { list, here, .. } = &*self.view.lock();
         ledger.pins_unknown =
             Tier::ALL.map(|tier| here.get(&tier).is_some_and(|it| it.has_pins && list.is_behind(it)));
+        ledger.next_id = ledger.next_id.max(list.first_free_id());
         list.pins().for_each(|(digest, name)| ledger.add_pin(ModelRef { name: name.clone(), digest }));
     }
 
@@ -194,9 +204,13 @@ impl Pins {
         }
         // After a failure, what is stored may not have been synced.
         let (mut list, here, is_sound) = (view.list.clone(), view.here.clone(), view.trouble.is_none());
+        let is_starting = !std::mem::replace(&mut view.has_searched, true);
         drop(view);
-        let outdated = file::inherit(&self.files, &mut list, &here);
-        self.view.lock().list.join(list.clone());
+        let passed_over = inherit::inherit(&self.files, &mut list, &here, is_starting);
+        let mut view = self.view.lock();
+        view.list.join(list.clone());
+        view.passed_over = passed_over.or(view.passed_over.take());
+        drop(view);
 
         let answer = edit(&mut list, &here, now);
         let stored = match stored {
@@ -218,7 +232,6 @@ impl Pins {
         let spare =
             draft(&self.files.spare, &spare).or_else(|it| spare.is_blank().then_some(None).ok_or(it))?;
         [spare, main].into_iter().flatten().try_for_each(|put_in_place| put_in_place())?;
-        outdated.iter().for_each(|path| _ = std::fs::remove_file(path));
         let mut view = self.view.lock();
         // Not replaced, since a disk may have brought 0.2.0's pins meanwhile.
         view.list.join(list);

@@ -26,6 +26,13 @@ enum Event {
     Mount(Place),
     /// The date is set, forwards or back.
     Date(Time),
+    BackUp,
+    /// The disk's backup takes its place, or only the copies in it are put back.
+    Restore {
+        is_whole: bool,
+    },
+    /// A clone takes this node's list and disk, unpins and evicts a version, and hands the disk back.
+    Clone(Digest),
 }
 
 /// The folders that the disk tier's path can lead to, and memory's.
@@ -37,11 +44,12 @@ enum Place {
     BeneathTheMount,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Contents {
     stamp: Option<(u64, Time)>,
     has_pins: bool,
     copies: BTreeSet<Digest>,
+    ids: BTreeMap<Digest, u64>,
     /// By default the state folder lies on the disk tier's mount.
     list: List,
 }
@@ -50,6 +58,7 @@ struct Contents {
 struct Node {
     places: BTreeMap<Place, Contents>,
     spare: List,
+    backup: Contents,
     now: Time,
     boots: u64,
     ids: u64,
@@ -105,7 +114,9 @@ impl Node {
         let is_saved = self.list().is_some();
         for (place, seen) in self.seen.values_mut() {
             let contents = self.places.get_mut(place).unwrap();
-            for digest in contents.copies.extract_if(.., |&it| self.held.has_missed(seen, it)) {
+            for digest in
+                contents.copies.extract_if(.., |&it| self.held.has_missed(seen, contents.ids[&it], it))
+            {
                 assert!(!self.wanted.contains(&(*place, digest)), "a copy was removed on a guess");
             }
             if is_saved {
@@ -132,7 +143,9 @@ impl Node {
             Event::Load(digest) => {
                 self.evicted.remove(&digest);
                 for place in places {
-                    self.places.get_mut(&place).unwrap().copies.insert(digest);
+                    let contents = self.places.get_mut(&place).unwrap();
+                    contents.ids.extend(contents.copies.insert(digest).then_some((digest, self.ids)));
+                    self.ids += 1;
                     self.wanted.insert((place, digest));
                 }
             }
@@ -151,9 +164,9 @@ impl Node {
                 }
             }
             Event::Evict(digest) => {
-                let was_here = self.holds(&digest);
+                let later_ids = self.ids;
                 let Some(list) = self.list().filter(|list| !list.has_pin(digest)) else { return };
-                if list.evict(digest, was_here, &here, now).is_ok() {
+                if list.evict(digest, later_ids, &here, now).is_ok() {
                     self.evicted.insert(digest);
                     self.wanted.retain(|&(_, it)| it != digest);
                 } else {
@@ -193,6 +206,29 @@ impl Node {
                 self.settle();
             }
             Event::Mount(_) => {}
+            Event::BackUp | Event::Restore { .. } | Event::Clone(_) if !places.contains(&Place::Disk) => {}
+            Event::BackUp => self.backup = self.places[&Place::Disk].clone(),
+            Event::Restore { is_whole } => {
+                let disk = self.places.get_mut(&Place::Disk).unwrap();
+                self.wanted
+                    .retain(|(place, it)| *place != Place::Disk || !is_whole && disk.copies.contains(it));
+                for &digest in &self.backup.copies {
+                    disk.ids.extend(disk.copies.insert(digest).then(|| (digest, self.backup.ids[&digest])));
+                }
+                if is_whole {
+                    disk.clone_from(&self.backup);
+                }
+                self.start(places);
+            }
+            Event::Clone(digest) => {
+                let mut theirs = self.held.clone();
+                theirs.command(digest, None, now);
+                theirs.evict(digest, u64::MAX, &here, now).unwrap();
+                theirs.meet(&here, now);
+                let (_, seen) = self.seen.get_mut(&Tier::Disk).unwrap();
+                seen.heard = theirs.folders[&seen.id].0;
+                self.held.take_pins_of(theirs, &[seen]);
+            }
             Event::Date(now) => self.now = now,
         }
         self.catch_up();
@@ -221,11 +257,16 @@ fn histories() -> impl Strategy<Value = Vec<Event>> {
         digest().prop_map(Event::Unpin),
         digest().prop_map(Event::Evict),
         select(&[Event::Pressure, Event::FalseStart]),
+        select(&[Event::BackUp, Event::Restore { is_whole: true }, Event::Restore { is_whole: false }]),
+        digest().prop_map(Event::Clone),
         disk().prop_map(Event::Mount),
         (0..100u64).prop_map(Event::Date),
         restart.clone(),
     ];
-    (restart, vec(event, 0..70)).prop_map(|(start, rest)| [vec![start], rest].concat())
+    // A command whose answer is lost is given again.
+    let tries =
+        (event, prop::bool::weighted(0.1)).prop_map(|(it, is_lost)| vec![it; 1 + usize::from(is_lost)]);
+    (restart, vec(tries, 0..70)).prop_map(|(start, rest)| [vec![start], rest.concat()].concat())
 }
 
 proptest! {

@@ -78,12 +78,11 @@ async fn evict_fails_while_the_disk_is_off_until_that_is_forgotten() {
 }
 
 #[tokio::test]
-async fn commands_for_made_up_digests_leave_nothing() {
+async fn unpins_of_made_up_digests_leave_nothing() {
     let (node, cache, _) = loaded().await;
     let before = fs::read(node.config().pins.list).unwrap();
     for digest in (0..50u8).map(|number| chainload_model::Digest::of(&[number])) {
         assert!(matches!(cache.manage().unpin(digest), Err(ManageError::NotCached)));
-        assert!(matches!(cache.manage().evict(digest), Err(ManageError::NotCached)));
     }
     assert_eq!(fs::read(node.config().pins.list).unwrap(), before);
 }

@@ -138,17 +138,19 @@ async fn a_pin_that_was_left_beneath_a_mount_does_not_undo_an_unpin() {
 }
 
 #[tokio::test]
-async fn a_backup_that_is_moved_into_place_after_an_eviction_keeps_its_copies() {
-    let (node, model) = (Node::new([ONE, 0, 3 * ONE]), Model::new("a"));
+async fn a_backup_that_is_moved_into_place_keeps_all_but_its_evicted_copies() {
+    let (node, [model, evicted]) = (Node::new([ONE, 0, 3 * ONE]), ["a", "b"].map(Model::new));
     let (cache, backup) = (node.open(), node.disk.path().join("backup"));
     stage(&cache, &model).await;
+    stage(&cache, &evicted).await;
     assert!(
         Command::new("cp").arg("-aT").args([&node.root(Tier::Disk), &backup]).status().unwrap().success()
     );
-    cache.manage().evict(model.digest()).unwrap();
+    cache.manage().evict(evicted.digest()).unwrap();
     mount(&node, backup);
     stage(&cache, &Model::sized("tiny", &[100])).await;
     assert!(is_on_disk(&cache, &model), "the copy is lost");
+    assert!(evicted.status(&cache).is_none(), "the eviction is undone");
     assert_eq!(model.check_served(&node.reboot(cache)), 16);
 }
 

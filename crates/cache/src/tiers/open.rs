@@ -45,6 +45,8 @@ pub struct PinFiles {
     pub list: PathBuf,
     /// A copy of the list. No flag of a tier or of the state folder should move it.
     pub spare: PathBuf,
+    /// No other machine has the spare's folder, so any list there is of this one, or of the image that it came from.
+    pub spare_is_local: bool,
     /// The folder in which 0.2.0 noted unpins and evictions. It is only read.
     pub old_notes: PathBuf,
 }
@@ -68,6 +70,7 @@ impl PinFiles {
         Self {
             list: dir.join("pins.json"),
             spare: dir.join("spare-pins.json"),
+            spare_is_local: false,
             old_notes: dir.join("unpins"),
         }
     }

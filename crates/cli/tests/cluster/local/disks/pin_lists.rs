@@ -81,11 +81,19 @@ fn a_node_with_no_disk_keeps_its_pins_through_reboots_under_other_names_and_at_a
 {
     let host = Host::new()?;
     let (model, mut agent) = (host.publish("m", &[CHUNK])?, host.agent(&["--node", "one"])?);
-    for (command, name) in [("pin", "two"), ("unpin", "one"), ("pin", "two")] {
+    // "two" may be a clone, so its `unpin` does not reach the list of "one".
+    let steps = [
+        ("pin", "two", true),
+        ("unpin", "one", true),
+        ("pin", "two", true),
+        ("unpin", "three", false),
+        ("pin", "two", true),
+    ];
+    for (command, name, stays_pinned) in steps {
         host.load(&model)?;
         host.must(&[command, &model])?;
         agent = host.power_off(agent).and_then(|()| host.agent(&["--node", name]))?;
-        assert_eq!(is_pinned(&host, &model), command == "pin", "as {name}");
+        assert_eq!(is_pinned(&host, &model), stays_pinned, "as {name}");
     }
     host.power_off(agent)?;
     let flags = ["--node", "two", "--socket", "home/other", "--disk-size", "0"];
@@ -171,5 +179,125 @@ fn a_disk_that_comes_back_old_brings_no_evicted_copy() -> Result<()> {
     fs::remove_dir_all(host.path("disk")).and_then(|()| fs::rename(host.path("old"), host.path("disk")))?;
     let _agent = host.boot(&[])?;
     assert!(host.listed(&model).is_none());
+    Ok(())
+}
+
+#[test]
+fn no_backup_brings_an_evicted_copy_however_it_is_restored_and_though_evict_found_none() -> Result<()> {
+    for (restore, restarts) in [("mv disk gone && mv old disk", false), ("cp -anT old disk", true)] {
+        let host = Host::new()?;
+        let (model, other) = (host.publish("m", &[CHUNK])?, host.publish("other", &[CHUNK])?);
+        let shell = |script| assert!(host.program(None, "sh").args(["-c", script]).status().is_ok());
+        let agent = host.boot(&[])?;
+        [&model, &other].into_iter().try_for_each(|it| host.stage(it))?;
+        host.power_off(agent)?;
+        shell("cp -a disk old");
+        [&model, &other]
+            .into_iter()
+            .try_for_each(|it| anyhow::Ok(fs::remove_dir_all(host.disk_folder(it)?)?))?;
+        let agent = host.boot(&[])?;
+        host.must(&["evict", &model, "--fleet"])?;
+        let agent = (!restarts).then_some(agent);
+        shell(restore);
+        let _agent = agent.map_or_else(|| host.boot(&[]), Ok)?;
+        chainload_lab::wait_until("the backup is taken up", || host.listed(&other).is_some())?;
+        assert!(host.listed(&model).is_none(), "{restore}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_neighbours_disk_brings_neither_its_unpins_nor_its_evictions() -> Result<()> {
+    let host = Host::new()?;
+    let (pinned, cached) = (host.publish("pinned", &[CHUNK])?, host.publish("cached", &[CHUNK])?);
+    let agent = host.boot(&[])?;
+    [&pinned, &cached].into_iter().try_for_each(|model| host.load(model).map(drop))?;
+    host.must(&["pin", &pinned])?;
+    drop(agent);
+    fs::remove_dir_all(host.path("disk"))?;
+    let flags = ["--node", "neighbour", "--socket", "home/other", "--ram-dir", "home/other-ram"];
+    let neighbour = host.start(host.disk_agent(&flags), "home/other")?;
+    for (command, model) in [("unpin", &pinned), ("evict", &cached)] {
+        host.must(&["run", "--socket", "home/other", model, "--", "true"])?;
+        chainload_lab::wait_until("it obeys", || {
+            host.must(&[command, model, "--socket", "home/other"]).is_ok()
+        })?;
+    }
+    drop(neighbour);
+    let _agent = host.boot(&[])?;
+    assert!(is_pinned(&host, &pinned) && host.listed(&cached).is_some());
+    host.must(&["unpin", &pinned]).map(drop)
+}
+
+#[test]
+fn a_machine_with_a_new_name_and_card_keeps_its_pins_or_says_that_it_cannot_tell() -> Result<()> {
+    for flags in ["", "--state-dir home/state"].into_iter().filter(|_| chainload_abilities::can_mount()) {
+        let host = Host::new()?;
+        let boot = |name: &str| {
+            let script = r#"mkdir -p net/eth0/device && echo $1 >net/eth0/address &&
+                mount --bind net /sys/class/net && exec "$0" agent --node $1 $2"#;
+            let mut agent = host.program(None, "unshare");
+            agent.args(["--mount", "sh", "-c", script, crate::BINARY, name, flags]);
+            host.start(agent, "home/socket")
+        };
+        let (model, agent) = (host.publish("m", &[CHUNK])?, boot("one")?);
+        host.load(&model)?;
+        host.must(&["pin", &model])?;
+        let _agent = host.power_off(agent).and_then(|()| boot("two"))?;
+        let says_so = host.must(&["status"])?.contains("began with no pins");
+        assert_eq!((is_pinned(&host, &model), says_so), (flags.is_empty(), !flags.is_empty()));
+    }
+    Ok(())
+}
+
+/// As 0.2.0 leaves memory after a rollback and a reboot.
+#[test]
+fn old_commands_spare_what_is_newer_in_a_folder_with_no_stamp() -> Result<()> {
+    let host = Host::new()?;
+    let (pinned, cached) = (host.publish("pinned", &[CHUNK])?, host.publish("cached", &[CHUNK])?);
+    let agent = host.agent(&[])?;
+    host.must(&["unpin", &pinned, "--fleet"]).and_then(|_| host.must(&["evict", &cached, "--fleet"]))?;
+    let agent = host.power_off(agent).and_then(|()| host.agent(&[]))?;
+    host.load(&cached)?;
+    drop(agent);
+    let tier = host.path("home/ram/chainload-ram");
+    let stamps =
+        fs::read_dir(&tier)?.flatten().filter(|it| it.file_name().to_string_lossy().starts_with("folder."));
+    stamps.map(|it| it.path()).try_for_each(fs::remove_file)?;
+    fs::write(tier.join(format!("pin.{}.pinned", &pinned["pinned@".len()..])), "")?;
+    let _agent = host.agent(&[])?;
+    assert!(is_pinned(&host, &pinned) && host.listed(&cached).is_some());
+    Ok(())
+}
+
+#[test]
+fn commands_work_while_only_an_old_copy_of_the_list_is_at_hand() -> Result<()> {
+    let host = Host::new()?;
+    let (model, agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);
+    host.load(&model)?;
+    drop(agent);
+    host.boot(&["--disk-size", "0"]).and_then(|_agent| host.must(&["pin", &model]))?;
+    fs::rename(host.path("home/socket.state"), host.path("home/away"))?;
+    let _agent = host.boot(&[])?;
+    assert!(host.fails(&["evict", &model])?.contains("chainload forget"));
+    chainload_abilities::known_bug("F3a", "cannot use the list of pins", || {
+        _ = host.must(&["unpin", &model]).unwrap()
+    });
+    Ok(())
+}
+
+#[test]
+fn the_pins_and_disk_copies_of_55530738_carry_over() -> Result<()> {
+    let (host, archive) =
+        (Host::new()?, concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/pins-55530738.tar.gz"));
+    assert!(host.program(None, "tar").args(["--no-same-owner", "-xzf", archive]).status()?.success());
+    let (versions, _agent) = (fs::read_to_string(host.path("versions"))?, host.boot_without_storage(&[])?);
+    let pins = Vec::from_iter(versions.lines().map(|it| host.listed(it).map(|it| it.pinned)));
+    assert_eq!(pins, [Some(true), Some(false), None]);
+    for model in versions.lines().take(2) {
+        let weights = host.must(&["run", model, "--", "cat", "{}/weights"])?;
+        assert_eq!(Some(weights.trim()), model.split('@').next());
+        host.must(&["unpin", model])?;
+    }
     Ok(())
 }

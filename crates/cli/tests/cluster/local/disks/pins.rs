@@ -263,7 +263,8 @@ fn clones_that_share_a_home_folder_keep_their_own_pins_even_once_it_is_read_only
     symlink(host.folder("run", 0o755)?.join("trial.sock"), host.path("home/socket"))?;
     let boot = |name: &str, access: &str| {
         let script = format!(
-            r#"hostname {name} && mount --bind -o {access} "$HOME" "$HOME" && mount --bind run /run &&
+            r#"hostname {name} && mount --bind -o {access} "$HOME" /mnt && HOME=/mnt &&
+            mkdir -p net/eth0 && echo {name} >net/eth0/address && mount --bind net /sys/class/net && mount --bind run /run &&
             mount --rbind /var/lib /var/lib && mount -o remount,bind,ro /var/lib && exec "$0" agent"#
         );
         let mut agent = host.program(None, "unshare");
@@ -283,6 +284,10 @@ fn clones_that_share_a_home_folder_keep_their_own_pins_even_once_it_is_read_only
     for (name, access) in [("two", "rw"), ("one", "rw"), ("one", "ro")] {
         agent = host.power_off(agent).and_then(|()| boot(name, access))?;
         assert_eq!(is_pinned(&host, &model), name == "one", "on {name}, {access}");
+        if name == "two" {
+            host.load(&model)?;
+            host.must(&["unpin", &model])?;
+        }
     }
     assert!(host.fails(&["unpin", &model])?.contains("Read-only"));
     Ok(())
