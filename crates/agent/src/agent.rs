@@ -116,7 +116,7 @@ impl Agent {
             loader.clone(),
             order.clone(),
         ));
-        let manager = Manager::new(me.clone(), cache.clone(), loader.table.clone(), order);
+        let manager = Manager::new(me.clone(), cache.clone(), loader.table.clone(), order, rollouts.clone());
         let resolver = Resolver {
             node: me.node.clone(),
             store: store.clone(),

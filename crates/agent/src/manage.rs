@@ -23,6 +23,7 @@ use crate::{
     order::{Order, Subject, Wish},
     pods::Pods,
     refusal,
+    rollout::Rollouts,
     state_dir::is_lost_in_a_reboot,
 };
 
@@ -41,6 +42,7 @@ pub struct Manager {
     cache: Cache,
     loads: LoadTable,
     order: Order,
+    rollouts: Arc<Rollouts>,
     last_list: Arc<Mutex<Option<TimedList>>>,
     turns: Arc<Semaphore>,
 }
@@ -49,12 +51,13 @@ pub struct Manager {
 type TimedList = (Instant, Vec<CachedVersion>);
 
 impl Manager {
-    pub fn new(me: Member, cache: Cache, loads: LoadTable, order: Order) -> Self {
+    pub fn new(me: Member, cache: Cache, loads: LoadTable, order: Order, rollouts: Arc<Rollouts>) -> Self {
         Self {
             me,
             cache,
             loads,
             order,
+            rollouts,
             last_list: Arc::default(),
             turns: Arc::new(Semaphore::new(COMMANDS_AT_ONCE)),
         }
@@ -138,7 +141,7 @@ impl Manager {
         }
         let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
         let (cache, digest) = (self.cache.clone(), model.digest);
-        let loads = self.loads.clone();
+        let (loads, rollouts) = (self.loads.clone(), self.rollouts.clone());
         if matches!(action, Action::Pin) {
             cache.note_name(model);
         }
@@ -160,7 +163,13 @@ impl Manager {
             },
             Action::Evict => match check_evictable(&cache, digest, is_wanted) {
                 // The disk may have kept it at an earlier try.
-                Ok(()) | Err(ManageError::NotCached) => cache.manage().evict(digest).map(done("evicted")),
+                Ok(()) | Err(ManageError::NotCached) => {
+                    let outcome = cache.manage().evict(digest);
+                    if matches!(outcome, Ok(()) | Err(ManageError::NotCached)) {
+                        rollouts.handle_eviction(digest, given);
+                    }
+                    outcome.map(done("evicted"))
+                }
                 Err(refusal) => Err(refusal),
             },
         };

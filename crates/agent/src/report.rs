@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use chainload_cache::{Cache, Priority};
+use chainload_cache::{Cache, Capacity, Priority};
 use chainload_client::{
     Stage,
-    status::{Build, LoadStatus, Member, NodeStatus, Sources, StorageTrouble, TierUsage, Upstream},
+    status::{Build, LoadStatus, Member, NodeStatus, Placing, Sources, StorageTrouble, TierUsage, Upstream},
 };
 use chainload_relay::{Count, Relay, Supplier, TransferStatus};
 use chainload_wire::Security;
@@ -44,6 +44,7 @@ impl Reporter {
     pub fn status(&self) -> NodeStatus {
         let received = |supplier| self.relay.count(Count::ReceivedBytes(supplier));
         let tiers = self.cache.manage().usage().into_iter();
+        let Capacity { granules, can_spread, .. } = self.cache.manage().capacity();
         NodeStatus {
             member: self.me.clone(),
             build: Build {
@@ -54,6 +55,7 @@ impl Reporter {
             tiers: tiers
                 .map(|it| TierUsage { tier: it.tier, used_bytes: it.used_bytes, cap_bytes: it.cap_bytes })
                 .collect(),
+            placing: Some(Placing { granule_bytes: granules, can_spread }),
             loads: by_version(self.loader.table.states(), &self.relay.transfers()),
             versions: Vec::new(),
             history: None,

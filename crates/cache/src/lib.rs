@@ -24,6 +24,7 @@
 
 mod admission;
 mod cache;
+mod capacity;
 mod crash;
 mod disk;
 mod leases;
@@ -60,6 +61,7 @@ pub mod decisions {
 
 pub use admission::outlook::Outlook;
 pub use cache::{Cache, Parts};
+pub use capacity::Capacity;
 pub use chainload_model::Tier;
 pub use disk::apart;
 pub use leases::untie::is_leased;

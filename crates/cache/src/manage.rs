@@ -7,7 +7,7 @@ use chainload_watchdog::Patience;
 use parking_lot::MutexGuard;
 
 use crate::{
-    Counters, Holder, ManageError, Obstacle, Outlook, Request, Tier, TierUsage, VersionStatus,
+    Capacity, Counters, Holder, ManageError, Obstacle, Outlook, Request, Tier, TierUsage, VersionStatus,
     admission::ticket::POLL_INTERVAL,
     disk::{Disk, DiskThread, SYNC_TIMEOUT},
     leases::untie,
@@ -64,6 +64,11 @@ impl Manager {
         let (caps, used) = (ledger.tiers.caps, ledger.used());
         let on = Tier::ALL.into_iter().filter(|&tier| caps[tier] > 0);
         on.map(|tier| TierUsage { tier, cap_bytes: caps[tier], used_bytes: used[tier] }).collect()
+    }
+
+    pub fn capacity(&self) -> Capacity {
+        let tiers = &self.ledger.lock().tiers;
+        Capacity { caps: tiers.caps.0, granules: tiers.granules.0, can_spread: tiers.can_spread }
     }
 
     pub fn outlook(&self, request: &Request) -> Outlook {

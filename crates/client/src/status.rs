@@ -39,6 +39,9 @@ pub struct FleetStatus {
     pub rollouts: Vec<Rollout>,
     /// Why this may be only part of the fleet.
     pub registry_error: Option<String>,
+    /// That is only that some node's labels are unknown, which no wait ends.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_only_labels: bool,
 }
 
 #[derive(Clone, Debug, Eq, Serialize, Deserialize)]
@@ -57,6 +60,8 @@ pub struct NodeStatus {
     #[serde(default)]
     pub build: Build,
     pub tiers: Vec<TierUsage>,
+    #[serde(default)]
+    pub placing: Option<Placing>,
     pub loads: Vec<LoadStatus>,
     /// Only if they were asked for, in place of `loads`, and without their `holders`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -124,6 +129,14 @@ pub struct TierUsage {
     pub tier: Tier,
     pub used_bytes: u64,
     pub cap_bytes: u64,
+}
+
+/// What decides, besides the caps, whether a version fits a node.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Placing {
+    /// What each tier rounds a file's size up to, best tier first.
+    pub granule_bytes: [u64; 3],
+    pub can_spread: bool,
 }
 
 /// One version that one node is loading.

@@ -10,7 +10,7 @@ use crate::tls::{Tls, TlsFiles};
 
 /// Begins the line of a secret file that holds a second secret. Without such a word, a secret that merely
 /// has a line break in it would become two weak ones.
-const ALSO: &[u8] = b"\nalso ";
+const ALSO: &[u8] = b"also";
 
 /// What an agent demands of its peers, and shows to them. Clones share it, so a reload reaches them all.
 #[derive(Clone, Default)]
@@ -111,20 +111,35 @@ impl Secret {
             path: path.into(),
             problem: problem.into(),
         };
-        let text = [b"\n", &fs::read(path).map_err(|error| unusable(&error.to_string()))?[..]].concat();
-        let find_also = |text: &[u8]| text.windows(ALSO.len()).position(|word| word == ALSO);
-        let secrets = match find_also(&text) {
-            Some(at) => [&text[..at], &text[at + ALSO.len()..]],
-            None => [&text[..]; 2],
-        };
-        if find_also(secrets[1]).is_some() {
+        let text = fs::read(path).map_err(|error| unusable(&error.to_string()))?;
+        if matches!(text[..], [0xff, 0xfe, _, 0, _, 0, ..] | [0xfe, 0xff, 0, _, 0, ..]) {
+            return Err(unusable("it is in UTF-16; save it as UTF-8"));
+        }
+        let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text);
+        let secrets = split_at_also(text).unwrap_or([text; 2]);
+        if split_at_also(secrets[1]).is_some() {
             return Err(unusable("it has more than two secrets; remove the oldest"));
+        }
+        let gap = &secrets[0][secrets[0].trim_ascii_end().len()..];
+        if secrets[0] != text && !gap.iter().any(|it| b"\r\n".contains(it)) {
+            return Err(unusable("the word `also` must begin a line, after the first secret"));
         }
         if secrets.iter().any(|secret| secret.trim_ascii().is_empty()) {
             return Err(unusable("it is empty; fill it with `head -c 32 /dev/urandom | base64`"));
         }
         Ok(Self { keys: secrets.map(|secret| Key::derive(secret.trim_ascii())), file: Some(path.into()) })
     }
+}
+
+/// What comes before and after that word, which may be in any case, and have a colon.
+fn split_at_also(text: &[u8]) -> Option<[&[u8]; 2]> {
+    (0..text.len()).find_map(|at| {
+        let (before, (word, after)) = (&text[..at], text[at..].split_at_checked(ALSO.len())?);
+        let stands_alone = before.last().is_none_or(u8::is_ascii_whitespace)
+            && after.first().is_none_or(|it| it.is_ascii_whitespace() || *it == b':');
+        (stands_alone && word.eq_ignore_ascii_case(ALSO))
+            .then(|| [before, after.strip_prefix(b":").unwrap_or(after)])
+    })
 }
 
 impl Key {

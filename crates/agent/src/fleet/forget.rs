@@ -25,6 +25,10 @@ impl Commander {
             let Roster { mut registered, absent, labels, .. } =
                 timeout(REGISTRY_TIMEOUT, self.registry.roster()).await.map_err(failed)?.map_err(failed)?;
             let mut absent = Vec::from_iter(absent.into_iter().map(|(peer, _)| peer));
+            let is_unlabelled =
+                |it: &&Peer| !labels.contains_key(it) && targets.have_the_place_of(&member(it));
+            let unlabelled =
+                absent.iter().find(is_unlabelled).filter(|_| !targets.select.is_empty()).cloned();
             for peers in [&mut registered, &mut absent] {
                 peers.retain(|peer| choose(peer, targets, &labels).is_some());
             }
@@ -37,6 +41,12 @@ impl Commander {
             self.registry.forget(&absent).await.map_err(failed)?;
             for Peer { node, domain, .. } in &absent {
                 tracing::warn!(%node, %domain, "forgot a node; commands will pass it over");
+            }
+            if let Some(Peer { node, .. }) = unlabelled {
+                let cause = format!(
+                    "the labels of {node} are unknown, so it was not forgotten; name it with --nodes"
+                );
+                return Err(Refusal::new(RefusalKind::Failed, cause));
             }
             let [forgotten, running] = [absent, registered].map(|peers| peers.iter().map(member).collect());
             return Ok(Forgotten { forgotten, running });

@@ -36,6 +36,7 @@ pub struct Fleet {
     pub rollouts: Vec<Rollout>,
     /// Why there may be live agents that are not among the members.
     pub doubt: Option<String>,
+    pub lacks_only_labels: bool,
 }
 
 impl Fleet {
@@ -110,6 +111,7 @@ impl Fleet {
             ended: roster.ended().into_iter().map(member).collect(),
             away: chosen(&away),
             rollouts: rollout::decode(&roster.rollouts),
+            lacks_only_labels: roster.cut.is_none() && doubt.is_none() && unlabelled.is_some(),
             // It does not keep us from striking names off, which is how a roster that is too long gets shorter.
             doubt: roster.cut.clone().or(doubt).or(unlabelled),
         }
@@ -127,6 +129,7 @@ impl Fleet {
             away: Vec::new(),
             rollouts: Vec::new(),
             doubt: Some(doubt),
+            lacks_only_labels: false,
         }
     }
 }

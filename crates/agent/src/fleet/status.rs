@@ -62,13 +62,14 @@ impl Default for SpareCalls {
 
 impl Surveyor {
     pub async fn survey(&self, targets: &Targets, detail: &Detail) -> FleetStatus {
-        let Fleet { members, lapsed, ended, away, rollouts, doubt } =
+        let Fleet { members, lapsed, ended, away, rollouts, doubt, lacks_only_labels } =
             Fleet::find(&self.me, &self.registry, &self.relay, targets, false).await;
         let mut status = FleetStatus {
             asked: self.me.node.clone(),
             lapsed,
             away,
             registry_error: doubt,
+            lacks_only_labels,
             ..FleetStatus::default()
         };
         let asked: HashSet<_> = members.iter().map(|member| member.addr).collect();

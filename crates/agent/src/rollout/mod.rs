@@ -15,7 +15,7 @@ use std::{
 
 use chainload_cache::{Cache, Placement, Priority};
 use chainload_client::{
-    ModelRef, Refusal, Tier,
+    ModelRef, Refusal, RefusalKind, Tier,
     status::{Member, Rollout, Staging},
 };
 use chainload_model::{Digest, Selection};
@@ -66,6 +66,7 @@ pub struct Rollouts {
 
 struct Ours {
     rollout: Rollout,
+    heard: Instant,
     state: Mutex<State>,
 }
 
@@ -104,6 +105,17 @@ impl Rollouts {
         self.ours.lock().iter().map(|it| &it.rollout.model).find(|it| it.digest == digest).cloned()
     }
 
+    /// Ends the attempts that had yet to begin, or the room that an eviction frees could bring its version back.
+    pub fn handle_eviction(&self, digest: Digest, given: Instant) {
+        for ours in self.ours.lock().iter().filter(|it| it.rollout.model.digest == digest && it.heard < given)
+        {
+            let cause = "it was evicted before it was staged; prefetch it again";
+            let evicted = crate::refusal(&self.me, RefusalKind::Failed, &ours.rollout.model, cause);
+            ours.state.lock().outcome.get_or_insert(Err(evicted));
+        }
+        self.news.notify_one();
+    }
+
     /// Makes the cache follow the plan. Never returns.
     pub async fn follow(self: &Arc<Self>) {
         let (mut changes, mut tasks) = (self.registry.watch_rollouts(), HashMap::new());
@@ -132,7 +144,9 @@ impl Rollouts {
         let mut ours = self.ours.lock();
         let mut known: HashMap<_, _> = ours.drain(..).map(|it| (it.rollout.id.clone(), it)).collect();
         ours.extend(wanted.into_iter().map(|rollout| {
-            known.remove(&rollout.id).unwrap_or_else(|| Arc::new(Ours { rollout, state: Mutex::default() }))
+            known
+                .remove(&rollout.id)
+                .unwrap_or_else(|| Arc::new(Ours { rollout, heard: Instant::now(), state: Mutex::default() }))
         }));
     }
 

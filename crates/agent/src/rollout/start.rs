@@ -1,7 +1,12 @@
 //! Starting and cancelling rollouts, on an operator's behalf.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::{
+    collections::HashSet,
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
 
+use chainload_cache::{Capacity, Placement};
 use chainload_client::{
     ModelRef, Refusal, RefusalKind, Tier,
     status::{NodeStatus, Rollout, Targets},
@@ -47,7 +52,7 @@ impl Rollouts {
         let (selection, all) = (Selection::files(only.clone()), manifest.clone());
         let part =
             blocking(move || selection.map_or_else(|| Ok(Part::whole(&all)), |it| it.resolve(&all))).await;
-        let bytes = part.map_err(|cause| refusal(&self.me, RefusalKind::BadRequest, &model, cause))?.bytes();
+        let part = Arc::new(part.map_err(|cause| refusal(&self.me, RefusalKind::BadRequest, &model, cause))?);
         let id = format!("{}-{:08x}", model.digest.short(), fastrand::u32(..));
         let wish = Rollout {
             id,
@@ -67,7 +72,7 @@ impl Rollouts {
             return Ok(started);
         }
         if let Err((kind, why)) =
-            self.check_can_work(&wish, &manifest, bytes, &storage_trouble, surveyor).await
+            self.check_can_work(&wish, &manifest, part, &storage_trouble, surveyor).await
         {
             let cause = format!(
                 "{why}, so it does not replace the rollout that `chainload status` lists; cancel that to insist"
@@ -110,8 +115,8 @@ impl Rollouts {
     async fn check_can_work(
         &self,
         new: &Rollout,
-        manifest: &Manifest,
-        bytes: u64,
+        manifest: &Arc<Manifest>,
+        part: Arc<Part>,
         storage_trouble: &Option<String>,
         surveyor: &Surveyor,
     ) -> Result<(), (RefusalKind, String)> {
@@ -128,8 +133,11 @@ impl Rollouts {
         if let Ok(Err(loss)) = files {
             return Err((RefusalKind::Failed, loss.to_string()));
         }
-        let most = fleet.unwrap_or_default().nodes.iter().map(|node| capacity(node, new.tier)).max();
-        if most.is_some_and(|most| most < bytes) {
+        let kinds = HashSet::<_>::from_iter(fleet.unwrap_or_default().nodes.iter().map(capacity));
+        let (manifest, placement) = (manifest.clone(), new.tier.map_or(Placement::Memory, Placement::Only));
+        if !kinds.is_empty()
+            && !blocking(move || kinds.iter().any(|it| it.could_hold(&manifest, &part, placement))).await
+        {
             return Err((RefusalKind::TooLarge, "no target that answers could ever hold it".into()));
         }
         Ok(())
@@ -163,9 +171,11 @@ impl Rollouts {
     }
 }
 
-fn capacity(node: &NodeStatus, tier: Option<Tier>) -> u64 {
-    let usable = node.tiers.iter().filter(|it| tier.map_or(it.tier != Tier::Disk, |tier| it.tier == tier));
-    usable.fold(0, |sum, it| it.cap_bytes.saturating_add(sum))
+/// A peer's numbers are bounded, so that no sum of them overflows.
+fn capacity(node: &NodeStatus) -> Capacity {
+    let cap = |tier| node.tiers.iter().find(|it| it.tier == tier).map_or(0, |it| it.cap_bytes.min(1 << 60));
+    let granules = node.placing.map_or([1; 3], |it| it.granule_bytes.map(|bytes| bytes.clamp(1, 1 << 34)));
+    Capacity { caps: Tier::ALL.map(cap), granules, can_spread: node.placing.is_none_or(|it| it.can_spread) }
 }
 
 fn unix_seconds() -> u64 {

@@ -6,12 +6,14 @@
 use std::{
     collections::BTreeMap,
     fs, io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
 
-use chainload_model::{Digest, Tier};
+use chainload_model::{Digest, ModelRef, Tier};
 use chainload_watchdog::Watchdog;
+use rustix::fs::{Mode, OFlags, openat};
 
 use super::list::Time;
 use crate::{
@@ -25,6 +27,24 @@ use crate::{
 };
 
 const IN_COPY: &str = "pinned";
+/// 0.2.0 makes no file with this mode.
+const SHOWN: u32 = 0o700;
+
+/// Whether this is a pin that was only [shown](show) to 0.2.0. Those are never read back.
+pub(super) fn is_shown(root: &TierPath, name: &str) -> bool {
+    name.starts_with("pin.") && root.join(name).symlink_metadata().is_ok_and(|it| it.mode() & 0o777 == SHOWN)
+}
+
+/// Leaves the pins where 0.2.0 would look after a rollback. A failure costs this agent nothing.
+pub(super) fn show(folder: &fs::File, pins: &[ModelRef]) {
+    for ModelRef { name, digest } in pins {
+        let (file, flags) = (
+            format!("pin.{digest}.{}", name.replace('/', "+")),
+            OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC,
+        );
+        _ = openat(folder, file, flags, Mode::from_raw_mode(SHOWN));
+    }
+}
 
 /// Finishes its evictions from a folder, and returns the pins there: with a date and a name, unless they were undone.
 pub(super) fn read(
@@ -57,8 +77,12 @@ pub(super) fn read(
             withdraw(&dir)?;
         }
     }
-    let undone =
-        names.iter().filter_map(|file| Some((file.strip_prefix("unpin.")?.parse().ok()?, (0, None))));
+    let undone = names.iter().filter_map(|file| {
+        Some((
+            file.strip_prefix("unpin.")?.parse().ok()?,
+            (modified(&root.join(file))?.as_millis() as Time, None),
+        ))
+    });
     let mut pins = BTreeMap::from_iter(undone);
     for (digest, (at, name)) in latest {
         let in_memory = memory.iter().filter_map(|(_, root)| modified(&root.join(format!("unpin.{digest}"))));

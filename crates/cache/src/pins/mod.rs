@@ -74,9 +74,11 @@ impl Pins {
 
     /// The first step in taking up a folder. Then [`Self::settle`], and [`Self::catch_up`]. Blocks, on a disk for ever.
     pub fn look(&self, tier: Tier, root: &TierPath) -> io::Result<()> {
-        let names = root.names()?;
+        let mut names = root.names()?;
         let (seen, mut old_pins) = (stamp::read(tier, root, &names), Default::default());
-        if seen.heard == 0 || names.iter().any(|name| name.starts_with("pin.")) {
+        names.retain(|name| seen.heard == 0 || !import::is_shown(root, name));
+        if seen.heard == 0 || names.iter().any(|name| name.starts_with("pin.") || name.starts_with("unpin."))
+        {
             old_pins = import::read(tier, root, &names, &self.files.old_notes, &self.memory)?;
         }
         let mut view = self.view.lock();
@@ -123,9 +125,11 @@ impl Pins {
         let view = self.view.lock();
         let root = view.caught_up.get(&tier).filter(|_| view.trouble.is_none())?.clone();
         let id = view.here.get(&tier)?.id;
-        let (heard, has_pins) = (view.list.folders.get(&id)?.0, view.list.pins().next().is_some());
+        let heard = view.list.folders.get(&id)?.0;
+        let pins =
+            Vec::from_iter(view.list.pins().map(|(digest, name)| ModelRef { name: name.clone(), digest }));
         drop(view);
-        root.renew_root().and_then(|()| stamp::write(&root, id, heard, has_pins)).ok()
+        root.renew_root().and_then(|()| stamp::write(&root, id, heard, &pins)).ok()
     }
 
     /// Makes a change durable, or else does not make it. Blocks, but not for long.

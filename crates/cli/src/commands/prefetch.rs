@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use chainload_client::{
     Client, Error, Progress, Refusal, RefusalKind, Stage, Tier,
-    status::{FleetStatus, Rollout, Staging},
+    status::{FleetStatus, Rollout, Staging, Targets},
 };
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
@@ -56,7 +56,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         match error {
         Error::NoAgent { .. } if left(deadline).is_zero() => {
             timed_out(match args.cancel {
-true => "the agent; nothing was cancelled".into(),
+true => "the agent; `chainload status` shows whether the rollout was cancelled".into(),
 false => "the agent to start the rollout; the start is withdrawn, and `chainload status` shows whether it had gone through".into(),
 })
         }
@@ -72,13 +72,27 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
     let model = client.resolve_any(&args.version.model).map_err(explain)?;
     note_choice(&args.version.model, &model);
     if args.cancel {
-        client.cancel_prefetch(&model)?;
+        client.cancel_prefetch(&model).map_err(explain)?;
         return Ok(output::line(format_args!("{label}: cancelled; what was staged stays as cache"))?);
     }
     let mut rollout = client
         .prefetch_only(&model, args.only, args.tier, &args.targets.into(), args.lifetime)
         .map_err(explain)?;
     if args.detach {
+        if rollout.targets != Targets::default() {
+            let fleet = status::poll(&client, &rollout.targets)?;
+            let unheard = fleet.silent.iter().chain(&fleet.stopped).chain(&fleet.away);
+            match (
+                absent(&rollout.targets, fleet.nodes.iter().map(|it| &it.member).chain(unheard)),
+                fleet.registry_error,
+            ) {
+                (None, _) => {}
+                (Some(_), Some(why)) => {
+                    bail!("the rollout has started, but its targets could not be checked: {why}")
+                }
+                (Some(names), None) => return Err(no_such_target(&names)),
+            }
+        }
         return Ok(output::line(format_args!("{label}: rollout started"))?);
     }
     let (fleet, lost) = watch(&client, &mut rollout, args.share, deadline)?;
@@ -101,12 +115,19 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
         bail!("{names} dropped out, or cannot hear the registry; the rollout goes on, for any that return");
     }
     status::note_stopped(&fleet);
+    if let Some(why) = &fleet.registry_error {
+        bail!("the rollout goes on, but may have more targets: {why}");
+    }
     if let Some(names) =
         absent(&rollout.targets, fleet.nodes.iter().map(|node| &node.member).chain(&fleet.silent))
     {
-        bail!("the fleet has no {names}; check the name, or it will be staged on joining");
+        return Err(no_such_target(&names));
     }
     Ok(())
+}
+
+fn no_such_target(names: &str) -> anyhow::Error {
+    anyhow::anyhow!("the fleet has no {names}; check the name, or it will be staged on joining")
 }
 
 fn name_the_rest(fleet: &FleetStatus, rollout: &Rollout) -> std::io::Result<()> {
@@ -151,6 +172,7 @@ fn watch(
         if left(deadline).is_zero() {
             return Err(timed_out(format!("the rollout, which goes on: {detail}")));
         }
+        let lasting_doubt = fleet.registry_error.take_if(|_| fleet.lacks_only_labels);
         if let Some(repeat) = fleet.rollouts.iter().find(|other| repeats(other, rollout)) {
             *rollout = repeat.clone();
         }
@@ -165,6 +187,7 @@ fn watch(
             );
             let lost = attendance.lost(Instant::now());
             if tally.pending() == lost.len() || share.excuses_the_rest(tally.staged, tally.nodes) {
+                fleet.registry_error = lasting_doubt;
                 return Ok((fleet, (!lost.is_empty()).then(|| lost.join(","))));
             }
         }

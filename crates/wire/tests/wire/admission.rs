@@ -171,10 +171,13 @@ async fn agents_talk_if_they_have_any_secret_in_common() {
     for shares_one in ["b", "c", "a\nalso b", "c\nalso d", "d\r\nalso c\r\n"] {
         server.connect(read(shares_one).unwrap()).await.unwrap();
     }
+    for near_miss in ["  a\n  also b", "a\nAlso: b", "a\nalso\tb", "a\ralso b\r", "\u{feff}b"] {
+        server.connect(read(near_miss).unwrap()).await.unwrap();
+    }
     for shares_none in ["a\nalso d", "b\nc"] {
         assert!(matches!(server.connect(read(shares_none).unwrap()).await, Err(WireError::WrongSecret)));
     }
-    for unusable in ["also b", "a\nalso ", "a\nalso b\nalso c"] {
+    for unusable in ["also b", "a also b", "a\nalso", "a\nalso ", "a\nalso b\nalso c"] {
         assert!(read(unusable).is_err(), "{unusable}");
     }
 }

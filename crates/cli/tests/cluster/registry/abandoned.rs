@@ -28,7 +28,7 @@ fn send(cluster: &Cluster, node: NodeId, mut request: Value) -> Result<UnixStrea
 fn a_prefetch_that_is_interrupted_while_it_waits_replaces_no_rollout() -> Result<()> {
     let cluster = Cluster::start(Spec::new(BINARY, &[1]))?;
     let [confirmed, abandoned] = [(); 2].map(|()| cluster.publish("llama", Shape::of(1000)).unwrap());
-    printed(&cluster, 0, &["prefetch", &confirmed.reference, "--detach", "--nodes=absent"])?;
+    start_for_nobody(&cluster, 0, &["prefetch", &confirmed.reference, "--detach", "--nodes=absent"])?;
     let path = fs::canonicalize(flag(&cluster, 0, "--registry-dir"))?.join("turn");
     let turn = fs::File::open(&path)?;
     turn.lock()?;

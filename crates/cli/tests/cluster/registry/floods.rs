@@ -201,7 +201,7 @@ fn a_rollout_can_be_cancelled_while_the_list_is_too_long() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1]))?;
     let [old, model] = [(); 2].map(|()| cluster.publish("m", Shape::of(1000)).unwrap());
     for it in [&old, &model] {
-        printed(&cluster, 0, &["prefetch", &it.reference, "--detach", "--nodes=absent"])?;
+        start_for_nobody(&cluster, 0, &["prefetch", &it.reference, "--detach", "--nodes=absent"])?;
     }
     // They sort before those, which are thus on the last page.
     let long_name = "n".repeat(10_000);
@@ -221,7 +221,7 @@ fn a_rollout_can_be_cancelled_while_the_list_is_too_long() -> Result<()> {
 fn a_rollout_can_be_cancelled_while_etcd_compacts() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1]))?;
     let model = cluster.publish("m", Shape::of(1000))?;
-    printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--nodes=absent"])?;
+    start_for_nobody(&cluster, 0, &["prefetch", &model.reference, "--detach", "--nodes=absent"])?;
     put_rollouts(&cluster, (0..2000).map(|id| rollout(&format!("-{id}"), json!({"nodes": ["absent"]}))))?;
     std::thread::scope(|scope| {
         let cancel = scope.spawn(|| printed(&cluster, 0, &["prefetch", &model.reference, "--cancel"]));

@@ -64,6 +64,9 @@ fn a_node_whose_labels_are_unknown_is_neither_commanded_nor_passed_over() -> Res
     etcd(&cluster, "kv/deleterange", &json!({"key": STANDARD.encode(key)}))?;
     let (code, said) = outcome(&cluster, 0, &["evict", &model.reference, "--select=pool!=a"])?;
     assert!(code == 1 && said.contains("labels of node-0-1"), "{said}");
+    let (code, said) =
+        outcome(&cluster, 0, &["prefetch", &model.reference, "--select=pool!=a", "--timeout=100"])?;
+    assert!(code == 1 && said.contains("labels of node-0-1"), "{said}");
     assert_eq!(cached(&cluster, 1, &model)["ready"], true);
     Ok(())
 }

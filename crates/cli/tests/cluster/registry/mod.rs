@@ -107,3 +107,10 @@ fn outcome(cluster: &Cluster, node: NodeId, args: &[&str]) -> Result<(i32, Strin
     let said = String::from_utf8([output.stdout, output.stderr].concat())?;
     Ok((output.status.code().context("a signal ended it")?, said))
 }
+
+/// Runs a `prefetch` whose targets have yet to join.
+fn start_for_nobody(cluster: &Cluster, node: NodeId, args: &[&str]) -> Result<()> {
+    let (code, said) = outcome(cluster, node, args)?;
+    ensure!(code == 1 && said.contains("staged on joining"), "{said}");
+    Ok(())
+}

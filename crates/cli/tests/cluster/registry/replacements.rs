@@ -143,8 +143,12 @@ fn a_replaced_rollout_does_not_return_when_the_next_expires() -> Result<()> {
     for registry in [Registry::Etcd, Registry::Embedded] {
         let cluster = Cluster::start(Spec { registry, ..Spec::new(BINARY, &[1]) })?;
         let [old, next] = [(); 2].map(|()| cluster.publish("llama", Shape::of(1000)).unwrap());
-        printed(&cluster, 0, &["prefetch", &old.reference, "--detach", "--nodes=absent"])?;
-        printed(&cluster, 0, &["prefetch", &next.reference, "--detach", "--nodes=absent", "--lifetime=1"])?;
+        start_for_nobody(&cluster, 0, &["prefetch", &old.reference, "--detach", "--nodes=absent"])?;
+        start_for_nobody(
+            &cluster,
+            0,
+            &["prefetch", &next.reference, "--detach", "--nodes=absent", "--lifetime=1"],
+        )?;
         wait_until("it has expired", || !wanted(&cluster, 0).contains(&next.reference))?;
         assert_eq!(wanted(&cluster, 0), [""; 0]);
     }
@@ -158,7 +162,7 @@ fn a_replaced_rollout_stays_ended_though_no_agent_saw_the_next_expire() -> Resul
     let [old, next] = ["old", "next"].map(|folder| publish_apart(&cluster, folder).unwrap());
     for (model, lifetime) in [(&old, "3h"), (&next, "1h")] {
         let flags = ["--detach", "--nodes", &cluster.nodes[1].name, "--lifetime", lifetime];
-        printed(&cluster, 0, &[&["prefetch", &model.reference], &flags[..]].concat())?;
+        start_for_nobody(&cluster, 0, &[&["prefetch", &model.reference], &flags[..]].concat())?;
     }
     cluster.nodes[0].kill_agent();
     expire(&cluster, &next)?;
@@ -212,7 +216,7 @@ fn repeats_of_a_replacement_leave_one_key() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1]))?;
     let [old, next] = ["old", "next"].map(|folder| publish_apart(&cluster, folder).unwrap());
     for model in [&old, &next, &next, &next] {
-        printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--nodes=absent"])?;
+        start_for_nobody(&cluster, 0, &["prefetch", &model.reference, "--detach", "--nodes=absent"])?;
     }
     assert_eq!(rollout_entries(&cluster)?.len(), 1);
     expire(&cluster, &next)?;

@@ -243,7 +243,51 @@ fn large_rollouts_are_refused_in_time_and_shut_no_agent_out() -> Result<()> {
         let nodes = format!("--nodes={number}{}", "n".repeat(60_000));
         outcome(&cluster, 0, &["prefetch", &model.reference, "--detach", &nodes]).unwrap()
     };
-    let (_, said) = (0..30).map(start).find(|(code, _)| *code != 0).context("none was refused")?;
+    let (_, said) = (0..30)
+        .map(start)
+        .find(|(_, said)| !said.contains("staged on joining"))
+        .context("none was refused")?;
     assert!(said.contains("no room"), "{said}");
     printed(&cluster, 0, &["prefetch", &model.reference, "--cancel"]).map(drop)
+}
+
+#[test]
+fn nor_does_one_that_is_smaller_than_the_tiers_but_cannot_be_placed() -> Result<()> {
+    let tiers = chainload_lab::Tiers { accel: 2_000_000, ram: 2_000_000, disk: 0 };
+    let cluster = Cluster::without_agents(Spec { tiers, ..Spec::new(BINARY, &[1]) })?;
+    let _agent = start_with(&cluster, 0, &[("--gate", "off")])?;
+    let good = cluster.publish("llama", Shape::of(1000))?;
+    printed(&cluster, 0, &["prefetch", &good.reference])?;
+    let wide = cluster.publish("llama", Shape::of(3_000_000))?;
+    assert_eq!(outcome(&cluster, 0, &["prefetch", &wide.reference, "--detach"])?.0, 73);
+    assert_eq!(wanted(&cluster, 0), [good.reference]);
+    Ok(())
+}
+
+#[test]
+fn a_detached_rollout_fails_for_a_name_that_matches_nothing() -> Result<()> {
+    let cluster = start_joined(Spec::new(BINARY, &[1]))?;
+    let model = cluster.publish("llama", Shape::of(1000))?.reference;
+    printed(&cluster, 0, &["prefetch", &model, "--detach", "--domains=rack-0"])?;
+    let typos = ["--domains=rack-0,rak-1", "--nodes=nod", "--select=pol=a"];
+    typos.iter().try_for_each(|typo| start_for_nobody(&cluster, 0, &["prefetch", &model, "--detach", typo]))
+}
+
+#[test]
+fn an_eviction_ends_an_attempt_that_was_waiting_for_room() -> Result<()> {
+    let tiers = chainload_lab::Tiers { ram: 3_000_000, ..Default::default() };
+    let cluster = Cluster::without_agents(Spec { tiers, ..Spec::new(BINARY, &[2]) })?;
+    cluster.start_agents([0])?;
+    let models = ["older", "newer"].map(|name| cluster.publish(name, Shape::of(2_000_000)).unwrap());
+    models.iter().try_for_each(|it| printed(&cluster, 0, &["prefetch", &it.reference]).map(drop))?;
+    cluster.start_agents([1])?;
+    wait_until("the newer has won", || cached(&cluster, 1, &models[1])["ready"] == true)?;
+    for model in &models {
+        let evict = || outcome(&cluster, 1, &["evict", &model.reference, "--nodes=node-0-1"]);
+        wait_until("it is evicted", || matches!(evict(), Ok((0, _))))?;
+    }
+    let staging = json(&cluster, 1, "status")?["nodes"][1]["staging"].to_string();
+    assert!(staging.matches(r#"{"failed":"#).count() == 2 && !staging.contains("does not fit"), "{staging}");
+    assert!(cached(&cluster, 1, &models[0]).is_null());
+    Ok(())
 }

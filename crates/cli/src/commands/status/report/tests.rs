@@ -76,6 +76,7 @@ fn fleet(racks: u8, rack_nodes: u8) -> FleetStatus {
             storage_trouble: None,
             refusals: Vec::new(),
             advice: None,
+            placing: None,
             cannot_vouch: None,
         }
     };

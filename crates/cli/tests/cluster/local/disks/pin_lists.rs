@@ -1,6 +1,9 @@
 //! Copies of the list of pins that have gone separate ways.
 
-use std::fs;
+use std::{
+    fs,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::Result;
 
@@ -298,6 +301,31 @@ fn the_pins_and_disk_copies_of_55530738_carry_over() -> Result<()> {
         let weights = host.must(&["run", model, "--", "cat", "{}/weights"])?;
         assert_eq!(Some(weights.trim()), model.split('@').next());
         host.must(&["unpin", model])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_rollback_to_0_2_0_finds_the_pins_and_its_unpin_holds() -> Result<()> {
+    for reboots in [false, true] {
+        let host = Host::new()?;
+        let (model, agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);
+        host.load(&model)?;
+        host.must(&["pin", &model])?;
+        // What 0.2.0's `unpin` does.
+        let (tiers, digest) =
+            (["home/ram/chainload-ram", "disk/cache/chainload-disk"].map(|it| host.path(it)), &model[2..]);
+        tiers.iter().try_for_each(|tier| fs::remove_file(tier.join(format!("pin.{digest}.m"))))?;
+        fs::File::create(tiers[0].join(format!("unpin.{digest}")))?
+            .set_modified(SystemTime::now() + Duration::from_secs(1))?;
+        if reboots {
+            host.power_off(agent)?
+        } else {
+            drop(agent)
+        }
+        let _agent = host.boot(&[])?;
+        let holds = || assert!(!is_pinned(&host, &model), "it is pinned again");
+        if reboots { chainload_abilities::known_bug("F15a", "pinned again", holds) } else { holds() }
     }
     Ok(())
 }

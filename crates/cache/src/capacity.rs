@@ -1,0 +1,32 @@
+//! Whether a node could ever hold something, judged from afar by the rule that admits loads. No I/O.
+
+use std::sync::Arc;
+
+use chainload_model::{Manifest, Part};
+
+use crate::{
+    Placement,
+    ledger::{layout::Sizes, packing::pack},
+    space::Space,
+};
+
+/// The arrays are by tier, best first.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Capacity {
+    pub caps: [u64; 3],
+    /// What a file's size is rounded up to. None may be 0.
+    pub granules: [u64; 3],
+    pub can_spread: bool,
+}
+
+impl Capacity {
+    pub fn could_hold(&self, manifest: &Arc<Manifest>, part: &Arc<Part>, placement: Placement) -> bool {
+        pack(
+            &[&Sizes::of(manifest, part, Space(self.granules))],
+            placement,
+            Space(self.caps),
+            self.can_spread,
+        )
+        .is_some()
+    }
+}
