@@ -116,7 +116,9 @@ impl Agent {
             loader.clone(),
             order.clone(),
         ));
-        let manager = Manager::new(me.clone(), cache.clone(), loader.table.clone(), order, rollouts.clone());
+        let uses = loader.recorder.uses.clone();
+        let manager =
+            Manager::new(me.clone(), cache.clone(), loader.table.clone(), order, rollouts.clone(), uses);
         let resolver = Resolver {
             node: me.node.clone(),
             store: store.clone(),

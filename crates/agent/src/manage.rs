@@ -19,6 +19,7 @@ use tokio::{
 
 use crate::{
     blocking,
+    history::Uses,
     loads::{LoadState, LoadTable},
     order::{Order, Subject, Wish},
     pods::Pods,
@@ -43,6 +44,7 @@ pub struct Manager {
     loads: LoadTable,
     order: Order,
     rollouts: Arc<Rollouts>,
+    uses: Arc<Uses>,
     last_list: Arc<Mutex<Option<TimedList>>>,
     turns: Arc<Semaphore>,
 }
@@ -51,13 +53,21 @@ pub struct Manager {
 type TimedList = (Instant, Vec<CachedVersion>);
 
 impl Manager {
-    pub fn new(me: Member, cache: Cache, loads: LoadTable, order: Order, rollouts: Arc<Rollouts>) -> Self {
+    pub fn new(
+        me: Member,
+        cache: Cache,
+        loads: LoadTable,
+        order: Order,
+        rollouts: Arc<Rollouts>,
+        uses: Arc<Uses>,
+    ) -> Self {
         Self {
             me,
             cache,
             loads,
             order,
             rollouts,
+            uses,
             last_list: Arc::default(),
             turns: Arc::new(Semaphore::new(COMMANDS_AT_ONCE)),
         }
@@ -116,6 +126,7 @@ impl Manager {
                 Err(ManageError::Loading) if !self.loads.states().iter().any(is_wanted) => sleep(pause).await,
                 // A spread version's path leads nowhere until it has its gate.
                 Ok(outcome) if matches!(action, Action::Pin) => {
+                    self.uses.note(model.digest);
                     self.cache.tend_gates().await;
                     return Ok(outcome);
                 }

@@ -22,16 +22,12 @@ const RESTORED: &str = "restored";
 pub struct Confirmation(String);
 
 impl Confirmation {
-    pub(crate) fn of_publishing() -> Self {
-        Self::new(PUBLISHED)
-    }
-
     pub(crate) fn of_restoring() -> Self {
-        Self::new(RESTORED)
+        Self::new(RESTORED, unix_seconds())
     }
 
-    fn new(kind: &str) -> Self {
-        Self(format!("{kind}-{}-{:08x}", unix_seconds(), u32::from_le_bytes(crate::random())))
+    fn new(kind: &str, unix_seconds: u64) -> Self {
+        Self(format!("{kind}-{unix_seconds}-{:08x}", u32::from_le_bytes(crate::random())))
     }
 
     pub(crate) fn parse(text: &str) -> Option<Self> {
@@ -73,6 +69,18 @@ impl VersionRecord {
 }
 
 impl Store {
+    /// Our clock may be slow, so it is dated no earlier than any other of that name.
+    pub(crate) async fn date_publishing(&self, model: &ModelRef) -> Result<Confirmation, StoreError> {
+        let record = record_path(model);
+        let (folder, own) = record.rsplit_once('/').expect("it is in our folder");
+        let names = retrying(|| self.names_in(folder)).await?;
+        let namesakes = names.iter().filter(|it| it.split('@').next() == own.split('@').next());
+        let others = namesakes.filter_map(|it| Confirmation::parse(it.rsplit('.').next()?));
+        let latest = others.filter(Confirmation::is_of_publishing).map(|it| it.unix_seconds()).max();
+        let now = unix_seconds();
+        Ok(Confirmation::new(PUBLISHED, latest.filter(|&it| it > now).map_or(now, |it| it.saturating_add(1))))
+    }
+
     /// Gives those that were there before it.
     pub(crate) async fn confirm(
         &self,

@@ -43,6 +43,12 @@ impl Store {
             steps => steps,
         }
     }
+
+    /// An index may name the step of a version that `gc` has freed since. One attempt, and in doubt it is there.
+    pub async fn has_difference(&self, step: &Difference) -> bool {
+        let Some(name) = DifferenceName::parse(&step.patches.name) else { return false };
+        !self.read(&manifest_path(name), 0, 1).await.is_err_and(|it| it.is_permanent())
+    }
 }
 
 impl PatchCipher {

@@ -60,7 +60,9 @@ impl Store {
     pub(crate) async fn unretire(&self, model: &ModelRef, lookout: &Lookout<'_>) -> Result<(), StoreError> {
         let (needed, own) = ([record_path(model)], Confirmation::of_restoring());
         let earlier = lookout.around(&needed, self.confirm(model, &own)).await?;
-        self.change_record(model, |old| VersionRecord { retired_unix_seconds: None, ..old }).await?;
+        let all = earlier.iter().chain([&own]).cloned().collect();
+        self.change_record(model, |old| VersionRecord { retired_unix_seconds: None, ..old.in_view_of(&all) })
+            .await?;
         lookout.check(&needed).await?;
         self.thin_out(model, &earlier, &own).await;
         Ok(())

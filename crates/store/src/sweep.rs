@@ -3,10 +3,12 @@
 //! `gc` first writes a *sweep*, which names all that it may delete. Only then does it look at what must be kept. A publisher
 //! first writes its record, and only then looks at the sweeps. So one of the two sees the other, and gives way.
 //!
-//! `sweeps/SECONDS-RANDOM` has eight bytes of each path's hash, and `sweeps/SECONDS-RANDOM.done` ends it.
+//! `sweeps/SECONDS-RANDOM` has eight bytes of each path's hash, and `sweeps/SECONDS-RANDOM.done` ends it. An empty sweep, which is all
+//! that a full store has room for, names every path.
 
 use std::{
     collections::{BTreeSet, HashSet},
+    io::ErrorKind,
     time::{Duration, SystemTime},
 };
 
@@ -140,8 +142,13 @@ impl<'a> Sweep<'a> {
             return self.store.write(&path, bytes).await;
         };
         let place = directory.root().join(&path);
-        let written = blocking(move || replace::announce(&place, &bytes.into())).await;
-        written.map_err(|it| StoreError::from_io(&path, it))?;
+        let written = blocking(move || match replace::announce(&place, &bytes.into()) {
+            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                replace::announce(&place, &Vec::new().into())
+            }
+            outcome => outcome,
+        });
+        written.await.map_err(|it| StoreError::from_io(&path, it))?;
         self.store.sync(&path).await
     }
 }
@@ -173,7 +180,9 @@ impl<'a> Lookout<'a> {
             let sweep = path(&name);
             let marks = retrying(|| self.store.read_whole(&sweep, MAX_BYTES)).await?;
             let marks: HashSet<_> = marks.as_chunks().0.iter().collect();
-            if let Some(path) = paths.iter().find(|it| marks_of(it).iter().any(|it| marks.contains(it))) {
+            if let Some(path) =
+                paths.iter().find(|it| marks.is_empty() || marks_of(it).iter().any(|it| marks.contains(it)))
+            {
                 let cause = "`chainload gc` is deleting it; try again once that has ended, \
                              or an hour after it was killed";
                 return Err(StoreError::Unavailable { path: path.clone(), cause: cause.into() });

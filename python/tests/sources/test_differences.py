@@ -176,6 +176,27 @@ def test_publishing_a_difference_again_mends_it(training, cluster):
     assert training.load(second, training.agent(first)) < 0.03
 
 
+def test_a_difference_that_is_published_again_still_serves_later_steps(training, cluster):
+    training.expect_a_difference()
+    first, second, third = (training.publish() for _ in range(3))
+    cluster.command("publish", second, f"--base={first}", "--store", cluster.store, check=True)
+    assert training.load(third, training.agent(first)) < 0.06
+
+
+def test_a_step_that_gc_has_freed_is_no_fault_of_storage(training, cluster):
+    first, _, third = (training.publish() for _ in range(3))
+    for ref, tag in (first, "old"), (third, "new"):
+        cluster.command("tag", ref, tag, "--store", cluster.store, check=True)
+    for _ in range(2):
+        cluster.command(
+            "gc", "--keep=0", "--grace=0s", "--without-fleet", "--store", cluster.store, check=True
+        )
+    agent = training.agent(first)
+    assert training.load(third, agent) > 0.9
+    [node] = json.loads(agent.command("status", "--json").stdout)["nodes"]
+    assert node["storage_trouble"] is None
+
+
 def test_a_difference_is_taken_though_its_index_comes_only_after_the_usual_load_has_begun(training):
     first, second = training.publish(), training.publish()
     training.expect_a_difference()

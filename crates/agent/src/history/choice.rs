@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use chainload_client::history::{Course, LoadRecord};
 
 /// At about 500 bytes each, and 3 kB at most.
-const MOST_KEPT: usize = 128;
+pub const MOST_KEPT: usize = 128;
 /// Each may bring a companion. So 2,400 nodes answer with about 22 MB at most, before that is packed.
 const MOST_TOLD: usize = 8;
 

@@ -1,42 +1,82 @@
-//! When a reader last asked for each version. `gc` deletes by this, so where it does not know, it errs towards lately.
+//! When each version was last asked for. `gc` deletes by this, so where it does not know, it errs towards lately.
 
-use std::{collections::HashMap, fs, io, path::Path, time::SystemTime};
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    io,
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+    time::SystemTime,
+};
 
+use chainload_client::history::{LoadRecord, unix_seconds};
 use chainload_model::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::file;
+use super::{choice, file};
 
 const NAME: &str = "uses.json";
 /// A new one every 20 s for a week, at 36 bytes each.
 const MOST_KEPT: usize = 1 << 15;
+/// Less may be only the time between the readings of two clocks.
+const LEAST_STEP_SECONDS: f64 = 2.0;
 
 /// Its times are Unix seconds.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct LastUses {
     /// By the start of a digest.
     known: HashMap<u64, f64>,
-    /// No other version was used after this.
+    /// Any use that is not known came before this.
     others: f64,
+    #[serde(default)]
+    boot: Option<Boot>,
+}
+
+/// When the machine started, by its clock. That changes only if the clock is set.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Boot {
+    id: String,
+    began: f64,
 }
 
 impl LastUses {
-    /// Blocks.
-    pub fn read(folder: &Path) -> Self {
+    /// Blocks. The `loads` may be the work of a build that kept only those.
+    pub fn read(folder: &Path, loads: &[LoadRecord]) -> Self {
         let path = folder.join(NAME);
-        fs::read(&path).ok().and_then(|it| serde_json::from_slice(&it).ok()).unwrap_or_else(|| {
-            let written = path.metadata().and_then(|it| it.modified()).unwrap_or(SystemTime::UNIX_EPOCH);
-            let others = written.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs_f64();
-            Self { others, ..Self::default() }
+        let mut uses = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                let times = loads.iter().map(|it| it.asked_unix_seconds);
+                Self::unknown_until(times.filter(|_| loads.len() >= choice::MOST_KEPT).fold(0.0, f64::max))
+            }
+            // If we cannot write it, perhaps the last agent could not either.
+            Ok(bytes) if File::options().append(true).open(&path).is_ok() => serde_json::from_slice(&bytes)
+                .unwrap_or_else(|_| {
+                    let written = path.metadata().and_then(|it| it.modified()).ok();
+                    let written = written.and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok());
+                    Self::unknown_until(written.map_or_else(unix_seconds, |it| it.as_secs_f64()))
+                }),
+            _ => Self::unknown_until(unix_seconds()),
+        };
+        loads.iter().for_each(|it| uses.handle_use(it.model.digest, it.asked_unix_seconds));
+        uses
+    }
+
+    pub fn unknown_until(others: f64) -> Self {
+        Self { others, ..Self::default() }
+    }
+
+    /// If that fails, as on a full disk, the file is emptied, so that the next agent does not trust it.
+    pub fn write(&self, folder: &Path) -> io::Result<()> {
+        let path = folder.join(NAME);
+        file::replace(&path, self).inspect_err(|_| {
+            let emptied = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
+            _ = emptied.and_then(|it| it.set_modified(SystemTime::now()));
         })
     }
 
-    pub fn write(&self, folder: &Path) -> io::Result<()> {
-        file::replace(&folder.join(NAME), self)
-    }
-
-    pub fn handle_use(&mut self, version: Digest, now: f64) {
-        self.known.insert(key(version), now);
+    pub fn handle_use(&mut self, version: Digest, time: f64) {
+        let last = self.known.entry(key(version)).or_default();
+        *last = last.max(time);
         if self.known.len() > MOST_KEPT {
             let mut times = Vec::from_iter(self.known.values().copied());
             let horizon = *times.select_nth_unstable_by(MOST_KEPT / 16, f64::total_cmp).1;
@@ -45,9 +85,45 @@ impl LastUses {
         }
     }
 
+    /// A copy came by some use, which may have been lost. Gives whether that is news.
+    pub fn handle_copy(&mut self, version: Digest, held_since: f64) -> bool {
+        let is_news = !self.known.contains_key(&key(version));
+        if is_news {
+            self.handle_use(version, held_since);
+        }
+        is_news
+    }
+
+    /// What a slow clock has dated moves on with that clock.
+    pub fn handle_clock(&mut self, now: Option<Boot>) {
+        let Some(now) = now else { return };
+        let step = self.boot.as_ref().filter(|it| it.id == now.id).map_or(0.0, |it| now.began - it.began);
+        if step >= LEAST_STEP_SECONDS {
+            let latest = unix_seconds();
+            self.known
+                .values_mut()
+                .chain([&mut self.others])
+                .filter(|it| **it > 0.0)
+                .for_each(|it| *it = latest.min(*it + step).max(*it));
+        }
+        self.boot = Some(now);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.known.is_empty()
+    }
+
     /// It was not used after this.
     pub fn of(&self, version: Digest) -> f64 {
-        self.known.get(&key(version)).copied().unwrap_or(self.others)
+        self.known.get(&key(version)).map_or(self.others, |it| it.max(self.others))
+    }
+}
+
+impl Boot {
+    pub fn now() -> Option<Self> {
+        let id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        let uptime: f64 = fs::read_to_string("/proc/uptime").ok()?.split(' ').next()?.parse().ok()?;
+        Some(Self { id, began: unix_seconds() - uptime })
     }
 }
 
@@ -55,16 +131,51 @@ fn key(version: Digest) -> u64 {
     u64::from_le_bytes(*version.0.first_chunk().expect("a digest is longer"))
 }
 
-#[test]
-fn no_use_is_lost_to_a_crowd_a_restart_or_a_damaged_file() {
-    let (mut uses, folder) = (LastUses::default(), tempfile::tempdir().unwrap());
-    let (version, count) = (|at: u32| Digest::of(&at.to_le_bytes()), MOST_KEPT as u32 + 9);
-    assert_eq!(LastUses::read(folder.path()).of(version(1)), 0.0);
-    (1..count).for_each(|at| uses.handle_use(version(at), at.into()));
-    uses.write(folder.path()).unwrap();
-    let uses = LastUses::read(folder.path());
-    assert!((1..count).all(|at| uses.of(version(at)) >= at.into()));
-    assert!(uses.known.len() <= MOST_KEPT && uses.of(version(0)) < (count / 10).into());
-    fs::write(folder.path().join(NAME), "").unwrap();
-    assert!(LastUses::read(folder.path()).of(version(1)) > count.into());
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn version(at: u32) -> Digest {
+        Digest::of(&at.to_le_bytes())
+    }
+
+    #[test]
+    fn no_use_is_lost_to_a_crowd_a_restart_or_a_damaged_file() {
+        let (mut uses, folder, count) =
+            (LastUses::default(), tempfile::tempdir().unwrap(), MOST_KEPT as u32 + 9);
+        let read = || LastUses::read(folder.path(), &[]);
+        assert_eq!(read().of(version(1)), 0.0);
+        (1..count).for_each(|at| uses.handle_use(version(at), at.into()));
+        uses.write(folder.path()).unwrap();
+        let uses = read();
+        assert!((1..count).all(|at| uses.of(version(at)) >= at.into()));
+        assert!(uses.known.len() <= MOST_KEPT && uses.of(version(0)) < (count / 10).into());
+        fs::write(folder.path().join(NAME), "").unwrap();
+        assert!(read().of(version(1)) > count.into());
+    }
+
+    #[test]
+    fn a_use_that_could_not_be_written_still_counts_after_a_restart() {
+        let (mut uses, folder, now) =
+            (LastUses::default(), tempfile::tempdir().unwrap(), unix_seconds() - 1.0);
+        uses.handle_use(version(1), 1.0);
+        uses.write(folder.path()).unwrap();
+        fs::create_dir(folder.path().join("uses.draft")).unwrap();
+        uses.handle_use(version(1), now);
+        assert!(uses.write(folder.path()).is_err());
+        assert!(LastUses::read(folder.path(), &[]).of(version(1)) >= now);
+    }
+
+    #[test]
+    fn a_use_is_no_older_for_a_clock_that_was_slow() {
+        let (mut uses, boot) = (LastUses::default(), |id: &str, began| Some(Boot { id: id.into(), began }));
+        uses.handle_clock(boot("a", 1000.0));
+        uses.handle_use(version(1), 1005.0);
+        uses.handle_clock(boot("a", 100.0));
+        (1..=2).for_each(|at| uses.handle_use(version(at), 110.0));
+        assert_eq!(uses.of(version(1)), 1005.0);
+        uses.handle_clock(boot("a", 1000.0));
+        uses.handle_clock(boot("b", 5000.0));
+        assert_eq!([2, 3].map(|at| uses.of(version(at))), [1010.0, 0.0]);
+    }
 }

@@ -7,6 +7,7 @@ mod course;
 mod file;
 mod last_uses;
 mod open;
+mod uses;
 
 use std::{
     collections::HashMap,
@@ -30,6 +31,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+pub use self::uses::Uses;
 use self::{choice::is_companion, last_uses::LastUses, open::Open};
 
 /// [`Recorder::beat`] is called each second. A gap this long means that the agent did not run.
@@ -51,6 +53,7 @@ const FOR_WORKERS_SECONDS: f64 = 120.0;
 const CUT_SHORT: &str = "its agent ended";
 
 pub struct Recorder {
+    pub uses: Arc<Uses>,
     book: Mutex<Book>,
     cache: Cache,
     folder: Option<PathBuf>,
@@ -66,14 +69,12 @@ pub struct Recording {
 }
 
 /// What the last agent left.
-#[derive(Default)]
 pub struct Stored(Vec<LoadRecord>, LastUses);
 
 struct Book {
     /// In the order in which they ended.
     ended: Vec<LoadRecord>,
     open: HashMap<u64, Open>,
-    uses: LastUses,
     next_number: u64,
     last_beat: Instant,
     last_pause: Option<(Instant, Instant)>,
@@ -85,22 +86,24 @@ impl Recorder {
         let mut records = file::read(folder);
         let unfinished = records.iter_mut().filter(|it| it.course.last_byte_at.is_none());
         unfinished.for_each(|it| _ = it.course.failure.get_or_insert(CUT_SHORT.into()));
-        Stored(records, LastUses::read(folder))
+        let uses = LastUses::read(folder, &records);
+        Stored(records, uses)
     }
 
     pub fn start(cache: Cache, stored: Option<(PathBuf, Stored)>) -> Arc<Self> {
         let ((folder, stored), started) = (stored.unzip(), Instant::now());
         let (open, next_number, last_pause, news, writer) = Default::default();
-        let Stored(ended, uses) = stored.unwrap_or_default();
-        let book = Book { ended, open, uses, next_number, last_beat: started, last_pause };
-        let recorder = Arc::new(Self { book: book.into(), cache, folder, started, news, writer });
+        let (ended, uses) = stored.map(|Stored(ended, uses)| (ended, uses)).unzip();
+        let uses = Uses::start(cache.clone(), folder.clone().zip(uses));
+        let book =
+            Book { ended: ended.unwrap_or_default(), open, next_number, last_beat: started, last_pause };
+        let recorder = Arc::new(Self { uses, book: book.into(), cache, folder, started, news, writer });
         tokio::spawn(recorder.clone().keep_saved());
         recorder
     }
 
     pub fn begin(self: &Arc<Self>, model: &ModelRef, part: &Option<Selection>) -> Recording {
         let (mut book, now) = self.book();
-        book.uses.handle_use(model.digest, unix_seconds());
         let same = book.open.iter_mut().find(|(_, it)| it.model.digest == model.digest && it.part == *part);
         if let Some((&number, open)) = same {
             open.loads += 1;
@@ -165,21 +168,21 @@ impl Recorder {
 
     /// Takes versions, each with how many seconds to look back.
     pub fn tell_uses(&self, versions: &[(Digest, f64)]) -> History {
-        let (book, now) = (self.book.lock(), unix_seconds());
-        let used =
-            versions.iter().filter(|&&(version, seconds)| book.uses.of(version) > (now - seconds).max(0.0));
-        History { now_unix_seconds: now, loads: Vec::new(), used: used.map(|it| it.0).collect() }
+        History { now_unix_seconds: unix_seconds(), loads: Vec::new(), used: self.uses.among(versions) }
     }
 
     pub async fn save_before_exit(&self) {
-        // The first may only join a write that began earlier.
+        let has_records = self.book.lock().next_number > 0;
         let saves = async {
-            self.save().await;
-            self.save().await;
+            // The first may only join a write that began earlier.
+            for _ in 0..2 {
+                self.uses.save().await;
+                if has_records {
+                    self.save().await;
+                }
+            }
         };
-        if self.book.lock().next_number > 0 {
-            _ = timeout(FOR_THE_LAST_WRITE, saves).await;
-        }
+        _ = timeout(FOR_THE_LAST_WRITE, saves).await;
     }
 
     async fn keep_saved(self: Arc<Self>) {
@@ -196,10 +199,9 @@ impl Recorder {
     async fn save(&self) {
         let Some(folder) = self.folder.clone() else { return };
         let mut records = self.records();
-        let uses = self.book.lock().uses.clone();
         let write = move || {
             choice::trim(&mut records);
-            if let Err(error) = uses.write(&folder).and(file::write(&folder, &records)) {
+            if let Err(error) = file::write(&folder, &records) {
                 tracing::debug!(%error, "the record of loads will not outlast this agent");
             }
         };

@@ -72,6 +72,7 @@ impl Load {
     }
 
     fn new(loader: &Arc<Loader>, model: ModelRef, priority: Priority, is_follower: bool) -> Self {
+        loader.recorder.uses.note(model.digest);
         let _awaited = (priority == Priority::Reader).then(|| loader.relay.awaited(model.digest));
         let state = LoadState {
             model: model.clone(),

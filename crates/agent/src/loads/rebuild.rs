@@ -73,8 +73,17 @@ impl Loader {
             Err(error @ StoreError::Damaged { .. }) => return give_up(model, error),
             steps => steps.ok()?,
         };
-        let costs = steps.iter().map(|it| (it.bytes, it.rebuilt_bytes, self.held_bytes(it.base)));
-        steps.truncate(steps_to_take(costs, fill.manifest().bytes_of(&fill.missing()))?);
+        let shorten = |steps: &mut Vec<Difference>| {
+            let costs = steps.iter().map(|it| (it.bytes, it.rebuilt_bytes, self.held_bytes(it.base)));
+            steps_to_take(costs, fill.manifest().bytes_of(&fill.missing())).map(|count| steps.truncate(count))
+        };
+        shorten(&mut steps)?;
+        let earlier =
+            futures::future::join_all(steps[1..].iter().map(|it| self.store.has_difference(it))).await;
+        if let Some(gone) = earlier.iter().position(|is_there| !is_there) {
+            steps.truncate(gone + 1);
+            shorten(&mut steps)?;
+        }
         // The version may have been published under another name too.
         steps[0].version = model.clone();
         Some(steps)

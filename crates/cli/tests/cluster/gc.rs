@@ -138,3 +138,87 @@ fn a_private_umask_shuts_no_publisher_out_and_a_grace_needs_its_unit() -> Result
     assert_eq!(Vec::from_iter(modes.map(|it| it.mode() & 0o7)), [4, 4, 5]);
     Ok(())
 }
+
+/// Runs a script in which `cl` is the program, with a store that has one version, `$V`, in the folder `a`.
+fn script(text: &str) -> Result<()> {
+    let top = tempfile::tempdir_in("/dev/shm")?;
+    let start = r#"
+        cl() { "$0" "$@"; }
+        gc() { cl gc --keep=0 --grace=0 --delete-files "$@"; }
+        up() { "$0" agent --listen=127.0.0.1:0 --ram-dir=ram --ram-size=9MB --state-dir=state --gate=off "$@" >log 2>&1 &
+               agent=$!; until cl ls; do kill -0 $agent; sleep 0.05; done; }
+        down() { kill $agent; wait $agent; agent=; }
+        retire() { sed -i 's/"files"/"retired_unix_seconds":1,&/' store/.chainload/versions/$V; }
+        trap '[ -z "$agent" ] || down; chattr -Rf -i ram || true' EXIT
+        mkdir -p store/a; echo 1 > store/a/weights; V=$(cl publish a --name=m)
+    "#;
+    let mut bash = Command::new("bash");
+    bash.args(["-exc", &format!("{start}{text}"), BINARY]).current_dir(&top);
+    let output = bash
+        .env("CHAINLOAD_STORE", top.path().join("store"))
+        .env("CHAINLOAD_SOCKET", top.path().join("s"))
+        .output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}
+
+#[test]
+fn a_dry_run_names_every_folder_that_would_go() -> Result<()> {
+    script(
+        "cp -r store/a store/b; cl publish b --name=m; retire; gc --without-fleet --dry-run | grep 'b,a .*would be freed'",
+    )
+}
+
+#[test]
+fn gc_fails_and_retires_nothing_while_a_node_cannot_vouch_for_what_it_holds() -> Result<()> {
+    script(
+        "up --disk-dir=disk --disk-size=9MB; cl run $V -- true; cl pin $V; down; up
+         echo 2 > store/b; cl publish b --name=idle
+         if gc >&2 2>said; then exit 1; fi; grep 'cannot vouch' said; cl versions idle | grep ' - '
+         cl forget; gc idle | grep 'retired until'",
+    )
+}
+
+#[test]
+fn a_prefetch_that_has_ended_counts_as_a_use() -> Result<()> {
+    script("retire; up; cl prefetch $V; cl prefetch --cancel $V; cl evict $V; gc | grep 'restored: in use'")
+}
+
+#[test]
+fn a_pin_that_has_ended_counts_as_a_use() -> Result<()> {
+    script(
+        "up; cl run $V -- true; gc | grep 'retired until'
+         retired=$(date +%s); until [ $(date +%s) -gt $((retired + 2)) ]; do sleep 0.05; done
+         cl pin $V; cl unpin $V; gc | grep 'restored: in use'",
+    )
+}
+
+#[test]
+fn a_load_counts_if_only_the_record_of_loads_or_a_copy_is_left_of_it() -> Result<()> {
+    script(
+        "up; cl run $V -- true; until [ -s state/loads.json ]; do sleep 0.05; done; down
+         retire; rm state/uses.json; mv state/loads.json .; up; gc | grep 'restored: in use'; cl evict $V; down
+         retire; rm -f state/uses.json; mv loads.json state; up; gc | grep 'restored: in use'",
+    )
+}
+
+#[test]
+fn a_full_store_is_cleared() -> Result<()> {
+    if !chainload_abilities::can_mount() {
+        return Ok(());
+    }
+    script(
+        r#"retire; mv store was; mkdir store; export -f cl gc
+           unshare -m bash -exc 'mount -t tmpfs -o size=1m none store; cp -r was/. store
+             cat /dev/zero > store/next || gc --without-fleet; [ ! -e store/a ]' "$0""#,
+    )
+}
+
+#[test]
+fn a_load_counts_though_its_node_has_lost_everything() {
+    let outcome = script(
+        "retire; up; cl run $V -- true; cl evict $V; down; rm -rf state ram; up; gc
+         [ -e store/a ] || { echo $V is deleted >&2; exit 1; }",
+    );
+    chainload_abilities::known_bug("A17b", "is deleted", || outcome.unwrap());
+}

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
+    path::Path,
     sync::Arc,
 };
 
@@ -164,7 +165,11 @@ impl<'a> Claims<'a> {
         };
         let looks = stream::iter(BTreeSet::from_iter(paths.iter().flat_map(above))).map(look);
         let inner: BTreeSet<_> = looks.buffer_unordered(LOOKS_AT_ONCE).try_collect().await?;
-        let outer = self.outer_store();
+        let outer = match &*self.store.backend {
+            _ if paths.is_empty() => None,
+            Backend::Directory(directory) => outer_store(directory.root()),
+            Backend::Remote(remote) => retrying(|| remote.outer_store()).await?,
+        };
         let doubt = |path: &String| {
             let other = outer
                 .clone()
@@ -175,16 +180,6 @@ impl<'a> Claims<'a> {
             Some((path.clone(), cause))
         };
         Ok(paths.iter().filter_map(doubt).collect())
-    }
-
-    fn outer_store(&self) -> Option<String> {
-        let Backend::Directory(directory) = &*self.store.backend else { return None };
-        let root = directory.root().canonicalize().ok()?;
-        let has_versions = |top: &&std::path::Path| match top.join(OWN_FOLDER).join("manifests").read_dir() {
-            Ok(mut manifests) => manifests.next().is_some(),
-            Err(error) => !StoreError::from_io(top.display(), error).is_not_found(),
-        };
-        root.ancestors().skip(1).find(has_versions).map(|it| it.display().to_string())
     }
 
     /// With those that only a note names.
@@ -237,6 +232,14 @@ impl Store {
 /// `None` for a file that is only borrowed: from a source, or by a link, perhaps from an unpublished checkpoint.
 pub fn own_path(place: &Location, file: &str) -> Option<String> {
     Some(place.path_of(file)).filter(|path| !place.targets.contains_key(file) && !is_source(path))
+}
+
+fn outer_store(root: &Path) -> Option<String> {
+    let has_versions = |top: &&Path| match top.join(OWN_FOLDER).join("manifests").read_dir() {
+        Ok(mut manifests) => manifests.next().is_some(),
+        Err(error) => !StoreError::from_io(top.display(), error).is_not_found(),
+    };
+    root.canonicalize().ok()?.ancestors().skip(1).find(has_versions).map(|it| it.display().to_string())
 }
 
 fn may_lie_at(place: &Location, path: &str) -> bool {

@@ -15,6 +15,7 @@ use crate::{
 };
 
 const FILES_AT_ONCE: usize = 16;
+const MOST_LOOKS: usize = 3;
 
 /// One that was as published.
 pub struct Folder {
@@ -98,7 +99,7 @@ impl Folder {
         let width = if matches!(&*store.backend, Backend::Directory(_)) { 1 } else { FILES_AT_ONCE };
         let left = Vec::from_iter(self.files.iter().filter(|it| !sweep.has_deleted(&it.0)));
         let (going, shared): (Vec<_>, Vec<_>) = left.into_iter().partition(|it| sweep.has(&it.0));
-        let (mut bytes, mut rest, mut has_waited) = (0, &going[..], true);
+        let (mut bytes, mut rest) = (0, &going[..]);
         // Another run may be deleting them too.
         let may_be_gone = |path: &String| sweep.has(path) && going.last().is_some_and(|it| it.0 != *path);
         let are_unchanged = async |files: &[&(String, Stamp)]| {
@@ -110,18 +111,25 @@ impl Folder {
         while !rest.is_empty() && surveyor.is_going(model) {
             // The largest goes alone.
             let (next, later) = rest.split_at((rest.len() - 1).clamp(1, width));
-            has_waited |= surveyor.keep_fresh().await?;
-            let checked = if has_waited { &[&shared, later, next].concat() } else { next };
-            if !are_unchanged(checked).await? || surveyor.keep_fresh().await? && !are_unchanged(next).await? {
-                self.warn_of_change(model);
-                break;
+            // The first look is at the whole folder, as is one that follows a wait. A look may itself outlast a survey.
+            let mut is_whole = surveyor.keep_fresh().await? || rest.len() == going.len();
+            for look in 1..=MOST_LOOKS {
+                let files = if is_whole { &[&shared, later, next].concat() } else { next };
+                if !are_unchanged(files).await? {
+                    self.warn_of_change(model);
+                    return Ok(bytes);
+                }
+                if !surveyor.keep_fresh().await? {
+                    break;
+                }
+                is_whole = look == 1 && !is_whole;
             }
             let next = next.iter().filter(|it| surveyor.is_going(model) && surveyor.is_needless(&it.0));
             bytes += join_all(next.map(|it| delete(store, it, sweep)))
                 .await
                 .into_iter()
                 .sum::<Result<u64, _>>()?;
-            (rest, has_waited) = (later, false);
+            rest = later;
         }
         for (file, _) in going.iter().filter(|it| rest.is_empty() && sweep.has_deleted(&it.0)) {
             store.delete_empty_folders(file, &self.path);

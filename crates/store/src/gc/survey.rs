@@ -98,11 +98,11 @@ impl<'a> Surveyor<'a> {
                 _ => {}
             }
         }
-        let restored = Vec::from_iter(verdicts.iter().filter(|it| matches!(it.fate, Fate::Restore(_))));
+        let fates = BTreeMap::from_iter(verdicts.iter().map(|it| (&it.version.model, it.fate)));
         let is_kept = |PublishedVersion { model, tags, record }: &&PublishedVersion| {
-            record.retired_unix_seconds.is_none()
-                || !tags.is_empty()
-                || restored.iter().any(|it| it.version.model == *model)
+            fates
+                .get(model)
+                .map_or(record.retired_unix_seconds.is_none() || !tags.is_empty(), |it| it.is_kept())
         };
         let kept = BTreeSet::from_iter(versions.iter().filter(is_kept).map(|it| &it.model));
         (self.verdicts, self.entries) = (verdicts, entries);

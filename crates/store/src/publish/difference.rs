@@ -70,9 +70,32 @@ impl Store {
         let steps = Vec::from_iter([step].into_iter().chain(earlier).take(MAX_STEPS));
         self.write(&index_path(version), serde_json::to_vec(&steps).expect("they are plain data")).await?;
         if let Some(name) = replaced.first().and_then(|it| DifferenceName::parse(&it.patches.name)) {
-            self.remove_difference(name).await;
+            match self.reroute_later_steps(&steps).await {
+                Ok(()) => self.remove_difference(name).await,
+                Err(error) => {
+                    tracing::warn!("the earlier difference stays, since later steps may name it: {error}")
+                }
+            }
         }
         Ok(())
+    }
+
+    /// Every index that leads through the first step's version now goes on by these `steps`.
+    async fn reroute_later_steps(&self, steps: &[Difference]) -> Result<(), StoreError> {
+        let packs = self.entries("packs").await?;
+        let indexed = packs.iter().filter_map(|it| it.strip_suffix("/difference-1/index")?.parse().ok());
+        let reroute = async |later: Digest| {
+            let old = retrying(|| self.differences(later)).await?;
+            let Some(at @ 1..) = old.iter().position(|it| it.version.digest == steps[0].version.digest)
+            else {
+                return Ok(());
+            };
+            let new = Vec::from_iter(
+                old[..at].iter().chain(steps).take_while(|it| it.base != later).take(MAX_STEPS),
+            );
+            self.write(&index_path(later), serde_json::to_vec(&new).expect("they are plain data")).await
+        };
+        futures::stream::iter(indexed).map(reroute).buffer_unordered(WRITES_IN_FLIGHT).try_collect().await
     }
 
     /// A publisher need not be allowed to delete.

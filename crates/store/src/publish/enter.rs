@@ -13,8 +13,8 @@ use chainload_model::{Manifest, ModelRef};
 use object_store::ObjectStoreExt;
 
 use crate::{
-    Confirmation, Location, Store, StoreError, VersionRecord, backend::parse_path, catalog::manifest_path,
-    pack::FLOATS, record::record_path, retry::retrying, sweep::Lookout, turn::Turn,
+    Location, Store, StoreError, VersionRecord, backend::parse_path, catalog::manifest_path, pack::FLOATS,
+    record::record_path, retry::retrying, sweep::Lookout, turn::Turn,
 };
 
 impl Store {
@@ -28,7 +28,7 @@ impl Store {
         fallbacks: Vec<Location>,
     ) -> Result<ModelRef, StoreError> {
         let model = ModelRef { name: name.to_owned(), digest: manifest.digest() };
-        let confirmation = Confirmation::of_publishing();
+        let confirmation = self.date_publishing(&model).await?;
         let mut own = VersionRecord {
             location,
             fallbacks: Vec::new(),

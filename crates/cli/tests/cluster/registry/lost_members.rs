@@ -351,6 +351,12 @@ fn an_agent_fails_commands_however_long_it_is_away_until_it_is_forgotten_or_back
             assert!(code == 1 && said.contains("node-1-0") && said.contains("chainload forget"), "{said}");
             let (code, said) = outcome(&cluster, 0, &["unpin", &model.reference, "--fleet"])?;
             assert!(code != 1 && said.contains("10 minutes away: node-1-0"), "{code}: {said}");
+            let (code, said) =
+                outcome(&cluster, 0, &["gc", &format!("--store={}", cluster.store_dir().display())])?;
+            assert!(
+                code == 1 && said.contains("nothing was freed or retired") && said.contains("node-1-0"),
+                "{said}"
+            );
         }
         if !is_back {
             assert_eq!([forget()?.0, forget()?.0, evict_everywhere(&cluster, &model)?.0], [0; 3]);

@@ -29,6 +29,8 @@ pub struct Client {
     pub objects: Arc<dyn ObjectStore>,
     /// The same one, if it is a bucket's.
     pub multipart: Option<Arc<dyn MultipartStore>>,
+    /// The whole bucket, and the store's place in it.
+    pub bucket: Option<(Arc<dyn ObjectStore>, Path)>,
 }
 
 /// With whom it logs in as, in words that hold no secret.
@@ -47,8 +49,13 @@ pub fn open(url: &Url) -> Outcome<(Connect, String)> {
             let login = login::on_own_thread(builder.clone().build()?.credentials())?;
             let builder = builder.with_credentials(login);
             let connect = move || {
-                let objects = Arc::new(PrefixStore::new(builder.clone().build()?, prefix.clone()));
-                Ok(Client { multipart: Some(objects.clone()), objects })
+                let whole = builder.clone().build()?;
+                let objects = Arc::new(PrefixStore::new(whole.clone(), prefix.clone()));
+                Ok(Client {
+                    multipart: Some(objects.clone()),
+                    objects,
+                    bucket: Some((Arc::new(whole), prefix.clone())),
+                })
             };
             Ok((Arc::new(connect), identity))
         }};

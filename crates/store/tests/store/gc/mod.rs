@@ -1,5 +1,9 @@
 //! `gc`, `untag` and a tag's history.
 
+mod doubts;
+mod faults;
+mod gateway;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     future::poll_fn,

@@ -1,0 +1,14 @@
+# A10b. `gc` deletes files that an outer store has, if it cannot see that store
+Status: open
+
+**Found by** a model, while fixing A10.
+
+**How it showed.** A store lies inside another, and its `gc` has a login or a mount for only the inner one. Files that both have published go.
+
+**Cause.** Nothing in the inner store tells of the outer one.
+
+**Fix.** None. `gc` now looks above its root, but to take a denial there for doubt would stop every login that is limited to its prefix. `publish` cannot leave a mark beside the files, since it writes only under its own `.chainload/`.
+
+**Test.** `files_stay_that_a_store_higher_up_in_the_bucket_has`, whose second half is expected to fail.
+
+**Cost.** None.

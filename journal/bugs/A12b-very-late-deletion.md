@@ -1,0 +1,14 @@
+# A12b. A deletion that is half an hour late still undoes a `publish`
+Status: open
+
+**Found by** a separate test of the known issues, by a model, from the documents.
+
+**How it showed.** The version is published again once the sweep seems an hour old, and the deletion then lands. Clocks that differ so much, or NFS's cached listings, may hide a sweep too; those were not run.
+
+**Cause.** A killed `gc` must not hold publishers up for good, and looks just like one whose request is still on its way.
+
+**Fix.** None. It takes a conditional delete, which `object_store` lacks. Since `gc` now keeps surveying, a wrong clock alone matters only for a `publish` within moments of the deletion.
+
+**Test.** `a_deletion_that_is_an_hour_late_undoes_no_publish`, which is expected to fail.
+
+**Cost.** None.

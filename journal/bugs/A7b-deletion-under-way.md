@@ -1,0 +1,14 @@
+# A7b. A deletion that is under way cannot be called back
+Status: open
+
+**Found by** a model, while fixing A7.
+
+**How it showed.** A deletion is held up between `gc`'s last look and the store. A file that is saved at that path meanwhile goes: one in a directory, or up to 16 in a bucket. A load or a pin that begins then, or within the last survey's half second, does not keep its version either.
+
+**Cause.** A look and a deletion are two steps, and neither a trainer nor an agent writes anything that `gc` could wait for.
+
+**Fix.** None. POSIX has no conditional unlink, and `object_store` no conditional delete. To rename the file aside first would copy it on a bucket's mount, and a kill would leave a new file under the wrong name; that was not built. The window was narrowed instead.
+
+**Test.** `a_deletion_under_way_spares_a_file_that_is_saved_meanwhile`, which is expected to fail.
+
+**Cost.** None.
