@@ -13,15 +13,12 @@ use chainload_client::{
     status::{FleetStatus, NodeStatus, Targets},
 };
 use chainload_model::{Digest, ModelRef};
-use chainload_store::{PublishedVersion, Verdict};
+use chainload_store::Verdict;
 
 use crate::{
     commands::{Share, status::ensure_whole},
     output,
 };
-
-/// Retirements are dated no better.
-const PROMPT_SECONDS: f64 = 1.0;
 
 #[derive(Default)]
 pub struct Uses {
@@ -37,7 +34,11 @@ impl Uses {
         let (everyone, mut uses) = (Targets::default(), Self::default());
         let doubted = Vec::from_iter(plan.iter().filter(|it| !it.fate.is_kept()).map(|it| &it.version));
         for versions in doubted.chunks(MAX_USES) {
-            let fleet = ask(client, versions, grace)?;
+            // A record has only the second in which it was retired.
+            let since = |retired: u64| unix_seconds() - retired as f64 - 1.0;
+            let seconds = |retired: Option<u64>| retired.map_or(0.0, since).max(grace.as_secs_f64());
+            let asked = versions.iter().map(|it| (it.model.digest, seconds(it.record.retired_unix_seconds)));
+            let fleet = client.uses(&Vec::from_iter(asked))?;
             uses.versions.extend(fleet.nodes.iter().flat_map(|it| &it.history).flat_map(|it| &it.used));
             uses.add(fleet);
         }
@@ -77,26 +78,6 @@ impl Uses {
         fleet.nodes.retain(|it| !missed.contains(&it.member));
         let registry_error = self.attendance.registry_error.take().or(fleet.registry_error);
         self.attendance = FleetStatus { silent: Vec::from_iter(missed), registry_error, ..fleet };
-    }
-}
-
-/// A node looks back from when it is asked, which is later than now. So an answer that was slow is asked for again, with
-/// as much more.
-fn ask(client: &Client, versions: &[&PublishedVersion], grace: Duration) -> Result<FleetStatus, Error> {
-    let (began, mut slack) = (unix_seconds(), 0.0);
-    loop {
-        let now = unix_seconds();
-        let seconds = |it: &PublishedVersion| {
-            // A record has only the second in which it was retired.
-            let retired = it.record.retired_unix_seconds.map_or(now, |it| it as f64 + 1.0);
-            now - retired.min(began - grace.as_secs_f64()) + slack
-        };
-        let fleet = client.uses(&Vec::from_iter(versions.iter().map(|it| (it.model.digest, seconds(it)))))?;
-        let took = unix_seconds() - now;
-        if took <= slack + PROMPT_SECONDS {
-            return Ok(fleet);
-        }
-        slack = took;
     }
 }
 
