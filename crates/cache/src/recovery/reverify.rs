@@ -115,7 +115,7 @@ impl Verifier {
             tree.open()?;
             self.verify_part(replica, if is_complete { &replica.whole } else { part })?;
             Ok((!(is_complete && replica.is_complete()) || tree.close()?)
-                && links.as_ref().map_or(Ok(true), |it| it.close())?)
+                && links.as_ref().map_or(Ok(true), |it| it.close(replica))?)
         });
         sealed.inspect_err(|error| replica.handle_write_error(error))?;
         if replica.holds_part(part) {
@@ -131,7 +131,7 @@ impl Verifier {
         let _visit = replica.open_files.visit()?;
         replica.folders.renew_roots()?;
         self.verify_files(replica)?;
-        folder.links.iter().try_for_each(|links| until_settled(|_| links.close()))?;
+        folder.links.iter().try_for_each(|links| until_settled(|_| links.close(replica)))?;
         replica.open_early(folder)
     }
 

@@ -55,10 +55,12 @@ impl PartReader {
         assert!(fill.show(View::Whole).unwrap());
         let open = |id| (id, fill.open(&model.manifest.files()[model.manifest.chunk(id).file].path).unwrap());
         let (ranges, lease) = (fill.part().iter().map(open).collect(), fill.offer_lease(None).unwrap());
+        // Its path leads into a gate, which this rig lacks.
+        let is_spread = fill.gated().is_some_and(|it| it.is_spread);
         let reader = Self {
             model: model.clone(),
             part: fill.asked().clone(),
-            dir: fill.stable_path(),
+            dir: if is_spread { lease.path.with_file_name("model") } else { fill.stable_path() },
             ranges,
             fetched,
             lease,
@@ -263,7 +265,10 @@ async fn only_those_who_have_a_changed_range_file_or_link_are_told() {
     }
     let replica = cache.ledger().entries().next().unwrap().1.replica.clone();
     let write = |file| {
-        let opened = tiers::files::open_for_mending(&replica.model_dir.place(file), FILE as u64);
+        let place = replica.model_dir.place(file);
+        tiers::files::set_mode(&place, 0o644).unwrap();
+        let opened = fs::File::options().write(true).open(&place);
+        tiers::files::set_mode(&place, 0o444).unwrap();
         opened.unwrap().write_all_at(b"wrong", CHUNK as u64).unwrap();
     };
     let unlink = |link: PathBuf| {

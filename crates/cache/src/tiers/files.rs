@@ -82,6 +82,10 @@ pub(crate) fn kind(found: &Stat) -> FileType {
     FileType::from_raw_mode(found.st_mode)
 }
 
+pub(crate) fn is_same_file(one: &Stat, other: &Stat) -> bool {
+    (one.st_dev, one.st_ino) == (other.st_dev, other.st_ino)
+}
+
 pub(crate) fn is_own(found: &Stat) -> bool {
     static USER: LazyLock<u32> = LazyLock::new(|| rustix::process::geteuid().as_raw());
     found.st_uid == *USER
@@ -149,6 +153,11 @@ impl Linker {
 pub(crate) fn hard_link(from: &TierPath, to: &TierPath) -> io::Result<()> {
     let (from, to) = (from.at(), to.at());
     Ok(rustix::fs::linkat(from.0, from.1, to.0, to.1, AtFlags::empty())?)
+}
+
+pub(crate) fn rename(from: &TierPath, to: &TierPath) -> io::Result<()> {
+    let (from, to) = (from.at(), to.at());
+    Ok(rustix::fs::renameat(from.0, from.1, to.0, to.1)?)
 }
 
 /// The same as [`remove_tree`], and quicker for a file or for nothing.

@@ -1,15 +1,19 @@
 //! Where a replica lies: a folder `<digest>.<id>` in each tier that it uses.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{Arc, Weak},
+};
 
 use chainload_gate::MODEL;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
+use rustix::fs::Stat;
 
 use crate::{
     Tier,
     ledger::{contents::Contents, layout::DISK_ALIGN_BYTES},
     tiers::{
-        files::{make_dirs, make_way, set_mode, stat},
+        files::{is_same_file, make_dirs, make_way, set_mode, stat},
         open::Tiers,
         root::TierPath,
     },
@@ -33,6 +37,8 @@ pub(crate) struct Folders {
     starts: Vec<u64>,
     /// For each file in memory, whether it is in [`MODEL`] rather than in [`FILLING`].
     is_in_model: RwLock<Vec<bool>>,
+    /// The [folders of its parts](super::part_links), which have other names for its files.
+    parts: Mutex<Vec<Weak<TierPath>>>,
 }
 
 impl Folders {
@@ -46,7 +52,7 @@ impl Folders {
         let sizes = manifest.files().iter().map(|file| file.size.next_multiple_of(DISK_ALIGN_BYTES));
         let starts = sizes.scan(0, |end, size| Some(std::mem::replace(end, *end + size))).collect();
         let is_in_model = RwLock::new(vec![false; layout.files().len()]);
-        Self { contents, dirs, starts, is_in_model }
+        Self { contents, dirs, starts, is_in_model, parts: Mutex::default() }
     }
 
     pub fn of(&self, tier: Tier) -> &TierPath {
@@ -117,6 +123,30 @@ impl Folders {
 
     pub fn in_model(&self, file: usize) -> TierPath {
         self.beside(file).join(MODEL).join(&self.contents.manifest.files()[file].path)
+    }
+
+    /// It counts as a part's folder for as long as the result is kept.
+    pub fn add_part(&self, dir: &TierPath) -> Arc<TierPath> {
+        let mut parts = self.parts.lock();
+        parts.retain(|it| it.upgrade().is_some_and(|it| it.file_name() != dir.file_name()));
+        let dir = Arc::new(dir.clone());
+        parts.push(Arc::downgrade(&dir));
+        dir
+    }
+
+    pub fn parts(&self) -> Vec<Arc<TierPath>> {
+        self.parts.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    pub fn in_part(&self, dir: &TierPath, file: usize) -> TierPath {
+        dir.join(MODEL).join(&self.contents.manifest.files()[file].path)
+    }
+
+    /// Whether it has no name but one of ours, and those in the folders of parts.
+    pub fn has_only_our_names(&self, file: usize, found: &Stat) -> bool {
+        let has_it =
+            |dir: &&Arc<TierPath>| stat(&self.in_part(dir, file)).is_ok_and(|it| is_same_file(&it, found));
+        found.st_nlink == 1 || found.st_nlink as usize == 1 + self.parts().iter().filter(has_it).count()
     }
 
     pub fn in_filling(&self, file: usize) -> TierPath {

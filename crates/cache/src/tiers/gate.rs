@@ -98,9 +98,12 @@ impl ReplicaGate {
         }
     }
 
-    /// Whether only a gate can show it. A part's links lead into either tier.
+    /// Whether only a gate can show it, since no hard link leads into another tier.
     pub fn is_spread(&self) -> bool {
-        self.part.is_whole() && self.contents.layout.tiers().count() > 1
+        let layout = &self.contents.layout;
+        layout.tiers().count() > 1
+            && (self.part.is_whole()
+                || self.part.files().iter().any(|&file| layout.tier_of(file) != layout.home))
     }
 
     /// Whether none has been asked for since the last ended.
@@ -179,7 +182,7 @@ impl ReplicaGate {
     /// [`Self::repair`] is to do.
     pub fn review(&self, is_in_use: impl FnOnce() -> bool, is_pinned: bool) -> Option<Repair> {
         // A server with no lease may use a pinned version by its path.
-        let is_pinned = is_pinned && self.is_spread() && self.gate.is_available();
+        let is_pinned = is_pinned && self.part.is_whole() && self.is_spread() && self.gate.is_available();
         let mut state = self.state.lock();
         self.is_pinned.store(is_pinned, Relaxed);
         match std::mem::replace(&mut *state, State::Shut) {

@@ -91,6 +91,16 @@ impl Immutable {
         self.flag_all(model, on).inspect_err(rest)
     }
 
+    /// An immutable file can neither gain a name nor lose one, so its flag is lifted for that moment.
+    pub fn lifted(&self, place: &TierPath, link: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let mut state = self.state.lock();
+        if !is_set(place) {
+            return link();
+        }
+        let linked = flag(&self.gate, place, false).and_then(|()| link());
+        linked.and(flag(&self.gate, place, true).inspect_err(|_| *state = State::Partly))
+    }
+
     fn flag_all(&self, model: &ModelDir, on: bool) -> io::Result<()> {
         let mut state = self.state.lock();
         if state.is(on) {

@@ -16,12 +16,13 @@ use super::{
     files::{
         FILE_MODE, Linker, hard_link, is_beneath_own_folders, is_own, kind, make_link, make_way,
         open_for_mending, open_for_reading, open_for_writing, own_file, remove, remove_in_tier, remove_tree,
-        set_mode, stat,
+        rename, set_mode, stat,
     },
     folders::{Folders, OPENING},
     model_tree::{ModelTree, placeholder},
     open::Tiers,
     orphans::Orphans,
+    part_links::unshare,
     root::TierPath,
     stable_path::View,
     tracking::{Doubt, Observed, Tracker},
@@ -44,7 +45,7 @@ pub(crate) struct ModelDir {
 
 impl ModelDir {
     pub fn new(contents: Arc<Contents>, folders: Arc<Folders>, tiers: &Tiers) -> Self {
-        let tracker = Tracker::new(tiers.watcher.clone(), contents.manifest.clone());
+        let tracker = Tracker::new(tiers.watcher.clone(), contents.manifest.clone(), folders.clone());
         let orphans = Orphans::new(contents.clone(), folders.clone(), tiers.watcher.clone(), tiers.granules);
         let tree = ModelTree::new(contents.clone(), folders.clone());
         Self { contents, folders, tree, tracker, orphans, moving: Mutex::default() }
@@ -162,7 +163,7 @@ impl ModelDir {
             // Another name for it may be outside the tier, so such a file is taken as it is or not at all.
             match own_file(&place).filter(|found| found.st_size as u64 == size) {
                 Some(found) if is_exposed(&found) => {}
-                Some(found) if found.st_nlink == 1 => set_mode(&place, FILE_MODE)?,
+                Some(found) if self.folders.has_only_our_names(file, &found) => set_mode(&place, FILE_MODE)?,
                 _ => self.withdraw(file)?,
             }
         }
@@ -208,6 +209,12 @@ impl ModelDir {
         let _moving = self.moving.lock();
         self.tracker.abandon(file);
         self.orphans.look_for(file);
+        let taken =
+            self.folders.parts().iter().map(|dir| unshare(&self.folders, dir, file)).collect::<Vec<_>>();
+        self.move_out(file).and(taken.into_iter().collect())
+    }
+
+    fn move_out(&self, file: usize) -> io::Result<()> {
         if !self.folders.is_in_model(file) {
             return Ok(());
         }
@@ -230,6 +237,12 @@ impl ModelDir {
             let exchange = || Ok(rustix::fs::renameat_with(CWD, &*from, CWD, &*to, RenameFlags::EXCHANGE)?);
             self.folders.relocate(file, false, exchange)
         })
+    }
+
+    /// No file is finished or withdrawn meanwhile.
+    pub fn without_changes<T>(&self, work: impl FnOnce() -> T) -> T {
+        let _moving = self.moving.lock();
+        work()
     }
 
     /// Frees a file that is no longer held.
@@ -346,9 +359,4 @@ fn is_unseen(error: io::Error) -> bool {
 /// Whether readers may have the file open.
 fn is_exposed(found: &Stat) -> bool {
     found.st_mode & FILE_MODE == FILE_MODE
-}
-
-fn rename(from: &TierPath, to: &TierPath) -> io::Result<()> {
-    let (from, to) = (from.at(), to.at());
-    Ok(rustix::fs::renameat(from.0, from.1, to.0, to.1)?)
 }

@@ -1,13 +1,17 @@
-//! A part's `model/`: read-only folders, with a link to each of its files and nothing else.
+//! A part's `model/`: read-only folders, with a hard link to each of its files and nothing else. So any copy or
+//! mount of it has the files themselves.
 //!
-//! The links are absolute, so they lead to the same files from beneath a gate. Hard links would be names that the
-//! [tracker](super::tracking) does not watch, and that would keep a withdrawn file in its readers' reach.
+//! A file that is late, withdrawn or in the other tier has a symbolic link instead, and readers then see the part through
+//! a [gate](super::gate). Such links are absolute, so they lead to the same files from beneath that.
 
 use std::{
     collections::BTreeSet,
     fs, io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
 };
 
 use chainload_gate::MODEL;
@@ -15,37 +19,55 @@ use chainload_model::Part;
 use parking_lot::Mutex;
 
 use super::{
-    files::{Linker, make_dirs, read_link, remove_tree, set_mode, stamp, stat},
+    files::{
+        Linker, hard_link, is_beneath_own_folders, is_same_file, kind, make_dirs, make_link, make_way,
+        read_link, remove, remove_tree, rename, set_mode, stamp, stat,
+    },
     folders::Folders,
+    replica::Replica,
     root::TierPath,
     tracking::fingerprint,
 };
 use crate::{leases::Leases, ledger::contents::Contents};
 
+/// In a part's folder, a link has this name until it replaces another.
+const DRAFT: &str = "new-link";
+
 pub(crate) struct PartLinks {
     contents: Arc<Contents>,
     folders: Arc<Folders>,
     part: Arc<Part>,
-    dir: TierPath,
+    dir: Arc<TierPath>,
     /// The fingerprint of the folders, as they were last seen to be right.
     closed: Mutex<Option<u64>>,
+    /// From when the folder was chosen for removal, until it is emptied or asked for again.
+    is_unwanted: AtomicBool,
 }
 
 impl PartLinks {
     pub fn new(contents: Arc<Contents>, folders: Arc<Folders>, part: Arc<Part>, dir: &TierPath) -> Self {
-        Self { contents, folders, part, dir: dir.clone(), closed: Mutex::default() }
+        let dir = folders.add_part(dir);
+        Self { contents, folders, part, dir, closed: Mutex::default(), is_unwanted: false.into() }
     }
 
     pub fn is_closed(&self) -> bool {
         self.closed.lock().is_some_and(|closed| Some(closed) == self.fingerprint())
     }
 
-    /// Makes them, or puts them right. Returns false if they have been changed meanwhile. One thread at a time.
-    pub fn close(&self) -> io::Result<bool> {
-        if self.is_closed() {
-            return Ok(true);
-        }
-        self.tell_readers_of_a_change();
+    /// Makes them, or puts them right. Returns false if they have been changed meanwhile. `checking` is held.
+    pub fn close(&self, replica: &Replica) -> io::Result<bool> {
+        self.keep();
+        replica.model_dir.without_changes(|| {
+            if self.is_closed() && self.unshared(replica).next().is_none() {
+                return Ok(true);
+            }
+            *self.closed.lock() = None;
+            self.tell_readers_of_a_change();
+            self.remake(replica)
+        })
+    }
+
+    fn remake(&self, replica: &Replica) -> io::Result<bool> {
         match self.make() {
             // What root has made can be moved aside, if not removed.
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
@@ -54,6 +76,8 @@ impl PartLinks {
             }
             made => made,
         }?;
+        self.unshared(replica).try_for_each(|file| self.share(replica, file))?;
+        self.all_folders().iter().try_for_each(|folder| stamp(folder, 0o555))?;
         // In this order, so that a change shows either here or in the next fingerprint.
         let closed = self.fingerprint();
         let is_right = self.strays()?.is_empty() && self.first_wrong().is_none();
@@ -71,14 +95,63 @@ impl PartLinks {
         let (folders, linker) = (self.all_folders(), Linker::default());
         folders.iter().try_for_each(|folder| make_dirs(folder).and_then(|()| set_mode(folder, 0o755)))?;
         self.strays()?.iter().try_for_each(|stray| remove_tree(stray))?;
-        self.each().try_for_each(|(path, target)| linker.make(&target, &self.place(path.as_ref())))?;
-        folders.iter().try_for_each(|folder| stamp(folder, 0o555))
+        let mut others = self.files().filter(|&file| !self.is_shared(file));
+        others.try_for_each(|file| linker.make(&self.folders.in_model(file).shown(), &self.name(file)))
     }
 
     fn first_wrong(&self) -> Option<&str> {
-        let is_wrong =
-            |(path, target): &(&str, _)| read_link(&self.place(path.as_ref())).as_ref() != Ok(target);
-        self.each().find(is_wrong).map(|(path, _)| path)
+        let leads_to_it = |file| read_link(&self.name(file)) == Ok(self.folders.in_model(file).shown());
+        // In this order, since the file may be withdrawn meanwhile.
+        let wrong = self.files().find(|&file| !self.is_shared(file) && !leads_to_it(file));
+        wrong.map(|file| &*self.contents.manifest.files()[file].path)
+    }
+
+    /// The files that could have hard links here, and have none.
+    fn unshared(&self, replica: &Replica) -> impl Iterator<Item = usize> {
+        let layout = &self.contents.layout;
+        self.files().filter(|&file| {
+            layout.tier_of(file) == layout.home
+                && replica.model_dir.tracker.is_finished(file)
+                && !self.is_shared(file)
+        })
+    }
+
+    fn is_shared(&self, file: usize) -> bool {
+        stat(&self.name(file))
+            .is_ok_and(|ours| stat(&self.folders.in_model(file)).is_ok_and(|it| is_same_file(&ours, &it)))
+    }
+
+    fn share(&self, replica: &Replica, file: usize) -> io::Result<()> {
+        let draft = self.dir.join(DRAFT);
+        relink(replica, file, || {
+            remove(&draft)?;
+            hard_link(&self.folders.in_model(file), &draft)?;
+            rename(&draft, &self.name(file)).inspect_err(|_| _ = remove(&draft))
+        })
+    }
+
+    pub fn has_files(&self) -> bool {
+        self.files().any(|file| self.is_shared(file))
+    }
+
+    /// While the part has neither claims nor readers. Returns false if [`Self::empty`] is due already.
+    pub fn give_up(&self) -> bool {
+        !self.is_unwanted.swap(true, SeqCst)
+    }
+
+    /// Removes the hard links, unless the part has been asked for since [`Self::give_up`]. `checking` is held.
+    pub fn empty(&self, replica: &Replica) {
+        if self.is_unwanted.load(SeqCst) {
+            let take = |file| relink(replica, file, || unshare(&self.folders, &self.dir, file));
+            _ = replica
+                .model_dir
+                .without_changes(|| self.files().filter(|&it| self.is_shared(it)).try_for_each(take));
+        }
+        self.keep();
+    }
+
+    pub fn keep(&self) {
+        self.is_unwanted.store(false, SeqCst);
     }
 
     fn strays(&self) -> io::Result<Vec<TierPath>> {
@@ -94,9 +167,12 @@ impl PartLinks {
         Ok(strays)
     }
 
-    /// Each link's path in the version, and where it leads.
-    fn each(&self) -> impl Iterator<Item = (&str, PathBuf)> {
-        self.paths().zip(self.part.files().iter().map(|&file| self.folders.in_model(file).shown()))
+    fn files(&self) -> impl Iterator<Item = usize> {
+        self.part.files().iter().copied()
+    }
+
+    fn name(&self, file: usize) -> TierPath {
+        self.folders.in_part(&self.dir, file)
     }
 
     fn paths(&self) -> impl Iterator<Item = &str> {
@@ -119,4 +195,25 @@ impl PartLinks {
     fn place(&self, path: &Path) -> TierPath {
         self.dir.join(Path::new(MODEL).iter().chain(path).collect::<PathBuf>())
     }
+}
+
+/// If the part in `dir` has a hard link to the file, puts a symbolic one in its place.
+pub(super) fn unshare(folders: &Folders, dir: &TierPath, file: usize) -> io::Result<()> {
+    let (name, draft) = (folders.in_part(dir, file), dir.join(DRAFT));
+    if !stat(&name).is_ok_and(|it| kind(&it).is_file()) || !is_beneath_own_folders(&name) {
+        return Ok(());
+    }
+    make_link(&folders.in_model(file).shown(), &draft)?;
+    make_way(&name).and_then(|()| rename(&draft, &name))
+}
+
+/// A failure is this part's alone, so its kind must not make the replica be given up.
+fn relink(replica: &Replica, file: usize, link: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let (place, path) = (replica.folders.in_model(file), &replica.manifest.files()[file].path);
+    let linked =
+        replica.model_dir.tracker.excuse_linking(file, &place, || replica.immutable.lifted(&place, link));
+    linked.map_err(|cause| match cause.kind() {
+        io::ErrorKind::PermissionDenied => io::Error::other(format!("cannot link to {path}: {cause}")),
+        kind => io::Error::new(kind, format!("cannot link to {path}: {cause}")),
+    })
 }

@@ -142,7 +142,26 @@ impl Replica {
     }
 
     /// While it has no claim. Returns whether the folder has gone.
-    pub(crate) fn remove_folder(&self, folder: &PartFolder) -> bool {
+    /// Its hard links go first. That may need the gate, and is then left to a thread.
+    pub(crate) fn remove_folder(self: &Arc<Self>, folder: &Arc<PartFolder>) -> bool {
+        if let Some(links) = folder.links.as_ref().filter(|it| it.has_files() && it.give_up()) {
+            match self.checking.try_lock().filter(|_| self.immutable.is(false)) {
+                Some(_turn) => links.empty(self),
+                None => {
+                    let (replica, folder) = (self.clone(), folder.clone());
+                    let empty = move || {
+                        let _turn = replica.checking.lock();
+                        folder.links.iter().for_each(|links| links.empty(&replica));
+                    };
+                    if std::thread::Builder::new().name("cache-unlink".into()).spawn(empty).is_err() {
+                        links.keep();
+                    }
+                }
+            }
+        }
+        if folder.links.as_ref().is_some_and(|it| it.has_files()) {
+            return false;
+        }
         folder.remove().map(|()| self.part_folders.lock().retain(|it| it.part != folder.part)).is_ok()
     }
 

@@ -13,6 +13,7 @@ use rustix::fs::{Stat, fstat, inotify::ReadFlags};
 use crate::tiers::{
     device::Region,
     files::{FILE_MODE, open_for_reading, stamp, stat, unless_shortage},
+    folders::Folders,
     root::TierPath,
     watcher::{FileWatch, FileWatcher, may_have_writer},
 };
@@ -25,6 +26,7 @@ const SPAWN_GRACE: Duration = Duration::from_millis(500);
 pub(crate) struct Tracker {
     pub watcher: Arc<FileWatcher>,
     manifest: Arc<Manifest>,
+    folders: Arc<Folders>,
     states: Mutex<Vec<State>>,
 }
 
@@ -54,8 +56,8 @@ enum State {
 }
 
 impl Tracker {
-    pub fn new(watcher: Arc<FileWatcher>, manifest: Arc<Manifest>) -> Self {
-        Self { watcher, states: Mutex::new(vec![State::Unopened; manifest.files().len()]), manifest }
+    pub fn new(watcher: Arc<FileWatcher>, manifest: Arc<Manifest>, folders: Arc<Folders>) -> Self {
+        Self { watcher, states: Mutex::new(vec![State::Unopened; manifest.files().len()]), manifest, folders }
     }
 
     /// `open` opens the file for writing, once, by the name `own`, which is of no other file.
@@ -97,7 +99,9 @@ impl Tracker {
     /// Due before a file is hashed. A writer that is there already may have come by a name that nobody watches.
     pub fn observe_closed(&self, file: usize, path: &TierPath) -> io::Result<Observed> {
         let (observed, opened) = (self.observe(path, true)?, open_for_reading(path)?);
-        if fstat(&opened)?.st_nlink != 1 || self.may_have_intruder(file, &opened, Duration::ZERO) {
+        if !self.folders.has_only_our_names(file, &fstat(&opened)?)
+            || self.may_have_intruder(file, &opened, Duration::ZERO)
+        {
             observed.watch.blind();
         }
         Ok(observed)
@@ -126,10 +130,11 @@ impl Tracker {
         }
         let Some(opened) = unless_shortage(open_for_reading(from))? else { return Ok(()) };
         let found = fstat(&opened)?;
-        if found.st_ino != inode || found.st_nlink != 1 && !watch.is_blind() {
+        let is_only_ours = self.folders.has_only_our_names(file, &found);
+        if found.st_ino != inode || !is_only_ours && !watch.is_blind() {
             return Ok(());
         }
-        if found.st_nlink == 1 {
+        if is_only_ours {
             self.watcher.excuse(&watch, ReadFlags::ATTRIB, || stamp(from, FILE_MODE))?;
         }
         crate::crash::point("file made read-only");
@@ -165,12 +170,34 @@ impl Tracker {
         path: &TierPath,
         flag: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
-        let State::Finished { watch, fingerprint: kept, .. } = self.get(file) else { return flag() };
+        self.excuse(file, path, differs_only_in_flags, flag)
+    }
+
+    /// The same for `link`, which gives it a name in a part's folder, or takes one away. Only a watch on its inode
+    /// hears of writes by such a name.
+    pub fn excuse_linking(
+        &self,
+        file: usize,
+        path: &TierPath,
+        link: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.finished(file).inspect(|(_, watch)| self.watcher.watch_inode(path, watch, true));
+        self.excuse(file, path, differs_only_in_names, link)
+    }
+
+    fn excuse(
+        &self,
+        file: usize,
+        path: &TierPath,
+        is_only_that: fn(&Stat, &Stat) -> bool,
+        change: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let State::Finished { watch, fingerprint: kept, .. } = self.get(file) else { return change() };
         self.watcher.catch_up();
         let before = stat(path).ok().filter(|&found| fingerprint([found]) == kept);
-        self.watcher.excuse(&watch, ReadFlags::ATTRIB, flag)?;
+        self.watcher.excuse(&watch, ReadFlags::ATTRIB, change)?;
         if let Some((before, after)) = before.zip(stat(path).ok())
-            && differs_only_in_flags(&before, &after)
+            && is_only_that(&before, &after)
             && let State::Finished { fingerprint: latest, .. } = &mut self.states.lock()[file]
             && *latest == kept
         {
@@ -230,7 +257,7 @@ impl Tracker {
         }
         // In this order: a writer that has gone by now has left its event.
         if !watch.is_blind() {
-            require(found.st_nlink == 1, "it has another name")?;
+            require(self.folders.has_only_our_names(file, &found), "it has another name")?;
             require(!self.may_have_intruder(file, &opened, Duration::ZERO), "it is open for writing")?;
         }
         self.watcher.catch_up();
@@ -264,8 +291,11 @@ impl Tracker {
 
 /// Flagging hides any other change of the same moment from the watch and from the change time.
 pub(crate) fn differs_only_in_flags(before: &Stat, after: &Stat) -> bool {
-    let rest =
-        |it: &Stat| (it.st_ino, it.st_size, it.st_mtime, it.st_mode, it.st_uid, it.st_gid, it.st_nlink);
+    differs_only_in_names(before, after) && before.st_nlink == after.st_nlink
+}
+
+fn differs_only_in_names(before: &Stat, after: &Stat) -> bool {
+    let rest = |it: &Stat| (it.st_ino, it.st_size, it.st_mtime, it.st_mode, it.st_uid, it.st_gid);
     rest(before) == rest(after)
 }
 

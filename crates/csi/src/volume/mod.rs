@@ -5,7 +5,6 @@ mod containers;
 mod guard;
 mod life;
 mod mounts;
-mod part;
 mod record;
 mod target;
 mod watch;

@@ -19,7 +19,7 @@ use rustix::{
 };
 
 use crate::{
-    MODEL, Place, Plan,
+    MODEL, Place, Plan, PlannedFile,
     order::{ALIVE, BELL, KEPT},
 };
 
@@ -82,16 +82,12 @@ impl TierCopy {
     fn reach(&self, file: usize, access: OFlags) -> Option<(File, Metadata)> {
         let planned = self.plan.files.get(file)?;
         let folder = if planned.is_in_other_root { self.other.as_ref()? } else { &self.same };
-        let handle = open_beneath(folder, &format!("{MODEL}/{}", planned.path), access).ok()?;
-        let found = handle.metadata().ok()?;
-        (found.is_file() && found.len() == planned.size).then_some((handle, found))
+        reach_in(folder, planned, access)
     }
 
-    /// Whether the copy's own directory has all that the gate shows.
+    /// Whether the readers' own directory has all that the gate shows, as plain files.
     pub fn needs_no_gate(&self) -> bool {
-        let has_links = self.plan.copy != self.plan.place.name;
-        (has_links || self.other.is_none())
-            && (0..self.plan.files.len()).rev().all(|file| self.find(file).is_some())
+        self.plan.files.iter().rev().all(|file| reach_in(&self.home, file, OFlags::PATH).is_some())
     }
 
     pub fn is_deleted(&self) -> bool {
@@ -168,6 +164,12 @@ impl MountPoint {
         _ = unlinkat(&self.gates, &self.name, AtFlags::REMOVEDIR);
         _ = unlinkat(&self.gates, format!("../{GATES}"), AtFlags::REMOVEDIR);
     }
+}
+
+fn reach_in(folder: &File, planned: &PlannedFile, access: OFlags) -> Option<(File, Metadata)> {
+    let handle = open_beneath(folder, &format!("{MODEL}/{}", planned.path), access).ok()?;
+    let found = handle.metadata().ok()?;
+    (found.is_file() && found.len() == planned.size).then_some((handle, found))
 }
 
 /// Unmounts all that is mounted on a name.

@@ -2,6 +2,7 @@
 
 mod kubelet;
 mod parts;
+mod views;
 
 use std::{fs, os::unix::fs::MetadataExt, time::Duration};
 
