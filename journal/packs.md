@@ -139,3 +139,14 @@ Left as they are:
 - A file that is denied or has changed is first reported as a failing pack.
 - `evict` was refused as busy just after a load that waited for its opener had been cancelled. It worked once the store had answered.
 - A version's last use is when a reader asked for it, and not when its lease ended. So a server that ran for longer than the grace gives only one grace after it stops.
+
+## The keys are undone
+
+The keys changed `floats-1` and `difference-1` under their old names, as did a quicker layout of a patch's changes. Users have both formats from 55530738, and none of theirs opened ([B19](bugs/B19-stored-packs-do-not-open.md)).
+
+| option | why |
+| --- | --- |
+| Keep the keys as second formats, and read both | Two decoders for each, for good. The keys still leak between related checkpoints, which is the usual case for a private fine-tune, and an operator who trusts them sets no policy. They also cost a fifth of a bucket's speed. |
+| **Go back to the first formats, and refuse a bucket until `--packs-guarded` is given** | Chosen. Nothing leaks from a bucket by default. A directory behind a web server stays open, as [B1a](bugs/B1a-pack-behind-a-web-server.md). |
+
+The code of the keys and of that layout is in commit 17dc3f97.

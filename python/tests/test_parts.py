@@ -159,7 +159,7 @@ def test_a_wider_part_fits_beside_its_readers_own_or_is_too_large(cluster):
 
 @pytest.mark.parametrize(
     "wrong",
-    [{"op": "open"}, {"file": "b.safetensors"}]
+    [{"op": "open", "file": "b.safetensors"}, {"file": "b.safetensors"}]
     + [{"range": it} for it in ([9, 20], [10, CHUNK + 6], [4 * CHUNK, 5 * CHUNK], [20, 10])],
 )
 def test_a_client_of_the_socket_gets_its_ranges_and_no_hole(node, wrong):
@@ -178,3 +178,21 @@ def test_a_client_of_the_socket_gets_its_ranges_and_no_hole(node, wrong):
         assert ask(read)["event"] == "done"
         assert replies.read(CHUNK - 5) == FILES["a.safetensors"][10 : CHUNK + 5]
         assert ask(read | wrong)["kind"] == "bad_request"
+
+
+def test_a_client_of_the_socket_is_given_a_descriptor_by_open(node):
+    wait_until(node.socket.exists)
+    with socket.socket(socket.AF_UNIX) as agent:
+        agent.connect(str(node.socket))
+        load = {
+            "protocol": 1,
+            "op": "load",
+            "model": node.ref,
+            "part": {"ranges": {"a.safetensors": [[10, 99]]}},
+        }
+        agent.sendall(json.dumps(load).encode() + b"\n")
+        assert any(json.loads(line)["event"] == "ready" for line in agent.makefile("rb"))
+        agent.sendall(b'{"protocol":1,"op":"open","file":"a.safetensors"}\n')
+        [descriptor] = socket.recv_fds(agent, 4096, 1)[1]
+        with open(descriptor, "rb") as file:
+            assert os.pread(file.fileno(), 89, 10) == FILES["a.safetensors"][10:99]

@@ -416,7 +416,7 @@ impl Client {
         for (file, ranges) in
             part.iter().flat_map(|part| &part.ranges).filter(|it| it.1.iter().any(|it| it.0 < it.1))
         {
-            connection.send(Request::MapWithHoles { file: file.clone() })?;
+            connection.send(Request::Open { file: file.clone() })?;
             let Some(_) = connection.receive(deadline)? else { return Ok(None) };
             let opened =
                 connection.take_descriptor().and_then(|it| mapped.insert(file, &it.into(), Some(ranges)));

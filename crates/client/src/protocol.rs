@@ -67,11 +67,8 @@ pub enum Request {
         file: String,
         range: (u64, u64),
     },
-    /// The same with no copy: [`Reply::Done`] comes with a descriptor. The kernel cannot confine that to ranges, so
-    /// this is no part of the published protocol. Our two clients map it, and give it to nobody.
-    #[doc(hidden)]
-    #[serde(rename = "_map_with_holes")]
-    MapWithHoles {
+    /// The same with no copy: [`Reply::Done`] comes with a descriptor of the whole file, holes and all.
+    Open {
         file: String,
     },
     Describe {

@@ -100,7 +100,7 @@ class Connection:
         """The descriptor of a file that the load has ranges of."""
         self._descriptors = descriptors = list[int]()
         try:
-            self.send(op="_map_with_holes", file=name)
+            self.send(op="open", file=name)
             self.receive("done")
             if not descriptors:
                 raise Error(f"cannot open {name}: this process has no descriptor left")

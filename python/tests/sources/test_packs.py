@@ -10,7 +10,7 @@ import pytest
 import test_copying
 from bucket import Bucket
 from checks import BAD_REQUEST, assert_fails, load
-from conftest import require
+from conftest import known_bug, require
 from server import Server, served
 from test_oci import archive, log_in
 from test_umasks import ACL, OTHER
@@ -121,8 +121,24 @@ def test_an_acl_that_shuts_anyone_out_makes_a_pack_and_an_upload_private(
 def test_a_sources_pack_is_private_if_the_source_needs_a_login(hub, registry, cluster, monkeypatch, guard):
     hub.push("org/llama", files := {"README.md": b"a card", "w": bf16(199_998)})
     monkeypatch.setenv("HF_TOKEN", "hf_member")
+    monkeypatch.setenv("DOCKER_CONFIG", str(cluster.dir))
     getattr(hub, guard, set()).add("org/llama")
     registry.layers, registry.login = [(None, archive(files))], "user:secret"
     log_in(registry.host, registry.login)
     ref = cluster.index(registry.artifact if guard == "registry" else "hf://org/llama")
     assert stat.S_IMODE(packed_part(cluster, ref).stat().st_mode) == (0o644 if guard == "none" else 0o600)
+
+
+def test_a_web_server_that_denies_the_files_gives_nothing_by_their_pack(cluster):
+    part = packed_part(cluster, cluster.publish("m", {"w": bf16(1 << 20)}))
+    ref, pack_was_asked = "m@" + part.parts[-3], threading.Event()
+
+    def answer(exchange):
+        if exchange.path.endswith("/0"):
+            pack_was_asked.set()
+        # Until the pack's index has come, a denial would end the load for no merit of ours.
+        refusal = 403 if pack_was_asked.is_set() else 503
+        return (refusal, {}, b"") if exchange.path == "/m/w" else served(exchange, cluster.store)
+
+    with Server(answer) as store, known_bug("B1a", "it was read"):
+        assert cluster.add_agent(store=store.url).command("run", ref, "--", "true").returncode, "it was read"

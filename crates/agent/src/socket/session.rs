@@ -141,8 +141,8 @@ impl Session<'_> {
                 return self.describe(model, Some(&file)).await.map(|()| None);
             }
             Request::Files { model } => return self.describe(model, None).await.map(|()| None),
-            Request::Read { .. } | Request::MapWithHoles { .. } => {
-                return Err(bad_request("`read` only follows `ready`").into());
+            Request::Read { .. } | Request::Open { .. } => {
+                return Err(bad_request("`read` and `open` only follow `ready`").into());
             }
             Request::Leased { .. } => return Err(bad_request("`leased` only follows `ready`").into()),
             Request::List => return Ok(Some(Reply::Versions { versions: agent.manager.list().await })),
@@ -355,16 +355,15 @@ impl Session<'_> {
                     file_reply::write_bytes(self.replies.get_mut(), open(&file)?, start..end, IDLE_TIMEOUT)
                         .await?;
                 }
-                Request::MapWithHoles { file }
-                    if part.as_ref().is_some_and(|it| it.ranges.contains_key(&file)) =>
-                {
+                Request::Open { file } if part.as_ref().is_some_and(|it| it.ranges.contains_key(&file)) => {
                     timeout(IDLE_TIMEOUT, file_reply::hand_over(self.replies.get_mut(), open(&file)?))
                         .await??;
                 }
                 _ => {
-                    return Err(
-                        bad_request("only `leased` may follow `ready`, or `read` for its ranges").into()
-                    );
+                    return Err(bad_request(
+                        "only `leased` may follow `ready`, or `read` or `open` for its ranges",
+                    )
+                    .into());
                 }
             }
         };

@@ -1,0 +1,101 @@
+//! Tags. Each is a [`Series`] of moves, whose head is `tags/NAME@TAG`. A move holds a digest, and the head a recent one too.
+
+mod format;
+mod series;
+
+use std::{fmt, str::FromStr, time::Duration};
+
+use chainload_model::{Digest, ModelRef, check_name};
+use serde::Serialize;
+
+use self::{format::Head, series::Series};
+use crate::{Store, StoreError, backend::OWN_FOLDER};
+
+/// `NAME:TAG`: a movable pointer to one version of that name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tag {
+    pub(crate) name: String,
+    pub(crate) label: String,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct TagMove {
+    /// `None` if the tag was removed.
+    pub model: Option<ModelRef>,
+    /// By the clock of whoever moved it.
+    pub unix_seconds: u64,
+}
+
+impl Store {
+    /// Points `NAME:label` at a published version whose files can be served, atomically.
+    pub async fn tag(&self, model: &ModelRef, label: &str) -> Result<Tag, StoreError> {
+        let tag: Tag = format!("{}:{label}", model.name).parse()?;
+        self.prepare_to_name(model).await?;
+        Series::of(&tag, self).point_to(Some(model.digest), Box::pin(self.keep_named(model))).await?;
+        Ok(tag)
+    }
+
+    /// Gives what it pointed to, unless it was damaged.
+    pub async fn untag(&self, tag: &Tag) -> Result<Option<ModelRef>, StoreError> {
+        self.objects()?;
+        let was = match self.resolve(tag).await {
+            Err(StoreError::Invalid(_) | StoreError::Damaged { .. }) => None,
+            was => Some(was?),
+        };
+        Series::of(tag, self).point_to(None, async { Ok(()) }).await.map(|()| was)
+    }
+
+    /// Its latest moves, newest first.
+    pub async fn history(&self, tag: &Tag, most: usize) -> Result<Vec<TagMove>, StoreError> {
+        let changes = Series::of(tag, self).changes(self.head_of(tag).await?, most).await?;
+        let describe = |(digest, unix_nanos): (Option<_>, _)| TagMove {
+            model: digest.map(|it| tag.version(it)),
+            unix_seconds: Duration::from_nanos(unix_nanos).as_secs(),
+        };
+        Ok(changes.into_iter().map(describe).collect())
+    }
+
+    pub async fn resolve(&self, tag: &Tag) -> Result<ModelRef, StoreError> {
+        let digest = Series::of(tag, self).last_word(self.head_of(tag).await?).await?;
+        digest.map(|it| tag.version(it)).ok_or_else(|| StoreError::UnknownTag(tag.to_string()))
+    }
+
+    async fn head_of(&self, tag: &Tag) -> Result<Head, StoreError> {
+        match Series::of(tag, self).head().await? {
+            Some(head) => Ok(head),
+            None => self.check_is_mounted().await.and(Err(StoreError::UnknownTag(tag.to_string()))),
+        }
+    }
+}
+
+impl Tag {
+    fn version(&self, digest: Digest) -> ModelRef {
+        ModelRef { name: self.name.clone(), digest }
+    }
+
+    fn path(&self) -> String {
+        format!("{OWN_FOLDER}/tags/{}@{}", self.name, self.label)
+    }
+}
+
+impl FromStr for Tag {
+    type Err = StoreError;
+
+    fn from_str(text: &str) -> Result<Self, StoreError> {
+        let is_label = |label: &str| check_name(label).is_ok() && label.len() <= 64 && !label.contains('/');
+        match text.split_once(':') {
+            Some((name, label)) if check_name(name).is_ok() && is_label(label) => {
+                Ok(Self { name: name.to_owned(), label: label.to_owned() })
+            }
+            _ => Err(StoreError::Invalid(format!(
+                "`{text}` is not a tag; use NAME:TAG, where TAG is up to 64 letters, digits and `._-`"
+            ))),
+        }
+    }
+}
+
+impl fmt::Display for Tag {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.name, self.label)
+    }
+}

@@ -1,0 +1,12 @@
+# B1a. A web server's rule for a model does not cover its pack or difference
+Status: open
+
+**Found by** a separate test of what the documents admit, by a model.
+
+**How it showed.** The files lie in a directory with mode 644, and the server answers 403 for them. An agent loads the model from its pack.
+
+**Cause.** `publish` sees only the directory, where all may read the files.
+
+**Tried.** Encrypting under bytes of the files closed this case, but changed both stored formats, and let related checkpoints open each other's packs: see [the journal](../packs.md#the-keys-are-undone). Demanding `--packs-guarded` of every directory would only move the question to the operator. A key that agents hold, in a second format, would close it.
+
+**Test.** `python/tests/sources/test_packs.py::test_a_web_server_that_denies_the_files_gives_nothing_by_their_pack`.

@@ -1,0 +1,12 @@
+# B7a. A write of the head that is under way undoes a rollback by 0.2.0 or by hand
+Status: open
+
+**Found by** reading the fix of B7, by a model.
+
+**How it showed.** The tag's file is written by hand between a `tag`'s look at it and the landing of its write.
+
+**Cause.** Those writers leave no trace but the head, and a plain write cannot be made to depend on it.
+
+**Tried.** Writing the head before the move closes this, but shows two rivals' tags as B, A, B. A conditional write would help only in some buckets, and 0.2.0 takes no lock in a directory. See [the options](../tag-histories.md).
+
+**Test.** `python/tests/sources/test_tag_histories.py::test_the_last_write_of_a_tag_leaves_a_later_rollback_by_hand`.
