@@ -40,11 +40,11 @@ def start(request, cluster, held, ref, gates):
     """Starts a Python that has opened the model early, through a gate, as `model`."""
     agent = cluster.add_agent(store=held.url, gate=request.param)
 
-    def start(script, launcher=()):
+    def start(script, launcher=(), timeout=None):
         prelude = f"""
 import chainload, multiprocessing, os, subprocess, sys, safetensors
 earlier = multiprocessing.get_context("fork").Pool(1)
-model = chainload.open("{ref}", socket="{agent.socket}", early=True)
+model = chainload.open("{ref}", socket="{agent.socket}", early=True, timeout={timeout})
 shard = model.path / "{SHARD}"
 print("opened")
 """
@@ -74,6 +74,8 @@ READS = {
     "by a template": lambda path: Path(str(path / "unet/{}.safetensors").format("w")).read_bytes(),
     "by a prefix": lambda path: Path(f"{path / 'unet/w'}.safetensors").read_bytes(),
     "beside another": lambda path: ((path / "config.json").parent / SHARD).read_bytes(),
+    "beside its text": lambda path: Path(os.path.dirname(path / "config.json"), SHARD).read_bytes(),
+    "above a folder": lambda path: Path(f"{path / 'tokenizer'}/../{SHARD}").read_bytes(),
     "natively": lambda path: subprocess.check_output(["cat", "w.safetensors"], cwd=path / "unet"),
 }
 
@@ -87,13 +89,25 @@ def test_with_no_gate_every_use_of_the_path_waits(ungated, held, read):
         assert reading.result() == WEIGHTS and not had_ended
 
 
-def test_with_no_gate_a_path_waits_only_for_what_lies_under_it(ungated):
+def test_with_no_gate_a_paths_own_methods_wait_only_for_what_lies_under_it(ungated):
     for model in ungated, pickle.loads(pickle.dumps(ungated)):
         assert isinstance(model.path, Path) and model.path / SHARD in {ungated.path / SHARD}
-        assert Path(f"{model.path / 'config.json'}").read_bytes() == b"{}"
-        assert os.listdir(model.path / "tokenizer") == ["words"]
+        assert (
+            (model.path / "config.json").read_bytes() == model.wait_for("config.json").read_bytes() == b"{}"
+        )
+        assert (model.path / "tokenizer").is_dir()
         assert not (model.path / "other.json").exists()
         assert model.ref in repr(model) and not model.has_arrived(SHARD)
+
+
+@pytest.mark.parametrize("folder_of", [os.path.dirname, lambda it: it.parent], ids=["text", "parent"])
+def test_with_no_gate_nothing_looks_absent_beside_a_file_that_was_waited_for(ungated, held, folder_of):
+    settings = ungated.wait_for("config.json")
+    with ThreadPoolExecutor() as pool:
+        looking = pool.submit(lambda: os.path.isfile(f"{folder_of(settings)}/{SHARD}"))
+        wait([looking], timeout=0.2)
+        held.release_all()
+        assert looking.result()
 
 
 def test_with_no_gate_a_failed_load_cannot_be_swallowed(cluster, ungated, held):
@@ -169,6 +183,28 @@ def test_one_that_waits_in_the_gate_for_a_failed_load_is_ended(cluster, start, h
     fail_the_load(cluster, held)
     said = reader.stdout.read()
     assert "will not come" in said and SHARD in said and reader.wait() == -signal.SIGKILL
+
+
+@pytest.mark.parametrize("parent", ["os._exit(0)", "model.close(); os.wait(); os._exit(0)"])
+def test_so_is_a_fork_whose_parent_has_done_with_the_model(cluster, start, held, parent):
+    reader = start(f"""
+earlier.terminate()
+if os.fork():
+    {parent}
+os.closerange(3, 1000)
+print()
+{STUCK["natively"]}
+""")
+    assert reader.stdout.readline() == "\n"
+    fail_the_load(cluster, held)
+    assert "will not come" in reader.stdout.read() and reader.wait() == 0
+
+
+@pytest.mark.parametrize("read", ["shard.read_bytes()", "model.wait()", STUCK["natively"]])
+@pytest.mark.parametrize("start", ["auto"], indirect=True)
+def test_the_timeout_of_an_early_open_bounds_the_whole_load(start, read):
+    reader = start(read, timeout=20)
+    assert "was not ready after" in reader.stdout.read() and reader.wait() != 0
 
 
 def gate_processes(cluster):

@@ -167,6 +167,37 @@ def test_a_version_that_has_no_room_is_taken_once_it_has(cluster, expected):
         traffic.await_version(new)
 
 
+def test_a_refusal_that_names_many_files_still_shows_in_status(cluster, expected):
+    agent = cluster.add_agent()
+    start(agent)
+    tag(cluster, publish(cluster, 4, {f"{it:0200}": b"" for it in range(400)}))
+    wait_until(lambda: is_noted(agent, "needs a restart"))
+
+
+@pytest.mark.parametrize("label", ["prod", "canary"])
+def test_two_followers_on_different_old_versions_make_room_for_each_other(cluster, expected, label):
+    (old, between, new), agent = expected, cluster.add_agent(ram_size=room_for_two(files(1)))
+    tag(cluster, old, label)
+    (_, quick), (_, slow) = start(agent, name=f"m:{label}"), start(agent, "--drain-timeout=300ms")
+    with long_request(cluster, slow):
+        tag(cluster, between, label)
+        wait_until(lambda: ask(quick)[0] == between)
+        for it in label, "prod":
+            tag(cluster, new, it)
+        wait_until(lambda: [new[:14] in (it["note"] or "") for it in servers(agent)] == [True, True])
+    wait_until(lambda: ask(quick) == ask(slow) == (new, expected[new]))
+
+
+def test_an_engine_that_ends_while_a_version_is_staged_finishes_its_requests(cluster, expected):
+    (old, new, _), agent = expected, cluster.add_agent()
+    server, port = start(agent, more=[f"--ending-if={cluster.dir}/ending"])
+    with long_request(cluster, port) as long:
+        (cluster.dir / "ending").touch()
+        tag(cluster, new)
+        wait_until(lambda: server.poll() is not None or is_noted(agent, "shutting down"))
+    assert long.result() == (old, expected[old])
+
+
 def test_a_long_request_puts_the_swap_off(cluster, expected):
     (old, new, _), agent = expected, cluster.add_agent()
     _, port = start(agent, "--drain-timeout=300ms")

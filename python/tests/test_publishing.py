@@ -67,3 +67,9 @@ def test_each_failure_has_its_exception_and_the_commands_words(cluster, step):
         chainload.publish(step, name="m", upload=True)
     with pytest.raises(chainload.BadRequest, match="`nodes` is empty"):
         chainload.prefetch(f"m@{'0' * 64}", socket=cluster.dir / "socket", nodes=[])
+
+
+def test_every_warning_of_the_command_is_logged_as_one(step, caplog):
+    (step / "model.safetensors").write_bytes(b"no header" * 1000)
+    chainload.publish(step, name="m", upload=True)
+    assert any(it.levelname == "WARNING" and "model.safetensors" in it.message for it in caplog.records)

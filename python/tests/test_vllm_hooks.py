@@ -1,6 +1,7 @@
 """The plug-in's hooks, in a stand-in for vLLM. `engines/test_plug_in.py` has them in real ones."""
 
 import json
+import subprocess
 import sys
 from types import SimpleNamespace
 
@@ -10,6 +11,9 @@ from safetensors.numpy import save
 
 import chainload
 import chainload.vllm
+from chainload.vllm import hooks
+from chainload.vllm.adapter_fit import widths_of_part
+from chainload.vllm.one_version import refuse_a_mix
 from chainload.vllm.revision import revision_of
 
 HOOKS = [
@@ -22,6 +26,7 @@ HOOKS = [
     "take_weights_last",
     "read_headers_early",
 ]
+GUARDS = ["name_versions_in_configs", "check_plain_loads", "keep_log_probabilities_apart", "compare_versions"]
 SHARD = save({"w": numpy.zeros(8)})
 
 
@@ -38,12 +43,51 @@ def test_a_hook_that_no_longer_fits_fails_alone(monkeypatch, caplog, tmp_path, b
     (tmp_path / "late.safetensors").symlink_to("nothing")
     installed, arriving = [], [{"model": "m@0", "path": str(tmp_path), "socket": "/nowhere"}]
     monkeypatch.setenv("CHAINLOAD_ARRIVING", json.dumps(arriving))
+    monkeypatch.setattr(hooks, "_unfit_guards", [])
     for name in HOOKS:
         monkeypatch.setattr(chainload.vllm, name, hook(name))
     chainload.vllm.register.__wrapped__()
     assert installed == [name for name in HOOKS if name != broken]
     [warning] = caplog.messages
     assert "renamed" in warning
+    if broken in GUARDS:
+        with pytest.raises(chainload.Error, match="renamed"):
+            hooks.require_guards()
+        monkeypatch.setenv(hooks.WAIVER, "1")
+    hooks.require_guards()
+
+
+def test_only_a_doubt_can_be_waived_and_never_a_mix(monkeypatch):
+    refuse_a_mix({"rank 0": "", "rank 1": ""})
+    refuse_a_mix({"rank 0": "a", "rank 1": "a"})
+    with pytest.raises(chainload.Error, match="rank 1 lacks the plug-in"):
+        refuse_a_mix({"rank 0": "a", "rank 1": ""})
+    monkeypatch.setenv(hooks.WAIVER, "1")
+    refuse_a_mix({"rank 0": "a", "rank 1": ""})
+    with pytest.raises(chainload.Error, match="rank 0 has a, and rank 2 has b"):
+        refuse_a_mix({"rank 0": "a", "rank 1": "", "rank 2": "b"})
+
+
+def test_each_part_of_a_fused_layer_has_its_own_width():
+    assert [widths_of_part([8, 2, 3], it, 3) for it in range(3)] == [{8}, {2}, {3}]
+    assert widths_of_part([8, 2, 3], 0, 1) == {13}
+    assert [widths_of_part([8, 2, 3], it, 2) for it in range(2)] == [{8, 10}, {5, 3}]
+
+
+@pytest.mark.parametrize("inside", ["", "/draft"])
+@pytest.mark.parametrize("flags", [[], ["--early"]], ids=["whole", "gated"])
+def test_a_version_is_known_behind_a_mount(cluster, held, gates, tmp_path, flags, inside):
+    ref = cluster.publish("m", {"config.json": b"{}", "draft/config.json": b"{}", "w.safetensors": SHARD})
+    if not flags:
+        held.release_all()
+    (point := tmp_path / "a model").mkdir()
+    look = f"from chainload.vllm.revision import revision_of; print(revision_of('{point}'))"
+    script = 'mount --bind "$0" "$1" && "$2" -c "$3" && mount -t tmpfs none "$1" && "$2" -c "$3"'
+    command = ["unshare", "-m", "sh", "-c", script, "{}" + inside, point, sys.executable, look]
+    run = cluster.add_agent(store=held.url).spawn(
+        "run", ref, *flags, "--", *command, stdin=subprocess.DEVNULL
+    )
+    assert [run.stdout.readline().strip() for _ in range(2)] == [f"chainload-{ref.partition('@')[2]}", "None"]
 
 
 def test_a_models_revision_names_its_version_by_whatever_path(cluster, held, tmp_path):

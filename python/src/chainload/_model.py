@@ -51,6 +51,11 @@ class Model(Version):
         """A read-only directory of exactly the version's files. Opening one that has not arrived waits."""
         return self._guard.path() if self._guard else self._folder
 
+    def wait_for(self, name: str, timeout: float | None = None) -> Path:
+        """Waits for one file, and returns where it is. Raises `NoSuchFile` if the version has none."""
+        super().wait_for(name, timeout)
+        return self.path / name
+
     def read(self, name: str, start: int, end: int) -> memoryview:
         """Bytes of a file in `path`, or of the part's ranges, with no copy. Any others raise `NotLoaded`."""
         return self._map(name, start, end).toreadonly()

@@ -2,6 +2,7 @@
 
 import logging
 import os
+import re
 import shutil
 import subprocess
 import sysconfig
@@ -14,6 +15,8 @@ from ._progress import Progress
 
 Place = str | os.PathLike[str]
 
+# The command's own, and those of its libraries.
+WARNING = re.compile(r"\s*(warning|error|WARN|ERROR)\b")
 # By the command's exit code.
 ERRORS: dict[int, type[_errors.Error]] = {
     2: _errors.BadRequest,
@@ -33,6 +36,7 @@ def publish(
     base: str | None = None,
     upload: bool = False,
     pack: bool = False,
+    packs_guarded: bool = False,
     include: Iterable[str] = (),
     exclude: Iterable[str] = (),
     chunk_size: int | str | None = None,
@@ -47,7 +51,9 @@ def publish(
     """
     flags = {"name": name, "store": store, "base": base, "upload": upload, "pack": pack}
     files = {"include": listed(include), "exclude": listed(exclude), "allow_incomplete": allow_incomplete}
-    return _run("publish", path, chunk_size=chunk_size, **flags, **files).split()[-1]
+    return _run(
+        "publish", path, chunk_size=chunk_size, packs_guarded=packs_guarded, **flags, **files
+    ).split()[-1]
 
 
 def tag(ref: str, tag: str, *, store: Place | None = None, allow_incomplete: bool = False) -> None:
@@ -105,7 +111,5 @@ def _run(verb: str, *words: Place, **flags: object) -> str:
             error.last = Progress("loading", waiting_for="the fleet")
         raise error
     for line in result.stderr.splitlines():
-        logging.getLogger("chainload").log(
-            logging.WARNING if line.startswith("warning") else logging.INFO, line
-        )
+        logging.getLogger("chainload").log(logging.WARNING if WARNING.match(line) else logging.INFO, line)
     return result.stdout

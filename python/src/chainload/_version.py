@@ -26,6 +26,8 @@ class Version:
 
     ref: str
     """`NAME@DIGEST`."""
+    _deadline: float | None = None
+    """Of the whole load, on the monotonic clock. It bounds each wait that has no timeout of its own."""
 
     def __init__(self, ref: str, path: Path, socket: str, part: Part | None = None) -> None:
         self.ref = ref
@@ -148,6 +150,8 @@ class Version:
         look: Callable[[], object] = lambda: None,
         **request: object,
     ) -> dict[str, Any]:
+        if timeout is None and self._deadline is not None:
+            timeout = max(self._deadline - time.monotonic(), 0)
         return ask(
             self._socket,
             {"model": self.ref, **request},

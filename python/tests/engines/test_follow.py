@@ -61,8 +61,10 @@ def test_a_server_takes_its_weights_last_and_then_swaps_ten_times(gates, cluster
     refs, room = publish(cluster)
     agent = cluster.add_agent(store=held.url, ram_size=room)
     with Server(agent, "m:prod", [*FOLLOW, "--early"], flags=FLAGS) as server:
-        with fresh_starts(cluster, refs) as started:
+        with fresh_starts(cluster, refs[:2]) as started:
             exact, expected = started[refs[0]].log_probabilities(), answers_of(started)
+        with fresh_starts(cluster, refs[2:]) as started:
+            expected |= {ref: it.answer() and ask(it.port)[1] for ref, it in started.items()}
         server.await_warm_up(ranks=1)
         assert not server.is_healthy()
         held.release_all()

@@ -7,15 +7,20 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack, contextmanager
+from importlib import resources
 from urllib.request import urlopen
 
 import pytest
 import torch
 from cases import small, trained, without
+from endpoints import post
 from quantised import FORMATS, quantised
 from safetensors.torch import load, load_file, save
 from server import ENVIRONMENT, OUR_MODULES, RELEASES, Server, reserve_port
-from test_engines import EMBED, ORIGINAL, parse
+from traffic import write
+
+from chainload import Error, TensorPlace
+from chainload.vllm.rehearsal import Rehearsal
 
 pytestmark = pytest.mark.timeout(1800)
 
@@ -79,6 +84,31 @@ def test_each_stage_of_a_pipeline_takes_in_little_more_than_it_reads(cluster, ki
     assert all(read <= it <= 1.1 * read for it, read in zip(taken, reads, strict=True))
 
 
+@pytest.mark.short
+def test_two_ranks_answer_as_a_plain_start_and_see_every_files_name(cluster):
+    """Beside a file of this name, vLLM takes Mistral's tokenizer, and not the usual one."""
+    tekken = json.loads((resources.files("mistral_common") / "data/tekken_240718.json").read_text())
+    tekken["vocab"] = tekken["vocab"][:256]
+    tekken["config"] |= {"default_vocab_size": 1256, "num_vocab_tokens": 256}
+    files = trained(small("mistral", vocab_size=1256, sliding_window=None), 1)
+    files |= {
+        "tekken.json": json.dumps(tekken).encode(),
+        "consolidated.safetensors": save({"w": torch.ones(1)}),
+    }
+    ref, agent = cluster.index(write(cluster, "m", files), "--include=*"), cluster.add_agent()
+    flags = ["--tensor-parallel-size=2", "--load-format=hf"]
+    with Server(agent, ref, SPLIT, flags=flags) as split, Server(agent, ref, flags=flags) as plain:
+        assert split.log_probabilities() == plain.log_probabilities()
+        question = {"prompt": "Hello"}
+        assert post(split.port, "/tokenize", question) == post(plain.port, "/tokenize", question)
+
+
+def test_a_tokenizers_file_that_would_look_absent_is_refused(cluster):
+    ref = cluster.publish("m", small("llama") | {"tokenizer.model.bin": bytes(100_000)})
+    with Server(cluster.add_agent(), ref, SPLIT) as server:
+        assert "tokenizer.model.bin counts as weights" in server.await_failure()
+
+
 def test_each_rank_has_its_own_experts_and_takes_in_little_more(cluster, tmp_path):
     files = trained(small("qwen3_moe", "60MB", num_experts=16, moe_intermediate_size=4096), 1)
     variables = OUR_MODULES | {"PARAMETERS_DIR": str(tmp_path)}
@@ -119,6 +149,8 @@ def test_a_withheld_tensor_is_refused_in_a_part_too(cluster):
 
 
 def test_an_embedder_keeps_the_layer_that_lies_beside_its_shards(cluster):
+    from test_engines import EMBED, ORIGINAL, parse
+
     files = {str(it.relative_to(ORIGINAL)): it.read_bytes() for it in ORIGINAL.rglob("*") if it.is_file()}
     modules = json.loads(files["modules.json"])
     modules.insert(2, {"path": "2_Dense", "type": "sentence_transformers.models.Dense"})
@@ -168,3 +200,9 @@ print(kept.tolist())
 """
     result = subprocess.run([sys.executable, "-c", program], stdout=subprocess.PIPE, text=True)
     assert (result.returncode, result.stdout) == (-signal.SIGSEGV, "rehearsed\n")
+
+
+def test_nor_does_a_copy_of_one():
+    rehearsal, kept = Rehearsal({"f": 8}, 0), []
+    with pytest.raises(Error, match="keeps a copy of w"), rehearsal.of(torch.nn.Linear(1, 1)):
+        kept.append(rehearsal.stand_in(TensorPlace("w", "F32", (2,), "f", 0, 8)).double() * 2)

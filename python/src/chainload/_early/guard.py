@@ -2,6 +2,7 @@
 
 import os
 import sys
+import time
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
@@ -24,6 +25,8 @@ class Guard:
     def __init__(self, version: Version, ready: dict[str, Any], early: bool, timeout: float | None) -> None:
         """`ready` is the agent's reply."""
         self._version = version
+        if early and timeout is not None:
+            version._deadline = time.monotonic() + timeout
         found = self._watch(ready["gate"], timeout) if ready.get("gate") else None
         if ready.get("spread") and found != GATED:
             cause = found or ready.get("no_gate") or UNSEEN

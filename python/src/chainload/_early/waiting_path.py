@@ -1,9 +1,8 @@
-"""With no gate, a late file looks absent. So nobody learns a path until all that it may name has arrived."""
+"""With no gate, a late file looks absent. So nobody learns a path until the whole version has arrived."""
 
 from __future__ import annotations
 
 import os
-import re
 from pathlib import Path, PosixPath
 from typing import Any
 
@@ -12,7 +11,6 @@ from .._version import Version
 
 # These concern only the path's own file or folder. Any other, such as `parent`, may lead to the rest.
 OWN = {"exists", "is_dir", "is_file", "name", "open", "read_bytes", "read_text", "stat", "suffix"}
-WILDCARD = re.compile(r"[*?[{%]")
 
 
 class WaitingPath(PosixPath):
@@ -36,7 +34,8 @@ class WaitingPath(PosixPath):
     __truediv__ = joinpath
 
     def __fspath__(self) -> str:
-        _wait_under(self._version, self._plain)
+        """Whoever has the text can cut it, and look beside the file."""
+        _wait_under(self._version, self._version._folder)
         return str(self._plain)
 
     __str__ = __fspath__
@@ -52,14 +51,10 @@ class WaitingPath(PosixPath):
 
 
 def _wait_under(version: Version, path: Path) -> None:
-    """A path that is no file may be a folder, a pattern, or the start of several files' names."""
-    place = os.path.normpath(path)
-    inside = os.path.relpath(place, version._folder)
-    start = "" if inside.split("/")[0] in (".", "..") else WILDCARD.split(inside)[0]
-    start += "/" if start == inside and os.path.isdir(place) else ""
+    inside = Path(os.path.relpath(path, version._folder))
     try:
-        for name in [] if os.path.isfile(place) else version.names():
-            if name.startswith(start):
+        for name in [] if os.path.isfile(path) else version.names():
+            if Path(name).is_relative_to(inside) or ".." in inside.parts:
                 version.wait_for(name)
     except Error as cause:
         raise WeightsLost(str(cause)) from cause

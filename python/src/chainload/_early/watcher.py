@@ -5,6 +5,7 @@ code may hold the interpreter's lock while it waits.
 """
 
 import json
+import mmap
 import os
 import select
 import signal
@@ -13,6 +14,7 @@ import subprocess
 import sys
 import threading
 import time
+import uuid
 from contextlib import suppress
 from pathlib import Path
 
@@ -23,54 +25,103 @@ from .._version import Version
 LOOK_SECONDS = 0.1
 # The gate answers all but a late file's `open` in microseconds.
 STUCK_LOOKS = 20
+# A search for forks reads the mappings of every process.
+BETWEEN_SEARCHES_SECONDS = 2
+CLOSED = b"\1"
 PROGRAM = f"import sys; sys.path.append(sys.argv[1]); from {__name__} import watch; watch(*sys.argv[2:])"
+
+# An engine may keep only the path, and let the `Model` be collected.
+_badges: list[mmap.mmap] = []
 
 
 class Watcher:
-    """It ends by itself with the reader, or once the reader no longer depends on the gate."""
+    """It ends by itself with the reader and its forks, or once they no longer depend on the gate."""
 
     def __init__(self, version: Version, fifo: int, copy: str) -> None:
         """`copy` names the FIFO's folder, and so the gate's mount point."""
         self._reader = os.getpid()
-        words = [Path(__file__).parents[2], self._reader, version.ref, version._folder, version._socket]
-        self._process = subprocess.Popen(
-            [
-                sys.executable,
-                "-ISBc",
-                PROGRAM,
-                *map(str, [*words, json.dumps(version._part), copy, *_mounts_of(copy)]),
-            ],
-            stdin=fifo,
-            stdout=subprocess.DEVNULL,
-            cwd="/",
-            start_new_session=True,
-        )
+        # Every fork has this mapping, also a daemon that has left its parent and closed all descriptors.
+        self._name = f"chainload-reader-{uuid.uuid4()}"
+        with open(os.memfd_create(self._name), "wb") as badge:
+            badge.truncate(1)
+            self._badge = mmap.mmap(badge.fileno(), 1)
+            _badges.append(self._badge)
+            words = [Path(__file__).parents[2], self._reader, version.ref, version._folder, version._socket]
+            words += [json.dumps([version._part, version._deadline]), copy, *_mounts_of(copy)]
+            self._process = subprocess.Popen(
+                [sys.executable, "-ISBc", PROGRAM, *map(str, words)],
+                stdin=fifo,
+                stdout=badge,
+                cwd="/",
+                start_new_session=True,
+            )
 
     def stop(self) -> None:
-        if os.getpid() == self._reader:
+        """This process reads no more. Its forks may."""
+        try:
+            _badges.remove(self._badge)
+        except ValueError:
+            return
+        with self._badge:
+            if os.getpid() == self._reader:
+                self._badge[:] = CLOSED
+        if os.getpid() == self._reader and not _Readers(self._reader, self._name).forks():
             self._process.kill()
             self._process.wait()
 
 
-def watch(pid: str, ref: str, folder: str, socket: str, part: str, copy: str, *devices: str) -> None:
-    """Standard input is the gate's FIFO, which has a writer for as long as the gate lives."""
-    gate = set(map(int, devices))
-    reader, version, failures = int(pid), Version(ref, Path(folder), socket, json.loads(part)), list[Error]()
-    threading.Thread(target=_await_failure, args=[reader, version, failures], daemon=True).start()
+class _Readers:
+    """The process that opened the version, its forks, and all that those have started."""
+
+    def __init__(self, opener: int, badge: str) -> None:
+        self.opener, self._badge = opener, badge.encode()
+        self._forks, self._due = list[int](), 0.0
+
+    def has_opener(self) -> bool:
+        return os.getppid() == self.opener and os.pread(1, 1, 0) != CLOSED
+
+    def all(self) -> set[int]:
+        if time.monotonic() >= self._due or not (self._forks or self.has_opener()):
+            # Twice, since a search misses a process that forks and exits meanwhile.
+            self._forks = self.forks() or self.forks()
+            self._due = time.monotonic() + BETWEEN_SEARCHES_SECONDS
+        return {it for pid in self._forks + [self.opener] * self.has_opener() for it in _family(pid)}
+
+    def forks(self) -> list[int]:
+        found = []
+        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+            with suppress(OSError):
+                if pid != self.opener and self._badge in Path(f"/proc/{pid}/maps").read_bytes():
+                    found.append(pid)
+        return found
+
+    def kill(self, cause: str) -> None:
+        self._due = 0
+        for pid in self.all():
+            with suppress(OSError):
+                os.kill(pid, signal.SIGKILL)
+        print(f"chainload: killed process {self.opener} and its workers: {cause}", file=sys.stderr)
+
+
+def watch(pid: str, ref: str, folder: str, socket: str, load: str, copy: str, *devices: str) -> None:
+    """Its input is the gate's FIFO, which has a writer while the gate lives. Its output is the badge."""
+    gate, (part, deadline), failures = set(map(int, devices)), json.loads(load), list[Error]()
+    readers = _Readers(int(pid), os.readlink("/proc/self/fd/1"))
+    version = Version(ref, Path(folder), socket, part)
+    version._deadline = deadline
+    threading.Thread(target=_await_failure, args=[readers, version, failures], daemon=True).start()
     while True:
         has_gate_ended = bool(select.select([0], [], [], LOOK_SECONDS)[0])
         # A gate that has been unmounted lives on for as long as a file is open.
         mounts = _mounts_of(copy)
-        if (
-            os.getppid() != reader
-            or is_bypassed(0)
-            and not any(_is_inside(it, gate) for it in _family(reader))
-        ):
+        if not (readers.has_opener() or readers.all()):
+            return
+        if is_bypassed(0) and not any(_is_inside(it, gate) for it in readers.all()):
             return
         if has_gate_ended or not mounts:
-            return _kill(reader, f"the gate of {ref} is gone, so its files would look absent")
+            return readers.kill(f"the gate of {ref} is gone, so its files would look absent")
         if failures:
-            return _kill(reader, f"it waits for a file of {ref} that will not come: {failures[0]}")
+            return readers.kill(f"it waits for a file of {ref} that will not come: {failures[0]}")
 
 
 def _mounts_of(copy: str) -> set[int]:
@@ -91,12 +142,13 @@ def _is_inside(pid: int, devices: set[int]) -> bool:
     return False
 
 
-def _await_failure(reader: int, version: Version, failures: list[Error]) -> None:
+def _await_failure(readers: _Readers, version: Version, failures: list[Error]) -> None:
     """The program may have begun another attempt. So a failure counts only if we asked while it was stuck."""
 
     def is_waiting() -> bool:
         time.sleep(LOOK_SECONDS)
-        return any(map(_waits_in_fuse, _family(reader)))
+        # Some kernels do not tell where a process waits.
+        return not os.path.exists("/proc/self/wchan") or any(map(_waits_in_fuse, readers.all()))
 
     was_stuck = False
     while True:
@@ -108,13 +160,6 @@ def _await_failure(reader: int, version: Version, failures: list[Error]) -> None
         was_stuck = False
         while not was_stuck:
             was_stuck = all(is_waiting() for _ in range(STUCK_LOOKS))
-
-
-def _kill(reader: int, cause: str) -> None:
-    for pid in _family(reader):
-        with suppress(OSError):
-            os.kill(pid, signal.SIGKILL)
-    print(f"chainload: killed process {reader} and its workers: {cause}", file=sys.stderr)
 
 
 def _family(pid: int) -> list[int]:

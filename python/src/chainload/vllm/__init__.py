@@ -6,19 +6,21 @@ Importing this package does not import vLLM.
 import functools
 import logging
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager
 
 from .._errors import Error
 from .._version import Version, inherited
 from . import launch, split
 from .cache_key import share_between_versions
+from .ending import fail_with_the_workers
 from .entrance import guard_entrance
 from .front_end import ask_before_listening
 from .headers import read_headers_early
+from .hooks import or_else
+from .kv_cache import zero_blocks_that_change_hands
 from .live_swap import Engine, SwapFailed, SwapRefused, swap
 from .marks import check_plain_loads
-from .one_version import compare_versions
+from .one_endpoint import compare_engines
+from .one_version import compare_ranks
 from .revision import name_versions_in_configs
 from .sampler import keep_log_probabilities_apart
 from .swap_worker import teach_workers
@@ -34,35 +36,40 @@ def register() -> None:
     """vLLM calls this in each of its processes, before it looks at the model."""
     if launch.VARIABLE in os.environ:
         guard_entrance()
+        zero_blocks_that_change_hands()
+        fail_with_the_workers()
     # Under --split, `run --early` has no weights to start ahead of.
     versions = [] if split.VARIABLE in os.environ else inherited()
-    with _or_else("`vllm preload` cannot tell versions apart; give each its own --weight-cache-socket-dir"):
+    with or_else("`vllm preload` cannot tell versions apart", is_guard=True):
         name_versions_in_configs()
-    with _or_else("a compile cache serves only the version that built it"):
+    with or_else("a compile cache serves only the version that built it"):
         share_between_versions(versions[0] if versions else None)
-    with _or_else("live swaps and --adapters are refused"):
+    with or_else("live swaps and --adapters are refused"):
         teach_workers()
-    with _or_else("a checkpoint that lacks a tensor may be served"):
+    with or_else("a checkpoint that lacks a tensor may be served", is_guard=True):
         check_plain_loads()
-    with _or_else("a request that scores given tokens may change the others in its batch"):
+    with or_else("a request that scores given tokens may change the others in its batch", is_guard=True):
         keep_log_probabilities_apart()
+    with or_else("the ranks of a replica may serve a mix of versions", is_guard=True):
+        compare_versions()
     if split.VARIABLE in os.environ:
         split.load_only_what_is_read()
-        compare_versions()
-    else:
-        with _or_else("the ranks of a replica may serve a mix of versions"):
-            compare_versions()
     if versions:
-        with _or_else("the weights come before the warm-up"):
+        with or_else("the weights come before the warm-up"):
             take_weights_last(versions[0])
-            with _or_else("the server finishes its own start only after the last weights"):
+            with or_else("the server finishes its own start only after the last weights"):
                 ask_before_listening()
     if arriving := list(filter(_is_arriving, versions)):
-        with _or_else("it may wait for the weights early in its boot"):
+        with or_else("it may wait for the weights early in its boot"):
             read_headers_early(arriving)
             log.info("Chainload: starting before the weights have arrived")
     elif versions:
         log.info("Chainload: the weights have arrived already")
+
+
+def compare_versions() -> None:
+    compare_ranks()
+    compare_engines()
 
 
 def _is_arriving(version: Version) -> bool:
@@ -70,12 +77,3 @@ def _is_arriving(version: Version) -> bool:
         return not all(map(version.has_arrived, version.names()))
     except Error:  # A process may inherit the variable without the directory.
         return False
-
-
-@contextmanager
-def _or_else(cost: str) -> Iterator[None]:
-    """vLLM's insides change with each release. A hook that no longer fits must not take the others along."""
-    try:
-        yield
-    except Exception as error:
-        log.warning("Chainload does not know a part of this vLLM (%r), so %s", error, cost)

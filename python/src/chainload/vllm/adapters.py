@@ -8,6 +8,7 @@ import asyncio
 import json
 import re
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from contextvars import ContextVar
@@ -19,12 +20,14 @@ from pathlib import Path
 from typing import Any
 
 from .._agent import ask
-from .._client import open
+from .._client import _countdown, open
 from .._errors import BadRequest, Error, NoSuchFile, UnknownVersion
 from .._model import Model
 from . import launch
+from .adapter_fit import Misfit
 from .entrance import check_request
 from .middleware import Message, Middleware, Receive, Send, greet_workers, log
+from .missing import some_of
 from .revision import revision_of
 
 EXACT = re.compile(r"([\w./-]{1,128})@[0-9a-f]{64}", re.ASCII)
@@ -32,7 +35,7 @@ DIGEST = re.compile(r"[0-9a-f]{64}")
 IN_HUB_CACHE = re.compile(r"models--([^/]+)/snapshots/[^/]+$")
 SAGEMAKER_HEADER = b"x-amzn-sagemaker-adapter-identifier"
 SETTINGS_FILE = "adapter_config.json"
-# For each step of a load. It outlasts a restart of the agent.
+# For a whole load, with its wait for a thread. It outlasts a restart of the agent.
 LOAD_SECONDS = 60
 # More wait their turn, and take none of the threads that vLLM's own requests need.
 LOADS_AT_ONCE = 16
@@ -49,8 +52,6 @@ _request: ContextVar[_Request] = ContextVar("request")
 
 
 class Adapters(Middleware):
-    """It is vLLM's `LoRAResolver` too."""
-
     flag = "--adapters"
 
     async def start(self, state: Any) -> None:
@@ -73,8 +74,8 @@ class Adapters(Middleware):
         self._users = Counter[str]()
         self._tasks: set[asyncio.Task[Any]] = set()
         self._threads = ThreadPoolExecutor(LOADS_AT_ONCE)
-        self._models.lora_resolvers.insert(0, self)
-        self._ask_resolvers_for_our_names()
+        self._loads: dict[str, asyncio.Task[Any]] = {}
+        self._load_what_requests_name()
 
     async def handle(self, scope: Message, receive: Receive, send: Send) -> None:
         async def receive_and_note() -> Message:
@@ -105,27 +106,35 @@ class Adapters(Middleware):
             if asked != adapter and not self._models.is_base_model(asked):
                 raise VLLMValidationError(f"`{asked}` is not the model that would answer this request.")
 
-    async def resolve_lora(self, base_model_name: str, lora_name: str) -> Any:
+    async def _load(self, ref: str) -> Any:
+        """Returns vLLM's record of the adapter, or its reply to a request for an unknown one."""
+        try:
+            if ref not in self._models.lora_requests:
+                if ref not in self._leases:
+                    asking = self._threads.submit(lease_adapter, ref, self._launch, _countdown(LOAD_SECONDS))
+                    if found := await asyncio.wrap_future(asking):
+                        self._leases[ref] = found
+                if ref in self._leases:
+                    self._models.lora_requests[ref] = await self._add(ref, self._leases[ref].path)
+            return await self._models.resolve_lora(ref)
+        finally:
+            del self._loads[ref]
+            self._end_use(ref)
+
+    async def _add(self, ref: str, folder: Path) -> Any:
         from vllm.lora.request import LoRARequest
 
-        if not is_allowed(lora_name, self._launch.adapters):
-            return None
-        if lora_name not in self._leases:
-            found = await asyncio.wrap_future(self._threads.submit(lease_adapter, lora_name, self._launch))
-            if not found:
-                return None
-            self._leases[lora_name] = found
-        path = str(self._leases[lora_name].path)
-        if doubt := doubt_of_base(Path(path), self._base_names, self._revision):
-            raise _Misfit(doubt)
-        for layers in await self._engine.collective_rpc("chainload_misfits", kwargs={"path": path}):
-            if layers:
-                raise _Misfit(f"it does not fit this model ({layers[0]})")
-        # vLLM gives it its real number.
-        return LoRARequest(lora_name=lora_name, lora_int_id=1, lora_path=path)
+        if doubt := doubt_of_base(folder, self._base_names, self._revision):
+            raise Misfit(doubt)
+        number = self._models.lora_id_counter.inc(1)
+        adapter = {"name": ref, "number": number, "path": str(folder)}
+        if misfit := misfit_in(await self._engine.collective_rpc("chainload_add_adapter", kwargs=adapter)):
+            await self._engine.remove_lora(number)
+            raise Misfit(f"it does not fit this model ({misfit})")
+        return LoRARequest(lora_name=ref, lora_int_id=number, lora_path=str(folder))
 
-    def _ask_resolvers_for_our_names(self) -> None:
-        """vLLM does so only under VLLM_ALLOW_RUNTIME_LORA_UPDATING, which also lets clients load any path."""
+    def _load_what_requests_name(self) -> None:
+        """vLLM's resolvers need VLLM_ALLOW_RUNTIME_LORA_UPDATING, which also lets clients load any path."""
         from vllm.entrypoints.serve.engine.serving import BaseServing
 
         check = BaseServing._check_model
@@ -142,7 +151,7 @@ class Adapters(Middleware):
                 except Error as cause:
                     log.warning("Chainload: cannot load the adapter %s: %s", ref, cause)
                     words = f"The adapter `{ref}` cannot be loaded; the server's log says why."
-                    if isinstance(cause, _Misfit):
+                    if isinstance(cause, Misfit):
                         return serving.create_error_response(words)
                     return serving.create_error_response(words, "Unavailable", HTTPStatus.SERVICE_UNAVAILABLE)
             return await check(serving, request)
@@ -152,10 +161,11 @@ class Adapters(Middleware):
     async def _use(self, ref: str) -> Any:
         # The request is one user. The load is another, since it goes on if the client leaves.
         _request.get().used.append(ref)
-        self._users[ref] += 2
-        load = self._spawn(self._models.resolve_lora(ref))
-        load.add_done_callback(lambda _: self._end_use(ref))
-        return await asyncio.shield(load)
+        self._users[ref] += 1
+        if ref not in self._loads:
+            self._users[ref] += 1
+            self._loads[ref] = self._spawn(self._load(ref))
+        return await asyncio.shield(self._loads[ref])
 
     def _end_use(self, ref: str) -> None:
         self._users[ref] -= 1
@@ -183,8 +193,13 @@ class Adapters(Middleware):
         return task
 
 
-class _Misfit(Error):
-    pass
+def misfit_in(replies: list[dict[str, Any]]) -> str | None:
+    """Each of an adapter's layers needs a worker that takes it. In a pipeline, no worker takes them all."""
+    if failures := [it["failure"] for it in replies if "failure" in it]:
+        return str(failures[0])
+    layers = [layer for it in replies for layer in it["layers"].items()]
+    left_out = {name for name, _ in layers} - {name for name, is_taken in layers if is_taken}
+    return f"this server takes no adapter for {some_of(sorted(left_out))}" if left_out else None
 
 
 def is_allowed(ref: str, patterns: list[str]) -> bool:
@@ -215,12 +230,14 @@ def _is_named(base: str, name: str) -> bool:
     return base.casefold() == name.casefold()
 
 
-def lease_adapter(ref: str, settings: launch.Launch) -> Model | None:
+def lease_adapter(
+    ref: str, settings: launch.Launch, time_left: Callable[[], float | None] = lambda: LOAD_SECONDS
+) -> Model | None:
     """`None`, with nothing loaded, unless it is an adapter that was published under this name."""
     socket = settings.first._socket
 
     def confirm(event: str, **request: object) -> None:
-        ask(socket, {"model": ref, **request}, event, lambda *_: None, subject=ref, timeout=LOAD_SECONDS)
+        ask(socket, {"model": ref, **request}, event, lambda *_: None, subject=ref, timeout=time_left())
 
     try:
         confirm("done", op="published")
@@ -228,7 +245,7 @@ def lease_adapter(ref: str, settings: launch.Launch) -> Model | None:
     except (BadRequest, NoSuchFile, UnknownVersion) as cause:
         log.info("Chainload: a request names no adapter: %s", cause)
         return None
-    return open(ref, socket=socket, tier=settings.tier, wait_for_room=False, timeout=LOAD_SECONDS)
+    return open(ref, socket=socket, tier=settings.tier, wait_for_room=False, timeout=time_left())
 
 
 def _refuse_unless_fit(config: Any) -> None:

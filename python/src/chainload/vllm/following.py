@@ -8,15 +8,18 @@ import asyncio
 import math
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
 from .._errors import Error
 from . import launch
+from .ending import note_leases
 from .liaison import Liaison
 from .live_swap import refuse_unproven
 from .middleware import Message, Middleware, Receive, Send, greet_workers, log, stop_server
-from .staging import FAILED, READY, REFUSED
+from .staging import CROWDED, FAILED, READY, REFUSED
+from .standoff import NO_ROOM, meeting_points
 from .turnstile import Turnstile
 
 HEADER = b"x-model-version"
@@ -115,24 +118,42 @@ class Follower(Middleware):
         while self._liaison.wanted == ref:
             try:
                 if time.monotonic() >= due and await self._is_staged(ref):
-                    if await self._swap_once_drained(ref):
+                    if await self._swap_once_drained(ref, wanted=ref):
                         return
                     due = time.monotonic() + REST_PER_DRAIN * self._launch.drain_seconds
                     self._tell(f"{_short(ref)} is put off, since requests outlast --drain-timeout")
             except _NotStaged as failure:
                 self._turnstile.reopen()
-                await self._unstage()
-                due = time.monotonic() + (math.inf if failure.is_final else retry_seconds)
-                retry_seconds = min(2 * retry_seconds, LONGEST_RETRY_SECONDS)
-                note = str(failure) if failure.is_final else f"staging {ref}; a try has failed: {failure}"
+                is_final = failure.state == REFUSED
+                why = NO_ROOM if failure.state == CROWDED else "a try has failed"
+                note = str(failure) if is_final else f"staging {ref}; {why}: {failure}"
                 self._tell(note.replace(ref, _short(ref)))
+                if failure.state == CROWDED and await self._join_other_followers(ref):
+                    retry_seconds = FIRST_RETRY_SECONDS
+                await self._unstage()
+                due = time.monotonic() + (math.inf if is_final else retry_seconds)
+                retry_seconds = min(2 * retry_seconds, LONGEST_RETRY_SECONDS)
             await asyncio.sleep(BETWEEN_LOOKS_SECONDS)
 
-    async def _swap_once_drained(self, ref: str) -> bool:
+    async def _join_other_followers(self, wanted: str) -> bool:
+        """Swaps to a version that they hold, if that is our part in making room."""
+        followers = await asyncio.to_thread(self._liaison.followers)
+        for ref in meeting_points(self._launch.tag, self._serving, followers):
+            # One that is held only on other nodes has no room here either.
+            with suppress(_NotStaged):
+                while self._liaison.wanted == wanted and not await self._is_staged(ref):
+                    await asyncio.sleep(BETWEEN_LOOKS_SECONDS)
+                await self._swap_once_drained(ref, wanted)
+                self._tell(self._note)
+                return self._serving == ref
+            self._turnstile.reopen()
+        return False
+
+    async def _swap_once_drained(self, ref: str, wanted: str) -> bool:
         """False if it must be tried again. No request is ever cut short for it."""
         began = time.monotonic()
         is_drained = await self._turnstile.drain(self._launch.drain_seconds)
-        if is_drained and self._liaison.wanted == ref and await self._is_staged(ref):
+        if is_drained and self._liaison.wanted == wanted and await self._is_staged(ref):
             drain = time.monotonic() - began
             await self._load(ref)
             self._before, self._serving = self._serving, ref
@@ -145,18 +166,25 @@ class Follower(Middleware):
         # All that is left to abort has lost its client. This empties the prefix cache too.
         await asyncio.wait_for(self._engine.pause_generation(mode="abort", clear_cache=True), STEP_SECONDS)
         await self._call("chainload_load_staged", ref=ref)
-        await self._call("chainload_advance", ref=ref)
+        note_leases(list(filter(None, await self._call("chainload_advance", ref=ref))))
         await asyncio.wait_for(self._engine.resume_generation(), STEP_SECONDS)
 
     async def _is_staged(self, ref: str) -> bool:
-        answers = dict(await self._call("chainload_stage", ref=ref))
-        for state in REFUSED, FAILED:
+        try:
+            answers = dict(await self._call("chainload_stage", ref=ref))
+        except asyncio.TimeoutError:
+            raise
+        except Exception as cause:
+            # It has touched no weights. An engine that is ending its last requests takes no more calls.
+            raise _NotStaged(repr(cause), FAILED) from cause
+        for state in REFUSED, FAILED, CROWDED:
             if state in answers:
-                raise _NotStaged(answers[state], is_final=state == REFUSED)
+                raise _NotStaged(answers[state], state)
         return list(answers) == [READY]
 
     async def _unstage(self) -> None:
-        await self._call("chainload_stage", ref=self._serving)
+        with suppress(_NotStaged):
+            await self._is_staged(self._serving)
 
     async def _call(self, step: str, **arguments: str) -> list[Any]:
         return list(await asyncio.wait_for(self._engine.collective_rpc(step, kwargs=arguments), STEP_SECONDS))
@@ -169,9 +197,9 @@ class Follower(Middleware):
 
 
 class _NotStaged(Error):
-    def __init__(self, cause: str, is_final: bool) -> None:
+    def __init__(self, cause: str, state: str) -> None:
         super().__init__(cause)
-        self.is_final = is_final
+        self.state = state
 
 
 def _short(ref: str) -> str:

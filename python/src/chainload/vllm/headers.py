@@ -1,13 +1,13 @@
 """Gives vLLM each shard's header from the manifest. Opening the shard would hold up its boot."""
 
 import os
-import sys
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 from .._errors import Error
 from .._version import Version
+from .hooks import replace_everywhere
 
 
 def read_headers_early(versions: list[Version]) -> None:
@@ -21,8 +21,4 @@ def read_headers_early(versions: list[Version]) -> None:
                 return version.header(str(shard.relative_to(version.path.resolve())))
         return original(path)
 
-    # In its own module, and in each that has already imported it by name.
-    name = original.__name__
-    for module in list(sys.modules.values()):
-        if getattr(module, "__dict__", {}).get(name) is original:
-            setattr(module, name, header)
+    replace_everywhere(original, header)

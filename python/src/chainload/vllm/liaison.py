@@ -3,7 +3,9 @@
 import threading
 import time
 from contextlib import closing, suppress
+from typing import Any
 
+from .._agent import ask
 from .._client import resolve
 from .._connection import AgentGone, Connection
 from .._errors import Error
@@ -13,6 +15,8 @@ from .launch import Launch
 RESOLVE_SECONDS = 25
 # The agent hangs up after 30 s of silence, and one that has restarted hears of us only with the next report.
 BETWEEN_REPORTS_SECONDS = 2
+# The agent refuses a long report, and the server would then vanish from `status`.
+MOST_NOTE_CHARACTERS = 1000
 
 
 class Liaison:
@@ -30,9 +34,20 @@ class Liaison:
 
     def report(self, model: str, before: str | None, note: str | None) -> None:
         """For `chainload status`."""
+        note = note and note[:MOST_NOTE_CHARACTERS].encode(errors="replace").decode()
         if (report := {"model": model, "before": before, "note": note}) != self._report:
             self._report = report
             self._news.set()
+
+    def followers(self) -> list[dict[str, Any]]:
+        """Those of the fleet, as far as the agent can tell: a replica reports only to its first node."""
+        with suppress(Error, OSError):
+            socket, request = self._launch.first._socket, dict[str, object](op="status")
+            fleet = ask(
+                socket, request, "status", lambda _, it: it, subject="status", timeout=RESOLVE_SECONDS
+            )
+            return [server for node in fleet["nodes"] for server in node.get("servers", [])]
+        return []
 
     def _read_tag(self) -> None:
         tag, socket = self._launch.tag, self._launch.first._socket

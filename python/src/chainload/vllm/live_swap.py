@@ -8,6 +8,7 @@ from .._errors import Error
 from .._model import Model
 from .._version import Version
 from .differences import differences
+from .missing import some_of
 from .traits import PROVEN
 
 
@@ -63,7 +64,7 @@ def swap(engine: Engine, old: Version, ref: str, *, timeout: float | None = None
 
 
 def refuse_unless_alike(old: Version, new: Version) -> None:
-    if changed := ", ".join(differences(old, new)):
+    if changed := some_of(differences(old, new)):
         raise SwapRefused(f"{new.ref} needs a restart: more than its weights' values differ ({changed})")
 
 

@@ -13,6 +13,7 @@ from functools import partial
 from typing import Any
 from unittest.mock import patch
 
+from .kv_cache import zero_all_blocks
 from .missing import WeightsMissing, some_of
 from .revision import revision_of
 
@@ -36,6 +37,7 @@ def load_into(worker: Any, weights_path: str) -> None:
         audited(model),
     ):
         worker.reload_weights(weights_path=weights_path)
+    zero_all_blocks(worker)
     # vLLM forgets it in a reload.
     config.model_config.revision = revision_of(weights_path)
     if moved := sorted(name for name, _ in before - _addresses(model)):

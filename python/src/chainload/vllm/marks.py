@@ -11,6 +11,7 @@ from contextlib import nullcontext
 from typing import Any
 
 from .gaps import refuse_gaps
+from .hooks import cannot_check
 from .loading import is_padded
 from .order import or_doubt
 from .revision import revision_of
@@ -21,6 +22,8 @@ MARK = 0x0001_0003_0002_0005
 MARKS_PER_PARAMETER = 8192
 # Other parameters, such as the scales of activations and the biases of experts, may have defaults.
 ALWAYS_STORED = re.compile(r"bias|(w13_|w2_)?(q?weight(_packed|_scale_inv)?|scales)")
+# These too, if they have a value for each channel or group. A fused layer may store only one of its single ones.
+STORED_BY_CHANNEL = "weight_scale", "weight_zero_point"
 
 
 def check_plain_loads() -> None:
@@ -38,11 +41,10 @@ def check_plain_loads() -> None:
     def load_weights(loader: Any, model: Any, model_config: Any) -> None:
         marks = _Marks(model)
         # A draft gets layers from its main model later on, and one that is broken changes no answer.
-        is_judged = (
-            revision_of(model_config.model)
-            and model_config.runner_type != "draft"
-            and not or_doubt(marks.put)
-        )
+        is_judged = revision_of(model_config.model) and model_config.runner_type != "draft"
+        if is_judged and (doubt := or_doubt(marks.put)):
+            cannot_check(f"{doubt}, so a checkpoint that lacks a tensor may be served")
+            is_judged = False
         load(loader, model, model_config)
         if is_judged:
             refuse_gaps(model, model_config, marks.take_back())
@@ -94,7 +96,9 @@ def _always_stored(layer: Any, prefix: str = "") -> Iterator[tuple[str, Any]]:
     from .defaults import has_defaults
 
     for name, it in layer.named_parameters(recurse=False):
-        if not ALWAYS_STORED.fullmatch(name) or has_defaults(it):
+        # A scale's first value only stands in for the checkpoint's.
+        is_scale = name in STORED_BY_CHANNEL and hasattr(it, "output_dim")
+        if not is_scale and (not ALWAYS_STORED.fullmatch(name) or has_defaults(it)):
             continue
         if isinstance(layer, VocabParallelEmbedding):
             if getattr(it, "output_dim", None) == 0 != getattr(it, "packed_dim", None):

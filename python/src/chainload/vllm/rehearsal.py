@@ -3,11 +3,13 @@
 Only the model's own code knows which layers, experts and slices are its rank's. The model is not written to.
 """
 
+import gc
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
 from itertools import chain
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import torch
 from torch.utils._mode_utils import no_dispatch
@@ -33,6 +35,8 @@ class Rehearsal(TorchDispatchMode):  # type: ignore[misc]
         self._places: dict[int, TensorPlace] = {}
         self._parameters: dict[int, str] = {}
         self._last_filled = 0
+        # The storages that were computed from zeros, and the tensor that each began with.
+        self._copies: WeakKeyDictionary[Any, str] = WeakKeyDictionary()
 
     def stand_in(self, place: TensorPlace) -> Any:
         with no_dispatch():
@@ -54,6 +58,10 @@ class Rehearsal(TorchDispatchMode):  # type: ignore[misc]
             make_unreadable(addresses)
         if changed := before ^ _outline(model):
             raise Error(f"its load replaces {min(changed)[0]}")
+        if self._copies:
+            gc.collect()
+        if kept := list(self._copies.values()):
+            raise Error(f"its load keeps a copy of {min(kept)}")
 
     def __torch_dispatch__(self, op: Any, _: object, args: Any = (), kwargs: Any = None) -> Any:
         if op.is_view:
@@ -70,9 +78,18 @@ class Rehearsal(TorchDispatchMode):  # type: ignore[misc]
                 if op._schema.is_mutable or (tensor.numel() > 1 and address != self._last_filled):
                     raise Error(f"its load computes with {self._parameters[address]}")
         if not fills_model:
-            return op(*args, **kwargs or {})
+            result = op(*args, **kwargs or {})
+            self._note_copies((args, kwargs), result)
+            return result
         self._last_filled = _address(args[0])
         return args[0]
+
+    def _note_copies(self, inputs: Any, outputs: Any) -> None:
+        for tensor in filter(torch.is_tensor, tree_leaves(inputs)):
+            place = self._places.get(_address(tensor))
+            if origin := place.name if place else self._copies.get(tensor.untyped_storage()):
+                for it in filter(torch.is_tensor, tree_leaves(outputs)):
+                    self._copies[it.untyped_storage()] = origin
 
 
 def _state(model: Any) -> Iterator[tuple[str, Any]]:

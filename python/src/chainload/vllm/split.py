@@ -26,6 +26,7 @@ from .._progress import Progress
 from .._ranges import Range, merged, unreadable
 from .._tensors import TensorPlace, as_tensor
 from .checkpoint import INDEX
+from .hooks import replace_everywhere
 
 log = logging.getLogger("vllm.chainload")
 
@@ -33,6 +34,8 @@ VARIABLE = "_CHAINLOAD_SPLIT"
 BETWEEN_REPORTS_SECONDS = 10
 # The agent takes up to a second to notice a write, and can tell only a reader that still has its lease.
 LINGER_SECONDS = 5
+# Other libraries look for these in the folder, and take another file if one is not there.
+SETTINGS = re.compile(r"(tokenizer|vocab|merges)[^/]*|[^/]*\.(json|jinja|model|tiktoken)")
 
 
 def load_only_what_is_read() -> None:
@@ -42,7 +45,7 @@ def load_only_what_is_read() -> None:
 
     split = _Split(json.loads(os.environ[VARIABLE]))
     load, describe = DefaultModelLoader.load_weights, config._read_safetensors_metadata_in_dir
-    find = repo_utils.try_get_local_file
+    find, list_files = repo_utils.try_get_local_file, repo_utils.list_repo_files
 
     def load_weights(loader: Any, model: Any, model_config: Any) -> None:
         load_plainly = functools.partial(load, loader, model, model_config)
@@ -62,6 +65,11 @@ def load_only_what_is_read() -> None:
         found = find(model, file_name, *args, **kwargs)
         return split.side_file(file_name) if found is None and split.is_at(model) else found
 
+    def list_all(repo_id: str, **kwargs: Any) -> Any:
+        """vLLM chooses a tokenizer and settings by the names of the weights' files."""
+        return split.names() if split.is_at(repo_id) else list_files(repo_id, **kwargs)
+
+    replace_everywhere(list_files, list_all)
     DefaultModelLoader.load_weights, config._read_safetensors_metadata_in_dir = load_weights, headers
     repo_utils.try_get_local_file = find_or_fetch
 
@@ -83,6 +91,9 @@ class _Split:
             it for it in self._contents.sizes if re.fullmatch(r"[^./][^/]*\.safetensors", it)
         )
 
+    def names(self) -> list[str]:
+        return list(self._contents.sizes)
+
     def side_file(self, name: str) -> Path | None:
         """Loads a file that the folder leaves out, if the version has it."""
         try:
@@ -100,6 +111,9 @@ class _Split:
         # A gap that holds no whole chunk is fetched anyway.
         gap = self._contents.chunk_bytes - 1
         try:
+            for name in filter(SETTINGS.fullmatch, sizes):
+                if not Path(self._folder, name).exists():
+                    raise Error(f"{name} counts as weights, by its size or ending, and so would look absent")
             rehearsal = Rehearsal(sizes, gap)
             with self._giving(loader, rehearsal.stand_in), rehearsal.of(model):
                 model.load_weights(loader.get_all_weights(model_config, model))

@@ -13,14 +13,14 @@ from functools import partial
 from queue import SimpleQueue
 
 from .._client import open
-from .._errors import Error, Spoilt
+from .._errors import Error, NoRoom, Spoilt
 from .._last_look import LastLook
 from .._model import Model
 from .._progress import Progress
 from .launch import Launch
 from .live_swap import SwapRefused, refuse_unless_alike
 
-READY, WAITING, FAILED, REFUSED = "ready", "waiting", "failed", "refused"
+READY, WAITING, CROWDED, FAILED, REFUSED = "ready", "waiting", "crowded", "failed", "refused"
 
 
 class Stage:
@@ -53,6 +53,8 @@ class Stage:
             return WAITING, ""
         try:
             self.staged(ref)
+        except NoRoom as cause:
+            return CROWDED, str(cause)
         except Exception as cause:
             return REFUSED if isinstance(cause, SwapRefused) else FAILED, str(cause)
         return READY, ""

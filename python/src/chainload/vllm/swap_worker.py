@@ -10,7 +10,7 @@ from typing import Any, NoReturn
 
 from .._errors import Error
 from . import launch
-from .adapter_worker import chainload_misfits, chainload_take_adapters
+from .adapter_worker import chainload_add_adapter, chainload_take_adapters
 from .checkpoint import stored_twice
 from .loading import load_into
 from .staging import Stage
@@ -22,7 +22,7 @@ def teach_workers() -> None:
     from vllm.v1.worker.worker_base import WorkerBase
 
     following = chainload_follow, chainload_stage, chainload_load_staged, chainload_advance
-    adapters = chainload_take_adapters, chainload_misfits
+    adapters = chainload_take_adapters, chainload_add_adapter
     for step in chainload_traits, chainload_load, chainload_resume, *following, *adapters:
         setattr(WorkerBase, step.__name__, step)
 
@@ -70,10 +70,13 @@ def chainload_load_staged(worker: Any, ref: str) -> None:
         chainload_load(worker, str(worker.chainload_leases.staged(ref).path))
 
 
-def chainload_advance(worker: Any, ref: str) -> None:
-    if ref != worker.chainload_leases.serving.ref:
-        worker.chainload_leases.advance(ref)
-        chainload_resume(worker, str(worker.chainload_leases.serving.path))
+def chainload_advance(worker: Any, ref: str) -> str | None:
+    """Returns the new lease's file."""
+    if ref == worker.chainload_leases.serving.ref:
+        return None
+    worker.chainload_leases.advance(ref)
+    chainload_resume(worker, str(worker.chainload_leases.serving.path))
+    return os.readlink(f"/proc/self/fd/{worker.chainload_leases.serving.fileno()}")
 
 
 def _holds(worker: Any, weights_path: str) -> bool:

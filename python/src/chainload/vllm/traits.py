@@ -44,7 +44,6 @@ def traits_of(config: Any, model: Any) -> list[str]:
         f"the architecture {type(model).__name__}": True,
         f"weights in {settings.dtype}": True,
         f"the quantisation {settings.quantization}": settings.quantization,
-        f"a KV cache in {config.cache_config.cache_dtype}": config.cache_config.cache_dtype != "auto",
         "zentorch": current_platform.is_zen_cpu(),
         "compiling": not settings.enforce_eager,
         "a tied output layer": getattr(settings.hf_text_config, "tie_word_embeddings", False),
@@ -76,6 +75,8 @@ def unprovable(config: Any) -> list[str]:
         # A broken draft model changes no answer.
         "speculative decoding": config.speculative_config,
         "weights that are frozen into compiled code": may_freeze_weights(config),
+        # A warm-up may capture its scales, which a proof cannot show if its version has the defaults.
+        f"a KV cache in {config.cache_config.cache_dtype}": config.cache_config.cache_dtype != "auto",
         # vLLM ties it or not by the first values that it sees.
         "a tied output layer that is stored too": settings.word_embeddings_untied_by_checkpoint,
         # With these two, ranks may wait for each other while they load.
