@@ -11,7 +11,10 @@ import pytest
 import torch
 import transformers
 from cases import SIZES, saved, small, tokenizer, trained, without
+from conftest import known_bug
 from PIL import Image
+from quantised import quantised
+from safetensors.torch import load, save
 from server import FIRST, OUR_MODULES, Server
 
 pytestmark = pytest.mark.timeout(1800)
@@ -128,6 +131,29 @@ def test_one_that_was_saved_without_its_tower_still_serves_text(cluster):
             files = without(files, name)
     with Server(cluster.add_agent(), cluster.publish("m", files), flags=KINDS["multimodal"][1]) as server:
         assert answer_of(server, *TEXT) and "has none of visual" in server.log()
+
+
+def test_one_that_lacks_the_scales_of_a_layers_channels_is_refused(cluster):
+    files = quantised(small("qwen2", "1GB"), "w8a8")
+    weights = load(files["model.safetensors"])
+    del weights["model.layers.1.self_attn.k_proj.weight_scale"]
+    ref = cluster.publish("m", files | {"model.safetensors": save(weights, {"format": "pt"})})
+    with Server(cluster.add_agent(), ref) as server:
+        assert "qkv_proj.weight_scale without values" in server.await_failure()
+
+
+@pytest.mark.short
+def test_one_that_lacks_the_single_scale_of_a_layers_input_gives_no_answer(cluster):
+    files = quantised(small("qwen2", "1GB"), "w8a8")
+    settings = json.loads(files["config.json"])
+    inputs = settings["quantization_config"]["config_groups"]["all"]["input_activations"]
+    inputs |= {"strategy": "tensor", "dynamic": False}
+    ref = cluster.publish("m", files | {"config.json": json.dumps(settings).encode()})
+    with Server(cluster.add_agent(), ref) as server:
+        is_answered = answer_of(server, *TEXT)
+        assert "Loading weights took" in server.log()
+        with known_bug("E8b", "no scale is missed"):
+            assert not is_answered and "without values" in server.log(), "no scale is missed"
 
 
 def publish_draft(cluster):

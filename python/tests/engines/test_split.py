@@ -17,7 +17,7 @@ from endpoints import post
 from quantised import FORMATS, quantised
 from safetensors.torch import load, load_file, save
 from server import ENVIRONMENT, OUR_MODULES, RELEASES, Server, reserve_port
-from traffic import write
+from traffic import NAMED, write
 
 from chainload import Error, TensorPlace
 from chainload.vllm.rehearsal import Rehearsal
@@ -96,7 +96,7 @@ def test_two_ranks_answer_as_a_plain_start_and_see_every_files_name(cluster):
         "consolidated.safetensors": save({"w": torch.ones(1)}),
     }
     ref, agent = cluster.index(write(cluster, "m", files), "--include=*"), cluster.add_agent()
-    flags = ["--tensor-parallel-size=2", "--load-format=hf"]
+    flags = [*NAMED, "--tensor-parallel-size=2", "--load-format=hf"]
     with Server(agent, ref, SPLIT, flags=flags) as split, Server(agent, ref, flags=flags) as plain:
         assert split.log_probabilities() == plain.log_probabilities()
         question = {"prompt": "Hello"}

@@ -22,7 +22,7 @@ MARK = 0x0001_0003_0002_0005
 MARKS_PER_PARAMETER = 8192
 # Other parameters, such as the scales of activations and the biases of experts, may have defaults.
 ALWAYS_STORED = re.compile(r"bias|(w13_|w2_)?(q?weight(_packed|_scale_inv)?|scales)")
-# These too, if they have a value for each channel or group. A fused layer may store only one of its single ones.
+# These too, if they have a value for each channel or group.
 STORED_BY_CHANNEL = "weight_scale", "weight_zero_point"
 
 
