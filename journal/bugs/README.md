@@ -2,7 +2,7 @@
 
 One file for each bug found in or since commit fe1f93d: how it showed, its cause, its fix, its test, what the fix cost, and what a separate review tried against it.
 An id with a letter, such as W1a, is a relative that was found later. Those whose second line is not `Status: fixed` are the
-[known issues](../../docs/known-issues.md), and `scripts/test` checks that each has a test that is expected to fail.
+[known issues](../../README.md#known-issues), and `scripts/test` checks that each has a test that is expected to fail.
 
 | group | what went wrong |
 | --- | --- |
@@ -13,6 +13,21 @@ An id with a letter, such as W1a, is a relative that was found later. Those whos
 | P | Loads that hang, fail or wait for another node |
 | R | A domain reads a chunk twice |
 | H | Crashes and hangs on one node |
+
+Bugs that were found in or since 55530738 are grouped by the part that they are in.
+
+| group | part |
+| --- | --- |
+| A | `gc` |
+| B | Tags, `publish`, packs and sources |
+| C | A reader's bytes and lease |
+| D | Room on a node, the gate's service and local users |
+| E | Engines and the Python package |
+| F | Pins, evictions and rollouts |
+| M | Reports, settings and the manual |
+| N | Loads that hang, fail or wait for another node |
+| Q | Checks |
+| V | Volumes and the chart |
 
 ## What is left to do
 
