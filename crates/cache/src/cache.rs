@@ -20,7 +20,7 @@ use crate::{
     ledger::{
         backend::{PendingRemoval, StoredReplica},
         entry::STAGED_SECONDS,
-        ranking::Ranking,
+        ranking::{Prefetch, Ranking},
         version::held_by,
     },
     load::{admit::Admitter, backup::Backups, restore::Copier},
@@ -147,8 +147,8 @@ impl Cache {
     }
 
     /// Says which prefetches give way to which, from now on. One that is not listed gives way to all that are.
-    pub fn rank_prefetches(&self, highest_first: impl IntoIterator<Item = (Digest, Placement)>) {
-        self.ledger().ranking = Ranking::new(highest_first);
+    pub fn rank_prefetches(&self, highest_first: impl IntoIterator<Item = impl Into<Prefetch>>) {
+        self.ledger().ranking = Ranking::new(highest_first.into_iter().map(Into::into));
     }
 
     /// By how much the whole copies on disk are smaller for being coded.
@@ -221,8 +221,9 @@ impl Cache {
     pub async fn given_back(&self) {
         let is_pending = |ledger: &mut Ledger| {
             ledger.refresh();
-            ledger.entries().any(|(_, entry)| entry.replica.is_given_up())
-                || ledger.removals.iter().any(PendingRemoval::is_imminent)
+            ledger.entries().any(|(_, entry)| {
+                entry.replica.has_run_out() || entry.replica.is_unwritable() || entry.is_shrinking()
+            }) || ledger.removals.iter().any(PendingRemoval::is_imminent)
         };
         let began = Instant::now();
         while is_pending(&mut self.ledger()) && began.elapsed() < GIVE_BACK_TIMEOUT {
@@ -262,7 +263,7 @@ impl Cache {
 
     /// Whether a load of the part would find it there, and on disk durably so.
     pub fn holds(&self, version: Digest, part: &Part, placement: Placement) -> bool {
-        self.any_copy(version, |it| it.replica.layout.satisfies(placement) && it.replica.safely_holds(part))
+        self.any_copy(version, |it| it.replica.serves(part, placement) && it.replica.safely_holds(part))
     }
 
     /// The parts whose readers may still be waiting for files.

@@ -186,6 +186,8 @@ fn fits(manifest: &Manifest, reader: Reader, room: Space) -> bool {
 }
 
 fn will_do(contents: &Contents, reader: Reader) -> bool {
-    contents.holds_part(&reader.part(&contents.manifest))
-        && (reader.placement != Placement::Only(Tier::Accel) || contents.layout.space[Tier::Ram] == 0)
+    let part = reader.part(&contents.manifest);
+    let is_in_accel = |id| contents.layout.tier_of(contents.manifest.chunk(id).file) == Tier::Accel;
+    contents.holds_part(&part)
+        && (reader.placement != Placement::Only(Tier::Accel) || part.chunks().iter().all(is_in_accel))
 }

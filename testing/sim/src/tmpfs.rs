@@ -200,6 +200,10 @@ impl StoredReplica for Replica {
         self.folder().leases.iter().map(|(number, _)| *number).collect()
     }
 
+    fn lease_ids_for(&self, part: &Part) -> Vec<u64> {
+        self.folder().leases.iter().filter(|(_, leased)| leased == part).map(|(number, _)| *number).collect()
+    }
+
     fn parts(&self) -> Vec<Arc<Part>> {
         self.folder().parts.clone()
     }

@@ -1,6 +1,6 @@
 //! One version of a load, and what the node already has of it.
 
-use std::sync::Arc;
+use std::{cmp::Reverse, sync::Arc};
 
 use chainload_model::{ModelRef, Part};
 
@@ -11,6 +11,7 @@ use crate::{
         backend::TierBackend,
         entry::{Entry, Purpose},
         layout::Sizes,
+        need::Reason,
         plan::{Need, RoomPlan},
     },
     queue::{Delay, MAKING_ROOM, WaitKind},
@@ -34,21 +35,51 @@ impl Item {
         let cached =
             self.reserved(ledger).or_else(|| self.widened(ledger)).or_else(|| self.suitable(ledger).last());
         let held = self.suitable(ledger).filter(|entry| !plan.may_evict(entry.replica.id));
-        let held = held.reduce(|first, next| if first.covers(&self.sizes.part) { first } else { next });
+        let room = plan.caps - held.clone().map(|it| it.charge).sum();
+        let held = held.min_by_key(|it| {
+            (!it.covers(&self.sizes.part), !it.growth(&self.sizes.part).fits_in(room), Reverse(it.replica.id))
+        });
         let [cached, held] =
             [cached, held].map(|it| it.map(|entry| (entry.replica.id, entry.growth(&self.sizes.part))));
         Need { sizes: &self.sizes, cached, held }
     }
 
-    /// For a reader that has a lease on this already: the space which that keeps, and the need beside it.
-    /// If two copies are leased, either may be another's, and so neither counts.
-    pub fn beside_own_lease<M: TierBackend>(&self, ledger: &Ledger<M>) -> (Space, Need<'_>) {
-        let need = Need { sizes: &self.sizes, cached: None, held: None };
-        let leased =
-            self.entries(ledger).filter_map(|it| Some((it.replica.id, it.kept_within(&self.sizes.part)?)));
-        let [(id, [kept, growth])] = Vec::from_iter(leased)[..] else { return (Space::default(), need) };
-        let held = self.suitable(ledger).any(|it| it.replica.id == id).then_some((id, growth));
-        (kept, Need { held, ..need })
+    /// The space of its own version that no wait would free, and the need beside it. That is what a pin keeps, and
+    /// the leases that `is_own` picks from those on each part.
+    pub fn beside_its_own<M: TierBackend>(
+        &self,
+        ledger: &Ledger<M>,
+        is_own: impl Fn(&Entry<M::Replica>, &Part) -> bool,
+    ) -> (Space, Need<'_>) {
+        let (mut kept, mut held) = (Space::default(), Vec::new());
+        for entry in self.entries(ledger).filter(|it| it.replica.is_on_disk() == self.placement.is_disk()) {
+            let (version, part) = (&ledger.versions[&self.model.digest], &self.sizes.part);
+            let keeps = ledger.keeps((version, entry));
+            let own = keeps.iter().filter(|it| it.reason == Reason::Leased && is_own(entry, &it.part));
+            let mut own = Vec::from_iter(own.map(|it| &*it.part));
+            let is_pinned = version.pinned && keeps.iter().any(|it| it.reason == Reason::Pinned);
+            let pinned = is_pinned.then(|| Part::of_chunks(&version.manifest, entry.replica.held()));
+            own.extend(&pinned);
+            if !own.is_empty() {
+                let [space, growth] = entry.kept_by(&own, part);
+                kept = kept + space;
+                held.extend(entry.replica.serves(part, self.placement).then_some((entry.replica.id, growth)));
+            }
+        }
+        let held = held.into_iter().min_by_key(|&(_, growth)| cost(growth, ledger.tiers.caps() - kept));
+        (kept, Need { sizes: &self.sizes, cached: None, held })
+    }
+
+    /// For a reader that only says that it has a lease on this version: whether this one must be that. If two copies
+    /// are leased, either may be another's.
+    pub fn must_be_own<M: TierBackend>(
+        &self,
+        ledger: &Ledger<M>,
+        entry: &Entry<M::Replica>,
+        part: &Part,
+    ) -> bool {
+        self.entries(ledger).filter(|it| it.is_leased()).count() == 1
+            && (part.chunks().is_subset(self.sizes.part.chunks()) || entry.leased_parts().count() == 1)
     }
 
     /// The best replica that would do, and holds the part.
@@ -131,17 +162,23 @@ impl Item {
     fn suitable<'l, M: TierBackend>(
         &self,
         ledger: &'l Ledger<M>,
-    ) -> impl Iterator<Item = &'l Entry<M::Replica>> {
+    ) -> impl Iterator<Item = &'l Entry<M::Replica>> + Clone {
         self.entries(ledger).filter(|entry| {
             let layout = &entry.replica.layout;
-            layout.satisfies(self.placement) && (ledger.tiers.can_spread() || layout.tiers().count() == 1)
+            entry.replica.serves(&self.sizes.part, self.placement)
+                && (ledger.tiers.can_spread() || layout.tiers().count() == 1)
         })
     }
 
     fn entries<'l, M: TierBackend>(
         &self,
         ledger: &'l Ledger<M>,
-    ) -> impl Iterator<Item = &'l Entry<M::Replica>> {
+    ) -> impl Iterator<Item = &'l Entry<M::Replica>> + Clone {
         ledger.versions.get(&self.model.digest).into_iter().flat_map(|version| &version.entries)
     }
+}
+
+/// Any growth that fits is better than one that does not.
+fn cost(growth: Space, room: Space) -> (bool, u64) {
+    (!growth.fits_in(room), growth.0.iter().sum())
 }

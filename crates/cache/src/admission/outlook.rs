@@ -1,7 +1,7 @@
 use super::item::Item;
 use crate::{
-    Request,
-    ledger::{Ledger, backend::TierBackend, plan::Step},
+    Placement, Request,
+    ledger::{Ledger, backend::TierBackend, need::Asker, plan::Step},
 };
 
 /// What would become of a reader's load, once all leases had ended.
@@ -14,8 +14,10 @@ pub enum Outlook {
 
 impl Outlook {
     pub(crate) fn of<M: TierBackend>(ledger: &Ledger<M>, request: &Request) -> Self {
-        let (item, plan) =
-            (Item::new(request, request.placement, ledger.tiers.granules()), ledger.plan(false, true));
+        let (item, plan) = (
+            Item::new(request, request.placement, ledger.tiers.granules()),
+            ledger.plan(Placement::Memory, Asker::Reader),
+        );
         let needs = [item.need(ledger, &plan)];
         match plan.wait_for(&needs, request.placement) {
             _ if item.reserved(ledger).is_some() => Self::Fits,

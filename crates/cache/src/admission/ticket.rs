@@ -6,22 +6,25 @@
 
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
+use chainload_model::DifferenceName;
 use tokio::sync::watch;
 
 use crate::{
     AdmitError, Obstacle, Placement, Priority, Request, Tier, WaitingFor,
-    admission::item::Item,
+    admission::{
+        item::Item,
+        room::{Cut, Room},
+    },
     ledger::{
         Demotion, Ledger,
         backend::{StoredReplica, TierBackend},
         contents::ReplicaId,
         credit::Credit,
         entry::{Claim, Purpose},
+        need::Asker,
         packing::{pack, rules_out},
         plan::{Hold, Need, RoomPlan, Spot, Step},
-        ranking::Prefetch,
         rise::Rise,
-        trim::Trim,
     },
     queue::{Ahead, COPYING, Delay, MAKING_ROOM, Place, WaitKind},
     space::Space,
@@ -90,7 +93,7 @@ enum Move {
     Demote(ReplicaId),
     Rise(ReplicaId),
     Evict(Vec<ReplicaId>),
-    Trim(Trim),
+    Trim(ReplicaId, Vec<usize>),
 }
 
 impl Ticket {
@@ -133,7 +136,7 @@ impl Ticket {
     ) -> Decision<M::Replica> {
         ledger.refresh();
         self.has_demoted &= is_copying(ledger);
-        let mut started = None;
+        let (mut started, asker) = (None, self.asker(ledger));
         let delay = match self.attempt(ledger, now) {
             Ok(Move::Claim(ids)) => return self.enter(ledger, &ids),
             Ok(Move::Refuse(error)) => return Decision::Refuse(error),
@@ -155,13 +158,13 @@ impl Ticket {
             Ok(Move::Evict(victims)) => {
                 let unsaved = victims.iter().filter(|&&id| is_on_its_way_to_disk(ledger, id)).count();
                 if unsaved == 0 || self.has_waited_for_disk(now) {
-                    victims.into_iter().for_each(|id| _ = ledger.evict(id));
+                    victims.into_iter().for_each(|id| _ = ledger.evict(id, asker));
                 }
                 MAKING_ROOM
             }
-            Ok(Move::Trim(trim)) => {
-                if !is_on_its_way_to_disk(ledger, trim.id) || self.has_waited_for_disk(now) {
-                    ledger.trim(trim);
+            Ok(Move::Trim(id, files)) => {
+                if !is_on_its_way_to_disk(ledger, id) || self.has_waited_for_disk(now) {
+                    ledger.trim(id, files, asker);
                 }
                 MAKING_ROOM
             }
@@ -247,12 +250,12 @@ impl Ticket {
             }
             return Ok(Move::Claim(ids));
         }
-        let plan = self.plan(ledger);
+        let plan = self.plan(ledger, self.asker(ledger));
         let needs = Vec::from_iter(self.items.iter().map(|it| it.need(ledger, &plan)));
         if !plan.could_ever_fit(&needs, self.placement) {
             return Ok(Move::Refuse(self.never_fits(&ledger.tiers)));
         }
-        if let Some(error) = self.check_own_leases(ledger, &plan, &needs) {
+        if let Some(error) = self.check_own_room(ledger, &plan, &needs) {
             return Ok(Move::Refuse(error));
         }
         if self.items.iter().any(|it| it.is_shrinking(ledger)) {
@@ -275,7 +278,7 @@ impl Ticket {
             .filter(|it| self.placement.is_disk() || !it.is_loading_to_disk(ledger) || may_enter());
         rivalled.try_for_each(|item| item.check_other_load(ledger, self.priority))?;
         turn.or_else(|delay| passing.as_ref().map(drop).ok_or(delay))?;
-        let step = passing.unwrap_or_else(|| plan.admit(&needs, self.placement));
+        let step = passing.unwrap_or_else(|| self.next_step(ledger, &plan, &needs));
         // A part that gets no room beside another load's waits for that one to end, and then copies what they share.
         if let Step::Place(spots) = &step {
             for (item, spot) in self.items.iter().zip(spots) {
@@ -290,62 +293,45 @@ impl Ticket {
         if wants_that_room && !self.placement.is_disk() && is_copying(ledger) {
             return Err(COPYING);
         }
-        if let Some(trim) = self.trim_instead(ledger, &plan, &needs, &step) {
-            return Ok(Move::Trim(trim));
-        }
-        self.review_drains(ledger, &plan, &needs, now);
-        self.take_step(ledger, &plan, step)
+        self.review_drains(ledger, now);
+        self.take_step(ledger, &plan, &needs, step)
     }
 
-    /// Refuses a load that has no room now, and would have none with only its own reader's leases left.
-    fn check_own_leases<M: TierBackend>(
+    /// A plain reader takes the accelerator from a rollout only if it has no other room.
+    fn next_step<M: TierBackend>(&self, ledger: &Ledger<M>, plan: &RoomPlan, needs: &[Need]) -> Step {
+        let is_staged = |id| ledger.find(id).is_some_and(|it| ledger.is_staged_in_accel(it));
+        if self.is_plain_reader() && ledger.entries().any(|it| ledger.is_staged_in_accel(it)) {
+            let sparing = RoomPlan { may_spread: false, ..plan.among(|it| !is_staged(it.id)) };
+            let step = sparing.admit(needs, self.placement);
+            if !matches!(step, Step::Wait { .. }) {
+                return step;
+            }
+        }
+        plan.admit(needs, self.placement)
+    }
+
+    /// Refuses a load that has no room now, and would have none beside just its own pins and its own reader's leases.
+    fn check_own_room<M: TierBackend>(
         &self,
         ledger: &Ledger<M>,
         plan: &RoomPlan,
         needs: &[Need],
     ) -> Option<AdmitError> {
-        self.has_lease.then(|| plan.wait_for(needs, self.placement))??;
-        let (kept, rest): (Vec<_>, Vec<_>) = self.items.iter().map(|it| it.beside_own_lease(ledger)).unzip();
+        let has_own = self.has_lease || self.items.iter().any(|it| it.is_pinned(ledger));
+        has_own.then(|| plan.wait_for(needs, self.placement))??;
+        let (kept, rest): (Vec<_>, Vec<_>) = self
+            .items
+            .iter()
+            .map(|it| {
+                it.beside_its_own(ledger, |entry, part| self.has_lease && it.must_be_own(ledger, entry, part))
+            })
+            .unzip();
         let kept: Space = kept.into_iter().sum();
         let alone = RoomPlan { caps: plan.caps - kept, ..plan.among(|_| false) };
         let more = rest.iter().map(|it| it.held.map_or(it.sizes.whole(Tier::Ram), |(_, growth)| growth));
         let needed = kept + more.sum();
         (!alone.could_ever_fit(&rest, self.placement))
             .then(|| self.too_large(needed.0.iter().sum(), plan.caps))
-    }
-
-    /// A load trims where it would have to wait, or to evict the copy that has some of its own part.
-    fn trim_instead<M: TierBackend>(
-        &self,
-        ledger: &Ledger<M>,
-        plan: &RoomPlan,
-        needs: &[Need],
-        step: &Step,
-    ) -> Option<Trim> {
-        let wanted = Vec::from_iter(needs.iter().map(|need| need.sizes));
-        let may_shrink = |id| self.as_prefetch().is_none_or(|prefetch| !ledger.outranks(id, prefetch));
-        let find = |id| ledger.find_trim(id, &wanted).filter(|_| may_shrink(id));
-        match step {
-            Step::Evict(victims) => needs
-                .iter()
-                .filter_map(|need| need.cached)
-                .filter(|(id, _)| victims.contains(id))
-                .find_map(|it| find(it.0)),
-            Step::Wait { .. } => {
-                let tiers = self.placement.tiers();
-                let held =
-                    plan.candidates.iter().filter(|it| it.hold != Hold::Free).filter_map(|it| find(it.id));
-                let trims =
-                    Vec::from_iter(held.filter(|trim| tiers.iter().any(|&tier| trim.freed[tier] > 0)));
-                let helps = !trims.is_empty()
-                    && plan
-                        .after(trims.iter().map(|it| (it.id, it.freed)))
-                        .wait_for(needs, self.placement)
-                        .is_none();
-                trims.into_iter().find(|_| helps)
-            }
-            _ => None,
-        }
     }
 
     fn is_plain_reader(&self) -> bool {
@@ -367,94 +353,96 @@ impl Ticket {
             .filter(|step| !matches!(step, Step::Wait { .. }))
     }
 
-    fn review_drains<M: TierBackend>(
-        &self,
-        ledger: &mut Ledger<M>,
-        plan: &RoomPlan,
-        needs: &[Need],
-        now: Duration,
-    ) {
-        if !ledger.queue.drains(self.place).is_some_and(|drains| drains.is_review_due(now)) {
+    fn review_drains<M: TierBackend>(&self, ledger: &mut Ledger<M>, now: Duration) {
+        let Some(mut drains) = ledger.queue.drains(self.place).filter(|it| it.is_review_due(now)).cloned()
+        else {
             return;
+        };
+        let mut leases = Vec::new();
+        for (_, entry) in ledger.entries() {
+            for part in entry.leased_parts() {
+                let ids = entry.replica.lease_ids_for(part);
+                leases.extend(ids.into_iter().map(|lease| (lease, (entry.replica.id, part.clone()))));
+            }
         }
-        let replicas = ledger.entries().map(|(_, entry)| &entry.replica);
-        let leases = replicas.flat_map(|it| it.lease_ids().into_iter().map(|lease| (it.id, lease))).collect();
-        // A drain ends no load, no pin, and no lease on what has been replaced.
-        let drainable = ledger.entries().filter(|(version, it)| !version.pinned && it.is_ready());
-        let drainable = Vec::from_iter(drainable.map(|(_, entry)| entry.replica.id));
-        ledger.queue.drains(self.place).expect("just seen").review(now, leases, |lasting| {
-            plan.would_fit(needs, self.placement, |id| drainable.contains(&id) && !lasting.contains(&id))
+        drains.review(now, leases, |lasting| {
+            let (placement, asker) = (self.placement, Asker::AfterDrain(lasting));
+            let plan = &self.plan(ledger, asker);
+            let needs = &Vec::from_iter(self.items.iter().map(|it| it.need(ledger, plan)));
+            plan.wait_for(needs, placement).is_none()
+                || Room { ledger, plan, needs, placement, asker }.cut_into_kept().is_some()
         });
+        *ledger.queue.drains(self.place).expect("just seen") = drains;
     }
 
     fn check_drain<M: TierBackend>(&self, ledger: &mut Ledger<M>, now: Duration) -> Result<(), Delay> {
         let may_wait =
             |it: &&Item| self.priority == Priority::Reader && !self.has_lease && !it.is_pinned(ledger);
-        let cached = self.items.iter().filter(may_wait).filter_map(|it| it.whole(ledger));
-        let cached = Vec::from_iter(cached.map(|it| (it.replica.id, it.charge)));
+        let cached = self.items.iter().filter(may_wait).filter_map(|item| {
+            item.whole(ledger).map(|it| ((it.replica.id, item.sizes.part.clone()), it.charge))
+        });
+        let cached = Vec::from_iter(cached);
         ledger.queue.check_drain(self.place, &cached, now)
     }
 
-    fn plan<M: TierBackend>(&self, ledger: &Ledger<M>) -> RoomPlan {
-        let mut plan = ledger.plan(self.placement.is_disk(), self.priority == Priority::Reader);
-        plan.used =
-            plan.used - ledger.spare_unread(&Vec::from_iter(self.items.iter().map(|it| it.model.digest)));
+    fn plan<M: TierBackend>(&self, ledger: &Ledger<M>, asker: Asker) -> RoomPlan {
+        let mut plan = ledger.plan(self.placement, asker);
+        if !matches!(asker, Asker::Difference) {
+            let wanted = Vec::from_iter(self.items.iter().map(|it| it.model.digest));
+            plan.used = plan.used - ledger.spare_unread(&wanted);
+        }
         if self.is_plain_reader() {
             plan.copy_budget_bytes = if is_copying(ledger) { 0 } else { READER_COPY_BUDGET_BYTES };
-        }
-        if let Some(prefetch) = self.as_prefetch() {
-            ledger.heed_ranks(&mut plan, prefetch);
         }
         plan
     }
 
-    fn as_prefetch(&self) -> Option<Prefetch> {
-        (self.priority == Priority::Prefetch).then(|| (self.items[0].model.digest, self.placement))
+    fn asker<M: TierBackend>(&self, ledger: &Ledger<M>) -> Asker<'static> {
+        let Item { model, sizes, .. } = &self.items[0];
+        match self.priority {
+            _ if DifferenceName::parse(&model.name).is_some() => Asker::Difference,
+            Priority::Reader => Asker::Reader,
+            Priority::Prefetch => {
+                Asker::Prefetch(ledger.ranking.of_load(model.digest, self.placement, &sizes.part))
+            }
+        }
     }
 
     fn take_step<M: TierBackend>(
         &self,
         ledger: &mut Ledger<M>,
         plan: &RoomPlan,
+        needs: &[Need],
         step: Step,
     ) -> Result<Move, Delay> {
-        let step = match self.as_prefetch() {
-            Some(prefetch) => ledger.sparing_higher(step, prefetch),
-            None => step,
+        let room = Room { ledger, plan, needs, placement: self.placement, asker: self.asker(ledger) };
+        let wait = |on_pins| {
+            // A prefetch starts no drain, so its wait may be as long as a pin.
+            let is_open_ended = on_pins || self.priority == Priority::Prefetch;
+            (self.explain(ledger, plan), if is_open_ended { WaitKind::Aside } else { WaitKind::Blocked })
         };
-        let fits = !matches!(step, Step::Wait { .. });
-        if fits && ledger.make_way(self.items.iter().map(|it| &it.sizes), self.placement) {
+        let cut = match step {
+            Step::Place(spots) => Cut::None(spots),
+            Step::Demote(id) => Cut::Demote(id),
+            Step::Preempt(victims) => Cut::Preempt(victims),
+            Step::Evict(victims) => room.cut_victims(&victims).ok_or_else(|| wait(true))?,
+            Step::Wait { on_pins } => room.cut_into_kept().ok_or_else(|| wait(on_pins))?,
+        };
+        if ledger.make_way(self.items.iter().map(|it| &it.sizes), self.placement) {
             return Err(MAKING_ROOM);
         }
-        match step {
-            Step::Place(spots) => self.reserve(ledger, spots).map(Move::Claim).ok_or(MAKING_ROOM),
-            Step::Demote(id) => Ok(Move::Demote(id)),
-            Step::Evict(victims) => Ok(self.spare_own(ledger, victims)),
-            Step::Preempt(victims) => {
+        match cut {
+            Cut::None(spots) => self.reserve(ledger, spots).map(Move::Claim).ok_or(MAKING_ROOM),
+            Cut::Demote(id) => Ok(Move::Demote(id)),
+            Cut::Rise(id) => Ok(Move::Rise(id)),
+            Cut::Evict(victims) => Ok(Move::Evict(victims)),
+            Cut::Trim(id, files) => Ok(Move::Trim(id, files)),
+            Cut::Preempt(victims) => {
                 for (version, _) in victims.into_iter().filter_map(|id| ledger.find(id)) {
                     version.preempt.send_replace(());
                 }
                 Err(MAKING_ROOM)
             }
-            Step::Wait { on_pins } => {
-                // A prefetch starts no drain, so its wait may be as long as a pin.
-                let is_open_ended = on_pins || self.priority == Priority::Prefetch;
-                let kind = if is_open_ended { WaitKind::Aside } else { WaitKind::Blocked };
-                Err((self.explain(ledger, plan), kind))
-            }
-        }
-    }
-
-    /// A version is not evicted to make room for itself in the accelerator. The other victims go, and then it rises.
-    fn spare_own<M: TierBackend>(&self, ledger: &Ledger<M>, victims: Vec<ReplicaId>) -> Move {
-        let is_asked_for = |digest| self.items.iter().any(|item| item.model.digest == digest);
-        let (own, others): (Vec<_>, Vec<_>) = victims.into_iter().partition(|&id| {
-            self.placement == Placement::Only(Tier::Accel)
-                && ledger.find(id).is_some_and(|(version, _)| is_asked_for(version.model.digest))
-        });
-        match others.is_empty() {
-            true => own.iter().copied().find(|&id| ledger.can_rise(id)).map_or(Move::Evict(own), Move::Rise),
-            false => Move::Evict(others),
         }
     }
 

@@ -50,11 +50,27 @@ pub trait StoredReplica: Deref<Target = Contents> {
     /// The leases that may be alive. This costs more than [`Self::is_leased`].
     fn lease_ids(&self) -> Vec<LeaseId>;
 
+    /// Those of just that part.
+    fn lease_ids_for(&self, part: &Part) -> Vec<LeaseId>;
+
     /// If nobody holds a lease, makes sure that nobody ever will, and returns true.
     fn end_leases(&self) -> bool;
 
-    /// Someone has removed it behind the ledger's back, or it cannot be written.
+    /// Someone has removed it behind the ledger's back.
     fn is_deleted(&self) -> bool;
+
+    /// The agent has been forbidden to write it, so every later load of it would fail too.
+    fn is_unwritable(&self) -> bool {
+        false
+    }
+
+    /// A load has found its file system full, below the cap.
+    fn has_run_out(&self) -> bool {
+        false
+    }
+
+    /// That load has been undone.
+    fn forget_running_out(&self) {}
 
     /// It may have chunks that it does not hold, since reading them has failed.
     fn is_in_doubt(&self) -> bool {

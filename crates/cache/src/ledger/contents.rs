@@ -5,7 +5,7 @@ use std::sync::Arc;
 use chainload_model::{ChunkId, ChunkSet, Manifest, ModelRef, Part};
 use parking_lot::Mutex;
 
-use crate::{Tier, ledger::layout::Layout, space::Space};
+use crate::{Placement, Tier, ledger::layout::Layout, space::Space};
 
 /// Later replicas have higher ids.
 pub type ReplicaId = u64;
@@ -81,6 +81,30 @@ impl Contents {
     pub fn holds_part(&self, part: &Part) -> bool {
         let held = &self.chunks.lock().held;
         held.len() >= part.chunks().len() && (part.is_whole() || part.chunks().is_subset(held))
+    }
+
+    pub(crate) fn holds_any_of(&self, part: &Part) -> bool {
+        !self.chunks.lock().held.is_disjoint(part.chunks())
+    }
+
+    /// Whether the part's place in it is one that was asked for.
+    pub fn serves(&self, part: &Part, placement: Placement) -> bool {
+        if placement == Placement::Only(Tier::Accel) {
+            self.is_in_accel(part)
+        } else {
+            self.layout.satisfies(placement)
+        }
+    }
+
+    /// A spread copy may have all of a part's files there.
+    pub(crate) fn is_in_accel(&self, part: &Part) -> bool {
+        let has_bytes_in = |tier| {
+            self.layout
+                .files_in(tier)
+                .any(|it| part.chunks().range_cardinality(self.manifest.chunks_of_file(it)) > 0)
+        };
+        self.layout.home == Tier::Accel
+            || !part.is_whole() && has_bytes_in(Tier::Accel) && !has_bytes_in(Tier::Ram)
     }
 
     pub fn holds_file(&self, file: usize) -> bool {

@@ -26,6 +26,8 @@ pub(crate) struct Entry<R: StoredReplica> {
     pub credit: Option<Credit>,
     /// The chunks whose room is reserved. In memory, a part that is held stays so, that it may be mended.
     pub writable: ChunkSet,
+    /// What it held before its latest loads began, and so keeps if they fail.
+    pub held_before: ChunkSet,
     /// Those whose folders are charged. The first is the whole version.
     parts: Vec<Arc<Part>>,
     /// The charge has not been reviewed since the last claim.
@@ -88,6 +90,7 @@ impl<R: StoredReplica> Entry<R> {
             charge: Space::default(),
             credit: None,
             writable: ChunkSet::default(),
+            held_before: replica.held(),
             parts: [vec![replica.whole.clone()], replica.parts()].concat(),
             reserved: true,
             demoted_bytes: (replica.layout.space[Tier::Accel] > 0).then_some(u64::MAX),
@@ -111,6 +114,9 @@ impl<R: StoredReplica> Entry<R> {
     /// For a part that it [covers](Self::covers).
     pub fn claim(&mut self, purpose: Purpose, part: &Arc<Part>) -> Arc<Claim<R>> {
         self.reserved = true;
+        if !self.is_being_filled() && !self.replica.has_run_out() {
+            self.held_before = self.replica.held();
+        }
         if !self.replica.is_on_disk() {
             self.widen(part, self.new_folder(part));
         }
@@ -130,7 +136,7 @@ impl<R: StoredReplica> Entry<R> {
         )
     }
 
-    fn claims(&self) -> impl Iterator<Item = (Purpose, &Arc<Part>)> {
+    pub fn claims(&self) -> impl Iterator<Item = (Purpose, &Arc<Part>)> {
         self.claims.iter().filter(|(.., claim)| claim.strong_count() > 0).map(|it| (it.0, &it.1))
     }
 
@@ -140,6 +146,10 @@ impl<R: StoredReplica> Entry<R> {
 
     pub fn is_claimed(&self) -> bool {
         self.claims().next().is_some() || self.trimming.is_some()
+    }
+
+    pub fn is_being_filled(&self) -> bool {
+        self.claims().any(|(_, part)| !self.replica.holds_part(part))
     }
 
     /// A reader or a prefetch is waiting for chunks of it.
@@ -162,10 +172,8 @@ impl<R: StoredReplica> Entry<R> {
         !self.replica.holds_part(part) && self.covers(part) && self.replica.is_leased_for(part)
     }
 
-    /// Claimed or leased.
-    pub fn parts_in_use(&self) -> Vec<&Arc<Part>> {
-        let leased = self.parts.iter().filter(|part| self.replica.is_leased_for(part));
-        leased.chain(self.claims().map(|(_, part)| part)).collect()
+    pub fn leased_parts(&self) -> impl Iterator<Item = &Arc<Part>> {
+        self.parts.iter().filter(|part| self.replica.is_leased_for(part))
     }
 
     /// Files are leaving it, and no load may widen it until they have.
@@ -215,16 +223,21 @@ impl<R: StoredReplica> Entry<R> {
         self.new_folder(part) + if part.is_whole() { rest } else { rest.least(alone()) }
     }
 
-    /// The space that the leases on `part`, or on less, keep if all else is trimmed, and what `part` would add to that.
-    pub fn kept_within(&self, part: &Part) -> Option<[Space; 2]> {
-        let is_kept =
-            |it: &&Arc<Part>| it.chunks().is_subset(part.chunks()) && self.replica.is_leased_for(it);
-        let (leased, mut chunks) = (Vec::from_iter(self.parts.iter().filter(is_kept)), ChunkSet::default());
-        leased.iter().for_each(|it| chunks.add_all(it.chunks()));
-        let [kept, all] =
-            [&chunks, part.chunks()].map(|it| self.replica.layout.space_for(&self.replica.manifest, it));
-        let folders = leased.iter().filter(|&&it| **it != *part).map(|it| self.folder(it)).sum();
-        (!leased.is_empty()).then(|| [kept + folders, all - kept + self.folder(part)])
+    /// The space that these parts keep if all else is trimmed, and what `part` would add to that.
+    pub fn kept_by(&self, kept: &[&Part], part: &Part) -> [Space; 2] {
+        let (replica, manifest, written) = (&self.replica, &self.replica.manifest, self.replica.written());
+        let files = replica.layout.files().filter(|&file| kept.iter().any(|it| it.uses(manifest, file)));
+        let mut chunks = ChunkSet::default();
+        files.for_each(|file| _ = chunks.insert_range(manifest.chunks_of_file(file)));
+        chunks = chunks.common(&written);
+        kept.iter().for_each(|it| chunks.add_all(it.chunks()));
+        let least = replica.layout.space_for(manifest, &chunks);
+        chunks.add_all(part.chunks());
+        let folders = kept.iter().filter(|&&it| it != part).map(|it| self.folder(it)).sum();
+        [
+            (least + folders).least(self.charge),
+            replica.layout.space_for(manifest, &chunks) - least + self.folder(part),
+        ]
     }
 
     pub fn new_folder(&self, part: &Part) -> Space {

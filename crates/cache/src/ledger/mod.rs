@@ -2,10 +2,12 @@
 //! which is never held while bytes are copied, hashed or freed. No I/O: that is the [`TierBackend`]'s.
 
 pub(crate) mod backend;
+mod candidates;
 pub(crate) mod contents;
 pub(crate) mod credit;
 pub(crate) mod entry;
 pub(crate) mod layout;
+pub(crate) mod need;
 pub(crate) mod packing;
 pub(crate) mod plan;
 pub(crate) mod ranking;
@@ -26,7 +28,8 @@ use crate::{
         credit::Credit,
         entry::{Claim, Entry, Purpose},
         layout::{Layout, Sizes},
-        plan::{Candidate, Hold, RoomPlan},
+        need::Asker,
+        plan::Hold,
         version::{Backup, Version, held_by},
     },
     policy::Policy,
@@ -62,7 +65,7 @@ pub struct Demotion<R: StoredReplica> {
     pub claim: Arc<Claim<R>>,
 }
 
-type Found<'a, R> = (&'a Version<R>, &'a Entry<R>);
+pub(crate) type Found<'a, R> = (&'a Version<R>, &'a Entry<R>);
 
 impl<M: TierBackend> Ledger<M> {
     /// No earlier agent has given a replica `first_id` or a higher one.
@@ -177,7 +180,7 @@ impl<M: TierBackend> Ledger<M> {
         for sizes @ Sizes { manifest, part, .. } in parts {
             let entries = self.versions.get(&manifest.digest()).into_iter().flat_map(|it| &it.entries);
             let cached =
-                entries.filter(|it| it.replica.layout.satisfies(placement)).map(|it| it.growth(part)).next();
+                entries.filter(|it| it.replica.serves(part, placement)).map(|it| it.growth(part)).next();
             let whole = || placement.tiers().into_iter().map(|tier| sizes.whole(tier)).sum();
             needed = needed + cached.unwrap_or_else(whole);
             wanted.push(manifest.digest());
@@ -200,17 +203,19 @@ impl<M: TierBackend> Ledger<M> {
         let Some(version) = self.versions.get(&digest) else {
             return if self.pins.contains_key(&digest) { Err(Obstacle::Pinned) } else { Ok(true) };
         };
-        let is_claimed_for = |purpose| version.entries.iter().any(|entry| entry.is_claimed_for(purpose));
+        // The end of a copy down is waited for.
+        let is_loading =
+            |entry: &Entry<_>| entry.claims().any(|it| !matches!(it.0, Purpose::Demotion | Purpose::Backup));
         if version.in_memory().any(Entry::is_leased) {
             return Err(Obstacle::Leased);
         } else if version.pinned {
             return Err(Obstacle::Pinned);
-        } else if [Purpose::Reader, Purpose::Prefetch, Purpose::Rise].into_iter().any(is_claimed_for) {
+        } else if version.entries.iter().any(is_loading) {
             return Err(Obstacle::Loading);
         }
         // Memory goes first, which ends any copying down. What was being copied to goes next time round.
         for replica in version.replicas() {
-            self.evict(replica.id);
+            self.evict(replica.id, Asker::Operator);
         }
         Ok(!self.versions.contains_key(&digest))
     }
@@ -360,8 +365,9 @@ impl<M: TierBackend> Ledger<M> {
     }
 
     /// As [`Self::remove`], for a replica that was of use.
-    pub(crate) fn evict(&mut self, id: ReplicaId) -> bool {
-        let Some(replica) = self.find(id).map(|(_, entry)| entry.replica.clone()) else { return false };
+    pub(crate) fn evict(&mut self, id: ReplicaId, asker: Asker) -> bool {
+        let found = self.find(id).filter(|&it| self.may_take(it, asker, |_| true));
+        let Some(replica) = found.map(|(_, entry)| entry.replica.clone()) else { return false };
         let removed = self.remove(id);
         if removed {
             self.counters.evictions += 1;
@@ -394,6 +400,10 @@ impl<M: TierBackend> Ledger<M> {
         if !entry.replica.held().is_subset(&held_by(entries.iter())) {
             let _ = self.losses.send(digest);
         }
+        // A load that fails must not give back what it has copied from here.
+        for other in entries.iter_mut().filter(|_| !entry.replica.is_on_disk()) {
+            other.held_before.add_all(&entry.replica.held().common(&other.replica.held()));
+        }
         if entries.is_empty() {
             self.versions.remove(&digest);
         }
@@ -410,8 +420,11 @@ impl<M: TierBackend> Ledger<M> {
             Vec::from_iter(self.entries().map(|(version, entry)| (version.model.digest, entry.replica.id)));
         for (digest, id) in all {
             let Some(version) = self.versions.get(&digest) else { continue };
-            if version.entries.iter().any(|entry| entry.replica.id == id && version.is_useless(entry)) {
+            let Some(entry) = version.entries.iter().find(|it| it.replica.id == id) else { continue };
+            if self.is_useless((version, entry)) {
                 self.remove(id);
+            } else if entry.replica.has_run_out() && !entry.is_being_filled() && !entry.is_shrinking() {
+                self.undo_failed_load(id);
             }
         }
         self.collect_freed();
@@ -429,46 +442,13 @@ impl<M: TierBackend> Ledger<M> {
         }
     }
 
-    /// The state of either the disk or the memory tiers, for the planner.
-    pub(crate) fn plan(&self, on_disk: bool, may_preempt: bool) -> RoomPlan {
-        let mut entries: Vec<_> =
-            self.entries().filter(|(_, entry)| entry.replica.is_on_disk() == on_disk).collect();
-        entries.sort_by_cached_key(|(version, entry)| {
-            let digest = version.model.digest;
-            // After a reboot, the versions that had readers are the ones wanted from disk.
-            let is_wanted = self.queue.wants(digest) || on_disk && version.in_memory().any(Entry::is_leased);
-            (is_wanted, !version.is_difference(), self.policy.worth(digest), entry.replica.id)
-        });
-        let candidate = |(version, entry): Found<M::Replica>| Candidate {
-            id: entry.replica.id,
-            space: entry.charge,
-            hold: match self.may_be_pinned(version.model.digest, entry.charge) {
-                true => Hold::Kept(Obstacle::Pinned),
-                false => version.hold(entry),
-            },
-            demoted_bytes: entry
-                .demoted_bytes
-                .filter(|_| entry.is_ready() && version.in_memory().count() == 1),
-        };
-        let candidates = entries.into_iter().map(candidate).collect();
-        RoomPlan {
-            caps: self.tiers.caps(),
-            used: self.charged() - self.imminent(),
-            stuck: self.removals.iter().filter(|it| it.is_stuck()).map(PendingRemoval::space).sum(),
-            candidates,
-            may_preempt,
-            may_spread: self.tiers.can_spread(),
-            copy_budget_bytes: u64::MAX,
-        }
-    }
-
     /// The caps may have been lowered. What is leased or pinned stays, even above them.
     fn shrink_to_caps(&mut self) {
-        for on_disk in [false, true] {
-            let plan = self.plan(on_disk, false);
+        for placement in [Placement::Memory, Placement::Only(Tier::Disk)] {
+            let plan = self.plan(placement, Asker::Reader);
             let mut excess = plan.used - plan.caps;
             for candidate in plan.candidates.iter().filter(|candidate| candidate.hold == Hold::Free) {
-                if excess - candidate.space != excess && self.evict(candidate.id) {
+                if excess - candidate.space != excess && self.evict(candidate.id, Asker::Reader) {
                     excess = excess - candidate.space;
                 }
             }

@@ -95,14 +95,6 @@ impl RoomPlan {
         Some(bare.search(&only_held(needs), placement)).filter(|step| matches!(step, Step::Wait { .. }))
     }
 
-    /// Whether they would fit if these replicas too were free to go.
-    pub fn would_fit(&self, needs: &[Need], placement: Placement, goes: impl Fn(ReplicaId) -> bool) -> bool {
-        let mut plan = self.clone();
-        plan.candidates.iter_mut().filter(|it| goes(it.id)).for_each(|it| it.hold = Hold::Free);
-        let needs = needs.iter().map(|need| Need { held: need.held.filter(|&(id, _)| !goes(id)), ..*need });
-        plan.wait_for(&Vec::from_iter(needs), placement).is_none()
-    }
-
     /// What is cached stays where it is if the rest can be fitted around it, and is otherwise loaded anew.
     /// Nothing is spread if evictions can make room for each version in one tier.
     pub fn admit(&self, needs: &[Need], placement: Placement) -> Step {

@@ -1,108 +1,64 @@
 //! Which prefetch gives way to which. No I/O.
 //!
-//! A prefetch never evicts the copy of one that ranks above it, and takes the room of one below it even in mid-load.
-//! Readers know nothing of ranks: to them, what is staged is ordinary cache.
+//! A prefetch never evicts the part of one that ranks above it, and takes the room of one below it even in mid-load.
 
-use std::{cmp::Reverse, collections::HashMap};
+use std::{collections::HashMap, sync::Arc};
 
-use chainload_model::Digest;
+use chainload_model::{Digest, Part};
 
-use crate::{
-    Obstacle, Placement, Tier,
-    ledger::{
-        Found, Ledger,
-        backend::TierBackend,
-        contents::ReplicaId,
-        entry::Purpose,
-        plan::{Hold, RoomPlan, Step},
-    },
-};
+use crate::{Placement, ledger::contents::Contents};
+
+/// The highest is 0.
+pub(crate) type Rank = usize;
 
 /// Of all that is not listed. So a prefetch that has just been called off spares every other.
-const LOWEST: usize = usize::MAX;
+pub(crate) const LOWEST: Rank = Rank::MAX;
 
-/// For each version, where it is wanted and with what rank, from the highest, which is 0.
+/// What a rollout wants of a node.
+pub struct Prefetch {
+    pub version: Digest,
+    pub placement: Placement,
+    /// Until it is known, any of the version may be meant.
+    pub part: Option<Arc<Part>>,
+}
+
+impl From<(Digest, Placement)> for Prefetch {
+    fn from((version, placement): (Digest, Placement)) -> Self {
+        Self { version, placement, part: None }
+    }
+}
+
+/// Each version's prefetches, the highest first.
 #[derive(Default)]
-pub(crate) struct Ranking(HashMap<Digest, Vec<(Placement, usize)>>);
-
-/// A version, and where it is to go.
-pub(crate) type Prefetch = (Digest, Placement);
+pub(crate) struct Ranking(HashMap<Digest, Vec<(Rank, Prefetch)>>);
 
 impl Ranking {
     pub fn new(highest_first: impl IntoIterator<Item = Prefetch>) -> Self {
         let mut ranking = Self::default();
-        for (rank, (digest, placement)) in highest_first.into_iter().enumerate() {
-            ranking.0.entry(digest).or_default().push((placement, rank));
+        for (rank, prefetch) in highest_first.into_iter().enumerate() {
+            ranking.0.entry(prefetch.version).or_default().push((rank, prefetch));
         }
         ranking
     }
 
-    fn of(&self, (digest, placement): Prefetch) -> usize {
-        self.highest(digest, |it| it == placement)
+    /// Those to the disk, or those to memory.
+    pub fn of_version(&self, version: Digest, on_disk: bool) -> impl Iterator<Item = (Rank, &Prefetch)> {
+        let all = self.0.get(&version).into_iter().flatten();
+        all.filter(move |it| it.1.placement.is_disk() == on_disk).map(|(rank, it)| (*rank, it))
     }
 
-    fn of_copy(&self, digest: Digest, on_disk: bool) -> usize {
-        self.highest(digest, |it| it.is_disk() == on_disk)
+    /// Of a load that asks for room. If it may be any of several, it has the lowest of their ranks.
+    pub fn of_load(&self, version: Digest, placement: Placement, part: &Part) -> Rank {
+        let with = |part| {
+            let all = self.of_version(version, placement.is_disk());
+            all.filter(move |(_, it)| it.placement == placement && it.part.as_deref() == part)
+        };
+        with(Some(part)).next().or_else(|| with(None).last()).map_or(LOWEST, |it| it.0)
     }
 
-    fn highest(&self, digest: Digest, counts: impl Fn(Placement) -> bool) -> usize {
-        self.0.get(&digest).into_iter().flatten().find(|it| counts(it.0)).map_or(LOWEST, |it| it.1)
-    }
-}
-
-impl<M: TierBackend> Ledger<M> {
-    /// Makes `plan` that of this prefetch.
-    pub(crate) fn heed_ranks(&self, plan: &mut RoomPlan, prefetch: Prefetch) {
-        const ACCEL: Placement = Placement::Only(Tier::Accel);
-        let (ours, needs_accel) = (self.ranking.of(prefetch), prefetch.1 == ACCEL);
-        // How much it matters that each copy stays, and that it stays in the accelerator.
-        let ranks = |it: Found<_>| (self.rank_of(it, prefetch), self.ranking.of((it.0.model.digest, ACCEL)));
-        let ranks: HashMap<_, _> = self.entries().map(|it| (it.1.replica.id, ranks(it))).collect();
-        plan.may_preempt = true;
-        plan.candidates.sort_by_key(|it| Reverse(ranks[&it.id].0));
-        for candidate in &mut plan.candidates {
-            let (theirs, theirs_in_accel) = ranks[&candidate.id];
-            // One that any tier would do for takes the accelerator from none that needs it.
-            if theirs_in_accel < if needs_accel { ours } else { LOWEST } {
-                candidate.demoted_bytes = None;
-            }
-            let may_move_down =
-                needs_accel && candidate.demoted_bytes.is_some_and(|bytes| bytes <= plan.caps[Tier::Ram]);
-            candidate.hold = match candidate.hold {
-                Hold::Free if theirs < ours && !may_move_down => Hold::Kept(Obstacle::Staged),
-                Hold::Prefetch if theirs <= ours => Hold::Kept(Obstacle::Loading),
-                hold => hold,
-            };
-        }
-    }
-
-    /// A copy that was left free to move down may have found no room there.
-    pub(crate) fn sparing_higher(&self, step: Step, prefetch: Prefetch) -> Step {
-        let Step::Evict(mut victims) = step else { return step };
-        victims.retain(|&id| !self.outranks(id, prefetch));
-        if victims.is_empty() { Step::Wait { on_pins: true } } else { Step::Evict(victims) }
-    }
-
-    pub(crate) fn outranks(&self, id: ReplicaId, prefetch: Prefetch) -> bool {
-        self.find(id).is_some_and(|it| self.rank_of(it, prefetch) < self.ranking.of(prefetch))
-    }
-
-    /// Whether the backup of a version must spare this copy on disk. Nobody asked for the backup of what is only
-    /// being prefetched, so it displaces no prefetch to disk, of whatever rank.
-    pub(crate) fn outranks_backup(&self, id: ReplicaId, digest: Digest) -> bool {
-        let is_wanted = |digest, on_disk| self.ranking.of_copy(digest, on_disk) < LOWEST;
-        is_wanted(digest, false)
-            && !self.versions[&digest].in_memory().any(|it| it.is_claimed_for(Purpose::Reader))
-            && self
-                .find(id)
-                .is_some_and(|(it, _)| it.model.digest != digest && is_wanted(it.model.digest, true))
-    }
-
-    /// The copies of a prefetch's own version have its rank, since it may have to move them.
-    fn rank_of(&self, (version, entry): Found<M::Replica>, prefetch: Prefetch) -> usize {
-        match version.model.digest {
-            digest if digest == prefetch.0 => self.ranking.of(prefetch),
-            digest => self.ranking.of_copy(digest, entry.replica.is_on_disk()),
-        }
+    /// Of a load that has its room. If it may be any of several, it has the highest.
+    pub fn of_claim(&self, target: &Contents, part: &Part) -> Rank {
+        let mut all = self.of_version(target.manifest.digest(), target.is_on_disk());
+        all.find(|(_, it)| it.part.as_deref().is_none_or(|it| it == part)).map_or(LOWEST, |it| it.0)
     }
 }

@@ -1,54 +1,123 @@
-//! A lease on a part keeps only that part's files. The replica's others are *trimmed* when their room is needed, or a
-//! reader that has one part could wait for ever for a second. No I/O.
+//! What is [needed](super::need) of a replica keeps only those files. The others are *trimmed* when their room is
+//! wanted, or a reader that has one part could wait for ever for a second. No I/O.
 //!
 //! Only whole files go, and only by unlinking. A hole would read as zeros to whoever still maps it.
 
+use std::sync::Arc;
+
+use chainload_model::ChunkSet;
+
 use crate::{
     ledger::{
-        Ledger,
+        Found, Ledger,
         backend::{StoredReplica, TierBackend},
         contents::ReplicaId,
-        entry::Entry,
-        layout::Sizes,
+        need::{Asker, Keep, Reason},
+        plan::Hold,
     },
     space::Space,
 };
 
-pub(crate) struct Trim {
-    pub id: ReplicaId,
-    pub freed: Space,
-    files: Vec<usize>,
+/// What a replica in memory can do without.
+pub(crate) struct Spare<R> {
+    pub replica: Arc<R>,
+    pub files: Vec<usize>,
+    /// A prefetch must let go first.
+    pub preempts: bool,
+    /// The chunks that have room now, and those that keep it if no file goes.
+    chunks: [ChunkSet; 2],
+    charge: Space,
+}
+
+impl<R: StoredReplica> Spare<R> {
+    /// If its first `count` files go: the space that comes free, and how much of that `wanted` would take again.
+    pub fn gain(&self, count: usize, wanted: &ChunkSet) -> [Space; 2] {
+        let (manifest, [before, mut left]) = (&self.replica.manifest, self.chunks.clone());
+        let space = |chunks: &ChunkSet| self.replica.layout.space_for(manifest, chunks);
+        self.files[..count].iter().for_each(|&file| _ = left.remove_range(manifest.chunks_of_file(file)));
+        let least = space(&left);
+        left.add_all(&before.common(wanted));
+        [(space(&before) - least).least(self.charge), space(&left) - least]
+    }
 }
 
 impl<M: TierBackend> Ledger<M> {
-    /// What a replica in memory can do without. Files that hold nothing but what is `wanted` stay too.
-    pub(crate) fn find_trim(&self, id: ReplicaId, wanted: &[&Sizes]) -> Option<Trim> {
-        let (version, entry @ Entry { replica, .. }) = self.find(id)?;
-        let in_use = entry.parts_in_use();
-        let is_kept = self.may_be_pinned(version.model.digest, entry.charge)
-            || entry.credit.is_some()
-            || entry.is_shrinking();
-        (!is_kept && !replica.is_on_disk() && !in_use.iter().any(|part| part.is_whole())).then_some(())?;
-        let (manifest, written) = (&replica.manifest, replica.written());
-        let own = wanted.iter().find(|it| it.manifest.digest() == manifest.digest());
-        let spare = own.map_or_else(|| written.clone(), |it| written.without(it.part.chunks()));
+    pub(crate) fn find_spare(
+        &self,
+        found @ (_, entry): Found<M::Replica>,
+        asker: Asker,
+        may_preempt: bool,
+    ) -> Option<Spare<M::Replica>> {
+        let (replica, manifest) = (&entry.replica, &entry.replica.manifest);
+        (!replica.is_on_disk() && asker.strongest_hold(found, &[]) == Hold::Free).then_some(())?;
+        let mut keeps = self.keeps(found);
+        keeps.retain(|it| asker.hold(found, it) != Hold::Free);
+        let preempts =
+            may_preempt && keeps.extract_if(.., |it| asker.hold(found, it) == Hold::Prefetch).count() > 0;
+        (preempts || entry.credit.is_none() && !keeps.iter().any(|it| it.part.is_whole())).then_some(())?;
+        let written = replica.written();
         let goes = |&file: &usize| {
-            spare.range_cardinality(manifest.chunks_of_file(file)) > 0
-                && !in_use.iter().any(|part| part.uses(manifest, file))
+            written.range_cardinality(manifest.chunks_of_file(file)) > 0
+                && !keeps.iter().any(|it| it.part.uses(manifest, file))
         };
-        let (files, mut left) = (Vec::from_iter(replica.layout.files().filter(goes)), written.clone());
-        files.iter().for_each(|&file| _ = left.remove_range(manifest.chunks_of_file(file)));
-        let freed = replica.layout.space_for(manifest, &written) - replica.layout.space_for(manifest, &left);
-        (!files.is_empty()).then(|| Trim { id, freed: freed.least(entry.charge), files })
+        let files = Vec::from_iter(replica.layout.files().filter(goes));
+        let (mut before, mut left) = (written.clone(), written);
+        if preempts {
+            before.add_all(&entry.writable);
+            let reserving =
+                keeps.iter().filter(|it| !matches!(it.reason, Reason::Pinned | Reason::Staged(..)));
+            reserving.for_each(|it| left.add_all(&it.part.chunks().common(&entry.writable)));
+        }
+        Some(Spare {
+            replica: replica.clone(),
+            files,
+            preempts,
+            chunks: [before, left],
+            charge: entry.charge,
+        })
+    }
+
+    pub(crate) fn trim(&mut self, id: ReplicaId, files: Vec<usize>, asker: Asker) {
+        let found = self.find(id).expect("found under the same lock");
+        if self.may_take(found, asker, |it| files.iter().any(|&file| it.part.uses(&found.0.manifest, file))) {
+            self.unlink(id, files);
+        }
+    }
+
+    /// Memory that is full would stay full if the load that filled it kept its chunks. So the files that it began go,
+    /// unless another load has finished them or uses them. Neither a pin nor a rollout has ever had those.
+    pub(super) fn undo_failed_load(&mut self, id: ReplicaId) {
+        let found @ (version, entry) = self.find(id).expect("found under the same lock");
+        let (manifest, written, mut keeps) = (&version.manifest, entry.replica.written(), self.keeps(found));
+        keeps.retain(|it| !matches!(it.reason, Reason::Pinned | Reason::Staged(..)));
+        let parts = Vec::from_iter(keeps.iter().map(|Keep { part, .. }| part).chain(entry.ready_parts()));
+        if parts.is_empty() && entry.held_before.is_empty() {
+            self.remove(id);
+            return;
+        }
+        let has_some = |chunks: &ChunkSet, file| chunks.range_cardinality(manifest.chunks_of_file(file)) > 0;
+        let goes = |&file: &usize| {
+            has_some(&written, file)
+                && !has_some(&entry.held_before, file)
+                && !parts.iter().any(|part| part.uses(manifest, file))
+        };
+        let files = Vec::from_iter(entry.replica.layout.files().filter(goes));
+        if !entry.is_awaited() {
+            entry.replica.forget_running_out();
+        }
+        if !files.is_empty() {
+            self.unlink(id, files);
+        }
     }
 
     /// The files stay charged until they have gone.
-    pub(crate) fn trim(&mut self, Trim { id, files, .. }: Trim) {
+    fn unlink(&mut self, id: ReplicaId, files: Vec<usize>) {
         let entry = self.entry_mut(id).expect("found under the same lock");
         let replica = entry.replica.clone();
         for &file in &files {
             replica.chunks.lock().begun.insert_range(replica.manifest.chunks_of_file(file));
             entry.writable.remove_range(replica.manifest.chunks_of_file(file));
+            entry.held_before.remove_range(replica.manifest.chunks_of_file(file));
             replica.set_file_held(file, false);
         }
         let busy = entry.begin_trim();

@@ -6,12 +6,8 @@ use chainload_model::{ChunkSet, Manifest, ModelRef};
 use tokio::sync::watch;
 
 use crate::{
-    Obstacle, Tier,
-    ledger::{
-        backend::StoredReplica,
-        entry::{Entry, Purpose},
-        plan::Hold,
-    },
+    Tier,
+    ledger::{backend::StoredReplica, entry::Entry},
 };
 
 /// A version that is asked for under more keeps the first and the latest.
@@ -72,26 +68,23 @@ impl<R: StoredReplica> Version<R> {
         self.in_memory().chain(self.on_disk()).map(|entry| entry.replica.clone()).collect()
     }
 
-    /// Apart from pins.
-    pub fn hold(&self, entry: &Entry<R>) -> Hold {
-        // A replica that is being filled copies from the others.
-        let draws_on_it = |other: &&Entry<R>| {
-            other.replica.id == entry.replica.id
-                || !(other.replica.is_on_disk() || other.replica.is_complete())
-        };
-        let used_for =
-            |purpose| self.entries.iter().filter(draws_on_it).any(|other| other.is_claimed_for(purpose));
-        if entry.is_leased() {
-            Hold::Kept(Obstacle::Leased)
-        } else if entry.is_shrinking()
-            || [Purpose::Reader, Purpose::Demotion, Purpose::Rise, Purpose::Backup].into_iter().any(used_for)
-        {
-            Hold::Kept(Obstacle::Loading)
-        } else if used_for(Purpose::Prefetch) {
-            Hold::Prefetch
-        } else {
-            Hold::Free
-        }
+    /// It is leased or claimed in memory.
+    pub fn is_in_use(&self) -> bool {
+        self.in_memory().any(|it| it.is_claimed() || it.is_leased())
+    }
+
+    /// What memory holds, or has room reserved for.
+    pub fn wanted_on_disk(&self) -> ChunkSet {
+        let mut chunks = held_by(self.in_memory());
+        self.in_memory().for_each(|entry| chunks.add_all(&entry.writable));
+        chunks
+    }
+
+    /// Such a copy might keep the part that is in use off the disk for ever.
+    pub fn has_another_part_on_disk(&self) -> bool {
+        let (held, wanted) = (held_by(self.on_disk().into_iter()), self.wanted_on_disk());
+        !held.is_subset(&wanted)
+            && self.in_memory().flat_map(Entry::ready_parts).any(|it| !it.chunks().is_subset(&held))
     }
 
     /// A server with no lease may be using this copy, by the version's path.
@@ -99,22 +92,26 @@ impl<R: StoredReplica> Version<R> {
         self.pinned && replica.is_complete() && replica.has_the_path()
     }
 
-    /// It has no chunks, or someone has deleted it, or a promotion or demotion has left it behind.
-    pub fn is_useless(&self, entry: &Entry<R>) -> bool {
-        let (replica, held) = (&entry.replica, entry.replica.held());
+    /// Another copy in memory has taken its place, as after a promotion or a demotion.
+    pub fn is_superseded(&self, entry: &Entry<R>) -> bool {
+        let replica = &entry.replica;
         // Of two equal copies the later stays, but a pin keeps the path, and undoes a demotion.
         let rank =
             |it: &R| (self.is_pinned_to(it), self.pinned.then_some(it.layout.space[Tier::Accel]), it.id);
-        let covers_it = |other: &Entry<R>| {
-            let theirs = other.replica.held();
-            other.replica.id != replica.id
-                && held.is_subset(&theirs)
-                && (held.len() < theirs.len() || rank(&other.replica) > rank(replica))
+        // One that merely has more stands in for no part in the accelerator, unless it has that there too.
+        let is_as_high =
+            |other: &R| entry.ready_parts().all(|it| !replica.is_in_accel(it) || other.is_in_accel(it));
+        let covers_it = |other: &R| {
+            let (held, theirs) = (replica.held(), other.held());
+            held.is_subset(&theirs)
+                && if held.len() < theirs.len() { is_as_high(other) } else { rank(other) > rank(replica) }
+                && !(other.is_deleted() || other.is_unwritable())
         };
-        !entry.is_claimed()
-            && (held.is_empty() && !entry.is_ready() && !replica.is_in_doubt()
-                || replica.is_deleted()
-                || !replica.is_on_disk() && self.in_memory().any(covers_it))
+        // One that is still being filled is equal only in passing.
+        let is_settled =
+            |other: &&Entry<R>| !other.is_being_filled() && other.is_ready() || is_as_high(&other.replica);
+        let others = self.in_memory().filter(|it| !replica.is_on_disk() && it.replica.id != replica.id);
+        others.filter(is_settled).any(|it| covers_it(&it.replica))
     }
 }
 

@@ -14,7 +14,7 @@ use std::{
     thread,
 };
 
-use chainload_model::{ChunkSet, Digest, Part};
+use chainload_model::{Digest, Part};
 
 use crate::{
     Placement, Tier,
@@ -24,7 +24,8 @@ use crate::{
         contents::ReplicaId,
         entry::Purpose,
         layout::Sizes,
-        plan::{Need, Spot, Step},
+        need::Asker,
+        plan::{Hold, Need, Spot, Step},
         version::{Backup, held_by},
     },
     load::restore::{Copier, Pace},
@@ -35,9 +36,6 @@ use crate::{
 
 /// A minute, so that a disk that goes on failing is not written without pause.
 const FAILED: Backup = Backup::Failed { ticks_left: 60 };
-
-/// Whether a backup may evict this copy on disk, given that nothing holds it.
-type MayDisplace = fn(&Ledger, &Version, &Entry) -> bool;
 
 /// Starts and runs the threads that copy versions down.
 #[derive(Clone)]
@@ -81,14 +79,16 @@ impl Backups {
     pub fn back_up(&self, ledger: &mut Ledger, digest: Digest) {
         let Some(version) = ledger.versions.get(&digest).filter(|it| !it.is_difference()) else { return };
         let is_whole = version.in_memory().any(|it| it.replica.is_complete());
-        let may_displace: MayDisplace = match !is_whole && version.in_memory().any(Entry::is_loading) {
-            true if version.in_memory().any(Entry::is_leased) => is_spare,
-            true => is_not_queued,
+        let asker = match !is_whole && version.in_memory().any(Entry::is_loading) {
+            true if version.in_memory().any(Entry::is_leased) => Asker::LaterBackup,
+            true => Asker::FirstBackup,
             false if !is_behind(version) => return,
-            false if version.in_memory().any(Entry::is_ready) && is_in_use(ledger, version) => is_spare,
-            false => |_, _, _| false,
+            false if version.in_memory().any(Entry::is_ready) && is_in_use(ledger, version) => {
+                Asker::LaterBackup
+            }
+            false => Asker::IdleBackup,
         };
-        self.start(ledger, digest, move |backups| backups.run_backup(digest, may_displace));
+        self.start(ledger, digest, move |backups| backups.run_backup(digest, asker));
     }
 
     /// Due every second. Syncs what was left unsynced, and writes the versions that the disk has room for by now.
@@ -124,7 +124,9 @@ impl Backups {
             } else if !has_room(&ledger, version, &spare) {
                 handle_no_room(&mut ledger, digest);
             } else if !std::mem::replace(&mut has_started, true) {
-                self.start(&mut ledger, digest, move |backups| backups.run_backup(digest, is_spare));
+                self.start(&mut ledger, digest, move |backups| {
+                    backups.run_backup(digest, Asker::LaterBackup)
+                });
             }
         }
     }
@@ -175,14 +177,14 @@ impl Backups {
         };
         if backup == Backup::Idle && is_behind(&ledger.versions[&digest]) {
             let is_ready = ledger.versions[&digest].in_memory().any(Entry::is_ready);
-            let may_displace: MayDisplace = if is_ready { is_spare } else { |_, _, _| false };
-            self.start(ledger, digest, move |backups| backups.run_backup(digest, may_displace));
+            let asker = if is_ready { Asker::LaterBackup } else { Asker::IdleBackup };
+            self.start(ledger, digest, move |backups| backups.run_backup(digest, asker));
         }
         ledger.versions[&digest].backup == Backup::Running && is_behind(&ledger.versions[&digest])
     }
 
-    fn run_backup(&self, digest: Digest, may_displace: MayDisplace) -> io::Result<()> {
-        let Some(mut claim) = self.reserve_disk(digest, may_displace)? else { return Ok(()) };
+    fn run_backup(&self, digest: Digest, asker: Asker) -> io::Result<()> {
+        let Some(mut claim) = self.reserve_disk(digest, asker)? else { return Ok(()) };
         let disk = &self.copier.disk;
         disk.announcing_losses(&claim.0, || claim.0.create())?;
         let mut synced = false;
@@ -190,7 +192,7 @@ impl Backups {
             claim.0.home().require_fresh()?;
             let ledger = self.ledger.lock();
             let (version, entry) = ledger.find(claim.0.id).expect("it is claimed");
-            let lacking = wanted_on_disk(version).without(&claim.0.held());
+            let lacking = version.wanted_on_disk().without(&claim.0.held());
             let has_room =
                 lacking.is_subset(claim.part().chunks()) && claim.part().chunks().is_subset(&entry.writable);
             drop(ledger);
@@ -198,7 +200,7 @@ impl Backups {
                 synced &= self.copier.restore(&claim, Pace::Background, &AtomicBool::new(false))? == 0;
             } else if !lacking.is_empty() {
                 // Memory has widened, or the copy was whole and has rotted.
-                let Some(wider) = self.reserve_disk(digest, may_displace)? else { return Ok(()) };
+                let Some(wider) = self.reserve_disk(digest, asker)? else { return Ok(()) };
                 claim = wider;
             }
             let mut ledger = self.ledger.lock();
@@ -219,7 +221,7 @@ impl Backups {
     }
 
     /// `None` if the version is gone, or the disk has no room that can be had.
-    fn reserve_disk(&self, digest: Digest, may_displace: MayDisplace) -> io::Result<Option<Arc<Claim>>> {
+    fn reserve_disk(&self, digest: Digest, asker: Asker) -> io::Result<Option<Arc<Claim>>> {
         let mut probed = false;
         loop {
             let may_evict = std::mem::take(&mut probed);
@@ -229,9 +231,7 @@ impl Backups {
             let Some(version) = ledger.versions.get(&digest) else { return Ok(None) };
             let (name, sizes) = (version.model.name.clone(), sizes_on_disk(&ledger, version));
             let partial = version.on_disk().map(|entry| (entry.replica.id, entry.growth(&sizes.part)));
-            let may_go = |id| ledger.find(id).is_some_and(|(of, entry)| may_displace(&ledger, of, entry));
-            let may_go = |id| may_go(id) && !ledger.outranks_backup(id, digest);
-            let mut plan = ledger.plan(true, false).among(|candidate| may_go(candidate.id));
+            let mut plan = ledger.plan(Placement::Only(Tier::Disk), asker);
             plan.used = plan.used - ledger.spare_unread(&[digest]);
             let free = ledger.free();
             let need =
@@ -263,7 +263,9 @@ impl Backups {
                         && ledger.versions.values().any(is_restoring) => {}
                 // One that may be evicted meanwhile waits only for the victim's own next version.
                 Step::Evict(victims) if victims.iter().any(|&id| is_name_restoring(&ledger, id)) => {}
-                Step::Evict(victims) if may_evict => victims.into_iter().for_each(|id| _ = ledger.evict(id)),
+                Step::Evict(victims) if may_evict => {
+                    victims.into_iter().for_each(|id| _ = ledger.evict(id, asker))
+                }
                 Step::Evict(_) => {
                     let root = ledger.tiers.root(Tier::Disk).cloned();
                     drop(ledger);
@@ -291,42 +293,13 @@ pub(crate) fn lacks_disk_copy(version: &Version) -> bool {
     })
 }
 
-/// What memory holds, or has room reserved for.
-fn wanted_on_disk(version: &Version) -> ChunkSet {
-    let mut chunks = held_by(version.in_memory());
-    version.in_memory().for_each(|entry| chunks.add_all(&entry.writable));
-    chunks
-}
-
 fn sizes_on_disk(ledger: &Ledger, version: &Version) -> Sizes {
-    let part = Part::of_chunks(&version.manifest, wanted_on_disk(version));
+    let part = Part::of_chunks(&version.manifest, version.wanted_on_disk());
     Sizes::of(&version.manifest, &part.into(), ledger.tiers.granules)
 }
 
 fn is_in_use(ledger: &Ledger, version: &Version) -> bool {
-    version.pinned
-        || version.in_memory().any(|it| it.is_leased() || it.is_claimed())
-        || ledger.queue.wants(version.model.digest)
-}
-
-/// A version that is waiting for memory is about to be read from its disk replica.
-fn is_not_queued(ledger: &Ledger, version: &Version, _: &Entry) -> bool {
-    !ledger.queue.wants(version.model.digest)
-}
-
-/// What a version that catches up may displace. A prefetch may just have displaced that version, and said "staged".
-fn is_spare(ledger: &Ledger, version: &Version, on_disk: &Entry) -> bool {
-    // It would otherwise keep the part that is in use off the disk for ever.
-    let has_another_part = || {
-        let (held, wanted) = (on_disk.replica.held(), wanted_on_disk(version));
-        !ledger.queue.wants(version.model.digest)
-            && lacks_disk_copy(version)
-            && !held.is_subset(&wanted)
-            && !wanted.is_subset(&held)
-    };
-    !on_disk.is_claimed()
-        && on_disk.staged_seconds_left == 0
-        && (!is_in_use(ledger, version) || !version.pinned && has_another_part())
+    version.pinned || version.is_in_use() || ledger.queue.wants(version.model.digest)
 }
 
 /// Only a version that is in use displaces others, and only those that are not, so no two take turns.
@@ -336,7 +309,7 @@ fn has_room(ledger: &Ledger, version: &Version, spare_space: &OnceCell<Space>) -
     let spare = || {
         let on_disk = ledger.entries().filter(|(_, entry)| entry.replica.is_on_disk());
         on_disk
-            .filter(|(version, entry)| is_spare(ledger, version, entry))
+            .filter(|&it| ledger.hold(it, Asker::LaterBackup) == Hold::Free)
             .map(|(_, entry)| entry.charge)
             .sum()
     };

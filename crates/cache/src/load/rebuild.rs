@@ -21,7 +21,7 @@ use chainload_model::{ChunkId, Digest, Manifest, ReadChunks, VerifiedChunk};
 use crate::{
     Cache, CommitError, Extent, Fill, Placement, Priority, Request, Slot, Tier,
     disk::{DiskThread, READERS, apart, in_parallel},
-    ledger::layout::Sizes,
+    ledger::{layout::Sizes, need::Asker},
     load::{fill::CancelOnDrop, restore::Copier},
 };
 
@@ -138,7 +138,7 @@ impl Cache {
 
     fn tier_for_difference(&self, manifest: &Arc<Manifest>) -> Option<Tier> {
         let ledger = self.ledger();
-        let free = ledger.tiers.caps - ledger.plan(false, false).used;
+        let free = ledger.tiers.caps - ledger.plan(Placement::Memory, Asker::Difference).used;
         let sizes = Sizes::new(manifest, ledger.tiers.granules);
         let cached = ledger.versions.get(&manifest.digest()).map(|it| it.entries[0].replica.layout.home);
         cached.or([Tier::Ram, Tier::Accel, Tier::Disk]

@@ -7,8 +7,15 @@ use crate::{
     Tier::{Accel, Ram},
     ledger::{backend::StoredReplica, rise::Rise},
     load::restore::{Copier, Pace},
-    tiers::replica::Replica,
+    tiers::{
+        files::{open_for_writing, remove_in_tier},
+        replica::Replica,
+    },
 };
+
+/// In the new copy's folder, for as long as it may have files that the old one lacks. Two copies that merely hold
+/// different parts have none.
+pub(crate) const RISING: &str = "rising";
 
 impl Copier {
     /// It goes on if its load is cancelled, so that the version ends up whole.
@@ -31,12 +38,17 @@ impl Copier {
     fn rise(&self, Rise { source, target, files }: Rise<Replica>) -> io::Result<u64> {
         let (turn, mut moved) = (source.0.checking.lock(), 0);
         let outcome = target.0.create().and_then(|()| {
+            open_for_writing(&target.0.home().join(RISING))?;
             files.iter().try_for_each(|&file| target.0.take_file(&source.0, file).map(|()| moved += 1))
         });
         self.ledger.lock().undo_rise(&source.0, &files[moved..]);
         drop(turn);
         let copied = outcome.and_then(|()| self.restore(&target, Pace::Urgent, &AtomicBool::new(false)));
-        copied.inspect_err(|_| self.move_back(&source.0, &target.0, &files[..moved]))
+        let copied = copied.inspect_err(|_| self.move_back(&source.0, &target.0, &files[..moved]));
+        if source.0.is_complete() || target.0.is_complete() {
+            _ = remove_in_tier(&target.0.home().join(RISING));
+        }
+        copied
     }
 
     /// Or they would go with a target that has run out of space.
@@ -55,7 +67,9 @@ impl Copier {
 pub(crate) fn resume_rises(replicas: &[Replica]) {
     let unfinished_in = |home| replicas.iter().filter(move |it| it.layout.home == home && !it.is_complete());
     for source in unfinished_in(Ram).filter(|it| !it.is_leased()) {
-        let Some(target) = unfinished_in(Accel).find(|it| it.model().digest == source.model().digest) else {
+        let Some(target) = unfinished_in(Accel)
+            .find(|it| it.model().digest == source.model().digest && it.home().join(RISING).exists())
+        else {
             continue;
         };
         let files = || source.layout.files();
@@ -72,5 +86,6 @@ pub(crate) fn resume_rises(replicas: &[Replica]) {
                 }
             }
         }
+        _ = remove_in_tier(&target.home().join(RISING));
     }
 }

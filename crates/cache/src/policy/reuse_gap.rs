@@ -26,6 +26,8 @@ struct History {
     gap: Option<i64>,
     /// A newer version of its name has been loaded since it last was.
     replaced: bool,
+    /// The same for an older one, as in a rollback. That may only be a straggler, so a rollout outweighs it.
+    left: bool,
 }
 
 impl Policy for ReuseGap {
@@ -41,7 +43,7 @@ impl Policy for ReuseGap {
         let used = self.history.entry(model.digest).and_modify(|known| {
             let gap = now - known.last_use;
             known.gap = Some(known.gap.map_or(gap, |average| (3 * average + gap) / 4));
-            (known.last_use, known.replaced) = (now, false);
+            (known.last_use, known.replaced, known.left) = (now, false, false);
         });
         let new = || History {
             name: model.name.clone(),
@@ -49,10 +51,12 @@ impl Policy for ReuseGap {
             last_use: now,
             gap: None,
             replaced: false,
+            left: false,
         };
         let first_use = used.or_insert_with(new).first_use;
-        for older in self.history.values_mut() {
-            older.replaced |= older.first_use < first_use && older.name == model.name;
+        for other in self.history.values_mut().filter(|it| it.name == model.name) {
+            other.replaced |= other.first_use < first_use;
+            other.left |= other.first_use > first_use;
         }
         if self.history.len() > REMEMBERED_VERSIONS {
             let oldest = self.history.values().map(|known| known.last_use).min();
@@ -60,10 +64,14 @@ impl Policy for ReuseGap {
         }
     }
 
+    fn is_replaced(&self, version: Digest) -> bool {
+        self.history.get(&version).is_some_and(|known| known.replaced)
+    }
+
     fn worth(&self, version: Digest) -> i64 {
         let Some(known) = self.history.get(&version) else { return i64::MIN };
         let age = self.now - known.last_use;
-        if known.replaced {
+        if known.replaced || known.left {
             return i64::MIN + known.last_use;
         }
         // An overdue version has shown that its gap is at least its age.

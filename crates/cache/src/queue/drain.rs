@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use crate::ledger::{backend::LeaseId, contents::ReplicaId};
+use crate::ledger::{backend::LeaseId, need::PartOfCopy};
 
 /// Readers pass freely for this long at first, and for at least this long after each drain. It covers
 /// the workers of one server starting together.
@@ -19,16 +19,17 @@ const BETWEEN_REVIEWS: Duration = Duration::from_secs(1);
 const MOST_GROWTH: u32 = 16;
 
 /// Those made for one queued load.
+#[derive(Clone)]
 pub(crate) struct Drains {
     length: Duration,
     end: Duration,
     next_review: Duration,
     /// Of the leases that there were after the last drain, those that are left.
-    noted: Option<BTreeSet<(ReplicaId, LeaseId)>>,
+    noted: Option<Vec<(LeaseId, PartOfCopy)>>,
     /// How long it took until the load would have fitted beside `noted`.
     turnover: Option<Duration>,
     /// Their leases last, so their readers are not held back.
-    lasting: Vec<ReplicaId>,
+    lasting: Vec<PartOfCopy>,
 }
 
 impl Drains {
@@ -41,12 +42,12 @@ impl Drains {
         self.next_review <= now
     }
 
-    /// `fits_beside` says whether the load would get in if a drain freed all that it can, but for those replicas.
+    /// `fits_beside` says whether the load would get in if a drain freed all that it can, but for those parts.
     pub fn review(
         &mut self,
         now: Duration,
-        leases: BTreeSet<(ReplicaId, LeaseId)>,
-        fits_beside: impl Fn(&[ReplicaId]) -> bool,
+        leases: Vec<(LeaseId, PartOfCopy)>,
+        fits_beside: impl Fn(&[PartOfCopy]) -> bool,
     ) {
         self.next_review = now + BETWEEN_REVIEWS;
         if !fits_beside(&[]) {
@@ -55,15 +56,20 @@ impl Drains {
             return;
         }
         let noted = self.noted.get_or_insert_with(|| leases.clone());
-        noted.retain(|lease| leases.contains(lease));
-        self.lasting = noted.iter().map(|&(replica, _)| replica).collect();
+        let alive = BTreeSet::from_iter(leases.iter().map(|(lease, (replica, _))| (lease, replica)));
+        noted.retain(|(lease, (replica, _))| alive.contains(&(lease, replica)));
+        self.lasting = noted.iter().map(|(_, leased)| leased.clone()).collect();
+        self.lasting.dedup();
         self.turnover = fits_beside(&self.lasting).then(|| self.turnover.unwrap_or(now - self.end));
     }
 
-    /// A reader of these replicas wants to pass. Only that starts a drain, so they do not grow while nobody
+    /// A reader of these parts wants to pass. Only that starts a drain, so they do not grow while nobody
     /// comes. Returns the length of the one that holds it back.
-    pub fn handle_reader(&mut self, replicas: &[ReplicaId], now: Duration) -> Option<Duration> {
-        if replicas.iter().all(|replica| self.lasting.contains(replica)) {
+    pub fn handle_reader(&mut self, parts: &[PartOfCopy], now: Duration) -> Option<Duration> {
+        let stays = |(id, part): &PartOfCopy| {
+            self.lasting.iter().any(|it| it.0 == *id && part.chunks().is_subset(it.1.chunks()))
+        };
+        if parts.iter().all(stays) {
             return None;
         }
         let is_due = self.end + self.length.max(OPEN) <= now;

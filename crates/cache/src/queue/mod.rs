@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 use chainload_model::{Digest, ModelRef};
 
 use crate::{
-    Placement, Priority, Request, Tier, WaitingFor, ledger::contents::ReplicaId, queue::drain::Drains,
+    Placement, Priority, Request, Tier, WaitingFor, ledger::need::PartOfCopy, queue::drain::Drains,
     space::Space,
 };
 
@@ -144,18 +144,18 @@ impl Queue {
         }
     }
 
-    /// For a reader of cached replicas, each with its space, that could be evicted but for leases.
+    /// For a reader of cached parts, each with its replica's space, that could be evicted but for leases.
     pub fn check_drain(
         &mut self,
         place: Place,
-        cached: &[(ReplicaId, Space)],
+        cached: &[(PartOfCopy, Space)],
         now: Duration,
     ) -> Result<(), Delay> {
         let first = self.ahead_of(place).next().map(|(&place, _)| place);
         let Some(first) = first.and_then(|place| self.waiters.get_mut(&place)) else { return Ok(()) };
         let tiers = first.placement.tiers();
         let in_its_way = cached.iter().filter(|(_, space)| tiers.iter().any(|&tier| space[tier] > 0));
-        let in_its_way = Vec::from_iter(in_its_way.map(|&(id, _)| id));
+        let in_its_way = Vec::from_iter(in_its_way.map(|(it, _)| it.clone()));
         let length = first.drains.as_mut().and_then(|drains| drains.handle_reader(&in_its_way, now));
         let Some(length) = length else { return Ok(()) };
         Err((

@@ -217,7 +217,14 @@ impl Verifier {
                         );
                     }
                 }
-                replica.observe_afresh(file).map(Some)
+                match replica.observe_afresh(file) {
+                    // Its mode was changed before an earlier agent made it immutable.
+                    Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                        replica.allow_changes();
+                        replica.observe_afresh(file).map(Some)
+                    }
+                    observed => observed.map(Some),
+                }
             };
             // One that is not whole is looked at again when its last chunk lands.
             let is_whole = replica.holds_file(file);

@@ -18,6 +18,8 @@ mod lost_writes;
 mod measuring;
 mod mishaps;
 mod names;
+mod need_histories;
+mod needs;
 mod parts;
 mod passing;
 mod pin_histories;

@@ -13,23 +13,23 @@ use proptest::{collection::vec, prelude::*};
 use super::{crashes, rig::*};
 use crate::{ledger::backend::StoredReplica, *};
 
-const FILE: usize = 4 * CHUNK;
+pub const FILE: usize = 4 * CHUNK;
 
 /// Room for so many of its files, with some folders, and for no more.
-const fn room(files: usize) -> u64 {
+pub const fn room(files: usize) -> u64 {
     (files * (FILE + 5120) + FILE - 4096) as u64
 }
 
-fn model(name: &str) -> Model {
+pub fn model(name: &str) -> Model {
     Model::sized(name, &[[FILE; 11].as_slice(), &[0]].concat())
 }
 
-fn part(model: &Model, files: impl IntoIterator<Item = usize>, chunks: &[u32]) -> Request {
+pub fn part(model: &Model, files: impl IntoIterator<Item = usize>, chunks: &[u32]) -> Request {
     let part = Part::new(&model.manifest, files, chunks.iter().copied().collect());
     Request { part: Some(part.into()), ..model.request(Placement::Memory) }
 }
 
-struct PartReader {
+pub struct PartReader {
     model: Model,
     part: Arc<Part>,
     dir: PathBuf,
@@ -40,7 +40,7 @@ struct PartReader {
 }
 
 impl PartReader {
-    async fn load(cache: &Cache, model: &Model, request: Request) -> Self {
+    pub async fn load(cache: &Cache, model: &Model, request: Request) -> Self {
         Self::finish(model, cache.admit(request, |_| {}).await.unwrap()).await
     }
 
@@ -77,7 +77,7 @@ impl PartReader {
         fs::metadata(&self.lease.path).unwrap().len() > 0
     }
 
-    fn check(&self) {
+    pub fn check(&self) {
         assert!(!self.is_told());
         assert_eq!(files_under(&self.dir).len(), self.part.files().len());
         assert!(self.part.files().iter().all(|&it| fs::read(self.path(it)).unwrap() == self.model.files[it]));

@@ -68,9 +68,9 @@ pub struct Replica {
     /// Awaited before taking a thread to ready it for readers, so that they take one between them.
     pub(crate) turn: Arc<tokio::sync::Mutex<()>>,
     /// Its memory's file system filled up, below the cap, and it has not been sealed since.
-    ran_out: AtomicBool,
+    pub(super) ran_out: AtomicBool,
     /// The agent has been forbidden to write or mend it, as by `chattr +i`, and has not sealed it since.
-    is_forbidden: AtomicBool,
+    pub(super) is_forbidden: AtomicBool,
     pub(crate) immutable: Immutable,
     pub(crate) open_files: Arc<OpenFiles>,
     pub(super) links: Option<TierPath>,
@@ -322,8 +322,7 @@ impl Replica {
         self.holds_file(file) && self.model_dir.tracker.is_finished(file)
     }
 
-    /// Memory that is full would stay full if the load that filled it kept its chunks, and a file that cannot be
-    /// written would fail every later load. So such a copy goes once nobody uses it.
+    /// The ledger undoes a load that ran out of memory, and drops a copy that cannot be written unless it is pinned.
     pub(crate) fn handle_write_error(&self, error: &io::Error) {
         use io::ErrorKind::{OutOfMemory, PermissionDenied, QuotaExceeded, StorageFull};
         match error.kind() {
@@ -337,10 +336,6 @@ impl Replica {
     pub(crate) fn handle_seal(&self) {
         self.name_record();
         [&self.ran_out, &self.is_forbidden].into_iter().for_each(|it| it.store(false, Relaxed));
-    }
-
-    pub(crate) fn is_given_up(&self) -> bool {
-        self.ran_out.load(Relaxed) && !self.is_complete() || self.is_forbidden.load(Relaxed)
     }
 
     /// Returns whether it was held. A mark that cannot be cleared only costs another failed check.

@@ -1,6 +1,6 @@
 //! What the ledger asks of a real replica: its leases, its size and its removal.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use chainload_model::Part;
 
@@ -34,13 +34,29 @@ impl StoredReplica for Replica {
         self.part_folders().flat_map(|folder| folder.leases().ids()).collect()
     }
 
+    fn lease_ids_for(&self, part: &Part) -> Vec<u64> {
+        self.part_folders().filter(|it| *it.part == *part).flat_map(|it| it.leases().ids()).collect()
+    }
+
     fn end_leases(&self) -> bool {
         self.is_on_disk()
             || !self.part_folders().skip(1).any(|it| it.leases().are_held()) && Leases(self.home()).end()
     }
 
     fn is_deleted(&self) -> bool {
-        self.is_given_up() || self.home().is_stale() || !self.is_on_disk() && Leases(self.home()).have_ended()
+        self.home().is_stale() || !self.is_on_disk() && Leases(self.home()).have_ended()
+    }
+
+    fn is_unwritable(&self) -> bool {
+        self.is_forbidden.load(Relaxed)
+    }
+
+    fn has_run_out(&self) -> bool {
+        self.ran_out.load(Relaxed)
+    }
+
+    fn forget_running_out(&self) {
+        self.ran_out.store(false, Relaxed);
     }
 
     fn is_in_doubt(&self) -> bool {

@@ -1,0 +1,231 @@
+//! What is needed stays, and no load waits for room that is needed less.
+
+use std::{io, sync::Arc, time::Duration};
+
+use super::{
+    parts::{FILE, PartReader, model, part, room},
+    rig::*,
+};
+use crate::{policy::Policy, *};
+
+pub const DISK: Placement = Placement::Only(Tier::Disk);
+
+pub fn to(placement: Placement, request: Request) -> Request {
+    Request { placement, ..request }
+}
+
+pub fn prefetch(request: Request) -> Request {
+    Request { priority: Priority::Prefetch, ..request }
+}
+
+pub fn rank<'a>(cache: &Cache, highest_first: impl IntoIterator<Item = &'a Request>) {
+    cache.rank_prefetches(highest_first.into_iter().map(|it| ledger::ranking::Prefetch {
+        version: it.manifest.digest(),
+        placement: it.placement,
+        part: it.part.clone(),
+    }));
+}
+
+pub fn holds(cache: &Cache, request: &Request) -> bool {
+    cache.holds(request.manifest.digest(), request.part.as_ref().unwrap(), request.placement)
+}
+
+/// Returns how many chunks it had to fetch.
+pub async fn complete(model: &Model, fill: &Fill) -> u64 {
+    fill.restore().await.unwrap();
+    let missing = fill.missing();
+    model.write(fill, missing.iter());
+    fill.seal().await.unwrap();
+    missing.len()
+}
+
+async fn load(cache: &Cache, model: &Model, request: &Request) -> u64 {
+    let fill = cache.admit(Request { no_wait: true, ..request.clone() }, |_| {}).await.unwrap();
+    let fetched = complete(model, &fill).await;
+    drop(fill);
+    settle(cache);
+    fetched
+}
+
+/// Its file system is full after a few chunks.
+pub fn run_out(cache: &Cache, model: &Model, fill: Arc<Fill>) {
+    model.write(&fill, fill.missing().iter().skip(1).take(6));
+    let ledger = cache.ledger();
+    let filled = ledger.versions[&model.digest()].in_memory().filter(|it| it.is_loading());
+    filled.for_each(|it| it.replica.handle_write_error(&io::ErrorKind::StorageFull.into()));
+}
+
+pub fn difference_of(model: &Model, files: usize) -> Model {
+    let name = chainload_model::DifferenceName { of: model.digest(), number: 1 };
+    Model::sized(&name.to_string(), &vec![FILE; files])
+}
+
+pub async fn admit_difference(cache: &Cache, difference: &Model) -> Option<Arc<Fill>> {
+    cache.admit_difference(difference.name.clone(), difference.manifest.clone(), Priority::Reader).await
+}
+
+#[tokio::test]
+async fn a_plain_reader_displaces_nothing_that_is_staged_on_disk_or_in_the_accelerator() {
+    for placement in [DISK, ACCEL] {
+        let (node, staged, other) = (Node::new([room(4), room(9), room(4)]), model("a"), model("b"));
+        let (cache, request) = (node.open(), prefetch(to(placement, part(&staged, 0..3, &[]))));
+        rank(&cache, [&request]);
+        load(&cache, &staged, &request).await;
+        load(&cache, &other, &part(&other, 0..3, &[])).await;
+        assert!(holds(&cache, &request), "{placement:?}");
+    }
+}
+
+#[tokio::test]
+async fn the_source_of_a_promotion_is_not_trimmed() {
+    let (node, a, b) = (Node::new([room(4), room(4), 0]), model("a"), model("b"));
+    let cache = node.open();
+    load(&cache, &a, &to(Placement::Only(Tier::Ram), part(&a, 0..4, &[]))).await;
+    let promotion = cache.admit(to(ACCEL, part(&a, 0..4, &[])), |_| {}).await.unwrap();
+    let _queued = queue(&cache, part(&b, 0..3, &[])).await;
+    assert_eq!(complete(&a, &promotion).await, 0);
+}
+
+#[tokio::test]
+async fn a_load_that_runs_out_of_memory_gives_back_what_it_took_and_no_more() {
+    for is_pinned in [true, false] {
+        let (node, a) = (Node::new([0, room(9), 0]), model("a"));
+        let cache = node.open();
+        load(&cache, &a, &part(&a, [0], &[])).await;
+        is_pinned.then(|| cache.manage().pin(a.digest()).unwrap());
+        run_out(&cache, &a, cache.admit(part(&a, 0..5, &[]), |_| {}).await.unwrap());
+        settle(&cache);
+        assert_eq!(cache.held(a.digest()), (0..4).collect());
+        wait_until(|| cache.manage().usage()[0].used_bytes <= room(1));
+    }
+}
+
+#[tokio::test]
+async fn a_pinned_copy_stays_though_it_cannot_be_written() {
+    let (node, a) = (Node::new([0, room(9), 0]), model("a"));
+    let (cache, request) = (node.open(), part(&a, [0], &[]));
+    load(&cache, &a, &request).await;
+    cache.manage().pin(a.digest()).unwrap();
+    let replica = cache.ledger().versions[&a.digest()].replicas().remove(0);
+    replica.handle_write_error(&io::ErrorKind::PermissionDenied.into());
+    settle(&cache);
+    assert!(holds(&cache, &request));
+}
+
+#[tokio::test]
+async fn a_restart_moves_no_file_between_copies_of_different_parts() {
+    let (node, a) = (Node::new([room(5), room(4), 0]), model("a"));
+    let (cache, requests) = (node.open(), [to(ACCEL, part(&a, [9], &[])), part(&a, 0..6, &[])]);
+    for request in &requests {
+        load(&cache, &a, request).await;
+        cache.manage().pin(a.digest()).unwrap();
+    }
+    drop(cache);
+    let cache = node.open();
+    assert!(requests.iter().all(|it| holds(&cache, it)));
+}
+
+#[tokio::test]
+async fn a_part_stays_in_the_accelerator_though_ram_has_more() {
+    let (node, a) = (Node::new([room(2), room(12), 0]), model("a"));
+    let (cache, request) = (node.open(), to(ACCEL, part(&a, [0], &[])));
+    load(&cache, &a, &request).await;
+    load(&cache, &a, &part(&a, 0..12, &[])).await;
+    assert!(holds(&cache, &request));
+}
+
+#[tokio::test]
+async fn an_older_rollout_of_a_part_spares_a_newer_one_of_the_same_version() {
+    let (node, a) = (Node::new([room(3), room(3), 0]), model("a"));
+    let (newer, older) = (prefetch(part(&a, 0..6, &[])), prefetch(to(ACCEL, part(&a, [0, 5], &[]))));
+    let cache = node.open();
+    rank(&cache, [&newer, &older]);
+    load(&cache, &a, &newer).await;
+    let _queued = queue(&cache, older).await;
+    assert!(holds(&cache, &newer));
+}
+
+#[tokio::test]
+async fn a_spread_version_gives_any_file_to_the_accelerator_with_no_fetch() {
+    for file in [0, 5] {
+        let (node, a) = (Node::new([room(3), room(3), 0]), model("a"));
+        let cache = node.open();
+        load(&cache, &a, &part(&a, 0..6, &[])).await;
+        assert_eq!(load(&cache, &a, &to(ACCEL, part(&a, [file], &[]))).await, 0);
+        assert_eq!(cache.held(a.digest()).len(), if file == 0 { 24 } else { 20 });
+    }
+}
+
+#[tokio::test]
+async fn a_difference_that_is_resumed_evicts_no_version() {
+    let (node, a) = (Node::new([0, room(5), 0]), model("a"));
+    let (cache, difference, request) = (node.open(), difference_of(&a, 4), part(&a, 0..3, &[]));
+    difference.write(&admit_difference(&cache, &difference).await.unwrap(), [0]);
+    load(&cache, &a, &request).await;
+    assert!(admit_difference(&cache, &difference).await.is_none() && holds(&cache, &request));
+}
+
+#[test]
+fn after_a_rollback_the_newer_version_goes_first() {
+    let [good, bad] =
+        ["good", "bad"].map(|it| Request { name: "m".into(), ..model(it).request(ACCEL) }.model());
+    let mut policy = policy::ReuseGap::default();
+    [&good, &bad, &good].into_iter().for_each(|it| policy.handle_use(it));
+    assert!(policy.worth(bad.digest) < policy.worth(good.digest));
+}
+
+#[tokio::test]
+async fn a_load_that_only_its_own_pin_or_lease_keeps_out_is_refused() {
+    for has_lease in [false, true] {
+        let (node, a) = (Node::new([room(3), room(3), 0]), model("a"));
+        let cache = node.open();
+        let _reader =
+            Some(PartReader::load(&cache, &a, part(&a, [0, 1, 9], &[])).await).filter(|_| has_lease);
+        (!has_lease).then(|| cache.manage().pin(a.digest()).unwrap());
+        let outcome = cache.admit(Request { has_lease, no_wait: true, ..part(&a, 0..6, &[]) }, |_| {}).await;
+        assert!(matches!(outcome, Err(AdmitError::NeverFits { .. })));
+    }
+}
+
+#[tokio::test]
+async fn idle_files_beside_a_lease_make_way_for_a_wider_part_that_has_them_too() {
+    let (node, a) = (Node::new([room(4), room(3), 0]), model("a"));
+    let cache = node.open();
+    let reader = PartReader::load(&cache, &a, part(&a, [0], &[])).await;
+    load(&cache, &a, &part(&a, 1..4, &[])).await;
+    assert_eq!(load(&cache, &a, &part(&a, 1..6, &[])).await, 16);
+    reader.check();
+}
+
+#[tokio::test]
+async fn a_prefetch_yields_to_a_reader_though_its_version_has_a_lease_or_a_pin() {
+    for has_lease in [true, false] {
+        let (node, a, b) = (Node::new([0, room(6), 0]), model("a"), model("b"));
+        let cache = node.open();
+        let _reader = Some(PartReader::load(&cache, &a, part(&a, [0], &[])).await).filter(|_| has_lease);
+        (!has_lease).then(|| cache.manage().pin(a.digest()).unwrap());
+        let stalled = cache.admit(prefetch(part(&a, 0..6, &[])), |_| {}).await.unwrap();
+        let request = part(&b, 0..4, &[]);
+        tokio::join!(async move { stalled.preempted().await }, load(&cache, &b, &request));
+        assert!(holds(&cache, &part(&a, [0], &[])));
+    }
+}
+
+#[tokio::test]
+async fn a_lasting_lease_on_one_file_stops_no_drain_of_the_others() {
+    use decisions::{Decision, Ticket};
+    let (node, a, b) = (Node::new([0, room(6), 0]), model("a"), model("b"));
+    let (cache, small, large) = (node.open(), part(&a, [0], &[]), part(&a, 1..5, &[]));
+    let _server = PartReader::load(&cache, &a, small.clone()).await;
+    let poll =
+        |ticket: &mut Ticket, at| ticket.poll(&mut cache.ledger(), Duration::from_secs(at), |_, _| false);
+    let mut _job = PartReader::load(&cache, &a, large.clone()).await;
+    let mut queued = Ticket::take(&mut cache.ledger(), vec![part(&b, 0..4, &[])]);
+    for at in 0..4 {
+        assert!(matches!(poll(&mut queued, at), Decision::Wait(_)));
+        _job = PartReader::load(&cache, &a, large.clone()).await;
+    }
+    let [mut job, mut server] = [large, small].map(|it| Ticket::take(&mut cache.ledger(), vec![it]));
+    assert!(matches!(poll(&mut job, 40), Decision::Wait(WaitingFor::Drain { .. })));
+    assert!(matches!(poll(&mut server, 40), Decision::Enter(_)));
+}
