@@ -190,7 +190,11 @@ impl Cache {
         for entry in versions.values_mut().flat_map(|it| &mut it.entries).filter(|it| !it.is_claimed()) {
             let kept = if queue.wants(entry.replica.manifest.digest()) { 0 } else { KEPT_PARTS };
             let old = entry.replica.parts().len().saturating_sub(kept);
-            for folder in entry.replica.part_folders().skip(1).take(old) {
+            // Without any, the copy would pass for what a cancelled load has left.
+            let last = entry.ready_parts().last().filter(|_| old > 0 && !entry.is_leased()).cloned();
+            for folder in
+                entry.replica.part_folders().skip(1).take(old).filter(|it| Some(&it.part) != last.as_ref())
+            {
                 if !folder.leases().are_held()
                     && !folder.gate.may_be_mounted()
                     && entry.replica.remove_folder(&folder)
@@ -292,11 +296,11 @@ impl Cache {
         gaps.into_iter().map(|(replica, part)| (replica.model(), part, replica.layout.home)).collect()
     }
 
-    /// Whether an early reader waits for a copy that lies wholly in the accelerator.
-    pub fn is_awaited_in_accel(&self, version: Digest, part: &Part) -> bool {
-        self.any_copy(version, |it| {
-            it.awaits(part) && it.replica.layout.satisfies(Placement::Only(Tier::Accel))
-        })
+    /// The home of the highest copy in which an early reader waits for the part.
+    pub fn awaited_in(&self, version: Digest, part: &Part) -> Option<Tier> {
+        let is_there =
+            |&tier: &Tier| self.any_copy(version, |it| it.replica.layout.home == tier && it.awaits(part));
+        Tier::MEMORY.into_iter().find(is_there)
     }
 
     fn any_copy(&self, version: Digest, is_it: impl Fn(&Entry) -> bool) -> bool {

@@ -180,10 +180,11 @@ impl Manager {
             patience.next().map(|step| MutexGuard::unlocked(ledger, || thread::sleep(step))).is_some()
         };
         let disk = ledger.tiers.root(Tier::Disk).cloned();
-        let was_cached =
-            ledger.versions.contains_key(&digest) || ledger.unread.iter().any(|it| it.0 == digest);
+        let all = [vec![digest], ledger.differences_of(digest)].concat();
+        let was_cached = all.iter().any(|it| ledger.versions.contains_key(it))
+            || ledger.unread.iter().any(|it| it.0 == digest);
         loop {
-            match ledger.evict_version(digest) {
+            match all.iter().try_fold(true, |are_gone, &it| Ok(ledger.evict_version(it)? && are_gone)) {
                 Ok(true) => break,
                 Ok(false) if pause(&mut ledger) => {}
                 Ok(false) => return Err(ManageError::StillOnDisk),
@@ -200,7 +201,7 @@ impl Manager {
         let later_ids = ledger.next_id;
         // Whatever the ledger knew: an earlier eviction may have failed, or not be durable yet.
         let withdraw = move |root: &TierPath| {
-            let was_there = withdraw_each(root, |id, of| of == digest && id < later_ids)?;
+            let was_there = withdraw_each(root, |id, of| all.contains(&of) && id < later_ids)?;
             root.sync_root().map(|()| was_there)
         };
         let withdrawn = MutexGuard::unlocked(&mut ledger, || self.with_disk(withdraw));

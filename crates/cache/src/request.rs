@@ -66,12 +66,17 @@ pub enum Obstacle {
 #[derive(Debug, thiserror::Error)]
 pub enum AdmitError {
     #[error(
-        "it can never fit: it needs {} (its largest file is {}), and the caps are {}; raise {}",
+        "it can never fit: it needs {} (its largest file is {}), and the caps are {}; {}raise {}",
         size(*.needed_bytes), size(*.largest_file_bytes),
         join(.caps, " and ", |(tier, cap)| format!("{} of {tier}", size(*cap))),
+        match .own {
+            Some(Obstacle::Pinned) => "that counts what its own pin keeps, so `chainload unpin` it for this load, or ",
+            Some(_) => "that counts what this reader has leased of it, so release that first, or ",
+            None => "",
+        },
         join(.caps, " or ", |(tier, _)| format!("--{tier}-size")),
     )]
-    NeverFits { needed_bytes: u64, largest_file_bytes: u64, caps: Vec<(Tier, u64)> },
+    NeverFits { needed_bytes: u64, largest_file_bytes: u64, caps: Vec<(Tier, u64)>, own: Option<Obstacle> },
     #[error(
         "its {} would only just fit the two memory tiers, if at all, and no way was found to share its files between \
          them; raise --ram-size by its largest file, {}",

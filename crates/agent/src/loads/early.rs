@@ -122,9 +122,12 @@ pub async fn wait(load: &Arc<Load>, until: Until) -> Result<(), Refusal> {
         Until::File(path) => Some((Some(find(load, &manifest, &path)?), 0)),
         Until::Files(count) => Some((None, count)),
     };
-    // A whole copy in RAM is no use to a reader that is inside the accelerator's directory.
-    let in_accel = load.loader.cache.is_awaited_in_accel(load.model.digest, load.part());
-    let placement = if in_accel { Placement::Only(Tier::Accel) } else { Placement::Memory };
+    // A whole copy elsewhere is no use to a reader that is inside an unfinished one's directory.
+    let placement = load
+        .loader
+        .cache
+        .awaited_in(load.model.digest, load.part())
+        .map_or(Placement::Memory, Placement::Only);
     let fill = load.admit(manifest, placement, false).await?;
     let mut early = EarlyLoad::begin(load.clone(), fill).await?;
     // One who waits for all of it need not wake for each file.

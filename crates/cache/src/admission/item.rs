@@ -60,6 +60,7 @@ impl Item {
             let is_pinned = version.pinned && keeps.iter().any(|it| it.reason == Reason::Pinned);
             let pinned = is_pinned.then(|| Part::of_chunks(&version.manifest, entry.replica.held()));
             own.extend(&pinned);
+            own.extend(entry.ready_parts().last().filter(|_| is_pinned).map(|it| &**it));
             if !own.is_empty() {
                 let [space, growth] = entry.kept_by(&own, part);
                 kept = kept + space;
@@ -94,13 +95,11 @@ impl Item {
     pub fn reserved<'l, M: TierBackend>(&self, ledger: &'l Ledger<M>) -> Option<&'l Entry<M::Replica>> {
         let loading = self.covering(ledger).find(|entry| entry.is_loading());
         let awaited = || self.covering(ledger).filter(|entry| entry.is_awaited());
-        // No copy in the accelerator is any use to the readers of one in RAM that has lost files.
+        // No other copy is any use to the readers of one in RAM that lacks files.
         let wants_ram = self.placement == Placement::Only(Tier::Ram);
-        let lacking = awaited().find(|it| wants_ram && it.replica.layout.home == Tier::Ram);
-        match self.whole(ledger) {
-            Some(whole) if whole.replica.layout.home != Tier::Accel => Some(whole),
-            whole => lacking.or(whole).or(loading).or_else(|| awaited().next()),
-        }
+        let lacking = awaited()
+            .find(|it| wants_ram && it.replica.layout.home == Tier::Ram && it.awaits(&self.sizes.part));
+        lacking.or_else(|| self.whole(ledger)).or(loading).or_else(|| awaited().next())
     }
 
     /// The replica that another load is filling, if it would do once it had room for this part too.

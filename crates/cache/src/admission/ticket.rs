@@ -317,8 +317,9 @@ impl Ticket {
         plan: &RoomPlan,
         needs: &[Need],
     ) -> Option<AdmitError> {
-        let has_own = self.has_lease || self.items.iter().any(|it| it.is_pinned(ledger));
-        has_own.then(|| plan.wait_for(needs, self.placement))??;
+        let is_pinned = self.items.iter().any(|it| it.is_pinned(ledger));
+        let own = if is_pinned { Obstacle::Pinned } else { Obstacle::Leased };
+        (is_pinned || self.has_lease).then(|| plan.wait_for(needs, self.placement))??;
         let (kept, rest): (Vec<_>, Vec<_>) = self
             .items
             .iter()
@@ -331,7 +332,7 @@ impl Ticket {
         let more = rest.iter().map(|it| it.held.map_or(it.sizes.whole(Tier::Ram), |(_, growth)| growth));
         let needed = kept + more.sum();
         (!alone.could_ever_fit(&rest, self.placement))
-            .then(|| self.too_large(needed.0.iter().sum(), plan.caps))
+            .then(|| self.too_large(needed.0.iter().sum(), plan.caps, Some(own)))
     }
 
     fn is_plain_reader(&self) -> bool {
@@ -494,11 +495,12 @@ impl Ticket {
         if tiers.can_spread() && !rules_out(&sizes, self.placement, caps) {
             return AdmitError::TooTight { needed_bytes, largest_file_bytes: self.largest_file_bytes() };
         }
-        self.too_large(needed_bytes, caps)
+        self.too_large(needed_bytes, caps, None)
     }
 
-    fn too_large(&self, needed_bytes: u64, caps: Space) -> AdmitError {
+    fn too_large(&self, needed_bytes: u64, caps: Space, own: Option<Obstacle>) -> AdmitError {
         AdmitError::NeverFits {
+            own,
             needed_bytes,
             largest_file_bytes: self.largest_file_bytes(),
             caps: self.placement.tiers().into_iter().map(|tier| (tier, caps[tier])).collect(),

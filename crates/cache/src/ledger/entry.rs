@@ -34,6 +34,8 @@ pub(crate) struct Entry<R: StoredReplica> {
     reserved: bool,
     /// What it would take in RAM. `None` if it has nothing in the accelerator, or a demotion has failed.
     pub demoted_bytes: Option<u64>,
+    /// A demotion has begun since it was last asked for.
+    pub is_demoted: bool,
     /// Counted down from [`STAGED_SECONDS`], if it is on disk.
     pub staged_seconds_left: u64,
     /// Those that have ended stay until the charge has been reviewed.
@@ -94,6 +96,7 @@ impl<R: StoredReplica> Entry<R> {
             parts: [vec![replica.whole.clone()], replica.parts()].concat(),
             reserved: true,
             demoted_bytes: (replica.layout.space[Tier::Accel] > 0).then_some(u64::MAX),
+            is_demoted: false,
             staged_seconds_left: 0,
             claims: Vec::new(),
             opened: Weak::new(),
@@ -113,7 +116,7 @@ impl<R: StoredReplica> Entry<R> {
 
     /// For a part that it [covers](Self::covers).
     pub fn claim(&mut self, purpose: Purpose, part: &Arc<Part>) -> Arc<Claim<R>> {
-        self.reserved = true;
+        (self.reserved, self.is_demoted) = (true, false);
         if !self.is_being_filled() && !self.replica.has_run_out() {
             self.held_before = self.replica.held();
         }

@@ -17,7 +17,7 @@ pub(crate) mod version;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use chainload_model::{ChunkId, ChunkSet, Digest, ModelRef, Part};
+use chainload_model::{ChunkId, ChunkSet, DifferenceName, Digest, ModelRef, Part};
 use tokio::sync::{broadcast, watch};
 
 use crate::{
@@ -198,6 +198,14 @@ impl<M: TierBackend> Ledger<M> {
         self.collect_freed();
     }
 
+    /// Beside its base, each of these is as good as the version.
+    pub(crate) fn differences_of(&self, digest: Digest) -> Vec<Digest> {
+        let leads_to_it = |name: &String| DifferenceName::parse(name).is_some_and(|it| it.of == digest);
+        let found =
+            self.versions.values().filter(|it| it.is_difference() && it.names.iter().any(leads_to_it));
+        found.map(|it| it.model.digest).collect()
+    }
+
     /// Evicts a version from every tier. Returns false if it is still being copied down: ask again.
     pub fn evict_version(&mut self, digest: Digest) -> Result<bool, Obstacle> {
         let Some(version) = self.versions.get(&digest) else {
@@ -343,7 +351,8 @@ impl<M: TierBackend> Ledger<M> {
             return None;
         }
         // Tried once: if it fails, the replica is evicted like any other.
-        self.entry_mut(id)?.demoted_bytes = None;
+        let entry = self.entry_mut(id)?;
+        (entry.demoted_bytes, entry.is_demoted) = (None, true);
         let claim = self.reserve(&source.name, &sizes, layout, None).claim(Purpose::Demotion, &sizes.part);
         Some(Demotion { source, claim })
     }

@@ -98,20 +98,23 @@ impl<R: StoredReplica> Version<R> {
         // Of two equal copies the later stays, but a pin keeps the path, and undoes a demotion.
         let rank =
             |it: &R| (self.is_pinned_to(it), self.pinned.then_some(it.layout.space[Tier::Accel]), it.id);
-        // One that merely has more stands in for no part in the accelerator, unless it has that there too.
-        let is_as_high =
-            |other: &R| entry.ready_parts().all(|it| !replica.is_in_accel(it) || other.is_in_accel(it));
+        // RAM stands in for no part in the accelerator, unless that was demoted on purpose.
+        let is_as_high = |other: &R| {
+            let mut high =
+                replica.layout.files_in(Tier::Accel).filter(|&it| self.manifest.files()[it].size > 0);
+            high.all(|it| other.layout.tier_of(it) == Tier::Accel || !replica.has_begun(it))
+        };
         let covers_it = |other: &R| {
             let (held, theirs) = (replica.held(), other.held());
             held.is_subset(&theirs)
-                && if held.len() < theirs.len() { is_as_high(other) } else { rank(other) > rank(replica) }
+                && (held.len() < theirs.len() || rank(other) > rank(replica))
+                && (entry.is_demoted && !self.pinned
+                    || entry.ready_parts().all(|it| it.is_whole())
+                    || is_as_high(other))
                 && !(other.is_deleted() || other.is_unwritable())
         };
-        // One that is still being filled is equal only in passing.
-        let is_settled =
-            |other: &&Entry<R>| !other.is_being_filled() && other.is_ready() || is_as_high(&other.replica);
-        let others = self.in_memory().filter(|it| !replica.is_on_disk() && it.replica.id != replica.id);
-        others.filter(is_settled).any(|it| covers_it(&it.replica))
+        !replica.is_on_disk()
+            && self.in_memory().any(|it| it.replica.id != replica.id && covers_it(&it.replica))
     }
 }
 

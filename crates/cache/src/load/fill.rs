@@ -41,7 +41,6 @@ pub struct Fill {
     pub(super) claim: Arc<Claim>,
     pub(super) folder: Arc<PartFolder>,
     preempted: Option<watch::Receiver<()>>,
-    only: Option<ChunkSet>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -58,13 +57,7 @@ pub(super) struct CancelOnDrop(pub Arc<AtomicBool>);
 
 impl Fill {
     pub(super) fn new(copier: Copier, claim: Arc<Claim>, preempted: Option<watch::Receiver<()>>) -> Self {
-        Self { folder: claim.0.folder_of(claim.part()), copier, claim, preempted, only: None }
-    }
-
-    /// The same hold, for fetching just this one of its chunks.
-    pub fn narrowed(&self, id: ChunkId) -> Self {
-        let only = Some(self.part().common(&ChunkSet::from_iter([id])));
-        Self { only, ..Self::new(self.copier.clone(), self.claim.clone(), self.preempted.clone()) }
+        Self { folder: claim.0.folder_of(claim.part()), copier, claim, preempted }
     }
 
     pub(super) fn replica(&self) -> &Arc<Replica> {
@@ -98,7 +91,7 @@ impl Fill {
 
     /// All that it wants, held or not. Whatever else is said of a fill is said of these.
     pub fn part(&self) -> &ChunkSet {
-        self.only.as_ref().unwrap_or(self.asked().chunks())
+        self.asked().chunks()
     }
 
     pub fn asked(&self) -> &Arc<Part> {
@@ -106,12 +99,11 @@ impl Fill {
     }
 
     pub fn is_complete(&self) -> bool {
-        if self.only.is_some() { self.missing().is_empty() } else { self.claim.is_complete() }
+        self.claim.is_complete()
     }
 
     pub fn missing(&self) -> ChunkSet {
-        let missing = self.claim.missing();
-        self.only.as_ref().map(|only| only.common(&missing)).unwrap_or(missing)
+        self.claim.missing()
     }
 
     pub fn total_bytes(&self) -> u64 {

@@ -7,7 +7,6 @@
 use std::{
     collections::{HashMap, VecDeque},
     io,
-    ops::Range,
     os::unix::fs::FileExt,
     sync::{
         Arc,
@@ -46,21 +45,6 @@ enum Held {
 }
 
 impl Fill {
-    /// `None` if the node lacks any of these chunks. They are not verified again.
-    pub async fn read_held(&self, chunks: Range<ChunkId>) -> Option<Vec<u8>> {
-        let (copier, manifest) = (self.copier.clone(), self.manifest().clone());
-        let read = move || {
-            let mut holdings =
-                Holdings { copier: &copier, helper: &mut DiskThread::default(), kept: HashMap::new() };
-            let read = |id| {
-                let mut bytes = vec![0; manifest.chunk(id).len as usize];
-                holdings.read(manifest.digest(), id, 0, &mut bytes).map(|()| bytes)
-            };
-            Some(chunks.map(read).collect::<Option<Vec<_>>>()?.concat())
-        };
-        apart(read).await.ok()?
-    }
-
     /// Rebuilds every missing chunk that it can, and returns their bytes. `steps` has the newest first. Only the
     /// target's errors are errors. Drop the future to stop.
     pub async fn rebuild(&self, base: Digest, steps: Vec<Step>) -> io::Result<u64> {

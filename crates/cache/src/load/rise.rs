@@ -8,14 +8,10 @@ use crate::{
     ledger::{backend::StoredReplica, rise::Rise},
     load::restore::{Copier, Pace},
     tiers::{
-        files::{open_for_writing, remove_in_tier},
-        replica::Replica,
+        files::remove_in_tier,
+        replica::{RISING, Replica},
     },
 };
-
-/// In the new copy's folder, for as long as it may have files that the old one lacks. Two copies that merely hold
-/// different parts have none.
-pub(crate) const RISING: &str = "rising";
 
 impl Copier {
     /// It goes on if its load is cancelled, so that the version ends up whole.
@@ -38,7 +34,6 @@ impl Copier {
     fn rise(&self, Rise { source, target, files }: Rise<Replica>) -> io::Result<u64> {
         let (turn, mut moved) = (source.0.checking.lock(), 0);
         let outcome = target.0.create().and_then(|()| {
-            open_for_writing(&target.0.home().join(RISING))?;
             files.iter().try_for_each(|&file| target.0.take_file(&source.0, file).map(|()| moved += 1))
         });
         self.ledger.lock().undo_rise(&source.0, &files[moved..]);

@@ -19,7 +19,7 @@ pub fn prefetch(request: Request) -> Request {
 }
 
 pub fn rank<'a>(cache: &Cache, highest_first: impl IntoIterator<Item = &'a Request>) {
-    cache.rank_prefetches(highest_first.into_iter().map(|it| ledger::ranking::Prefetch {
+    cache.rank_prefetches(highest_first.into_iter().map(|it| Prefetch {
         version: it.manifest.digest(),
         placement: it.placement,
         part: it.part.clone(),
@@ -152,7 +152,8 @@ async fn a_spread_version_gives_any_file_to_the_accelerator_with_no_fetch() {
         let cache = node.open();
         load(&cache, &a, &part(&a, 0..6, &[])).await;
         assert_eq!(load(&cache, &a, &to(ACCEL, part(&a, [file], &[]))).await, 0);
-        assert_eq!(cache.held(a.digest()).len(), if file == 0 { 24 } else { 20 });
+        // The copy of one file, with its bookkeeping, takes the room of two.
+        assert_eq!(cache.held(a.digest()).len(), if file == 0 { 24 } else { 16 });
     }
 }
 
@@ -228,4 +229,29 @@ async fn a_lasting_lease_on_one_file_stops_no_drain_of_the_others() {
     let [mut job, mut server] = [large, small].map(|it| Ticket::take(&mut cache.ledger(), vec![it]));
     assert!(matches!(poll(&mut job, 40), Decision::Wait(WaitingFor::Drain { .. })));
     assert!(matches!(poll(&mut server, 40), Decision::Enter(_)));
+}
+
+#[tokio::test]
+async fn evict_takes_the_versions_difference_too() {
+    let (node, a, b) = (Node::new([0, room(9), 0]), model("a"), model("b"));
+    let (cache, differences) = (node.open(), [&a, &b].map(|it| difference_of(it, 1)));
+    load(&cache, &a, &part(&a, [0], &[])).await;
+    for difference in &differences {
+        complete(difference, &admit_difference(&cache, difference).await.unwrap()).await;
+    }
+    cache.manage().evict(a.digest()).unwrap();
+    assert_eq!(cache.differences(), [differences[1].digest()]);
+}
+
+#[tokio::test]
+async fn an_early_reader_is_followed_to_its_own_copy_though_another_is_whole() {
+    let (node, a) = (Node::new([room(4), room(4), 0]), model("a"));
+    let (cache, request) = (node.open(), part(&a, 0..3, &[]));
+    let failed = cache.admit(to(Placement::Only(Tier::Ram), request.clone()), |_| {}).await.unwrap();
+    let _lease = failed.offer_lease(None).unwrap();
+    drop(failed);
+    load(&cache, &a, &to(ACCEL, request.clone())).await;
+    let tier = cache.awaited_in(a.digest(), request.part.as_ref().unwrap()).unwrap();
+    let resumed = cache.admit(to(Placement::Only(tier), request), |_| {}).await.unwrap();
+    assert_eq!((resumed.tiers(), complete(&a, &resumed).await), (vec![Tier::Ram], 0));
 }

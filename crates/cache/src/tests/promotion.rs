@@ -69,7 +69,7 @@ async fn an_accelerator_that_runs_out_of_space_leaves_the_version_as_it_was() {
 }
 
 #[tokio::test]
-async fn a_pinned_one_is_copied_up_if_there_is_room_and_otherwise_waits_for_unpin() {
+async fn a_pinned_one_is_copied_up_if_there_is_room_and_otherwise_refused_until_unpinned() {
     for accel in [28, 20] {
         let (node, model) = spread([accel, 12, 0]).await;
         let cache = node.open();
@@ -77,7 +77,10 @@ async fn a_pinned_one_is_copied_up_if_there_is_room_and_otherwise_waits_for_unpi
         match cache.admit(Request { no_wait: true, ..model.request(ACCEL) }, |_| {}).await {
             Ok(fill) => assert_eq!((accel, model.finish(fill).await.fetched_chunks), (28, 0)),
             Err(error) => {
-                assert!(accel == 20 && matches!(error, AdmitError::WouldWait(_)), "{error}");
+                assert!(
+                    accel == 20 && matches!(error, AdmitError::NeverFits { own: Some(Obstacle::Pinned), .. }),
+                    "{error}"
+                );
                 assert_eq!(model.tiers(&cache), [Accel, Ram]);
                 cache.manage().unpin(model.digest()).unwrap();
                 assert_eq!(model.load_in(&cache, ACCEL).await.fetched_chunks, 0);

@@ -165,5 +165,5 @@ fn a_pinned_version_rises_too() {
         cache.manage().pin(model.digest()).unwrap();
         cache.admit(Request { no_wait: true, ..model.request(ACCEL) }, |_| {}).await.unwrap();
     };
-    chainload_abilities::known_bug("L14c", "WouldWait", || block_on(test));
+    chainload_abilities::known_bug("L14c", "own: Some(Pinned)", || block_on(test));
 }

@@ -42,6 +42,8 @@ use crate::{
 const KEPT_REGIONS: usize = 128;
 /// Exists from when a rotten chunk is found in memory until all the others have been checked.
 pub(crate) const REVERIFYING: &str = "reverifying";
+/// Exists in a copy in the accelerator while it may have files that it took from a spread one.
+pub(crate) const RISING: &str = "rising";
 
 pub struct Replica {
     contents: Arc<Contents>,
@@ -175,6 +177,9 @@ impl Replica {
     /// Takes a whole file from another copy in the same tier. It is hashed before a reader gets it.
     pub(crate) fn take_file(&self, source: &Self, file: usize) -> io::Result<()> {
         let chunks = self.manifest.chunks_of_file(file);
+        if self.layout.home == Tier::Accel {
+            open_for_writing(&self.home().join(RISING))?;
+        }
         // First, since the next agent forgets the marks of a file that is not there.
         self.open_marks()?.write_all_at(&vec![1; chunks.len()], chunks.start.into())?;
         source.allow_changes();
