@@ -19,7 +19,7 @@ pub struct Request {
     /// Refuse rather than wait for other loads and leases. Eviction and demotion are still waited for.
     pub no_wait: bool,
     /// No drain holds it back, since the lease that it has would keep that drain from working.
-    /// Nor does it wait for the end of leases on what it asks for, or on less.
+    /// Nor does it wait for the end of leases on its versions that must be its own.
     pub has_lease: bool,
 }
 

@@ -8,7 +8,7 @@ use crate::{
     Placement, Priority, Request, Tier, WaitingFor,
     ledger::{
         Ledger,
-        backend::TierBackend,
+        backend::{StoredReplica, TierBackend},
         entry::{Entry, Purpose},
         layout::Sizes,
         need::Reason,
@@ -80,7 +80,9 @@ impl Item {
         part: &Part,
     ) -> bool {
         self.entries(ledger).filter(|it| it.is_leased()).count() == 1
-            && (part.chunks().is_subset(self.sizes.part.chunks()) || entry.leased_parts().count() == 1)
+            && (part.chunks().is_subset(self.sizes.part.chunks())
+                || entry.leased_parts().count() == 1
+                || entry.replica.has_one_reader())
     }
 
     /// The best replica that would do, and holds the part.

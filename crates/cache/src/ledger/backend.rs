@@ -53,6 +53,11 @@ pub trait StoredReplica: Deref<Target = Contents> {
     /// Those of just that part.
     fn lease_ids_for(&self, part: &Part) -> Vec<LeaseId>;
 
+    /// One process is known to hold all its leases.
+    fn has_one_reader(&self) -> bool {
+        false
+    }
+
     /// If nobody holds a lease, makes sure that nobody ever will, and returns true.
     fn end_leases(&self) -> bool;
 

@@ -110,7 +110,8 @@ impl Backups {
         }
         due.retain(|digest| !ledger.versions[digest].is_difference());
         // One a tick, since each changes what the next would find.
-        let (spare, mut has_started) = (OnceCell::new(), false);
+        // None while a prefetch makes room, which would have to evict it again.
+        let (spare, mut has_started) = (OnceCell::new(), ledger.queue.is_making_room_on_disk());
         for digest in due {
             let version = &ledger.versions[&digest];
             let unsynced = version

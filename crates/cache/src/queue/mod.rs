@@ -87,6 +87,11 @@ impl Queue {
         self.waiters.values().flat_map(|waiter| &waiter.models).any(|model| model.digest == version)
     }
 
+    /// What comes free on disk just now is meant for a load.
+    pub fn is_making_room_on_disk(&self) -> bool {
+        self.waiters.values().any(|it| it.placement.is_disk() && it.kind == WaitKind::Moving)
+    }
+
     pub fn handle_delay(&mut self, place: Place, delay: &Delay, now: Duration) {
         let waiter = self.waiters.get_mut(&place).expect("a ticket has its place");
         waiter.kind = delay.1;

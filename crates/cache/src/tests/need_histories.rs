@@ -97,8 +97,9 @@ impl Wish {
 
 impl History {
     fn ask(&mut self, cache: &Cache, wish: Wish) {
-        let (cache, request) = (cache.clone(), wish.request.clone());
-        self.waiting.push((wish, Box::pin(async move { cache.admit(request, |_| {}).await })));
+        let (cache, request, number) = (cache.clone(), wish.request.clone(), wish.number);
+        let tell = move |reason: &WaitingFor| println!("step {number} waits for {reason}");
+        self.waiting.push((wish, Box::pin(async move { cache.admit(request, tell).await })));
     }
 
     async fn advance(&mut self, node: &Node, cache: &Cache) {

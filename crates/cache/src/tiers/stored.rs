@@ -38,6 +38,10 @@ impl StoredReplica for Replica {
         self.part_folders().filter(|it| *it.part == *part).flat_map(|it| it.leases().ids()).collect()
     }
 
+    fn has_one_reader(&self) -> bool {
+        self.holders().len() == 1
+    }
+
     fn end_leases(&self) -> bool {
         self.is_on_disk()
             || !self.part_folders().skip(1).any(|it| it.leases().are_held()) && Leases(self.home()).end()

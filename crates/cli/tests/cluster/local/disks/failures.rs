@@ -189,8 +189,15 @@ fn a_read_only_disk_loses_no_copy_to_a_load_or_a_prefetch() -> Result<()> {
     let Some(volume) = Volume::on(&host)? else { return Ok(()) };
     let [a, b, c] = ["a", "b", "c"].map(|name| host.publish(name, &MODEL));
     let (staged, other) = ([a?, b?], c?);
-    let _agent = host.boot(&["--disk-size", "7MB", "--state-dir", "home/state"])?;
+    let flags = ["--disk-size", "7MB", "--state-dir", "home/state"];
+    let agent = host.boot(&flags)?;
     staged.iter().try_for_each(|model| host.stage(model))?;
+    // No backup would even try to displace a copy that still counts as staged.
+    drop(agent);
+    for model in &staged {
+        fs::remove_file(host.disk_folder(model)?.join("prefetched"))?;
+    }
+    let _agent = host.boot(&flags)?;
     let are_kept = || staged.iter().all(|model| host.listed(model).is_some_and(|it| it.is_whole()));
     volume.remount("ro")?;
 
