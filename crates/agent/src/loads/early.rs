@@ -90,7 +90,14 @@ impl EarlyLoad {
             return;
         }
         let copy = (self.load.model.digest, self.fill.asked().key(), self.fill.tiers());
-        let task = tokio::spawn(async move { _ = finish(&self.load, self.whole.clone()).await });
+        let task = tokio::spawn(async move {
+            if finish(&self.load, self.whole.clone()).await {
+                // A reader that has not heard of the failure still waits in this copy.
+                let (loader, model) = (self.load.loader.clone(), self.load.model.clone());
+                drop(self);
+                mend_copies_of(&loader, &model).await;
+            }
+        });
         let mut tasks = early_loads.0.lock();
         tasks.retain(|_, task| !task.is_finished());
         // The latest reader's load takes over, since an error that is older than that reader must not end it.

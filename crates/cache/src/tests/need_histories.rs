@@ -128,7 +128,16 @@ impl History {
                 self.admitted.push(load);
             }
         }
-        node.check_ledger(cache);
+        let ledger = cache.ledger();
+        for tier in Tier::ALL {
+            // Before it evicts, a prefetch probes the disk with a file of one block, which is not charged.
+            let (probe, charged) =
+                (if tier == Tier::Disk { ledger.tiers.granules[tier] } else { 0 }, ledger.used()[tier]);
+            assert!(
+                node.occupied(tier) <= charged + probe && charged <= node.caps[tier as usize],
+                "{tier}'s books"
+            );
+        }
     }
 
     /// `asker` is the load that has just had its turn.
