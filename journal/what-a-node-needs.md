@@ -21,3 +21,6 @@ The planner still takes or leaves whole copies. `admission/room.rs` cuts inside 
 The rule now goes by files, and by whether a demotion was meant. We looked there because `tests/need_histories.rs` failed, in its 26th history, after all 17 cases on real agents had passed.
 
 **Not measured:** the time of a poll, and the policy's hit rates now that a rollback replaces a version.
+
+**Left.** That test is not steady yet, so it runs only when asked for. In some histories a part's path on disk is used on a thread that must not hang, which a debug build asserts against,
+and in some a seal finds chunks missing. Neither cause is known.
