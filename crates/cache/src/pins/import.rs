@@ -27,6 +27,8 @@ use crate::{
 };
 
 const IN_COPY: &str = "pinned";
+/// Left by itself, it would tell 0.2.0 of an `unpin`.
+const WITNESS: &str = "pinned.witness";
 /// 0.2.0 makes no file with this mode.
 const SHOWN: u32 = 0o700;
 
@@ -98,7 +100,8 @@ pub(super) fn read(
 /// Beside a stamp, they would pass for pins that were made after a rollback.
 pub(super) fn clear(root: &TierPath, names: &[String]) {
     let in_root = names.iter().filter(|it| it.starts_with("pin.") || it.starts_with("unpin."));
-    let in_copies = replica_folders(root, names).map(|(_, dir)| dir.join(IN_COPY));
+    let in_copies =
+        replica_folders(root, names).flat_map(|(_, dir)| [WITNESS, IN_COPY].map(|it| dir.join(it)));
     in_root.map(|it| root.join(it)).chain(in_copies).for_each(|it| _ = fs::remove_file(it));
 }
 
