@@ -16,7 +16,7 @@ use tonic::Status;
 use crate::{
     cluster::Events,
     request::Request,
-    volume::{Handle, Record},
+    volume::{Handle, Record, Turns},
 };
 
 const BETWEEN_SWEEPS: Duration = Duration::from_secs(2);
@@ -28,6 +28,7 @@ pub struct Volumes {
     _lock: File,
     agent: Client,
     events: Events,
+    turns: Turns,
     handles: Mutex<HashMap<PathBuf, Handle>>,
 }
 
@@ -36,11 +37,22 @@ impl Volumes {
     pub fn resume(records: &Path, cgroups: PathBuf, agent: Client, events: Events) -> anyhow::Result<Self> {
         let lock = fs::create_dir_all(records).and_then(|()| File::open(records))?;
         lock.try_lock().context("another `chainload csi` with this --driver is running")?;
-        let mut handles = HashMap::new();
+        let (mut handles, turns) = (HashMap::new(), Turns::default());
         for record in Record::all_in(records)? {
-            handles.insert(record.request.target.clone(), Handle::start(record, &agent, &events, &cgroups)?);
+            handles.insert(
+                record.request.target.clone(),
+                Handle::start(record, &agent, &events, &cgroups, &turns)?,
+            );
         }
-        Ok(Self { records: records.into(), cgroups, _lock: lock, agent, events, handles: handles.into() })
+        Ok(Self {
+            records: records.into(),
+            cgroups,
+            _lock: lock,
+            agent,
+            events,
+            turns,
+            handles: handles.into(),
+        })
     }
 
     /// It waits until the kubelet gives up, since that calls again at once, but pauses for up to two minutes after an
@@ -70,7 +82,14 @@ impl Volumes {
         let (mut handles, target) = (self.handles.lock(), request.target.clone());
         if handles.get(&target).is_none_or(Handle::has_gone) {
             let record = Record::new(&self.records, request);
-            handles.insert(target.clone(), Handle::start(record, &self.agent, &self.events, &self.cgroups)?);
+            handles.insert(
+                target.clone(),
+                Handle::start(record, &self.agent, &self.events, &self.cgroups, &self.turns)?,
+            );
+        } else if !handles[&target].is_for(&request) {
+            return Err(Status::already_exists(
+                "the pod has another volume at this target; rename its inline volume, or the PersistentVolume",
+            ));
         }
         Ok(handles[&target].clone())
     }

@@ -10,8 +10,7 @@ use std::{
 };
 
 use chainload_gate::Bind;
-use chainload_model::Digest;
-use chainload_paths::gate::works_in;
+use chainload_paths::gate::{Device, was_given, works_in};
 use nix::sched::{CloneFlags, setns, unshare};
 use rustix::{
     fs::{AtFlags, StatxFlags, statx},
@@ -29,7 +28,8 @@ pub const GUARDS_NAME: &CStr = c"volume-guard";
 
 pub struct Containers<'a> {
     pub pod: &'a Pod,
-    pub version: Digest,
+    /// As [`super::Record::folder`] gives it.
+    pub folder: &'a str,
 }
 
 /// Its open folder in `/proc`, which never comes to mean another process.
@@ -40,6 +40,14 @@ impl Containers<'_> {
         self.kill_if(|_, _| true);
     }
 
+    pub fn are_none(&self) -> bool {
+        self.processes().next().is_none()
+    }
+
+    pub fn kill_those_in(&self, gate: Device) {
+        self.kill_if(|process, _| was_given(&process.path("."), gate) || works_in(&process.path("."), gate));
+    }
+
     pub fn kill_those_in_the_gate(&self) {
         self.kill_if(|process, mounts| {
             mounts.lead_into_a_gate() || mounts.gates().any(|gate| works_in(&process.path("."), gate))
@@ -47,7 +55,7 @@ impl Containers<'_> {
     }
 
     /// All are stopped first, or one could see its child die, and exit with 0.
-    fn kill_if(&self, must_end: fn(&Process, &Mounts) -> bool) {
+    fn kill_if(&self, must_end: impl Fn(&Process, &Mounts) -> bool) {
         for signal in [Signal::STOP, Signal::KILL] {
             let found = self.processes().filter(|(process, mounts)| must_end(process, mounts));
             found.for_each(|(process, _)| _ = pidfd_send_signal(&process.0, signal));
@@ -72,7 +80,7 @@ impl Containers<'_> {
             let process = Process(File::open(entry.path()).ok()?);
             self.pod.owns_cgroup(&process.read("cgroup")?).then_some(())?;
             (process.read("comm")?.trim_end().as_bytes() != GUARDS_NAME.to_bytes()).then_some(())?;
-            let mounts = Mounts::parse(&process.read("mountinfo")?, self.version);
+            let mounts = Mounts::parse(&process.read("mountinfo")?, self.folder);
             mounts.have_the_version().then_some((process, mounts))
         })
     }

@@ -7,11 +7,12 @@ mod life;
 mod mounts;
 mod record;
 mod target;
+mod turns;
 mod watch;
 
 use std::{
     io,
-    path::{Path, PathBuf},
+    path::Path,
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
 };
@@ -21,29 +22,36 @@ pub use guard::serve_if_started_as_a_guard;
 pub use record::Record;
 use tokio::sync::oneshot;
 use tonic::Status;
+pub use turns::Turns;
 
 use self::{
     calls::{Call, Caller, Calls},
     guard::Guard,
     life::Volume,
 };
-use crate::cluster::Events;
+use crate::{cluster::Events, request::Request};
 
 #[derive(Clone)]
 pub struct Handle {
     calls: mpsc::Sender<Call>,
     thread: Arc<JoinHandle<()>>,
-    pods_folder: Option<PathBuf>,
+    request: Arc<Request>,
 }
 
 impl Handle {
-    pub fn start(record: Record, agent: &Client, events: &Events, cgroups: &Path) -> io::Result<Self> {
+    pub fn start(
+        record: Record,
+        agent: &Client,
+        events: &Events,
+        cgroups: &Path,
+        turns: &Turns,
+    ) -> io::Result<Self> {
         let ((sender, calls), events) = (Calls::new(), events.of(&record.request.pod));
-        let pods_folder = record.request.pods_folder().map(PathBuf::from);
+        let (request, turn) = (Arc::new(record.request.clone()), turns.join(&record));
         let volume =
-            Volume { guard: Guard::of(&record, cgroups), record, calls, events, agent: agent.clone() };
+            Volume { guard: Guard::of(&record, cgroups), record, calls, events, turn, agent: agent.clone() };
         let thread = thread::Builder::new().name("volume".into()).spawn(|| volume.live())?;
-        Ok(Self { calls: sender, thread: thread.into(), pods_folder })
+        Ok(Self { calls: sender, thread: thread.into(), request })
     }
 
     pub async fn publish(&self) -> Result<(), Status> {
@@ -54,8 +62,12 @@ impl Handle {
         self.call(Call::Unpublish).await.unwrap_or(Ok(()))
     }
 
+    pub fn is_for(&self, request: &Request) -> bool {
+        (&self.request.wanted, &self.request.part) == (&request.wanted, &request.part)
+    }
+
     pub fn is_forgotten(&self) -> bool {
-        self.pods_folder.as_ref().is_some_and(|it| matches!(it.try_exists(), Ok(false)))
+        self.request.pods_folder().is_some_and(|it| matches!(it.try_exists(), Ok(false)))
     }
 
     /// Whether nothing is left of the volume.

@@ -1,8 +1,7 @@
-//! What a process's `mountinfo` says of one version. No I/O.
+//! What a process's `mountinfo` says of one version, or one part of it. No I/O.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use chainload_model::Digest;
 use chainload_paths::gate::Device;
 
 pub struct Mounts(Vec<Mount>);
@@ -20,16 +19,21 @@ pub struct Mount {
 }
 
 impl Mounts {
-    /// A copy's folder and its gate are both named for the version's digest.
-    pub fn parse(mountinfo: &str, version: Digest) -> Self {
-        let copy = version.to_string();
+    /// `folder` is the name of a copy's folder and of its gate. Other copies of the same files differ after the dot.
+    pub fn parse(mountinfo: &str, folder: &str) -> Self {
+        let stem = folder.split('.').next().unwrap_or_default();
+        // An earlier plug-in made a part's volume of binds from the whole version's folder.
+        let old = stem.split_once('-').map(|it| it.0).filter(|_| mountinfo.contains(" - tmpfs part "));
+        let is_ours = |name: &str| {
+            name.split_once('.').is_some_and(|(it, _)| !it.is_empty() && (it == stem || Some(it) == old))
+        };
         let parse = |line: &str| {
             let (own, shared) = line.split_once(" - ")?;
             let [id, parent, device, root, point, ..] = Vec::from_iter(own.split(' '))[..] else {
                 return None;
             };
             let source = shared.strip_prefix("fuse.chainload ").and_then(|it| it.split(' ').next());
-            let gate = source.filter(|it| it.starts_with(&copy)).map(str::to_owned);
+            let gate = source.filter(|it| is_ours(it)).map(str::to_owned);
             let (major, minor) = device.split_once(':')?;
             Some(Mount {
                 id: id.parse().ok()?,
@@ -37,7 +41,7 @@ impl Mounts {
                 device: (major.parse().ok()?, minor.parse().ok()?),
                 root: unescape(root),
                 point: unescape(point),
-                is_the_versions: gate.is_some() || root.contains(&copy),
+                is_the_versions: gate.is_some() && root != "/" || root.split('/').any(is_ours),
                 gate,
             })
         };
@@ -58,13 +62,27 @@ impl Mounts {
     }
 
     /// The volumes that still lead into this gate, each with its path in the version. One is left out if anything is
-    /// mounted inside it, which a cover would hide, but for the version's own files.
+    /// mounted inside it, which a cover would hide, but for the version's own files in their own places.
     pub fn to_cover(&self, gate: &str) -> impl Iterator<Item = (&Mount, PathBuf)> {
-        let is_bare = |mount: &&Mount| self.on(mount).all(|it| it.is_the_versions);
+        let is_bare = |mount: &&Mount| {
+            self.on(mount).all(|it| {
+                let place = it.point.strip_prefix(&mount.point).map(|inner| mount.root.join(inner));
+                let folder = |place: PathBuf| Path::new(gate).join(PathBuf::from_iter(place.iter().skip(1)));
+                place.is_ok_and(|place| it.root.ends_with(folder(place)))
+            })
+        };
         self.gated()
             .filter(move |it| it.gate.as_deref() == Some(gate))
             .filter(is_bare)
             .map(|mount| (mount, mount.root.iter().skip(2).collect()))
+    }
+
+    /// The kubelet's binds of what lies in a gate, which it makes for each `subPath`.
+    pub fn sub_paths(&self, pods_folder: &Path, target: &Path) -> impl Iterator<Item = &Mount> {
+        let is_a_target = |it: &Mount| it.point.file_name() == target.file_name();
+        self.0
+            .iter()
+            .filter(move |it| it.gate.is_some() && it.point.starts_with(pods_folder) && !is_a_target(it))
     }
 
     fn gated(&self) -> impl Iterator<Item = &Mount> {
@@ -72,7 +90,7 @@ impl Mounts {
         volumes.filter(|mount| self.on(mount).all(|it| it.point != mount.point))
     }
 
-    fn on(&self, mount: &Mount) -> impl Iterator<Item = &Mount> {
+    pub fn on(&self, mount: &Mount) -> impl Iterator<Item = &Mount> {
         self.0.iter().filter(|it| it.parent == mount.id)
     }
 }
@@ -83,6 +101,8 @@ fn unescape(path: &str) -> PathBuf {
 
 #[cfg(test)]
 mod tests {
+    use chainload_model::Digest;
+
     use super::*;
 
     #[test]
@@ -97,15 +117,28 @@ mod tests {
              31 30 0:4 {real} /covered ro - tmpfs t rw\n\
              40 1 0:5 /model /overridden {gate}\n\
              41 40 8:1 /configmap/config.json /overridden/config.json ro - ext4 /dev/sda rw\n\
+             42 1 0:5 /model /swapped {gate}\n\
+             43 42 0:5 /model/long.json /swapped/config.json {gate}\n\
+             44 1 0:5 /model /bound {gate}\n\
+             45 44 0:4 {real}/long.json /bound/config.json ro - tmpfs t rw\n\
              50 1 0:5 / /tier/gates/copy {gate}\n\
              55 1 0:7 /model /another-part ro - fuse.chainload {ours}-key.1 ro\n\
              60 1 0:6 /model /other ro - fuse.chainload {other}.1 ro\n"
         );
-        let mounts = Mounts::parse(&text, ours);
+        let mounts = Mounts::parse(&text, &format!("{ours}.1"));
         let found = Vec::from_iter(
             mounts.to_cover(&format!("{ours}.1")).map(|(mount, part)| (mount.point.clone(), part)),
         );
-        assert_eq!(found, [("/with space".into(), "".into()), ("/part".into(), "sub/b.bin".into())]);
-        assert!(mounts.have_the_version() && !Mounts::parse(&text, Digest::of(b"c")).have_the_version());
+        assert_eq!(
+            found,
+            [
+                ("/with space".into(), "".into()),
+                ("/part".into(), "sub/b.bin".into()),
+                ("/swapped/config.json".into(), "long.json".into())
+            ]
+        );
+        assert!(
+            mounts.have_the_version() && !Mounts::parse(&text, &format!("{ours}-third.1")).have_the_version()
+        );
     }
 }

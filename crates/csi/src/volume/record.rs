@@ -4,17 +4,22 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use chainload_model::{Digest, ModelRef};
 use serde::{Deserialize, Serialize};
 
+use super::containers::Containers;
 use crate::request::Request;
 
 #[derive(Serialize, Deserialize)]
 pub struct Record {
     #[serde(skip)]
     file: PathBuf,
+    /// Shared with any thread that is walking into its gate.
+    #[serde(skip)]
+    pub walkers: Arc<()>,
     pub request: Request,
     /// It never changes once it is set, so a pod has one version for life, even through a reboot.
     pub model: Option<ModelRef>,
@@ -34,7 +39,14 @@ pub struct Shown {
 impl Record {
     pub fn new(records: &Path, request: Request) -> Self {
         let name = Digest::of(request.target.as_os_str().as_encoded_bytes());
-        Self { file: records.join(format!("{name}.json")), request, model: None, lease: None, shown: None }
+        Self {
+            file: records.join(format!("{name}.json")),
+            walkers: Arc::default(),
+            request,
+            model: None,
+            lease: None,
+            shown: None,
+        }
     }
 
     /// One that is damaged must not keep the node's other pods from starting.
@@ -48,6 +60,16 @@ impl Record {
             }
         };
         Ok(files.into_iter().filter(|it| it.extension() == Some("json".as_ref())).filter_map(read).collect())
+    }
+
+    /// The name of its folder in the tier, and of that folder's gate: `DIGEST.ID`, or a part's `DIGEST-KEY.ID`.
+    pub fn folder(&self) -> &str {
+        let name = self.lease.as_deref().and_then(|it| it.parent()?.file_name()?.to_str());
+        name.unwrap_or_default()
+    }
+
+    pub fn containers(&self) -> Containers<'_> {
+        Containers { pod: &self.request.pod, folder: self.folder() }
     }
 
     pub fn file(&self) -> &Path {

@@ -12,8 +12,7 @@ use std::{
 };
 
 use chainload_gate::Bind;
-use chainload_model::Digest;
-use chainload_paths::gate::device_of_folder;
+use chainload_paths::gate::{Device, device_of_folder};
 use rustix::{
     fs::{AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags, statx},
     mount::{MountFlags, UnmountFlags, mount, unmount},
@@ -31,9 +30,24 @@ impl Target<'_> {
     }
 
     /// Nor does this.
-    pub fn leads_into_a_gate(&self, version: Digest) -> bool {
-        let (ours, shown) = (fs::read("/proc/self/mountinfo").unwrap_or_default(), device_of_folder(self.0));
-        Mounts::parse(&String::from_utf8_lossy(&ours), version).gates().any(|gate| Some(gate) == shown)
+    pub fn leads_into(&self, gate: Device) -> bool {
+        device_of_folder(self.0) == Some(gate)
+    }
+
+    /// Whether the kubelet has bound a `subPath` in this folder's gate. No bar covers that.
+    pub fn has_sub_paths(&self, pods_folder: &Path, folder: &str) -> bool {
+        our_mounts(folder).sub_paths(pods_folder, self.0).next().is_some()
+    }
+
+    /// Takes a gate's binds out of those, or the kubelet's plain `umount` would fail for ever.
+    pub fn free_sub_paths(&self, pods_folder: &Path, folder: &str) {
+        let mounts = our_mounts(folder);
+        for bind in mounts
+            .sub_paths(pods_folder, self.0)
+            .flat_map(|it| mounts.on(it).filter(|on| on.point != it.point))
+        {
+            _ = unmount(&bind.point, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW);
+        }
     }
 
     pub fn show(&self, folder: Bind) -> io::Result<()> {
@@ -60,6 +74,10 @@ impl Target<'_> {
         }
         unless_absent(fs::remove_dir(self.0))
     }
+}
+
+fn our_mounts(folder: &str) -> Mounts {
+    Mounts::parse(&String::from_utf8_lossy(&fs::read("/proc/self/mountinfo").unwrap_or_default()), folder)
 }
 
 /// A handle that only names a place.

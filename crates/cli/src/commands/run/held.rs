@@ -33,9 +33,13 @@ impl Held {
     pub fn check(&self) -> Result<(), Error> {
         self.leases.iter().try_for_each(Lease::check)?;
         // The path is a link to a link, which nothing can protect from root.
-        let is_gone = |path: &Path| path.symlink_metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound);
+        let is_gone = |path: &Path| {
+            path.symlink_metadata().map_or_else(|it| it.kind() == ErrorKind::NotFound, |it| !it.is_symlink())
+        };
         let gone = self.leases.iter().map(Lease::path).find(|it| is_gone(it) || is_gone(&without_name(it)));
-        gone.map_or(Ok(()), |path| Err(Error::Spoilt { path: path.into(), cause: "it was deleted".into() }))
+        gone.map_or(Ok(()), |path| {
+            Err(Error::Spoilt { path: path.into(), cause: "it was deleted, or replaced".into() })
+        })
     }
 
     /// Due before a success is reported.
@@ -45,6 +49,8 @@ impl Held {
         if let Some(path) = self.leases.iter().map(Lease::path).find(is_dead) {
             return Err(Error::GateLost { path: path.into() });
         }
+        // First too, since the agent mends the path when it is asked.
+        self.check()?;
         self.leases.iter().try_for_each(Lease::look_last).and_then(|()| self.check())
     }
 }

@@ -72,6 +72,25 @@ fn leases_in_a_tier_that_the_agent_has_left_end_with_their_readers() -> Result<(
 }
 
 #[test]
+fn a_daemon_that_has_lost_the_mark_keeps_the_lease() -> Result<()> {
+    let Some(host) = Host::for_root()? else { return Ok(()) };
+    let (model, draft, _agent) = (host.publish("a", &[10])?, host.publish("b", &[11])?, host.agent(&[])?);
+    let evict = || host.connect().and_then(|mut it| it.ask("evict", &model)).unwrap();
+    for script in [
+        format!("exec 100<&-; {BINARY} run {draft} -- {DAEMON}"),
+        format!("ulimit -x 1024; {DAEMON}"),
+        format!("ulimit -Sx unlimited; setpriv --reuid={STRANGER} {DAEMON}"),
+    ] {
+        let daemon = leave_a_daemon(&host, &model, &script)?;
+        std::thread::sleep(15 * chainload_client::BETWEEN_CHECKS);
+        let answer = evict();
+        chainload_abilities::known_bug("C2", "no lease", || assert_eq!(answer["kind"], "in_use", "no lease"));
+        drop(daemon);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_child_can_give_up_the_lease() -> Result<()> {
     let host = Host::new()?;
     let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);

@@ -302,3 +302,43 @@ fn a_rust_reader_is_ended_unless_it_checks_for_itself() -> Result<()> {
     assert_eq!(other.exit_code()?, 65);
     Ok(())
 }
+
+#[test]
+fn a_reader_whose_path_is_replaced_fails_with_an_agent_or_without() -> Result<()> {
+    for (link, has_agent) in [("$0", true), ("$0", false), ("$(dirname $0)/$(readlink $0)", false)] {
+        let host = Host::new()?;
+        let (model, agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+        let script = format!("echo; read _; L={link}; rm $L; mkdir $L");
+        let mut run =
+            Background::start(&mut host.command(&["run", &model, "--", "sh", "-c", &script, "{}"]))?;
+        run.lines().next().unwrap();
+        let _agent = has_agent.then_some(agent);
+        run.0.stdin.take();
+        assert_eq!(run.exit_code()?, 65, "{link}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_job_that_has_only_touched_a_file_succeeds_with_no_agent() -> Result<()> {
+    let host = Host::new()?;
+    let (model, agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let script = "echo; read _; chattr -Rf -i {}/; touch {}/*";
+    let mut run = Background::start(&mut host.command(&["run", &model, "--", "sh", "-c", script]))?;
+    run.lines().next().unwrap();
+    drop(agent);
+    run.0.stdin.take();
+    let code = run.exit_code()?;
+    chainload_abilities::known_bug("C9", "it failed", || assert_eq!(code, 0, "it failed"));
+    Ok(())
+}
+
+#[test]
+fn a_reader_whose_path_is_pointed_elsewhere_fails() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let script = format!("cp -a {{}}/ {0} && chmod u+w {0} && ln -sfT {0} {{}}", host.path("copy").display());
+    let code = host.command(&["run", &model, "--", "sh", "-c", &script]).output()?.status.code();
+    chainload_abilities::known_bug("C6a", "Some(0)", || assert_eq!(code, Some(65)));
+    Ok(())
+}

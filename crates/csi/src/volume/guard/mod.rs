@@ -1,8 +1,8 @@
-//! Ends the containers in a gate that dies, before any of their calls can fail.
+//! Ends a volume's containers if its files are spoilt, or its gate dies.
 //!
-//! The kernel fails a gate's calls only once nobody has its `/dev/fuse` open. So each volume that leads into a gate has
-//! a *guard*, a process that keeps a copy of that descriptor. It runs in the cgroup of the volume's own pod, and so
-//! outlives our pods, however they end. No container is shown a gate before its guard is in place.
+//! Each volume has a *guard*, a process that watches its lease. The kernel fails a gate's calls only once nobody has its
+//! `/dev/fuse` open, so the guard also keeps a copy of that descriptor. It runs in the cgroup of the volume's own pod, and so
+//! outlives our pods, however they end. No container is shown a volume before its guard is in place.
 //!
 //! The guard reads a FIFO beside the volume's record. By that, any plug-in can tell whether it lives, and dismiss it.
 
@@ -17,12 +17,13 @@ use std::{
         unix::{fs::MetadataExt, process::CommandExt},
     },
     path::{Path, PathBuf},
-    process::Command,
+    process::{Command, Stdio},
     thread,
 };
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use chainload_gate::{ALIVE, NAME};
+use chainload_paths::gate::{GATES, device_of_folder};
 pub use duty::serve_if_started_as_a_guard;
 use rustix::{
     fs::{CWD, Mode, OFlags, mkfifoat},
@@ -47,21 +48,36 @@ impl Guard {
         Self { line: record.file().with_extension("guard"), cgroups: cgroups.into() }
     }
 
-    /// Starts one, unless one is running or the gate is not.
+    /// Starts one, unless one is running.
     pub fn ensure(&self, record: &Record, lease: &Path) -> anyhow::Result<()> {
         if self.is_running() {
             return Ok(());
         }
-        let Some(alive) = sign_of_life(lease).ok().filter(|it| !has_no_writer(it)) else { return Ok(()) };
-        let device = copy_device(&alive).context(
-            "cannot reach the gate's process; run this plug-in as root, in the host's pid namespace",
-        )?;
+        let alive = sign_of_life(lease).ok().filter(|it| !has_no_writer(it));
+        let point = lease.parent().unwrap_or(lease).with_file_name(GATES).join(record.folder());
+        let (gate, device, alive) = match (
+            device_of_folder(&point),
+            alive.as_ref().and_then(copy_device),
+            alive,
+        ) {
+            (Some(gate), Some(device), Some(alive))
+                if Some(gate) != point.parent().and_then(device_of_folder) =>
+            {
+                (Some(gate), Stdio::from(device), Stdio::from(alive))
+            }
+            (.., Some(_)) if record.shown.as_ref().is_some_and(|it| it.gate.is_some()) => {
+                bail!(
+                    "cannot reach the gate's process; run this plug-in as root, in the host's pid namespace"
+                )
+            }
+            _ => (None, Stdio::null(), Stdio::null()),
+        };
         self.remove()?;
         mkfifoat(CWD, &self.line, Mode::RUSR | Mode::WUSR)?;
         let line = File::options().read(true).write(true).open(&self.line)?;
         let mut guard = Command::new("/proc/self/exe")
             .arg0(&*GUARDS_NAME.to_string_lossy())
-            .env(duty::RECORD_VARIABLE, serde_json::to_string(record)?)
+            .env(duty::RECORD_VARIABLE, serde_json::to_string(&(record, gate))?)
             .current_dir("/")
             .process_group(0)
             .stdin(line)

@@ -258,3 +258,36 @@ fn a_gate_that_ends_for_want_of_readers_is_not_taken_for_dead() -> Result<()> {
     assert!(!rig.host.log().contains("a gate has died"), "{}", rig.host.log());
     Ok(())
 }
+
+#[test]
+fn a_daemon_in_a_dead_gate_is_ended_while_there_is_no_agent() -> Result<()> {
+    let Some(mut rig) = Rig::new(&[])? else { return Ok(()) };
+    let (mut shell, gate) = (rig.early()?, rig.gate()?);
+    let daemon = shell.ask("cd $M; sleep 300 >/dev/null 2>&1 & echo $!")?;
+    rig.let_the_weights_go()?;
+    assert_eq!(shell.end()?, 0);
+    rig.agent = None;
+    kill(&gate)?;
+    thread::sleep(20 * chainload_client::BETWEEN_CHECKS);
+    let lives = fs::read_link(format!("/proc/{daemon}/exe")).is_ok();
+    chainload_abilities::known_bug("C8", "it lives on", || assert!(!lives, "it lives on"));
+    signal(daemon.parse()?, Signal::KILL)
+}
+
+#[test]
+fn a_reader_that_works_in_its_whole_version_outlives_the_gate() -> Result<()> {
+    let Some(mut rig) = Rig::new(&[])? else { return Ok(()) };
+    let (mut shell, gate) = (rig.early()?, rig.gate()?);
+    shell.ask("cd $M; echo")?;
+    rig.let_the_weights_go()?;
+    wait_until("it is whole", || shell.ask("stat -fc %T $M/").is_ok_and(|it| it == "tmpfs"))?;
+    // This draws out the moment before either would end it.
+    rig.agent = None;
+    signal(shell.run.0.id(), Signal::STOP)?;
+    kill(&gate)?;
+    let size = shell.ask("wc -c <late.bin").unwrap_or_default();
+    signal(shell.run.0.id(), Signal::CONT)?;
+    let check = || assert_eq!(size, (4 * CHUNK).to_string(), "it has lost its files");
+    chainload_abilities::known_bug("C9a", "it has lost its files", check);
+    Ok(())
+}

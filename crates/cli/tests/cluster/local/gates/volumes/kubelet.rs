@@ -27,8 +27,9 @@ pub struct Kubelet {
     pub rig: Rig,
     pub only: Option<&'static str>,
     api_server: String,
-    /// Of its one pod, `team/server`.
+    /// Of the pod that its calls are about. Each is named `team/server`.
     uid: String,
+    volume: &'static str,
 }
 
 impl Kubelet {
@@ -38,20 +39,36 @@ impl Kubelet {
         }
         unshare(CloneFlags::CLONE_NEWNS | CloneFlags::CLONE_NEWCGROUP)?;
         mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
-        let (host, uid) = (Host::new()?, fastrand::u64(..).to_string());
+        let (host, uid) = (Host::new()?, format!("{}-a", fastrand::u64(..)));
         mount_bind(host.path(""), host.path(""))?;
         mount_change(host.path(""), MountPropagationFlags::SHARED)?;
         mount("none", host.folder("cgroups", 0o755)?, "cgroup2", MountFlags::empty(), None)?;
         host.folder("kubelet/plugins_registry", 0o755)?;
-        host.folder(&format!("kubelet/pods/{uid}"), 0o755)?;
+        host.folder(&format!("kubelet/pods/{uid}/model"), 0o755)?;
         host.folder("volume", 0o755)?;
         ["ca.crt", "token"].iter().try_for_each(|name| fs::write(host.path(name), ""))?;
         let (listener, log) = (TcpListener::bind("127.0.0.1:0")?, host.path("api"));
         let api_server = format!("--api-server=http://{}", listener.local_addr()?);
         thread::spawn(move || listener.incoming().flatten().for_each(|client| _ = note(client, &log)));
-        let mut kubelet = Self { plugin: None, only: None, rig: Rig::on(host, flags)?, api_server, uid };
+        let mut kubelet =
+            Self { plugin: None, only: None, rig: Rig::on(host, flags)?, api_server, uid, volume: "model" };
         fs::create_dir(kubelet.cgroup())?;
         kubelet.replace_plugin().map(|()| Some(kubelet))
+    }
+
+    /// From now on its calls are about this volume of the pod `a` or `b`.
+    pub fn turn_to(&mut self, pod: char, volume: &'static str) -> Result<()> {
+        self.uid.pop();
+        self.uid.push(pod);
+        self.volume = volume;
+        Ok(fs::create_dir_all(self.target().with_file_name("")).and(fs::create_dir_all(self.cgroup()))?)
+    }
+
+    /// Binds what a container has as its `subPath`.
+    pub fn bind(&self, sub_path: &str) -> Result<PathBuf> {
+        let place = self.rig.host.folder(&format!("kubelet/pods/{}/sub-path", self.uid), 0o755)?;
+        mount_bind(self.target().join(sub_path), &place)?;
+        Ok(place)
     }
 
     pub fn replace_plugin(&mut self) -> Result<()> {
@@ -95,12 +112,16 @@ impl Kubelet {
 
     /// Root's shell in the pod, with the volume in `$M`. `propagation` is `private` or `slave`.
     pub fn container(&self, propagation: &str) -> Result<Shell> {
+        self.container_on(self.target(), propagation)
+    }
+
+    pub fn container_on(&self, source: PathBuf, propagation: &str) -> Result<Shell> {
         let (host, script) =
             (&self.rig.host, "echo $$ >$0/cgroup.procs; test -d $1; mount --rbind $1 $M; exec sh");
         let mut container = host.program(None, "unshare");
         container.args(["--mount", "--propagation", propagation, "sh", "-ec", script]);
         container
-            .args([self.cgroup(), self.target()])
+            .args([self.cgroup(), source])
             .env("M", host.path("volume"))
             .env("TRUTH", host.path("store/m"));
         let mut shell = Shell::start(container)?;
@@ -118,13 +139,20 @@ impl Kubelet {
     }
 
     pub fn target(&self) -> PathBuf {
-        self.rig.host.path(&format!("kubelet/pods/{}/mount", self.uid))
+        self.rig.host.path(&format!("kubelet/pods/{}/{}/mount", self.uid, self.volume))
     }
 
     /// Those that are in the pod's cgroup, and so outlive the plug-in's container.
     pub fn guards(&self) -> Vec<u32> {
         let listed = fs::read_to_string(self.cgroup().join("volume-guard/cgroup.procs")).unwrap_or_default();
         listed.lines().flat_map(str::parse).collect()
+    }
+
+    /// Those that keep the calls into a gate from failing.
+    pub fn guards_of_gates(&self) -> Vec<u32> {
+        let has_the_device =
+            |pid: &u32| fs::read_link(format!("/proc/{pid}/fd/1")).is_ok_and(|it| it.ends_with("fuse"));
+        self.guards().into_iter().filter(has_the_device).collect()
     }
 
     pub fn cgroup(&self) -> PathBuf {
@@ -150,11 +178,14 @@ impl Kubelet {
 impl Drop for Kubelet {
     fn drop(&mut self) {
         (self.plugin, self.rig.agent) = (None, None);
-        _ = fs::write(self.cgroup().join("cgroup.kill"), "1");
-        _ = wait_until("the pod has ended", || {
-            _ = fs::remove_dir(self.cgroup().join("volume-guard"));
-            fs::remove_dir(self.cgroup()).is_ok() || !self.cgroup().exists()
-        });
+        for pod in ['a', 'b'] {
+            _ = self.turn_to(pod, "model");
+            _ = fs::write(self.cgroup().join("cgroup.kill"), "1");
+            _ = wait_until("the pod has ended", || {
+                _ = fs::remove_dir(self.cgroup().join("volume-guard"));
+                fs::remove_dir(self.cgroup()).is_ok() || !self.cgroup().exists()
+            });
+        }
         _ = unmount(self.rig.host.path(""), UnmountFlags::DETACH);
     }
 }

@@ -1,7 +1,9 @@
 //! `chainload csi`, with a real agent and real mounts. `scripts/test-kubernetes` tries it on a real kubelet.
 
 mod kubelet;
+mod neighbours;
 mod parts;
+mod sub_paths;
 mod views;
 
 use std::{fs, os::unix::fs::MetadataExt, time::Duration};
@@ -122,7 +124,7 @@ fn assert_no_job_goes_on(mut node: Kubelet, meanwhile: fn(&mut Kubelet) -> Resul
     kill(&gate)?;
     wait_until("the job ends", || went_on.exists() || job.run.0.try_wait().is_ok_and(|it| it.is_some()))?;
     assert!(!went_on.exists(), "it went on without the file");
-    wait_until("the guard has ended", || node.guards().is_empty())?;
+    wait_until("the guard has let the gate go", || node.guards_of_gates().is_empty())?;
     assert!(node.container("private").is_err(), "the next container started in a dead gate");
     Ok(())
 }
@@ -187,7 +189,7 @@ fn one_that_works_in_a_covered_gate_is_ended_with_it_while_the_plugin_and_the_ag
     (node.plugin, node.rig.agent) = (None, None);
     kill(&gate)?;
     await_death(inside)?;
-    wait_until("the guard has ended", || node.guards().is_empty())?;
+    wait_until("the guard has let the gate go", || node.guards_of_gates().is_empty())?;
     assert_eq!(outside.ask(SAME)?, "same");
     Ok(())
 }
@@ -225,6 +227,20 @@ fn a_file_that_is_spoilt_under_a_container_ends_it_and_nobody_outside_its_pod() 
     assert_recovers(&node)?;
     assert_eq!(neighbour.ask("echo alive")?, "alive");
     Ok(())
+}
+
+#[test]
+fn a_spoilt_file_ends_its_container_while_the_plugin_is_away() -> Result<()> {
+    let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
+    node.rig.let_the_weights_go()?;
+    let folder = node.rig.host.load(&node.rig.model)?;
+    node.publish(&node.rig.model)?;
+    let container = node.container("private")?;
+    node.plugin = None;
+    let spoil = || Ok(fs::write(folder.join("config.json"), "123456789")?);
+    while_paused(node.rig.agent.as_ref().unwrap(), &folder, spoil)?;
+    await_death(container)?;
+    wait_until("no other can start", || node.is_barred())
 }
 
 #[test]

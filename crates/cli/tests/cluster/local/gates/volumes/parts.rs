@@ -26,7 +26,7 @@ fn a_part_starts_early_shows_only_its_files_and_outlives_the_plugin_and_its_gate
             container.ask("stat -fc %T $M").is_ok_and(|it| it == "tmpfs")
         })?;
         kill(&gate)?;
-        wait_until("the guard has ended", || node.guards().is_empty())?;
+        wait_until("the guard has let the gate go", || node.guards_of_gates().is_empty())?;
         assert_eq!([container.ask(LISTING)?, container.ask(same)?], ["./config.json ./late.bin", "same"]);
         assert_eq!(container.ask("findmnt -Rlno VFS-OPTIONS $M | cut -c-2 | sort -u | xargs")?, "ro");
         assert!(evict(&node).unwrap_err().to_string().contains("pod team/server"));
