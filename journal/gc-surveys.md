@@ -34,6 +34,8 @@ Only the last column's designs were built; the others lost on paper.
 A property test runs `gc`, `publish`, `tag`, `--pack`, restoring and uses against a bucket, and pauses, fails, delays or kills one of them at any request. Four of its cases are also run at every request in turn.
 Its first two failures were its own. It did not count a paused run as one that follows a confirmation, and then did not count it as one that had begun.
 
+It then passed 3,552 cases in a row. But a run of it is a weak guard: with three fixes taken out, 160 cases passed. The four that try every request, and the plain tests, each failed without their fixes.
+
 ## What remains
 
 [A7b](bugs/A7b-deletion-under-way.md), [A10b](bugs/A10b-unseen-outer-store.md), [A12b](bugs/A12b-very-late-deletion.md) and [A17b](bugs/A17b-use-lost-without-trace.md).

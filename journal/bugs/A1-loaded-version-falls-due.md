@@ -7,7 +7,7 @@ Status: fixed
 
 **Cause.** `gc` asked the fleet about one plan's versions, and then read the clock and planned again.
 
-**Fix.** One survey lists, asks and judges, by one reading of the clock. Later surveys only take candidates away.
+**Fix.** A first fix asked about every version that would not be kept. Now one survey lists, asks and judges, by one reading of the clock. Later surveys only take candidates away.
 
 **Test.** `a_version_that_falls_due_during_a_run_waits_for_the_next`.
 

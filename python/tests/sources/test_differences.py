@@ -5,10 +5,13 @@ import json
 import os
 import re
 import shutil
+import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 from subprocess import PIPE
+from urllib.request import urlopen
 
 import numpy as np
 import pytest
@@ -191,10 +194,16 @@ def test_a_step_that_gc_has_freed_is_no_fault_of_storage(training, cluster):
         cluster.command(
             "gc", "--keep=0", "--grace=0s", "--without-fleet", "--store", cluster.store, check=True
         )
-    agent = training.agent(first)
-    assert training.load(third, agent) > 0.9
-    [node] = json.loads(agent.command("status", "--json").stdout)["nodes"]
-    assert node["storage_trouble"] is None
+    with ExitStack() as stack:
+        # Bound, so that nobody else is given the port, but not listening, so that the agent can.
+        reserved = stack.enter_context(socket.socket())
+        reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reserved.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{reserved.getsockname()[1]}"
+        assert training.load(third, training.agent(first, metrics_listen=address)) > 0.9
+        metrics = stack.enter_context(urlopen(f"http://{address}/metrics")).read().decode()
+    assert "chainload_received_bytes_total" in metrics
+    assert not re.findall(r"^chainload_storage_(?:errors|blames)_total.* [1-9]\d*$", metrics, re.MULTILINE)
 
 
 def test_a_difference_is_taken_though_its_index_comes_only_after_the_usual_load_has_begun(training):

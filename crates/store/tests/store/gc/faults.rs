@@ -163,13 +163,15 @@ pub fn block_on<T>(work: impl Future<Output = T>) -> T {
 }
 
 fn command() -> impl Strategy<Value = Command> {
+    // Most are about one step, so that they meet.
+    let step = || prop_oneof![2 => Just(0), 1 => 0..STEPS];
     prop_oneof![
-        3 => (0..STEPS, any::<[bool; 2]>()).prop_map(|(step, [is_copy, is_renamed])| Command::Publish { step, is_copy, is_renamed }),
-        1 => (0..STEPS).prop_map(Command::Tag),
-        1 => (0..STEPS).prop_map(Command::Pack),
-        1 => (0..STEPS).prop_map(Command::Restore),
-        1 => (0..STEPS).prop_map(Command::Use),
-        4 => Just(Command::Gc),
+        3 => (step(), any::<[bool; 2]>()).prop_map(|(step, [is_copy, is_renamed])| Command::Publish { step, is_copy, is_renamed }),
+        1 => step().prop_map(Command::Tag),
+        1 => step().prop_map(Command::Pack),
+        1 => step().prop_map(Command::Restore),
+        1 => step().prop_map(Command::Use),
+        5 => Just(Command::Gc),
     ]
 }
 
@@ -189,7 +191,7 @@ fn mishap() -> impl Strategy<Value = Mishap> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { max_shrink_iters: 30, ..ProptestConfig::with_cases(48) })]
+    #![proptest_config(ProptestConfig { max_shrink_iters: 30, ..ProptestConfig::with_cases(64) })]
     #[test]
     fn whatever_befalls_a_request_what_was_confirmed_or_used_loads_and_the_rest_is_freed(
         (mut before, is_retired) in (vec(command(), 0..3), prop::bool::weighted(0.7)),
