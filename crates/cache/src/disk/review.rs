@@ -137,7 +137,8 @@ fn look(manager: &Manager, root: &TierPath, mut last: Looked, tick: u64) -> Look
         _ = take_up_disk(&manager.disk, &manager.pins);
     }
     if tick >= last.sighted_tick + RESTORE_TICKS {
-        last.sightings = take_up_restored(&manager.disk, root, &last.sightings).unwrap_or_default();
+        last.sightings =
+            take_up_restored(&manager.disk, &manager.pins, root, &last.sightings).unwrap_or_default();
         last.sighted_tick = tick;
     }
     if tick >= last.checked_tick + CHECK_TICKS {

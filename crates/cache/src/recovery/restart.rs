@@ -26,7 +26,7 @@ use crate::{
     shared::Ledger,
     space::Space,
     tiers::{
-        disk_copy::data_bytes,
+        disk_copy::{data_bytes, marks_of},
         files::{self, is_shortage, measure, unless_shortage},
         folders::{MARKS, PREFETCHED},
         names,
@@ -298,7 +298,7 @@ impl DiskFolder {
         };
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         Ok(Some(Self {
-            marks: unless_shortage(twice(|| files::read(&dir.join(MARKS))))?,
+            marks: unless_shortage(twice(|| marks_of(&dir)))?,
             data_bytes: unless_shortage(data_bytes(&dir))?.unwrap_or(u64::MAX),
             occupied: measure(&dir)?,
             other_names: names::read(&dir),

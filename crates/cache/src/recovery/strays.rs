@@ -10,6 +10,7 @@ use crate::{
     Tier,
     disk::Disk,
     ledger::{backend::PendingRemoval, contents::ReplicaId, layout::Sizes},
+    pins::Pins,
     shared::Ledger,
     tiers::{
         disk_copy::WRITTEN,
@@ -53,7 +54,12 @@ pub(crate) fn is_unread(ledger: &Ledger, digest: Digest) -> bool {
 
 /// Takes up the unknown copies that have all their files, and have not grown since the last look. Only a pinned one
 /// displaces a copy that was here, and their chunks are read back before they count as saved. Blocks, perhaps for ever.
-pub(crate) fn take_up_restored(disk: &Disk, root: &TierPath, before: &Sightings) -> io::Result<Sightings> {
+pub(crate) fn take_up_restored(
+    disk: &Disk,
+    pins: &Pins,
+    root: &TierPath,
+    before: &Sightings,
+) -> io::Result<Sightings> {
     let is_unknown = |ledger: &Ledger, id, digest| {
         !root.is_stale()
             && ledger.find(id).is_none()
@@ -76,6 +82,9 @@ pub(crate) fn take_up_restored(disk: &Disk, root: &TierPath, before: &Sightings)
             && ledger.versions[&digest].on_disk().is_some_and(|it| !it.replica.is_safely_whole());
         if !is_ready || has_partial_twin || !is_unknown(&ledger, id, digest) {
             sightings.insert(id, size);
+        } else if pins.view.lock().list.has_evicted(id, digest) {
+            tracing::warn!(dir = ?folder.dir, "removing a restored copy of a version that has been evicted since");
+            ledger.removals.push(folder.removal());
         } else if is_on_disk(&ledger, digest)
             || folder.occupied > ledger.free()[Tier::Disk]
                 && !ledger.may_be_pinned(digest, folder.removal().space())

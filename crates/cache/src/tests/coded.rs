@@ -5,6 +5,7 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt},
     path::PathBuf,
     sync::Arc,
+    time::UNIX_EPOCH,
 };
 
 use chainload_codec::synthetic::{Format, Weights};
@@ -104,7 +105,11 @@ async fn after_a_power_cut() -> (Node, Cache, Model) {
         |path: &PathBuf| path.ends_with("data") && path.to_string_lossy().contains(&cut.digest().to_string());
     let data = files_under(&node.root(Tier::Disk)).into_iter().find(is_its_data).unwrap();
     let len = data.metadata().unwrap().len();
-    fs::File::create(data).unwrap().set_len(len).unwrap();
+    fs::File::create(&data).unwrap().set_len(len).unwrap();
+    // A device that loses writes changes no time.
+    let found = data.metadata().unwrap();
+    let changed = UNIX_EPOCH + std::time::Duration::new(found.ctime() as u64, found.ctime_nsec() as u32);
+    fs::File::open(data.with_file_name("marks")).unwrap().set_modified(changed).unwrap();
     let cache = node.reboot(cache);
     let mut third = Model::sized("third", &[4 << 20]);
     third.manifest = with_chunks_of(&third, 256 << 10);
@@ -150,4 +155,17 @@ async fn a_coded_copy_is_known_by_what_it_takes_even_while_the_disk_hangs() {
     let replica = cache.ledger().versions[&models[0].digest()].replicas().remove(0);
     let measured = ledger::backend::StoredReplica::measure(&*replica);
     assert!(measured.is_some_and(|it| it[Tier::Disk] < 4 << 20));
+}
+
+/// As after an upgrade, or the restore of a backup.
+#[tokio::test]
+async fn coded_copies_that_must_be_read_through_all_stay_on_a_full_disk() {
+    let (node, cache, models) = tonight_and_rollback().await;
+    for marks in files_under(&node.root(Tier::Disk)).iter().filter(|it| it.ends_with("marks")) {
+        fs::File::open(marks).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    }
+    let cache = node.reboot(cache);
+    let is_whole = |cache: &Cache| models.iter().all(|it| super::review::is_on_disk(cache, it));
+    super::review::tidy_until(&cache, || is_whole(&cache));
+    assert!(is_whole(&node.reboot(cache)), "they are read through again");
 }

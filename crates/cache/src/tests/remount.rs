@@ -149,7 +149,7 @@ async fn a_backup_that_is_moved_into_place_keeps_all_but_its_evicted_copies() {
     cache.manage().evict(evicted.digest()).unwrap();
     mount(&node, backup);
     stage(&cache, &Model::sized("tiny", &[100])).await;
-    assert!(is_on_disk(&cache, &model), "the copy is lost");
+    tidy_until(&cache, || is_on_disk(&cache, &model));
     assert!(evicted.status(&cache).is_none(), "the eviction is undone");
     assert_eq!(model.check_served(&node.reboot(cache)), 16);
 }
@@ -290,6 +290,7 @@ async fn a_copy_that_is_restored_into_the_folder_of_a_running_agent_is_counted()
     }
     let is_counted = node.occupied(Tier::Disk) <= cache.ledger().used()[Tier::Disk];
     assert!(is_counted, "it is not counted");
+    assert!(model.status(&cache).is_none(), "the eviction is undone");
 }
 
 #[tokio::test]

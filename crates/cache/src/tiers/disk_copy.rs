@@ -17,6 +17,7 @@ use std::{
     },
     sync::Arc,
     thread,
+    time::{Duration, SystemTime},
 };
 
 use chainload_model::{ChunkId, ChunkSet};
@@ -333,6 +334,8 @@ impl DiskCopy {
         drop(state);
         let file = self.open_marks()?;
         file.write_all_at(&marks, 0)?;
+        // For `marks_of`. A failure only makes the next agent read the copy through.
+        _ = changed_at(&self.path(DATA)).and_then(|time| file.set_modified(time));
         drop(marking);
         file.sync_all()?;
         self.measure();
@@ -415,6 +418,23 @@ impl DiskCopy {
     fn path(&self, name: &str) -> TierPath {
         self.folders.home().join(name)
     }
+}
+
+/// Blocks. Marks vouch only for the very file that was synced, whose time of change they then bear. Beside any other, as in a
+/// backup that may have read the two at different times, each chunk is in doubt.
+pub(crate) fn marks_of(folder: &TierPath) -> io::Result<Vec<u8>> {
+    let (path, data) = (folder.join(MARKS), folder.join(DATA));
+    let mut marks = files::read(&path)?;
+    if changed_at(&data).ok() != Some(path.symlink_metadata()?.modified()?) {
+        marks.iter_mut().for_each(|mark| *mark = (*mark).min(WRITTEN));
+    }
+    Ok(marks)
+}
+
+/// No copy of a file can be given this time.
+fn changed_at(path: &TierPath) -> io::Result<SystemTime> {
+    let found = path.symlink_metadata()?;
+    Ok(SystemTime::UNIX_EPOCH + Duration::new(found.ctime().max(0) as u64, found.ctime_nsec() as u32))
 }
 
 /// Blocks. No chunk starts past this. What is not a plain file is left for a read to judge.

@@ -121,3 +121,23 @@ fn a_copy_whose_last_chunk_has_been_cut_short_stops_counting_as_staged() -> Resu
     File::options().write(true).open(host.disk_folder(&model)?.join("data"))?.set_len(BYTES as u64 - 100)?;
     wait_until("it says so", || host.must(&["status"]).is_ok_and(|it| it.contains("lost files")))
 }
+
+#[test]
+fn a_torn_backup_is_mended_before_it_counts_as_staged() -> Result<()> {
+    for copy in ["cp -a", "cp -r"] {
+        let host = Host::new()?;
+        let (model, agent) = (host.publish("m", &[BYTES])?, host.boot(&[])?);
+        host.stage(&model)?;
+        host.power_off(agent)?;
+        // The backup read the data before it was written, and the marks after.
+        let folder = host.disk_folder(&model)?;
+        let script =
+            format!(r#"mv "$0" old && truncate -r old/data hole && mv hole old/data && {copy} old "$0""#);
+        assert!(host.program(None, "sh").args(["-c", &script]).arg(folder).status()?.success());
+        let agent = host.boot(&[])?;
+        host.stage(&model)?;
+        let _agent = host.power_off(agent).and_then(|()| host.boot_without_storage(&[]))?;
+        host.load(&model)?;
+    }
+    Ok(())
+}
