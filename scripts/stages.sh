@@ -48,11 +48,8 @@ stage_checker() {
         echo "testing/checker (needs root)" >>"$CHAINLOAD_TEST_SKIPS"
         return
     fi
-    timeout 10m testing/checker/check "$CHAINLOAD_TEST_BINARY" --seeds 1 --seconds 40 --apart --jobs 6 --out "$target/checker" \
-        --only calms early combinations labels staging catalog spoilt restarts following
-    # Their storms have faults that never heal, and so now and then meet a known issue.
-    timeout 10m testing/checker/check "$CHAINLOAD_TEST_BINARY" --seeds 1 --seconds 0 --jobs 3 --out "$target/checker" \
-        --only copies ranges wiretap
+    timeout 20m testing/checker/check "$CHAINLOAD_TEST_BINARY" --seeds 1 --seconds 40 --apart --jobs 6 --out "$target/checker" \
+        --only calms copies ranges wiretap early combinations labels staging catalog spoilt restarts following
 }
 
 # A part of scripts/test-engines.
@@ -63,7 +60,7 @@ stage_vllm() {
     fi
     source scripts/prepare.sh
     source scripts/prepare-vllm.sh
-    nice -n 10 pytest -p no:cacheprovider --numprocesses 2 -m short python/tests/engines/test_{follow,weights_last}.py
+    nice -n 10 pytest -p no:cacheprovider --numprocesses 3 -m short python/tests/engines/test_{follow,weights_last,apart,split,gaps}.py
 }
 
 # Runs the stages, one for every four cores at a time. Shows each one's output as it ends, and fails if any did.
