@@ -1,11 +1,14 @@
 """Which versions a client can have a server load. `engines/test_adapters.py` has a real vLLM load them."""
 
+import asyncio
 import json
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
 import chainload
+from chainload.vllm import adapters
 from chainload.vllm.adapters import doubt_of_base, is_allowed, lease_adapter
 
 DIGEST = "a" * 64
@@ -64,3 +67,21 @@ def test_nothing_is_loaded_but_an_adapter_that_was_published_under_that_name(clu
             assert lease_adapter(ref, launch) is None
         with lease_adapter(ours, launch):
             assert {it["model"] for it in json.loads(agent.command("ls", "--json").stdout)} == {ours, theirs}
+
+
+def test_requests_for_one_adapter_share_one_try(monkeypatch):
+    async def ask_thrice():
+        await server.start(state)
+        adapters._request.set(adapters._Request([]))
+        return await asyncio.gather(
+            *(server._use(f"lora/a@{DIGEST}") for _ in range(3)), return_exceptions=True
+        )
+
+    server, state, lease = adapters.Adapters(None), MagicMock(), MagicMock(side_effect=chainload.TimedOut())
+    state.engine_client.collective_rpc = AsyncMock(return_value=[])
+    state.engine_client.vllm_config.model_config.model = "m"
+    monkeypatch.setattr(adapters.launch, "read", lambda: SimpleNamespace(first=SimpleNamespace(ref="m@0")))
+    monkeypatch.setattr(adapters, "lease_adapter", lease)
+    monkeypatch.setattr(adapters, "_refuse_unless_fit", lambda _: None)
+    monkeypatch.setattr(server, "_load_what_requests_name", lambda: None)
+    assert list(map(type, asyncio.run(ask_thrice()))) == [chainload.TimedOut] * 3 and lease.call_count == 1

@@ -207,6 +207,13 @@ def test_the_timeout_of_an_early_open_bounds_the_whole_load(start, read):
     assert "was not ready after" in reader.stdout.read() and reader.wait() != 0
 
 
+def test_so_is_a_containers_first_process(cluster, start, held):
+    container = ["unshare", "--pid", "--kill-child", "--mount-proc", "--propagation=slave"]
+    reader = start(STUCK["natively"], launcher=container)
+    fail_the_load(cluster, held)
+    assert "will not come" in reader.stdout.read() and reader.wait() != 0
+
+
 def gate_processes(cluster):
     """Those that have both FUSE and something of this cluster's open."""
     found = []

@@ -18,6 +18,8 @@ from conftest import make_mutable, wait_until
 from safetensors.numpy import save
 from traffic import FOLLOW, NAMED, Traffic, ask, leased, room_for_two, servers, swap_ten_times, tag, write
 
+import chainload
+from chainload.vllm.differences import differences
 from chainload.vllm.turnstile import Turnstile
 
 STAND_IN = [sys.executable, Path(__file__).parent / "stand_in/vllm", "serve", "{}", "--port=0"]
@@ -165,6 +167,14 @@ def test_a_version_that_has_no_room_is_taken_once_it_has(cluster, expected):
         traffic.until(lambda: any("node0" in (it["note"] or "") for it in servers(agent)))
         neighbour.stdin.close()
         traffic.await_version(new)
+
+
+def test_a_file_that_macos_left_is_no_shard(cluster):
+    old, new = (publish(cluster, it, {"._model.safetensors": bytes(range(256))}) for it in (1, 2))
+    agent = cluster.add_agent()
+    with chainload.open(old, socket=agent.socket) as model, chainload.open(new, socket=agent.socket) as other:
+        assert "._model.safetensors" in model.names() and list(dict(model.tensors("np"))) == ["w"]
+        assert not differences(model, other)
 
 
 def test_a_refusal_that_names_many_files_still_shows_in_status(cluster, expected):

@@ -8,6 +8,7 @@ from ._errors import BadRequest, BadSource, NoSuchFile
 from ._model import Model
 from ._ranges import Range
 from ._tensors import LENGTH_BYTES, TensorPlace, places_in
+from ._version import is_shard
 
 # The format's own limit.
 MAX_HEADER_BYTES = 100_000_000
@@ -30,7 +31,7 @@ class Contents:
     def tensors(self, shards: Iterable[str] | None = None) -> list[TensorPlace]:
         """By default, those of all safetensors files. It loads only the headers that the manifest lacks."""
         if shards is None:
-            shards = (it for it in self.sizes if it.endswith(".safetensors") and "/._" not in f"/{it}")
+            shards = filter(is_shard, self.sizes)
         texts = {it: self._ask("file", op="describe", file=it)["header"] for it in shards}
         lengths = self._read({shard: (0, LENGTH_BYTES) for shard, text in texts.items() if text is None})
         ends = {shard: LENGTH_BYTES + int.from_bytes(it, "little") for shard, it in lengths.items()}

@@ -89,7 +89,7 @@ class Version:
         from safetensors import safe_open
 
         for name in self.files(timeout):
-            if name.endswith(".safetensors"):
+            if is_shard(name):
                 with safe_open(self._folder / name, framework) as file:
                     yield from ((key, file.get_tensor(key)) for key in file.offset_keys())
 
@@ -165,6 +165,11 @@ class Version:
 
     def __repr__(self) -> str:
         return f"<chainload.{type(self).__name__} {self.ref} at {self._folder}>"
+
+
+def is_shard(name: str) -> bool:
+    """macOS leaves a file's attributes beside it, under its name with `._` in front."""
+    return name.endswith(".safetensors") and "/._" not in f"/{name}"
 
 
 def read_header(shard: Path) -> dict[str, Any]:

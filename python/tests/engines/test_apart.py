@@ -154,7 +154,9 @@ def misfits(whole):
     ("kind", "ranks", "release"),
     [pytest.param("llama", 2, "0.32", marks=pytest.mark.short), ("mistral", 1, "0.32"), ("llama", 1, "0.36")],
 )
-def test_no_adapter_reaches_another_request(cluster, kind, ranks, release):
+def test_no_adapter_reaches_another_request(cluster, monkeypatch, kind, ranks, release):
+    if release == "0.36":  # It refuses to score prompts where the output layer takes adapters.
+        monkeypatch.setitem(globals(), "QUESTIONS", [it for it in QUESTIONS if "echo" not in it])
     window = {"sliding_window": 64} if kind == "mistral" else {}
     model, agent = trained(small(kind, "1GB", num_key_value_heads=1, **window), 1), cluster.add_agent()
     base, whole = cluster.publish("m", model), adapter_of_every_layer(model)
@@ -165,6 +167,8 @@ def test_no_adapter_reaches_another_request(cluster, kind, ranks, release):
     huge = cluster.publish("lora/huge", changed(whole, lambda all: [it.mul_(1e30) for it in all.values()]))
     flags, variables = [*FLAGS, "--enable-lora", "--max-loras=2"], ONE_THREAD | RELEASES[release]
     flags += ["--lora-target-modules", "qkv_proj", "o_proj", "gate_up_proj", "down_proj", "lm_head"]
+    # Mistral's own class takes no adapter for its output layer. Only its sliding window is wanted.
+    flags.append('--hf-overrides={"architectures": ["LlamaForCausalLM"]}')
     static = ["--lora-modules", *(f"{it}={cluster.store}/lora/{it}" for it in sound)]
     split = [f"--tensor-parallel-size={ranks}"]
     with Server(agent, base, ALLOWED, flags=flags + split, variables=variables) as server:

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from cases import small, trained
-from conftest import wait_until
+from conftest import make_mutable, wait_until
 from endpoints import QUESTIONS, SETTINGS, post
 from server import OUR_MODULES, Server
 from smollm import checkpoint
@@ -85,6 +85,22 @@ def test_ten_swaps_answer_as_fresh_starts_do(gates, cluster, held, run, kind, is
         server.answer()
         swap_ten_times(cluster, [agent], server.port, expected)
         check_pauses(server)
+
+
+def test_a_server_whose_new_version_is_spoilt_exits_with_65(cluster):
+    (_, new), _ = publish(cluster, count=2)
+    agent = cluster.add_agent()
+    with Server(agent, "m:prod", FOLLOW, flags=FLAGS) as server:
+        server.answer()
+        tag(cluster, new)
+        wait_until(lambda: leased(agent) == {new})
+        file = Path(agent.command("run", new, "--", "realpath", "{}/config.json").stdout.strip())
+        while "was spoilt" not in server.log():
+            make_mutable(file)
+            with suppress(OSError), file.open("r+b") as opened:
+                opened.write(b"[]")
+            server.pause()
+        assert server.process.wait() == 65
 
 
 def test_every_endpoint_answers_as_a_fresh_start_on_the_version_that_it_names(cluster):

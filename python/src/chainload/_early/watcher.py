@@ -8,7 +8,6 @@ import json
 import mmap
 import os
 import select
-import signal
 import stat
 import subprocess
 import sys
@@ -19,6 +18,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from .._errors import Error
+from .._first_process import become_killable, kill
 from .._gate import is_bypassed
 from .._version import Version
 
@@ -40,6 +40,7 @@ class Watcher:
     def __init__(self, version: Version, fifo: int, copy: str) -> None:
         """`copy` names the FIFO's folder, and so the gate's mount point."""
         self._reader = os.getpid()
+        become_killable()
         # Every fork has this mapping, also a daemon that has left its parent and closed all descriptors.
         self._name = f"chainload-reader-{uuid.uuid4()}"
         with open(os.memfd_create(self._name), "wb") as badge:
@@ -97,10 +98,15 @@ class _Readers:
 
     def kill(self, cause: str) -> None:
         self._due = 0
-        for pid in self.all():
+        words = f"chainload: killed process {self.opener} and its workers: {cause}\n".encode()
+        pids = sorted(self.all(), reverse=True)
+        # It comes first, since we end with a container's first process. A stalled log must not hold it up.
+        with suppress(OSError):
+            if select.select([], [2], [], 0)[1]:
+                os.write(2, words[: select.PIPE_BUF])
+        for pid in pids:
             with suppress(OSError):
-                os.kill(pid, signal.SIGKILL)
-        print(f"chainload: killed process {self.opener} and its workers: {cause}", file=sys.stderr)
+                kill(pid)
 
 
 def watch(pid: str, ref: str, folder: str, socket: str, load: str, copy: str, *devices: str) -> None:

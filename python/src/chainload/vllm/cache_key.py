@@ -13,7 +13,7 @@ import os
 import sys
 from typing import Any
 
-from .._version import Version
+from .._version import Version, is_shard
 from .revision import PREFIX
 
 # Only these get the shared key. Others use the same hash to tell models apart, as `system_fingerprint` does.
@@ -86,7 +86,7 @@ def architecture(version: Version) -> str | None:
     tensors: dict[str, object] = {}
     others: dict[str, str] = {}
     for name in version.names():
-        if name.endswith(".safetensors"):
+        if is_shard(name):
             header = version.header(name)
             header.pop("__metadata__", None)
             folder = os.path.dirname(name)

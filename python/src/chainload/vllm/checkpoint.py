@@ -4,7 +4,7 @@ import json
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
-from .._version import Version, read_header
+from .._version import Version, is_shard, read_header
 from .cache_key import MAX_HASHED_BYTES, may_shape_graphs
 
 INDEX = "model.safetensors.index.json"
@@ -15,7 +15,7 @@ def obstacle(version: Version, timeout: float | None) -> str | None:
     tensors: dict[str, list[str]] = {}
     for name in version.names():
         is_late = not version.has_arrived(name)
-        if not name.endswith(".safetensors"):
+        if not is_shard(name):
             if is_late and may_shape_graphs(name) and version.size(name, timeout) <= MAX_HASHED_BYTES:
                 return f"{name} may hold settings, and arrives among them"
         elif not is_late:

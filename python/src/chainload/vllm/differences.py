@@ -2,7 +2,7 @@
 
 import filecmp
 
-from .._version import Version
+from .._version import Version, is_shard
 
 
 def differences(old: Version, new: Version) -> list[str]:
@@ -13,7 +13,7 @@ def differences(old: Version, new: Version) -> list[str]:
     """
 
     def is_same(name: str) -> bool:
-        if "/" in name or not name.endswith(".safetensors"):
+        if "/" in name or not is_shard(name):
             return filecmp.cmp(old.wait_for(name), new.wait_for(name), shallow=False)
         tensors = _tensors(new, name)
         return tensors is not None and tensors == _tensors(old, name)
