@@ -9,6 +9,6 @@ Status: fixed
 
 **Fix.** Each is compared just before its own, and before any repeat of that. The first change ends the folder. [A7b](A7b-deletion-under-way.md) remains.
 
-**Test.** `a_pause_amid_the_deletions_costs_a_new_checkpoint_none_of_its_files`.
+**Test.** `a_pause_amid_the_deletions_spares_every_new_file_whose_turn_had_not_come`.
 
 **Cost.** In a directory, files go one at a time.

@@ -104,21 +104,27 @@ async fn in_doubt_of_the_fleet_nothing_is_retired_or_freed() {
 }
 
 #[tokio::test]
-async fn a_pause_amid_the_deletions_costs_a_new_checkpoint_none_of_its_files() {
+async fn a_pause_amid_the_deletions_spares_every_new_file_whose_turn_had_not_come() {
     let root = tempfile::tempdir().unwrap();
     let (folder, store) = (root.path().join("f"), &open(root.path()));
-    let save = |byte| (0..40).for_each(|at| write(&folder, &[(&at.to_string(), vec![byte; 9])]));
-    let count = || folder.read_dir().unwrap().count();
-    save(1);
+    // More than one poll can delete, since tokio makes a task yield after 128 steps.
+    let names = Vec::from_iter((0..200).map(|at| format!("{at:03}")));
+    let save = |names: &[String], byte| names.iter().for_each(|it| write(&folder, &[(it, vec![byte; 9])]));
+    let is_there = |name: &String| folder.join(name).exists();
+    save(&names, 1);
     publish(store, "f", "m").await;
     let policy = ruthless();
     fates(store, &policy).await;
     let mut gc = Box::pin(store.gc(&policy));
-    // It is woken by the end of a deletion, so none is under way.
-    poll_fn(|context| if count() < 40 { Poll::Ready(()) } else { gc.as_mut().poll(context).map(drop) }).await;
-    save(2);
+    poll_fn(
+        |context| if is_there(&names[0]) { gc.as_mut().poll(context).map(drop) } else { Poll::Ready(()) },
+    )
+    .await;
+    // They go in order, and the first that is left may have had its last look.
+    let later = &names[names.iter().position(is_there).unwrap() + 1..];
+    save(later, 2);
     gc.await.unwrap();
-    assert_eq!(count(), 40);
+    assert!(later.len() > 100 && later.iter().all(is_there));
 }
 
 #[tokio::test]
