@@ -83,6 +83,16 @@ impl StoreError {
             || status(error) == Some(400) && is_final(400, &error.to_string())
     }
 
+    /// A read has no rival, so a conflict is about the object itself, as when Azure has archived it.
+    pub(crate) fn from_read(path: impl Display, error: object_store::Error) -> Self {
+        match (status(&error), Self::from_objects(path, error)) {
+            (Some(409 | 412), Self::Unavailable { path, cause }) => {
+                Self::Invalid(format!("the store refuses the request for {path}: {cause}"))
+            }
+            (_, other) => other,
+        }
+    }
+
     pub(crate) fn from_objects(path: impl Display, error: object_store::Error) -> Self {
         use object_store::Error::*;
         let path = path.to_string();

@@ -182,7 +182,7 @@ impl Remote {
         let (objects, mut options) = (self.client.objects.clone(), GetOptions::new().with_range(range));
         options.extensions.insert(TimedByCaller);
         Box::pin(async move {
-            objects.get_opts(&path, options).await.map_err(|it| StoreError::from_objects(path, it))
+            objects.get_opts(&path, options).await.map_err(|it| StoreError::from_read(path, it))
         })
     }
 

@@ -121,8 +121,17 @@ impl Requests {
             let given = std::mem::replace(answer.headers_mut(), HeaderMap::new());
             let length = given.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
             answer.headers_mut().insert(CONTENT_LENGTH, length.unwrap_or(UNKNOWN_LENGTH).into());
-            match asked.zip(given.get(CONTENT_RANGE)).and_then(|(asked, given)| range(&asked, given)) {
-                Some(range) => _ = answer.headers_mut().insert(CONTENT_RANGE, range),
+            // Some servers answer with a plain 200 if the range is the whole file.
+            let whole = length.filter(|_| answer.status() == StatusCode::OK);
+            let whole = whole.and_then(|it| format!("bytes 0-{}/{it}", it.checked_sub(1)?).try_into().ok());
+            match asked
+                .zip(given.get(CONTENT_RANGE).cloned().or(whole))
+                .and_then(|(asked, given)| range(&asked, &given))
+            {
+                Some(range) => {
+                    answer.headers_mut().insert(CONTENT_RANGE, range);
+                    *answer.status_mut() = StatusCode::PARTIAL_CONTENT;
+                }
                 None => *answer.status_mut() = StatusCode::OK,
             }
         }

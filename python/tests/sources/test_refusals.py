@@ -1,0 +1,90 @@
+"""What is sound is accepted, and what can never work fails with its cause."""
+
+import tarfile
+from subprocess import PIPE
+
+import test_copying
+from bucket import Bucket
+from checks import BAD_DATA, DENIED, assert_fails, load
+from conftest import known_bug
+from server import Server, served
+
+hub, registry = test_copying.hub, test_copying.registry
+FILES = {"w": b"weights"}
+
+
+def run_with_answer(cluster, answer, *flags):
+    ref = cluster.publish("m", FILES)
+    with Server(lambda it: answer if it.path == "/m/w" else served(it, cluster.store)) as store:
+        return cluster.add_agent(store=store.url).command(
+            "run", ref, *flags, "--", "cat", "{}/w", stderr=PIPE
+        )
+
+
+def test_a_whole_file_may_come_as_a_plain_answer(cluster):
+    assert run_with_answer(cluster, (200, {}, b"weights")).stdout == "weights"
+
+
+def test_an_archived_file_fails_the_load(cluster):
+    assert_fails(run_with_answer(cluster, (409, {}, b"BlobArchived"), "--timeout=60"), BAD_DATA, "409")
+
+
+def test_a_denied_file_is_not_called_bad_data(cluster):
+    code = run_with_answer(cluster, (403, {}, b"")).returncode
+    with known_bug("M5", "exited with 65"):
+        assert code == DENIED, f"it exited with {code}"
+
+
+def test_a_cached_digest_loads_only_under_a_name_that_it_has(cluster):
+    ref, agent = cluster.publish("m", FILES), cluster.add_agent()
+    assert load(agent, ref) == FILES
+    with known_bug("B13a", "it loaded"):
+        assert agent.command("run", "other" + ref, "--", "true").returncode, "it loaded"
+
+
+def test_a_writer_of_the_store_cannot_use_an_agents_token_by_default(hub, cluster, monkeypatch):
+    hub.push("org/secret", FILES)
+    hub.private.add("org/secret")
+    monkeypatch.setenv("HF_TOKEN", "hf_member")
+    ref = cluster.index("hf://org/secret")
+    with known_bug("B10", "was used"):
+        assert cluster.add_agent().command("run", ref, "--", "true").returncode, "its token was used"
+
+
+def test_a_key_that_is_refused_is_read_again(cluster, monkeypatch):
+    keys = cluster.dir / "keys"
+    for name, value in {
+        "SHARED_CREDENTIALS_FILE": keys,
+        "EC2_METADATA_DISABLED": "true",
+        "PROFILE": "p",
+    }.items():
+        monkeypatch.setenv(f"AWS_{name}", str(value))
+
+    def answer(exchange):
+        key = exchange.headers["Authorization"].split("Credential=")[1].split("/")[0]
+        return bucket.answer(exchange) if key in keys.read_text() else (403, {}, b"InvalidAccessKeyId")
+
+    with Bucket({"a/w": b"1", "b/w": b"2"}) as bucket, Server(answer) as gateway:
+        keys.write_text("[p]\naws_access_key_id=FIRST\naws_secret_access_key=s\n")
+        first, second = (cluster.index(it, store=bucket.store) for it in "ab")
+        agent = cluster.add_agent(store=f"s3://bucket?endpoint={gateway.url}")
+        assert load(agent, first) == {"w": b"1"}
+        keys.write_text(keys.read_text().replace("FIRST", "SECOND"))
+        with known_bug("B15", "denied"):
+            assert_fails(agent.command("run", second, "--", "true", stderr=PIPE), 0)
+
+
+def test_an_attribute_with_a_line_feed_spoils_no_layer(registry, cluster):
+    entry = tarfile.TarInfo("w")
+    entry.pax_headers = {"SCHILY.xattr.user.note": "two\nlines"}
+    registry.layers = [(None, entry.tobuf(tarfile.PAX_FORMAT) + bytes(1024))]
+    with known_bug("B18a", "makes no sense"):
+        assert_fails(cluster.try_index(registry.artifact), 0)
+
+
+def test_a_base_whose_files_have_gone_hides_no_published_version(cluster):
+    base = cluster.publish("a", {"w": b"1" * 9999})
+    cluster.publish("b", {"w": b"2" * 9999})
+    (cluster.store / "a/w").unlink()
+    with known_bug("M7", "not printed"):
+        assert cluster.try_index("b", f"--base={base}").stdout.startswith("m@"), "it is not printed"
