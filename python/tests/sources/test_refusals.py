@@ -88,3 +88,30 @@ def test_a_base_whose_files_have_gone_hides_no_published_version(cluster):
     (cluster.store / "a/w").unlink()
     with known_bug("M7", "not printed"):
         assert cluster.try_index("b", f"--base={base}").stdout.startswith("m@"), "it is not printed"
+
+
+def test_an_upload_of_a_private_source_is_private(hub, cluster, monkeypatch):
+    hub.push("org/secret", FILES)
+    hub.private.add("org/secret")
+    monkeypatch.setenv("HF_TOKEN", "hf_member")
+    cluster.command(
+        "publish", "hf://org/secret", "--upload", "--name=m", "--store", cluster.store, umask=0o022
+    )
+    [copy] = cluster.store.glob("chainload-uploads/**/w")
+    with known_bug("B2a", "anyone may"):
+        assert not copy.stat().st_mode & 0o004, "anyone may read it"
+
+
+def test_filling_a_store_from_an_older_one_moves_no_url(hub, cluster):
+    def release(content):
+        hub.push("org/m", {"w": content})
+        return cluster.index("hf://org/m", store=bucket.store)
+
+    with Bucket({}) as bucket:
+        release(b"1"), release(b"2")
+        old, bucket.objects = bucket.objects, {}
+        latest = release(b"3")
+        bucket.objects = old | bucket.objects
+        now = cluster.command("resolve", "hf://org/m", "--store", bucket.store, check=True).stdout.strip()
+    with known_bug("B4b", "went back"):
+        assert now == latest, "it went back"

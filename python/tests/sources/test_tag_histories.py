@@ -180,3 +180,9 @@ def test_the_history_has_each_change_once_with_its_own_time(rig):
     history = rig.history()
     assert [version for version, _ in history] == [0, 2, 1, 0]
     assert all(began <= since <= time.time() for version, since in history if version != 2)
+
+
+def test_a_login_that_may_neither_read_nor_write_the_head_leaves_the_tag(rig):
+    rig.tag(0)
+    assert_fails(rig.tag_through(lambda method, key: key == HEAD and (403, {}, b""), 1), DENIED)
+    assert rig.version() == 0

@@ -32,7 +32,7 @@ def tagging(cluster, is_denied):
         status, headers, body = bucket.answer(exchange)
         return (403, {}, b"") if is_denied(exchange.path, status) else (status, headers, body)
 
-    with Bucket({f"m/{it}": it.encode() for it in "abc"}) as bucket, Server(answer) as gateway:
+    with Bucket({f"m/{it}": it.encode() for it in [*"abc", "d.json"]}) as bucket, Server(answer) as gateway:
         ref, store = cluster.index("m", store=bucket.store), bucket.store.replace(bucket.url, gateway.url)
         yield bucket.objects, lambda: cluster.command("tag", ref, "prod", "--store", store)
 
@@ -46,7 +46,7 @@ def test_tag_sees_a_lost_file_where_absence_is_denied(cluster):
 
 def test_tag_sees_a_lost_folder_where_absence_is_denied(cluster):
     with tagging(cluster, lambda path, status: status == 404) as (objects, tag):
-        del objects["m/a"], objects["m/b"], objects["m/c"]
+        del objects["m/a"], objects["m/b"], objects["m/c"], objects["m/d.json"]
         with known_bug("B8a", "it was tagged"):
             assert tag().returncode != 0, "it was tagged"
 
@@ -99,3 +99,8 @@ def test_the_names_in_crowded_headers_are_not_kept(cluster):
     (cluster.store / "m/empty.safetensors").touch()
     capped = {"preexec_fn": lambda: resource.setrlimit(resource.RLIMIT_DATA, (500 << 20,) * 2)}
     assert_fails(cluster.command("publish", "m", "--name=m", "--store", cluster.store, **capped), BAD_DATA)
+
+
+def test_a_login_that_may_read_only_the_configuration_can_tag(cluster):
+    with tagging(cluster, lambda path, status: status == 404 or path[:-1].endswith("/m/")) as (_, tag):
+        assert_fails(tag(), 0, "cannot check")

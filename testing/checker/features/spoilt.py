@@ -4,6 +4,7 @@ import functools
 import random
 import subprocess
 from collections.abc import Iterator
+from contextlib import suppress
 
 from features.bustle import GentleBustle, any_node
 from judge import History
@@ -44,7 +45,10 @@ def spoil(node: Node, is_let_go: bool, rng: random.Random) -> None:
     for flags in rng.sample(list(READERS), len(READERS)):
         readers[flags] = start(node, ref, flags)
         paths[flags] = readers[flags].stdout.readline().strip()
-    faults.despite_immutability(way, paths[""], None, rng)
+    # A part has a hard link of its own. A write reaches that too, and a second might undo the first.
+    for path in dict.fromkeys([paths[""]] if way is tampering.write else [paths["--only=a.bin"], paths[""]]):
+        with suppress(FileNotFoundError):  # The agent has seen the first change, and taken the file away.
+            faults.despite_immutability(way, path, None, rng)
     facts = {"since": node.record.now(), "node": node.name, "ref": ref, "way": way.__name__, "is_let_go": is_let_go}
     if not is_let_go:
         wait_until(lambda: all(it.poll() is not None for flags, it in readers.items() if READERS[flags]), 120)

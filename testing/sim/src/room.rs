@@ -53,7 +53,23 @@ impl World<'_> {
             && !cache.fills.values().flatten().all(|claim| is_fetched(cache, claim));
         let manifest = &self.manifests[model];
         let is_right = match refusal {
-            AdmitError::NeverFits { .. } => !fits(manifest, reader, cache.tmpfs.kernel().caps),
+            AdmitError::NeverFits { .. } => {
+                let kernel = cache.tmpfs.kernel();
+                let own = kernel
+                    .folders
+                    .values()
+                    .filter(|it| it.has_lease_file && it.contents.manifest.digest() == manifest.digest());
+                // No wait frees what its own pin keeps, beyond the part that it wants anyway.
+                let pinned =
+                    own.filter(|it| kernel.is_pinned(&it.contents)).map(|Folder { contents, .. }| {
+                        let others = contents.held().without(reader.part(manifest).chunks());
+                        let chunks = others.iter().map(|id| manifest.chunk(id));
+                        chunks
+                            .map(|it| Space::only(contents.layout.tier_of(it.file), it.len.into()))
+                            .sum::<Space>()
+                    });
+                !fits(manifest, reader, kernel.caps - pinned.sum())
+            }
             AdmitError::WouldWait(_) => {
                 reader.no_wait
                     && (lacked_room || queue(cache).len() > 1 || !has_room(cache, manifest, reader))
@@ -188,6 +204,7 @@ fn fits(manifest: &Manifest, reader: Reader, room: Space) -> bool {
 fn will_do(contents: &Contents, reader: Reader) -> bool {
     let part = reader.part(&contents.manifest);
     let is_in_accel = |id| contents.layout.tier_of(contents.manifest.chunk(id).file) == Tier::Accel;
-    contents.holds_part(&part)
-        && (reader.placement != Placement::Only(Tier::Accel) || part.chunks().iter().all(is_in_accel))
+    let is_accelerated =
+        contents.layout.space[Tier::Ram] == 0 || part.bytes() > 0 && part.chunks().iter().all(is_in_accel);
+    contents.holds_part(&part) && (reader.placement != Placement::Only(Tier::Accel) || is_accelerated)
 }

@@ -83,7 +83,10 @@ fn a_slow_heads_ranges_are_stolen_and_no_chunk_is_read_twice() -> Result<()> {
         let last = reads.0.iter().rev().take_while(|read| read.node == head);
         Ok((reads.bytes_by(head) - before, last.map(|read| read.len).sum()))
     };
-    let ((read, robbed), (_, left_alone)) = (read_while_slow("true")?, read_while_slow("false")?);
+    let (read, robbed) = read_while_slow("true")?;
+    // A control shows nothing if its head had begun all of its range when it slowed.
+    let mut controls = (0..3).map(|_| read_while_slow("false").map(|(_, kept)| kept));
+    let left_alone = controls.find(|it| !matches!(it, Ok(0))).unwrap_or(Ok(0))?;
     println!("with stealing it read {read} bytes and kept {robbed}; without, it kept {left_alone}");
     // Reads that have begun cannot be stolen, and how many those are differs from run to run.
     assert!(2 * robbed < left_alone, "too little was stolen");

@@ -1,5 +1,7 @@
 //! The reads behind the rule, for `publish` and for `tag`.
 
+use std::path::Path;
+
 use chainload_model::{Chunk, Digest, FileEntry, Manifest, ModelRef};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -123,11 +125,13 @@ impl Store {
             }
         }
         if let Some(StoreError::Denied { path, .. }) = &refusal
-            && found.iter().any(|(file, _)| file.size > 0)
+            && found.iter().any(|(file, _)| {
+                file.size > 0 && Path::new(&file.path).extension() == Path::new(path).extension()
+            })
             && self.denies_what_it_lacks(path).await
         {
             return Err(StoreError::Incomplete(vec![format!(
-                "{path} is missing, or else denied though other files are not"
+                "{path} is missing, or else denied though others of its kind are not"
             )]));
         }
         refusal.map_or(Ok(found), Err)

@@ -68,6 +68,7 @@ impl<'a> Series<'a> {
     ) -> Result<(), StoreError> {
         let head = self.files.contend(|| Box::pin(self.try_to_renew_head())).await?;
         let known = head.and_then(|it| it.number).unwrap_or(0);
+        let was_absent = head.is_none() && matches!(self.head().await, Ok(None));
         let number = self.files.contend(|| self.files.take_number(known)).await?;
         let step = self.draft(known, number, digest).await?;
         let moved = async {
@@ -79,7 +80,7 @@ impl<'a> Series<'a> {
             confirm.await
         };
         let Err(failure) = moved.await else { return Ok(()) };
-        if let Err(error) = Box::pin(self.take_back(head, number)).await {
+        if let Err(error) = Box::pin(self.take_back(head, was_absent, number)).await {
             tracing::warn!("{} may have moved all the same, and cannot be moved back: {error}", self.tag);
         }
         Err(failure)
@@ -110,19 +111,37 @@ impl<'a> Series<'a> {
     }
 
     /// Follows move `number` with what came before it, unless another has followed it already.
-    async fn take_back(&self, head: Option<Head>, number: u64) -> Result<(), StoreError> {
+    async fn take_back(&self, head: Option<Head>, was_absent: bool, number: u64) -> Result<(), StoreError> {
         let known = head.and_then(|it| it.number).unwrap_or(0);
         let earlier = self.between(known, number).await?.pop();
-        let before = head.and_then(|head| earlier.map_or(head.digest, |it| it.digest));
+        let is_named = async || {
+            Ok::<_, StoreError>(
+                unless_unreadable(self.head().await)?.is_some_and(|it| it.number == Some(number)),
+            )
+        };
+        let before = match (earlier, head) {
+            _ if was_absent => None,
+            (Some(step), _) => step.digest,
+            (None, Some(head)) => head.digest,
+            (None, None) if is_named().await? => None,
+            // A head that we could neither read nor write still says it.
+            (None, None) => {
+                let path = parse_path(&self.files.path(number))?;
+                return self
+                    .files
+                    .store
+                    .objects()?
+                    .delete(&path)
+                    .await
+                    .map_err(|it| StoreError::from_objects(&path, it));
+            }
+        };
         let next = self.files.contend(|| self.files.take_number(number)).await?;
         if !self.between(number, next).await?.is_empty() {
             return Ok(());
         }
         self.files.write(next, self.draft(known, next, before).await?.encode()).await?;
-        match unless_unreadable(self.head().await)? {
-            Some(now) if now.number == Some(number) => self.write_head(before, next).await,
-            _ => Ok(()),
-        }
+        if is_named().await? { self.write_head(before, next).await } else { Ok(()) }
     }
 
     async fn draft(&self, known: u64, number: u64, digest: Option<Digest>) -> Result<Move, StoreError> {
