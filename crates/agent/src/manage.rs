@@ -94,6 +94,7 @@ impl Manager {
                 | ManageError::PinsUnknown(..)
                 | ManageError::StateFails(..)
                 | ManageError::StillOnDisk
+                | ManageError::FilesRemain
                 | ManageError::Io(_) => RefusalKind::Failed,
             };
             refusal(&self.me, kind, model, error)

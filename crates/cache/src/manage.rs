@@ -1,6 +1,12 @@
 //! What an operator can see and do.
 
-use std::{io, path::PathBuf, sync::Arc, thread, time::Duration};
+use std::{
+    io,
+    path::PathBuf,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use chainload_model::{ChunkSet, Digest, ModelRef};
 use chainload_watchdog::Patience;
@@ -169,7 +175,7 @@ impl Manager {
         view.list.require_disks(&view.here).map_err(ManageError::DiskAway)
     }
 
-    /// Removes a version from every tier, for good. Blocks until its files are gone, or for a while if the disk is slow.
+    /// Removes a version from every tier, for good. Blocks until its files are gone, and fails if that takes long.
     pub fn evict(&self, digest: Digest) -> Result<(), ManageError> {
         _ = follow_disk(&self.disk, &self.pins);
         self.require_pins()?;
@@ -182,7 +188,9 @@ impl Manager {
         let disk = ledger.tiers.root(Tier::Disk).cloned();
         let all = [vec![digest], ledger.differences_of(digest)].concat();
         let was_cached = all.iter().any(|it| ledger.versions.contains_key(it))
-            || ledger.unread.iter().any(|it| it.0 == digest);
+            || ledger.unread.iter().any(|it| it.0 == digest)
+            || ledger.removals.iter().any(|it| it.has_files_of(digest));
+        let (versions, began) = (all.clone(), Instant::now());
         loop {
             match all.iter().try_fold(true, |are_gone, &it| Ok(ledger.evict_version(it)? && are_gone)) {
                 Ok(true) => break,
@@ -205,19 +213,23 @@ impl Manager {
             root.sync_root().map(|()| was_there)
         };
         let withdrawn = MutexGuard::unlocked(&mut ledger, || self.with_disk(withdraw));
+        let is_left = |removal: &Removal| versions.iter().any(|&it| removal.has_files_of(it));
         let is_worth_waiting_for = |removal: &Removal| {
-            removal.is_under_way() && !(removal.space()[Tier::Disk] > 0 && self.disk.watchdog.is_hanging())
+            (was_cached && removal.is_under_way() || is_left(removal) && !removal.has_failed_since(began))
+                && !(removal.space()[Tier::Disk] > 0 && self.disk.watchdog.is_hanging())
         };
         ledger.refresh();
-        while was_cached && ledger.removals.iter().any(is_worth_waiting_for) && pause(&mut ledger) {
+        while ledger.removals.iter().any(is_worth_waiting_for) && pause(&mut ledger) {
             ledger.refresh();
         }
+        let has_gone = !ledger.removals.iter().any(is_left);
         drop(ledger);
         let was_here = withdrawn? || was_cached;
         self.change_pins(move |list, here, now| list.evict(digest, later_ids, here, now))?
             .map_err(ManageError::DiskAway)?;
         // A disk that came meanwhile may have been taken up before the list had this.
         disk.iter().try_for_each(TierPath::require_fresh)?;
+        has_gone.then_some(()).ok_or(ManageError::FilesRemain)?;
         was_here.then_some(()).ok_or(ManageError::NotCached)
     }
 

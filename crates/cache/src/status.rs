@@ -86,6 +86,11 @@ pub enum ManageError {
         "it has left memory, but the disk tier is slow or hangs, and is still writing it; evict it again later"
     )]
     StillOnDisk,
+    #[error(
+        "it is no longer served, but its files have not all gone; see the agent's log, start `chainload gate` if that \
+         is down, and repeat this"
+    )]
+    FilesRemain,
     #[error("cannot record that in its tier: {0}")]
     Io(#[from] io::Error),
 }

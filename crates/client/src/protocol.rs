@@ -62,6 +62,10 @@ pub enum Request {
     Files {
         model: ModelRef,
     },
+    /// Answered with [`Reply::Done`] once every change to the version's files has been written to its readers' leases.
+    Look {
+        model: ModelRef,
+    },
     /// May follow [`Reply::Ready`], for bytes within the part's ranges. Just those follow [`Reply::Done`].
     Read {
         file: String,

@@ -25,6 +25,8 @@ pub(crate) const KEPT: &str = "gate-kept";
 pub(crate) const ANY_FILE: u32 = u32::MAX;
 
 pub(crate) const ORDER_FOLLOWS: u8 = b'o';
+/// Any answer will do.
+pub(crate) const ARE_YOU_THERE: u8 = 0;
 /// These two come with a descriptor.
 pub(crate) const MAKE_IMMUTABLE: u8 = b'i';
 pub(crate) const MAKE_MUTABLE: u8 = b'm';

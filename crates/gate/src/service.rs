@@ -26,7 +26,7 @@ use rustix::{
 
 use crate::{
     mount::{Keepers, peer_of},
-    order::{self, MAKE_IMMUTABLE, MAKE_MUTABLE, ORDER_FOLLOWS, PATIENCE},
+    order::{self, ARE_YOU_THERE, MAKE_IMMUTABLE, MAKE_MUTABLE, ORDER_FOLLOWS, PATIENCE},
 };
 
 /// After a failed `accept`, as when descriptors have run out.
@@ -61,6 +61,10 @@ fn attend(line: &UnixStream, user: u32, keepers: &Keepers) -> io::Result<()> {
         )));
     }
     match receive(line)? {
+        (ARE_YOU_THERE, None) => {
+            order::answer(line, &Ok(()));
+            Ok(())
+        }
         (ORDER_FOLLOWS, None) => keepers.start(line.try_clone()?),
         (kind @ (MAKE_IMMUTABLE | MAKE_MUTABLE), Some(file)) => {
             let found = fstat(&file)?;

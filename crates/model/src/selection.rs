@@ -9,6 +9,10 @@ use crate::{ChunkSet, Manifest, Part};
 
 /// Patterns times the bytes of all paths. Matching so many takes some seconds.
 const MOST_WORK: usize = 1 << 28;
+/// A longer pattern counts as several.
+const USUAL_PATTERN_BYTES: usize = 64;
+/// Linux opens no longer path. A refusal repeats the name, and so does the agent's log.
+const MOST_NAME_BYTES: usize = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -32,6 +36,8 @@ pub enum BadSelection {
     Range { path: String, size: u64, start: u64, end: u64 },
     #[error("it has too many files for so many patterns; name files by their paths, or use fewer patterns")]
     TooManyPatterns,
+    #[error("its part has a path or a pattern of over {MOST_NAME_BYTES} bytes")]
+    TooLong,
 }
 
 impl Selection {
@@ -51,16 +57,24 @@ impl Selection {
 
     /// Finds the mistakes that show with no manifest.
     pub fn check(&self) -> Result<(), BadSelection> {
+        self.check_lengths()?;
         self.only.iter().try_for_each(|text| parse(text).map(drop))
+    }
+
+    fn check_lengths(&self) -> Result<(), BadSelection> {
+        let is_too_long = self.only.iter().chain(self.ranges.keys()).any(|it| it.len() > MOST_NAME_BYTES);
+        if is_too_long { Err(BadSelection::TooLong) } else { Ok(()) }
     }
 
     pub fn resolve(&self, manifest: &Manifest) -> Result<Part, BadSelection> {
         if *self == Self::default() {
             return Err(BadSelection::Empty);
         }
+        self.check_lengths()?;
         let mut files = BTreeSet::from_iter(self.only.iter().filter_map(|path| manifest.find(path)));
         let patterns = BTreeSet::from_iter(self.only.iter().filter(|text| manifest.find(text).is_none()));
-        if patterns.len() * manifest.files().iter().map(|file| file.path.len()).sum::<usize>() > MOST_WORK {
+        let weight: usize = patterns.iter().map(|it| it.len().div_ceil(USUAL_PATTERN_BYTES)).sum();
+        if weight * manifest.files().iter().map(|file| file.path.len()).sum::<usize>() > MOST_WORK {
             return Err(BadSelection::TooManyPatterns);
         }
         for text in patterns {
@@ -119,6 +133,14 @@ mod tests {
     fn only(patterns: &[&str]) -> Result<Part, BadSelection> {
         Selection { only: patterns.iter().map(|&it| it.into()).collect(), ..Selection::default() }
             .resolve(&manifest())
+    }
+
+    #[test]
+    fn a_name_that_no_file_could_have_is_neither_matched_nor_repeated() {
+        let long = format!("*[{}]", "Z".repeat(MOST_NAME_BYTES));
+        assert_eq!(only(&[&long]), Err(BadSelection::TooLong));
+        let ranges = Selection { ranges: [(long, vec![(0, 1)])].into(), ..Selection::default() };
+        assert_eq!(ranges.resolve(&manifest()), Err(BadSelection::TooLong));
     }
 
     #[test]

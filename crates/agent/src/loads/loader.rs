@@ -28,7 +28,7 @@ pub struct Loader {
     pub metrics: LoadMetrics,
     pub slow_disk: SlowDisk,
     pub recorder: Arc<Recorder>,
-    pub(super) cache: Cache,
+    pub cache: Cache,
     pub(super) relay: Relay,
     me: Member,
     pub(super) store: Store,

@@ -28,6 +28,9 @@ const SEARCH_BURST: u32 = 128;
 const SEARCH_GAP: Duration = Duration::from_millis(100);
 /// All ordinary users together may search as much as this many.
 const SEARCHERS: u32 = 4;
+/// A user's connections with long requests: four for each rank of a server with 16. All ordinary users together get
+/// a quarter more.
+const LONG_REQUESTS: usize = 64;
 
 pub struct Users {
     shares: HashMap<u32, Arc<Share>>,
@@ -38,6 +41,7 @@ pub struct Users {
 /// What all users but root and our own have between them. They take turns at each.
 struct Commons {
     versions: Semaphore,
+    long_requests: Semaphore,
     /// They may have three quarters of the thread.
     rested: Mutex<Instant>,
     searches_paid: Mutex<Instant>,
@@ -47,6 +51,7 @@ struct Commons {
 pub struct Share {
     /// How many versions its loads may still ask for, beyond the first of each.
     versions: Semaphore,
+    long_requests: Semaphore,
     /// When it will have rested for as long as it has worked.
     rested: Mutex<Instant>,
     /// When a gap will have passed for each search that it has started.
@@ -69,8 +74,12 @@ impl Users {
         };
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(u32::MAX.into());
         let (versions, now) = ((descriptors as usize / 4).max(2 * versions_each()), Instant::now());
-        let commons =
-            Commons { versions: Semaphore::new(versions), rested: now.into(), searches_paid: now.into() };
+        let commons = Commons {
+            versions: Semaphore::new(versions),
+            long_requests: Semaphore::new(LONG_REQUESTS * 5 / 4),
+            rested: now.into(),
+            searches_paid: now.into(),
+        };
         Self {
             shares: HashMap::new(),
             ranges: table.lines().filter_map(range).collect(),
@@ -88,7 +97,13 @@ impl Users {
         self.shares.retain(|_, share| Arc::strong_count(share) > 1 || share.is_tired());
         let (versions, now) = (Semaphore::new(versions_each()), Instant::now());
         let commons = (!is_privileged(user)).then(|| self.commons.clone());
-        let share = Share { versions, rested: now.into(), searches_paid: now.into(), commons };
+        let share = Share {
+            versions,
+            long_requests: Semaphore::new(LONG_REQUESTS),
+            rested: now.into(),
+            searches_paid: now.into(),
+            commons,
+        };
         self.shares.entry(user).or_insert_with(|| share.into()).clone()
     }
 }
@@ -100,6 +115,13 @@ impl Share {
             drawn.push(pool.acquire_many(versions as u32).await.expect("it is never closed"));
         }
         drawn
+    }
+
+    /// With none the client is hung up on, and so asks again.
+    pub fn draw_long_request(&self) -> Option<Vec<SemaphorePermit<'_>>> {
+        let pools =
+            [&self.long_requests].into_iter().chain(self.commons.as_ref().map(|it| &it.long_requests));
+        pools.map(|pool| pool.try_acquire().ok()).collect()
     }
 
     /// Waits until the user may start as many searches as `count` then says. None never waits.
@@ -217,6 +239,15 @@ async fn a_user_who_has_to_rest_does_not_keep_others_from_their_turn_to_search()
     let mut left_lying = pin!(resting.start_searches(|| 1));
     assert!(poll!(&mut left_lying).is_pending());
     tokio::time::timeout(2 * SEARCH_GAP * SEARCH_BURST, other.start_searches(|| 1)).await.unwrap();
+}
+
+#[test]
+fn one_users_long_requests_keep_out_nobody_elses() {
+    let mut users = Users::with_sub_uids("");
+    let [greedy, other, root] = [1_000_000, 1_000_001, 0].map(|uid| users.share_of(uid));
+    let held =
+        [&greedy, &other, &root].map(|it| Vec::from_iter(std::iter::from_fn(|| it.draw_long_request())));
+    assert_eq!(held.each_ref().map(Vec::len), [64, 16, 64]);
 }
 
 #[test]

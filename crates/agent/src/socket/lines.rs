@@ -1,29 +1,31 @@
 //! Splits what a client sends into requests. Only a part's list of ranges is long, and few clients at once send one.
 
 use chainload_client::protocol::MAX_REQUEST_BYTES;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::SemaphorePermit;
 use tokio_util::{
     bytes::BytesMut,
     codec::{Decoder, LinesCodec, LinesCodecError},
 };
 
+use super::fairness::Share;
+
 const SHORT_BYTES: usize = 64 << 10;
 const PART: &[u8] = br#""part""#;
-/// Four for each rank of a server with 16. Any more are hung up on, and so ask again.
-static LONG_REQUESTS: Semaphore = Semaphore::const_new(64);
 
-pub struct Lines {
+pub struct Lines<'a> {
     codec: LinesCodec,
-    long: Option<SemaphorePermit<'static>>,
+    share: &'a Share,
+    /// Kept from its first long request on, as its buffer is.
+    long: Option<Vec<SemaphorePermit<'a>>>,
 }
 
-impl Default for Lines {
-    fn default() -> Self {
-        Self { codec: LinesCodec::new_with_max_length(SHORT_BYTES), long: None }
+impl<'a> Lines<'a> {
+    pub fn new(share: &'a Share) -> Self {
+        Self { codec: LinesCodec::new_with_max_length(SHORT_BYTES), share, long: None }
     }
 }
 
-impl Decoder for Lines {
+impl Decoder for Lines<'_> {
     type Item = String;
     type Error = LinesCodecError;
 
@@ -31,8 +33,8 @@ impl Decoder for Lines {
         let has_a_part =
             |start: &[u8]| !start.contains(&b'\n') && start.windows(PART.len()).any(|it| it == PART);
         if self.codec.max_length() == SHORT_BYTES && bytes.get(..SHORT_BYTES).is_some_and(has_a_part) {
-            let busy = |_| std::io::Error::from(std::io::ErrorKind::ResourceBusy);
-            self.long = Some(LONG_REQUESTS.try_acquire().map_err(busy)?);
+            let busy = std::io::Error::from(std::io::ErrorKind::ResourceBusy);
+            self.long = Some(self.long.take().or_else(|| self.share.draw_long_request()).ok_or(busy)?);
             self.codec = LinesCodec::new_with_max_length(MAX_REQUEST_BYTES);
         }
         let line = self.codec.decode(bytes)?;

@@ -47,7 +47,7 @@ const MAX_NAME_BYTES: usize = 512;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const BETWEEN_REPORTS: Duration = Duration::from_millis(250);
 
-type Requests<'a> = FramedRead<ReadHalf<'a>, Lines>;
+type Requests<'a> = FramedRead<ReadHalf<'a>, Lines<'a>>;
 type Replies<'a> = FramedWrite<WriteHalf<'a>, LinesCodec>;
 
 struct Session<'a> {
@@ -69,7 +69,7 @@ pub async fn serve(
     silence: Silence,
 ) -> anyhow::Result<()> {
     let (input, output) = stream.split();
-    let requests = FramedRead::new(input, Lines::default());
+    let requests = FramedRead::new(input, Lines::new(share));
     let mut session = Session {
         agent,
         client,
@@ -111,6 +111,7 @@ impl Session<'_> {
                 request,
                 Request::List
                     | Request::CanSelect
+                    | Request::Look { .. }
                     | Request::Resolve { .. }
                     | Request::ResolveTag { .. }
                     | Request::Attributes { .. }
@@ -147,6 +148,10 @@ impl Session<'_> {
             Request::Leased { .. } => return Err(bad_request("`leased` only follows `ready`").into()),
             Request::List => return Ok(Some(Reply::Versions { versions: agent.manager.list().await })),
             Request::CanSelect => {}
+            Request::Look { model } => {
+                let sentinel = agent.loader.cache.sentinel();
+                self.attend(sentinel.look_at(model.digest), Progress::default).await.context("it hung up")?;
+            }
             Request::Resolve { model } => {
                 return Ok(Some(Reply::Resolved { model: agent.resolver.resolve(&model).await? }));
             }

@@ -117,6 +117,11 @@ impl Item {
         self.entries(ledger).any(Entry::is_shrinking)
     }
 
+    /// Its files pass from one copy to another, and back if that fails. No reader may have either meanwhile.
+    pub fn is_rising<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
+        self.entries(ledger).any(|entry| entry.is_claimed_for(Purpose::Rise))
+    }
+
     pub fn is_only_prefetched<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
         self.whole(ledger).is_none()
             && self.suitable(ledger).any(|it| it.is_loading() && !it.is_claimed_for(Purpose::Reader))

@@ -241,6 +241,9 @@ impl Ticket {
         let turn = ledger.queue.check_turn(self.place);
         let reserved = self.items.iter().map(|it| it.reserved(ledger).map(|entry| entry.replica.id));
         if let Some(ids) = reserved.collect::<Option<Vec<_>>>() {
+            if self.items.iter().any(|it| it.is_rising(ledger)) {
+                return Err(COPYING);
+            }
             self.check_drain(ledger, now)?;
             // Or a preempted prefetch would come straight back.
             if self.priority == Priority::Prefetch
@@ -250,10 +253,15 @@ impl Ticket {
             }
             return Ok(Move::Claim(ids));
         }
-        let plan = self.plan(ledger, self.asker(ledger));
+        let mut plan = self.plan(ledger, self.asker(ledger));
         let needs = Vec::from_iter(self.items.iter().map(|it| it.need(ledger, &plan)));
         if !plan.could_ever_fit(&needs, self.placement) {
             return Ok(Move::Refuse(self.never_fits(&ledger.tiers)));
+        }
+        // No reader could be given a spread copy just now, so a tier is waited for if one would do.
+        if plan.may_spread && !ledger.tiers.gate_answers() {
+            plan.may_spread = false;
+            plan.may_spread = !plan.could_ever_fit(&needs, self.placement);
         }
         if let Some(error) = self.check_own_room(ledger, &plan, &needs) {
             return Ok(Move::Refuse(error));

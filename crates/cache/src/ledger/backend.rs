@@ -27,6 +27,11 @@ pub trait TierBackend {
         true
     }
 
+    /// Whether the gate that this takes could be had a moment ago.
+    fn gate_answers(&self) -> bool {
+        true
+    }
+
     /// Gives a new replica its place. It takes no space yet.
     fn place(&self, contents: Contents) -> Self::Replica;
 }

@@ -337,7 +337,10 @@ impl Fill {
         let replica = self.replica().clone();
         let leases =
             || replica.part_folders().map(|it| it.leases().all_live().take(3).count()).sum::<usize>();
-        if sentinel::is_unprotected(&self.copier.ledger, &replica) && leases() > 1 + usize::from(has_lease) {
+        if self.is_complete()
+            && !replica.immutable.covers(&replica.model_dir)
+            && leases() > 1 + usize::from(has_lease)
+        {
             let turn = replica.turn.clone().lock_owned().await;
             _ = tokio::task::spawn_blocking(move || (sentinel::protect(&replica), turn).0).await;
         }

@@ -110,7 +110,7 @@ impl Verifier {
             // A whole copy is sealed whole, so that its folders can be made immutable.
             let is_complete = replica.is_complete();
             if !tree.is_closed() && (is_complete || replica.immutable.may_be_on_folders()) {
-                replica.allow_changes();
+                replica.allow_mending();
             }
             tree.open()?;
             self.verify_part(replica, if is_complete { &replica.whole } else { part })?;
@@ -208,7 +208,7 @@ impl Verifier {
                     Err(Doubt::Unwatchable) if !is_first_look => return Ok(None),
                     Err(Doubt::Unwatchable | Doubt::Untracked) => {}
                     Err(Doubt::Changed(sign)) => {
-                        replica.allow_changes();
+                        replica.allow_mending();
                         let path = replica.model_dir.place(file);
                         tracing::warn!(
                             ?path,
@@ -220,7 +220,7 @@ impl Verifier {
                 match replica.observe_afresh(file) {
                     // Its mode was changed before an earlier agent made it immutable.
                     Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-                        replica.allow_changes();
+                        replica.allow_mending();
                         replica.observe_afresh(file).map(Some)
                     }
                     observed => observed.map(Some),

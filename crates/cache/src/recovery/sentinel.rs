@@ -7,11 +7,14 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
-    sync::{Arc, Once},
+    sync::{Arc, Once, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
+use chainload_model::Digest;
+
 use crate::{
+    admission::ticket::POLL_INTERVAL,
     ledger::{backend::StoredReplica, contents::ReplicaId},
     recovery::reverify::Verifier,
     shared::SharedLedger,
@@ -52,7 +55,7 @@ impl Sentinel {
     }
 
     pub fn has_work(&self) -> bool {
-        self.replicas().iter().any(|it| !it.immutable.is(false) || it.is_leased() || is_touched(it))
+        self.replicas().iter().any(|it| !it.immutable.is_clear() || it.is_leased() || is_touched(it))
     }
 
     /// Blocks.
@@ -64,14 +67,40 @@ impl Sentinel {
             if let (Some(_turn), Ok(_visit)) = (replica.checking.try_lock(), replica.open_files.visit()) {
                 let leases = replica.lease_ids();
                 immutable::is_wanted(&leases, &notes.leases)
-                    .filter(|&on| !on || is_unprotected(&self.verifier.ledger, &replica))
+                    .filter(|&on| !on || !is_loading(&self.verifier.ledger, &replica))
                     .inspect(|&on| make_immutable(&replica, on));
                 notes.leases = leases;
                 if !notes.leases.is_empty() || is_touched(&replica) {
-                    self.look_for_writes(&replica, &mut notes);
+                    self.look_for_writes(&replica, &mut notes, FILES_PER_ROUND);
                 }
             }
             self.notes.insert(replica.id, notes);
+        }
+    }
+
+    /// Ends once the version's readers have been told of every change that was made before. Those who ask together
+    /// share one look.
+    pub async fn look_at(&self, version: Digest) {
+        let asked = Instant::now();
+        for replica in
+            self.replicas().into_iter().filter(|it| it.manifest.digest() == version && it.is_leased())
+        {
+            let mut latest = replica.last_look.clone().lock_owned().await;
+            while replica.is_newly_adopted.load(Relaxed) {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+            if latest.is_some_and(|began| began > asked) {
+                continue;
+            }
+            let sentinel = Self::new(self.verifier.clone());
+            let look = move || {
+                let (_turn, began) = (replica.checking.lock(), Instant::now());
+                if let Ok(_visit) = replica.open_files.visit() {
+                    sentinel.look_for_writes(&replica, &mut Notes::default(), replica.layout.files().len());
+                }
+                *latest = Some(began);
+            };
+            _ = tokio::task::spawn_blocking(look).await;
         }
     }
 
@@ -87,15 +116,15 @@ impl Sentinel {
         ledger.entries().map(|(_, entry)| entry.replica.clone()).filter(|it| !it.is_on_disk()).collect()
     }
 
-    fn look_for_writes(&self, replica: &Arc<Replica>, notes: &mut Notes) {
+    fn look_for_writes(&self, replica: &Arc<Replica>, notes: &mut Notes, most_files: usize) {
         let count = replica.layout.files().len();
         let mut files = BTreeSet::from_iter(replica.model_dir.tracker.touched());
-        files.extend((notes.next_file..).take(FILES_PER_ROUND.min(count)).map(|file| file % count));
-        notes.next_file += FILES_PER_ROUND;
+        files.extend((notes.next_file..).take(most_files.min(count)).map(|file| file % count));
+        notes.next_file += most_files;
         self.verifier.look_after_parts(replica, files.iter().copied());
         for (file, flaw) in files.into_iter().filter_map(|file| Some((file, notes.examine(replica, file)?))) {
             replica.tell_readers(file, flaw);
-            replica.allow_changes();
+            replica.allow_mending();
             _ = replica.model_dir.discard_if_given_away(file);
             let last = replica.manifest.chunks_of_file(file).next_back();
             let chunk = if let Flaw::Changed(id) = flaw { Some(id) } else { last };
@@ -138,10 +167,9 @@ fn is_touched(replica: &Replica) -> bool {
     !replica.model_dir.tracker.touched().is_empty()
 }
 
-/// Not while it is loading, since the next file to be begun would undo that.
-pub(crate) fn is_unprotected(ledger: &SharedLedger, replica: &Replica) -> bool {
-    !replica.immutable.is(true)
-        && (replica.is_complete() || ledger.lock().find(replica.id).is_some_and(|(_, it)| !it.is_loading()))
+/// The seal of a whole copy would clear the flag again.
+fn is_loading(ledger: &SharedLedger, replica: &Replica) -> bool {
+    !replica.is_complete() && ledger.lock().find(replica.id).is_none_or(|(_, it)| it.is_loading())
 }
 
 /// Blocks. Due before a reader is given a replica that has another, since either might write to it at once.
@@ -153,14 +181,13 @@ pub(crate) fn protect(replica: &Replica) {
 }
 
 fn make_immutable(replica: &Replica, on: bool) {
-    let turn = || replica.immutable.turn(&replica.model_dir, on);
-    let outcome = match replica.is_complete() {
-        _ if replica.immutable.is(on) => None,
-        _ if !on => Some(turn()),
-        true => replica.folders.are_all_in_model().then(turn),
-        false => replica.unless_filling(|| (!replica.is_complete()).then(turn)).flatten(),
+    let (flag, model) = (&replica.immutable, &replica.model_dir);
+    let outcome = match on {
+        true if flag.covers(model) || replica.is_complete() && !replica.folders.are_all_in_model() => Ok(()),
+        true => flag.set(model),
+        false => flag.clear(model),
     };
-    if let Some(Err(error)) = outcome {
+    if let Err(error) = outcome {
         static SAID: Once = Once::new();
         SAID.call_once(|| {
             tracing::info!(%error, "cannot use the immutable flag, so a write by root would end a model's readers")

@@ -167,3 +167,20 @@ fn a_pinned_version_rises_too() {
     };
     chainload_abilities::known_bug("L14c", "own: Some(Pinned)", || block_on(test));
 }
+
+#[tokio::test]
+async fn no_reader_gets_a_file_that_a_failed_rise_would_take_back() {
+    let (_node, cache, model, _) = spread().await;
+    settle(&cache);
+    let id = cache.ledger().entries().next().unwrap().1.replica.id;
+    let rise = cache.ledger().reserve_rise(id).unwrap();
+    let (source, target) = (&rise.source.0, &rise.target.0);
+    target.create().unwrap();
+    target.take_file(source, rise.files[0]).unwrap();
+    let part = chainload_model::Part::new(&target.manifest, [rise.files[0]], Default::default());
+    let request = Request { part: Some(part.into()), ..model.request(Placement::Memory) };
+    let mut ledger = cache.ledger();
+    let mut ticket = admission::ticket::Ticket::take(&mut ledger, vec![request]);
+    let decision = ticket.poll(&mut ledger, Default::default(), |_, _| false);
+    assert!(matches!(decision, admission::ticket::Decision::Wait(_)));
+}

@@ -30,6 +30,10 @@ impl TierBackend for Tiers {
         BYTES.unwrap_or(2 << 20)
     }
 
+    fn gate_answers(&self) -> bool {
+        self.gate_answers
+    }
+
     fn can_spread(&self) -> bool {
         self.can_spread
     }

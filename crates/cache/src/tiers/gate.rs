@@ -322,6 +322,16 @@ pub(crate) fn left_behind(root: &TierPath) -> Vec<TierPath> {
     replicas.filter(|replica| replica.try_exists().is_ok_and(|exists| !exists)).collect()
 }
 
+/// Blocks, but not for long. Due before a folder's files are unlinked and counted as free, since a gate's binds and
+/// descriptors would keep their memory.
+pub(crate) fn see_off(gate: &Gate, folder: &TierPath) {
+    let place = place_of(folder);
+    if Hold::has_a_trace(&place) {
+        _ = gate.clear(place.clone());
+    }
+    _ = patiently(|| if Hold::hasten_end(&place) { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) });
+}
+
 /// Blocks.
 pub(crate) fn clear_away(gate: &Gate, replica: &TierPath) {
     _ = gate.clear(place_of(replica));

@@ -4,7 +4,7 @@
 //! kernel keeps it through a crash. `model/` gets it first and loses it last, and so tells the next agent.
 //! A replica that holds only parts has it on its finished files alone, since its folders are no reader's.
 
-use std::{fs, io, os::fd::AsFd, time::Instant};
+use std::{fs, io, os::fd::AsFd};
 
 use chainload_gate::Gate;
 use parking_lot::Mutex;
@@ -16,24 +16,19 @@ use super::{
     root::TierPath,
 };
 
-/// A gate that has been stopped takes seconds to give up on, and readers wait meanwhile.
-const RESTS_PER_FAILURE: u32 = 20;
-
 /// Of one replica. Whoever sets or clears it holds that replica's `checking`, unless the replica lacks chunks.
 pub(crate) struct Immutable {
     /// It has the privilege, if the agent lacks it.
     pub gate: Gate,
     state: Mutex<State>,
-    /// No sooner than this is it set again after a failure.
-    next_try: Mutex<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
     Clear,
     Partly,
-    OnSomeFiles,
-    OnFiles,
+    /// On no folder, and on at least so many files. None leaves `model/` until the flag is cleared.
+    OnFiles(usize),
     OnAll,
 }
 
@@ -49,7 +44,7 @@ pub(crate) fn is_wanted(leases: &[u64], earlier: &[u64]) -> Option<bool> {
 
 impl Immutable {
     pub fn new(gate: Gate) -> Self {
-        Self { gate, state: Mutex::new(State::Clear), next_try: Mutex::new(Instant::now()) }
+        Self { gate, state: Mutex::new(State::Clear) }
     }
 
     /// Finds what an earlier agent has set.
@@ -59,13 +54,19 @@ impl Immutable {
         if model.tree.all_folders().any(|folder| is_set(&folder)) {
             *self.state.lock() = State::Partly;
         } else if !model.tree.all_folders().all(is_closed) && model.held_files().any(|file| is_set(&file)) {
-            *self.state.lock() = State::OnSomeFiles;
+            *self.state.lock() = State::OnFiles(0);
         }
     }
 
     /// Never waits, and so may say no while it is being changed.
-    pub fn is(&self, on: bool) -> bool {
-        self.state.try_lock().is_some_and(|state| state.is(on))
+    pub fn is_clear(&self) -> bool {
+        self.state.try_lock().is_some_and(|state| *state == State::Clear)
+    }
+
+    /// Whether every file that readers may have has it. Never waits either.
+    pub fn covers(&self, model: &ModelDir) -> bool {
+        let state = self.state.try_lock().map(|state| *state);
+        state.is_some_and(|it| it == State::OnAll || it == State::OnFiles(shown_files(model).len()))
     }
 
     pub fn may_be_on_folders(&self) -> bool {
@@ -74,21 +75,48 @@ impl Immutable {
 
     /// Due before a file is begun. The finished ones stay immutable, unless the folders are too.
     pub fn allow_another_file(&self, model: &ModelDir) -> io::Result<()> {
-        if let state @ (State::OnSomeFiles | State::OnFiles) = &mut *self.state.lock() {
-            *state = State::OnSomeFiles;
-            return Ok(());
-        }
-        self.turn(model, false)
+        if self.may_be_on_folders() { self.clear(model) } else { Ok(()) }
     }
 
-    /// It must be cleared before the agent changes anything else in `model/`.
-    pub fn turn(&self, model: &ModelDir, on: bool) -> io::Result<()> {
-        let began = Instant::now();
-        if on && began < *self.next_try.lock() {
-            return Ok(());
+    /// On the files that readers may have by now, and on the folders too if that is all of them.
+    pub fn set(&self, model: &ModelDir) -> io::Result<()> {
+        self.gate.require_answers()?;
+        let files = shown_files(model);
+        let is_whole = files.len() == model.tracker.file_count() && model.is_complete();
+        let mut state = self.state.lock();
+        if matches!(*state, State::Partly | State::OnAll) && !is_whole {
+            self.flag_folders(model, false, |_| {})?;
         }
-        let rest = |_: &_| *self.next_try.lock() = began + RESTS_PER_FAILURE * began.elapsed();
-        self.flag_all(model, on).inspect_err(rest)
+        let begun = if is_whole { State::Partly } else { State::OnFiles(0) };
+        // What has had no answer may have been done.
+        let mut note = |outcome: &io::Result<()>| {
+            if outcome.as_ref().err().is_none_or(|error| error.kind() == io::ErrorKind::TimedOut) {
+                *state = begun;
+            }
+        };
+        if is_whole {
+            self.flag_folders(model, true, &mut note)?;
+        }
+        files
+            .iter()
+            .map(|&file| self.flag_file(model, file, true))
+            .inspect(note)
+            .collect::<io::Result<()>>()?;
+        *state = if is_whole { State::OnAll } else { State::OnFiles(files.len()) };
+        Ok(())
+    }
+
+    /// Due before the agent changes anything else in `model/`.
+    pub fn clear(&self, model: &ModelDir) -> io::Result<()> {
+        let mut state = self.state.lock();
+        *state = match *state {
+            State::Clear => return Ok(()),
+            State::OnFiles(_) => State::OnFiles(0),
+            State::Partly | State::OnAll => State::Partly,
+        };
+        self.gate.require_answers()?;
+        (0..model.tracker.file_count()).try_for_each(|file| self.flag_file(model, file, false))?;
+        self.flag_folders(model, false, |_| {}).map(|()| *state = State::Clear)
     }
 
     /// An immutable file can neither gain a name nor lose one, so its flag is lifted for that moment.
@@ -101,50 +129,24 @@ impl Immutable {
         linked.and(flag(&self.gate, place, true).inspect_err(|_| *state = State::Partly))
     }
 
-    fn flag_all(&self, model: &ModelDir, on: bool) -> io::Result<()> {
-        let mut state = self.state.lock();
-        if state.is(on) {
-            return Ok(());
+    fn flag_file(&self, model: &ModelDir, file: usize, on: bool) -> io::Result<()> {
+        let place = model.place(file);
+        model.tracker.excuse_flagging(file, &place, || flag(&self.gate, &place, on))
+    }
+
+    fn flag_folders(&self, model: &ModelDir, on: bool, note: impl FnMut(&io::Result<()>)) -> io::Result<()> {
+        let mut folders = Vec::from_iter(model.tree.all_folders());
+        if !on {
+            folders.reverse();
         }
-        let goal = match on {
-            true if model.is_complete() => State::OnAll,
-            true => State::OnFiles,
-            false => State::Clear,
-        };
-        let folders = Vec::from_iter(model.tree.all_folders());
-        let files = |on_each: &mut dyn FnMut()| {
-            (0..model.tracker.file_count()).filter(|&file| !on || model.is_in_model(file)).try_for_each(
-                |file| {
-                    let place = model.place(file);
-                    model
-                        .tracker
-                        .excuse_flagging(file, &place, || flag(&self.gate, &place, on))
-                        .map(|()| on_each())
-                },
-            )
-        };
-        if goal == State::OnFiles {
-            files(&mut || *state = State::OnSomeFiles)?;
-        } else if on {
-            let set = |folder| flag(&self.gate, folder, true).map(|()| *state = State::Partly);
-            model.tree.excuse_flagging(|| folders.iter().try_for_each(set))?;
-            files(&mut || {})?;
-        } else {
-            *state = State::Partly;
-            files(&mut || {})?;
-            model.tree.excuse_flagging(|| {
-                folders.iter().rev().try_for_each(|folder| flag(&self.gate, folder, false))
-            })?;
-        }
-        *state = goal;
-        Ok(())
+        model
+            .tree
+            .excuse_flagging(|| folders.iter().map(|it| flag(&self.gate, it, on)).inspect(note).collect())
     }
 }
 
-impl State {
-    fn is(self, on: bool) -> bool {
-        self != Self::Partly && on == (self != Self::Clear)
-    }
+fn shown_files(model: &ModelDir) -> Vec<usize> {
+    (0..model.tracker.file_count()).filter(|&file| model.is_shown(file)).collect()
 }
 
 /// For a `model/` that has withstood its removal, and whose manifest may be unknown.

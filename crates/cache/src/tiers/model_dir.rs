@@ -63,8 +63,9 @@ impl ModelDir {
         self.contents.is_complete()
     }
 
-    pub fn is_in_model(&self, file: usize) -> bool {
-        self.folders.is_in_model(file)
+    /// Whether it is whole, and where readers find it.
+    pub fn is_shown(&self, file: usize) -> bool {
+        self.contents.holds_file(file) && self.folders.is_in_model(file)
     }
 
     /// Where readers would find them.

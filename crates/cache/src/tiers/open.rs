@@ -105,6 +105,8 @@ pub struct Tiers {
     /// Why the disk tier is off, though it was asked for. It may hold versions and pins that we cannot see.
     pub(crate) disk_trouble: Option<String>,
     pub(crate) gate: Gate,
+    /// As of the latest second.
+    pub(crate) gate_answers: bool,
     pub(crate) watcher: Arc<FileWatcher>,
 }
 
@@ -123,6 +125,7 @@ impl Tiers {
             accel,
             watchdog,
             disk_trouble: None,
+            gate_answers: !config.gate.is_a_service() || config.gate.trouble().is_none(),
             gate: config.gate,
             watcher: Arc::default(),
         };

@@ -11,6 +11,7 @@ use std::{
 };
 
 use chainload_gate::{Gate, MODEL};
+use chainload_model::Digest;
 use parking_lot::Mutex;
 
 use crate::{
@@ -24,7 +25,7 @@ use crate::{
         folders::MARKS,
         immutable,
         record::RECORD,
-        root::TierPath,
+        root::{TierPath, parse_replica_name},
         stable_path::remove_link_to,
     },
 };
@@ -81,6 +82,22 @@ impl Removal {
         self.dirs.iter().any(|(_, dir)| dir.is_stale())
     }
 
+    /// Whether a copy of that version may still have a name in its tier.
+    pub(crate) fn has_files_of(&self, version: Digest) -> bool {
+        let version_of = |dir: &TierPath| Some(parse_replica_name(dir.shown().file_name()?.to_str()?)?.1);
+        !matches!(self.stage, Stage::Lingering { .. })
+            && self.dirs.iter().any(|(_, dir)| !dir.is_stale() && version_of(dir) == Some(version))
+    }
+
+    /// Whether a wait for it would be in vain, by what was seen after `then`.
+    pub(crate) fn has_failed_since(&self, then: Instant) -> bool {
+        match self.stage {
+            Stage::Waiting => true,
+            Stage::Failed { since } => since > then + BETWEEN_TRIES,
+            Stage::Unlinking { .. } | Stage::Lingering { .. } => false,
+        }
+    }
+
     fn in_memory(&self) -> impl Iterator<Item = Leases<'_>> {
         self.dirs.iter().filter(|(tier, _)| *tier != Tier::Disk).map(|(_, it)| Leases(it))
     }
@@ -107,6 +124,11 @@ impl Removal {
         let gate = self.gate.clone();
         let thread = thread::Builder::new().name("cache-unlink".into()).spawn(move || {
             open_files.await_visitors();
+            if let Some(gate) = &gate {
+                dirs.iter()
+                    .filter(|it| it.0 != Tier::Disk)
+                    .for_each(|(_, dir)| super::gate::see_off(gate, dir));
+            }
             unlink(&dirs, gate.as_ref(), &left)
         });
         thread.map_or(Stage::Waiting, |thread| Stage::Unlinking { thread, linked })

@@ -69,6 +69,8 @@ pub struct Replica {
     pub(crate) checking: Mutex<()>,
     /// Awaited before taking a thread to ready it for readers, so that they take one between them.
     pub(crate) turn: Arc<tokio::sync::Mutex<()>>,
+    /// When the latest look at all its files began, for a reader that was ending. Held during one.
+    pub(crate) last_look: Arc<tokio::sync::Mutex<Option<std::time::Instant>>>,
     /// Its memory's file system filled up, below the cap, and it has not been sealed since.
     pub(super) ran_out: AtomicBool,
     /// The agent has been forbidden to write or mend it, as by `chattr +i`, and has not sealed it since.
@@ -106,6 +108,7 @@ impl Replica {
             is_newly_adopted: AtomicBool::new(false),
             checking: Mutex::default(),
             turn: Arc::default(),
+            last_look: Arc::default(),
             ran_out: AtomicBool::new(false),
             is_forbidden: AtomicBool::new(false),
             immutable: Immutable::new(tiers.gate.clone()),
@@ -147,7 +150,7 @@ impl Replica {
     /// Its hard links go first. That may need the gate, and is then left to a thread.
     pub(crate) fn remove_folder(self: &Arc<Self>, folder: &Arc<PartFolder>) -> bool {
         if let Some(links) = folder.links.as_ref().filter(|it| it.has_files() && it.give_up()) {
-            match self.checking.try_lock().filter(|_| self.immutable.is(false)) {
+            match self.checking.try_lock().filter(|_| self.immutable.is_clear()) {
                 Some(_turn) => links.empty(self),
                 None => {
                     let (replica, folder) = (self.clone(), folder.clone());
@@ -182,7 +185,7 @@ impl Replica {
         }
         // First, since the next agent forgets the marks of a file that is not there.
         self.open_marks()?.write_all_at(&vec![1; chunks.len()], chunks.start.into())?;
-        source.allow_changes();
+        source.allow_changes()?;
         self.model_dir.take(&source.model_dir, file)?;
         _ = source.open_marks().and_then(|it| it.write_all_at(&vec![0; chunks.len()], chunks.start.into()));
         self.set_file_held(file, true);
@@ -217,7 +220,9 @@ impl Replica {
         }
         if !self.is_on_disk() && stat(&self.folders.in_model(file)).is_ok_and(|it| kind(&it).is_file()) {
             self.tell_readers(file, Flaw::GivenAway);
-            self.allow_changes();
+            // A flag that nobody may clear is root's, and its folder is set aside. A gate may come back.
+            self.allow_changes()
+                .or_else(|it| if it.kind() == io::ErrorKind::PermissionDenied { Ok(()) } else { Err(it) })?;
         }
         _ = self.immutable.allow_another_file(&self.model_dir);
         let device = if self.layout.tier_of(file) == Tier::Accel { &*self.accel } else { &SharedMemory };
@@ -245,13 +250,6 @@ impl Replica {
         let regions = self.regions.lock();
         let slots = self.chunks.lock().writing.range_cardinality(self.manifest.chunks_of_file(file));
         (slots == 0 && !regions.contains_key(&file)).then(work)
-    }
-
-    /// The same for all its files.
-    pub(crate) fn unless_filling<T>(&self, work: impl FnOnce() -> T) -> Option<T> {
-        let regions = self.regions.lock();
-        let is_idle = regions.is_empty() && self.chunks.lock().writing.is_empty();
-        is_idle.then(work)
     }
 
     /// Ends the filling of a file that stays unfinished, unless a slot is at work on it.
@@ -355,7 +353,7 @@ impl Replica {
             self.tell_readers_of_ranges(id);
         };
         tell();
-        self.allow_changes();
+        self.allow_mending();
         let _ = open_existing(&self.home().join(MARKS)).and_then(|marks| marks.write_all_at(&[0], id.into()));
         // If this fails, so does the load that would mend the file.
         _ = self.model_dir.withdraw(file);
@@ -368,9 +366,14 @@ impl Replica {
         was_held
     }
 
-    /// If this fails, so does the change.
-    pub(crate) fn allow_changes(&self) {
-        _ = self.immutable.turn(&self.model_dir, false);
+    /// No change may follow a failure. An immutable file would pass for root's, and take its whole folder from the readers.
+    pub(crate) fn allow_changes(&self) -> io::Result<()> {
+        self.immutable.clear(&self.model_dir)
+    }
+
+    /// For a file that may be wrong, and so must leave readers' reach at any price.
+    pub(crate) fn allow_mending(&self) {
+        _ = self.allow_changes();
     }
 
     pub fn extent(&self, id: ChunkId) -> io::Result<Extent> {

@@ -101,8 +101,8 @@ impl StoredReplica for Replica {
         let unlink = move || {
             let (_busy, turn) = (busy, self.checking.lock());
             self.name_record();
-            self.allow_changes();
-            let outcome = files.into_iter().try_for_each(|file| self.discard(file));
+            let outcome =
+                self.allow_changes().and_then(|()| files.into_iter().try_for_each(|file| self.discard(file)));
             drop(turn);
             self.open_files.evict_unlinked();
             if let Err(error) = outcome {

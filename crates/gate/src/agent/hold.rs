@@ -13,7 +13,7 @@ use rustix::{
 
 use crate::{
     Place,
-    order::{ANY_FILE, BELL, KEPT},
+    order::{ALIVE, ANY_FILE, BELL, KEPT},
 };
 
 /// While it lives the gate stays mounted. If it is merely dropped, the gate goes by the copy's leases.
@@ -46,6 +46,21 @@ impl Hold {
     /// Whether a gate has been there and has not unmounted, be it dead or alive.
     pub fn has_a_trace(place: &Place) -> bool {
         place.file(BELL).exists()
+    }
+
+    /// Dismisses any gate there, and has it look at once. Returns whether one of its processes still lives.
+    pub fn hasten_end(place: &Place) -> bool {
+        let open = |name, access| {
+            let flags = access | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            rustix::fs::open(place.file(name), flags, Mode::empty())
+        };
+        let lives =
+            open(ALIVE, OFlags::RDONLY).and_then(|it| rustix::io::read(it, &mut [0])) == Err(Errno::AGAIN);
+        if lives {
+            _ = fs::remove_file(place.file(KEPT));
+            _ = open(BELL, OFlags::WRONLY).and_then(|bell| rustix::io::write(bell, &0_u32.to_ne_bytes()));
+        }
+        lives
     }
 
     /// Whether the gate lives, and has not unmounted.

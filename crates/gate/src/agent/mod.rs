@@ -1,22 +1,19 @@
 //! The agent's way to gates: its own children if it may mount, or else those of `chainload gate`.
 
+mod caller;
 mod hold;
 
 use std::{
     fs::File,
-    io::{self, IoSlice},
-    mem::MaybeUninit,
+    io,
     os::{fd::BorrowedFd, unix::net::UnixStream},
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::Arc,
 };
 
+use caller::Caller;
 pub use hold::Hold;
-use rustix::{
-    cmsg_space,
-    net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg},
-    thread::{CapabilitySet, capabilities},
-};
+use rustix::thread::{CapabilitySet, capabilities};
 
 use crate::{
     Place, Plan,
@@ -37,7 +34,7 @@ enum Starter {
     Off,
     Unable(&'static str),
     Own(Arc<Keepers>),
-    Service(PathBuf),
+    Service(Arc<Caller>),
 }
 
 impl Gate {
@@ -55,7 +52,7 @@ impl Gate {
 
     /// Asks the `chainload gate` at `socket`, which need not be up yet.
     pub fn at(socket: PathBuf) -> Self {
-        Self { starter: Starter::Service(socket), only_binds: false }
+        Self { starter: Starter::Service(Caller::new(socket).into()), only_binds: false }
     }
 
     /// Does without all that came with Linux 6.9.
@@ -72,7 +69,7 @@ impl Gate {
         match &self.starter {
             Starter::Off | Starter::Own(_) => None,
             Starter::Unable(cause) => Some(cause.to_string()),
-            Starter::Service(socket) => call(socket, 0, &[]).err().map(|cause| cause.to_string()),
+            Starter::Service(service) => service.ping().err().map(|cause| cause.to_string()),
         }
     }
 
@@ -94,8 +91,19 @@ impl Gate {
     /// Blocks. Sets or clears the immutable flag of one of the agent's files or folders, with the privileges of
     /// `chainload gate` if there is one.
     pub fn set_immutable(&self, file: BorrowedFd, is_on: bool) -> io::Result<()> {
-        let Starter::Service(socket) = &self.starter else { return service::set_immutable(file, is_on) };
-        order::await_answer(&call(socket, if is_on { MAKE_IMMUTABLE } else { MAKE_MUTABLE }, &[file])?)
+        let Starter::Service(caller) = &self.starter else { return service::set_immutable(file, is_on) };
+        order::await_answer(&caller.ask(if is_on { MAKE_IMMUTABLE } else { MAKE_MUTABLE }, &[file])?)
+    }
+
+    /// Fails while a [`Self::set_immutable`] that gave `TimedOut` may yet take effect.
+    pub fn require_answers(&self) -> io::Result<()> {
+        let Starter::Service(service) = &self.starter else { return Ok(()) };
+        service.require_answers()
+    }
+
+    /// Whether [`Self::trouble`] may come and go.
+    pub fn is_a_service(&self) -> bool {
+        matches!(self.starter, Starter::Service(_))
     }
 
     /// Forgets the children that have ended. Call it now and then.
@@ -109,7 +117,7 @@ impl Gate {
         let line = match &self.starter {
             Starter::Off => return Err(io::Error::other("the agent has --gate off")),
             Starter::Unable(cause) => return Err(io::Error::other(*cause)),
-            Starter::Service(socket) => call(socket, ORDER_FOLLOWS, &[])?,
+            Starter::Service(service) => service.ping().and_then(|()| service.call(ORDER_FOLLOWS, &[]))?,
             Starter::Own(keepers) => {
                 let (ours, theirs) = UnixStream::pair()?;
                 keepers.start(theirs).map(|()| ours)?
@@ -118,20 +126,5 @@ impl Gate {
         // A gate that has refused us has hung up, and its answer says more than our failure to write.
         _ = order::send(&line, order);
         order::await_answer(&line)
-    }
-}
-
-fn call(socket: &Path, kind: u8, files: &[BorrowedFd]) -> io::Result<UnixStream> {
-    let explain = |cause| io::Error::other(format!("no `chainload gate` answers at {socket:?}: {cause}"));
-    let line = UnixStream::connect(socket).map_err(explain)?;
-    let mut space = [MaybeUninit::uninit(); cmsg_space!(ScmRights(1))];
-    let mut control = SendAncillaryBuffer::new(&mut space);
-    if !files.is_empty() {
-        control.push(SendAncillaryMessage::ScmRights(files));
-    }
-    match sendmsg(&line, &[IoSlice::new(&[kind])], &mut control, SendFlags::NOSIGNAL) {
-        // It may have refused us already, and said why.
-        Ok(_) | Err(rustix::io::Errno::PIPE) => Ok(line),
-        Err(error) => Err(error.into()),
     }
 }

@@ -6,6 +6,7 @@ mod daemons;
 mod disguises;
 mod disks;
 mod exhaustion;
+mod gate_service;
 mod gates;
 mod hand_over;
 mod leases;

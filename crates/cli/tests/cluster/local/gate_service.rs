@@ -1,0 +1,144 @@
+//! An agent with no privileges keeps its promises while `chainload gate` is down or frozen.
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::*;
+
+const FLAG: &str = "--gate-socket=gate.sock";
+
+fn host() -> Result<Option<Host>> {
+    chainload_abilities::has_fuse().then(|| Host::new()?.unprivileged()).transpose()
+}
+
+fn service(host: &Host) -> Result<Background> {
+    host.start(host.command_as(None, &["gate", FLAG, "--user", &AGENT_USER.to_string()]), "gate.sock")
+}
+
+fn is_immutable(path: &Path) -> bool {
+    let flags = File::open(path).and_then(|file| Ok(rustix::fs::ioctl_getflags(file)?));
+    flags.is_ok_and(|flags| flags.contains(rustix::fs::IFlags::IMMUTABLE))
+}
+
+/// With its one file.
+fn reader_of(host: &Host, model: &str, file: &str) -> Result<(Background, PathBuf)> {
+    let run = ["run", model, "--only", file, "--", "sh", "-c", "echo $0; read _; exit 0", "{}"];
+    let mut reader = Background::start(&mut host.command(&run))?;
+    let file = Path::new(&reader.lines().next().expect("it starts")).join(file);
+    Ok((reader, file))
+}
+
+fn finish(mut reader: Background) -> Result<i32> {
+    reader.0.stdin.take();
+    reader.exit_code()
+}
+
+#[test]
+fn a_trim_waits_for_the_service_and_takes_no_leased_file() -> Result<()> {
+    let Some(host) = host()? else { return Ok(()) };
+    let (gate, _agent) = (service(&host)?, host.agent(&[FLAG])?);
+    let (model, other) = (host.publish("a", &[5, 2_000_000, 5])?, host.publish("b", &[2_000_000])?);
+    succeeds(host.command(&["run", &model, "--only", "0,1", "--", "true"]))?;
+    let (reader, file) = reader_of(&host, &model, "0")?;
+    let idle = files_under(&host.path("home/ram")).into_iter().find(|it| it.ends_with("model/1")).unwrap();
+    wait_until("both are immutable", || is_immutable(&file) && is_immutable(&idle))?;
+    drop(gate);
+    let mut waiting = Background::start(&mut host.run(&other, "true"))?;
+    wait_until("the trim has been tried", || !file.exists() || host.log().contains("cannot evict a file"))?;
+    assert!(file.exists() && idle.exists());
+    let _gate = service(&host)?;
+    assert_eq!(waiting.exit_code()?, 0);
+    assert_eq!(fs::read(file)?, fs::read(host.path("store/a/0"))?);
+    assert_eq!(finish(reader)?, 0);
+    Ok(())
+}
+
+/// A version of 2 MB that has no reader, and whose flag nobody can clear. With one of its files.
+fn stuck_version(host: &Host) -> Result<(Background, String, PathBuf)> {
+    let (gate, agent, model) = (service(host)?, host.agent(&[FLAG])?, host.publish("a", &[2_000_000])?);
+    let (reader, file) = reader_of(host, &model, "0")?;
+    let file = file.canonicalize()?;
+    wait_until("it is immutable", || is_immutable(&file))?;
+    drop(gate);
+    assert_eq!(finish(reader)?, 0);
+    Ok((agent, model, file))
+}
+
+#[test]
+fn evict_succeeds_only_once_the_bytes_have_gone() -> Result<()> {
+    let Some(host) = host()? else { return Ok(()) };
+    let (_agent, model, file) = stuck_version(&host)?;
+    let evict = || succeeds(host.command(&["evict", &model])).map_err(|error| error.to_string());
+    wait_until("the lease has ended", || succeeds(host.command(&["evict", "--dry-run", &model])).is_ok())?;
+    for _ in 0..2 {
+        assert!(evict().is_err_and(|it| it.contains("its files have not all gone")));
+    }
+    let _gate = service(&host)?;
+    assert!(evict().err().is_none_or(|it| it.contains("not cached")) && !file.exists());
+    Ok(())
+}
+
+#[test]
+fn a_second_part_is_immutable_before_its_reader_starts() -> Result<()> {
+    let Some(host) = host()? else { return Ok(()) };
+    let (_gate, _agent, model) = (service(&host)?, host.agent(&[FLAG])?, host.publish("a", &[5, 5, 5])?);
+    let (_first, file) = reader_of(&host, &model, "0")?;
+    wait_until("it is immutable", || is_immutable(&file))?;
+    let (_second, file) = reader_of(&host, &model, "1")?;
+    assert!(is_immutable(&file));
+    Ok(())
+}
+
+#[test]
+fn a_frozen_service_is_known_to_be_so_and_is_used_again_once_it_wakes() -> Result<()> {
+    let Some(host) = host()? else { return Ok(()) };
+    let (gate, _agent, model) = (service(&host)?, host.agent(&[FLAG])?, host.publish("a", &[5])?);
+    kill_process(Pid::from_child(&gate.0), Signal::STOP)?;
+    let doctor = || String::from_utf8(host.command(&["doctor"]).output().unwrap().stdout).unwrap();
+    wait_until("the agent knows", || doctor().contains("does not answer; it may be stopped"))?;
+    let readers = [reader_of(&host, &model, "0")?, reader_of(&host, &model, "0")?];
+    kill_process(Pid::from_child(&gate.0), Signal::CONT)?;
+    wait_until("it is immutable", || is_immutable(&readers[0].1))
+}
+
+#[test]
+fn a_version_that_fits_one_tier_waits_for_that_while_the_service_is_down() -> Result<()> {
+    let host = Host::new()?;
+    let _agent = host.agent(&[FLAG, "--accel-dir=home/accel", "--accel-size=1400KB"])?;
+    let (model, other) = (host.publish("a", &[600_000; 4])?, host.publish("b", &[1_500_000])?);
+    let (reader, _) = reader_of(&host, &other, "0")?;
+    let refused = host.command(&["run", &model, "--no-wait", "--", "true"]).output()?;
+    let said = String::from_utf8(refused.stderr)?;
+    assert!(!refused.status.success() && said.contains("leased"), "{said}");
+    finish(reader)?;
+    host.load(&model).map(drop)
+}
+
+#[test]
+fn a_victims_gate_has_ended_before_its_room_is_used_again() -> Result<()> {
+    if !chainload_abilities::has_fuse() {
+        return Ok(());
+    }
+    let host = Host::new()?;
+    let tiers =
+        "for it in home/accel home/ram; do mkdir $it; mount -t tmpfs -o size=3300K,mode=755 tier $it; done";
+    let _agent = host.agent_after(tiers, &["--gate=binds", "--accel-dir=home/accel", "--accel-size=3MB"])?;
+    let models = [host.publish("a", &[2_400_000; 2])?, host.publish("b", &[2_400_000; 2])?];
+    for model in models.iter().cycle().take(12) {
+        let reply = host.connect()?.ask("load", model)?;
+        assert_eq!(reply["event"], "ready", "{reply}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_load_that_only_an_unremovable_version_keeps_out_is_refused() -> Result<()> {
+    let Some(host) = host()? else { return Ok(()) };
+    drop(stuck_version(&host)?);
+    let (_agent, other) = (host.agent(&["--gate=off"])?, host.publish("b", &[2_000_000])?);
+    let said = host.command(&["run", &other, "--timeout=5", "--", "true"]).output()?.stderr;
+    let said = String::from_utf8(said)?;
+    chainload_abilities::known_bug("D4b", "it waited", || {
+        assert!(!said.contains("timed out"), "it waited: {said}")
+    });
+    Ok(())
+}
