@@ -25,7 +25,7 @@ def pod(*containers: Object, phase: str = "Running", **spec: object) -> Object:
     return {"metadata": {"namespace": "chainload"}, "spec": spec, "status": {"phase": phase}}
 
 
-AGENT = asking("1", "2Gi", name="agent")
+AGENT = asking("1", "2Gi", name="agent") | {"args": ["agent", "--ram-dir=/var/lib/chainload/ram/tier"]}
 # On node1 they take 7,750 thousandths of a core, and 5,760 MiB.
 OTHERS = [
     pod(asking("1", "1Gi"), asking("500m", "512Mi"), {"resources": {}}),
@@ -74,3 +74,10 @@ def test_an_upgrade_needs_just_its_room(tmp_path: Path, agent: Object, daemons: 
     for kind, room in {"cpu": (cpu - 1, mebibytes), "memory": (cpu, mebibytes - 1)}.items():
         with pytest.raises(helm.HelmError, match=rf"more {kind} .*\(node1\)"):
             upgrade(tmp_path, agent, daemons, *room)
+
+
+def test_a_tier_that_volumes_may_use_cannot_be_moved(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setitem(AGENT, "args", ["agent", "--ram-dir=/opt/chainload/ram/tier"])
+    upgrade(tmp_path, AGENT, ["chainload-gate"], 99_000, 99_000)
+    with pytest.raises(helm.HelmError, match="another tiers.ram.hostPath"):
+        upgrade(tmp_path, AGENT, ["chainload-gate", "chainload-csi"], 99_000, 99_000)

@@ -1,5 +1,6 @@
 """A reader that names files, tensors or ranges gets those, and an error for anything else."""
 
+import errno
 import json
 import os
 import random
@@ -8,10 +9,11 @@ import socket
 import subprocess
 import sys
 from functools import partial
+from unittest.mock import Mock
 
 import numpy
 import pytest
-from conftest import wait_until
+from conftest import Agent, Cluster, known_bug, wait_until
 from safetensors.numpy import save
 
 import chainload
@@ -196,3 +198,32 @@ def test_a_client_of_the_socket_is_given_a_descriptor_by_open(node):
         [descriptor] = socket.recv_fds(agent, 4096, 1)[1]
         with open(descriptor, "rb") as file:
             assert os.pread(file.fileno(), 89, 10) == FILES["a.safetensors"][10:99]
+
+
+def test_a_place_is_good_only_for_its_own_version(cluster: Cluster, node: Agent) -> None:
+    later = cluster.publish("later", FILES | {"a.safetensors": save(EXPERTS, {"loss": "2.41796875123"})})
+    place = chainload.list_tensors(node.ref, socket=node.socket)[0].rows(0, 1)
+    with pytest.raises(chainload.BadRequest, match="another version"):
+        chainload.open(later, socket=node.socket, tensors=[place]).close()
+    with chainload.open(later, socket=node.socket) as whole:
+        pytest.raises(chainload.BadRequest, whole.tensor, place, "np")
+    renamed = cluster.index(cluster.store / "m", name="renamed")
+    with chainload.open(renamed, socket=node.socket, tensors=[place]) as part:
+        assert numpy.array_equal(part.tensor(place, "np"), EXPERTS[place.name][:1])
+
+
+def test_a_write_to_one_tensor_does_not_reach_the_next(node: Agent, monkeypatch: pytest.MonkeyPatch) -> None:
+    # In place of PyTorch's tensor, which is as writable as the memory that it is given.
+    monkeypatch.setattr("chainload._model.as_tensor", lambda place, memory, framework: memory.cast("d"))
+    with node.open(tensors=["scale"]) as part:
+        part.tensor("scale")[0] *= 2
+        with known_bug("C26a", "it has the earlier write"):
+            assert part.tensor("scale")[0] == 1.5, "it has the earlier write"
+
+
+def test_more_ranges_than_the_kernel_maps_are_refused(node: Agent, monkeypatch: pytest.MonkeyPatch) -> None:
+    # The real limit is the whole machine's, and may be in the billions.
+    monkeypatch.setattr("chainload._ranges._call", Mock(side_effect=[None, None, OSError(errno.ENOMEM, "")]))
+    with pytest.raises(chainload.BadRequest, match="vm.max_map_count"):
+        node.open(ranges={"a.safetensors": [(0, 1), (CHUNK, CHUNK + 1)]})
+    wait_until(lambda: node.command("evict", node.ref).returncode == 0)

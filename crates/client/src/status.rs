@@ -187,6 +187,7 @@ pub struct Rollout {
     pub only: Vec<String>,
     /// `None` is the best memory tier with room.
     pub tier: Option<Tier>,
+    #[serde(deserialize_with = "stored_targets")]
     pub targets: Targets,
     /// By the clock of the agent that started it. etcd ends it by a lease instead.
     pub expires_unix_seconds: u64,
@@ -202,13 +203,25 @@ pub struct Rollout {
 
 /// The nodes that are named, and those of the named domains and sites. If both are empty, the whole fleet.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 pub struct Targets {
     pub domains: Vec<String>,
     pub nodes: Vec<String>,
     /// Of those, only the nodes whose labels meet all of these.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub select: Vec<Condition>,
+}
+
+/// In a request an unknown key is a mistake that would mean the whole fleet. In a rollout it is a later release's.
+fn stored_targets<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Targets, D::Error> {
+    #[derive(Default, Deserialize)]
+    #[serde(default)]
+    struct Stored {
+        domains: Vec<String>,
+        nodes: Vec<String>,
+        select: Vec<Condition>,
+    }
+    Stored::deserialize(from).map(|Stored { domains, nodes, select }| Targets { domains, nodes, select })
 }
 
 /// How far one node has come with one rollout.

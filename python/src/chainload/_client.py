@@ -16,7 +16,7 @@ from ._model import Model
 from ._part import Part, part_of
 from ._progress import Progress
 from ._ranges import Range, Sparse
-from ._tensors import TensorPlace
+from ._tensors import TensorPlace, check_version
 
 DEFAULT_SOCKET = "/run/chainload/agent.sock"
 
@@ -64,6 +64,8 @@ def open(
     ref = _exact(ref, path, timeout, on_progress)
     asked = [tensors] if isinstance(tensors, str) else list(tensors or ())
     places = [it for it in asked if not isinstance(it, str)]
+    for place in places:
+        check_version(place, ref)
     if names := [it for it in asked if isinstance(it, str)]:
         places += contents_of(ref, path, time_left).find(names)
     is_whole = only is None and tensors is None and ranges is None

@@ -37,7 +37,7 @@ class Contents:
         ends = {shard: LENGTH_BYTES + int.from_bytes(it, "little") for shard, it in lengths.items()}
         loaded = self._read({shard: (LENGTH_BYTES, end) for shard, end in ends.items()})
         headers = {shard: loaded[shard] if text is None else text.encode() for shard, text in texts.items()}
-        return [place for shard, header in headers.items() for place in places_in(shard, header)]
+        return [place for shard, header in headers.items() for place in places_in(shard, header, self._ref)]
 
     def find(self, names: list[str]) -> list[TensorPlace]:
         found: dict[str, list[TensorPlace]] = {name: [] for name in names}

@@ -11,7 +11,7 @@ from ._keeper import Keeper
 from ._lock import Lock
 from ._part import Part
 from ._ranges import Sparse, not_loaded
-from ._tensors import TensorPlace, as_tensor
+from ._tensors import TensorPlace, as_tensor, check_version
 from ._version import Version
 
 
@@ -71,6 +71,7 @@ class Model(Version):
             if len(places) > 1:
                 raise BadRequest(f"several pieces of {which!r} were asked for; give the place of one")
             which = places[0]
+        check_version(which, self.ref)
         return as_tensor(which, self._map(which.file, which.start, which.end), framework)
 
     def tensors(self, framework: str = "pt", timeout: float | None = None) -> Iterator[tuple[str, Any]]:

@@ -1,12 +1,13 @@
 """The bytes that a lease has by range. Their files have holes, which must never read as zeros."""
 
 import ctypes
+import errno
 import mmap
 import os
 from bisect import bisect_right
 from collections.abc import Iterable
 
-from ._errors import NotLoaded
+from ._errors import BadRequest, NotLoaded
 
 Range = tuple[int, int]
 """It leaves out its end."""
@@ -25,8 +26,17 @@ class Sparse:
         pages = ((start - start % mmap.PAGESIZE, end + -end % mmap.PAGESIZE) for start, end in ranges)
         # Private and writable, as safetensors maps a file: torch has no tensors that are read-only.
         how = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE, descriptor
-        for start, end in merged(pages):
-            _call("mmap", self.addresses[start:end], *how, start)
+        try:
+            for start, end in merged(pages):
+                _call("mmap", self.addresses[start:end], *how, start)
+            return
+        except OSError as error:
+            if error.errno != errno.ENOMEM:
+                raise
+        # Out here no traceback keeps the mappings, of which the process has none to spare.
+        del self.addresses
+        advice = "ask for fewer and wider ones, or raise vm.max_map_count"
+        raise BadRequest(f"the kernel has no room to map {len(ranges)} ranges of {name}; {advice}")
 
     def read(self, start: int, end: int) -> memoryview:
         place = bisect_right(self._ranges, start, key=lambda it: it[0])

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import json
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 from ._errors import BadRequest, BadSource
@@ -23,6 +23,8 @@ class TensorPlace:
     file: str
     start: int
     end: int
+    _digest: str | None = field(default=None, repr=False, compare=False)
+    """Of the version that it was listed from."""
 
     def rows(self, start: int, stop: int) -> TensorPlace:
         """Some of it along its first dimension."""
@@ -34,16 +36,25 @@ class TensorPlace:
         return replace(self, shape=shape, start=self.start + start * row, end=self.start + stop * row)
 
 
-def places_in(file: str, header: bytes) -> list[TensorPlace]:
+def check_version(place: TensorPlace, ref: str) -> None:
+    """Even with the same names and shapes, a longer header shifts every tensor."""
+    if place._digest not in (None, _digest_of(ref)):
+        raise BadRequest(f"this place of {place.name!r} is from another version; list the tensors of {ref}")
+
+
+def _digest_of(ref: str) -> str:
+    return ref.rpartition("@")[2].lower()
+
+
+def places_in(file: str, header: bytes, ref: str) -> list[TensorPlace]:
     """In the order that they lie in."""
     data, places = LENGTH_BYTES + len(header), []
     try:
         for name, it in json.loads(header).items():
             if name != "__metadata__":
                 start, end = it["data_offsets"]
-                places.append(
-                    TensorPlace(name, it["dtype"], tuple(it["shape"]), file, data + start, data + end)
-                )
+                where = file, data + start, data + end, _digest_of(ref)
+                places.append(TensorPlace(name, it["dtype"], tuple(it["shape"]), *where))
     except (AttributeError, LookupError, TypeError, ValueError) as cause:
         raise BadSource(f"{file} has no safetensors header: {cause!r:.200}") from None
     return sorted(places, key=lambda it: it.start)

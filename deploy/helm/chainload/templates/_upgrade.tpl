@@ -12,6 +12,13 @@
     {{- fail (printf "no node has all the domainLabels %v, so this would remove every agent" .Values.domainLabels) }}
   {{- end }}
 
+  {{- if lookup "apps/v1" "DaemonSet" .Release.Namespace (printf "%s-csi" .Release.Name) }}
+    {{- $args := (first $agents.spec.template.spec.containers).args }}
+    {{- if not (has (printf "--ram-dir=%s" (include "chainload.ramDir" .)) $args) }}
+      {{- fail "another tiers.ram.hostPath would end every server that has a volume; delete those, uninstall, and install again" }}
+    {{- end }}
+  {{- end }}
+
   {{- if not .Values.resources.mayPreempt }}
     {{- $added := 0 }}
     {{- range $name, $isWanted := dict "gate" .Values.gate.enabled "csi" .Values.volumes.enabled }}

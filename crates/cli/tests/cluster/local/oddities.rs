@@ -116,3 +116,22 @@ fn the_quickstarts_agents_start_with_any_umask() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_place_from_another_version_gives_no_shifted_tensor() -> anyhow::Result<()> {
+    let host = Host::new()?;
+    let publish = |name: &str, width: usize| -> anyhow::Result<chainload_client::ModelRef> {
+        let header = format!("{:width$}", r#"{"w":{"dtype":"U8","shape":[4],"data_offsets":[0,4]}}"#);
+        let file = [&(width as u64).to_le_bytes(), header.as_bytes(), b"0123"].concat();
+        std::fs::write(host.folder(&format!("store/{name}"), 0o755)?.join("model.safetensors"), file)?;
+        Ok(host.publish_as(name, &[("notes.txt", 9)])?.parse()?)
+    };
+    let (first, second) = (publish("first", 64)?, publish("second", 72)?);
+    let (_agent, client) = (host.agent(&[])?, chainload_client::Client::new(host.path("home/socket")));
+    let places = client.tensors(&first, None)?;
+    let lease = client.load(&second, &chainload_client::LoadOptions::default(), |_| {})?;
+    chainload_abilities::known_bug("C26b", "the tensor is shifted", || {
+        assert!(!lease.tensor(&places[0]).is_ok_and(|it| it.bytes() != b"0123"), "the tensor is shifted");
+    });
+    Ok(())
+}

@@ -1,0 +1,14 @@
+# M10. The alerts for refusals miss one, or invent one
+Status: open
+
+**Found by** a separate test of the operator's tools, by a model.
+
+**How it showed.** In Prometheus 2.42, `ChainloadLoadsRefused` missed a refusal after a restart, if the last agent had also refused just one. It also fired 15 minutes after a missed scrape. `ChainloadPeersRefused` has the same form.
+
+**Cause.** These counters are absent until their first event, and the rules' `unless ... offset` cannot tell that from a gap or a restart.
+
+**Fix.** None. Export both at 0 from the start, and drop `unless`.
+
+**Test.** `test_the_counters_that_alerts_watch_start_at_zero` in `python/tests/test_reports.py`, which is expected to fail.
+
+**Cost.** None.

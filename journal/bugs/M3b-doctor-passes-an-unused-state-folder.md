@@ -1,0 +1,14 @@
+# M3b. `doctor` passes a state folder that the agent will not use
+Status: open
+
+**Found by** a separate test of the fleet's commands, by a model.
+
+**How it showed.** With mode 777 the agent kept nothing there, and `doctor` did not say so.
+
+**Cause.** `forgetfulness` in `doctor/setup.rs` makes its own guess.
+
+**Fix.** None. It should report what the agent met.
+
+**Test.** `test_doctor_names_a_state_folder_that_the_agent_will_not_use` in `python/tests/test_reports.py`, which is expected to fail.
+
+**Cost.** None.

@@ -1,0 +1,91 @@
+"""The scripts that the chart runs as pods go, and what its plug-in relies on, with real agents."""
+
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+from subprocess import PIPE
+
+import pytest
+import test_chart
+from conftest import BINARY, Cluster, known_bug, wait_until
+from held_store import HeldStore
+from test_chart import CHART, LEAST
+
+
+def with_programs(folder: Path, **scripts: str) -> dict[str, str]:
+    for name, script in scripts.items():
+        (folder / name).write_text(f"#!/bin/sh\n{script}\n")
+        (folder / name).chmod(0o755)
+    return os.environ | {"PATH": f"{folder}:{os.environ['PATH']}"}
+
+
+def test_uninstalling_succeeds_only_if_every_node_has_evicted_what_is_idle(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    idle, pinned = (cluster.publish(name, {"w": name.encode()}) for name in ["idle", "pinned"])
+    own, other = cluster.add_agent(), cluster.add_agent()
+
+    def succeeds(curl: str = "echo node0,node1") -> bool:
+        other.command("run", idle, "--", "true", check=True)
+        wait_until(lambda: other.command("evict", idle, "--dry-run").returncode == 0)
+        jq = 'case "$2" in *nodeName*) cat;; *) grep -oE "[a-z]+@[0-9a-f]{64}" | sort -u;; esac'
+        env = with_programs(
+            tmp_path, curl=curl, jq=jq, sleep="", chainload=f'exec "{shutil.which(BINARY)}" "$@"'
+        )
+        hook = ["bash", CHART / "files/evict-all.sh", "chainload", "chainload"]
+        return subprocess.run(hook, env=env | {"CHAINLOAD_SOCKET": str(own.socket)}).returncode == 0
+
+    other.command("run", pinned, "--", "true", check=True)
+    other.command("pin", pinned, check=True)
+    wait_until(lambda: own.command("status").stdout.startswith("2 nodes"))
+    # As its Job does, since a busy node may answer too late.
+    wait_until(succeeds)
+    assert [it["model"] for it in json.loads(other.command("ls", "--json").stdout)] == [pinned]
+    assert not succeeds(curl="exit 22")
+    assert not succeeds(curl="echo node0,node1,absent")
+    own.kill()
+    assert not succeeds()
+
+
+@pytest.mark.usefixtures("gates")
+def test_a_draining_gate_leaves_no_load_behind(cluster: Cluster, held: HeldStore, tmp_path: Path) -> None:
+    ref = cluster.publish("m", {"config.json": b"{}", "w.safetensors": b"weights"})
+    agent, env = cluster.add_agent(store=held.url), with_programs(tmp_path, sleep="echo $1; read go")
+    script = ["sh", CHART / "files/drain-gates.sh"]
+    agent.children.append(hook := subprocess.Popen(script, env=env, stdin=PIPE, stdout=PIPE, text=True))
+    while hook.stdout.readline() == "1\n":
+        print(file=hook.stdin, flush=True)
+    # The hook is in its last pause.
+    assert agent.spawn("run", ref, "--early", "--", "sh", "-c", "echo; read end").stdout.readline()
+    print(file=hook.stdin, flush=True)
+    mounts = Path("/proc/self/mounts").read_text().splitlines()
+    is_gated = any(str(agent.dir) in it and "fuse.chainload" in it for it in mounts)
+    with known_bug("V9", "the hook has ended"):
+        assert not is_gated or hook.stdout.readline(), "the hook has ended, and a load needs its gate"
+
+
+def test_the_plugin_cannot_patch_other_nodes_before_kubernetes_1_30(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(test_chart, "CHART", shutil.copytree(CHART, tmp_path / "chart"))
+    for template in (tmp_path / "chart/templates").iterdir():
+        template.write_text(template.read_text().replace(".Capabilities.KubeVersion.Version", '"v1.29.0"'))
+    rendered = test_chart.render(LEAST)
+    may_patch = any("patch" in it["verbs"] for it in rendered["csi ClusterRole"]["rules"])
+    with known_bug("V13", "it may patch any node"):
+        assert not may_patch or "csi ValidatingAdmissionPolicy" in rendered, "it may patch any node"
+
+
+def test_the_list_that_a_nodes_labels_come_from_has_each_name_of_a_version(cluster: Cluster) -> None:
+    refs = [
+        cluster.publish("first", {"w": b"weights"}),
+        cluster.index(cluster.store / "first", name="second"),
+    ]
+    agent = cluster.add_agent()
+    for ref in refs:
+        agent.command("run", ref, "--", "true", check=True)
+    listed = agent.command("ls", "--json", check=True).stdout
+    with known_bug("V14", "a name is missing"):
+        assert all(ref in listed for ref in refs), "a name is missing"
