@@ -22,5 +22,5 @@ The rule now goes by files, and by whether a demotion was meant. We looked there
 
 **Not measured:** the time of a poll, and the policy's hit rates now that a rollback replaces a version.
 
-**Left.** That test is not steady yet, so it runs only when asked for. In some histories a part's path on disk is used on a thread that must not hang, which a debug build asserts against,
-and in some a seal finds chunks missing. Neither cause is known.
+**Left.** That test also met [D20](bugs/D20-two-parts-on-disk-trip-an-assertion.md) and [M3](bugs/M3-staged-part-is-called-evicted.md). With both fixed, 384 of 384 histories passed at a load of about 40 on 32 cores.
+It races real threads and has not been tried at a higher load, so it runs only when asked for.

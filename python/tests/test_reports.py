@@ -17,10 +17,9 @@ def test_a_part_stays_staged_while_another_part_loads(cluster: Cluster) -> None:
     wait_until(lambda: agent.command("status").stdout.startswith("1 node"))
     agent.command("prefetch", ref, "--only=a", "--tier=disk", check=True)
     server = agent.spawn("run", ref, "--only=b", "--", "true")
-    with known_bug("M3", "it is called evicted"):
-        while server.poll() is None:
-            said = agent.command("status", stderr=subprocess.STDOUT).stdout
-            assert "has been evicted" not in said, "it is called evicted"
+    while server.poll() is None:
+        said = agent.command("status", stderr=subprocess.STDOUT).stdout
+        assert "has been evicted" not in said, "it is called evicted"
 
 
 def test_a_fleet_does_not_list_what_a_node_loads_in_its_next_fleet(cluster: Cluster) -> None:

@@ -58,7 +58,7 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 8, max_shrink_time: 20_000, ..ProptestConfig::default() })]
 
     #[test]
-    #[ignore = "some histories still fail: see journal/what-a-node-needs.md"]
+    #[ignore = "not yet shown to be steady: see journal/what-a-node-needs.md"]
     fn any_history_keeps_what_is_needed_and_admits_what_fits(files in [2..8usize, 3..9, 3..10], steps in vec(step(), 10..60)) {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
         runtime.block_on(play(&Node::new(files.map(room)), steps));
@@ -177,7 +177,7 @@ fn is_same(a: &Request, b: &Request) -> bool {
     (a.manifest.digest(), a.placement, &a.part) == (b.manifest.digest(), b.placement, &b.part)
 }
 
-/// A backup may have added chunks to a copy on disk that are not synced yet.
+/// After a restart, a copy on disk that was written since its last sync is in doubt until it has been read back.
 fn has_chunks(cache: &Cache, request: &Request) -> bool {
     if !request.placement.is_disk() {
         return holds(cache, request);

@@ -292,3 +292,17 @@ fn a_disk_that_failed_at_the_start_is_used_once_it_works() {
         runtime.block_on(cache.admit(prefetch(to(DISK, part(&model("a"), [0], &[]))), |_| {})).unwrap();
     });
 }
+
+#[tokio::test]
+async fn two_parts_are_prefetched_to_disk_at_once_and_each_is_staged_by_its_own_sync() {
+    let (node, a) = (Node::new([0, room(4), room(4)]), model("a"));
+    let (cache, requests) = (node.open(), [0, 1].map(|file| prefetch(to(DISK, part(&a, [file], &[])))));
+    let staged = || requests.each_ref().map(|it| holds(&cache, it));
+    let first = cache.admit(requests[0].clone(), |_| {}).await.unwrap();
+    let second = cache.admit(requests[1].clone(), |_| {}).await.unwrap();
+    complete(&a, &first).await;
+    a.write(&second, second.missing().iter());
+    assert_eq!(staged(), [true, false]);
+    second.seal().await.unwrap();
+    assert_eq!(staged(), [true, true]);
+}

@@ -99,8 +99,13 @@ impl DiskCopy {
 
     /// All that it holds would survive a power cut.
     pub fn is_synced(&self) -> bool {
-        let (held, state) = (self.contents.held(), self.state.lock());
-        held.is_subset(&state.synced) && !state.lacks_record && !self.folders.home().is_stale()
+        self.has_synced(&self.contents.held())
+    }
+
+    /// These would, whatever is being written beside them.
+    pub fn has_synced(&self, ids: &ChunkSet) -> bool {
+        let state = self.state.lock();
+        ids.is_subset(&state.synced) && !state.lacks_record && !self.folders.home().is_stale()
     }
 
     pub fn steps(&self) -> u64 {

@@ -128,7 +128,7 @@ impl Folders {
     /// It counts as a part's folder for as long as the result is kept.
     pub fn add_part(&self, dir: &TierPath) -> Arc<TierPath> {
         let mut parts = self.parts.lock();
-        parts.retain(|it| it.upgrade().is_some_and(|it| it.file_name() != dir.file_name()));
+        parts.retain(|it| it.upgrade().is_some_and(|it| it.shown() != dir.shown()));
         let dir = Arc::new(dir.clone());
         parts.push(Arc::downgrade(&dir));
         dir

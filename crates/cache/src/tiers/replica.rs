@@ -210,7 +210,7 @@ impl Replica {
 
     /// Durably, if it is on disk.
     pub(crate) fn safely_holds(&self, part: &Part) -> bool {
-        self.holds_part(part) && self.on_disk.as_ref().is_none_or(|copy| copy.is_synced())
+        self.holds_part(part) && self.on_disk.as_ref().is_none_or(|copy| copy.has_synced(part.chunks()))
     }
 
     pub fn region(&self, file: usize) -> io::Result<Arc<dyn Region>> {
