@@ -129,3 +129,12 @@ The code and its reviews were written by language models. A *separate review* is
 - [earlier-benchmarks](earlier-benchmarks.md): The figures of earlier commits.
 - [names-and-copies](names-and-copies.md): A name in the path, loads by tag or URL, and copying a source into the store.
 - [lost-rack](lost-rack.md): A lost rack costs a little more since the index and the deeper reads.
+
+## Making 55530738 trustworthy
+
+- [answers-apart](answers-apart.md): Every answer is a fresh, lone server's.
+- [gc-surveys](gc-surveys.md): `gc` acts only on a fresh and whole survey.
+- [hard-links-for-parts](hard-links-for-parts.md): A part's folder has hard links.
+- [tag-histories](tag-histories.md): Telling two histories of a tag apart.
+- [what-a-node-needs](what-a-node-needs.md): One function says what a node needs.
+- [what-etcd-loses](what-etcd-loses.md): Putting back what etcd loses.
