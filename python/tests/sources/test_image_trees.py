@@ -71,3 +71,9 @@ def test_a_zip_that_is_named_as_a_tar_is_a_file(registry, cluster):
     files = {"model_best.pth.tar": b"PK\x03\x04" + bytes(600) + b"PK\x05\x06" + bytes(18)}
     registry.layers = list(files.items())
     assert cluster.index(registry.artifact) == cluster.publish("m", files)
+
+
+def test_a_deletion_through_a_link_counts(registry, cluster):
+    registry.layers = [layer({"models/w": b"old", "link": "models"}), layer({"link/.wh.w": b""})]
+    refused = cluster.try_index(registry.artifact, "--include=models/*", "--upload")
+    assert_fails(refused, BAD_REQUEST, "deletes models/w")

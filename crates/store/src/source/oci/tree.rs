@@ -69,6 +69,7 @@ pub fn check(layers: impl IntoIterator<Item = Changes>, selection: &Selection) -
     let mut tree = Tree::default();
     for Changes { deleted, added, .. } in layers {
         for path in deleted {
+            let path = tree.follow_links(&path).unwrap_or(path);
             tree.remove(&path).map_err(|lost| format!("a later layer deletes {lost}; --exclude it"))?;
         }
         added.into_iter().try_for_each(|(path, kind)| tree.add(&path, kind, selection))?;
