@@ -31,7 +31,7 @@ pub use node::Node;
 pub use part::Part;
 pub use proof::{Cause, Proof};
 pub use status::{Status, UpstreamStatus};
-pub use talk::{Command, ConnId, FollowerState, Level, Message, Report, Roll, Sample, Ticket};
+pub use talk::{Command, ConnId, FollowerState, Level, Message, Report, Roll, Sample, Standing, Ticket};
 pub use transfer::{Trouble, WINDOW_SLACK};
 
 /// Where an agent listens, which is also its identity in a plan.

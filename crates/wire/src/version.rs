@@ -6,7 +6,7 @@
 use crate::WireError;
 
 /// Raise this when any message between agents changes its meaning or its encoding, once for each release.
-pub const PROTOCOL_VERSION: u16 = 9;
+pub const PROTOCOL_VERSION: u16 = 10;
 
 /// No build speaks both this version and an earlier one.
 const FIRST_NEIGHBOURLY: u16 = 9;

@@ -157,6 +157,8 @@ impl Surveyor {
         detail: &Detail,
     ) -> io::Result<impl Future<Output = io::Result<Vec<u8>>> + use<>> {
         let question = Question::Status { others, detail: detail.clone() }.encode();
-        self.relay.ask(addr, question).await
+        // An agent of protocol 9 keeps no record of uses. As a delegate, it would hide those that do.
+        let protocol = if matches!(detail, Detail::Uses(_)) { 10 } else { 9 };
+        self.relay.ask_since(protocol, addr, question).await
     }
 }

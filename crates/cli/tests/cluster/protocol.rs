@@ -6,8 +6,14 @@ use std::{fs, path::Path};
 use chainload_wire::PROTOCOL_VERSION;
 use walkdir::WalkDir;
 
-const SOURCES: [&str; 5] =
-    ["agent/src/fleet", "client/src/command.rs", "chain/src", "model/src", "relay/src"];
+const SOURCES: [&str; 6] = [
+    "agent/src/fleet",
+    "agent/src/report.rs",
+    "client/src/command.rs",
+    "chain/src",
+    "model/src",
+    "relay/src",
+];
 /// Serialized, but never sent to a peer in postcard.
 const NOT_SENT: [&str; 8] =
     ["Attributes", "Introduction", "ShortRef", "Status", "Terms", "Tier", "TransferStatus", "UpstreamStatus"];
@@ -25,6 +31,13 @@ fn messages_between_agents_change_only_on_purpose() {
     insta::with_settings!({ description => ADVICE, omit_expression => true }, {
         insta::assert_snapshot!(format!("version_{PROTOCOL_VERSION}"), definitions.join("\n"));
     });
+}
+
+/// Accepting a change rewrites the snapshot of the current version, released or not.
+#[test]
+fn the_snapshot_of_a_released_version_is_never_edited() {
+    let digest = chainload_model::Digest::of(include_bytes!("snapshots/cluster__protocol__version_9.snap"));
+    assert_eq!(digest.to_string(), "d379c192964f1d3950341a6cf11b5ee480e8172ef2353c6da9a30b7db978016b");
 }
 
 /// Without comments or visibility. `rustfmt` has put each item's first and last line at the margin.

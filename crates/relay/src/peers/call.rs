@@ -18,6 +18,7 @@ use crate::{
     Shared,
     peers::{
         allowance::{Share, Use},
+        older,
         protocol::{Hello, step},
     },
 };
@@ -55,6 +56,23 @@ impl Shared {
         hello: &Hello,
         tell: impl Fn(Sign),
     ) -> io::Result<Connection> {
+        let is_line = matches!(hello, Hello::Control(_) | Hello::Index | Hello::Trunk);
+        let patience = if is_line { Node::BUSY } else { Node::STALL };
+        let mut connection = self.connect(peer, patience, tell).await?;
+        if matches!(hello, Hello::Trunk) && older::is_older(connection.protocol()) {
+            return Err(older::unsupported());
+        }
+        frame::write(&mut connection, hello).await?;
+        Ok(connection)
+    }
+
+    /// All of a call but its [`Hello`].
+    pub(crate) async fn connect(
+        &self,
+        peer: SocketAddr,
+        patience: Duration,
+        tell: impl Fn(Sign),
+    ) -> io::Result<Connection> {
         let began = Instant::now();
         let tcp = step(self.reach(peer)).await.inspect_err(|error| {
             if error.kind() == io::ErrorKind::ConnectionRefused {
@@ -64,8 +82,6 @@ impl Shared {
         tell(Sign::Reached);
         // A handshake takes two round trips with TLS, and a lost packet as many again.
         let allowance = began.elapsed() * 4;
-        let is_line = matches!(hello, Hello::Control(_) | Hello::Index | Hello::Trunk);
-        let patience = if is_line { Node::BUSY } else { Node::STALL };
         let watch = async {
             run_for(STOPPED + allowance).await;
             if let Ok(_room) = self.room_for_stream(1)
@@ -81,7 +97,7 @@ impl Shared {
             introduced = timeout(patience + allowance, self.introduce(tcp, peer)) => introduced?,
             never = watch => never,
         };
-        let mut connection = introduced.map_err(|error| match error {
+        let connection = introduced.map_err(|error| match error {
             WireError::Io(error) => error,
             refusal => {
                 self.troubles.note_refusal(peer, &refusal);
@@ -90,7 +106,7 @@ impl Shared {
             }
         })?;
         self.troubles.handle_good_call(peer);
-        frame::write(&mut connection, hello).await?;
+        self.older.note(peer, connection.protocol());
         Ok(connection)
     }
 

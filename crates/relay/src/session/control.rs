@@ -16,6 +16,7 @@ use crate::{
     peers::{
         allowance::{Allowance, Share, Use},
         claims::Claims,
+        older,
     },
     session::{
         hearing::Heard,
@@ -33,7 +34,8 @@ pub const PAUSE: Duration = Duration::from_millis(5);
 /// What a queued message takes besides its own bytes.
 pub const OVERHEAD_BYTES: usize = 128;
 
-type Unsent = (Vec<u8>, Backlog, Share);
+/// A message's bytes, and its [replacement](older::replacement). It is queued before the peer's protocol is known.
+type Unsent = (Vec<u8>, Option<Box<Message>>, Backlog, Share);
 
 /// Dropping it closes the connection. A peer that does not read is not heard either, so it earns no more
 /// answers, and the node hangs up on it as on any that is silent. That bounds the queue.
@@ -94,7 +96,7 @@ impl Control {
             frame::encode(message, &mut bytes);
             bytes.len() + OVERHEAD_BYTES
         })?;
-        _ = self.outbox.send((bytes, self.backlog.clone(), room));
+        _ = self.outbox.send((bytes, older::replacement(message).map(Box::new), self.backlog.clone(), room));
         Ok(())
     }
 }
@@ -125,6 +127,7 @@ async fn converse(
 ) -> io::Result<()> {
     let heard = shared.allowances.messages_from(from);
     let mut claims = Claims::new(from, version, shared)?;
+    let is_older = matches!(&carrier, Carrier::Own(it) if older::is_older(it.protocol()));
     let mut own = None;
     let (reader, mut writer) = match carrier {
         Carrier::Own(connection) => {
@@ -142,8 +145,11 @@ async fn converse(
         while queued.recv_many(&mut messages, 64).await > 0 {
             shared.counters.add(Count::ControlMessages, messages.len() as u64);
             let (mut bytes, mut rooms) = (Vec::new(), Vec::new());
-            for (message, _, room) in messages.drain(..) {
-                bytes.extend_from_slice(&message);
+            for (message, replacement, _, room) in messages.drain(..) {
+                match replacement.filter(|_| is_older) {
+                    Some(replacement) => frame::encode(&*replacement, &mut bytes),
+                    None => bytes.extend_from_slice(&message),
+                }
                 rooms.push(room);
             }
             shared.counters.add(Count::ControlBytes, bytes.len() as u64);

@@ -2,8 +2,9 @@
 
 use std::{
     collections::HashMap,
+    io,
     net::{IpAddr, SocketAddr},
-    sync::Arc,
+    sync::{Arc, Once},
 };
 
 use chainload_chain::{ConnId, Event, Message};
@@ -67,15 +68,22 @@ impl Lines {
         // And trunks outlast their lines, so they must leave room for calls.
         let is_test = matches!(first, Message::Probe(_) | Message::Test(_) | Message::Ballast(_));
         let on_trunk = self.version.filter(|_| {
-            !is_test && shared.sessions.lock().len() > 1 && !shared.allowances.is_half_used(payer, what)
+            !is_test
+                && !shared.older.contains(peer)
+                && shared.sessions.lock().len() > 1
+                && !shared.allowances.is_half_used(payer, what)
         });
         let connect = async move {
-            match on_trunk {
-                Some(version) => {
-                    shared.call_on_trunk(peer, version, allowance, tell).await.map(Carrier::Shared)
+            let reached = Once::new();
+            let tell =
+                |sign| if sign == Sign::Reached { reached.call_once(|| tell(sign)) } else { tell(sign) };
+            if let Some(version) = on_trunk {
+                match shared.call_on_trunk(peer, version, allowance, tell).await {
+                    Err(error) if error.kind() == io::ErrorKind::Unsupported => {}
+                    outcome => return outcome.map(Carrier::Shared),
                 }
-                None => shared.call_and_watch(peer, &hello, tell).await.map(Carrier::Own),
             }
+            shared.call_and_watch(peer, &hello, tell).await.map(Carrier::Own)
         };
         // Boxed, or the line would keep room for a handshake for as long as it is open.
         self.start(conn, peer.ip(), Box::pin(connect), share);
@@ -113,7 +121,7 @@ impl Lines {
         &mut self,
         conn: ConnId,
         peer: IpAddr,
-        connect: impl Future<Output = std::io::Result<Carrier>> + Send + 'static,
+        connect: impl Future<Output = io::Result<Carrier>> + Send + 'static,
         share: Share,
     ) {
         let (inbox, shared) = (self.inbox.clone(), self.shared.clone());
