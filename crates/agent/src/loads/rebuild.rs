@@ -51,8 +51,8 @@ impl Loader {
 
     /// How long to wait for the store's word, or `None` if the node holds no likely base.
     fn patience_for(&self, model: &ModelRef, fill: &Fill) -> Option<Duration> {
-        let total = fill.manifest().total_bytes();
-        if fill.manifest().bytes_of(&fill.missing().without(&fill.on_disk())) * LEAST_SHARE < total {
+        let (total, wanted) = (fill.manifest().total_bytes(), fill.manifest().bytes_of(fill.part()));
+        if fill.manifest().bytes_of(&fill.missing().without(&fill.on_disk())) * LEAST_SHARE < wanted {
             return None;
         }
         let patience = |other: ModelRef| {

@@ -66,12 +66,17 @@ fn large_odd_chunks_cross_unthrottled_links() -> Result<()> {
 
 #[test]
 fn codings_that_are_damaged_on_the_way_reach_no_reader() -> Result<()> {
-    let cluster = Cluster::start(spec(&[4]).in_the_clear())?;
+    let cluster = load_beside_damage(Cluster::start(spec(&[4]).in_the_clear())?)?;
+    assert!(cluster.nodes.iter().any(|node| node.log().contains("fails its checksum")));
+    load_beside_damage(Cluster::start(spec(&[4]))?).map(drop)
+}
+
+fn load_beside_damage(cluster: Cluster) -> Result<Cluster> {
     let model = publish(&cluster, Data::Bf16)?;
     let loads = cluster.load_on(cluster.all(), &model)?;
     under_way(&cluster, 1, &model)?;
-    let _damaging = cluster.strike(Fault::Corrupt, &[1])?;
+    let damaging = cluster.strike(Fault::Corrupt, &[1])?;
     all_served(&loads)?;
-    assert!(cluster.nodes.iter().any(|node| node.log().contains("fails its checksum")));
-    Ok(())
+    drop((damaging, loads));
+    Ok(cluster)
 }

@@ -1,5 +1,6 @@
 //! Where chunks come from when no peer holds them: storage, a lender's link to it, or this node's disk.
 
+pub mod by_name;
 mod crew;
 pub mod lending;
 pub mod lent_manifests;

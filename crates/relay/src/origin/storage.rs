@@ -12,8 +12,9 @@ use std::{
 
 use chainload_chain::{Failure, Outcome, Source};
 use chainload_hop::Kept;
-use chainload_model::{Chunk, ChunkId, Digest, Manifest, ModelRef};
+use chainload_model::{Chunk, ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use chainload_store::{Store, StoreError, Stretch};
+use parking_lot::Mutex;
 use tokio::{
     sync::{OnceCell, mpsc, watch},
     task::JoinSet,
@@ -49,7 +50,27 @@ struct Load {
     has_erred: AtomicBool,
     /// The next load has begun. The source may have been mended for that one, so our reads must not fail it.
     is_over: AtomicBool,
+    setbacks: Mutex<Setbacks>,
     crew: Crew,
+}
+
+/// How our own storage has failed a load.
+#[derive(Default)]
+struct Setbacks {
+    count: u64,
+    is_unknown: bool,
+    /// For a cause that would come again.
+    refused: ChunkSet,
+}
+
+impl Setbacks {
+    fn note(&mut self, chunk: ChunkId, failure: Option<&Failure>) {
+        self.count += 1;
+        self.is_unknown |= matches!(failure, Some(Failure::UnknownVersion(_)));
+        if failure.is_some() {
+            self.refused.insert(chunk);
+        }
+    }
 }
 
 /// Belongs to one runtime, as its connections do.
@@ -87,11 +108,34 @@ impl Origin {
             failed_lookups,
             has_erred,
             is_over,
+            setbacks: Mutex::default(),
             crew: Crew::new(threads::cores()),
         }
         .into();
         let own = Reader { load, store: shared.store.clone(), lenders, kept: None, queued_bytes, shared };
         Self { own: own.into(), threads: Vec::new(), aborts: earlier.map(|it| it.aborts).unwrap_or_default() }
+    }
+
+    pub fn model(&self) -> &ModelRef {
+        &self.own.load.model
+    }
+
+    pub fn is_reading(&self) -> bool {
+        self.aborts.values().any(|(_, abort)| !abort.is_closed())
+    }
+
+    pub fn failures(&self) -> u64 {
+        self.own.load.setbacks.lock().count
+    }
+
+    /// The store has no record of the version under this name.
+    pub fn is_unknown(&self) -> bool {
+        self.own.load.setbacks.lock().is_unknown
+    }
+
+    pub fn has_refused(&self, chunk: ChunkId) -> bool {
+        let setbacks = self.own.load.setbacks.lock();
+        setbacks.is_unknown || setbacks.refused.contains(chunk)
     }
 
     pub fn abort(&self, source: Source) {
@@ -176,6 +220,7 @@ impl Reader {
                 tracing::debug!(%lender, "a lender failed: {error}");
             }
         } else if let Err(failure) = self.read_own(&file, job).await {
+            self.load.setbacks.lock().note(job.id, failure.as_ref());
             let failure = failure.filter(|_| !self.load.is_over.load(Relaxed));
             job.outcome = failure.map_or(Outcome::Failed, Outcome::BadSource);
         }

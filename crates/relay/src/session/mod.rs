@@ -29,7 +29,7 @@ use tokio::{sync::mpsc, task::AbortHandle, time::MissedTickBehavior};
 
 use crate::{
     Count, RelayError, Shared, Supplier, TransferStatus,
-    origin::{lending, names::Names, restorer::Restorer, storage::Origin},
+    origin::{by_name::Origins, lending, names::Names, restorer::Restorer},
     peers::{
         allowance::{Share, Use},
         manifests::fetch_manifest,
@@ -132,8 +132,9 @@ struct Session {
     waiters: Waiters,
     /// Of the latest load, if that is a prefetch.
     preemption: Option<Preemption>,
+    /// The name under which the manifest is sought, and that lenders are told.
     model: Option<ModelRef>,
-    origin: Option<Origin>,
+    origins: Origins,
     restorers: Vec<Restorer>,
     /// From other nodes, and from our own storage. The oldest come first.
     manifest_fetches: [VecDeque<AbortHandle>; 2],
@@ -185,7 +186,7 @@ impl Session {
             waiters: Waiters::default(),
             preemption: None,
             model: None,
-            origin: None,
+            origins: Origins::default(),
             restorers: Vec::new(),
             manifest_fetches: Default::default(),
             name_calls: VecDeque::new(),
@@ -302,7 +303,12 @@ impl Session {
 
     fn handle_input(&mut self, input: Input) {
         match input {
-            Input::Event(event) => {
+            Input::Event(mut event) => {
+                if let Event::Fetched(Source::Storage, chunk, outcome @ Outcome::BadSource(_)) = &mut event
+                    && !self.origins.have_all_refused(*chunk, &self.waiters.names_for(*chunk))
+                {
+                    *outcome = Outcome::Failed;
+                }
                 if let Event::Fetched(_, chunk, outcome) = &event
                     && let Some((len, is_far)) = self.metered.remove(chunk)
                 {
@@ -335,16 +341,11 @@ impl Session {
             Input::Fill(model, fill, reply) => {
                 self.shared.troubles.confirm(model.digest);
                 self.shared.troubles.handle_new_load(model.digest);
-                self.model = Some(model.clone());
-                self.origin = Some(Origin::new(
-                    model,
-                    fill.manifest().clone(),
-                    self.shared.clone(),
-                    self.origin.take(),
-                ));
+                self.origins.keep_only(|name| self.waiters.has_name(name));
+                self.origins.renew(model.clone(), fill.manifest().clone(), self.shared.clone());
                 self.preemption = Preemption::of(&fill);
                 self.manifest = Some(fill.manifest().clone());
-                self.waiters.fills.push((fill, reply));
+                self.waiters.fills.push((fill, model, reply));
             }
             Input::Manifest(manifest) => {
                 self.manifest_fetches.iter().flatten().for_each(AbortHandle::abort);
@@ -405,6 +406,9 @@ impl Session {
                 .entry(version)
                 .and_modify(|handle| handle.manifest = Some(manifest.clone()));
         }
+        if let Some((_, oldest, _)) = self.waiters.fills.first() {
+            self.model = Some(oldest.clone());
+        }
         let want = self.waiters.want();
         self.status.loading = want != Want::Nothing;
         let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
@@ -435,8 +439,8 @@ impl Session {
             Action::Request(request) => _ = shared.index.send(Input::Request(version, request)),
             Action::Fetch(source, chunk) => self.fetch(source, chunk),
             Action::Abort(Source::Peer(peer)) => _ = self.pipes.remove(&peer),
-            Action::Abort(source) => self.origin.iter().for_each(|origin| origin.abort(source)),
-            Action::AbortRead(_, chunk) => self.origin.iter().for_each(|origin| origin.abort_read(chunk)),
+            Action::Abort(source) => self.origins.iter().for_each(|origin| origin.abort(source)),
+            Action::AbortRead(_, chunk) => self.origins.iter().for_each(|origin| origin.abort_read(chunk)),
             Action::FetchManifest(source) => {
                 let Some(model) = self.model.clone() else { return };
                 let fetch = tokio::spawn(async move {
@@ -467,7 +471,7 @@ impl Session {
             Action::Fail(Failure::UnknownVersion(why)) => {
                 let why =
                     shared.troubles.mention_peers(format!("{why}; this node's store is {}", shared.store));
-                self.handle_input(Input::Fail(RelayError::UnknownVersion(why)))
+                self.fail_unknown_names(&RelayError::UnknownVersion(why));
             }
             Action::Fail(Failure::BadManifest(why)) => {
                 self.handle_input(Input::Fail(RelayError::BadManifest(why)))
@@ -480,9 +484,20 @@ impl Session {
         }
     }
 
+    fn fail_unknown_names(&mut self, error: &RelayError) {
+        let unknown = Vec::from_iter(self.origins.iter().filter(|it| it.is_unknown()));
+        if unknown.is_empty() {
+            self.waiters.fail(error);
+        }
+        unknown.iter().for_each(|it| self.waiters.fail_named(it.model(), error));
+        self.origins.keep_only(|name| self.waiters.has_name(name));
+        self.restock();
+    }
+
     fn fetch(&mut self, source: Source, id: ChunkId) {
         let answer = |outcome| _ = self.inbox.send(Input::Event(Event::Fetched(source, id, outcome)));
-        let (Some(fill), Some(origin)) = (self.waiters.fill_of(id), &mut self.origin) else {
+        let origin = self.origins.choose(id, &self.waiters.names_for(id));
+        let (Some(fill), Some(origin)) = (self.waiters.fill_of(id), origin) else {
             return answer(Outcome::Failed);
         };
         let gathered = || self.metered.values().map(|&(len, _)| u64::from(len)).sum::<u64>();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use chainload_cache::Fill;
 use chainload_chain::Want;
-use chainload_model::{ChunkId, ChunkSet, Manifest};
+use chainload_model::{ChunkId, ChunkSet, Manifest, ModelRef};
 use tokio::sync::oneshot;
 
 use crate::RelayError;
@@ -15,7 +15,7 @@ pub type Reply<T> = oneshot::Sender<Result<T, RelayError>>;
 pub struct Waiters {
     pub seekers: Vec<Reply<Arc<Manifest>>>,
     /// Their parts may overlap in any way.
-    pub fills: Vec<(Arc<Fill>, Reply<()>)>,
+    pub fills: Vec<(Arc<Fill>, ModelRef, Reply<()>)>,
 }
 
 impl Waiters {
@@ -28,12 +28,21 @@ impl Waiters {
     }
 
     pub fn fills(&self) -> impl Iterator<Item = &Arc<Fill>> {
-        self.fills.iter().map(|(fill, _)| fill)
+        self.fills.iter().map(|(fill, ..)| fill)
     }
 
     /// The one that the chunk is written through.
     pub fn fill_of(&self, chunk: ChunkId) -> Option<&Arc<Fill>> {
         self.fills().find(|fill| fill.part().contains(chunk))
+    }
+
+    /// What those who want the chunk call the version, from the oldest on.
+    pub fn names_for(&self, chunk: ChunkId) -> Vec<&ModelRef> {
+        self.fills.iter().filter(|(fill, ..)| fill.part().contains(chunk)).map(|(_, name, _)| name).collect()
+    }
+
+    pub fn has_name(&self, model: &ModelRef) -> bool {
+        self.fills.iter().any(|(_, name, _)| name == model)
     }
 
     /// What the fills want between them, and which of that they lack.
@@ -53,19 +62,25 @@ impl Waiters {
             self.seekers.drain(..).for_each(|reply| _ = reply.send(Ok(manifest.clone())));
         }
         self.seekers.retain(|reply| !reply.is_closed());
-        let done = self.fills.extract_if(.., |(fill, reply)| reply.is_closed() || fill.is_complete());
-        done.for_each(|(_, reply)| _ = reply.send(Ok(())));
+        let done = self.fills.extract_if(.., |(fill, _, reply)| reply.is_closed() || fill.is_complete());
+        done.for_each(|(.., reply)| _ = reply.send(Ok(())));
         self.seekers.len() + self.fills.len() < before
     }
 
     /// Parts without that chunk go on.
     pub fn fail_for(&mut self, chunk: ChunkId, error: &RelayError) {
-        let failed = self.fills.extract_if(.., |(fill, _)| fill.part().contains(chunk));
-        failed.for_each(|(_, reply)| _ = reply.send(Err(error.clone())));
+        let failed = self.fills.extract_if(.., |(fill, ..)| fill.part().contains(chunk));
+        failed.for_each(|(.., reply)| _ = reply.send(Err(error.clone())));
+    }
+
+    /// Loads under other names go on.
+    pub fn fail_named(&mut self, model: &ModelRef, error: &RelayError) {
+        let failed = self.fills.extract_if(.., |(_, name, _)| name == model);
+        failed.for_each(|(.., reply)| _ = reply.send(Err(error.clone())));
     }
 
     pub fn fail(&mut self, error: &RelayError) {
         self.seekers.drain(..).for_each(|reply| _ = reply.send(Err(error.clone())));
-        self.fills.drain(..).for_each(|(_, reply)| _ = reply.send(Err(error.clone())));
+        self.fills.drain(..).for_each(|(.., reply)| _ = reply.send(Err(error.clone())));
     }
 }

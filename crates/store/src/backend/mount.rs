@@ -107,3 +107,12 @@ async fn a_mount_that_is_always_slow_to_open_is_read_once() {
     tokio::time::timeout(Duration::from_secs(30), retries).await.unwrap();
     assert_eq!(reads.try_iter().count(), 1);
 }
+
+/// Nothing tells the watchdog which file a call is for.
+#[test]
+fn a_file_that_hangs_keeps_no_other_from_being_read() {
+    let (mount, (_release, stuck)) = (Mount::new(), std::sync::mpsc::channel::<()>());
+    mount.watchdog.attempt(&mut Helper::with_patience(STALL_TIMEOUT), move || stuck.recv()).unwrap_err();
+    let other = mount.watchdog.attempt(&mut Helper::with_patience(Duration::from_secs(3600)), || ());
+    chainload_abilities::known_bug("N5", "a sound file", || assert_eq!(other, Ok(()), "a sound file"));
+}

@@ -5,7 +5,7 @@ use chainload_sim::{Cut, Fault, Fleet, Model, Scenario, Step, Time, Who};
 
 use crate::{
     for_good, for_seconds, load,
-    orders::{fails_at_most, known_bug_in_some_round},
+    orders::{in_every_round, known_bug_in_rounds, known_bug_in_some_round},
     play,
 };
 
@@ -68,14 +68,14 @@ fn a_rack_does_not_go_back_to_a_collapsed_planner() {
     let scenario = fleet(&[4, 2], 4096, false).at(0.0, Step::Load(Who::All, 1));
     let mut scenario = holder(scenario.at(10.0, for_good(Who::Host(0), Fault::Slow(1.0 / 160.0))));
     scenario.starved *= 5;
-    fails_at_most((0, 8), "P5", "held up", || {
+    in_every_round(32, || {
         play(scenario.clone()).iter().for_each(|it| assert!(it.slowest(false) <= 10.0, "held up: {it}"));
     });
 }
 
 #[test]
 fn a_rack_of_two_does_not_go_back_to_a_collapsed_planner() {
-    fails_at_most((0, 8), "P5", "s in [2, 2]", || assert_prompt(&ALL[5..], Who::All, holder));
+    known_bug_in_rounds(32, "N6", "s in [2, 2]", || assert_prompt(&ALL[5..], Who::All, holder));
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn a_collapsed_loader_is_not_waited_for_by_its_mate() {
 fn a_collapsed_loader_is_not_waited_for_in_another_rack() {
     let role = |it: Scenario| it.clone().at(9.7, load(0)).at(10.5, load(other_rack(&it)));
     assert_prompt(&ALL[1..], Who::All, role);
-    fails_at_most((14, 32), "P6", "held up for", || assert_prompt(&ALL[..1], Who::All, role));
+    in_every_round(32, || assert_prompt(&ALL[..1], Who::All, role));
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod lenders;
 mod line_rate;
 mod many_versions;
 mod model;
+mod neighbours;
 mod orders;
 mod parts;
 mod rereads;

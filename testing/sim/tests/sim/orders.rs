@@ -28,14 +28,24 @@ pub fn known_bug_in_some_round(bug: &str, reason: &str, test: impl Fn() + Sync) 
     known_bug(bug, reason, || assert!(first.is_none(), "{}", first.unwrap_or_default()));
 }
 
-/// An open bug may fail `most` of so many `rounds`, for the stated reason. Nothing else may fail any.
+/// Not one of so many `rounds` may fail.
 #[track_caller]
-pub fn fails_at_most((most, rounds): (usize, u64), bug: &str, reason: &str, test: impl Fn() + Sync) {
-    let failures: Vec<_> = (0..rounds).into_par_iter().filter_map(|round| failure(round, &test)).collect();
+pub fn in_every_round(rounds: u64, test: impl Fn() + Sync) {
+    let failures = failures(rounds, test);
+    assert!(failures.is_empty(), "{} of {rounds} rounds failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+/// [`in_every_round`], for an open bug. Some round must fail, and none for another reason.
+#[track_caller]
+pub fn known_bug_in_rounds(rounds: u64, bug: &str, reason: &str, test: impl Fn() + Sync) {
+    let failures = failures(rounds, test);
     let (count, said) = (failures.len(), failures.join("\n"));
-    println!("{count} of {rounds} rounds failed at {}", std::panic::Location::caller());
     assert!(failures.iter().all(|it| it.contains(reason)), "not all of these are {bug}:\n{said}");
-    assert!(count <= most, "{bug} has got worse, from {most} to {count} of {rounds} rounds:\n{said}");
+    known_bug(bug, reason, || assert!(count == 0, "{count} of {rounds} rounds failed:\n{said}"));
+}
+
+fn failures(rounds: u64, test: impl Fn() + Sync) -> Vec<String> {
+    (0..rounds).into_par_iter().filter_map(|round| failure(round, &test)).collect()
 }
 
 fn failure(round: u64, test: impl Fn()) -> Option<String> {
@@ -48,13 +58,13 @@ fn failure(round: u64, test: impl Fn()) -> Option<String> {
 }
 
 #[test]
-#[should_panic = "from 1 to 2 of 4"]
-fn one_failure_too_many_fails_the_test() {
-    fails_at_most((1, 4), "X1", "odd", || assert!(round().is_multiple_of(2), "odd"));
+#[should_panic = "1 of 4 rounds"]
+fn one_failure_fails_the_test() {
+    in_every_round(4, || assert!(round() < 3));
 }
 
 #[test]
 #[should_panic = "not all of these are X1"]
 fn a_bug_excuses_no_other_failure() {
-    fails_at_most((4, 4), "X1", "held up", || assert!(round() < 3, "wrong bytes"));
+    known_bug_in_rounds(4, "X1", "held up", || assert!(round() < 3, "wrong bytes"));
 }

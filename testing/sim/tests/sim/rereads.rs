@@ -5,7 +5,7 @@ use chainload_sim::{Fault, Fleet, Model, Scenario, Step, Who, ms};
 
 use crate::{
     LOAD_ALL, assert_copies_at_most, for_good, for_seconds, load,
-    orders::{fails_at_most, known_bug_in_some_round},
+    orders::{known_bug_in_rounds, known_bug_in_some_round},
     play, racks,
 };
 
@@ -30,7 +30,7 @@ fn a_link_at_six_or_seven_percent_is_no_failure() {
     for (share, sizes) in [(0.06, &[2][..]), (0.07, &[2]), (0.06, &[2, 2])] {
         assert_no_failure(share, sizes);
     }
-    fails_at_most((5, 32), "R1", "all but stopped", || assert_no_failure(0.06, &[4]));
+    known_bug_in_rounds(32, "N6", "all but stopped", || assert_no_failure(0.06, &[4]));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 use chainload_sim::{Family, Scenario, run};
 
-use crate::orders::{fails_at_most, known_bug_in_some_round, round};
+use crate::orders::{in_every_round, known_bug_in_rounds, known_bug_in_some_round, round};
 
 /// Four tests for each family, since a thousand seeds of one can take minutes on a busy machine.
 mod a_thousand_random_fleets_keep_the_promises {
@@ -123,6 +123,16 @@ fn seeds_that_once_stalled_or_failed_a_load_pass() {
 }
 
 #[test]
+fn a_slow_holder_leaves_no_load_a_minute_without_a_chunk() {
+    known_bug_in_rounds(32, "N6", "promise 4 broken", || assert_pass(&[(Family::Roomy, 1_022_007)]));
+}
+
+#[test]
+fn a_long_queue_makes_nobody_read_what_peers_hold() {
+    known_bug_in_rounds(32, "N6", "no stampede broken", || assert_pass(&[(Family::Tenth, 5_004_847)]));
+}
+
+#[test]
 fn seeds_that_once_waited_minutes_for_a_pausing_mate_that_accepts_no_calls_pass() {
     assert_pass(&[20_000_272, 20_054_842, 20_066_984].map(|seed| (Family::Lopsided, seed)));
 }
@@ -195,6 +205,23 @@ mod no_fresh_seed {
     }
 
     #[test]
+    fn breaks_a_promise_for_a_cause_that_is_not_traced() {
+        for (reason, family, seed) in [
+            ("crossing once broken", Delayed, 91_000_016),
+            ("no stampede broken", Delayed, 91_000_155),
+            ("going idle broken", Delayed, 91_000_226),
+            ("going idle broken", Delayed, 91_000_624),
+            ("going idle broken", Delayed, 91_001_321),
+            ("promise 4 broken", Delayed, 91_001_346),
+            ("no stampede broken", Delayed, 91_001_748),
+            ("promise 5 broken", Tenth, 91_000_032),
+            ("promise 4 broken", Family::Region, 91_001_351),
+        ] {
+            expect_failure("N10", reason, family, seed);
+        }
+    }
+
+    #[test]
     fn wastes_work() {
         expect_failure("R9", "no stampede broken", Delayed, 20_003_667);
         expect_failure("R9", "crossing once broken", Held, 20_003_959);
@@ -220,18 +247,18 @@ fn seeds_that_once_wasted_work_pass() {
 
 #[test]
 fn latecomers_need_not_bring_a_version_into_a_site_twice() {
-    fails_at_most((19, 32), "R9", "crossing once broken", || assert_pass(&[(Family::Sited, 1_004_763)]));
+    known_bug_in_rounds(32, "R9", "crossing once broken", || assert_pass(&[(Family::Sited, 1_004_763)]));
 }
 
 #[test]
 fn loads_of_a_bad_source_behind_a_slow_uplink_can_end_within_a_minute() {
-    fails_at_most((20, 32), "P12", "[] hold chunk", || assert_pass(&[(Family::Crowded, 191_762)]));
+    known_bug_in_rounds(32, "P12", "[] hold chunk", || assert_pass(&[(Family::Crowded, 191_762)]));
 }
 
 /// In about a third of the orders, the faults leave one host 6 KB/s for three versions.
 #[test]
 fn three_loads_on_a_crawling_link_can_end() {
-    fails_at_most((0, 32), "P12", "promise 4", || assert_pass(&[(Family::Uneven, 3303)]));
+    in_every_round(32, || assert_pass(&[(Family::Uneven, 3303)]));
 }
 
 /// The fleet's planner has no etcd, and summons a node that has since lost its seat.

@@ -72,3 +72,8 @@ fn a_slow_reader_does_not_keep_the_only_permit() {
     scenario.fleet.readers = 1;
     known_bug("P23", "held up", || assert_prompt(0.05, scenario));
 }
+
+#[test]
+fn a_slow_reader_holds_up_nobody_in_a_rack_of_sixteen() {
+    crate::orders::known_bug_in_some_round("N9", "held up", || assert_prompt(0.01, fleet(&[16], 4096)));
+}

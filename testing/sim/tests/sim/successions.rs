@@ -64,3 +64,18 @@ fn racks_go_on_importing_while_every_planner_keeps_changing() {
     let waits = [0, 1, 2].map(play);
     assert!(waits.iter().sum::<f64>() / 3.0 <= 58.0, "{waits:?}");
 }
+
+#[test]
+fn new_loads_of_a_large_fleet_do_not_wait_for_a_frozen_planner() {
+    let model = || Model { bytes: 200_000, files: 1, chunk_bytes: 20_000 };
+    let mut scenario = Scenario::new(Fleet::larkspur(vec![1; 20], 1000.0), model());
+    scenario.models.extend((1..8).map(|_| model()));
+    let load_four = |it: Scenario, at, first| {
+        (first..first + 4).fold(it, |it, model| it.at(at, Step::Load(Who::All, model)))
+    };
+    let frozen = load_four(scenario, 0.0, 0).at(2.0, for_seconds(40.0, Who::FleetPlanner, Fault::Freeze));
+    let scenario = load_four(frozen, 2.1, 4);
+    crate::orders::known_bug_in_some_round("N15", "held up", || {
+        play(scenario.clone()).iter().for_each(|it| assert!(it.slowest(false) <= 10.0, "held up: {it}"));
+    });
+}

@@ -168,6 +168,9 @@ fn a_tie_that_nobody_can_judge_holds_until_the_operator_deletes_it() -> Result<(
     let evict = || host.connect().unwrap().ask("evict", &model).unwrap();
     assert!(evict()["message"].as_str().unwrap().contains("if it has ended, delete tied-"));
     drop(reader);
+    chainload_abilities::known_bug("H23b", "a dead reader holds its model", || {
+        assert_eq!(evict()["event"], "done", "a dead reader holds its model");
+    });
     ties(&host).into_iter().try_for_each(fs::remove_file)?;
     assert_eq!(evict()["event"], "done");
     Ok(())

@@ -128,3 +128,37 @@ fn read_tensors(padding: &str) -> Result<()> {
     assert_eq!(fs::read_dir(lease.path())?.count(), 1);
     Ok(())
 }
+
+#[test]
+fn parts_under_a_mistyped_name_fail_no_load_under_the_right_one() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (publish(&host)?, host.agent(&["--max-storage-rate=200KB", "--ram-size=10MB"])?);
+    let typo = format!("typo{model}");
+    let mut sound = host.command(&["run", &model, "--only=one", "--timeout=200", "--", "true"]).spawn()?;
+    wait_until("it has begun", || succeeds(host.command(&["ls"])).is_ok_and(|it| it.contains(&model[..8])))?;
+    while sound.try_wait()?.is_none() {
+        let mistyped =
+            host.command(&["run", &typo, "--only=two/a.bin", "--timeout=200", "--", "true"]).output()?;
+        assert_eq!(mistyped.status.code(), Some(66));
+    }
+    assert!(sound.wait()?.success());
+    Ok(())
+}
+
+#[test]
+fn a_narrow_part_is_rebuilt_from_its_difference() -> Result<()> {
+    let host = Host::new()?;
+    let files = Vec::from_iter((0..40).map(|it| (format!("w{it}.bin"), 1 << 20)));
+    let (base, next) = (host.publish_as("m", &files)?, host.folder("store/next", 0o755)?);
+    for (file, _) in &files {
+        let mut bytes = fs::read(host.path(&format!("store/m/{file}")))?;
+        bytes.iter_mut().step_by(2000).for_each(|it| *it ^= 1);
+        fs::write(next.join(file), bytes)?;
+    }
+    let publish = ["publish", "next", "--name=m", "--base", &base, "--chunk-size", &CHUNK.to_string()];
+    let (model, _agent) = (succeeds(host.command(&publish))?, host.agent(&["--ram-size=10MB"])?);
+    succeeds(host.command(&["run", &base, "--only=w0.bin", "--", "true"]))?;
+    fs::rename(next.join("w0.bin"), next.join("away"))?;
+    succeeds(host.command(&["run", &model, "--only=w0.bin", "--", "cmp", "{}/w0.bin", "store/next/away"]))
+        .map(drop)
+}
