@@ -1,5 +1,5 @@
 # N1. The restart with faults misses its 90 s
-Status: open
+Status: open, with no test yet
 
 **Found by** a separate test of the agents, by a model.
 

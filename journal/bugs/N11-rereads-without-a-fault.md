@@ -1,5 +1,5 @@
 # N11. Chunks are read twice with no fault
-Status: open
+Status: open, with no test yet
 
 **Found by** a separate test of the agents, by a model.
 

@@ -1,5 +1,5 @@
 # N16. A denied node waits for a slow rack beside idle lenders
-Status: open
+Status: open, with no test yet
 
 **Found by** a separate test of the agents, by a model.
 

@@ -9,6 +9,6 @@ Status: fixed
 
 **Fix.** `Origins` reads a chunk only under the name of a load that wants it, and blames storage once all such names are refused. An unknown name fails only its own loads.
 
-**Test.** `parts_under_a_mistyped_name_fail_no_load_under_the_right_one`.
+**Test.** `parts_under_a_mistyped_name_fail_no_load_under_the_right_one`. It has not been seen to fail without the fix, though both first reproductions now pass. In it the mistyped load may succeed, probably by [B13a](B13a-cached-digest-loads-under-any-name.md).
 
 **Cost.** None measured.

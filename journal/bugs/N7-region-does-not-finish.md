@@ -1,5 +1,5 @@
 # N7. A region with faults leaves loads unfinished
-Status: open
+Status: open, with no test yet
 
 **Found by** a separate test of the agents, by a model.
 

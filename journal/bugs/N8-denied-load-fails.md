@@ -1,5 +1,5 @@
 # N8. A load that storage denies fails, though a peer could supply it
-Status: open
+Status: open, with no test yet
 
 **Found by** a separate test of the agents, by a model.
 
@@ -9,4 +9,4 @@ Status: open
 
 **Fix.** None has been built.
 
-**Test.** `a_denied_node_that_is_being_fed_does_not_fail_for_anothers_bad_file`, expected to fail.
+**Test.** None. A scenario in the simulator did not show it.

@@ -33,7 +33,10 @@ impl Resolver {
     pub async fn resolve_tag(&self, text: &str, is_patient: bool) -> Result<ModelRef, Refusal> {
         let outage = if is_patient { RefusalKind::Unavailable } else { RefusalKind::Failed };
         let (kind, cause) = match timeout(STORE_TIMEOUT, self.store.resolve_movable(text)).await {
-            Ok(Ok(model)) => return Ok(model),
+            Ok(Ok(model)) => {
+                self.relay.note_good_listing();
+                return Ok(model);
+            }
             Ok(Err(error @ StoreError::Invalid(_))) => (RefusalKind::BadRequest, error.to_string()),
             Ok(Err(error)) if error.is_not_found() || matches!(error, StoreError::NotAtSource(_)) => {
                 (RefusalKind::UnknownVersion, error.to_string())
@@ -43,6 +46,7 @@ impl Resolver {
             Err(_) => (outage, "the store does not answer; name an exact version instead".into()),
         };
         if kind == RefusalKind::Unavailable {
+            self.relay.note_failed_listing(&cause);
             sleep(OUTAGE_PAUSE).await;
         }
         Err(Refusal::new(kind, format_args!("{text} on {}: {cause}", self.node)))

@@ -8,6 +8,10 @@ use bytesize::ByteSize;
 const LATEST_UNIX_SECONDS: u64 = 253_402_300_799;
 
 pub fn parse_size(text: &str) -> Result<u64, &'static str> {
+    // `Gb` is how links are given, in bits. `gb` is only bytes, typed in a hurry.
+    if text.trim_end().ends_with('b') && text.contains(char::is_uppercase) {
+        return Err("a small `b` means bits; give bytes, as in 5MB for 40Mb");
+    }
     text.parse().map(|size: ByteSize| size.0).map_err(|_| "a size looks like 640GB, 4MiB or 4096")
 }
 
@@ -41,6 +45,11 @@ mod tests {
     fn sizes_are_decimal_binary_or_plain() {
         assert_eq!(["640GB", "4MiB", "4097"].map(parse_size), [Ok(640_000_000_000), Ok(4 << 20), Ok(4097)]);
         assert!(parse_size("big").is_err() && parse_size("-1").is_err());
+    }
+
+    #[test]
+    fn bits_are_not_taken_for_bytes() {
+        assert_eq!(["40Mb", "1 Gib", "40mb"].map(|it| parse_size(it).ok()), [None, None, Some(40_000_000)]);
     }
 
     #[test]

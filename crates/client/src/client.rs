@@ -339,6 +339,11 @@ impl Client {
         self.command(Request::EngineReady { model: model.clone(), seconds_ago: ago.as_secs_f64() }).map(drop)
     }
 
+    /// Until [`Self::note_engine_ready`], `chainload history` then shows this server as not serving.
+    pub fn note_engine_starting(&self, model: &ModelRef) -> Result<(), Error> {
+        self.command(Request::EngineStarting { model: model.clone() }).map(drop)
+    }
+
     /// Starts a rollout, and returns at once. It replaces any of the same name, tier and targets.
     pub fn prefetch(
         &self,

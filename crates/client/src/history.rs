@@ -41,6 +41,8 @@ pub struct Course {
     pub first_byte_at: Option<f64>,
     pub last_byte_at: Option<f64>,
     pub engine_ready_at: Option<f64>,
+    /// Its reader watches for the engine's first answer.
+    pub expects_engine: bool,
     /// Its end, or the latest news of it.
     pub last_seen_at: f64,
     /// Why it ended with no last byte. With neither, it is still going.
@@ -51,6 +53,12 @@ pub struct Course {
     pub suspects: Vec<(SocketAddr, String)>,
     /// It had under a tenth of the size of a version in use on its node, as an adapter has.
     pub is_companion: bool,
+}
+
+impl Course {
+    pub fn awaits_engine(&self) -> bool {
+        self.expects_engine && self.engine_ready_at.is_none()
+    }
 }
 
 /// A second or more in which no chunk came.

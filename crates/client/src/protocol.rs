@@ -157,6 +157,10 @@ pub enum Request {
         /// At most [`MAX_USES`], each with how many seconds to look back.
         versions: Vec<(chainload_model::Digest, f64)>,
     },
+    /// Says that [`Request::EngineReady`] is to follow.
+    EngineStarting {
+        model: ModelRef,
+    },
     /// For the record of the version's latest load.
     EngineReady {
         model: ModelRef,

@@ -8,6 +8,8 @@ use chainload_client::history::{Course, LoadRecord};
 pub const MOST_KEPT: usize = 128;
 /// Each may bring a companion. So 2,400 nodes answer with about 22 MB at most, before that is packed.
 const MOST_TOLD: usize = 8;
+/// Twice a kubelet's.
+const LONGEST_BACKOFF_SECONDS: f64 = 600.0;
 
 /// Drops the oldest records of whichever size is commonest.
 pub fn trim(records: &mut Vec<LoadRecord>) {
@@ -24,6 +26,7 @@ pub fn trim(records: &mut Vec<LoadRecord>) {
 /// came along with it and ended last, if that was after it.
 pub fn told(mut records: Vec<LoadRecord>, name: Option<&str>) -> Vec<LoadRecord> {
     records.sort_by(|a, b| a.asked_unix_seconds.total_cmp(&b.asked_unix_seconds));
+    fold_repeated_failures(&mut records);
     mark_those_beside_larger_loads(&mut records);
     let ended = |at: usize| records[at].asked_unix_seconds + records[at].course.last_seen_at;
     let is_meant =
@@ -44,6 +47,21 @@ pub fn told(mut records: Vec<LoadRecord>, name: Option<&str>) -> Vec<LoadRecord>
 /// One whose size is not known yet may be a server's model.
 pub fn is_companion(course: &Course, largest_bytes: u64) -> bool {
     (1..largest_bytes / 10).contains(&course.total_bytes)
+}
+
+/// Of a version that keeps failing, the first and the latest try are left. The first ties it to its restart.
+fn fold_repeated_failures(records: &mut Vec<LoadRecord>) {
+    let repeats = |earlier: &LoadRecord, later: &LoadRecord| {
+        earlier.model == later.model
+            && earlier.course.failure.is_some()
+            && later.course.failure.is_some()
+            && later.asked_unix_seconds - earlier.asked_unix_seconds - earlier.course.last_seen_at
+                < LONGEST_BACKOFF_SECONDS
+    };
+    let between =
+        Vec::from_iter(records.windows(3).map(|it| repeats(&it[0], &it[1]) && repeats(&it[1], &it[2])));
+    let mut is_between = [false].into_iter().chain(between);
+    records.retain(|_| is_between.next() != Some(true));
 }
 
 /// An adapter may have been whole before the size of its server's model was known.
@@ -79,4 +97,15 @@ fn a_thousand_adapters_hide_neither_a_model_nor_the_one_that_held_its_server_up(
     assert_eq!((records.len(), records[MOST_KEPT - 1].asked_unix_seconds), (MOST_KEPT, 1009.0));
     assert_eq!(names(&records, None), ["model", "late"]);
     assert_eq!(names(&records, Some("adapter")), ["adapter"; MOST_TOLD]);
+}
+
+#[test]
+fn a_server_that_keeps_failing_still_tells_of_its_first_try() {
+    let record = |asked: u32| LoadRecord {
+        model: format!("m@{}", "0".repeat(64)).parse().unwrap(),
+        asked_unix_seconds: asked.into(),
+        course: Course { failure: Some("it is too large".into()), ..Course::default() },
+    };
+    let told = told((0..50).chain([5000]).map(record).collect(), None);
+    assert_eq!(Vec::from_iter(told.iter().map(|it| it.asked_unix_seconds)), [0.0, 49.0, 5000.0]);
 }

@@ -20,7 +20,7 @@ use std::{
 use chainload_cache::Cache;
 use chainload_client::{
     ModelRef, Progress, Selection,
-    history::{History, LoadRecord, unix_seconds},
+    history::{Course, History, LoadRecord, unix_seconds},
 };
 use chainload_model::Digest;
 use chainload_relay::TransferStatus;
@@ -49,6 +49,7 @@ const FOR_READERS_TO_RETURN: Duration = Duration::from_secs(10);
 const LONGEST_ABSENCE_SECONDS: f64 = 600.0;
 /// A server's workers each ask for the version that it has just loaded. Those are no new starts.
 const FOR_WORKERS_SECONDS: f64 = 120.0;
+const MOST_SECONDS_AHEAD: f64 = 30.0;
 
 const CUT_SHORT: &str = "its agent ended";
 
@@ -144,16 +145,26 @@ impl Recorder {
         }
     }
 
-    /// It goes to the version's latest load that began before then. The first word counts.
+    pub fn note_engine_starting(&self, version: Digest) {
+        self.amend_latest(version, unix_seconds(), |course, _| course.expects_engine = true);
+    }
+
+    /// The first word counts.
     pub fn note_engine_ready(&self, version: Digest, seconds_ago: f64) {
-        let (mut book, ready) = (self.book.lock(), unix_seconds() - seconds_ago.max(0.0));
+        let ready = unix_seconds() - seconds_ago.max(0.0);
+        self.amend_latest(version, ready, |course, age| _ = course.engine_ready_at.get_or_insert(age));
+    }
+
+    /// `amend` is given the version's latest load that began before `then`, and its age by then.
+    fn amend_latest(&self, version: Digest, then: f64, amend: impl FnOnce(&mut Course, f64)) {
+        let mut book = self.book.lock();
         let Book { ended, open, .. } = &mut *book;
         let ended = ended.iter_mut().map(|it| (it.model.digest, it.asked_unix_seconds, &mut it.course));
         let open =
             open.values_mut().map(|it| (it.model.digest, it.asked_unix_seconds, &mut it.tracker.course));
-        let latest = open.chain(ended.rev()).find(|&(digest, asked, _)| digest == version && asked <= ready);
-        if let Some((_, asked, course)) = latest.filter(|(.., course)| course.engine_ready_at.is_none()) {
-            course.engine_ready_at = Some(ready - asked);
+        let latest = open.chain(ended.rev()).find(|&(digest, asked, _)| digest == version && asked <= then);
+        if let Some((_, asked, course)) = latest {
+            amend(course, then - asked);
             self.news.notify_one();
         }
     }
@@ -248,17 +259,17 @@ impl Recording {
         let (mut book, now) = self.recorder.book();
         if let Some(open) = book.open.get_mut(&self.number) {
             open.tracker.handle_progress(open.age(now), progress);
-            transfers.into_iter().for_each(|it| open.note_transfers(it));
         }
+        transfers.into_iter().for_each(|it| book.note_transfers(self.number, it));
     }
 
     pub fn note_whole(&self, total_bytes: u64, transfers: impl FnOnce() -> Vec<TransferStatus>) {
-        self.end(|open, now| {
-            if open.received_before.is_some() {
-                open.note_transfers(&transfers());
-            }
-            open.tracker.handle_whole(now, total_bytes);
-        });
+        let mut book = self.recorder.book.lock();
+        if book.open.get(&self.number).is_some_and(|it| it.received_before.is_some()) {
+            book.note_transfers(self.number, &transfers());
+        }
+        drop(book);
+        self.end(|open, now| open.tracker.handle_whole(now, total_bytes));
     }
 
     fn end(&self, how: impl FnOnce(&mut Open, f64)) {
@@ -277,6 +288,8 @@ impl Recording {
         if !(was_there && book.ended.iter().any(is_recent) && recorder.cache.has_readers_of(version)) {
             let largest_bytes = recorder.largest_leased(&book, record.course.total_bytes);
             record.course.is_companion = is_companion(&record.course, largest_bytes);
+            // Those of a clock that was fast would pass for the latest until their time has come.
+            book.ended.retain(|it| it.asked_unix_seconds < unix_seconds() + MOST_SECONDS_AHEAD);
             book.ended.push(record);
             choice::trim(&mut book.ended);
         }
@@ -297,6 +310,16 @@ impl Drop for Recording {
 }
 
 impl Book {
+    /// The parts of a version share its transfer, so each byte counts for the load that first sees it.
+    fn note_transfers(&mut self, number: u64, transfers: &[TransferStatus]) {
+        let Some(open) = self.open.get_mut(&number) else { return };
+        let is_first_look = open.received_before.is_none();
+        open.note_transfers(transfers);
+        let (version, counted) = (open.model.digest, open.received_before);
+        let sharers = self.open.values_mut().filter(|it| it.model.digest == version && !is_first_look);
+        sharers.for_each(|it| it.received_before = counted);
+    }
+
     fn take_cut_short(&mut self, version: Digest) -> Option<LoadRecord> {
         let at = self.ended.iter().rposition(|it| it.model.digest == version)?;
         let LoadRecord { asked_unix_seconds, course, .. } = &mut self.ended[at];

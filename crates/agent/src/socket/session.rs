@@ -120,6 +120,7 @@ impl Session<'_> {
                     | Request::Status { .. }
                     | Request::History { .. }
                     | Request::Uses { .. }
+                    | Request::EngineStarting { .. }
                     | Request::EngineReady { .. }
             )
         {
@@ -209,6 +210,7 @@ impl Session<'_> {
                     agent.surveyor.survey(&Default::default(), &Detail::Uses(versions)).await,
                 )));
             }
+            Request::EngineStarting { model } => agent.loader.recorder.note_engine_starting(model.digest),
             Request::EngineReady { model, seconds_ago } => {
                 agent.loader.recorder.note_engine_ready(model.digest, seconds_ago)
             }

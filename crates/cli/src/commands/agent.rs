@@ -229,8 +229,19 @@ struct Monitoring {
     #[arg(long, env = "CHAINLOAD_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
     log_format: LogFormat,
     /// What to log, such as `warn` or `info,chainload_relay=debug`
-    #[arg(long, env = "CHAINLOAD_LOG_LEVEL", value_name = "FILTER", default_value = "info")]
+    #[arg(long, env = "CHAINLOAD_LOG_LEVEL", value_name = "FILTER", default_value = "info", value_parser = parse_log_level)]
     log_level: Targets,
+}
+
+/// The library takes any other bare word for a module's name, and then logs nothing else.
+fn parse_log_level(text: &str) -> Result<Targets, &'static str> {
+    let is_clear = |it: &str| {
+        it.contains('=')
+            || it.starts_with("chainload")
+            || it.parse::<tracing::level_filters::LevelFilter>().is_ok()
+    };
+    let filter = text.parse().ok().filter(|_| text.split(',').all(is_clear));
+    filter.ok_or("a level is error, warn, info, debug, trace or off, and may follow `MODULE=`")
 }
 
 #[derive(Clone, clap::ValueEnum)]

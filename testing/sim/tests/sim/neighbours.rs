@@ -32,14 +32,3 @@ fn one_cut_link_strands_no_part() {
         cut.at(0.0, part(0, 0..80)).at(15.0, part(1, 80..400)).at(15.0, part(2, 80..400)).at(16.0, load(3));
     known_bug_in_some_round("N3", "promise 4 broken", || _ = play(scenario.clone()));
 }
-
-#[test]
-fn a_denied_node_that_is_being_fed_does_not_fail_for_anothers_bad_file() {
-    let scenario = racks(&[3])
-        .at(0.0, crate::for_seconds(600.0, Who::Host(1), Fault::Denied))
-        .at(0.0, crate::for_seconds(600.0, Who::Hosts(vec![0, 2]), Fault::Lacks(3)))
-        .at(0.0, part(1, 0..290))
-        .at(0.5, part(2, 0..290))
-        .at(3.0, part(0, 396..400));
-    crate::orders::known_bug_in_rounds(4, "N8", "promise 12", || _ = play(scenario.clone()));
-}

@@ -129,7 +129,14 @@ fn a_slow_holder_leaves_no_load_a_minute_without_a_chunk() {
 
 #[test]
 fn a_long_queue_makes_nobody_read_what_peers_hold() {
-    known_bug_in_rounds(32, "N6", "no stampede broken", || assert_pass(&[(Family::Tenth, 5_004_847)]));
+    // The last round meets another open bug first.
+    let play = |is_last: bool| {
+        if (crate::orders::round() == 31) == is_last {
+            assert_pass(&[(Family::Tenth, 5_004_847)])
+        }
+    };
+    known_bug_in_rounds(32, "N6", "no stampede broken", || play(false));
+    known_bug_in_rounds(32, "R7", "proof: Silent", || play(true));
 }
 
 #[test]

@@ -36,6 +36,7 @@ impl Usual {
         let state = match (&course.failure, course.last_byte_at) {
             (Some(cause), _) => Some(format!("ended at {held}: {cause}")),
             (None, None) => Some(format!("still loading, at {held}")),
+            _ if course.awaits_engine() => Some("its engine has not answered".into()),
             (None, Some(_)) => course.first_byte_at.is_none().then(|| "had it in memory".into()),
         };
         let all = state.into_iter().chain(causes.map(|(_, words)| words));

@@ -62,7 +62,9 @@ fn versions(restart: &Restart) -> String {
         };
         let bytes = loads.iter().map(|it| it.total_bytes).max().unwrap_or(0);
         let stored = loads.iter().map(|it| it.received.storage).fold(0, u64::saturating_add);
-        let (whole, ready) = (times(|it| it.last_byte_at), times(|it| it.engine_ready_at));
+        let (whole, mut ready) = (times(|it| it.last_byte_at), times(|it| it.engine_ready_at));
+        let awaited = loads.iter().filter(|it| it.awaits_engine()).count();
+        ready.extend((awaited > 0).then(|| format!(", but {awaited} not yet")));
         format!("{}\t{}\t{}\t{}\t{whole}\t{ready}", model.short(), size(bytes), loads.len(), size(stored))
     });
     let header = "VERSION\tSIZE\tLOADS\tFROM STORAGE\tLAST BYTE (s: median / 99% / worst)\tENGINE READY";

@@ -23,7 +23,7 @@ const MOST_SKEW_SECONDS: f64 = 30.0;
 pub struct Restart<'a> {
     pub began_unix_seconds: Option<f64>,
     pub now_unix_seconds: f64,
-    /// Those that have not got their version come first, and then the slowest.
+    /// Those that have not got their version come first, then those whose engine has not answered, and then the slowest.
     pub servers: Vec<Server<'a>>,
     pub silent: Vec<Silent<'a>>,
     /// Loads that began later, on too few nodes to be a restart.
@@ -174,5 +174,6 @@ fn worst_first(
     LoadRecord { course: a, .. }: &LoadRecord,
     LoadRecord { course: b, .. }: &LoadRecord,
 ) -> std::cmp::Ordering {
-    a.last_byte_at.is_some().cmp(&b.last_byte_at.is_some()).then(wait(b).total_cmp(&wait(a)))
+    let progress = |it: &Course| (it.last_byte_at.is_some(), !it.awaits_engine());
+    progress(a).cmp(&progress(b)).then(wait(b).total_cmp(&wait(a)))
 }

@@ -35,6 +35,7 @@ impl Readiness {
     }
 
     async fn tell_once_ready(self) -> anyhow::Result<()> {
+        _ = self.agent.note_engine_starting(&self.model);
         let engine =
             reqwest::Client::builder().tls_certs_only([]).no_proxy().timeout(ANSWER_TIMEOUT).build()?;
         let began = Instant::now();
