@@ -133,6 +133,8 @@ The code and its reviews were written by language models. A *separate review* is
 ## Making 55530738 trustworthy
 
 - [answers-apart](answers-apart.md): Every answer is a fresh, lone server's.
+- [checking-the-second-fixes](checking-the-second-fixes.md): The promises, checked from outside during the fixes.
+- [cost-of-the-second-fixes](cost-of-the-second-fixes.md): What the fixes since 55530738 cost.
 - [gc-surveys](gc-surveys.md): `gc` acts only on a fresh and whole survey.
 - [hard-links-for-parts](hard-links-for-parts.md): A part's folder has hard links.
 - [tag-histories](tag-histories.md): Telling two histories of a tag apart.

@@ -367,6 +367,7 @@ A separate review read both.
 - `engines/test_follow.py`: the short test starts its three fresh servers in two batches. Its checks are the same.
 - Three tests of volumes waited for the guard to end. It now lasts, so they wait until it has closed the gate's device.
 - `cache/src/tests/parts.rs`: a spread part is read beneath its gate, which that rig lacks. Its write to a file no longer uses the agent's own helper, which unlinks a file with two names.
+None. The made-up agent in test_chart_room.py gained `args`.
 - `a_frozen_agent_whose_name_is_then_taken_..._until_it_is_gone` is now `..._forgotten`: stricter (F5).
 - `a_node_with_no_disk_keeps_its_pins_through_reboots_...`: a former name keeps its pin after another name's `unpin`; the old expectation was the clones' loss (F3).
 - `commands_for_made_up_digests_leave_nothing` is now `unpins_of_...`: evictions are recorded, and their bound has its own test (F9).
@@ -374,7 +375,16 @@ A separate review read both.
 - Tests that start a detached rollout for an absent node (registry/{abandoned,floods,replacements,rollouts}.rs, the checker's cases/rollouts.py) expect exit code 1 (F13).
 - `coded::after_a_power_cut` keeps the marks' time in step, as a device that loses writes would (F6).
 - The test of clones in a home folder has virtual cards and an `unpin` again. The other two strict forms are the expected failures F3a and F5a.
+- python `test_a_part_stays_staged_while_another_part_loads` has lost its expected-failure mark (M3). Its assertion is the same.
 - cache `promotion::a_pinned_one_is_copied_up_if_there_is_room_and_otherwise_refused_until_unpinned` (was `..._waits_for_unpin`), and the expected failure of L14c in `rising`: both expect the refusal in place of the wait.
 - cluster `a_read_only_disk_loses_no_copy_to_a_load_or_a_prefetch` relied on a backup that tries to displace staged copies. It now ends their staging first; its assertions are the same.
 - testing/sim/src/room.rs `will_do`: `--tier accel` needs each chunk of the reader's part in the accelerator, where it needed the whole copy there. For a whole version that is the same.
 None.
+- `fails_at_most` is deleted. Its seven uses play 32 rounds and allow no failure. Four are expected to fail: N6 twice, R9 and P12. N6's other two seeds are new tests.
+- Damaged codings play in the clear and encrypted. H23's expected failure is back, as H23b. `polling` is unchanged.
+
+Separate reviews, by models, read the changes to the tests of the store, the fleet and the cache. They found them as strict, or relaxed with good reason, but for these:
+
+- The test of a node with no disk had come to assert a new bug: a former name undoes an `unpin`.
+- The line of `cluster/gc.rs` that now expects `keep` no longer covers restoring a leased or pinned version.
+- The new `needs::a_spread_version_gives_any_file...` went from 20 kept chunks to 16, and `protocol.rs` exempts two types that travel as JSON.
