@@ -448,6 +448,17 @@ impl Client {
         }
     }
 
+    /// Has the agent look at a version's files now, unless it is absent or silent. Ends early once `is_spoilt`.
+    pub(crate) fn look(&self, model: &ModelRef, is_spoilt: impl Fn() -> bool) -> Result<(), Error> {
+        /// An agent that is at work reports four times a second.
+        const SILENCE: Duration = Duration::from_secs(2);
+        let soon = || Some(Instant::now() + SILENCE);
+        let mut connection = Connection::open(&self.socket, soon())?;
+        connection.send(Request::Look { model: model.clone() })?;
+        while matches!(connection.receive(soon())?, Some(Reply::Progress(_))) && !is_spoilt() {}
+        Ok(())
+    }
+
     fn ensure_understood(&self, targets: &Targets) -> Result<(), Error> {
         if targets.select.is_empty() { Ok(()) } else { self.command(Request::CanSelect).map(drop) }
     }

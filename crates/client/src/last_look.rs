@@ -44,9 +44,12 @@ impl LastLook {
         Self { socket, model: model.clone(), part, files }
     }
 
-    /// If a file is missing, or its time shows a write, has the agent verify the version. The verdict goes to the
-    /// lease's file, as `is_spoilt` tells. This fails only if there is none.
+    /// Has a running agent look at the files. If one is missing, or its time shows a write, an agent must verify the
+    /// version. The verdict goes to the lease's file, as `is_spoilt` tells. This fails only if that one is not had.
     pub fn take(&self, folder: &Path, is_spoilt: impl Fn() -> bool) -> Result<(), Error> {
+        if !is_spoilt() {
+            _ = Client::new(&self.socket).look(&self.model, &is_spoilt);
+        }
         // A gate's times never change.
         if is_spoilt() || target_in_a_gate(folder).is_some() || !folder.exists() {
             return Ok(());

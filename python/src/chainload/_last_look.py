@@ -2,8 +2,9 @@
 
 import os
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 
+from ._connection import AgentGone, Connection
 from ._errors import Error, Spoilt
 from ._version import Version
 
@@ -20,7 +21,7 @@ class LastLook:
         self._names = self._list()
 
     def take(self, is_spoilt: Callable[[], bool]) -> str | None:
-        """If a file is missing, or its time shows a write, has the agent verify the version.
+        """Has a running agent look at the files. If one is missing, or its time shows a write, one must.
 
         The verdict goes to the lease's file, as `is_spoilt` tells. If there is none, this says so.
         """
@@ -29,6 +30,7 @@ class LastLook:
             if is_spoilt():
                 raise Spoilt("its mending is not waited for")
 
+        self._ask_a_running_agent(is_spoilt)
         if not is_spoilt() and (name := self.changed_file()):
             try:
                 self._version._ask(
@@ -43,6 +45,20 @@ class LastLook:
             except Error:
                 return None if is_spoilt() else f"{name} has changed, and no agent could verify it"
         return None
+
+    def _ask_a_running_agent(self, is_spoilt: Callable[[], bool]) -> None:
+        def give_up() -> None:
+            """An agent that is at work reports four times a second."""
+            raise AgentGone
+
+        with (
+            suppress(AgentGone, Error, OSError),
+            closing(Connection(self._version._socket, None, give_up)) as agent,
+        ):
+            agent.connect()
+            agent.send(op="look", model=self._version.ref)
+            while not is_spoilt() and agent.receive("progress", "done")["event"] == "progress":
+                pass
 
     def changed_file(self) -> str | None:
         """One that is missing, or whose time shows a write. This asks no agent."""

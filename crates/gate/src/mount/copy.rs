@@ -192,7 +192,8 @@ fn open_root(root: &Path, user: u32) -> io::Result<File> {
         return Err(io::Error::other(format!("{root:?} is not a tier")));
     }
     let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    owned(rustix::fs::open(root, flags, Mode::empty())?.into(), user)
+    // A link would be followed if `/` or `/.` came after its name.
+    owned(rustix::fs::open(PathBuf::from_iter(root), flags, Mode::empty())?.into(), user)
 }
 
 pub(super) fn beneath(folder: &File, path: &str) -> io::Result<File> {

@@ -1,11 +1,17 @@
 //! The process that mounts a gate, and then only waits to replace its server.
 
-#![expect(unsafe_code, reason = "the standard library can neither fork nor close what it does not own")]
+#![expect(
+    unsafe_code,
+    reason = "the standard library cannot fork, close what it does not own, or name a peer's groups"
+)]
 
 use std::{
     fs::{self, File},
     io,
-    os::{fd::AsFd, unix::net::UnixStream},
+    os::{
+        fd::{AsFd, AsRawFd},
+        unix::net::UnixStream,
+    },
     process, thread,
     time::{Duration, Instant},
 };
@@ -15,7 +21,7 @@ use nix::{
         signal::SigSet,
         wait::{WaitStatus, waitpid},
     },
-    unistd::{ForkResult, fork, geteuid, setfsgid, setfsuid, setgroups},
+    unistd::{ForkResult, Gid, fork, geteuid, setfsgid, setfsuid, setgroups},
 };
 
 use super::{
@@ -59,7 +65,7 @@ fn obey(line: &UnixStream, is_leased: IsLeased) -> io::Result<Option<Inheritance
     let device = device.map_err(|cause| io::Error::other(format!("cannot open /dev/fuse: {cause}")))?;
     // From here on, no path that the agent names leads to more than the agent could reach by itself.
     if user != geteuid().as_raw() {
-        setgroups(&[]).map_err(|_| io::Error::other("the gate lacks CAP_SETGID"))?;
+        setgroups(&groups_of_peer(line)?).map_err(|_| io::Error::other("the gate lacks CAP_SETGID"))?;
     }
     setfsgid(group.into());
     setfsuid(user.into());
@@ -77,6 +83,20 @@ fn obey(line: &UnixStream, is_leased: IsLeased) -> io::Result<Option<Inheritance
             mounted.inspect_err(|_| copy.remove_bell())?;
             Ok(Some(Inheritance { device, copy, notes, only_binds, is_leased }))
         }
+    }
+}
+
+/// Its supplementary ones, as the kernel saw them when it connected.
+fn groups_of_peer(line: &UnixStream) -> io::Result<Vec<Gid>> {
+    const NGROUPS_MAX: usize = 65_536;
+    let mut groups: Vec<libc::gid_t> = vec![0; NGROUPS_MAX];
+    let (mut bytes, start) = (size_of_val(&*groups) as libc::socklen_t, groups.as_mut_ptr().cast());
+    // SAFETY: the kernel writes at most `bytes` bytes from `start`, which `groups` has.
+    match unsafe {
+        libc::getsockopt(line.as_raw_fd(), libc::SOL_SOCKET, libc::SO_PEERGROUPS, start, &mut bytes)
+    } {
+        0 => Ok(groups.into_iter().take(bytes as usize / size_of::<libc::gid_t>()).map(Gid::from).collect()),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 

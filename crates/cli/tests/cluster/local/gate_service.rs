@@ -131,6 +131,35 @@ fn a_victims_gate_has_ended_before_its_room_is_used_again() -> Result<()> {
 }
 
 #[test]
+fn a_gate_reaches_the_tiers_by_the_agents_groups() -> Result<()> {
+    let Some(host) = host()? else { return Ok(()) };
+    chown(host.folder("closed", 0o750)?, None, Some(STRANGER))?;
+    chown(host.folder("closed/tiers", 0o755)?, Some(AGENT_USER), None)?;
+    let (_gate, mut agent) = (service(&host)?, host.program(None, "sh"));
+    let user = format!("--reuid={AGENT_USER} --regid={AGENT_USER} --groups={STRANGER}");
+    let tiers = "--ram-dir=closed/tiers --accel-dir=closed/tiers --accel-size=3MB";
+    agent.args(["-c", &format!("exec setpriv {user} /proc/self/fd/9 agent {FLAG} {tiers} 9<$0"), BINARY]);
+    let _agent = host.start(agent, "home/socket")?;
+    let model = host.publish("a", &[2_000_000; 2])?;
+    succeeds(host.command_as(None, &["run", &model, "--", "diff", "-r", "{}/", "store/a"])).map(drop)
+}
+
+#[test]
+fn a_link_with_a_tiers_name_is_not_followed_however_it_is_spelt() -> Result<()> {
+    use chainload_gate::{Gate, Place, Plan};
+    let Some(host) = host()? else { return Ok(()) };
+    let _gate = service(&host)?;
+    host.folder("other/x", 0o755).and(host.folder("other/gates/x", 0o755))?;
+    std::os::unix::fs::symlink("other", host.path("chainload-x"))?;
+    for root in ["chainload-x", "chainload-x/", "chainload-x/.", "chainload-x//./"] {
+        let place = Place { root: host.path(root), name: "x".into() };
+        let plan = Plan { place, copy: "x".into(), other_root: None, files: vec![] };
+        assert!(Gate::at(host.path("gate.sock")).show(plan).is_err(), "{root}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_load_that_only_an_unremovable_version_keeps_out_is_refused() -> Result<()> {
     let Some(host) = host()? else { return Ok(()) };
     drop(stuck_version(&host)?);

@@ -9,6 +9,7 @@ mod exhaustion;
 mod gate_service;
 mod gates;
 mod hand_over;
+mod last_look;
 mod leases;
 mod manifests;
 mod meetings;
