@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from conftest import make_mutable, wait_until
+from conftest import known_bug, make_mutable, require, wait_until
 
 import chainload
 
@@ -23,10 +23,10 @@ def node(cluster):
     return cluster.publish("m", {"w": b"weights"}), cluster.add_agent()
 
 
-def start(node, script):
+def start(node, script, launcher=()):
     ref, agent = node
     pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
-    argv = [sys.executable, "-uc", PRELUDE + script, ref, agent.socket]
+    argv = [*launcher, sys.executable, "-uc", PRELUDE + script, ref, agent.socket]
     agent.children.append(subprocess.Popen(argv, text=True, **pipes))
     return agent.children[-1]
 
@@ -87,6 +87,53 @@ def test_so_is_a_daemon_that_it_has_forked(node):
     assert reader.wait() == 0
     spoil(reader.stdout.readline().strip())
     assert reader.stdout.read() == ""
+
+
+def test_so_is_a_reader_that_is_process_1(node):
+    require("root", os.geteuid() == 0)
+    container = ["unshare", "--pid", "--kill-child", "--mount-proc"]
+    require("mount", subprocess.run([*container, "true"]).returncode == 0)
+    # It has adopted its keeper, so the wait ends when that has done all that it can.
+    reader = start(node, "print(model.path); os.wait(); print('alive')", container)
+    spoil(reader.stdout.readline().strip() or pytest.fail(reader.stderr.read()))
+    with known_bug("C21", "it lives on"):
+        assert reader.stdout.read() == "", "it lives on"
+
+
+def test_so_is_a_worker_that_ends_with_its_model_open(node):
+    script = """
+import multiprocessing
+model.close()
+chainload._last_look.PATIENCE_SECONDS = 0.1
+told = os.dup(0)
+def work():
+    global model
+    model = chainload.open(sys.argv[1], socket=sys.argv[2])
+    print(model.path)
+    os.read(told, 1)
+worker = multiprocessing.get_context("fork").Process(target=work)
+worker.start()
+worker.join()
+print(worker.exitcode)
+"""
+    reader = start(node, script)
+    folder = reader.stdout.readline().strip() or pytest.fail(reader.stderr.read())
+    node[1].kill()
+    spoil(folder)
+    reader.stdin.close()
+    with known_bug("C24", "it succeeded"):
+        assert int(reader.stdout.readline()) != 0, "it succeeded"
+
+
+def test_so_is_a_server_that_it_has_started(node):
+    server = "['sh', '-c', 'exec 2>&-; echo $0; read _; echo alive', model.path]"
+    reader = start(node, f"import subprocess; subprocess.run({server}, pass_fds=[model.fileno()])")
+    spoil(reader.stdout.readline().strip() or pytest.fail(reader.stderr.read()))
+    # This ends when the launcher and its keeper have.
+    assert "spoilt while in use" in reader.stderr.read()
+    reader.stdin.close()
+    with known_bug("C25", "it lives on"):
+        assert reader.stdout.read() == "", "it lives on"
 
 
 def test_a_reader_may_check_for_itself_instead(node):

@@ -1,0 +1,14 @@
+# C24. A `multiprocessing` worker exits with 0 on spoilt bytes
+Status: open
+
+**Found by.** A separate test of the clients, by a model.
+
+**How it showed.** A forked worker read a file that root had just changed, and ended with its model open, before an agent had noticed. The job succeeded.
+
+**Cause.** The last look at an open model is an `atexit` handler. A forked worker ends by `os._exit`, which runs none.
+
+**Fix.** None was built. The look could also be registered with `multiprocessing.util.Finalize`.
+
+**Test.** `test_so_is_a_worker_that_ends_with_its_model_open`, which is expected to fail.
+
+**Cost.** None.

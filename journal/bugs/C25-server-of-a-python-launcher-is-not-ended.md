@@ -1,0 +1,14 @@
+# C25. A server that a Python launcher starts outlives its spoilt file
+Status: open
+
+**Found by.** A separate test of the clients, by a model.
+
+**How it showed.** Only the launcher was ended. A server that it had started by `subprocess` or `os.system` went on answering from the wrong bytes.
+
+**Cause.** The keeper finds only processes that have the lease's file mapped, and an exec ends that mapping. By a reading of the code, the Rust client leaves children running too.
+
+**Fix.** None was built. The keeper could also signal the reader's descendants, and whoever has the lease's file open.
+
+**Test.** `test_so_is_a_server_that_it_has_started`, which is expected to fail.
+
+**Cost.** None.
