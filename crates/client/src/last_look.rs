@@ -24,8 +24,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(crate) struct LastLook {
-    socket: PathBuf,
-    model: ModelRef,
+    pub socket: PathBuf,
+    pub model: ModelRef,
     pub part: Option<Selection>,
     /// As they were at first, so that a deleted one is missed, and a stray one ignored.
     pub files: Vec<String>,

@@ -1,13 +1,12 @@
 use std::{
     fs::File,
-    io::{self, Write},
+    io,
     ops::Range,
     os::{
         fd::{AsFd, BorrowedFd},
         unix::fs::{FileExt, MetadataExt},
     },
     path::{Path, PathBuf},
-    process,
     sync::{
         Mutex, PoisonError,
         mpsc::{self, RecvTimeoutError},
@@ -19,7 +18,10 @@ use std::{
 use nix::sys::signal::SigSet;
 
 use crate::{
-    Error, Mapped, ModelRef, Selection, early::gate::Sight, last_look::LastLook, protocol::Offer,
+    Client, Error, Mapped, ModelRef, Selection,
+    early::gate::{Sight, is_late},
+    last_look::LastLook,
+    protocol::Offer,
     ranges::Ranges,
 };
 
@@ -28,6 +30,8 @@ pub const BETWEEN_CHECKS: Duration = Duration::from_millis(100);
 /// `EX_DATAERR`, as `chainload run` gives.
 const SPOILT_CODE: i32 = 65;
 const MOST_CAUSE_BYTES: usize = 4096;
+/// A log that has stalled must not keep a reader alive.
+const FOR_THE_LOG: Duration = Duration::from_millis(250);
 
 /// Keeps a version in memory until it is dropped, or the process ends.
 ///
@@ -110,10 +114,16 @@ impl Lease {
     }
 
     /// Bytes of a file in that directory, or of the part's ranges. Any others are [`Error::NotLoaded`].
+    /// Under a gate it waits for a late file, and fails if the load does.
     pub fn read(&self, file: &str, range: Range<u64>) -> Result<Mapped, Error> {
         let mut ranges = self.ranges.lock().unwrap_or_else(PoisonError::into_inner);
         if ranges.get(file, range.clone()).is_none() && self.last_look.files.iter().any(|it| it == file) {
             let path = self.path.join(file);
+            if is_late(&path) {
+                // Only the agent tells of a failure. The gate would wait for ever.
+                let LastLook { socket, model, .. } = &self.last_look;
+                Client::new(socket).arriving(model, self).wait_for(file, None)?;
+            }
             File::open(&path)
                 .and_then(|it| ranges.insert(file, &it, None))
                 .map_err(|source| Error::File { path, source })?;
@@ -168,9 +178,14 @@ fn end_if_told(lease: &File, path: &Path) {
     }
 }
 
+/// Waits for no lock and no exit handler, since other threads go on serving meanwhile.
+#[expect(unsafe_code, reason = "the standard library cannot exit without running handlers")]
 fn end(error: &Error) -> ! {
-    _ = writeln!(io::stderr(), "error: {error}");
-    process::exit(if let Error::Spoilt { .. } = error { SPOILT_CODE } else { 1 })
+    let line = format!("error: {error}\n");
+    _ = chainload_watchdog::within(FOR_THE_LOG, move || rustix::io::write(io::stderr(), line.as_bytes()));
+    let code = if let Error::Spoilt { .. } = error { SPOILT_CODE } else { 1 };
+    // SAFETY: it takes only a number, and runs none of the program's code.
+    unsafe { nix::libc::_exit(code) }
 }
 
 /// Whoever inherits this descriptor shares the lease.

@@ -133,6 +133,11 @@ pub(crate) fn has_arrived(path: &Path) -> bool {
         && path.is_file()
 }
 
+/// Whether a gate would make an open of this file wait.
+pub(crate) fn is_late(path: &Path) -> bool {
+    getxattr(path, LATE_ATTRIBUTE, &mut [0u8; 8]).is_ok()
+}
+
 /// Looks at a version's directory, and asks a gate only if no tier has all of it.
 pub(crate) fn look_at<T: Default + Send + 'static>(
     path: &Path,

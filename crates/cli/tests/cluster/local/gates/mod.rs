@@ -4,6 +4,7 @@ mod deaths;
 mod parts;
 mod programs;
 mod rot;
+mod rust_readers;
 mod users;
 mod volumes;
 

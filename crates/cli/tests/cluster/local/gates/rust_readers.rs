@@ -1,0 +1,85 @@
+//! A Rust reader whose model goes wrong is told, or ended.
+
+use chainload_client::{BETWEEN_CHECKS, Client, Error, Lease, LoadOptions, RefusalKind};
+
+use super::*;
+
+#[test]
+#[ignore = "the child of the tests below"]
+fn reader() -> Result<()> {
+    let [Ok(socket), Ok(model), Ok(habit)] = ["CHAINLOAD_SOCKET", "MODEL", "HABIT"].map(std::env::var) else {
+        return Ok(());
+    };
+    let version = Client::new(socket).load_early(&model.parse()?, &Default::default(), |_| {})?;
+    let _lock = (habit == "locks its log").then(|| std::io::stderr().lock());
+    let (_unread, mut log) = std::io::pipe()?;
+    if habit == "fills its log" {
+        rustix::io::ioctl_fionbio(&log, true)?;
+        while log.write_all(b".").is_ok() {}
+        rustix::io::ioctl_fionbio(&log, false)?;
+        rustix::stdio::dup2_stderr(&log)?;
+    }
+    println!("leased");
+    if habit == "reads by path" {
+        return Ok(fs::read(version.path().join("late.bin")).map(drop)?);
+    }
+    Ok(std::io::stdin().read_line(&mut String::new()).map(drop)?)
+}
+
+/// The child isolates its mounts as we do, so it sees only a gate that is there already.
+fn start_reader(rig: &Rig, habit: &str) -> Result<Shell> {
+    let mut reader = rig.host.program(None, &std::env::current_exe()?.to_string_lossy());
+    reader.args(["--exact", "local::gates::rust_readers::reader", "--ignored", "--nocapture"]);
+    reader.env("MODEL", &rig.model).env("HABIT", habit);
+    let mut reader = Shell::start(reader)?;
+    while !reader.hear()?.ends_with("leased") {}
+    Ok(reader)
+}
+
+fn early_lease(rig: &Rig) -> Result<Lease> {
+    let client = Client::new(rig.host.path("home/socket")).checking_itself();
+    Ok(client.load(&rig.model.parse()?, &LoadOptions { early: true, ..Default::default() }, |_| {})?)
+}
+
+/// What `Lease::read` says once the source has proved bad.
+fn fail_the_load(rig: &Rig, lease: Lease) -> Result<Error> {
+    let (report, outcome) = mpsc::channel();
+    thread::spawn(move || _ = report.send(lease.read("late.bin", 0..4).err()));
+    let source = rig.host.path("store/m/late.bin");
+    fs::write(&source, Vec::from_iter(fs::read(&source)?.iter().map(|byte| !byte)))?;
+    rig.let_the_weights_go()?;
+    outcome.recv_timeout(Duration::from_secs(100))?.context("it was read")
+}
+
+#[test]
+fn a_log_that_is_held_does_not_keep_a_reader_alive() -> Result<()> {
+    for habit in ["locks its log", "fills its log"] {
+        let Some(mut rig) = Rig::new(&[])? else { return Ok(()) };
+        let _first = rig.early()?;
+        let (mut reader, gate) = (start_reader(&rig, habit)?, rig.gate()?);
+        // So that only the reader can end itself.
+        rig.agent = None;
+        kill(&gate)?;
+        assert_eq!(reader.run.exit_code()?, 1, "it {habit}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_read_of_a_late_file_fails_with_its_load() -> Result<()> {
+    let Some(rig) = Rig::new(&[])? else { return Ok(()) };
+    let error = fail_the_load(&rig, early_lease(&rig)?)?;
+    assert!(matches!(&error, Error::Refused(it) if it.kind == RefusalKind::BadSource), "{error:?}");
+    Ok(())
+}
+
+#[test]
+fn a_reader_that_waits_in_the_gate_does_not_outlive_a_failed_load() -> Result<()> {
+    let Some(rig) = Rig::new(&[])? else { return Ok(()) };
+    let (lease, mut reader) = (early_lease(&rig)?, start_reader(&rig, "reads by path")?);
+    fail_the_load(&rig, lease)?;
+    thread::sleep(20 * BETWEEN_CHECKS);
+    let has_ended = reader.run.0.try_wait()?.is_some();
+    chainload_abilities::known_bug("C22a", "it waits on", || assert!(has_ended, "it waits on"));
+    Ok(())
+}
