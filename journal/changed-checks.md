@@ -385,6 +385,9 @@ None.
 
 Separate reviews, by models, read the changes to the tests of the store, the fleet and the cache. They found them as strict, or relaxed with good reason, but for these:
 
-- The test of a node with no disk had come to assert a new bug: a former name undoes an `unpin`.
+- The test of a node with no disk had come to assert a new bug: a former name undoes an `unpin`. Its old assertion is back, as the expected failure of F3c.
 - The line of `cluster/gc.rs` that now expects `keep` no longer covers restoring a leased or pinned version.
 - The new `needs::a_spread_version_gives_any_file...` went from 20 kept chunks to 16, and `protocol.rs` exempts two types that travel as JSON.
+- The checker's `spoilt` is weaker: a change to only the whole version's name of a file goes untested.
+- `cache/src/tests/parts.rs` no longer checks the reader's path of a spread part.
+- The simulator's judge of room is looser in the two ways above, which the review found reasonable.

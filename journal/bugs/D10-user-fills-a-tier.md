@@ -1,5 +1,5 @@
 # D10. A reader of ranges fills a tier, or fails others' loads
-Status: open
+Status: open, with no test yet
 
 **Found by** a separate test of one node, by a model.
 

@@ -1,5 +1,5 @@
 # D12a. A frozen gate holds up the exit of `run`
-Status: open
+Status: open, with no test yet
 
 **Found by** a separate test of one node, by a model.
 

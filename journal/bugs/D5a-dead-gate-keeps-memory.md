@@ -1,5 +1,5 @@
 # D5a. A gate that was killed keeps evicted files
-Status: open
+Status: open, with no test yet
 
 **Found by** a separate test of one node, by a model.
 

@@ -7,7 +7,7 @@ Status: fixed
 
 **Cause.** A record did not say that an answer was awaited. Only the last eight loads were told. Each part counted its version's whole transfer.
 
-**Fix.** `run --ready-url` tells the agent that it waits, and such a server comes before all that serve; a pod's volume does not say so yet. Repeated failures are folded to the first and the latest, of the 128 records that are kept. Each byte counts for one load.
+**Fix.** `run --ready-url` tells the agent that it waits, and such a server comes before all that serve; a pod's volume does not say so yet. Repeated failures are folded to the first and the latest, of the 128 records that are kept. Each byte counts for one load, and a part counts no more than its size.
 
 **Test.** `python/tests/test_history.py`, and `a_server_that_keeps_failing_still_tells_of_its_first_try` in `crates/agent/src/history/choice.rs`.
 

@@ -67,9 +67,13 @@ impl Open {
             transfer.map_or([0; 3], |it| [it.bytes_from_domain, it.bytes_from_fleet, it.bytes_from_storage]);
         let before = self.received_before.replace(totals).unwrap_or(totals);
         let Some(TransferStatus { chain, .. }) = transfer else { return };
+        // What came beyond a part's own size was for another part.
+        let most = if self.part.is_some() { self.tracker.course.total_bytes } else { u64::MAX };
         let Sources { domain, fleet, storage, .. } = &mut self.tracker.course.received;
+        let mut room = most.saturating_sub(*domain + *fleet + *storage);
         for (at, bytes) in [domain, fleet, storage].into_iter().enumerate() {
-            *bytes += totals[at].saturating_sub(before[at]);
+            let more = totals[at].saturating_sub(before[at]).min(room);
+            (*bytes, room) = (*bytes + more, room - more);
         }
         let bypassed = chain.upstreams.iter().filter_map(|it| Some((it.addr, it.bypassed.as_ref()?)));
         let suspects = chain.slow.iter().map(|(peer, verdict)| (*peer, verdict)).chain(bypassed);
