@@ -1,5 +1,5 @@
 # M10a. `ChainloadHardwareFailing` says that a full disk loses data
-Status: open
+Status: fixed
 
 **Found by** a separate test of the operator's tools, by a model.
 
@@ -7,8 +7,6 @@ Status: open
 
 **Cause.** `ENOSPC` counts in `disk_errors_total`.
 
-**Fix.** None. A full disk needs its own counter and alert.
+**Fix.** `ENOSPC` and `EDQUOT` count in `disk_full_total`, which has its own alert.
 
-**Test.** `test_a_full_disk_is_not_counted_as_a_failing_one` in `python/tests/test_reports.py`, which is expected to fail.
-
-**Cost.** None.
+**Test.** `test_a_full_disk_is_not_counted_as_a_failing_one` in `python/tests/test_reports.py`.

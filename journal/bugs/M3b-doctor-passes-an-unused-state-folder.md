@@ -1,5 +1,5 @@
 # M3b. `doctor` passes a state folder that the agent will not use
-Status: open
+Status: fixed
 
 **Found by** a separate test of the fleet's commands, by a model.
 
@@ -7,8 +7,6 @@ Status: open
 
 **Cause.** `forgetfulness` in `doctor/setup.rs` makes its own guess.
 
-**Fix.** None. It should report what the agent met.
+**Fix.** `doctor` makes the very call by which the agent accepts the folder.
 
-**Test.** `test_doctor_names_a_state_folder_that_the_agent_will_not_use` in `python/tests/test_reports.py`, which is expected to fail.
-
-**Cost.** None.
+**Test.** `test_doctor_names_a_state_folder_that_the_agent_will_not_use` in `python/tests/test_reports.py`.

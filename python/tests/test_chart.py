@@ -295,6 +295,8 @@ def test_each_alert_fires_on_its_fault_and_none_on_a_healthy_fleet(tmp_path):
         "chainload_registry_connected": "1x900",
         "chainload_rotten_chunks_total": "0x900",
         "chainload_disk_errors_total": "0x900",
+        "chainload_disk_full_total": "0x900",
+        "chainload_uptime_seconds": "9000+60x900",
     }
     # A sample a minute. Faults begin after 70 of them, and all but one must be noticed by the 84th.
     faults = {
@@ -304,7 +306,8 @@ def test_each_alert_fires_on_its_fault_and_none_on_a_healthy_fleet(tmp_path):
         "LoadsSlow": {"chainload_load_wait_seconds_sum": "0+120x900"},
         "StorageFailing": {"chainload_storage_failing": "0x70 1x20"},
         "EtcdUnreachable": {"chainload_registry_connected": "1x70 0x20"},
-        "PeersRefused": {"chainload_refused_handshakes_total": "_x70 1x20"},
+        "PeersRefused": {"chainload_refused_handshakes_total": "0x70 1x20"},
+        "DiskFull": {"chainload_disk_full_total": "0x70 1x20"},
         "HardwareFailing": {"chainload_disk_errors_total": "0x70 1x20"},
         "UpgradeUnfinished": {'chainload_agent_info{version="2"}': "1x900"},
     }
@@ -324,6 +327,14 @@ def test_each_alert_fires_on_its_fault_and_none_on_a_healthy_fleet(tmp_path):
 
     cases = [case(healthy, []), *(case(healthy | fault, [name]) for name, fault in faults.items())]
     cases.append(case(healthy | {"chainload_longest_wait_seconds": "0x80 120x10"}, ["LoadsSlow"]))
+    counters = {
+        "LoadsRefused": 'chainload_loads_total{outcome="refused"}',
+        "PeersRefused": "chainload_refused_handshakes_total",
+    }
+    for name, counter in counters.items():
+        restarted = dict.fromkeys(counters.values(), "0x900")
+        restarted |= {counter: "1x900", "chainload_uptime_seconds": "9000+60x79 30+60x20"}
+        cases += [case(healthy | restarted, [name]), case(healthy | {counter: "1x68 stale 1x30"}, [])]
     said = {'chainload_agent_info{version="1"}': "1x70 stale"}
     cases.append(case(said | {"up": "1x70 0x600"}, ["AgentDown"], at="10h"))
     cases.append(case(said | {"up": "1x70 0x200 1x9"}, [], at="275m"))

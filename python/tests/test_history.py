@@ -5,7 +5,7 @@ import subprocess
 import time
 
 import pytest
-from conftest import BINARY, known_bug, wait_until
+from conftest import BINARY, wait_until
 
 
 def ask(agent, *argv):
@@ -71,8 +71,7 @@ def test_status_shows_why_a_tag_is_waited_for(waiting_for_a_tag):
 
 
 def test_history_shows_a_server_that_waits_for_its_tag(waiting_for_a_tag):
-    with known_bug("M2a", "left out"):
-        assert servers(waiting_for_a_tag), "it is left out"
+    assert servers(waiting_for_a_tag), "it is left out"
 
 
 @pytest.mark.parametrize("level", ["warning", "inf", "info,degub"])

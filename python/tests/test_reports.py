@@ -1,6 +1,7 @@
 """Reports and metrics that could mislead an operator."""
 
 import json
+import re
 import subprocess
 import tempfile
 import time
@@ -46,17 +47,15 @@ def test_doctor_names_a_state_folder_that_the_agent_will_not_use(cluster: Cluste
         wait_until(lambda: agent.command("status").stdout.startswith("1 node"))
         findings = json.loads(agent.command("doctor", "--json").stdout)["findings"]
         agent.kill()
-        with known_bug("M3b", "it is unused, and passes"):
-            assert any(state.iterdir()) or str(state) in str(findings), "it is unused, and passes"
+        assert any(state.iterdir()) or str(state) in str(findings), "it is unused, and passes"
 
 
 def test_the_counters_that_alerts_watch_start_at_zero(cluster: Cluster) -> None:
     cluster.add_agent(metrics_listen=(address := f"127.0.0.1:{free_port()}"))
     while not (scraped := answers(f"http://{address}/metrics")):
         time.sleep(0.05)
-    with known_bug("M10", "is absent until its first event"):
-        for series in 'loads_total{outcome="refused"}', "refused_handshakes_total":
-            assert f"\nchainload_{series} 0" in scraped, f"{series} is absent until its first event"
+    for series in 'loads_total{outcome="refused"}', "refused_handshakes_total":
+        assert f"\nchainload_{series} 0" in scraped, f"{series} is absent until its first event"
 
 
 def test_a_full_disk_is_not_counted_as_a_failing_one(cluster: Cluster) -> None:
@@ -66,8 +65,27 @@ def test_a_full_disk_is_not_counted_as_a_failing_one(cluster: Cluster) -> None:
     ref, address = cluster.publish("m", {"w": b"w" * 10_000_000}), f"127.0.0.1:{free_port()}"
     agent = cluster.add_agent(disk_dir=disk, disk_size="100MB", metrics_listen=address)
     agent.command("run", ref, "--", "true", check=True)
-    with known_bug("M10a", "it counts as failing"):
-        for _ in range(600):
-            scraped = answers(f"http://{address}/metrics")
-            assert not scraped or "\nchainload_disk_errors_total 0" in scraped, "it counts as failing"
-            time.sleep(0.1)
+
+    def count(name: str) -> int:
+        found = re.search(rf"\nchainload_disk_{name}_total (\d+)", answers(f"http://{address}/metrics") or "")
+        return int(found[1]) if found else 0
+
+    wait_until(lambda: count("full") + count("errors"))
+    assert count("errors") == 0
+
+
+def test_an_exported_selector_does_not_narrow_the_whole_fleet(cluster: Cluster, monkeypatch) -> None:
+    ref, agent = cluster.publish("m", {"w": b"weights"}), cluster.add_agent(labels="pool=a")
+    agent.command("run", ref, "--", "true", check=True)
+    monkeypatch.setenv("CHAINLOAD_SELECT", "pool=a")
+    refused = agent.command("evict", ref, "--fleet", stderr=subprocess.PIPE)
+    assert refused.returncode == 2 and "CHAINLOAD_SELECT" in refused.stderr
+    agent.command("evict", ref, "--fleet", "--select=pool=a", check=True)
+
+
+def test_run_puts_no_path_in_place_of_an_empty_json_object(cluster: Cluster) -> None:
+    ref, agent = cluster.publish("m", {"w": b"weights"}), cluster.add_agent()
+    refused = agent.command("run", ref, "--", "echo", '--flag={"a":{}}', stderr=subprocess.PIPE)
+    assert (refused.returncode, refused.stdout) == (2, "") and "{{}}" in refused.stderr
+    given = json.loads(agent.command("run", ref, "--", "echo", '{"a":{{}},"b":"{}"}').stdout)
+    assert given["a"] == {} and Path(given["b"]).is_absolute()

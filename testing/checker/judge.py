@@ -198,7 +198,7 @@ def has_cause(history, load):
     return any(
         excuse["since"] <= ended["t"]
         and asked["t"] <= excuse["t"] + EXCUSE_GRACE_SECONDS
-        and code in {"source": [65], "absence": [65, 66], "outage": [1]}[excuse["cause"]]
+        and code in {"source": [65], "absence": [65, 66], "denial": [77], "outage": [1]}[excuse["cause"]]
         and excuse.get("ref", ref) in refs(asked)
         and excuse.get("node", asked["node"]) == asked["node"]
         for excuse in history.of["excuse"]

@@ -120,6 +120,7 @@ impl Agent {
         let manager =
             Manager::new(me.clone(), cache.clone(), loader.table.clone(), order, rollouts.clone(), uses);
         let resolver = Resolver {
+            recorder: loader.recorder.clone(),
             node: me.node.clone(),
             store: store.clone(),
             cache: cache.clone(),
@@ -196,7 +197,7 @@ pub fn socket_group(config: &Config) -> anyhow::Result<u32> {
 }
 
 /// Anyone else who could write there could point our writes at any file.
-fn make_own_dir(dir: &Path) -> anyhow::Result<PathBuf> {
+pub(crate) fn make_own_dir(dir: &Path) -> anyhow::Result<PathBuf> {
     let dir = chainload_paths::make_dirs(dir)?;
     ensure!(!chainload_paths::is_shared(&dir.metadata()?), "other users can write there");
     Ok(dir)

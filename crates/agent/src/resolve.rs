@@ -1,6 +1,6 @@
 //! What readers ask of the store: which exact version a short digest or a tag means, and its files' times.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use chainload_cache::Cache;
 use chainload_client::{ModelRef, Refusal, RefusalKind};
@@ -12,7 +12,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::loads::{LoadState, LoadTable};
+use crate::{
+    history::Recorder,
+    loads::{LoadState, LoadTable},
+};
 
 /// A version that is here is not kept waiting for a store that is down.
 const STORE_TIMEOUT_WITH_A_COPY: Duration = Duration::from_secs(1);
@@ -26,11 +29,21 @@ pub struct Resolver {
     pub cache: Cache,
     pub loads: LoadTable,
     pub relay: Relay,
+    pub recorder: Arc<Recorder>,
 }
 
 impl Resolver {
-    /// A tag moves, so only the store can answer.
     pub async fn resolve_tag(&self, text: &str, is_patient: bool) -> Result<ModelRef, Refusal> {
+        let name = text.split(':').next().unwrap_or_default();
+        paced(self.recorder.watch_lookup(name, is_patient, self.look_up_tag(text, is_patient)).await).await
+    }
+
+    pub async fn resolve(&self, short: &ShortRef) -> Result<ModelRef, Refusal> {
+        paced(self.recorder.watch_lookup(short.name(), false, self.lengthen(short)).await).await
+    }
+
+    /// A tag moves, so only the store can answer.
+    async fn look_up_tag(&self, text: &str, is_patient: bool) -> Result<ModelRef, Refusal> {
         let outage = if is_patient { RefusalKind::Unavailable } else { RefusalKind::Failed };
         let (kind, cause) = match timeout(STORE_TIMEOUT, self.store.resolve_movable(text)).await {
             Ok(Ok(model)) => {
@@ -41,13 +54,13 @@ impl Resolver {
             Ok(Err(error)) if error.is_not_found() || matches!(error, StoreError::NotAtSource(_)) => {
                 (RefusalKind::UnknownVersion, error.to_string())
             }
+            Ok(Err(error @ StoreError::Denied { .. })) => (RefusalKind::Denied, error.to_string()),
             Ok(Err(error)) if error.is_permanent() => (RefusalKind::Failed, error.to_string()),
             Ok(Err(error)) => (outage, error.to_string()),
             Err(_) => (outage, "the store does not answer; name an exact version instead".into()),
         };
         if kind == RefusalKind::Unavailable {
             self.relay.note_failed_listing(&cause);
-            sleep(OUTAGE_PAUSE).await;
         }
         Err(Refusal::new(kind, format_args!("{text} on {}: {cause}", self.node)))
     }
@@ -60,6 +73,7 @@ impl Resolver {
         let (kind, cause) = match timeout(STORE_TIMEOUT, retrying(|| self.store.record(model))).await {
             Ok(Ok(_)) => return Ok(()),
             Ok(Err(error)) if error.is_not_found() => (RefusalKind::UnknownVersion, error.to_string()),
+            Ok(Err(error @ StoreError::Denied { .. })) => (RefusalKind::Denied, error.to_string()),
             Ok(Err(error)) => (RefusalKind::Failed, error.to_string()),
             Err(_) => (RefusalKind::Failed, "the store does not answer".into()),
         };
@@ -78,7 +92,7 @@ impl Resolver {
     }
 
     /// Among the versions that the store lists, and those that this node holds or has the manifest of.
-    pub async fn resolve(&self, short: &ShortRef) -> Result<ModelRef, Refusal> {
+    async fn lengthen(&self, short: &ShortRef) -> Result<ModelRef, Refusal> {
         let held = self.cache.models().into_iter();
         let real = self.loads.states().into_iter().filter(LoadState::has_manifest);
         let mut known: Vec<_> = held.chain(real.map(|load| load.model)).collect();
@@ -110,7 +124,6 @@ impl Resolver {
             )),
             (Ok(None), Some(cause)) if !cause.is_permanent() => {
                 self.relay.note_failed_listing(&cause.to_string());
-                sleep(OUTAGE_PAUSE).await;
                 Err(refuse(RefusalKind::Unavailable, cause.to_string()))
             }
             (Ok(None), Some(cause)) => Err(refuse(
@@ -119,4 +132,11 @@ impl Resolver {
             )),
         }
     }
+}
+
+async fn paced(outcome: Result<ModelRef, Refusal>) -> Result<ModelRef, Refusal> {
+    if let Err(Refusal { kind: RefusalKind::Unavailable, .. }) = outcome {
+        sleep(OUTAGE_PAUSE).await;
+    }
+    outcome
 }

@@ -49,6 +49,9 @@ pub struct Counters {
     pub restored_bytes: u64,
     pub rotten_chunks: u64,
     pub disk_errors: u64,
+    /// Copies that the disk's file system had no room for. Those are no errors of the disk.
+    #[serde(default)]
+    pub disk_full: u64,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ModelRef, status::Sources};
 
+/// Stands in a record for the digest that a reader's tag or short digest has not yet led to.
+pub const UNKNOWN_VERSION: Digest = Digest([0; 32]);
+
 /// A node's latest loads, oldest first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct History {

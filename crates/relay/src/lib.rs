@@ -90,6 +90,8 @@ pub enum RelayError {
     #[error("{0}")]
     BadSource(String),
     #[error("{0}")]
+    Denied(String),
+    #[error("{0}")]
     Cache(String),
 }
 

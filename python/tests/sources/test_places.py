@@ -210,7 +210,7 @@ def borrow(cluster, fault):
 @pytest.mark.parametrize("fault", [503, "hang"])
 def test_a_lender_turns_to_another_place_if_the_newest_is_down(cluster, fault):
     outcome = borrow(cluster, {"/new/w": fault}.get)
-    with known_bug("P15b", "exit code 65"):
+    with known_bug("P15b", "exit code 77"):
         assert outcome == "weights", outcome
 
 

@@ -31,8 +31,7 @@ def test_an_archived_file_fails_the_load(cluster):
 
 def test_a_denied_file_is_not_called_bad_data(cluster):
     code = run_with_answer(cluster, (403, {}, b"")).returncode
-    with known_bug("M5", "exited with 65"):
-        assert code == DENIED, f"it exited with {code}"
+    assert code == DENIED, f"it exited with {code}"
 
 
 def test_a_cached_digest_loads_only_under_a_name_that_it_has(cluster):

@@ -139,7 +139,11 @@ def wrong_view(cluster, nodes, view):
 def denied(cluster, node, rng, versions):
     """In a storm its peers may be out of reach, so its own loads may fail. Nobody else's may."""
     view = rng.choice(VIEWS)
-    with cluster.record.span("excuse", cause="absence" if view == "empty" else "source", node=node.name):
+    with cluster.record.span(
+        "excuse",
+        cause={"empty": "absence", "denied": "denial", "expired": "denial"}.get(view, "source"),
+        node=node.name,
+    ):
         with wrong_view(cluster, [node], view):
             yield
 

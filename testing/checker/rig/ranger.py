@@ -9,7 +9,13 @@ from typing import Optional
 import chainload
 from reader import by_mapping, by_path, listing, map_file, report
 
-CODES = {chainload.BadSource: 65, chainload.BadManifest: 65, chainload.UnknownVersion: 66, chainload.TooLarge: 73}
+CODES = {
+    chainload.BadSource: 65,
+    chainload.BadManifest: 65,
+    chainload.UnknownVersion: 66,
+    chainload.TooLarge: 73,
+    chainload.Denied: 77,
+}
 
 
 def read(model: chainload.Model, path: str, start: int, end: int) -> Optional[str]:

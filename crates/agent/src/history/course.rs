@@ -109,7 +109,7 @@ impl Tracker {
     }
 }
 
-fn brief(text: &str) -> String {
+pub fn brief(text: &str) -> String {
     text.chars().take(MOST_CHARS).map(|it| if it.is_control() { ' ' } else { it }).collect()
 }
 

@@ -6,6 +6,7 @@ mod choice;
 mod course;
 mod file;
 mod last_uses;
+mod lookups;
 mod open;
 mod uses;
 
@@ -19,7 +20,7 @@ use std::{
 
 use chainload_cache::Cache;
 use chainload_client::{
-    ModelRef, Progress, Selection,
+    ModelRef, Progress, Refusal, RefusalKind, Selection,
     history::{Course, History, LoadRecord, unix_seconds},
 };
 use chainload_model::Digest;
@@ -32,7 +33,12 @@ use tokio::{
 };
 
 pub use self::uses::Uses;
-use self::{choice::is_companion, last_uses::LastUses, open::Open};
+use self::{
+    choice::is_companion,
+    last_uses::LastUses,
+    lookups::{Lookups, Try},
+    open::Open,
+};
 
 /// [`Recorder::beat`] is called each second. A gap this long means that the agent did not run.
 const LEAST_PAUSE: Duration = Duration::from_secs(2);
@@ -76,6 +82,7 @@ struct Book {
     /// In the order in which they ended.
     ended: Vec<LoadRecord>,
     open: HashMap<u64, Open>,
+    lookups: Lookups,
     next_number: u64,
     last_beat: Instant,
     last_pause: Option<(Instant, Instant)>,
@@ -93,11 +100,17 @@ impl Recorder {
 
     pub fn start(cache: Cache, stored: Option<(PathBuf, Stored)>) -> Arc<Self> {
         let ((folder, stored), started) = (stored.unzip(), Instant::now());
-        let (open, next_number, last_pause, news, writer) = Default::default();
+        let (open, lookups, next_number, last_pause, news, writer) = Default::default();
         let (ended, uses) = stored.map(|Stored(ended, uses)| (ended, uses)).unzip();
         let uses = Uses::start(cache.clone(), folder.clone().zip(uses));
-        let book =
-            Book { ended: ended.unwrap_or_default(), open, next_number, last_beat: started, last_pause };
+        let book = Book {
+            ended: ended.unwrap_or_default(),
+            open,
+            lookups,
+            next_number,
+            last_beat: started,
+            last_pause,
+        };
         let recorder = Arc::new(Self { uses, book: book.into(), cache, folder, started, news, writer });
         tokio::spawn(recorder.clone().keep_saved());
         recorder
@@ -117,12 +130,33 @@ impl Recorder {
             && let Some(record) = book.take_cut_short(model.digest)
         {
             open.continue_from(record);
+        } else if let Some(record) = book.lookups.take_for_load(model, open.asked_unix_seconds) {
+            open.continue_from(record);
         } else if let Some(pause) = book.last_pause.filter(|&(_, until)| now < until + JUST_AFTER) {
             open.note_pause(pause);
         }
         book.open.insert(recording.number, open);
         self.news.notify_one();
         recording
+    }
+
+    /// `lookup` asks the store which version of this name a reader means.
+    pub async fn watch_lookup(
+        &self,
+        name: &str,
+        is_patient: bool,
+        lookup: impl Future<Output = Result<ModelRef, Refusal>>,
+    ) -> Result<ModelRef, Refusal> {
+        let (began, outcome) = (unix_seconds(), lookup.await);
+        let attempt = Try { name, began, ended: unix_seconds(), is_patient };
+        match &outcome {
+            Ok(model) => self.book.lock().lookups.handle_answer(&attempt, model),
+            Err(Refusal { kind: RefusalKind::Unavailable, message }) => {
+                self.book.lock().lookups.handle_outage(&attempt, message);
+            }
+            Err(_) => {}
+        }
+        outcome
     }
 
     pub fn beat(&self) {
@@ -227,7 +261,7 @@ impl Recorder {
             let largest_bytes = self.largest_leased(&book, least_bytes);
             open.iter_mut().for_each(|it| it.course.is_companion = is_companion(&it.course, largest_bytes));
         }
-        [book.ended.clone(), open].concat()
+        [book.ended.clone(), book.lookups.records(), open].concat()
     }
 
     /// Those that could not make a companion of `beside_bytes` are not looked at.

@@ -234,6 +234,7 @@ impl Loader {
                 let advice = "mend that in storage, or publish again and load the new version";
                 return self.refusal(RefusalKind::BadSource, model, format_args!("{cause}; {advice}"));
             }
+            RelayError::Denied(_) => RefusalKind::Denied,
             RelayError::Cache(_) => RefusalKind::Failed,
         };
         self.refusal(kind, model, error)

@@ -15,16 +15,23 @@ const LONGEST_WAIT_MEMORY: Duration = Duration::from_secs(300);
 pub struct LoadMetrics {
     pub outcomes: Family<[(&'static str, &'static str); 1], Counter>,
     pub wait_seconds: Histogram,
+    pub since: Instant,
     /// With when it ended. The histogram's buckets cannot tell 85 s from 160.
     longest_wait: Mutex<Option<(Duration, Instant)>>,
 }
 
 impl Default for LoadMetrics {
     fn default() -> Self {
-        // From 10 ms for a warm load to 22 minutes.
+        // `increase` sees nothing in a counter's first sample.
+        let outcomes = Family::default();
+        for outcome in ["served", "refused", "withdrawn"] {
+            drop(outcomes.get_or_create(&[("outcome", outcome)]));
+        }
         Self {
-            outcomes: Family::default(),
+            outcomes,
+            // From 10 ms for a warm load to 22 minutes.
             wait_seconds: Histogram::new(exponential_buckets(0.01, 2.0, 18)),
+            since: Instant::now(),
             longest_wait: Mutex::default(),
         }
     }

@@ -86,6 +86,8 @@ fn expose(now: &Readings) -> String {
         longest,
     );
 
+    let uptime = [(Vec::new(), own.since.elapsed().as_secs())];
+    scrape.gauge("uptime_seconds", "How long the counters have been counting", uptime);
     let connected = [(Vec::new(), now.registry_connected.into())];
     scrape.gauge("registry_connected", "Whether the view of the fleet is kept up to date", connected);
     let failing = [(Vec::new(), now.storage_failing.into())];
@@ -126,13 +128,17 @@ fn expose(now: &Readings) -> String {
         ),
         ("rotten_chunks", "Cached chunks that failed their checksum", cache.rotten_chunks),
         ("disk_errors", "Failed reads and writes in the disk tier", cache.disk_errors),
+        ("disk_full", "Copies for which the file system of the disk tier had no room", cache.disk_full),
     ] {
         scrape.counter(name, help, [(Vec::new(), value)]);
     }
     let mut relay = BTreeMap::<_, Vec<_>>::new();
     // A whole load can pass between two scrapes, and `increase` sees nothing in a counter's first sample.
     let received = [Supplier::Domain, Supplier::Fleet, Supplier::Storage].map(Count::ReceivedBytes);
-    let from_zero = received.into_iter().chain([Count::WireReceivedBytes]).map(|count| (count, 0));
+    let from_zero = received
+        .into_iter()
+        .chain([Count::WireReceivedBytes, Count::RefusedHandshakes])
+        .map(|count| (count, 0));
     let mut counts = BTreeMap::from_iter(from_zero);
     counts.extend(now.relay.iter().copied());
     for (count, value) in counts {

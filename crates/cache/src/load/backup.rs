@@ -151,7 +151,10 @@ impl Backups {
             }
             tracing::warn!(version = digest.short(), %error, "not kept on disk");
             let mut ledger = backups.ledger.lock();
-            ledger.counters.disk_errors += 1;
+            match error.kind() {
+                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ledger.counters.disk_full += 1,
+                _ => ledger.counters.disk_errors += 1,
+            }
             set_backup(&mut ledger, digest, FAILED);
         };
         set_backup(ledger, digest, if thread.spawn(work).is_ok() { Backup::Running } else { FAILED });

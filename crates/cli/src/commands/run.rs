@@ -27,7 +27,7 @@ use self::{
     compile_cache::CompileCaches,
     held::{Held, Release},
     readiness::Readiness,
-    words::{Labelled, substitute},
+    words::{Labelled, is_json_that_would_break, substitute},
 };
 use super::{AnyVersionOnNode, note_choice};
 use crate::{output, progress::Meter, signals, units};
@@ -93,6 +93,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (client, began) = (args.version.socket.client().checking_itself(), Instant::now());
     output::drop_notes_after(FOR_A_NOTE);
     let time_left = || args.timeout.map(|timeout| timeout.saturating_sub(began.elapsed()));
+    if let Some(word) = args.command.iter().find(|word| is_json_that_would_break(word)) {
+        let cause = format!(
+            "the model's directory would replace the {{}} in {word:?}; write {{{{}}}} for an empty object"
+        );
+        return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
+    }
     let versions = [vec![Labelled { label: String::new(), model: args.version.model }], args.with].concat();
     if let Some(at) =
         (1..versions.len()).find(|&at| versions[..at].iter().any(|it| it.label == versions[at].label))

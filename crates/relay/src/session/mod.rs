@@ -474,13 +474,22 @@ impl Session {
                 self.fail_unknown_names(&RelayError::UnknownVersion(why));
             }
             Action::Fail(Failure::BadManifest(why)) => {
-                self.handle_input(Input::Fail(RelayError::BadManifest(why)))
+                self.handle_input(Input::Fail(self.denial_or(RelayError::BadManifest, why)))
             }
             Action::Fail(Failure::BadSource(chunk, why)) => {
-                self.waiters.fail_for(chunk, &RelayError::BadSource(why));
+                self.waiters.fail_for(chunk, &self.denial_or(RelayError::BadSource, why));
                 self.restock();
             }
             Action::Note(note) => shared.counters.note(version, note),
+        }
+    }
+
+    /// The chain treats all that storage refuses alike, but a denial says nothing against the data.
+    fn denial_or(&self, bad_data: fn(String) -> RelayError, why: String) -> RelayError {
+        if self.shared.troubles.is_denied(self.status.version) {
+            RelayError::Denied(why)
+        } else {
+            bad_data(why)
         }
     }
 

@@ -19,11 +19,11 @@ groups:
         annotations:
           summary: A server on {{ $labels.instance }} waits for {{ $labels.model }} in vain; `chainload status` says why.
 
-      # Some counters appear only at their first event, which increase() would miss. `unless` catches that.
+      # increase() misses what happens before a new agent's first scrape, so the count of a young one is taken whole.
       - alert: ChainloadLoadsRefused
         expr: |
           increase(chainload_loads_total{outcome="refused"}[15m]) > 0
-          or chainload_loads_total{outcome="refused"} unless chainload_loads_total offset 15m
+          or chainload_loads_total{outcome="refused"} > 0 and ignoring (outcome) chainload_uptime_seconds < 900
         labels: { severity: warning }
         annotations:
           summary: Loads fail on {{ $labels.instance }}; its log has the cause.
@@ -54,7 +54,7 @@ groups:
       - alert: ChainloadPeersRefused
         expr: |
           increase(chainload_refused_handshakes_total[15m]) > 0
-          or chainload_refused_handshakes_total unless chainload_refused_handshakes_total offset 15m
+          or chainload_refused_handshakes_total > 0 and chainload_uptime_seconds < 900
         labels: { severity: warning }
         annotations:
           summary: The agent on {{ $labels.instance }} has peers with another secret, authority or protocol.
@@ -64,6 +64,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The memory or the disk of {{ $labels.instance }} loses data.
+
+      - alert: ChainloadDiskFull
+        expr: increase(chainload_disk_full_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The file system of the disk tier on {{ $labels.instance }} is full; make room there, or lower --disk-size.
 
       - alert: ChainloadUpgradeUnfinished
         expr: count(count by (version) (chainload_agent_info)) > 1

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use chainload_client::history::Course;
+use chainload_client::history::{Course, UNKNOWN_VERSION};
 
 use super::{cause::percentiles, restart::Restart};
 use crate::{commands::status::some_of, output::table, units::size};
@@ -65,7 +65,9 @@ fn versions(restart: &Restart) -> String {
         let (whole, mut ready) = (times(|it| it.last_byte_at), times(|it| it.engine_ready_at));
         let awaited = loads.iter().filter(|it| it.awaits_engine()).count();
         ready.extend((awaited > 0).then(|| format!(", but {awaited} not yet")));
-        format!("{}\t{}\t{}\t{}\t{whole}\t{ready}", model.short(), size(bytes), loads.len(), size(stored))
+        let version =
+            if model.digest == UNKNOWN_VERSION { format!("{}@?", model.name) } else { model.short() };
+        format!("{version}\t{}\t{}\t{}\t{whole}\t{ready}", size(bytes), loads.len(), size(stored))
     });
     let header = "VERSION\tSIZE\tLOADS\tFROM STORAGE\tLAST BYTE (s: median / 99% / worst)\tENGINE READY";
     cut(header, rows.collect(), MOST_OTHER_ROWS)

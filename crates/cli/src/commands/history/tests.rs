@@ -21,7 +21,7 @@ fn load(model: usize, ago: f64, seconds: f64) -> LoadRecord {
         last_seen_at: seconds,
         ..Course::default()
     };
-    let model = format!("model-{model}@{}", format!("{model:02}").repeat(32)).parse().unwrap();
+    let model = format!("model-{model}@{}", format!("{model:02}").repeat(31) + "ff").parse().unwrap();
     LoadRecord { model, asked_unix_seconds: NOW - ago, course }
 }
 

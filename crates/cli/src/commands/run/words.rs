@@ -54,6 +54,16 @@ pub fn substitute(word: &OsStr, directories: &[(&str, &Path)]) -> OsString {
     result
 }
 
+/// Whether the word is a JSON object with members that a directory in place of `{}` would break, as `{"a":{}}` is.
+pub fn is_json_that_would_break(word: &OsStr) -> bool {
+    // It may be a flag's value.
+    let word =
+        OsStr::from_bytes(&word.as_bytes()[word.as_bytes().iter().take_while(|&&it| it != b'{').count()..]);
+    let members = |word: &OsStr| serde_json::from_slice::<serde_json::Map<_, _>>(word.as_bytes());
+    members(word).is_ok_and(|it| !it.is_empty())
+        && members(&substitute(word, &[("", Path::new("/"))])).is_err()
+}
+
 #[test]
 fn only_known_labels_are_replaced() {
     let directories = [("", Path::new("/{draft}")), ("draft", Path::new("/d"))];
