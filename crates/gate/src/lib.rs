@@ -10,12 +10,14 @@
 
 mod agent;
 mod bind;
+mod ending;
 mod mount;
 mod order;
 mod service;
 
 pub use agent::{Gate, Hold};
 pub use bind::Bind;
+pub use ending::Stopped;
 pub use mount::{NAME, serve_if_started_as_a_gate};
 pub use order::{ALIVE, MODEL, Place, Plan, PlannedFile};
 pub use service::serve;

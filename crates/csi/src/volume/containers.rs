@@ -9,13 +9,10 @@ use std::{
     thread,
 };
 
-use chainload_gate::Bind;
+use chainload_gate::{Bind, Stopped};
 use chainload_paths::gate::{Device, was_given, works_in};
 use nix::sched::{CloneFlags, setns, unshare};
-use rustix::{
-    fs::{AtFlags, StatxFlags, statx},
-    process::{Signal, pidfd_send_signal},
-};
+use rustix::fs::{AtFlags, StatxFlags, statx};
 
 use super::{
     mounts::{Mount, Mounts},
@@ -45,21 +42,18 @@ impl Containers<'_> {
     }
 
     pub fn kill_those_in(&self, gate: Device) {
-        self.kill_if(|process, _| was_given(&process.path("."), gate) || works_in(&process.path("."), gate));
+        self.kill_if(|process, _| was_given(process, gate) || works_in(process, gate));
     }
 
     pub fn kill_those_in_the_gate(&self) {
         self.kill_if(|process, mounts| {
-            mounts.lead_into_a_gate() || mounts.gates().any(|gate| works_in(&process.path("."), gate))
+            mounts.lead_into_a_gate() || mounts.gates().any(|gate| works_in(process, gate))
         });
     }
 
-    /// All are stopped first, or one could see its child die, and exit with 0.
-    fn kill_if(&self, must_end: impl Fn(&Process, &Mounts) -> bool) {
-        for signal in [Signal::STOP, Signal::KILL] {
-            let found = self.processes().filter(|(process, mounts)| must_end(process, mounts));
-            found.for_each(|(process, _)| _ = pidfd_send_signal(&process.0, signal));
-        }
+    fn kill_if(&self, must_end: impl Fn(&Path, &Mounts) -> bool) {
+        _ = Stopped::default()
+            .add_all(|process| self.mounts_of(process).is_some_and(|it| must_end(process, &it)));
     }
 
     /// Puts the version's real folder over the gate in each, so that they outlive the gate.
@@ -78,21 +72,25 @@ impl Containers<'_> {
         fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(move |entry| {
             entry.file_name().to_str()?.parse::<u32>().ok()?;
             let process = Process(File::open(entry.path()).ok()?);
-            self.pod.owns_cgroup(&process.read("cgroup")?).then_some(())?;
-            (process.read("comm")?.trim_end().as_bytes() != GUARDS_NAME.to_bytes()).then_some(())?;
-            let mounts = Mounts::parse(&process.read("mountinfo")?, self.folder);
-            mounts.have_the_version().then_some((process, mounts))
+            self.mounts_of(&process.path(".")).map(|mounts| (process, mounts))
         })
     }
+
+    /// `None` unless the process with this folder in `/proc` is in one of the containers.
+    fn mounts_of(&self, process: &Path) -> Option<Mounts> {
+        let read = |name| Some(String::from_utf8_lossy(&fs::read(process.join(name)).ok()?).into_owned());
+        (self.pod.owns_cgroup(&read("cgroup")?) && !is_a_guard(process)).then_some(())?;
+        Some(Mounts::parse(&read("mountinfo")?, self.folder)).filter(Mounts::have_the_version)
+    }
+}
+
+pub fn is_a_guard(process: &Path) -> bool {
+    fs::read(process.join("comm")).is_ok_and(|it| it.trim_ascii_end() == GUARDS_NAME.to_bytes())
 }
 
 impl Process {
     fn path(&self, name: &str) -> PathBuf {
         format!("/proc/self/fd/{}/{name}", self.0.as_raw_fd()).into()
-    }
-
-    fn read(&self, name: &str) -> Option<String> {
-        Some(String::from_utf8_lossy(&fs::read(self.path(name)).ok()?).into_owned())
     }
 
     fn cover(&self, mount: &Mount, source: &Path) -> io::Result<()> {

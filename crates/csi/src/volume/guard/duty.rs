@@ -34,11 +34,12 @@ pub fn serve_if_started_as_a_guard() -> bool {
 }
 
 fn stand_guard((record, gate): &(Record, Option<Device>)) {
-    _ = rustix::thread::set_name(GUARDS_NAME);
     let (containers, target) = (record.containers(), Target(&record.request.target));
     let (Ok(null), Some(Ok(lease))) = (File::open("/dev/null"), record.lease.as_ref().map(File::open)) else {
         return;
     };
+    // This tells the plug-in that the guard is in place.
+    _ = rustix::thread::set_name(GUARDS_NAME);
     let has_sub_paths =
         || record.request.pods_folder().is_some_and(|it| target.has_sub_paths(it, record.folder()));
     let (mut gate, mut died, mut has_failed, mut is_dismissed) = (*gate, None::<Instant>, false, false);

@@ -19,9 +19,10 @@ use std::{
     path::{Path, PathBuf},
     process::{Command, Stdio},
     thread,
+    time::Duration,
 };
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use chainload_gate::{ALIVE, NAME};
 use chainload_paths::gate::{GATES, device_of_folder};
 pub use duty::serve_if_started_as_a_guard;
@@ -31,7 +32,7 @@ use rustix::{
 };
 
 use super::{
-    containers::GUARDS_NAME,
+    containers::{GUARDS_NAME, is_a_guard},
     record::{Record, unless_absent},
     watch::{has_no_writer, sign_of_life},
 };
@@ -86,6 +87,11 @@ impl Guard {
             .spawn()
             .context("cannot start the volume's guard")?;
         _ = fs::write(format!("/proc/{}/oom_score_adj", guard.id()), "-1000");
+        // Until it has its name, an earlier guard would take it for a container.
+        while !is_a_guard(format!("/proc/{}", guard.id()).as_ref()) {
+            ensure!(guard.try_wait()?.is_none(), "the volume's guard ended at once");
+            thread::sleep(Duration::from_millis(1));
+        }
         let moved = cgroups::move_into_pod(guard.id(), &record.request.pod, &self.cgroups);
         if moved.is_err() {
             _ = guard.kill().and_then(|()| guard.wait());

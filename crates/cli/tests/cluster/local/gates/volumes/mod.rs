@@ -153,6 +153,19 @@ fn no_call_fails_in_a_container_whose_gate_and_plugin_are_both_killed() -> Resul
 }
 
 #[test]
+fn no_process_of_a_container_that_keeps_forking_outlives_another_to_answer_for_it() -> Result<()> {
+    let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
+    node.publish(&node.rig.model)?;
+    let (mut job, gate) = (node.container("private")?, node.rig.gate()?);
+    (node.plugin, node.rig.agent) = (None, None);
+    job.ask("for n in $(seq 150); do cat $M/late.bin | wc -c & sleep 0.002; done & echo")?;
+    kill(&gate)?;
+    let heard = job.hear();
+    assert!(heard.is_err(), "it found {heard:?} bytes");
+    await_death(job)
+}
+
+#[test]
 fn a_guard_that_is_killed_is_replaced() -> Result<()> {
     let Some(node) = Kubelet::new(&[])? else { return Ok(()) };
     assert_no_job_goes_on(node, |node| {

@@ -1,0 +1,123 @@
+//! Ends processes so that none of them can act on another's death.
+//!
+//! In `ls | wc -l`, a `wc` that outlives `ls` by a moment prints 0. So nobody is killed until all have been stopped, and
+//! a listing that began after that has found no more.
+
+use std::{
+    cmp::Reverse,
+    fs::{self, File},
+    io,
+    os::fd::AsRawFd,
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
+};
+
+use rustix::process::{Signal, pidfd_send_signal};
+
+/// Stopping takes milliseconds, unless a `vfork` waits for its stopped child, or an outsider keeps adding processes.
+const PATIENCE: Duration = Duration::from_secs(5);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(2);
+
+/// Processes that will run no more of their own code. Dropping this kills them.
+#[derive(Default)]
+pub struct Stopped(Vec<Process>);
+
+struct Process {
+    pid: i32,
+    born: u64,
+    /// Its folder in `/proc`, which never comes to mean another process.
+    folder: File,
+}
+
+impl Stopped {
+    /// Stops each other process whose folder in `/proc` passes the test.
+    pub fn add_all(&mut self, must_end: impl Fn(&Path) -> bool) -> io::Result<()> {
+        let began = Instant::now();
+        loop {
+            let is_last = began.elapsed() > PATIENCE;
+            let may_grow = self.0.iter().any(Process::may_be_forking);
+            if !self.add_new(&must_end)? && !may_grow || is_last {
+                return Ok(());
+            }
+            thread::sleep(BETWEEN_LOOKS);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns whether there were any.
+    fn add_new(&mut self, must_end: impl Fn(&Path) -> bool) -> io::Result<bool> {
+        let (count, us) = (self.0.len(), number_of(&fs::read_link("/proc/self")?));
+        for entry in fs::read_dir("/proc")?.flatten() {
+            let Some(pid) = number_of(&entry.path()).filter(|&it| Some(it) != us) else { continue };
+            let Ok(folder) = File::open(entry.path()) else { continue };
+            let mut process = Process { pid, born: 0, folder };
+            if !must_end(&process.path()) {
+                continue;
+            }
+            process.born = stat_field(&process.path(), 22).and_then(|it| it.parse().ok()).unwrap_or(0);
+            let is_new = self.0.iter().all(|it| (it.pid, it.born) != (pid, process.born));
+            if is_new && pidfd_send_signal(&process.folder, Signal::STOP).is_ok() {
+                // Otherwise `/proc` is another namespace's, and its numbers mean nothing in our calls.
+                if us == Some(std::process::id() as i32) {
+                    process.stop_each_thread();
+                }
+                self.0.push(process);
+            }
+        }
+        Ok(self.0.len() > count)
+    }
+}
+
+impl Drop for Stopped {
+    /// Children go first, since the kernel wakes a stopped process group that has lost its parent.
+    fn drop(&mut self) {
+        self.0.sort_by_key(|it| Reverse((it.born, it.pid)));
+        self.0.iter().for_each(|it| _ = pidfd_send_signal(&it.folder, Signal::KILL));
+    }
+}
+
+impl Process {
+    fn path(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.folder.as_raw_fd()).into()
+    }
+
+    fn threads(&self) -> impl Iterator<Item = PathBuf> {
+        fs::read_dir(self.path().join("task")).into_iter().flatten().flatten().map(|it| it.path())
+    }
+
+    /// One thread takes a process's signal and stops the others, but not while it waits in a gate.
+    #[expect(unsafe_code, reason = "no library that we use wraps `tgkill`")]
+    fn stop_each_thread(&self) {
+        for thread in self.threads().filter_map(|it| number_of(&it)) {
+            // SAFETY: the call takes only numbers.
+            unsafe { libc::syscall(libc::SYS_tgkill, self.pid, thread, libc::SIGSTOP) };
+        }
+    }
+
+    /// A fork that had begun before the signal still makes its child.
+    fn may_be_forking(&self) -> bool {
+        self.threads().any(|thread| match stat_field(&thread, 3).as_deref() {
+            Some("R") => true,
+            Some("D") => {
+                let call = fs::read_to_string(thread.join("syscall")).unwrap_or_default();
+                let number = call.split(' ').next().and_then(|it| it.parse().ok());
+                call.starts_with("running") || matches!(number, Some(libc::SYS_clone | libc::SYS_clone3))
+            }
+            _ => false,
+        })
+    }
+}
+
+fn number_of(folder: &Path) -> Option<i32> {
+    folder.file_name()?.to_str()?.parse().ok()
+}
+
+/// By its number in proc(5). The second is a name, which may hold anything.
+fn stat_field(folder: &Path, number: usize) -> Option<String> {
+    let text = fs::read(folder.join("stat")).ok()?;
+    String::from_utf8_lossy(&text).rsplit_once(") ")?.1.split(' ').nth(number - 3).map(str::to_owned)
+}
