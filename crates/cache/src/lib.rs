@@ -65,7 +65,7 @@ pub use capacity::Capacity;
 pub use chainload_model::Tier;
 pub use disk::apart;
 pub use leases::untie::is_leased;
-pub use leases::{Daemons, Offer, Tie, drop_mark, is_lease, mark_descendants};
+pub use leases::{Family, Offer, Signs, Tie, drop_marks, drop_own_mark, is_lease};
 pub use ledger::ranking::Prefetch;
 pub use load::fill::{Fill, SealError};
 pub use load::slot::{CommitError, Slot, SlotError};

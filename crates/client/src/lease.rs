@@ -1,37 +1,24 @@
 use std::{
     fs::File,
-    io,
     ops::Range,
-    os::{
-        fd::{AsFd, BorrowedFd},
-        unix::fs::{FileExt, MetadataExt},
-    },
+    os::fd::{AsFd, BorrowedFd},
     path::{Path, PathBuf},
-    sync::{
-        Mutex, PoisonError,
-        mpsc::{self, RecvTimeoutError},
-    },
-    thread,
+    sync::{Mutex, PoisonError, mpsc},
     time::Duration,
 };
 
-use nix::sys::signal::SigSet;
-
 use crate::{
-    Client, Error, Mapped, ModelRef, Selection,
+    Check, CheckOrder, Client, Error, Mapped, ModelRef, Selection,
     early::gate::{Sight, is_late},
+    guard,
     last_look::LastLook,
     protocol::Offer,
     ranges::Ranges,
+    why_spoilt,
 };
 
-/// How often a lease is checked, by whoever ends its reader. A check is one `fstat`.
+/// How often a lease is checked, by whoever ends its reader. A check is a few system calls.
 pub const BETWEEN_CHECKS: Duration = Duration::from_millis(100);
-/// `EX_DATAERR`, as `chainload run` gives.
-const SPOILT_CODE: i32 = 65;
-const MOST_CAUSE_BYTES: usize = 4096;
-/// A log that has stalled must not keep a reader alive.
-const FOR_THE_LOG: Duration = Duration::from_millis(250);
 
 /// Keeps a version in memory until it is dropped, or the process ends.
 ///
@@ -39,6 +26,7 @@ const FOR_THE_LOG: Duration = Duration::from_millis(250);
 ///
 /// If the version's files prove spoilt meanwhile, the process says why on standard error, and exits with 65.
 /// Dropping it takes [a last look](Self::look_last) for that. If its gate is lost, it exits with 1.
+/// It also exits if it waits in the gate for a load that has failed.
 /// A program that would rather [check](Self::check) for that itself uses [`Client::checking_itself`](crate::Client::checking_itself).
 #[derive(Debug)]
 pub struct Lease {
@@ -84,23 +72,27 @@ impl Lease {
 
     /// Has a thread end the process if [`Self::check`] ever fails.
     pub(crate) fn guarded(mut self) -> Result<Self, Error> {
-        let ((guarded, dropped), path) = (mpsc::channel(), self.path.clone());
-        let gate = if let Sight::Gated(watch) = &self.sight { Some(watch.clone()) } else { None };
         // Opened afresh, so that the thread has no share in the lock.
-        let started = File::open(&self.lock_path).and_then(|file| {
-            thread::Builder::new().name("lease-guard".into()).spawn(move || {
-                _ = SigSet::all().thread_block();
-                while dropped.recv_timeout(BETWEEN_CHECKS) == Err(RecvTimeoutError::Timeout) {
-                    end_if_told(&file, &path);
-                    if gate.as_ref().is_some_and(|gate| gate.is_lost()) {
-                        end(&Error::GateLost { path });
-                    }
-                }
-            })
-        });
-        started.map_err(|source| Error::Lease { path: self.lock_path.clone(), source })?;
-        self.guarded = Some(guarded);
+        let started =
+            File::open(&self.lock_path).and_then(|it| guard::start(self.as_check(), it, &self.last_look));
+        self.guarded = Some(started.map_err(|source| Error::Lease { path: self.lock_path.clone(), source })?);
         Ok(self)
+    }
+
+    fn as_check(&self) -> Check {
+        let gate = if let Sight::Gated(watch) = &self.sight { Some(watch.clone()) } else { None };
+        Check { path: self.path.clone(), gate }
+    }
+
+    /// Lets a process that inherits the descriptor make [`Self::check`] too.
+    pub fn check_order(&self) -> CheckOrder {
+        let Check { path, gate } = self.as_check();
+        CheckOrder {
+            lease: self.lock_path.clone(),
+            is_spread: self.is_spread,
+            path,
+            gate: gate.and_then(|it| it.place()),
+        }
     }
 
     /// Whether the agent had heard that `chainload gc` has retired the version.
@@ -134,13 +126,9 @@ impl Lease {
     /// Fails with [`Error::Spoilt`], and from then on, once the agent has found a file changed, rotten or gone under
     /// this lease. What was read from it may be wrong, so load it again. This never blocks, and needs no agent.
     /// It fails with [`Error::GateLost`] once the version's gate has died while it was needed.
+    /// A path that was deleted, or leads elsewhere, counts as spoilt while it is so.
     pub fn check(&self) -> Result<(), Error> {
-        let path = self.path.clone();
-        match (why_spoilt(&self.lock), &self.sight) {
-            (Some(cause), _) => Err(Error::Spoilt { path, cause }),
-            (None, Sight::Gated(watch)) if watch.is_lost() => Err(Error::GateLost { path }),
-            (None, _) => Ok(()),
-        }
+        self.as_check().make_for_us(&self.lock)
     }
 
     /// [`Self::check`] for a reader that has done, which also finds a write that the agent has yet to notice. If a file
@@ -163,29 +151,10 @@ impl Lease {
 impl Drop for Lease {
     fn drop(&mut self) {
         if self.guarded.take().is_some() {
-            self.await_verdict().unwrap_or_else(|error| end(&error));
-            end_if_told(&self.lock, &self.path);
+            self.await_verdict().unwrap_or_else(|error| guard::end(&error));
+            guard::end_unless_sound(&self.as_check(), &self.lock);
         }
     }
-}
-
-/// A tier that is deleted whole changes no byte, and leaves nothing to take for the model.
-fn end_if_told(lease: &File, path: &Path) {
-    if let Some(cause) = why_spoilt(lease)
-        && lease.metadata().is_ok_and(|found| found.len() > 0)
-    {
-        end(&Error::Spoilt { path: path.into(), cause });
-    }
-}
-
-/// Waits for no lock and no exit handler, since other threads go on serving meanwhile.
-#[expect(unsafe_code, reason = "the standard library cannot exit without running handlers")]
-fn end(error: &Error) -> ! {
-    let line = format!("error: {error}\n");
-    _ = chainload_watchdog::within(FOR_THE_LOG, move || rustix::io::write(io::stderr(), line.as_bytes()));
-    let code = if let Error::Spoilt { .. } = error { SPOILT_CODE } else { 1 };
-    // SAFETY: it takes only a number, and runs none of the program's code.
-    unsafe { nix::libc::_exit(code) }
 }
 
 /// Whoever inherits this descriptor shares the lease.
@@ -193,18 +162,4 @@ impl AsFd for Lease {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.lock.as_fd()
     }
-}
-
-/// [`Lease::check`], for a process that has only inherited the descriptor. A lease's file is empty until the agent
-/// writes the cause there, and the agent never deletes one that is locked.
-pub fn why_spoilt(lease: &File) -> Option<String> {
-    let found = lease.metadata().ok()?;
-    if found.len() == 0 {
-        return (found.nlink() == 0).then(|| "its folder in the tier was deleted".into());
-    }
-    let mut cause = [0; MOST_CAUSE_BYTES];
-    _ = lease.read_at(&mut cause, 0);
-    // A full tier has no room for the words.
-    let cause = String::from_utf8_lossy(&cause).trim_end_matches('\0').to_owned();
-    Some(if cause.is_empty() { "see the agent's log".into() } else { cause })
 }

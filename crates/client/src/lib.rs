@@ -11,12 +11,14 @@
 //! ```
 
 mod cached;
+mod check;
 mod client;
 pub mod command;
 mod connection;
 pub mod doctor;
 mod early;
 mod error;
+mod guard;
 mod hashing;
 pub mod history;
 pub mod labels;
@@ -33,10 +35,11 @@ mod tensors;
 
 pub use cached::{CachedVersion, Holder};
 pub use chainload_model::{AnyRef, Attributes, FileEntry, ModelRef, Selection, ShortRef, Tier};
+pub use check::{Check, CheckOrder, why_spoilt};
 pub use client::{CancelOnDrop, Client, LoadOptions};
 pub use early::{ARRIVING_VARIABLE, Arriving, Files};
 pub use error::Error;
-pub use lease::{BETWEEN_CHECKS, Lease, why_spoilt};
+pub use lease::{BETWEEN_CHECKS, Lease};
 pub use progress::{Progress, Stage};
 pub use ranges::Mapped;
 pub use refusal::{Refusal, RefusalKind};

@@ -9,11 +9,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_model::{FileEntry, Selection};
+use chainload_model::{Digest, FileEntry, Selection};
 use safetensors::{Dtype, SafeTensors, tensor::Metadata};
 
 use crate::{
-    Client, Error, Lease, LoadOptions, Mapped, ModelRef,
+    Client, Error, Lease, LoadOptions, Mapped, ModelRef, Refusal, RefusalKind,
     client::unexpected,
     protocol::{Reply, Request},
 };
@@ -40,6 +40,8 @@ pub struct TensorPlace {
     pub shape: Vec<usize>,
     pub file: String,
     pub bytes: Range<u64>,
+    /// The version that it was listed from. With `None`, the caller vouches for the place.
+    pub version: Option<Digest>,
 }
 
 impl Tensor {
@@ -56,7 +58,7 @@ impl Tensor {
         let read = || {
             let file = Mapped::all_of(&File::open(path)?)?;
             let (header_bytes, header) = SafeTensors::read_metadata(&file).map_err(invalid)?;
-            let mut places = TensorPlace::all_in("", header_bytes, &header);
+            let mut places = TensorPlace::all_in(None, "", header_bytes, &header);
             places.sort_by_key(|place| place.bytes.start);
             let bytes = |it: &TensorPlace| file.slice(it.bytes.start as usize..it.bytes.end as usize);
             Ok(places.iter().map(|it| Self::at(it, bytes(it).expect("the header fits the file"))).collect())
@@ -84,18 +86,27 @@ impl TensorPlace {
         part.ranges.entry(self.file.clone()).or_default().push((self.bytes.start, self.bytes.end));
     }
 
-    fn all_in(file: &str, header_bytes: usize, header: &Metadata) -> Vec<Self> {
+    fn all_in(version: Option<Digest>, file: &str, header_bytes: usize, header: &Metadata) -> Vec<Self> {
         let at = |offset: usize| (LENGTH_BYTES + header_bytes as u64).saturating_add(offset as u64);
         Vec::from_iter(header.tensors().into_iter().map(|(name, info)| {
             let bytes = at(info.data_offsets.0)..at(info.data_offsets.1);
-            Self { name, dtype: info.dtype, shape: info.shape.clone(), file: file.into(), bytes }
+            Self { name, dtype: info.dtype, shape: info.shape.clone(), file: file.into(), bytes, version }
         }))
     }
 }
 
 impl Lease {
-    /// Fails unless the lease has all of its bytes.
+    /// Fails unless the lease has all of its bytes, and the place is this version's.
     pub fn tensor(&self, place: &TensorPlace) -> Result<Tensor, Error> {
+        // Even with the same names and shapes, a longer header shifts every tensor.
+        let model = &self.last_look.model;
+        if place.version.is_some_and(|it| it != model.digest) {
+            let cause = format!(
+                "this place of {:?} is from another version; list the tensors of {model}",
+                place.name
+            );
+            return Err(Refusal::new(RefusalKind::BadRequest, cause).into());
+        }
         self.read(&place.file, place.bytes.clone()).map(|bytes| Tensor::at(place, bytes))
     }
 }
@@ -115,9 +126,7 @@ impl Client {
         let began = Instant::now();
         let left = || timeout.map(|it| it.saturating_sub(began.elapsed()));
         let (mut headers, mut lacking) = (BTreeMap::new(), Vec::new());
-        for FileEntry { path, .. } in
-            self.files(model, left())?.into_iter().filter(|it| it.path.ends_with(".safetensors"))
-        {
+        for FileEntry { path, .. } in self.files(model, left())?.into_iter().filter(|it| is_shard(&it.path)) {
             match self.ask_retrying(
                 &Request::Describe { model: model.clone(), file: path.clone() },
                 left(),
@@ -137,7 +146,7 @@ impl Client {
         for (path, header) in headers {
             let parsed = serde_json::from_slice(&header)
                 .map_err(|cause| Error::File { path: (&path).into(), source: invalid(cause) });
-            places.extend(TensorPlace::all_in(&path, header.len(), &parsed?));
+            places.extend(TensorPlace::all_in(Some(model.digest), &path, header.len(), &parsed?));
         }
         places.sort_by(|a, b| (&a.file, a.bytes.start).cmp(&(&b.file, b.bytes.start)));
         Ok(places)
@@ -162,6 +171,11 @@ impl Client {
             .map(|(path, range)| lease.read(&path, range).map(|it| (path, it.to_vec())))
             .collect()
     }
+}
+
+/// macOS leaves a file's attributes beside it, under its name with `._` in front.
+pub(crate) fn is_shard(path: &str) -> bool {
+    path.ends_with(".safetensors") && !format!("/{path}").contains("/._")
 }
 
 fn invalid(cause: impl std::error::Error + Send + Sync + 'static) -> io::Error {

@@ -42,6 +42,21 @@ pub fn without_name(path: &Path) -> PathBuf {
     }
 }
 
+/// Whether a reader's path no longer leads to a copy of its version. Nothing can protect its two links from root.
+/// It reads only those, so it asks no gate. A reader that has dropped its privileges may be unable to tell.
+pub fn leads_astray(path: &Path) -> bool {
+    let stable = without_name(path);
+    let Some(name) = stable.file_name().filter(|_| is_a_root(stable.parent())) else { return false };
+    let fails = |link: &Path, is_right: &dyn Fn(&Path) -> bool| match fs::read_link(link) {
+        Ok(target) => !is_right(&target),
+        Err(error) => {
+            matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidInput | ErrorKind::NotADirectory)
+        }
+    };
+    path != stable && fails(path, &|target| target == Path::new("../..").join(name))
+        || fails(&stable, &|target| target.parent().and_then(Path::file_stem) == Some(name))
+}
+
 fn is_a_root(folder: Option<&Path>) -> bool {
     folder.and_then(Path::file_name).is_some_and(|name| name.as_encoded_bytes().starts_with(b"chainload-"))
 }

@@ -3,55 +3,34 @@
 //! Anybody can copy a mark. So it counts only on a process that has the reader's user and groups, or that may enter
 //! the tier, and so could take a lease of its own.
 
-use std::{
-    fs::{self, File},
-    io,
-    os::unix::fs::MetadataExt,
-    path::Path,
-};
+use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
-use rustix::process::{Signal, pidfd_send_signal};
+use serde::{Deserialize, Serialize};
 
 use super::{
-    mark::{self, Mark, field, number_of, owner_in, status_of, unless_gone},
+    mark::{Mark, field, number_of, owner_in, status_of, unless_gone},
     process::start_time,
 };
 
 /// The processes that bear one mark, numbered as `/proc` numbers them.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Daemons {
-    mark: Mark,
+    pub mark: Mark,
     door: Door,
 }
 
 /// The group and the mode of a tier's root.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Door {
     group: u32,
     mode: u32,
 }
 
 impl Daemons {
-    /// Those with this process's mark, if it has one. `lease` is the path of its lease's file.
-    pub fn like_us(lease: &Path) -> Option<Self> {
-        Some(Self::of(Mark::on(our_pid()?)?, lease.parent()?))
-    }
-
     /// `folder` is the replica's.
-    pub(super) fn of(mark: Mark, folder: &Path) -> Self {
+    pub fn of(mark: Mark, folder: &Path) -> Self {
         let root = folder.parent().and_then(|root| fs::metadata(root).ok());
         Self { mark, door: root.map(|it| Door { group: it.gid(), mode: it.mode() }).unwrap_or_default() }
-    }
-
-    /// Looks at every process but this one.
-    pub fn list(self) -> io::Result<Vec<u32>> {
-        let (us, mut found) = (our_pid(), Vec::new());
-        mark::each_marked(|pid, number| {
-            if number == self.mark.number && Some(pid) != us && self.may_include(pid) {
-                found.push(pid);
-            }
-        })?;
-        Ok(found)
     }
 
     pub fn may_include(self, pid: u32) -> bool {
@@ -63,28 +42,13 @@ impl Daemons {
         unless_gone(look()).unwrap_or(true)
     }
 
-    pub fn signal(self, signal: Signal) {
-        for pid in self.list().unwrap_or_default() {
-            // An open folder stays with its process, so a pid that has been reused meanwhile is left alone.
-            if let Ok(folder) = File::open(format!("/proc/{pid}"))
-                && number_of(pid).is_ok_and(|it| it == Some(self.mark.number))
-            {
-                _ = pidfd_send_signal(folder, signal);
-            }
-        }
-    }
-
     /// By real groups only: anybody can stop a `sudo` while it is root.
-    fn counts(self, status: &str) -> bool {
+    pub fn counts(self, status: &str) -> bool {
         let Door { group, mode } = self.door;
         let mut groups = field(status, "Gid:").take(1).chain(field(status, "Groups:"));
         let may_enter = mode & 0o001 != 0 || mode & 0o010 != 0 && groups.any(|it| it.parse() == Ok(group));
         may_enter || owner_in(status) == self.mark.owner
     }
-}
-
-fn our_pid() -> Option<u32> {
-    fs::read_link("/proc/self").ok()?.to_str()?.parse().ok()
 }
 
 #[cfg(test)]

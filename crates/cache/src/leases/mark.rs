@@ -1,7 +1,10 @@
 //! Finds the daemons that a reader has left, which may have neither its descriptors nor its environment.
 //!
 //! `run` puts a random number in the soft limit on file locks. Linux ignores that limit, hands it down through fork
-//! and exec, and shows it to all. `run`'s keeper holds the lease while there are [daemons](super::daemons) with it.
+//! and exec, and shows it to all. `run`'s keeper holds the lease while there are [processes](super::family) with it.
+//!
+//! The command has the number in the limit on resident memory too, which is as idle. There, `run` and its keeper keep what they
+//! inherited, and so count as an outer `run`'s. It also tells a child that gives up its lease from `su`, which resets both.
 //!
 //! A `run` of 0.2.0 has no keeper, and may still be running or in an engine's image. Its tie has its mark, and the
 //! agent does the searching. What it knows of that is only in memory, and the next agent searches again.
@@ -14,12 +17,15 @@ use std::{
 
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::{Deserialize, Serialize};
 
 use super::process::start_time;
 
 /// A mark is this bit, 40 random ones, and the pid of its maker.
 const SIGN: u64 = 1 << 62;
 const PIDS: u64 = 1 << 22;
+/// In the limit on resident memory, of a process that is no reader's. The Python client's keeper sets it too.
+const NOBODYS: u64 = SIGN;
 /// Of `/proc`, in one search. A daemon forks twice, and each fork may slip past one.
 const LISTINGS: usize = 8;
 /// After the last look at a mark. To forget one whose tie is still there only causes another search.
@@ -30,7 +36,7 @@ static BEARERS: Mutex<BTreeMap<Mark, (Bearer, Instant)>> = Mutex::new(BTreeMap::
 /// Those who need a search while one is under way share the next.
 static SEARCHING: Mutex<()> = Mutex::new(());
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mark {
     pub number: u64,
     /// A hash of the user and the groups. The user alone would not do: anybody can stop a `sudo` while it is root.
@@ -44,23 +50,75 @@ enum Bearer {
     Nobody,
 }
 
-/// Gives this process a mark of its own. A hard limit prevents that.
-pub fn mark_descendants() {
+/// A process's two soft limits. `None` is no limit.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    locks: Option<u64>,
+    memory: Option<u64>,
+}
+
+/// Gives this process a mark of its own, unless a hard limit prevents that.
+pub fn make() -> u64 {
+    if has_given_up() {
+        drop_marks();
+    }
     let number = SIGN + fastrand::u64(..SIGN / PIDS) * PIDS + u64::from(std::process::id());
-    _ = setrlimit(Resource::Locks, Rlimit { current: Some(number), ..getrlimit(Resource::Locks) });
+    set(Resource::Locks, Some(number));
+    number
+}
+
+/// For a command, which has its `run`'s limit on locks already.
+pub fn bear(number: u64) {
+    set(Resource::Rss, Some(number));
+}
+
+pub fn has_given_up() -> bool {
+    Limits::ours().show_giving_up(true)
 }
 
 /// For a process that must not pass for a reader.
-pub fn drop_mark() {
-    let maximum = getrlimit(Resource::Locks).maximum;
-    _ = setrlimit(Resource::Locks, Rlimit { current: maximum, maximum });
+pub fn drop_marks() {
+    set(Resource::Rss, Some(NOBODYS));
+    set(Resource::Locks, None);
+}
+
+/// For a keeper, which an outer `run` takes for one of its own daemons.
+pub fn drop_own_mark() {
+    set(Resource::Locks, Limits::ours().descent().filter(|&it| it != NOBODYS));
+}
+
+fn set(limit: Resource, number: Option<u64>) {
+    let maximum = getrlimit(limit).maximum;
+    _ = setrlimit(limit, Rlimit { current: number.or(maximum), maximum });
+}
+
+impl Limits {
+    pub fn of(pid: u32) -> io::Result<Self> {
+        let limits = fs::read_to_string(format!("/proc/{pid}/limits"))?;
+        let soft = |name| field(&limits, name).next().and_then(|soft| soft.parse().ok());
+        Ok(Self { locks: soft("Max file locks"), memory: soft("Max resident set") })
+    }
+
+    fn ours() -> Self {
+        Self { locks: getrlimit(Resource::Locks).current, memory: getrlimit(Resource::Rss).current }
+    }
+
+    pub fn have(self, number: u64) -> bool {
+        [self.locks, self.memory].contains(&Some(number))
+    }
+
+    /// The mark of the nearest `run` that it descends from.
+    pub fn descent(self) -> Option<u64> {
+        self.memory.filter(is_a_mark)
+    }
+
+    /// By `ulimit -Sx unlimited`. With a change of user, that may only be the new user's setting.
+    pub fn show_giving_up(self, has_same_owner: bool) -> bool {
+        self.memory == Some(NOBODYS) || has_same_owner && self.locks.is_none() && self.descent().is_some()
+    }
 }
 
 impl Mark {
-    pub fn on(pid: u32) -> Option<Self> {
-        Some(Self { number: number_of(pid).ok()??, owner: owner_in(&status_of(pid).ok()?) })
-    }
-
     /// Not one that it has inherited, which its elders and their other children bear too.
     pub fn made_by(pid: u32) -> Option<Self> {
         let (number, status) = (number_of(pid).ok()??, status_of(pid).ok()?);
@@ -121,13 +179,19 @@ pub fn search() -> io::Result<()> {
 
 /// Gives `visit` the pid and the number of each process that has a mark.
 pub fn each_marked(mut visit: impl FnMut(u32, u64)) -> io::Result<()> {
+    each_process(|pid| {
+        unless_gone(number_of(pid)).map(|number| number.into_iter().for_each(|it| visit(pid, it)))
+    })
+}
+
+pub fn each_process(mut visit: impl FnMut(u32) -> io::Result<()>) -> io::Result<()> {
     let mut seen = HashSet::new();
     for _ in 0..LISTINGS {
         let seen_before = seen.len();
         for entry in fs::read_dir("/proc")? {
             let pid = entry?.file_name().to_str().and_then(|name| name.parse().ok());
             let Some(pid) = pid.filter(|&pid| seen.insert(pid)) else { continue };
-            unless_gone(number_of(pid))?.inspect(|&number| visit(pid, number));
+            visit(pid)?;
         }
         if seen.len() == seen_before {
             break;
@@ -138,9 +202,11 @@ pub fn each_marked(mut visit: impl FnMut(u32, u64)) -> io::Result<()> {
 
 /// `None` if its limit is no mark.
 pub fn number_of(pid: u32) -> io::Result<Option<u64>> {
-    let limits = fs::read_to_string(format!("/proc/{pid}/limits"))?;
-    let soft = field(&limits, "Max file locks").next().and_then(|soft| soft.parse::<u64>().ok());
-    Ok(soft.filter(|number| number / SIGN == 1))
+    Ok(Limits::of(pid)?.locks.filter(is_a_mark))
+}
+
+fn is_a_mark(number: &u64) -> bool {
+    number / SIGN == 1
 }
 
 pub fn status_of(pid: u32) -> io::Result<String> {

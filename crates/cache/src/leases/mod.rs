@@ -10,6 +10,7 @@
 
 mod closing;
 mod daemons;
+mod family;
 mod mark;
 mod process;
 pub(crate) mod untie;
@@ -24,9 +25,10 @@ use std::{
 };
 
 use chainload_paths::named_lease;
-pub use daemons::Daemons;
+use daemons::Daemons;
+pub use family::{Family, Signs};
 use mark::Mark;
-pub use mark::{drop_mark, mark_descendants};
+pub use mark::{drop_marks, drop_own_mark};
 use parking_lot::Mutex;
 use process::Process;
 

@@ -110,7 +110,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
     }
     let part = part_of(&versions[0].model, args.only)?;
-    chainload_cache::mark_descendants();
+    let signs = chainload_cache::Signs::make()?;
     let label = versions[0].model.short();
     let mut meter = Meter::new(&label);
     let models = versions.iter().map(|version| {
@@ -175,7 +175,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Err(supervisor::supervise(
         command,
         words.len(),
-        Held { leases, release },
+        Held { leases, signs, release },
         awaited,
         time_left(),
         readiness,

@@ -18,6 +18,7 @@ use rustix::{
     fs::{Mode, OFlags, getxattr},
     io::Errno,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::{Error, Progress, Stage, protocol::Showing};
 
@@ -42,10 +43,15 @@ pub(crate) enum Sight {
 #[derive(Debug)]
 pub(crate) struct Watch {
     sign_of_life: File,
-    mount_point: PathBuf,
+    place: Place,
+    is_lost: OnceLock<bool>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Place {
+    fifo: PathBuf,
     /// The mount's.
     device: (u32, u32),
-    is_lost: OnceLock<bool>,
 }
 
 impl Sight {
@@ -66,9 +72,8 @@ impl Sight {
             }
             (None, None) => return Self::Plain,
         };
-        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
-        let sign_of_life = match rustix::fs::open(fifo, flags, Mode::empty()) {
-            Ok(opened) => File::from(opened),
+        let sign_of_life = match listen_to(fifo) {
+            Ok(opened) => opened,
             Err(cause) => return Self::Barred(format!("cannot watch the gate: {cause}")),
         };
         // The mount itself is asked, since `path` moves on as soon as the version is whole.
@@ -84,7 +89,8 @@ impl Sight {
             _ if is_bypassed && !showing.spread => Self::Plain,
             _ if has_no_writer(&sign_of_life) => Self::Barred("the gate has ended".into()),
             Some((Ok(verdict), Some(device))) if verdict == GATED => {
-                Self::Gated(Arc::new(Watch { sign_of_life, mount_point, device, is_lost: OnceLock::new() }))
+                let place = Place { fifo: fifo.clone(), device };
+                Self::Gated(Arc::new(Watch { sign_of_life, place, is_lost: OnceLock::new() }))
             }
             Some((Ok(cause), _)) if cause != GATED => Self::Barred(cause),
             Some((Err(Errno::NODATA | Errno::NOTSUP | Errno::NOENT), _)) => Self::Ungated(UNSEEN.into()),
@@ -102,18 +108,41 @@ impl Sight {
 }
 
 impl Watch {
+    pub fn resume(place: Place) -> Option<Self> {
+        Some(Self { sign_of_life: listen_to(&place.fifo).ok()?, place, is_lost: OnceLock::new() })
+    }
+
+    /// `None` once it has gone and harmed nobody. Another gate may have its place by now.
+    pub fn place(&self) -> Option<Place> {
+        (self.is_lost.get() != Some(&false)).then(|| self.place.clone())
+    }
+
+    pub fn is_bypassed(&self) -> bool {
+        self.mode() & BYPASSED != 0
+    }
+
+    fn mode(&self) -> u32 {
+        self.sign_of_life.metadata().map_or(0, |it| it.mode())
+    }
+
     /// Once paths lead past the gate, its death matters only to one who has stayed inside it.
-    pub fn is_lost(&self) -> bool {
-        let mode = || self.sign_of_life.metadata().map_or(0, |it| it.mode());
+    pub fn is_lost(&self, readers: impl IntoIterator<Item = PathBuf>) -> bool {
+        let Place { ref fifo, device } = self.place;
+        let is_inside = |process: &Path| works_in(process, device) || was_given(process, device);
         let judge = || {
-            mode() & BYPASSED == 0 || mode() & UNUSED == 0 && is_inside(self.device, Path::new("/proc/self"))
+            !self.is_bypassed()
+                || self.mode() & UNUSED == 0 && readers.into_iter().any(|it| any_from(&it, &is_inside))
         };
         // One that has been unmounted lives on for as long as a file is open.
         let has_gone = self.is_lost.get().is_some()
             || has_no_writer(&self.sign_of_life)
-            || device_of_folder(&self.mount_point) != Some(self.device) && mode() & BYPASSED == 0;
+            || device_of_folder(&mount_point_beside(fifo)) != Some(device) && !self.is_bypassed();
         has_gone && *self.is_lost.get_or_init(judge)
     }
+}
+
+fn listen_to(fifo: &Path) -> Result<File, Errno> {
+    rustix::fs::open(fifo, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).map(File::from)
 }
 
 fn has_no_writer(mut fifo: &File) -> bool {
@@ -185,13 +214,23 @@ fn ask_within<T: Send + 'static>(limit: Duration, call: impl FnOnce() -> T + Sen
     })
 }
 
-/// Whether a process, or one that it has started, has no way past the gate on this device.
-fn is_inside(device: (u32, u32), process: &Path) -> bool {
-    let entries = |name| fs::read_dir(process.join(name)).into_iter().flatten().flatten().map(|it| it.path());
-    let children = |thread: PathBuf| fs::read_to_string(thread.join("children")).unwrap_or_default();
-    works_in(process, device)
-        || was_given(process, device)
-        || String::from_iter(entries("task").map(children))
+/// Whether a thread of this process, or of one that it has started, waits in a file system such as the gate.
+pub(crate) fn has_a_waiter() -> bool {
+    let is_in_fuse = |place: String| {
+        place == "request_wait_answer" || place.contains("fuse") && !place.contains("fuse_dev")
+    };
+    any_from(Path::new("/proc/self"), &|process| of_threads(process, "wchan").any(is_in_fuse))
+}
+
+/// Whether it holds for a process, or for one that it has started.
+fn any_from(process: &Path, holds: &dyn Fn(&Path) -> bool) -> bool {
+    holds(process)
+        || String::from_iter(of_threads(process, "children"))
             .split_whitespace()
-            .any(|child| is_inside(device, &Path::new("/proc").join(child)))
+            .any(|child| any_from(&Path::new("/proc").join(child), holds))
+}
+
+fn of_threads(process: &Path, file: &str) -> impl Iterator<Item = String> {
+    let threads = fs::read_dir(process.join("task")).into_iter().flatten().flatten();
+    threads.filter_map(move |thread| fs::read_to_string(thread.path().join(file)).ok())
 }

@@ -20,6 +20,7 @@ use crate::{
     Client, Error, Lease, LoadOptions, ModelRef, Progress, Selection, Tensor,
     client::unexpected,
     protocol::{Reply, Request, Until},
+    tensors::is_shard,
 };
 
 /// How `run --early` tells its command what is arriving: a JSON list of [`Arriving`].
@@ -119,7 +120,7 @@ impl Arriving {
         &self,
         timeout: Option<Duration>,
     ) -> Result<impl Iterator<Item = Result<Tensor, Error>>, Error> {
-        let read = |file: String| match file.ends_with(".safetensors") {
+        let read = |file: String| match is_shard(&file) {
             true => Tensor::all_in(&self.path.join(file)),
             false => Ok(Vec::new()),
         };

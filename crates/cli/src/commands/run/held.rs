@@ -1,7 +1,7 @@
 //! The leases that `run` holds for its command, and whether their files are still the versions'.
 
 use std::{
-    io::{self, ErrorKind},
+    io,
     os::{
         linux::net::SocketAddrExt,
         unix::net::{SocketAddr, UnixDatagram},
@@ -9,8 +9,9 @@ use std::{
     path::Path,
 };
 
+use chainload_cache::Signs;
 use chainload_client::{Error, Lease};
-use chainload_paths::{unguessable, without_name};
+use chainload_paths::unguessable;
 use rustix::{fs::statfs, io::Errno};
 
 /// So that a flood holds up no signal.
@@ -18,6 +19,8 @@ const MESSAGES_PER_LOOK: usize = 1024;
 
 pub struct Held {
     pub leases: Vec<Lease>,
+    /// By which a keeper knows whom it holds them for.
+    pub signs: Signs,
     /// While there is one, the first lease is ours alone, and the command may end it.
     pub release: Option<Release>,
 }
@@ -31,15 +34,7 @@ impl Held {
 
     /// Never blocks.
     pub fn check(&self) -> Result<(), Error> {
-        self.leases.iter().try_for_each(Lease::check)?;
-        // The path is a link to a link, which nothing can protect from root.
-        let is_gone = |path: &Path| {
-            path.symlink_metadata().map_or_else(|it| it.kind() == ErrorKind::NotFound, |it| !it.is_symlink())
-        };
-        let gone = self.leases.iter().map(Lease::path).find(|it| is_gone(it) || is_gone(&without_name(it)));
-        gone.map_or(Ok(()), |path| {
-            Err(Error::Spoilt { path: path.into(), cause: "it was deleted, or replaced".into() })
-        })
+        self.leases.iter().try_for_each(Lease::check)
     }
 
     /// Due before a success is reported.

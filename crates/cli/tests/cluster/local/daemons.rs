@@ -7,6 +7,12 @@ use super::*;
 const LOADERS: u32 = 61_031;
 /// Reads what the test writes to `run`, and ends when that is closed.
 const DAEMON: &str = "setsid -f env -i /bin/bash -c 'exec 100<&-; echo $$; read _'";
+const AS_SU_DOES: &str = "ulimit -Sx unlimited -Sm unlimited";
+
+/// In the background, once `run` has exited.
+fn later(script: &str) -> String {
+    format!("exec 100<&-; {{ while [ -e /proc/$PPID/exe ]; do sleep 0.1; done; {script}; }} <&0 &")
+}
 
 /// With the daemon's pid, once the command has ended.
 fn leave_a_daemon(
@@ -80,13 +86,49 @@ fn a_daemon_that_has_lost_the_mark_keeps_the_lease() -> Result<()> {
         format!("exec 100<&-; {BINARY} run {draft} -- {DAEMON}"),
         format!("ulimit -x 1024; {DAEMON}"),
         format!("ulimit -Sx unlimited; setpriv --reuid={STRANGER} {DAEMON}"),
+        format!("{AS_SU_DOES}; {DAEMON}"),
+        // These lose their signs, and their parents, only once `run` has gone.
+        later(&format!("ulimit -x 1024; {DAEMON}")),
+        later(&format!("env -u _CHAINLOAD_READERS {BINARY} run {draft} -- {DAEMON}")),
+        later(&format!("{AS_SU_DOES}; {}", DAEMON.replace("env -i", ""))),
     ] {
         let daemon = leave_a_daemon(&host, &model, &script)?;
         std::thread::sleep(15 * chainload_client::BETWEEN_CHECKS);
-        let answer = evict();
-        chainload_abilities::known_bug("C2", "no lease", || assert_eq!(answer["kind"], "in_use", "no lease"));
+        assert_eq!(evict()["kind"], "in_use", "{script}");
         drop(daemon);
+        wait_until("the lease ends", || evict()["event"] == "done")?;
     }
+    Ok(())
+}
+
+#[test]
+fn so_does_a_server_with_no_sign_whose_run_is_killed() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    // Its parent has the signs, and outlives the command.
+    let script =
+        format!("exec 100<&-; ( ({AS_SU_DOES}; exec env -i /bin/sh -c 'echo $PPID; read _'); true ); true");
+    let mut run = Background::start(&mut host.command(&["run", &model, "--", "bash", "-c", &script]))?;
+    let (input, parent) = (run.0.stdin.take(), run.lines().next().unwrap().parse()?);
+    drop(run);
+    // The answer waits until the keeper has decided to stay.
+    assert_eq!(host.connect()?.ask("evict", &model)?["kind"], "in_use");
+    std::thread::sleep(15 * chainload_client::BETWEEN_CHECKS);
+    kill_process(Pid::from_raw(parent).unwrap(), Signal::KILL)?;
+    std::thread::sleep(15 * chainload_client::BETWEEN_CHECKS);
+    assert!(is_leased(&host, &model)?);
+    drop(input);
+    wait_until("the lease ends", || !is_leased(&host, &model).unwrap())
+}
+
+#[test]
+fn a_child_that_has_given_up_the_lease_does_not_regain_it_by_another_run() -> Result<()> {
+    let host = Host::new()?;
+    let (model, next, _agent) = (host.publish("a", &[10])?, host.publish("b", &[11])?, host.agent(&[])?);
+    let script = format!("exec 100<&-; ulimit -Sx unlimited; {BINARY} run {next} -- {DAEMON}");
+    let _daemon = leave_a_daemon(&host, &model, &script)?;
+    assert_eq!(host.connect()?.ask("evict", &model)?["event"], "done");
+    assert_eq!(host.connect()?.ask("evict", &next)?["kind"], "in_use");
     Ok(())
 }
 

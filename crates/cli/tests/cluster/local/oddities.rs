@@ -130,8 +130,21 @@ fn a_place_from_another_version_gives_no_shifted_tensor() -> anyhow::Result<()> 
     let (_agent, client) = (host.agent(&[])?, chainload_client::Client::new(host.path("home/socket")));
     let places = client.tensors(&first, None)?;
     let lease = client.load(&second, &chainload_client::LoadOptions::default(), |_| {})?;
-    chainload_abilities::known_bug("C26b", "the tensor is shifted", || {
-        assert!(!lease.tensor(&places[0]).is_ok_and(|it| it.bytes() != b"0123"), "the tensor is shifted");
-    });
+    assert!(lease.tensor(&places[0]).is_err(), "the tensor is shifted");
+    assert_eq!(lease.tensor(&client.tensors(&second, None)?[0])?.bytes(), b"0123");
+    Ok(())
+}
+
+#[test]
+fn a_file_that_macos_left_hides_no_tensor() -> anyhow::Result<()> {
+    let (host, header) = (Host::new()?, br#"{"w":{"dtype":"U8","shape":[4],"data_offsets":[0,4]}}"#);
+    let file = [&(header.len() as u64).to_le_bytes()[..], header, b"0123"].concat();
+    std::fs::write(host.folder("store/m", 0o755)?.join("model.safetensors"), file)?;
+    let model = host.publish_as("m", &[("._model.safetensors", 4096)])?.parse()?;
+    let (_agent, client) =
+        (host.agent(&["--gate=off"])?, chainload_client::Client::new(host.path("home/socket")));
+    assert_eq!(client.tensors(&model, None)?.len(), 1);
+    let version = client.load_early(&model, &Default::default(), |_| {})?;
+    assert_eq!(version.tensors(None)?.collect::<Result<Vec<_>, _>>()?.len(), 1);
     Ok(())
 }

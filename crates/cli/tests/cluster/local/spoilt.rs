@@ -339,6 +339,29 @@ fn a_reader_whose_path_is_pointed_elsewhere_fails() -> Result<()> {
     let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
     let script = format!("cp -a {{}}/ {0} && chmod u+w {0} && ln -sfT {0} {{}}", host.path("copy").display());
     let code = host.command(&["run", &model, "--", "sh", "-c", &script]).output()?.status.code();
-    chainload_abilities::known_bug("C6a", "Some(0)", || assert_eq!(code, Some(65)));
+    assert_eq!(code, Some(65));
+    Ok(())
+}
+
+#[test]
+fn a_daemon_and_a_rust_reader_notice_that_too() -> Result<()> {
+    for harm in
+        ["ln -sfT $PWD/store/a $0", "ln -sfT $PWD/store/a ${0%/*/*/*}/${0##*/}", "rm $0; mkdir $0", "rm $0"]
+    {
+        let host = Host::new()?;
+        let (model, agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+        let mut reader = host.program(None, "/proc/self/exe");
+        reader.args(["--nocapture", "a_rust_reader_is_ended_unless_it_checks_for_itself"]);
+        let mut reader = Background::start(reader.env("CHAINLOAD_TEST_READS", &model))?;
+        assert!(reader.lines().any(|line| line.ends_with("loaded")));
+        let daemon = "setsid -f bash -c 'trap \"echo ended; exit\" TERM; echo $0; for _ in {1..600}; do sleep 0.1; done' $0";
+        let mut run = Background::start(&mut host.run(&model, daemon))?;
+        let mut lines = run.lines();
+        assert_eq!(run.exit_code()?, 0);
+        drop(agent);
+        as_root(&host, harm, Path::new(&lines.next().unwrap()))?;
+        assert_eq!(Vec::from_iter(lines), ["ended"], "{harm}");
+        assert_eq!(reader.exit_code()?, 65, "{harm}");
+    }
     Ok(())
 }

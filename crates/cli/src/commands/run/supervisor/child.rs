@@ -11,6 +11,7 @@ use std::{
     time::Instant,
 };
 
+use chainload_cache::Family;
 use nix::{
     libc,
     sys::{
@@ -29,6 +30,7 @@ use rustix::{
 };
 
 use super::{
+    Held,
     helper::Helper,
     inherited, keeper,
     witness::{Sent, Target, Witness},
@@ -46,6 +48,8 @@ pub struct Child {
     signals: SignalFd,
     witness: Witness,
     keeper: Option<Helper>,
+    /// `None` without `/proc`.
+    family: Option<Family>,
     /// The copies that the command and the helpers inherit.
     leases: Vec<(PathBuf, File)>,
     /// SIGTSTP has come, and no SIGCONT since.
@@ -57,7 +61,7 @@ pub struct Child {
 
 impl Child {
     /// For the main thread. The command is killed if we are, so it never runs on with nobody watching its model.
-    pub fn spawn(command: &mut Command) -> io::Result<Self> {
+    pub fn spawn(command: &mut Command, held: &Held) -> io::Result<Self> {
         let mut taken = SigSet::all();
         JOB_CONTROL.into_iter().for_each(|signal| taken.remove(signal));
         let signals = SignalFd::with_flags(&taken, SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK)?;
@@ -65,7 +69,10 @@ impl Child {
         let callers_mask = taken.thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
         // SAFETY: no handler is installed. If our caller ignores SIGCHLD, the command's status would be lost.
         let callers_choice = unsafe { signal::signal(signal::SIGCHLD, SigHandler::SigDfl) }?;
-        let (parent, witness, keeper) = (getpid(), Witness::start(), keeper::start().ok());
+        let (family, mark) =
+            (Family::begin(&held.signs, held.leases[0].file()).ok(), held.signs.give_to(command));
+        let (parent, witness, keeper) =
+            (getpid(), Witness::start(), keeper::start(family.as_ref(), held).ok());
         let lines = witness.line().into_iter().chain(keeper.as_ref().map(|keeper| &keeper.line));
         let lines = lines.map(|line| line.try_clone()).collect::<io::Result<Vec<_>>>()?;
         let prepare = move || {
@@ -73,6 +80,7 @@ impl Child {
             if getppid() != Some(parent) {
                 return Err(io::ErrorKind::Interrupted.into());
             }
+            mark();
             // What the witness has had so far came before the command was there to get it.
             lines.iter().for_each(|line| _ = line.exchange(process::id(), |_, _| {}));
             // SAFETY: what survives an exec is the default or to ignore, and never a handler.
@@ -91,6 +99,7 @@ impl Child {
             signals,
             witness,
             keeper,
+            family,
             leases: inherited::close_all_but_leases(),
             is_told_to_suspend: false,
             is_stopped: false,
@@ -166,16 +175,18 @@ impl Child {
     }
 
     /// Ends the helpers, and leaves the leases with a keeper if anything that the command started still runs.
-    pub fn leave(self) {
+    pub fn leave(self, held: &Held) {
         drop((self.witness, self.keeper));
-        self.leases.first().inspect(|(path, _)| keeper::leave_if_needed(path));
+        if let Some(family) = self.family.filter(|_| !self.leases.is_empty()) {
+            keeper::leave_if_needed(family, held);
+        }
     }
 
     /// Ends this process as the command ended. But it is no success if what it left had to be stopped.
-    pub fn exit_alike(self, has_stopped_others: bool) -> ! {
+    pub fn exit_alike(self, held: &Held, has_stopped_others: bool) -> ! {
         let status = self.status.expect("the command has ended");
         let instead = self.told_to_end.filter(|_| has_stopped_others && self.has_succeeded());
-        self.leave();
+        self.leave(held);
         let Some(number) = status.terminating_signal().or(instead) else {
             process::exit(status.exit_status().unwrap_or(1))
         };

@@ -45,7 +45,7 @@ pub fn supervise(
     readiness: Option<Readiness>,
 ) -> anyhow::Error {
     let descendants = Descendants::from_now_on();
-    let mut child = match Child::spawn(&mut command) {
+    let mut child = match Child::spawn(&mut command, &held) {
         Ok(child) => child,
         Err(source) => return CannotStart { program: command.get_program().into(), source }.into(),
     };
@@ -88,7 +88,7 @@ pub fn supervise(
             let report = || output::can_note_within(FOR_THE_LOG).then(|| exit::report(&error));
             let reported = report();
             stop(&mut child, &descendants);
-            child.leave();
+            child.leave(&held);
             process::exit(reported.or_else(report).unwrap_or_else(|| exit::code(&error)).into());
         }
         if child.has_ended() {
@@ -100,7 +100,7 @@ pub fn supervise(
                 if has_left_others {
                     stop(&mut child, &descendants);
                 }
-                child.exit_alike(has_left_others);
+                child.exit_alike(&held, has_left_others);
             }
         }
         child.wait(Instant::now() + BETWEEN_CHECKS);

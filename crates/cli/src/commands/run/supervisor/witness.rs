@@ -113,7 +113,7 @@ impl Witness {
 
 pub fn serve(line: Line) -> io::Result<()> {
     drop(inherited::close_all_but_leases());
-    chainload_cache::drop_mark();
+    chainload_cache::drop_marks();
     let signals = SignalFd::with_flags(&SigSet::all(), SfdFlags::SFD_NONBLOCK)?;
     loop {
         let mut sources = [PollFd::new(&line, PollFlags::IN), PollFd::new(&signals, PollFlags::IN)];

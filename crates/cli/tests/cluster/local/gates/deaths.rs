@@ -268,10 +268,7 @@ fn a_daemon_in_a_dead_gate_is_ended_while_there_is_no_agent() -> Result<()> {
     assert_eq!(shell.end()?, 0);
     rig.agent = None;
     kill(&gate)?;
-    thread::sleep(20 * chainload_client::BETWEEN_CHECKS);
-    let lives = fs::read_link(format!("/proc/{daemon}/exe")).is_ok();
-    chainload_abilities::known_bug("C8", "it lives on", || assert!(!lives, "it lives on"));
-    signal(daemon.parse()?, Signal::KILL)
+    wait_until("it is ended", || fs::read_link(format!("/proc/{daemon}/exe")).is_err())
 }
 
 #[test]

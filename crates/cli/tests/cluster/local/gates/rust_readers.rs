@@ -1,6 +1,6 @@
 //! A Rust reader whose model goes wrong is told, or ended.
 
-use chainload_client::{BETWEEN_CHECKS, Client, Error, Lease, LoadOptions, RefusalKind};
+use chainload_client::{Client, Error, Lease, LoadOptions, RefusalKind};
 
 use super::*;
 
@@ -78,8 +78,6 @@ fn a_reader_that_waits_in_the_gate_does_not_outlive_a_failed_load() -> Result<()
     let Some(rig) = Rig::new(&[])? else { return Ok(()) };
     let (lease, mut reader) = (early_lease(&rig)?, start_reader(&rig, "reads by path")?);
     fail_the_load(&rig, lease)?;
-    thread::sleep(20 * BETWEEN_CHECKS);
-    let has_ended = reader.run.0.try_wait()?.is_some();
-    chainload_abilities::known_bug("C22a", "it waits on", || assert!(has_ended, "it waits on"));
+    assert_eq!(reader.run.exit_code()?, 65);
     Ok(())
 }

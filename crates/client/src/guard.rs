@@ -1,0 +1,88 @@
+//! Ends a process whose lease fails its [check](crate::check), or that waits in the gate for a load that has failed.
+
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::MetadataExt,
+    sync::mpsc::{self, RecvTimeoutError},
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use nix::sys::signal::SigSet;
+
+use crate::{
+    BETWEEN_CHECKS, Check, Client, Error, RefusalKind, early::gate::has_a_waiter, last_look::LastLook,
+};
+
+/// `EX_DATAERR`, as `chainload run` gives.
+const BAD_DATA_CODE: i32 = 65;
+/// A log that has stalled must not keep a reader alive.
+const FOR_THE_LOG: Duration = Duration::from_millis(250);
+/// For whoever deletes a whole tier to get from the path to the lease's file.
+const FOR_A_DELETION: Duration = Duration::from_secs(2);
+/// The gate answers all but a late file's `open` in microseconds.
+const STUCK_CHECKS: u32 = 10;
+
+/// Starts a thread, which lasts until the result is dropped. `lease` must have no share in the lock.
+pub(crate) fn start(check: Check, lease: File, load: &LastLook) -> io::Result<mpsc::Sender<()>> {
+    let (guarded, dropped) = mpsc::channel();
+    let ((client, wanted), model, part) =
+        (Client::new(&load.socket).cancellable(), load.model.clone(), load.part.clone());
+    // A program may handle a failure, and begin another attempt. So one counts only if we asked while it was stuck.
+    let ask = move || match client.await_whole(&model, part, |_| {}) {
+        Err(error @ Error::Refused(_)) if has_a_waiter() => end(&error),
+        _ => {}
+    };
+    thread::Builder::new().name("lease-guard".into()).spawn(move || {
+        _ = SigSet::all().thread_block();
+        let (_wanted, mut stuck_checks, mut asker) = (wanted, 0, None);
+        while dropped.recv_timeout(BETWEEN_CHECKS) == Err(RecvTimeoutError::Timeout) {
+            end_unless_sound(&check, &lease);
+            let may_ask = asker.as_ref().is_none_or(JoinHandle::is_finished);
+            let is_stuck =
+                may_ask && check.gate.as_ref().is_some_and(|it| !it.is_bypassed()) && has_a_waiter();
+            stuck_checks = if is_stuck { stuck_checks + 1 } else { 0 };
+            if stuck_checks == STUCK_CHECKS {
+                (stuck_checks, asker) = (0, thread::Builder::new().spawn(ask.clone()).ok());
+            }
+        }
+    })?;
+    Ok(guarded)
+}
+
+/// A tier that is deleted whole changes no byte, and leaves nothing to take for the model. Nor does an eviction, which may
+/// follow the lease's end while this looks.
+pub(crate) fn end_unless_sound(check: &Check, lease: &File) {
+    let Err(error) = check.make_for_us(lease) else { return };
+    let is_untold = || lease.metadata().is_ok_and(|it| it.len() == 0);
+    let is_deleted = || lease.metadata().is_ok_and(|it| it.nlink() == 0);
+    if matches!(error, Error::Spoilt { .. }) && is_untold() {
+        let is_absent = |link: &std::path::Path| link.symlink_metadata().is_err();
+        if !is_deleted() && (is_absent(&check.path) || is_absent(&chainload_paths::without_name(&check.path)))
+        {
+            thread::sleep(FOR_A_DELETION);
+        }
+        if is_deleted() {
+            if check.gate.as_ref().is_some_and(|gate| gate.is_lost(["/proc/self".into()])) {
+                end(&Error::GateLost { path: check.path.clone() });
+            }
+            return;
+        }
+    }
+    end(&error)
+}
+
+/// Waits for no lock and no exit handler, since other threads go on serving meanwhile.
+#[expect(unsafe_code, reason = "the standard library cannot exit without running handlers")]
+pub(crate) fn end(error: &Error) -> ! {
+    let line = format!("error: {error}\n");
+    _ = chainload_watchdog::within(FOR_THE_LOG, move || rustix::io::write(io::stderr(), line.as_bytes()));
+    let code = match error {
+        Error::Spoilt { .. } => BAD_DATA_CODE,
+        Error::Refused(refusal) if refusal.kind == RefusalKind::BadSource => BAD_DATA_CODE,
+        _ => 1,
+    };
+    // SAFETY: it takes only a number, and runs none of the program's code.
+    unsafe { nix::libc::_exit(code) }
+}
