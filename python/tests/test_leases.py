@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from conftest import known_bug, make_mutable, require, wait_until
+from conftest import BINARY, Agent, make_mutable, require, wait_until
 
 import chainload
 
@@ -96,8 +96,7 @@ def test_so_is_a_reader_that_is_process_1(node):
     # It has adopted its keeper, so the wait ends when that has done all that it can.
     reader = start(node, "print(model.path); os.wait(); print('alive')", container)
     spoil(reader.stdout.readline().strip() or pytest.fail(reader.stderr.read()))
-    with known_bug("C21", "it lives on"):
-        assert reader.stdout.read() == "", "it lives on"
+    assert reader.stdout.read() == "", "it lives on"
 
 
 def test_so_is_a_worker_that_ends_with_its_model_open(node):
@@ -121,8 +120,7 @@ print(worker.exitcode)
     node[1].kill()
     spoil(folder)
     reader.stdin.close()
-    with known_bug("C24", "it succeeded"):
-        assert int(reader.stdout.readline()) != 0, "it succeeded"
+    assert int(reader.stdout.readline()) != 0, "it succeeded"
 
 
 def test_so_is_a_server_that_it_has_started(node):
@@ -132,8 +130,67 @@ def test_so_is_a_server_that_it_has_started(node):
     # This ends when the launcher and its keeper have.
     assert "spoilt while in use" in reader.stderr.read()
     reader.stdin.close()
-    with known_bug("C25", "it lives on"):
-        assert reader.stdout.read() == "", "it lives on"
+    assert reader.stdout.read() == "", "it lives on"
+
+
+@pytest.mark.parametrize(
+    "launch",
+    [
+        "subprocess.Popen(server, env={}, start_new_session=True)",
+        "subprocess.run(['setsid', '-f', *server]); os._exit(0)",
+        "os.wait() if os.fork() else os._exit(subprocess.run(['setsid', '-f', *server]).returncode)",
+    ],
+)
+@pytest.mark.parametrize("is_spoilt", [False, True])
+def test_a_server_that_outlives_its_launcher_keeps_the_lease_and_is_watched(
+    node: tuple[str, Agent], launch: str, is_spoilt: bool
+) -> None:
+    ref, agent = node
+    server = "['/bin/sh', '-c', 'echo $0; read _', model.path]"
+    reader = start(node, f"import subprocess; server = {server}; {launch}")
+    folder = reader.stdout.readline().strip()
+    assert reader.wait() == 0
+    assert agent.command("evict", ref).returncode == IN_USE
+    if is_spoilt:
+        spoil(folder)
+    else:
+        reader.stdin.close()
+    assert reader.stdout.read() == ""
+    wait_until(lambda: agent.command("evict", ref).returncode == 0)
+
+
+def test_closing_ends_the_lease_whatever_the_reader_has_started(node: tuple[str, Agent]) -> None:
+    reader = start(node, "import subprocess; subprocess.Popen(['cat']); model.close()")
+    with reader.stdin:
+        assert reader.wait() == 0
+        assert node[1].command("evict", node[0]).returncode == 0
+
+
+@pytest.mark.parametrize("ending", ["pass", "signal.pause()"])
+@pytest.mark.parametrize("harm", ["os.symlink('/', path)", "os.mkdir(path)", "pass"])
+def test_a_reader_whose_path_is_replaced_never_succeeds(
+    node: tuple[str, Agent], harm: str, ending: str
+) -> None:
+    reader = start(node, f"path = model.path; os.remove(path); {harm}; {ending}")
+    assert reader.wait(60) in (65, -signal.SIGTERM)
+    assert "its path was deleted, or replaced" in reader.stderr.read()
+
+
+@pytest.mark.parametrize(("data", "code"), [(b"weights", 0), (b"WEIGHTS", 65)])
+def test_with_no_agent_the_bytes_decide_and_not_the_times(
+    node: tuple[str, Agent], data: bytes, code: int
+) -> None:
+    reader = start(
+        node, f"chainload._last_look.find_binary = lambda: {BINARY!r}; print(model.path); sys.stdin.read()"
+    )
+    file = Path(reader.stdout.readline().strip(), "w")
+    node[1].kill()
+    time = file.stat().st_mtime if code else 1
+    spoil(file.parent)
+    file.write_bytes(data)
+    os.utime(file, (time, time))
+    reader.stdin.close()
+    assert reader.wait(60) == code
 
 
 def test_a_reader_may_check_for_itself_instead(node):

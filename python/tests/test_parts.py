@@ -13,7 +13,7 @@ from unittest.mock import Mock
 
 import numpy
 import pytest
-from conftest import Agent, Cluster, known_bug, wait_until
+from conftest import Agent, Cluster, wait_until
 from safetensors.numpy import save
 
 import chainload
@@ -217,8 +217,7 @@ def test_a_write_to_one_tensor_does_not_reach_the_next(node: Agent, monkeypatch:
     monkeypatch.setattr("chainload._model.as_tensor", lambda place, memory, framework: memory.cast("d"))
     with node.open(tensors=["scale"]) as part:
         part.tensor("scale")[0] *= 2
-        with known_bug("C26a", "it has the earlier write"):
-            assert part.tensor("scale")[0] == 1.5, "it has the earlier write"
+        assert part.tensor("scale")[0] == 1.5, "it has the earlier write"
 
 
 def test_more_ranges_than_the_kernel_maps_are_refused(node: Agent, monkeypatch: pytest.MonkeyPatch) -> None:

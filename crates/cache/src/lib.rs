@@ -80,6 +80,5 @@ pub use tiers::early::Arrivals;
 pub use tiers::extent::Extent;
 pub use tiers::gate::Gated;
 pub use tiers::open::{Config, OpenError, PinFiles, TierConfig};
-pub use tiers::record::manifest_beside;
 pub use tiers::root::Readers;
 pub use tiers::stable_path::View;

@@ -31,6 +31,7 @@ fn main() -> ExitCode {
     static_names::use_no_modules();
     if commands::run::supervisor::helper::serve_if_started_as_one()
         || chainload_gate::serve_if_started_as_a_gate(chainload_cache::is_leased)
+        || chainload_client::serve_if_started_as_a_hasher()
         || chainload_csi::serve_if_started_as_a_guard()
     {
         return ExitCode::SUCCESS;

@@ -13,6 +13,7 @@ use crate::{
     connection::Connection,
     doctor::Diagnosis,
     early::gate::Sight,
+    own_leases,
     protocol::{Offer, Reply, Request},
     ranges::{Ranges, shortened},
     status::{FleetStatus, Rollout, Targets},
@@ -33,6 +34,7 @@ pub struct Client {
     deadline: Option<Instant>,
     wanted: Option<Weak<()>>,
     checks_itself: bool,
+    is_for_others: bool,
 }
 
 /// Dropping it cancels its client's loads, within a quarter of a second.
@@ -70,7 +72,13 @@ pub struct LoadOptions {
 
 impl Client {
     pub fn new(socket: impl Into<PathBuf>) -> Self {
-        Self { socket: socket.into(), deadline: None, wanted: None, checks_itself: false }
+        Self {
+            socket: socket.into(),
+            deadline: None,
+            wanted: None,
+            checks_itself: false,
+            is_for_others: false,
+        }
     }
 
     // Saves a thread, and lets a program outlive one spoilt model of many; there is no gain to measure. Off, since a
@@ -78,6 +86,12 @@ impl Client {
     /// Its leases never end the process. The caller must ask [`Lease::check`] instead, before it trusts what it has read.
     pub fn checking_itself(self) -> Self {
         Self { checks_itself: true, ..self }
+    }
+
+    /// For a process whose leases end regardless of each other, as those of volumes do. A load then queues behind the
+    /// process's leases on parts of the same version. Otherwise one that only those keep out is refused.
+    pub fn for_others(self) -> Self {
+        Self { is_for_others: true, ..self }
     }
 
     /// Stops waiting for answers at this time. A load has a timeout of its own.
@@ -394,7 +408,8 @@ impl Client {
             model: model.clone(),
             tier: options.tier,
             no_wait: Some(options.no_wait),
-            has_lease: options.has_lease,
+            has_lease: options.has_lease
+                || !self.is_for_others && with.is_empty() && own_leases::include_a_part_of(model.digest),
             early: options.early,
             knows_gate: options.early,
             with: Some(with.into()),
@@ -448,15 +463,19 @@ impl Client {
         }
     }
 
-    /// Has the agent look at a version's files now, unless it is absent or silent. Ends early once `is_spoilt`.
-    pub(crate) fn look(&self, model: &ModelRef, is_spoilt: impl Fn() -> bool) -> Result<(), Error> {
+    /// Has the agent look at a version's files now, and returns whether it has. Ends early once `is_spoilt`.
+    pub(crate) fn look(&self, model: &ModelRef, is_spoilt: impl Fn() -> bool) -> Result<bool, Error> {
         /// An agent that is at work reports four times a second.
         const SILENCE: Duration = Duration::from_secs(2);
         let soon = || Some(Instant::now() + SILENCE);
         let mut connection = Connection::open(&self.socket, soon())?;
         connection.send(Request::Look { model: model.clone() })?;
-        while matches!(connection.receive(soon())?, Some(Reply::Progress(_))) && !is_spoilt() {}
-        Ok(())
+        loop {
+            match connection.receive(soon())? {
+                Some(Reply::Progress(_)) if !is_spoilt() => {}
+                last => return Ok(matches!(last, Some(Reply::Done { .. }))),
+            }
+        }
     }
 
     fn ensure_understood(&self, targets: &Targets) -> Result<(), Error> {

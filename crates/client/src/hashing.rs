@@ -1,68 +1,168 @@
 //! A reader's own proof of its files, for when no agent can give one.
 
-use std::{fs::File, num::NonZero, os::unix::fs::FileExt, path::Path, thread};
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind},
+    num::NonZero,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    thread,
+};
 
-use chainload_model::{ChunkId, Manifest, VerifiedChunk};
+use chainload_model::{ChunkId, Digest, Manifest, VerifiedChunk};
+use chainload_paths::record::{MAGIC, RECORD, RECORD_OF_PARTS};
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    Lease,
+    Lease, ModelRef, Selection, Tier,
     early::{
         files::names_in,
-        gate::{has_arrived, target_in_a_gate},
+        gate::{has_arrived, look_at, target_in_a_gate},
     },
     last_look::seems_changed,
 };
 
 /// Each thread holds one chunk, and this is the largest that there is.
 const MOST_BUFFERED_BYTES: usize = Manifest::MAX_CHUNK_BYTES as usize;
+/// Python has no BLAKE3, so its client starts our binary with this variable set.
+const AS_A_HASHER: &str = "_CHAINLOAD_HASHER";
+
+/// The files that a lease gives.
+#[derive(Debug, Deserialize)]
+pub(crate) struct Leased {
+    pub model: ModelRef,
+    pub part: Option<Selection>,
+    pub path: PathBuf,
+    /// The file that is locked, which lies in the version's own tier.
+    pub lease: PathBuf,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(tag = "verdict", rename_all = "snake_case")]
+pub(crate) enum Verdict {
+    Sound,
+    /// As for a reader that has dropped its privileges.
+    Unknown,
+    Wrong {
+        file: String,
+    },
+}
+
+/// If this process was started to hash, reads a [`Leased`], prints its [`Verdict`], and returns true.
+#[doc(hidden)]
+pub fn serve_if_started_as_a_hasher() -> bool {
+    let is_one = std::env::var_os(AS_A_HASHER).is_some();
+    if is_one && let Ok(leased) = serde_json::from_reader::<_, Leased>(io::stdin().lock()) {
+        _ = serde_json::to_writer(io::stdout(), &leased.hash());
+    }
+    is_one
+}
 
 impl Lease {
-    /// The file that is locked, which lies in the version's own tier.
-    pub fn lock_path(&self) -> &Path {
-        &self.lock_path
-    }
-
-    /// Whether the directory holds just the files that it should, with the manifest's bytes. It needs no agent, and
+    /// Whether the directory holds just the files that it should, with the version's bytes. It needs no agent, and
     /// every core until `is_wanted` says no. Files that a gate still holds back are left to the gate.
-    pub fn hashes_to(&self, manifest: &Manifest, is_wanted: &(dyn Fn() -> bool + Sync)) -> bool {
-        let entries = manifest.files();
-        let mut files = match self.last_look.part.as_ref().map(|part| part.resolve(manifest)) {
-            Some(Ok(part)) => part.files().to_vec(),
-            Some(Err(_)) => return false,
-            None => (0..entries.len()).collect(),
-        };
+    pub fn proves_sound(&self, is_wanted: &(dyn Fn() -> bool + Sync)) -> bool {
+        let leased = self.leased();
+        let Some((manifest, files)) = leased.contents() else { return false };
         let mut names = names_in(self.path()).unwrap_or_default();
         names.sort();
-        if !names.iter().eq(files.iter().map(|&file| &entries[file].path)) {
-            return false;
-        }
-        let place = |file: usize| self.path().join(&entries[file].path);
+        // One may have been written while the others were hashed. A gate's times never change.
         let is_gated = target_in_a_gate(self.path()).is_some();
-        files.retain(|&file| !is_gated || has_arrived(&place(file)));
+        let is_untouched = |file: PathBuf| is_gated || file.is_file() && !seems_changed(&file);
+        names.iter().eq(files.iter().map(|&file| &manifest.files()[file].path))
+            && leased.hash_files(&manifest, files, is_wanted) == Verdict::Sound
+            && names.iter().map(|name| self.path().join(name)).all(is_untouched)
+            && self.check().is_ok()
+    }
 
-        let are_sound = &|share: &[ChunkId]| {
+    pub(crate) fn leased(&self) -> Leased {
+        let (model, part) = (self.last_look.model.clone(), self.last_look.part.clone());
+        Leased { model, part, path: self.path().into(), lease: self.lock_path.clone() }
+    }
+}
+
+impl Leased {
+    /// All the files that have arrived, on every core.
+    pub fn hash(&self) -> Verdict {
+        // A gate may have been stopped.
+        let contents = self.contents().filter(|_| look_at(&self.path, false, |it| names_in(it).is_ok()));
+        contents.map_or(Verdict::Unknown, |(manifest, files)| self.hash_files(&manifest, files, &|| true))
+    }
+
+    /// The manifest, from the record of a copy in the lease's tier, and the numbers of the directory's files.
+    fn contents(&self) -> Option<(Manifest, Vec<usize>)> {
+        let prefix = format!("{}.", self.model.digest);
+        let folders = self.lease.ancestors().take(4).flat_map(fs::read_dir).flatten().flatten();
+        let manifest = folders
+            .filter(|it| it.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()))
+            .find_map(|it| {
+                let record =
+                    [RECORD, RECORD_OF_PARTS].iter().find_map(|name| fs::read(it.path().join(name)).ok())?;
+                let (_name, _boot, _tiers, _digest, manifest): (&str, &str, Vec<Tier>, Digest, &[u8]) =
+                    postcard::from_bytes(record.strip_prefix(MAGIC)?).ok()?;
+                Manifest::decode(manifest, self.model.digest).ok()
+            })?;
+        let files = match &self.part {
+            Some(part) => part.resolve(&manifest).ok()?.files().to_vec(),
+            None => (0..manifest.files().len()).collect(),
+        };
+        Some((manifest, files))
+    }
+
+    fn hash_files(
+        &self,
+        manifest: &Manifest,
+        mut files: Vec<usize>,
+        is_wanted: &(dyn Fn() -> bool + Sync),
+    ) -> Verdict {
+        let entries = manifest.files();
+        let place = |file: usize| self.path.join(&entries[file].path);
+        let judge = |file: usize, is_right: io::Result<bool>| match is_right {
+            Ok(true) => Verdict::Sound,
+            Err(error) if error.kind() != ErrorKind::NotFound => Verdict::Unknown,
+            _ => Verdict::Wrong { file: entries[file].path.clone() },
+        };
+        let is_gated = target_in_a_gate(&self.path).is_some();
+        // With no gate, a late file is a link to itself.
+        let is_a_loop =
+            |file: &Path| file.metadata().is_err_and(|it| it.raw_os_error() == Some(nix::libc::ELOOP));
+        files.retain(|&file| if is_gated { has_arrived(&place(file)) } else { !is_a_loop(&place(file)) });
+        let sizes = || {
+            let fits =
+                |file: usize| place(file).metadata().map(|it| it.is_file() && it.len() == entries[file].size);
+            files.iter().map(|&file| judge(file, fits(file))).max().unwrap_or(Verdict::Sound)
+        };
+        // First too, since root may have left a named pipe here.
+        if let wrong @ Verdict::Wrong { .. } = sizes() {
+            return wrong;
+        }
+
+        let hash = &|share: &[ChunkId]| {
             let mut bytes = Vec::new();
-            share.iter().map(|&id| manifest.chunk(id)).all(|chunk| {
+            let mut verdicts = share.iter().map(|&id| manifest.chunk(id)).map(|chunk| {
+                if !is_wanted() {
+                    return Verdict::Unknown;
+                }
                 bytes.resize(chunk.len as usize, 0);
-                let read = |file: File| file.read_exact_at(&mut bytes, chunk.offset);
-                is_wanted()
-                    && File::open(place(chunk.file)).and_then(read).is_ok()
-                    && VerifiedChunk::check(&bytes, chunk.hash).is_ok()
-            })
+                let read =
+                    File::open(place(chunk.file)).and_then(|it| it.read_exact_at(&mut bytes, chunk.offset));
+                judge(chunk.file, read.map(|()| VerifiedChunk::check(&bytes, chunk.hash).is_ok()))
+            });
+            verdicts.find(|it| *it != Verdict::Sound).unwrap_or(Verdict::Sound)
         };
         let chunks = Vec::from_iter(files.iter().flat_map(|&file| manifest.chunks_of_file(file)));
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
         let threads = cores.min(MOST_BUFFERED_BYTES / manifest.chunk_bytes() as usize);
-        let have_right_bytes = thread::scope(|scope| {
-            let begin = |share| thread::Builder::new().spawn_scoped(scope, move || are_sound(share));
+        let worst = thread::scope(|scope| {
+            let begin = |share| {
+                thread::Builder::new().spawn_scoped(scope, move || hash(share)).map_err(|_| hash(share))
+            };
             let shares = Vec::from_iter(chunks.chunks(chunks.len() / threads + 1).map(begin));
-            shares.into_iter().all(|it| it.is_ok_and(|it| it.join().unwrap_or(false)))
+            shares
+                .into_iter()
+                .map(|it| it.map_or_else(|here| here, |it| it.join().unwrap_or(Verdict::Unknown)))
+                .max()
         });
-        // One may have been written while the others were hashed. A gate's times never change.
-        let is_untouched = |&file: &usize| {
-            place(file).metadata().is_ok_and(|it| it.len() == entries[file].size)
-                && (is_gated || !seems_changed(&place(file)))
-        };
-        have_right_bytes && files.iter().all(is_untouched) && self.check().is_ok()
+        worst.unwrap_or(Verdict::Sound).max(sizes())
     }
 }

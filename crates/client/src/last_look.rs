@@ -17,6 +17,7 @@ use crate::{
         files::names_in,
         gate::{look_at, target_in_a_gate},
     },
+    hashing::{Leased, Verdict},
 };
 
 /// For the agent to hash what was written, or to come back from a restart.
@@ -44,11 +45,21 @@ impl LastLook {
         Self { socket, model: model.clone(), part, files }
     }
 
-    /// Has a running agent look at the files. If one is missing, or its time shows a write, an agent must verify the
-    /// version. The verdict goes to the lease's file, as `is_spoilt` tells. This fails only if that one is not had.
-    pub fn take(&self, folder: &Path, is_spoilt: impl Fn() -> bool) -> Result<(), Error> {
-        if !is_spoilt() {
-            _ = Client::new(&self.socket).look(&self.model, &is_spoilt);
+    /// Has a running agent look at the files, and else hashes them. If one is missing or its time shows a write, and it was
+    /// not hashed here, an agent must verify the version. An agent's verdict goes to the lease's file, as `is_spoilt` tells.
+    pub fn take(&self, leased: &Leased, is_spoilt: impl Fn() -> bool) -> Result<(), Error> {
+        let unverified =
+            |path| Err(Error::Spoilt { path, cause: "it has changed, and no agent could verify it".into() });
+        let folder = &leased.path;
+        if !is_spoilt()
+            && !Client::new(&self.socket).look(&self.model, &is_spoilt).unwrap_or(false)
+            && !is_spoilt()
+        {
+            match leased.hash() {
+                Verdict::Sound => return Ok(()),
+                Verdict::Wrong { file } if leased.lease.exists() => return unverified(folder.join(file)),
+                _ => {}
+            }
         }
         // A gate's times never change.
         if is_spoilt() || target_in_a_gate(folder).is_some() || !folder.exists() {
@@ -67,12 +78,7 @@ impl LastLook {
             ..Default::default()
         };
         let again = client.load(&self.model, &options, |_| _ = is_spoilt().then(|| wanted.set(None)));
-        match again.is_ok() || is_spoilt() {
-            true => Ok(()),
-            false => {
-                Err(Error::Spoilt { path, cause: "it has changed, and no agent could verify it".into() })
-            }
-        }
+        if again.is_ok() || is_spoilt() { Ok(()) } else { unverified(path) }
     }
 }
 

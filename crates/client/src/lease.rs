@@ -131,14 +131,15 @@ impl Lease {
         self.as_check().make_for_us(&self.lock)
     }
 
-    /// [`Self::check`] for a reader that has done, which also finds a write that the agent has yet to notice. If a file
-    /// is missing or its time has changed, it waits up to 10 s for the agent to verify the version.
+    /// [`Self::check`] for a reader that has done, which also finds a write that the agent has yet to notice. If none
+    /// answers, it hashes the files itself.
     pub fn look_last(&self) -> Result<(), Error> {
-        self.await_verdict().and_then(|()| self.check())
+        // First too, since the agent mends the path when it is asked.
+        self.check().and_then(|()| self.await_verdict()).and_then(|()| self.check())
     }
 
     fn await_verdict(&self) -> Result<(), Error> {
-        self.last_look.take(&self.path, || why_spoilt(&self.lock).is_some())
+        self.last_look.take(&self.leased(), || why_spoilt(&self.lock).is_some())
     }
 
     /// Whether it lasts as long as this process, even without its descriptor. That must have been asked for,
@@ -151,6 +152,7 @@ impl Lease {
 impl Drop for Lease {
     fn drop(&mut self) {
         if self.guarded.take().is_some() {
+            guard::end_unless_sound(&self.as_check(), &self.lock);
             self.await_verdict().unwrap_or_else(|error| guard::end(&error));
             guard::end_unless_sound(&self.as_check(), &self.lock);
         }

@@ -45,7 +45,7 @@ pub fn serve(config: Config) -> anyhow::Result<()> {
         let volumes = Volumes::resume(
             &records,
             cgroup_dir,
-            agent.clone().checking_itself(),
+            agent.clone().checking_itself().for_others(),
             Events::start(api.clone()),
         );
         let volumes = Arc::new(volumes.with_context(|| format!("cannot use {}", records.display()))?);

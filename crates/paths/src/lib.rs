@@ -7,6 +7,7 @@
 pub mod gate;
 mod handles;
 pub mod named_lease;
+pub mod record;
 mod users;
 
 use std::{

@@ -1,7 +1,8 @@
 """An idle process for each open model, which needs neither the agent nor a thread of the reader's.
 
-It holds the lease until the model is closed or this process ends, whatever this one execs or closes. If the
-model's files prove spoilt, it ends this process and its forks: SIGTERM, and SIGKILL 10 s later.
+It holds the lease until the model is closed or this process ends, with all that it has started since,
+whatever those exec or close. If the model's files prove spoilt, it ends them all: SIGTERM, and SIGKILL
+10 s later.
 """
 
 import atexit
@@ -16,8 +17,9 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from . import _keeper_main
-from ._keeper_main import has_ended, why_spoilt
+from . import _heirs, _keeper_main
+from ._first_process import become_killable
+from ._keeper_main import ASTRAY, CLOSED, EXITING, has_ended, why_spoilt
 from ._last_look import LastLook
 from ._version import Version
 
@@ -28,12 +30,17 @@ PATIENCE_SECONDS = 5
 _open: set["Keeper"] = set()
 _is_doomed = False
 _hears_of_exec = False
+_finalised_worker = 0
 
 
 class Keeper:
     def __init__(self, version: Version, lease: Path, end_if_spoilt: bool) -> None:
         self._ref, self._lease, self._ends_us = version.ref, lease, end_if_spoilt
-        self._last_look = LastLook(version) if end_if_spoilt else None
+        self._last_look = LastLook(version, lease) if end_if_spoilt else None
+        self._path = str(version.path)
+        if end_if_spoilt:
+            become_killable()
+            _look_before_a_worker_exits()
         self._process: _Process | None = None
         self.start()
         self.part_of = (version.ref, version._socket) if version._part else None
@@ -44,7 +51,9 @@ class Keeper:
         if self._process and self._process.reader == os.getpid():
             return
         try:
-            self._process = _Process(self._lease, self._ref if self._ends_us else "")
+            self._process = _Process(
+                self._lease, self._path, *_heirs.from_now_on(), self._ref if self._ends_us else ""
+            )
         except _CannotStart as cause:
             import logging
 
@@ -54,7 +63,7 @@ class Keeper:
     def why_spoilt(self, lease: int) -> str | None:
         """`lease` is a descriptor of the lease's file."""
         global _is_doomed
-        cause = why_spoilt(lease)
+        cause = why_spoilt(lease, self._path)
         _is_doomed |= self._ends_us and cause is not None
         return cause
 
@@ -74,17 +83,23 @@ class Keeper:
     def _look_last(self) -> bool:
         """Returns whether a file has changed with no agent to judge it."""
         global _is_doomed
-        if cause := self._last_look.take(self._is_spoilt) if self._last_look else None:
+        if not self._last_look:
+            return False
+        # The path comes first, since the agent mends it when it is asked.
+        if cause := ASTRAY if self._cause() == ASTRAY else self._last_look.take(self._is_spoilt):
             _is_doomed = True
             with suppress(Exception):
                 print(f"error: {self._ref} was spoilt while in use: {cause}", file=sys.stderr, flush=True)
         return cause is not None
 
     def _is_spoilt(self) -> bool:
-        """If it is, this process can no longer succeed."""
+        return self._cause() is not None
+
+    def _cause(self) -> str | None:
+        """If there is one, this process can no longer succeed."""
         with suppress(FileNotFoundError, PermissionError), open(self._lease, "rb") as lease:
-            return self.why_spoilt(lease.fileno()) is not None
-        return False
+            return self.why_spoilt(lease.fileno())
+        return None
 
 
 class _CannotStart(Exception):
@@ -92,7 +107,7 @@ class _CannotStart(Exception):
 
 
 class _Process:
-    def __init__(self, lease_path: Path, name: str) -> None:
+    def __init__(self, lease_path: Path, *words: object) -> None:
         python, self.reader = _find_python(), os.getpid()
         try:
             ours, theirs = socket.socketpair()
@@ -100,7 +115,7 @@ class _Process:
                 fcntl.flock(lease, fcntl.LOCK_SH | fcntl.LOCK_NB)
                 shared = [state.fileno(), lease.fileno()]
                 subprocess.run(
-                    [python, "-IS", _keeper_main.__file__, *map(str, [self.reader, *shared]), name],
+                    [python, "-IS", _keeper_main.__file__, *map(str, [self.reader, *shared, *words])],
                     stdin=theirs.fileno(),
                     stdout=subprocess.DEVNULL,
                     pass_fds=shared,
@@ -118,7 +133,7 @@ class _Process:
 
     def dismiss(self) -> None:
         """Returns once it has given up its lock."""
-        answer = self._ask_to_go()
+        answer = self.say(CLOSED)
         if answer is None:
             self._kill()
         elif not answer:
@@ -126,17 +141,23 @@ class _Process:
             with suppress(ChildProcessError):
                 os.waitpid(self._pid, 0)
 
-    def _ask_to_go(self) -> bytes | None:
-        """Its answer is empty unless it stays, for a fork. A daemon has closed the line, and gets none."""
+    def say(self, word: bytes) -> bytes | None:
+        """Its answer is empty unless it stays. A daemon has closed the line, and gets none."""
         try:
             is_open = os.path.samestat(os.fstat(self._line), self._socket)
         except OSError:
             return None
         if is_open:
-            with socket.socket(fileno=self._line) as line, suppress(ConnectionError, TimeoutError):
-                line.settimeout(PATIENCE_SECONDS)
-                line.send(b".", socket.MSG_NOSIGNAL)
-                return line.recv(1)
+            line = socket.socket(fileno=self._line)
+            try:
+                with suppress(ConnectionError, TimeoutError):
+                    line.settimeout(PATIENCE_SECONDS)
+                    line.send(word, socket.MSG_NOSIGNAL)
+                    return line.recv(1)
+            finally:
+                if word != CLOSED:
+                    line.detach()
+                line.close()
         return None
 
     def _kill(self) -> None:
@@ -173,6 +194,11 @@ def has_a_part_of(ref: str, socket_path: str) -> bool:
 def _fail_if_spoilt() -> None:
     """The process may have handled SIGTERM, or have ended before its keeper looked."""
     for keeper in list(_open):
+        # While its children still show whose they are.
+        if keeper._process and keeper._process.reader == os.getpid() and _heirs.have_children():
+            with suppress(SystemExit):
+                if not keeper._is_spoilt():
+                    keeper._process.say(EXITING)
         # The keeper's SIGTERM may come meanwhile, and its handler raise.
         with suppress(SystemExit):
             keeper._look_last()
@@ -184,12 +210,28 @@ def _fail_if_spoilt() -> None:
         os._exit(SPOILT_CODE)
 
 
+def _look_before_a_worker_exits(_: object = None) -> None:
+    """A forked worker of `multiprocessing` runs that package's finalisers, but no handler of `atexit`."""
+    global _finalised_worker
+    if (util := sys.modules.get("multiprocessing.util")) and util.process.parent_process():
+        if _finalised_worker != os.getpid():
+            # After those that flush its queues.
+            util.Finalize(None, _fail_if_spoilt, exitpriority=-1000)
+        _finalised_worker = os.getpid()
+
+
+def _prepare_a_worker() -> None:
+    """It drops its finalisers as it starts, and calls these afterwards."""
+    if _open and (util := sys.modules.get("multiprocessing.util")):
+        util.register_after_fork(Keeper, _look_before_a_worker_exits)
+
+
 def _listen_for_exec() -> None:
-    """A fork has its lease by a mapping, and so needs a keeper of its own only if it execs."""
+    """A fork has its lease by a mapping, and so needs a keeper of its own only if it starts a program."""
     global _hears_of_exec
 
     def hear(event: str, arguments: tuple[Any, ...]) -> None:
-        if event == "os.exec":
+        if event == "os.exec" or (event == "subprocess.Popen" and _keeper_main.__file__ not in arguments[1]):
             for keeper in list(_open):
                 keeper.start()
 
@@ -198,4 +240,5 @@ def _listen_for_exec() -> None:
         sys.addaudithook(hear)
 
 
+os.register_at_fork(after_in_child=_prepare_a_worker)
 os.register_at_fork(after_in_child=_listen_for_exec)

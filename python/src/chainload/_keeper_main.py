@@ -1,9 +1,11 @@
 """The program of a lease's keeper, which `_keeper.py` starts. It imports nothing of the package.
 
 Its input is a socket to the reader. Its arguments are the reader's pid, a descriptor of the reader's
-`/proc/PID/stat`, a descriptor that locks the lease, and what to call the model if it is to end anybody.
+`/proc/PID/stat`, a descriptor that locks the lease, the model's path, the two arguments of `Heirs`, and what
+to call the model if it is to end anybody.
 """
 
+import errno
 import fcntl
 import os
 import resource
@@ -11,25 +13,66 @@ import select
 import signal
 import sys
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 
 BETWEEN_CHECKS_SECONDS = 0.1
 GRACE_SECONDS = 10
+# For whoever deletes a whole tier to get from the path to the lease's file.
+FOR_A_DELETION_SECONDS = 2
+# What is found sooner may be no server, but only on its way out.
+FOR_STRAGGLERS_SECONDS = 1
 RLIMIT_LOCKS = 10
+# As a limit on resident memory, it tells `chainload run` that this process is no reader.
+NOBODYS_MARK = 1 << 62
+LAST_SIGNAL = signal.SIGRTMAX - 1
+# What a reader says to its keeper.
+CLOSED, EXITING = b".", b"?"
+ASTRAY = "its path was deleted, or replaced"
+OUR_HELPERS = b"_keeper_main.py", b"._early.watcher import watch"
 
 
-def keep(reader: int, state: int, lease: int, name: str) -> None:
-    is_held, line = True, [0]
+class Heirs:
+    """What a reader has started since it opened a model, known by its parent or by an inherited token."""
+
+    def __init__(self, token: str, since_ticks: int) -> None:
+        self._token, self._since_ticks = token.encode(), since_ticks
+        self._known: dict[int, int] = {}
+
+    def remain(self) -> bool:
+        is_any_alive = any(_birth(pid)[1] == started for pid, started in self._known.items())
+        # Twice, since a search misses a process that forks and exits meanwhile.
+        return is_any_alive or bool(self.search() or self.search())
+
+    def search(self, readers: Iterable[int] = ()) -> set[int]:
+        children: dict[int, list[int]] = {}
+        born, parents = {}, list(readers)
+        for pid in _processes():
+            parent, started = _birth(pid)
+            if started >= self._since_ticks and not any(it in _read(pid, "cmdline") for it in OUR_HELPERS):
+                born[pid] = started
+                children.setdefault(parent, []).append(pid)
+                if self._known.get(pid) == started or self._token in _read(pid, "environ"):
+                    parents.append(pid)
+        for pid in parents:
+            parents += children.pop(pid, [])
+        self._known = {pid: born[pid] for pid in parents if pid in born}
+        return set(self._known)
+
+
+def keep(reader: int, state: int, lease: int, path: str, heirs: Heirs, name: str) -> None:
+    is_closed, has_heirs, line, seen = False, True, [0], time.monotonic()
     # A record lock tells the agent that, once the reader has ended, the lease is about to.
     fcntl.lockf(lease, fcntl.LOCK_SH)
     while True:
-        is_closed = False
+        said = b""
         if select.select(line, [], [], BETWEEN_CHECKS_SECONDS)[0]:
             # An exec closes the socket too, but says nothing.
             with suppress(OSError):
-                is_closed = bool(os.read(0, 1))
-            line = []
-        if name and (cause := why_spoilt(lease)):
+                said = os.read(0, 1)
+            line = [0] if said == EXITING else []
+        if name and (cause := why_to_end(lease, path)):
+            heirs.search([] if is_closed or has_ended(state) else [reader])
             say_that_we_stay()
             # A log that has stalled must not hold this up.
             if select.select([], [2], [], 0.25)[1]:
@@ -37,19 +80,58 @@ def keep(reader: int, state: int, lease: int, name: str) -> None:
                     os.write(
                         2, f"error: {name} was spoilt while in use: {cause}; ending its reader\n".encode()
                     )
-            return end_readers(reader if is_held else None, state, lease)
-        is_held = is_held and not is_closed and not has_ended(state)
-        if not is_held and not is_shared(lease):
+            return end_readers(None if is_closed else reader, state, lease, heirs)
+        is_closed |= said == CLOSED
+        if said == EXITING:
+            heirs.search([reader])
+        if not is_closed and not has_ended(state):
+            seen = time.monotonic()
+        elif not is_closed and (has_heirs := has_heirs and heirs.remain()):
+            if time.monotonic() > seen + FOR_STRAGGLERS_SECONDS:
+                fcntl.lockf(lease, fcntl.LOCK_UN)
+        elif not is_shared(lease):
             return None
-        if is_closed:
+        if said:
             say_that_we_stay()
 
 
-def why_spoilt(lease: int) -> str | None:
+def why_to_end(lease: int, path: str) -> str | None:
+    if (cause := why_spoilt(lease, path)) != ASTRAY or all(map(os.path.lexists, _links(path))):
+        return cause
+    time.sleep(FOR_A_DELETION_SECONDS)
+    return cause if os.fstat(lease).st_nlink else None
+
+
+def why_spoilt(lease: int, path: str = "") -> str | None:
     """A lease's file is empty until the agent writes the cause there. In a full tier, that is a zero."""
     if cause := os.pread(lease, 4096, 0):
         return cause.rstrip(b"\0").decode(errors="replace") or "see the agent's log"
-    return None
+    # A tier that is deleted whole changes no byte, and leaves nothing to take for the model.
+    return ASTRAY if leads_astray(path) and os.fstat(lease).st_nlink else None
+
+
+def leads_astray(path: str) -> bool:
+    """Whether it no longer leads to a copy of its version. The Rust client follows the same rule."""
+    named, stable = _links(path)
+    root, name = os.path.split(stable)
+    if not os.path.basename(root).startswith("chainload-"):
+        return False
+    try:
+        copy = os.path.basename(os.path.dirname(os.readlink(stable)))
+        return os.path.splitext(copy)[0] != name or (
+            named != stable and os.readlink(named) != f"../../{name}"
+        )
+    except OSError as cause:
+        if cause.errno is None:
+            raise  # A signal's handler did.
+        return cause.errno in (errno.ENOENT, errno.EINVAL, errno.ENOTDIR)
+
+
+def _links(path: str) -> tuple[str, str]:
+    """`ROOT/names/NAME/DIGEST` leads to `ROOT/DIGEST`. A reader may have been given either."""
+    steps = path.split("/")
+    is_named = len(steps) > 4 and steps[-3] == "names" and steps[-4].startswith("chainload-")
+    return path, "/".join(steps[:-3] + steps[-1:]) if is_named else path
 
 
 def has_ended(state: int) -> bool:
@@ -78,31 +160,75 @@ def is_shared(lease: int) -> bool:
     return False
 
 
-def end_readers(reader: int | None, state: int, lease: int) -> None:
-    def signal_all(number: int) -> bool:
-        pids = sharers(lease) | ({reader} if reader and not has_ended(state) else set())
-        for pid in pids:
-            with suppress(OSError):
-                os.kill(pid, number)
-        return bool(pids)
+def end_readers(reader: int | None, state: int, lease: int, heirs: Heirs) -> None:
+    """`reader` is `None` if it has closed the model. Only those who share the lease read on then."""
+    name = os.path.basename(os.readlink(b"/proc/self/fd/%d" % lease))
 
-    signal_all(signal.SIGTERM)
+    def find() -> set[int]:
+        # A fork has the lease's file mapped.
+        pids = {pid for pid in _processes() if name in _read(pid, "maps")}
+        pids |= {reader} if reader and not has_ended(state) else set()
+        return pids | {pid for pid in heirs.search(pids) if reader or _has_open(pid, name)}
+
+    # The reader first, or it might outlive a child that it waits for, and go on.
+    for pid in sorted(find(), key=lambda it: it != reader):
+        with suppress(OSError):
+            os.kill(pid, signal.SIGTERM)
+            if pid == 1 and not _has_a_say(pid, signal.SIGTERM):
+                kill(pid)
     kill_at = time.monotonic() + GRACE_SECONDS
-    while signal_all(0) and time.monotonic() < kill_at:
+    while find() and time.monotonic() < kill_at:
         time.sleep(BETWEEN_CHECKS_SECONDS)
-    signal_all(signal.SIGKILL)
+    for pid in sorted(find(), reverse=True):
+        with suppress(OSError):
+            kill(pid)
 
 
-def sharers(lease: int) -> set[int]:
-    """The reader's forks, which have the lease's file mapped."""
+def kill(pid: int) -> None:
+    """The kernel drops our SIGKILL for a container's first process, which `_first_process.py` prepares."""
+    os.kill(pid, signal.SIGKILL)
+    if pid == 1:
+        import ctypes
+
+        for thread in os.listdir("/proc/1/task"):
+            ctypes.CDLL(None).tgkill(1, int(thread), LAST_SIGNAL)
+        # An exec has undone that, but the kernel's own SIGKILL comes once it has computed for a second.
+        resource.prlimit(1, resource.RLIMIT_CPU, (1, 1))
+
+
+def _has_a_say(pid: int, number: int) -> bool:
+    """Whether it handles the signal, or ignores it."""
+    lines = _read(pid, "status").splitlines()
+    return any(int(it[7:], 16) >> (number - 1) & 1 for it in lines if it.startswith((b"SigCgt:", b"SigIgn:")))
+
+
+def _has_open(pid: int, name: bytes) -> bool:
+    with suppress(OSError):
+        for number in os.listdir(b"/proc/%d/fd" % pid):
+            with suppress(OSError):
+                if name in os.readlink(b"/proc/%d/fd/%s" % (pid, number)):
+                    return True
+    return False
+
+
+def _processes() -> list[int]:
     if os.readlink("/proc/self") != str(os.getpid()):
-        return set()  # This /proc has another namespace's numbers.
-    name, found = os.path.basename(os.readlink(b"/proc/self/fd/%d" % lease)), set()
-    for pid in filter(str.isdigit, os.listdir("/proc")):
-        with suppress(OSError), open(f"/proc/{pid}/maps", "rb") as mappings:
-            if name in mappings.read():
-                found.add(int(pid))
-    return found
+        return []  # This /proc has another namespace's numbers.
+    return [int(it) for it in os.listdir("/proc") if it.isdigit()]
+
+
+def _birth(pid: int) -> tuple[int, int]:
+    """Its parent and its start time, which is -1 once it has ended."""
+    fields = _read(pid, "stat").rpartition(b")")[2].split()
+    return (
+        (int(fields[1]), int(fields[19])) if fields and (fields[0], fields[17]) != (b"Z", b"1") else (0, -1)
+    )
+
+
+def _read(pid: int, name: str) -> bytes:
+    with suppress(OSError), open(f"/proc/{pid}/{name}", "rb") as file:
+        return file.read()
+    return b""
 
 
 if __name__ == "__main__":
@@ -111,9 +237,12 @@ if __name__ == "__main__":
     # Or an outer `chainload run` would take it for a daemon.
     most = resource.getrlimit(RLIMIT_LOCKS)[1]
     resource.setrlimit(RLIMIT_LOCKS, (most, most))
+    with suppress(ValueError):
+        resource.setrlimit(resource.RLIMIT_RSS, (NOBODYS_MARK, resource.getrlimit(resource.RLIMIT_RSS)[1]))
     # As an orphan, it holds up no `wait` of the reader's.
     if keeper := os.fork():
         os.write(0, b"%d" % keeper)
     else:
-        keep(int(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3]), sys.argv[4])
+        reader, state, lease, path, token, since_ticks, name = sys.argv[1:]
+        keep(int(reader), int(state), int(lease), path, Heirs(token, int(since_ticks)), name)
     os._exit(0)

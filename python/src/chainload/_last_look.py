@@ -1,9 +1,13 @@
 """A look at a model's files as it is closed, since the agent takes up to a second to notice a write."""
 
+import json
 import os
+import subprocess
 from collections.abc import Callable
 from contextlib import closing, suppress
+from pathlib import Path
 
+from ._binary import find_binary
 from ._connection import AgentGone, Connection
 from ._errors import Error, Spoilt
 from ._version import Version
@@ -15,22 +19,28 @@ PATIENCE_SECONDS = 10
 
 
 class LastLook:
-    def __init__(self, version: Version) -> None:
-        self._version = version
+    def __init__(self, version: Version, lease: Path | None = None) -> None:
+        self._version, self._lease = version, lease
         # As they were at first, so that a deleted one is missed, and a stray one ignored.
         self._names = self._list()
 
     def take(self, is_spoilt: Callable[[], bool]) -> str | None:
-        """Has a running agent look at the files. If one is missing, or its time shows a write, one must.
+        """Has a running agent look at the files, and else hashes them.
 
-        The verdict goes to the lease's file, as `is_spoilt` tells. If there is none, this says so.
+        If one is missing or its time shows a write, and it was not hashed here, an agent must look. Its
+        verdict goes to the lease's file, as `is_spoilt` tells. If there is none, this says so.
         """
 
         def look() -> None:
             if is_spoilt():
                 raise Spoilt("its mending is not waited for")
 
-        self._ask_a_running_agent(is_spoilt)
+        if not self._ask_a_running_agent(is_spoilt) and not is_spoilt():
+            found = self._hash()
+            if found.get("verdict") == "sound":
+                return None
+            if found.get("verdict") == "wrong":
+                return f"{found['file']} has changed, and no agent could verify it"
         if not is_spoilt() and (name := self.changed_file()):
             try:
                 self._version._ask(
@@ -46,7 +56,23 @@ class LastLook:
                 return None if is_spoilt() else f"{name} has changed, and no agent could verify it"
         return None
 
-    def _ask_a_running_agent(self, is_spoilt: Callable[[], bool]) -> None:
+    def _hash(self) -> dict[str, str]:
+        """By the binary, since Python has no BLAKE3. The answer is empty if that is missing, or older."""
+        version = self._version
+        leased = {"model": version.ref, "part": version._part, "path": version.path, "lease": self._lease}
+        with suppress(FileNotFoundError, PermissionError, BlockingIOError, ValueError, RuntimeError):
+            hasher = subprocess.run(
+                [find_binary()],
+                input=json.dumps(leased, default=str).encode(),
+                env=os.environ | {"_CHAINLOAD_HASHER": "1"},
+                capture_output=True,
+            )
+            return dict(json.loads(hasher.stdout))
+        return {}
+
+    def _ask_a_running_agent(self, is_spoilt: Callable[[], bool]) -> bool:
+        """Returns whether it has looked."""
+
         def give_up() -> None:
             """An agent that is at work reports four times a second."""
             raise AgentGone
@@ -57,8 +83,10 @@ class LastLook:
         ):
             agent.connect()
             agent.send(op="look", model=self._version.ref)
-            while not is_spoilt() and agent.receive("progress", "done")["event"] == "progress":
-                pass
+            while not is_spoilt():
+                if agent.receive("progress", "done")["event"] == "done":
+                    return True
+        return False
 
     def changed_file(self) -> str | None:
         """One that is missing, or whose time shows a write. This asks no agent."""

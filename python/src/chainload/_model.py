@@ -72,7 +72,9 @@ class Model(Version):
                 raise BadRequest(f"several pieces of {which!r} were asked for; give the place of one")
             which = places[0]
         check_version(which, self.ref)
-        return as_tensor(which, self._map(which.file, which.start, which.end), framework)
+        return as_tensor(
+            which, self._map(which.file, which.start, which.end, is_writable=framework != "np"), framework
+        )
 
     def tensors(self, framework: str = "pt", timeout: float | None = None) -> Iterator[tuple[str, Any]]:
         """Those that `open` was asked for, and then each one of the files in `path`, as its file lands."""
@@ -80,13 +82,14 @@ class Model(Version):
             yield from ((name, self.tensor(it, framework)) for it in places)
         yield from super().tensors(framework, timeout)
 
-    def _map(self, name: str, start: int, end: int) -> memoryview:
+    def _map(self, name: str, start: int, end: int, is_writable: bool = False) -> memoryview:
         if start == end:
             return memoryview(b"")
         if name not in self._names:
             if name not in self._sparse:
                 raise not_loaded(name, start, end)
-            return self._sparse[name].read(start, end)
+            sparse = self._sparse[name]
+            return sparse.read_apart(start, end) if is_writable else sparse.read(start, end)
         if not 0 <= start <= end <= self.size(name):
             raise not_loaded(name, start, end)
         with self.wait_for(name).open("rb") as file:

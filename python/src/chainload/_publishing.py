@@ -3,13 +3,12 @@
 import logging
 import os
 import re
-import shutil
 import subprocess
-import sysconfig
 from collections.abc import Iterable
 from typing import Literal
 
 from . import _errors
+from ._binary import find_binary
 from ._part import listed
 from ._progress import Progress
 
@@ -89,9 +88,7 @@ def prefetch(
 
 
 def _run(verb: str, *words: Place, **flags: object) -> str:
-    # A virtual environment's programs need not be on the PATH.
-    binary = shutil.which("chainload", path=sysconfig.get_path("scripts")) or "chainload"
-    command = [binary, verb]
+    command = [find_binary(), verb]
     for name, value in flags.items():
         flag = f"--{name.replace('_', '-')}"
         for it in value if isinstance(value, list) else [value]:

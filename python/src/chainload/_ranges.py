@@ -14,6 +14,7 @@ Range = tuple[int, int]
 
 # As on x86-64 and Arm. Python's `mmap` lacks them.
 PROT_NONE, MAP_FIXED, MAP_NORESERVE = 0, 0x10, 0x4000
+MREMAP_MAYMOVE, MREMAP_FIXED, MREMAP_DONTUNMAP = 1, 2, 4
 
 
 class Sparse:
@@ -43,6 +44,18 @@ class Sparse:
         if not (place and start <= end <= self._ranges[place - 1][1]):
             raise not_loaded(self._name, start, end)
         return self.addresses[start:end]
+
+    def read_apart(self, start: int, end: int) -> memoryview:
+        """The same bytes at addresses of their own, so that a write to them reaches no other caller."""
+        shared, skipped = self.read(start, end), start % mmap.PAGESIZE
+        own = zeros(skipped + len(shared))
+        how = MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP
+        try:
+            _call("mremap", self.addresses[start - skipped : end], len(own), how, _address_of(own))
+        except OSError:
+            # Before Linux 5.13, only a descriptor could map a file again.
+            return memoryview(bytearray(shared))
+        return own[skipped:]
 
 
 def not_loaded(name: str, start: int, end: int) -> NotLoaded:
@@ -74,9 +87,12 @@ def make_unreadable(addresses: memoryview) -> memoryview:
     return addresses
 
 
+def _address_of(memory: memoryview) -> int:
+    return ctypes.addressof(ctypes.c_char.from_buffer(memory))
+
+
 def _call(name: str, memory: memoryview, *rest: int) -> None:
     function = ctypes.CDLL(None, use_errno=True)[name]
     function.restype = ctypes.c_int  # An address ends in zeros, and so never looks like -1.
-    address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
-    if function(*map(ctypes.c_long, [address, len(memory), *rest])) == -1:
+    if function(*map(ctypes.c_long, [_address_of(memory), len(memory), *rest])) == -1:
         raise OSError(ctypes.get_errno(), f"{name}: {os.strerror(ctypes.get_errno())}")

@@ -181,4 +181,11 @@ def read_header(shard: Path) -> dict[str, Any]:
 def inherited() -> list[Version]:
     """What `chainload run --early` started this process with, the main version first. Otherwise, nothing."""
     versions = json.loads(os.environ.get(ARRIVING_VARIABLE) or "[]")
-    return [Version(it["model"], Path(it["path"]), it["socket"], it.get("part")) for it in versions]
+    return [Version(it["model"], Path(it["path"]), it["socket"], _part_of(it)) for it in versions]
+
+
+def _part_of(entry: dict[str, Any]) -> Part | None:
+    """One that is too long for a variable is spread over several."""
+    text = "".join(os.environ[name] for name in entry.get("part_in", ()))
+    part: Part | None = json.loads(text) if text else entry.get("part")
+    return part

@@ -6,11 +6,12 @@
 use std::{
     fs, io,
     os::unix::fs::{FileExt, PermissionsExt},
-    path::Path,
     sync::LazyLock,
 };
 
-use chainload_model::{Digest, Manifest};
+use chainload_model::Digest;
+use chainload_paths::record::MAGIC;
+pub(crate) use chainload_paths::record::{RECORD, RECORD_OF_PARTS};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -29,13 +30,9 @@ use crate::{
 pub(crate) static BOOT: LazyLock<String> =
     LazyLock::new(|| fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default());
 
-pub(crate) const RECORD: &str = "record";
-/// Its name in a copy that has only parts, which 0.2.0 would complete at any cost in memory. With no record in sight,
-/// it just keeps the files until their leases end.
-pub(crate) const RECORD_OF_PARTS: &str = "record-of-parts";
-const MAGIC: &[u8] = b"chainload replica 1\n";
 const CHECKSUM_BYTES: usize = size_of::<Digest>();
 
+/// The client reads these fields too, in this order.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Record {
     pub name: String,
@@ -57,7 +54,7 @@ impl Record {
         let (file, bytes) = (open_for_writing(path)?, self.encode(home));
         file.write_all_at(&bytes, 0)?;
         if home != Tier::Disk {
-            // For `manifest_beside`. Whoever can reach it can read the version too.
+            // For a reader whose agent is away. Whoever can reach it can read the version too.
             file.set_permissions(fs::Permissions::from_mode(0o644))?;
         }
         if file.metadata()?.len() > bytes.len() as u64 { file.set_len(bytes.len() as u64) } else { Ok(()) }
@@ -102,14 +99,4 @@ impl Record {
         (Digest::of(body).0 == *checksum).then_some(())?;
         postcard::from_bytes(body.strip_prefix(MAGIC)?).ok()
     }
-}
-
-/// For a reader whose agent is away: the manifest of `digest`, from the tier in which its lease's file lies.
-pub fn manifest_beside(lease: &Path, digest: Digest) -> Option<Manifest> {
-    let prefix = format!("{digest}.");
-    let folders = lease.ancestors().take(4).flat_map(fs::read_dir).flatten().flatten();
-    folders.filter(|it| it.file_name().as_encoded_bytes().starts_with(prefix.as_bytes())).find_map(|it| {
-        let record = [RECORD, RECORD_OF_PARTS].iter().find_map(|name| fs::read(it.path().join(name)).ok())?;
-        Manifest::decode(&Record::decode(&record)?.manifest, digest).ok()
-    })
 }

@@ -3,6 +3,7 @@
 //! The directory alone says what has arrived: a file that opens is whole and verified. The agent is asked
 //! only to wake us, or to say why the load has failed, so any wait simply carries on with the next agent.
 
+mod announcement;
 pub(crate) mod files;
 pub(crate) mod gate;
 
@@ -13,6 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub use announcement::ARRIVING_VARIABLE;
 pub use files::Files;
 use serde::{Deserialize, Serialize};
 
@@ -22,9 +24,6 @@ use crate::{
     protocol::{Reply, Request, Until},
     tensors::is_shard,
 };
-
-/// How `run --early` tells its command what is arriving: a JSON list of [`Arriving`].
-pub const ARRIVING_VARIABLE: &str = "CHAINLOAD_ARRIVING";
 
 /// A leased version whose weights may still be on their way. They keep coming whether or not anyone waits.
 #[derive(Debug, Serialize, Deserialize)]
@@ -70,12 +69,6 @@ impl Client {
 }
 
 impl Arriving {
-    /// What `run --early` started this process with, the main version first. Otherwise, nothing.
-    pub fn inherited() -> Result<Vec<Self>, Error> {
-        let Ok(list) = std::env::var(ARRIVING_VARIABLE) else { return Ok(Vec::new()) };
-        serde_json::from_str(&list).map_err(|error| Error::Protocol(format!("{ARRIVING_VARIABLE}: {error}")))
-    }
-
     pub fn model(&self) -> &ModelRef {
         &self.model
     }

@@ -17,9 +17,11 @@ import uuid
 from contextlib import suppress
 from pathlib import Path
 
+from .. import _heirs
 from .._errors import Error
-from .._first_process import become_killable, kill
+from .._first_process import become_killable
 from .._gate import is_bypassed
+from .._keeper_main import Heirs, kill
 from .._version import Version
 
 LOOK_SECONDS = 0.1
@@ -48,7 +50,11 @@ class Watcher:
             self._badge = mmap.mmap(badge.fileno(), 1)
             _badges.append(self._badge)
             words = [Path(__file__).parents[2], self._reader, version.ref, version._folder, version._socket]
-            words += [json.dumps([version._part, version._deadline]), copy, *_mounts_of(copy)]
+            words += [
+                json.dumps([version._part, version._deadline, _heirs.from_now_on()]),
+                copy,
+                *_mounts_of(copy),
+            ]
             self._process = subprocess.Popen(
                 [sys.executable, "-ISBc", PROGRAM, *map(str, words)],
                 stdin=fifo,
@@ -74,8 +80,8 @@ class Watcher:
 class _Readers:
     """The process that opened the version, its forks, and all that those have started."""
 
-    def __init__(self, opener: int, badge: str) -> None:
-        self.opener, self._badge = opener, badge.encode()
+    def __init__(self, opener: int, badge: str, heirs: Heirs | None = None) -> None:
+        self.opener, self._badge, self._heirs = opener, badge.encode(), heirs
         self._forks, self._due = list[int](), 0.0
 
     def has_opener(self) -> bool:
@@ -94,6 +100,8 @@ class _Readers:
             with suppress(OSError):
                 if pid != self.opener and self._badge in Path(f"/proc/{pid}/maps").read_bytes():
                     found.append(pid)
+        if self._heirs and os.pread(1, 1, 0) != CLOSED:
+            found += self._heirs.search([self.opener] * self.has_opener()) - {self.opener}
         return found
 
     def kill(self, cause: str) -> None:
@@ -111,8 +119,8 @@ class _Readers:
 
 def watch(pid: str, ref: str, folder: str, socket: str, load: str, copy: str, *devices: str) -> None:
     """Its input is the gate's FIFO, which has a writer while the gate lives. Its output is the badge."""
-    gate, (part, deadline), failures = set(map(int, devices)), json.loads(load), list[Error]()
-    readers = _Readers(int(pid), os.readlink("/proc/self/fd/1"))
+    gate, (part, deadline, heirs), failures = set(map(int, devices)), json.loads(load), list[Error]()
+    readers = _Readers(int(pid), os.readlink("/proc/self/fd/1"), Heirs(*heirs))
     version = Version(ref, Path(folder), socket, part)
     version._deadline = deadline
     threading.Thread(target=_await_failure, args=[readers, version, failures], daemon=True).start()

@@ -2,7 +2,7 @@
 
 use std::{io, process::Command};
 
-use chainload_client::{ARRIVING_VARIABLE, Arriving};
+use chainload_client::Arriving;
 
 pub fn say_why_not(cause: &str) {
     crate::output::note(format_args!("cannot start early, so waiting for the whole model: {cause}"));
@@ -12,6 +12,6 @@ pub fn say_why_not(cause: &str) {
 pub fn announce(command: &mut Command, ours: &[Arriving]) -> io::Result<()> {
     let outer = Arriving::inherited().unwrap_or_default();
     let outer = outer.iter().filter(|it| ours.iter().all(|own| own.path() != it.path()));
-    command.env(ARRIVING_VARIABLE, serde_json::to_string(&ours.iter().chain(outer).collect::<Vec<_>>())?);
+    command.envs(Arriving::variables(ours.iter().chain(outer))?);
     Ok(())
 }

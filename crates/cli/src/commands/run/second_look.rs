@@ -22,14 +22,10 @@ pub fn take(
     let (client, asking) = client.clone().cancellable();
     let asking = Mutex::new(Some(asking));
     let is_wanted = || asking.lock().is_some();
-    let is_sound = |(model, lease): (&ModelRef, &Lease)| {
-        let manifest = chainload_cache::manifest_beside(lease.lock_path(), model.digest);
-        manifest.is_some_and(|it| lease.hashes_to(&it, &is_wanted))
-    };
     let answer = thread::scope(|scope| {
         let hasher = thread::Builder::new().spawn_scoped(scope, || {
             thread::park_timeout(HEAD_START);
-            if is_wanted() && models.iter().zip(&leases).all(is_sound) {
+            if is_wanted() && leases.iter().all(|it| it.proves_sound(&is_wanted)) {
                 *asking.lock() = None;
             }
         });

@@ -22,7 +22,6 @@ fn it_does_with_no_agent_too() -> Result<()> {
     run.lines().next();
     drop(agent);
     run.0.stdin.take();
-    let code = run.exit_code()?;
-    chainload_abilities::known_bug("C5a", "it succeeded", || assert!(code != 0, "it succeeded"));
+    assert_eq!(run.exit_code()?, 65);
     Ok(())
 }

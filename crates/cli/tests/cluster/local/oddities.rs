@@ -148,3 +148,42 @@ fn a_file_that_macos_left_hides_no_tensor() -> anyhow::Result<()> {
     assert_eq!(version.tensors(None)?.collect::<Result<Vec<_>, _>>()?.len(), 1);
     Ok(())
 }
+
+#[test]
+fn a_part_that_only_the_readers_own_lease_keeps_out_is_refused() -> anyhow::Result<()> {
+    use chainload_client::{Client, Error, LoadOptions, RefusalKind, Selection};
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[2_000_000; 2])?, host.agent(&[])?);
+    let inner = [crate::BINARY, "run", &model, "--only=1", "--no-wait", "--", "true"];
+    let nested = host.command(&[&["run", &model, "--only=0", "--"], &inner[..]].concat()).output()?;
+    assert_eq!(nested.status.code(), Some(73));
+
+    let (client, model) = (Client::new(host.path("home/socket")), model.parse()?);
+    let load = |client: &Client, file: &str| {
+        let part = Selection::files(vec![file.into()]);
+        client.load(&model, &LoadOptions { part, no_wait: true, ..Default::default() }, |_| {})
+    };
+    let _first = load(&client, "0")?;
+    assert!(matches!(load(&client, "1"), Err(Error::Refused(it)) if it.kind == RefusalKind::TooLarge));
+    assert!(
+        matches!(load(&client.for_others(), "1"), Err(Error::Refused(it)) if it.kind == RefusalKind::NoRoom)
+    );
+    Ok(())
+}
+
+#[test]
+fn a_part_whose_names_fit_no_variable_starts_early() -> anyhow::Result<()> {
+    let host = Host::new()?;
+    let files = Vec::from_iter((0..700).map(|number| (format!("{number:é>100}"), 0)));
+    let (model, other) =
+        (host.publish_as("a", &[&files[..], &[("more".into(), 1)]].concat())?, host.publish("b", &[1])?);
+    let _agent = host.agent(&["--gate=off", "--ram-size=50MB"])?;
+    let mut run = host.command(&["run", &model, "--early"]);
+    run.args(files.iter().map(|it| format!("--only={}", it.0)));
+    // The inner `run` reads what the outer has announced, and announces it again.
+    let count = "import chainload; print(len(chainload.inherited()[1]._part['only']))";
+    run.args(["--", crate::BINARY, "run", &other, "--early", "--", "python3", "-Bc", count]);
+    run.env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/../../python/src"));
+    assert_eq!(super::succeeds(run)?, "700");
+    Ok(())
+}

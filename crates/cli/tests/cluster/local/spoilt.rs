@@ -328,8 +328,7 @@ fn a_job_that_has_only_touched_a_file_succeeds_with_no_agent() -> Result<()> {
     run.lines().next().unwrap();
     drop(agent);
     run.0.stdin.take();
-    let code = run.exit_code()?;
-    chainload_abilities::known_bug("C9", "it failed", || assert_eq!(code, 0, "it failed"));
+    assert_eq!(run.exit_code()?, 0);
     Ok(())
 }
 
