@@ -1,5 +1,5 @@
 # C21. A Python reader that is process 1 is never ended
-Status: open
+Status: fixed
 
 **Found by.** A separate test of the clients, by a model.
 
@@ -7,8 +7,8 @@ Status: open
 
 **Cause.** The kernel drops SIGKILL, and an unhandled SIGTERM, that such a process gets from inside its namespace. The keeper and the watcher rely on both.
 
-**Fix.** None was built. As process 1, the reader could install a native handler that exits.
+**Fix.** As process 1, every reader installs the native handler that early ones had, and the keeper uses it: at once if SIGTERM would be dropped. An exec undoes the handler, so the keeper also sets a limit of one second on processor time, whose SIGKILL is the kernel's own.
 
-**Test.** `test_so_is_a_reader_that_is_process_1`, which is expected to fail. It covers the spoilt file.
+**Test.** `test_so_is_a_reader_that_is_process_1`.
 
-**Cost.** None.
+**Cost.** Such a reader has one more idle thread, and exits with 63.

@@ -1,5 +1,5 @@
 # C22a. A Rust reader that opens a late file by path outlives a failed load
-Status: open
+Status: fixed
 
 **Found by.** A separate test of the clients, by a model.
 
@@ -7,8 +7,8 @@ Status: open
 
 **Cause.** The lease's guard looks for spoilt files and a lost gate, but not for a failed load.
 
-**Fix.** None was built. The guard could end the process, but must spare one that handles the error of `Arriving::wait_for` and has no thread in the gate.
+**Fix.** Once a thread of the process or of its children has waited in the gate for a second, the guard asks the agent. If the load fails and one still waits, it ends the process. One that handles the error and waits nowhere is spared.
 
-**Test.** `a_reader_that_waits_in_the_gate_does_not_outlive_a_failed_load`, which is expected to fail.
+**Test.** `a_reader_that_waits_in_the_gate_does_not_outlive_a_failed_load`.
 
-**Cost.** None.
+**Cost.** While a version arrives, each check reads a file for each thread.

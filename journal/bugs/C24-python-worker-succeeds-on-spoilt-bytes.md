@@ -1,5 +1,5 @@
 # C24. A `multiprocessing` worker exits with 0 on spoilt bytes
-Status: open
+Status: fixed
 
 **Found by.** A separate test of the clients, by a model.
 
@@ -7,8 +7,8 @@ Status: open
 
 **Cause.** The last look at an open model is an `atexit` handler. A forked worker ends by `os._exit`, which runs none.
 
-**Fix.** None was built. The look could also be registered with `multiprocessing.util.Finalize`.
+**Fix.** The look is also a finaliser of `multiprocessing`, in a worker that opens a model or inherits one. A program that calls `os._exit` itself must close its model first.
 
-**Test.** `test_so_is_a_worker_that_ends_with_its_model_open`, which is expected to fail.
+**Test.** `test_so_is_a_worker_that_ends_with_its_model_open`.
 
-**Cost.** None.
+**Cost.** Each such worker asks the agent once as it ends.

@@ -1,5 +1,5 @@
 # C26a. `Model.tensor` shows an earlier caller's write
-Status: open
+Status: fixed
 
 **Found by** a separate test of the clients, by a model.
 
@@ -7,8 +7,8 @@ Status: open
 
 **Cause.** A file's ranges have one private, writable mapping for the life of the `Model`.
 
-**Fix.** None. A fresh mapping for each call needs a descriptor for each file, which `Sparse` does not keep, since there may be thousands.
+**Fix.** The guess that a fresh mapping needs a descriptor was wrong: `mremap` with `MREMAP_DONTUNMAP` makes one from the old. Each writable tensor gets its own. Before Linux 5.13 it gets a copy.
 
-**Test.** `test_a_write_to_one_tensor_does_not_reach_the_next` in `python/tests/test_parts.py`, which is expected to fail.
+**Test.** `test_a_write_to_one_tensor_does_not_reach_the_next`.
 
-**Cost.** None.
+**Cost.** One mapping for each live tensor, as from a whole file.

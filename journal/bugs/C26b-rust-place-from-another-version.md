@@ -1,5 +1,5 @@
 # C26b. In Rust, another version's `TensorPlace` gives shifted bytes
-Status: open
+Status: fixed
 
 **Found by** a separate test of the clients, by a model.
 
@@ -7,8 +7,8 @@ Status: open
 
 **Cause.** A place does not know its version.
 
-**Fix.** None. It needs the digest, which is a new field in a struct that programs can build.
+**Fix.** A place has the digest that it was listed from, and `Lease::tensor` refuses another version's.
 
-**Test.** `a_place_from_another_version_gives_no_shifted_tensor` in `crates/cli/tests/cluster/local/oddities.rs`, which is expected to fail.
+**Test.** `a_place_from_another_version_gives_no_shifted_tensor`.
 
-**Cost.** None.
+**Cost.** A program that builds a `TensorPlace` itself must add `version: None`.

@@ -1,5 +1,5 @@
 # C6a. A path that is pointed elsewhere goes unnoticed
-Status: open
+Status: fixed
 
 **Found by.** A separate test of one node's leases, by a model.
 
@@ -7,8 +7,8 @@ Status: open
 
 **Cause.** Nobody checks where the links lead.
 
-**Fix.** None was built. The agent could spoil the leases when it finds either link changed.
+**Fix.** One check, in `client/src/check.rs`, serves `run`, its keeper and Rust's guard, and Python's keeper follows the same rule. Besides the agent's note and the gate, it reads both links, which must lead to a copy of the version.
 
-**Test.** `a_reader_whose_path_is_pointed_elsewhere_fails`, which is expected to fail.
+**Test.** `a_reader_whose_path_is_pointed_elsewhere_fails`, `a_daemon_and_a_rust_reader_notice_that_too` and `test_a_reader_whose_path_is_replaced_never_succeeds`.
 
-**Cost.** None.
+**Cost.** Two more system calls in each check. A library whose path is only deleted is ended 2 s late, since it is spared if the whole tier goes.

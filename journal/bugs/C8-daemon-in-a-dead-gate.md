@@ -1,5 +1,5 @@
 # C8. A daemon lives on in a dead gate
-Status: open
+Status: fixed
 
 **Found by.** A separate test of one node's leases, by a model.
 
@@ -7,8 +7,8 @@ Status: open
 
 **Cause.** Its keeper watches only the lease.
 
-**Fix.** None was built for daemons. A `run` of 0.2.0 no longer gets a gate.
+**Fix.** `run` hands its keeper the check that it made itself (`client/src/check.rs`). A daemon that is inside a dead gate gets SIGKILL. A `run` of 0.2.0 gets no gate.
 
-**Test.** `a_daemon_in_a_dead_gate_is_ended_while_there_is_no_agent`, which is expected to fail.
+**Test.** `a_daemon_in_a_dead_gate_is_ended_while_there_is_no_agent`.
 
 **Cost.** None.

@@ -1,5 +1,5 @@
 # C9. A touched file fails a sound job
-Status: open
+Status: fixed
 
 **Found by.** A separate test of one node's leases, by a model.
 
@@ -7,8 +7,8 @@ Status: open
 
 **Cause.** Only the agent can clear a file whose time has changed.
 
-**Fix.** None was built. `run` could hash the file itself.
+**Fix.** With no agent the reader hashes its files, as in [C5a](C5a-change-with-no-agent.md), and times decide nothing.
 
-**Test.** `a_job_that_has_only_touched_a_file_succeeds_with_no_agent`, which is expected to fail.
+**Test.** `a_job_that_has_only_touched_a_file_succeeds_with_no_agent`.
 
-**Cost.** None.
+**Cost.** That of C5a.

@@ -1,5 +1,5 @@
 # D7a. A reader that does not say that it has a lease waits for that lease
-Status: open
+Status: fixed
 
 **Found by** reading the fix of [D7](D7-load-waits-for-its-own-version.md), by a model.
 
@@ -7,8 +7,8 @@ Status: open
 
 **Cause.** The agent knows of a reader's leases only by `has_lease`, which only Python sets by itself.
 
-**Fix.** None yet. The request could list its leases, or the agent could compare each lease's process and mark with the asker's.
+**Fix.** The Rust client, and so `run`, sets `has_lease` if its process has the lock on a part of the version, be that taken or inherited. The volume plug-in opts out, since its leases are different pods'. Comparing processes in the agent was not built: it cannot see a reader in another container.
 
-**Test.** In `crates/cache/src/tests/needs.rs`: `so_is_one_whose_reader_does_not_say_that_it_has_leases` is expected to fail.
+**Test.** `a_part_that_only_the_readers_own_lease_keeps_out_is_refused`, which replaces a test of the cache alone.
 
-**Cost.** None.
+**Cost.** Each load lists the process's descriptors.

@@ -156,7 +156,8 @@ def test_a_server_that_outlives_its_launcher_keeps_the_lease_and_is_watched(
     else:
         reader.stdin.close()
     assert reader.stdout.read() == ""
-    wait_until(lambda: agent.command("evict", ref).returncode == 0)
+    # A spoilt version may have gone by itself.
+    wait_until(lambda: agent.command("evict", ref).returncode != IN_USE)
 
 
 def test_closing_ends_the_lease_whatever_the_reader_has_started(node: tuple[str, Agent]) -> None:

@@ -102,7 +102,19 @@ fn a_daemon_that_has_lost_the_mark_keeps_the_lease() -> Result<()> {
 }
 
 #[test]
-fn so_does_a_server_with_no_sign_whose_run_is_killed() -> Result<()> {
+fn a_daemon_that_sheds_every_sign_after_run_has_gone_keeps_the_lease() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    // Several times over, since the keeper may happen to look during one.
+    let script = later(&format!("{AS_SU_DOES}; {}{DAEMON}", "env -i setsid -f ".repeat(20)));
+    let _daemon = leave_a_daemon(&host, &model, &script)?;
+    let has_ended = wait_until("the lease ends", || !is_leased(&host, &model).unwrap()).is_ok();
+    chainload_abilities::known_bug("C2a", "no lease", || assert!(!has_ended, "no lease"));
+    Ok(())
+}
+
+#[test]
+fn a_server_with_no_sign_whose_run_is_killed_keeps_the_lease() -> Result<()> {
     let host = Host::new()?;
     let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
     // Its parent has the signs, and outlives the command.
