@@ -65,6 +65,10 @@ impl Request {
     pub fn pods_folder(&self) -> Option<&Path> {
         self.target.ancestors().find(|it| it.ends_with(&self.pod.uid))
     }
+
+    pub fn is_forgotten(&self) -> bool {
+        self.pods_folder().is_some_and(|it| matches!(it.try_exists(), Ok(false)))
+    }
 }
 
 fn model_of(asked: &Publish) -> Result<String, String> {

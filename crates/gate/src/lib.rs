@@ -11,13 +11,17 @@
 mod agent;
 mod bind;
 mod ending;
+mod inner_mounts;
 mod mount;
+mod mount_table;
 mod order;
 mod service;
 
 pub use agent::{Gate, Hold};
 pub use bind::Bind;
 pub use ending::Stopped;
+pub use inner_mounts::{in_namespace_of, sparing_inner_mounts};
 pub use mount::{NAME, serve_if_started_as_a_gate};
+pub use mount_table::{Mount, Mounts};
 pub use order::{ALIVE, MODEL, Place, Plan, PlannedFile};
 pub use service::serve;

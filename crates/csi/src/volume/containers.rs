@@ -1,23 +1,18 @@
 //! The running containers that have a volume. Each got a copy of its mount, which later mounts need not reach.
 
 use std::{
+    cell::RefCell,
+    collections::HashSet,
     ffi::CStr,
     fs::{self, File},
-    io,
     os::fd::AsRawFd,
     path::{Path, PathBuf},
-    thread,
 };
 
-use chainload_gate::{Bind, Stopped};
+use chainload_gate::{Bind, Mounts, Stopped, in_namespace_of};
 use chainload_paths::gate::{Device, was_given, works_in};
-use nix::sched::{CloneFlags, setns, unshare};
-use rustix::fs::{AtFlags, StatxFlags, statx};
 
-use super::{
-    mounts::{Mount, Mounts},
-    target::name,
-};
+use super::watch::{has_no_writer, living_gate};
 use crate::request::Pod;
 
 /// What `ps` shows for a guard, which is in the pod but in none of its containers.
@@ -51,18 +46,36 @@ impl Containers<'_> {
         });
     }
 
+    /// A container ends whole, or the rest of it would go on without the work of the process that was killed.
     fn kill_if(&self, must_end: impl Fn(&Path, &Mounts) -> bool) {
-        _ = Stopped::default()
-            .add_all(|process| self.mounts_of(process).is_some_and(|it| must_end(process, &it)));
+        let doomed = RefCell::new(HashSet::new());
+        _ = Stopped::default().add_all(|process| {
+            let Some(mounts) = self.mounts_of(process) else { return false };
+            let (container, mut doomed) = (container_of(process), doomed.borrow_mut());
+            let ends = container.as_ref().is_some_and(|it| doomed.contains(it)) || must_end(process, &mounts);
+            doomed.extend(container.filter(|_| ends));
+            ends
+        });
     }
 
-    /// Puts the version's real folder over the gate in each, so that they outlive the gate.
-    pub fn cover(&self, gate: &str, real: &Path) {
+    /// Puts the version's real folder over the living gate in each, so that they outlive it. Those in a dead gate are
+    /// killed instead: a call of theirs may be waiting there, and a cover would hide them from the guard.
+    pub fn take_out_of_the_gate(&self, lease: &Path, real: &Path) {
+        let Some((gate, alive)) = living_gate(lease) else { return self.kill_those_in_the_gate() };
         for (process, mounts) in self.processes() {
-            for (mount, part) in mounts.to_cover(gate) {
-                let source = PathBuf::from_iter(real.iter().chain(&part));
-                if let Err(cause) = process.cover(mount, &source) {
-                    tracing::warn!(pod = %self.pod, %cause, "a container still depends on the gate");
+            for (mount, part) in mounts.to_cover(self.folder).filter(|(it, _)| it.device == gate) {
+                let container = container_of(&process.path());
+                let came_late = Bind::of(&PathBuf::from_iter(real.iter().chain(&part))).and_then(|bind| {
+                    in_namespace_of(&process.path(), mount, |place| {
+                        bind.attach(place).map(|()| has_no_writer(&alive))
+                    })
+                });
+                match came_late {
+                    Ok(false) => {}
+                    Ok(true) => self.kill_if(|it, _| container.is_some() && container_of(it) == container),
+                    Err(cause) => {
+                        tracing::warn!(pod = %self.pod, %cause, "a container still depends on the gate")
+                    }
                 }
             }
         }
@@ -72,7 +85,7 @@ impl Containers<'_> {
         fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(move |entry| {
             entry.file_name().to_str()?.parse::<u32>().ok()?;
             let process = Process(File::open(entry.path()).ok()?);
-            self.mounts_of(&process.path(".")).map(|mounts| (process, mounts))
+            self.mounts_of(&process.path()).map(|mounts| (process, mounts))
         })
     }
 
@@ -88,24 +101,13 @@ pub fn is_a_guard(process: &Path) -> bool {
     fs::read(process.join("comm")).is_ok_and(|it| it.trim_ascii_end() == GUARDS_NAME.to_bytes())
 }
 
-impl Process {
-    fn path(&self, name: &str) -> PathBuf {
-        format!("/proc/self/fd/{}/{name}", self.0.as_raw_fd()).into()
-    }
+/// Its mount namespace.
+fn container_of(process: &Path) -> Option<PathBuf> {
+    process.join("ns/mnt").read_link().ok()
+}
 
-    fn cover(&self, mount: &Mount, source: &Path) -> io::Result<()> {
-        // The container decides where its paths lead, so the handle is checked, and then only that is used.
-        let place = name(&self.path(&format!("root{}", mount.point.display())))?;
-        let found = statx(&place, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID)?;
-        if found.stx_mnt_id != mount.id {
-            return Err(io::Error::other("its volume is hidden"));
-        }
-        let (bind, namespace) = (Bind::of(source)?, File::open(self.path("ns/mnt"))?);
-        let visitor = thread::Builder::new().spawn(move || {
-            unshare(CloneFlags::CLONE_FS)?;
-            setns(namespace, CloneFlags::CLONE_NEWNS)?;
-            bind.attach(place)
-        });
-        visitor?.join().expect("it only makes system calls")
+impl Process {
+    fn path(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.0.as_raw_fd()).into()
     }
 }

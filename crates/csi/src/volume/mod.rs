@@ -4,7 +4,6 @@ mod calls;
 mod containers;
 mod guard;
 mod life;
-mod mounts;
 mod record;
 mod target;
 mod turns;
@@ -67,7 +66,7 @@ impl Handle {
     }
 
     pub fn is_forgotten(&self) -> bool {
-        self.request.pods_folder().is_some_and(|it| matches!(it.try_exists(), Ok(false)))
+        self.request.is_forgotten()
     }
 
     /// Whether nothing is left of the volume.

@@ -11,14 +11,14 @@ use std::{
     path::Path,
 };
 
-use chainload_gate::Bind;
+use chainload_gate::{Bind, Mounts};
 use chainload_paths::gate::{Device, device_of_folder};
 use rustix::{
     fs::{AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags, statx},
     mount::{MountFlags, UnmountFlags, mount, unmount},
 };
 
-use super::{mounts::Mounts, record::unless_absent};
+use super::record::unless_absent;
 
 pub struct Target<'a>(pub &'a Path);
 
@@ -81,6 +81,6 @@ fn our_mounts(folder: &str) -> Mounts {
 }
 
 /// A handle that only names a place.
-pub fn name(place: &Path) -> io::Result<OwnedFd> {
+fn name(place: &Path) -> io::Result<OwnedFd> {
     Ok(rustix::fs::open(place, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?)
 }

@@ -2,6 +2,9 @@
 //!
 //! The agent admits each volume by itself, but a pod starts only with all of its own. So a pod that has some room and
 //! waits for more goes first, and of two such pods the older. After a reboot, those that had room go before all others.
+//!
+//! Giving way need not help, as when a pin keeps the first pod out. So it lasts only for a *round*, in which all give way at
+//! once. One begins whenever another volume is blocked, and then ever less often.
 
 use std::{
     collections::HashMap,
@@ -18,6 +21,10 @@ use super::Record;
 const BRIEF: Duration = Duration::from_secs(2);
 /// A volume whose storage is away must not keep all others from the node.
 const FOR_A_RETURN: Duration = Duration::from_secs(60);
+/// Twice the time for which the agent lets a victim reach its disk.
+const ROUND: Duration = Duration::from_secs(10);
+/// The time between rounds doubles between these, since each may leave two more mounts on a target.
+const ROUNDS_APART_SECONDS: [u64; 2] = [32, 512];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Room {
@@ -91,11 +98,14 @@ impl Turn {
             let has_room = volumes().any(|it| it.room == Room::Held);
             volumes().any(Entry::is_blocked).then(|| (!has_room, volumes().map(|it| it.joined).min()))
         };
+        let latest_block =
+            all.values().filter(|it| it.is_blocked()).map(|it| it.since.elapsed() - BRIEF).min();
         match ours.room {
             Room::Returning => false,
             Room::Unasked => {
                 all.values().any(|it| it.room == Room::Returning && it.since.elapsed() < FOR_A_RETURN)
             }
+            Room::Queued | Room::Held if !latest_block.is_some_and(is_in_a_round) => false,
             Room::Queued | Room::Held => rank(&ours.pod).is_some_and(|ours| {
                 all.values().filter_map(|it| rank(&it.pod)).any(|theirs| !theirs.0 && theirs < ours)
             }),
@@ -103,8 +113,21 @@ impl Turn {
     }
 }
 
+fn is_in_a_round(since_latest_block: Duration) -> bool {
+    let (seconds, [least, most]) = (since_latest_block.as_secs(), ROUNDS_APART_SECONDS);
+    seconds % (1 << seconds.clamp(least, most).ilog2()) < ROUND.as_secs()
+}
+
 impl Entry {
     fn is_blocked(&self) -> bool {
         self.room == Room::Queued && self.since.elapsed() >= BRIEF
     }
+}
+
+#[test]
+fn rounds_end_and_never_cease_to_come() {
+    let is_on = |second| is_in_a_round(Duration::from_secs(second));
+    let starts = Vec::from_iter((1..2100).filter(|&it| is_on(it) && !is_on(it - 1)));
+    assert_eq!(starts, [32, 64, 128, 256, 512, 1024, 1536, 2048]);
+    assert!(is_on(0) && starts.iter().all(|it| !is_on(it + ROUND.as_secs())));
 }

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, bail};
 use chainload_client::why_spoilt;
 use chainload_gate::Place;
-use chainload_paths::gate::BYPASSED;
+use chainload_paths::gate::{BYPASSED, Device, GATES, device_of_folder};
 use rustix::fs::{Mode, OFlags};
 
 const GATE_HAS_DIED: &str = "the gate has died, so the model's files may have seemed absent";
@@ -49,6 +49,18 @@ impl Watch {
 
 pub fn identify_gate(lease: &Path) -> io::Result<u64> {
     Ok(sign_of_life(lease)?.metadata()?.ino())
+}
+
+/// The device of the gate that is mounted for a lease's folder, be it dead or alive.
+pub fn mounted_gate(lease: &Path) -> Option<Device> {
+    let (folder, name) = lease.parent().zip(lease.parent()?.file_name())?;
+    let gates = folder.with_file_name(GATES);
+    device_of_folder(&gates.join(name)).filter(|&it| Some(it) != device_of_folder(&gates))
+}
+
+/// With its sign of life.
+pub fn living_gate(lease: &Path) -> Option<(Device, File)> {
+    mounted_gate(lease).zip(sign_of_life(lease).ok().filter(|it| !has_no_writer(it)))
 }
 
 pub fn has_no_writer(mut sign_of_life: &File) -> bool {

@@ -24,7 +24,7 @@ use super::{
     server::Inheritance,
     waiting::Open,
 };
-use crate::{Bind, MODEL};
+use crate::{Bind, MODEL, sparing_inner_mounts};
 
 /// A namespace may have 100,000 mounts, and whatever lists them slows down long before that.
 pub(super) const MOST_FILES: usize = 8192;
@@ -106,7 +106,7 @@ pub(super) fn set_covered(copy: &TierCopy, is_covered: bool) -> io::Result<()> {
     let (shown, identity) =
         (copy.point.enter(MODEL)?, |it: &File| it.metadata().map(|it| (it.dev(), it.ino())));
     match (identity(&shown)? == identity(&real)?, is_covered) {
-        (false, true) => bind(copy, &real, shown),
+        (false, true) => sparing_inner_mounts(&copy.plan.place.name, || bind(copy, &real, shown)),
         (true, false) => detach(&copy.point.enter(".")?, MODEL),
         _ => Ok(()),
     }

@@ -53,7 +53,7 @@ fn stand_guard((record, gate): &(Record, Option<Device>)) {
             died = Some(Instant::now());
             has_failed |= gate.is_some_and(|it| target.leads_into(it));
         }
-        if is_called {
+        if is_called || !is_dismissed && record.request.is_forgotten() {
             is_dismissed = true;
             _ = dup2_stdin(&null);
         }

@@ -24,7 +24,6 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use chainload_gate::{ALIVE, NAME};
-use chainload_paths::gate::{GATES, device_of_folder};
 pub use duty::serve_if_started_as_a_guard;
 use rustix::{
     fs::{CWD, Mode, OFlags, mkfifoat},
@@ -34,7 +33,7 @@ use rustix::{
 use super::{
     containers::{GUARDS_NAME, is_a_guard},
     record::{Record, unless_absent},
-    watch::{has_no_writer, sign_of_life},
+    watch::{has_no_writer, mounted_gate, sign_of_life},
 };
 
 /// A plug-in's handle on a volume's guard, which need not be running.
@@ -55,17 +54,8 @@ impl Guard {
             return Ok(());
         }
         let alive = sign_of_life(lease).ok().filter(|it| !has_no_writer(it));
-        let point = lease.parent().unwrap_or(lease).with_file_name(GATES).join(record.folder());
-        let (gate, device, alive) = match (
-            device_of_folder(&point),
-            alive.as_ref().and_then(copy_device),
-            alive,
-        ) {
-            (Some(gate), Some(device), Some(alive))
-                if Some(gate) != point.parent().and_then(device_of_folder) =>
-            {
-                (Some(gate), Stdio::from(device), Stdio::from(alive))
-            }
+        let (gate, device, alive) = match (mounted_gate(lease), alive.as_ref().and_then(copy_device), alive) {
+            (Some(gate), Some(device), Some(alive)) => (Some(gate), Stdio::from(device), Stdio::from(alive)),
             (.., Some(_)) if record.shown.as_ref().is_some_and(|it| it.gate.is_some()) => {
                 bail!(
                     "cannot reach the gate's process; run this plug-in as root, in the host's pid namespace"

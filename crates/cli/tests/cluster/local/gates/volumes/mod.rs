@@ -208,6 +208,20 @@ fn one_that_works_in_a_covered_gate_is_ended_with_it_while_the_plugin_and_the_ag
 }
 
 #[test]
+fn a_container_ends_whole_if_one_of_its_processes_works_in_a_dead_gate() -> Result<()> {
+    let Some(node) = Kubelet::new(&[])? else { return Ok(()) };
+    node.publish(&node.rig.model)?;
+    let (mut job, gate) = (node.container("slave")?, node.rig.gate()?);
+    job.ask("(cd $M && echo >&2 && exec sleep 600) | wc -l")?;
+    node.rig.let_the_weights_go()?;
+    wait_until("the gate has stepped aside", || has_stepped_aside(gate[0]))?;
+    kill(&gate)?;
+    let heard = job.hear();
+    assert!(heard.is_err(), "it found {heard:?} files");
+    await_death(job)
+}
+
+#[test]
 fn a_container_that_was_left_in_a_dead_gate_is_ended_though_the_version_is_whole() -> Result<()> {
     let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
     node.publish(&node.rig.model)?;

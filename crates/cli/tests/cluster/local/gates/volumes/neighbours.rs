@@ -88,6 +88,26 @@ fn two_pods_that_each_have_one_of_two_volumes_start_in_turn() -> Result<()> {
 }
 
 #[test]
+fn a_pod_that_a_pin_keeps_out_does_not_keep_another_from_room_that_comes_free() -> Result<()> {
+    let Some(mut node) = Kubelet::new(&[SMALL_TIER])? else { return Ok(()) };
+    let sizes = [("p", LARGE), ("l", LARGE), ("s", 10), ("h", 2 * LARGE), ("w", LARGE)];
+    let [pinned, leased, small, huge, wanted] =
+        sizes.map(|(name, size)| node.rig.host.publish(name, &[size]).unwrap());
+    node.rig.host.load(&pinned)?;
+    succeeds(node.rig.host.command(&["pin", &pinned]))?;
+    let mut reader = Shell::start(node.rig.host.command(&["run", &leased, "--", "sh"]))?;
+    reader.ask("echo")?;
+    node.publish(&small)?;
+    node.turn_to('a', "draft")?;
+    queue(&node, &huge);
+    node.turn_to('b', "model")?;
+    queue(&node, &wanted);
+    wait_until("both have long been blocked", || node.told().contains("ModelWaiting"))?;
+    reader.end()?;
+    node.publish(&wanted)
+}
+
+#[test]
 fn the_pods_of_a_replica_agree_on_a_tag_that_moves_as_they_start() -> Result<()> {
     let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
     let mut read = Vec::new();

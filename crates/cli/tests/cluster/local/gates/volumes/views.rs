@@ -7,7 +7,8 @@ use super::*;
 /// Each leaves a view of the folder `$M/sub` at `$V`, which is empty at first.
 const VIEWS: [&str; 7] = [
     "cp -a $M/sub/. $V",
-    "tar -cC $M/sub . | tar -xC $V",
+    // The immutable flag moves a ctime, which is C1b.
+    "tar --warning=no-file-changed -cC $M/sub . | tar -xC $V",
     "cd $M/sub && find . -type f | xargs cp --parents -t $V",
     "mount --bind $M/sub $V",
     "mount --rbind $M/sub $V",

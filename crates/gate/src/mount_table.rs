@@ -9,7 +9,9 @@ pub struct Mounts(Vec<Mount>);
 pub struct Mount {
     pub id: u64,
     parent: u64,
-    device: Device,
+    pub device: Device,
+    /// It gets the later mounts of its source, and passes none on.
+    pub(crate) is_a_slave: bool,
     /// What it shows of its file system.
     root: PathBuf,
     pub point: PathBuf,
@@ -39,6 +41,7 @@ impl Mounts {
                 id: id.parse().ok()?,
                 parent: parent.parse().ok()?,
                 device: (major.parse().ok()?, minor.parse().ok()?),
+                is_a_slave: own.contains(" master:") && !own.contains(" shared:"),
                 root: unescape(root),
                 point: unescape(point),
                 is_the_versions: gate.is_some() && root != "/" || root.split('/').any(is_ours),
@@ -64,17 +67,27 @@ impl Mounts {
     /// The volumes that still lead into this gate, each with its path in the version. One is left out if anything is
     /// mounted inside it, which a cover would hide, but for the version's own files in their own places.
     pub fn to_cover(&self, gate: &str) -> impl Iterator<Item = (&Mount, PathBuf)> {
-        let is_bare = |mount: &&Mount| {
-            self.on(mount).all(|it| {
-                let place = it.point.strip_prefix(&mount.point).map(|inner| mount.root.join(inner));
-                let folder = |place: PathBuf| Path::new(gate).join(PathBuf::from_iter(place.iter().skip(1)));
-                place.is_ok_and(|place| it.root.ends_with(folder(place)))
-            })
-        };
         self.gated()
-            .filter(move |it| it.gate.as_deref() == Some(gate))
-            .filter(is_bare)
+            .filter(move |it| it.gate.as_deref() == Some(gate) && self.is_bare(it, gate))
             .map(|mount| (mount, mount.root.iter().skip(2).collect()))
+    }
+
+    /// The volumes of this gate that have some other mount inside. Each comes with the version's cover, if it has one.
+    pub(crate) fn to_spare(&self, gate: &str) -> impl Iterator<Item = (&Mount, Option<&Mount>)> {
+        self.0
+            .iter()
+            .filter(move |it| {
+                it.gate.as_deref() == Some(gate) && it.is_the_versions && !self.is_bare(it, gate)
+            })
+            .map(|mount| (mount, self.on(mount).find(|it| it.point == mount.point && it.is_the_versions)))
+    }
+
+    fn is_bare(&self, mount: &Mount, gate: &str) -> bool {
+        self.on(mount).all(|it| {
+            let place = it.point.strip_prefix(&mount.point).map(|inner| mount.root.join(inner));
+            let folder = |place: PathBuf| Path::new(gate).join(PathBuf::from_iter(place.iter().skip(1)));
+            place.is_ok_and(|place| it.root.ends_with(folder(place)))
+        })
     }
 
     /// The kubelet's binds of what lies in a gate, which it makes for each `subPath`.
@@ -101,13 +114,11 @@ fn unescape(path: &str) -> PathBuf {
 
 #[cfg(test)]
 mod tests {
-    use chainload_model::Digest;
-
     use super::*;
 
     #[test]
     fn a_cover_goes_only_where_it_hides_nothing_but_the_gate() {
-        let (ours, other) = (Digest::of(b"a"), Digest::of(b"b"));
+        let (ours, other) = ("a".repeat(64), "b".repeat(64));
         let (gate, real) = (format!("ro - fuse.chainload {ours}.1 ro"), format!("/t/{ours}.1/model"));
         let text = format!(
             "10 1 0:5 /model /with\\040space {gate}\n\
