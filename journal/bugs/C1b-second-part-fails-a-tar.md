@@ -1,12 +1,22 @@
 # C1b. `tar` of a part says that a file changed
-Status: open, with no test yet
+Status: open
 
 **Found by** a separate test of the fixes of parts and volumes, by a model.
 
 **How it showed.** It exited with 1, though no byte had changed. It came with the fix of C1 and V1.
 
-**Cause.** A new hard link moves the file's ctime.
+**Cause.** A new hard link moves the file's ctime, and so does the immutable flag. So a lone `tar` that runs for a second can meet it too:
+the table of views did in 2 of 15 runs on a busy machine.
 
-**Tried.** Nothing yet.
+**Tried.** Nothing was built, since a tmpfs moves the ctime at each link and each change of flags, and no call sets it back.
 
-**Test.** None.
+| option | why not |
+| --- | --- |
+| Set the flag before the first reader | It spares a lone reader, but not an early one, nor any beside a new part. |
+| Link no file that has readers | A new part would wait until every server had ended. |
+| A copy for each part | Parts would no longer share their bytes. |
+| A gate for every part, since its times never change | [A node with no gate would be wrong again](../hard-links-for-parts.md). |
+
+The archive's bytes are right, and `tar` fails aloud.
+
+**Test.** `a_second_reader_leaves_the_ctime_of_the_firsts_files_alone`, which is expected to fail.

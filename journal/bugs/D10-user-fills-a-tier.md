@@ -1,14 +1,16 @@
 # D10. A reader of ranges fills a tier, or fails others' loads
-Status: open, with no test yet
+Status: fixed
 
 **Found by** a separate test of one node, by a model.
 
 **How it showed.** Mapping a range's descriptor with `MAP_POPULATE` passes the cap. Opening a copy's `opening/` in a loop fails another user's cached load.
 
-**Cause.** Not examined.
+**Cause.** A read fault on a tmpfs fills a hole, and the ledger counts only chunks. Any reader could open `opening/`, whose watch hears each
+`open`, so the kernel's queue overflowed and every file fell into doubt.
 
-**Fix.** None yet.
+**Fix.** Each second the agent empties the holes of a file whose blocks have changed (`crates/cache/src/tiers/holes.rs`). `opening/` is private.
+The kernel cannot forbid reading a hole, so a tier can still pass its cap for that second, or for as long as a reader keeps reading holes.
 
-**Test.** None yet.
+**Test.** `pages_that_a_reader_of_ranges_has_put_into_holes_are_taken_back`.
 
-**Cost.** None.
+**Cost.** One `stat` a second for each file that is held only in part. A file whose holes were filled is hashed again.

@@ -1,5 +1,5 @@
 # D4b. A load waits for a flag that nobody can clear
-Status: open
+Status: fixed
 
 **Found by** a separate test of one node, by a model.
 
@@ -7,8 +7,12 @@ Status: open
 
 **Cause.** Admission waits for an operator to mend a stuck removal.
 
-**Fix.** None yet.
+A test of the operator's tools then found that with the service only down, such a load evicted the idle version, after which neither could start.
 
-**Test.** `crates/cli/tests/cluster/local/gate_service.rs::a_load_that_only_an_unremovable_version_keeps_out_is_refused`, expected to fail.
+**Fix.** A copy whose flag cannot be cleared just now is needed like a pinned one, so only `evict` takes it. If the agent has neither the service
+nor the capability, a load that cannot fit beside it is refused, with the remedy. If the service dies in the second before an eviction, that copy is still lost until it is back.
 
-**Cost.** None.
+**Test.** In `crates/cli/tests/cluster/local/gate_service.rs`: `a_load_that_only_an_unremovable_version_keeps_out_is_refused` and
+`a_version_that_cannot_be_removed_while_the_service_is_down_is_not_evicted`.
+
+**Cost.** A load that needs room beside an immutable copy first calls the service, for at most a second.

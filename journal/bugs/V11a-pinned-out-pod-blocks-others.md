@@ -1,5 +1,5 @@
 # V11a. A pod that a pin keeps out blocks other pods
-Status: open, with no test yet
+Status: fixed
 
 **Found by** a separate test of the fixes of parts and volumes, by a model.
 
@@ -7,6 +7,10 @@ Status: open, with no test yet
 
 **Cause.** `must_give_way` yields to any pod that has some room and is blocked, whether or not that helps. That fix stays, since the deadlock before it needed no pin.
 
-**Tried.** Nothing yet.
+**Fix.** Others give way only in rounds of 10 s. One begins whenever another volume is blocked, and then after 32 s, 64 s and so on, up to every 512 s.
+Between rounds the agent's own queue decides, in which a load that waits for a pin stands aside.
+Giving way just once was dropped on paper: after an `unpin`, two pods could deadlock again.
 
-**Test.** None.
+**Test.** `a_pod_that_a_pin_keeps_out_does_not_keep_another_from_room_that_comes_free`.
+
+**Cost.** A pod can lose a round's time. A deadlock that an `unpin` brings about lasts until the next round.

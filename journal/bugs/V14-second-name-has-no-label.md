@@ -1,5 +1,5 @@
 # V14. A version's second name gets no label on its node
-Status: open
+Status: fixed
 
 **Found by** a separate test of the chart on a Kubernetes node, by a model.
 
@@ -7,8 +7,8 @@ Status: open
 
 **Cause.** Labels come from the agent's list, which has one name for each digest.
 
-**Fix.** None. The agent must keep and list every name.
+**Fix.** The list gives a version's other names in `also`, and each gets a label. The agent keeps up to 16 names.
 
-**Test.** `test_the_list_that_a_nodes_labels_come_from_has_each_name_of_a_version` in `python/tests/test_chart_hooks.py`, which is expected to fail.
+**Test.** `test_the_list_that_a_nodes_labels_come_from_has_each_name_of_a_version` in `python/tests/test_chart_hooks.py`, and `each_name_of_a_version_has_a_label`.
 
 **Cost.** None.

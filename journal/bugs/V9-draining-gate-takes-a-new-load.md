@@ -1,5 +1,5 @@
 # V9. A gate's pod that is draining takes a new load, and ends its server
-Status: open
+Status: fixed
 
 **Found by** a separate test of the chart on a Kubernetes node, by a model.
 
@@ -7,8 +7,9 @@ Status: open
 
 **Cause.** `drain-gates.sh` looks, pauses for 2 s and ends, while `chainload gate` still takes orders.
 
-**Fix.** None. The gate must refuse new orders before it waits. A second look would only narrow the gap.
+**Fix.** The service mounts each gate under a shared lock on a file beside its socket, and the hook first locks and deletes that file
+(`crates/gate/src/intake.rs`). A second look would only have narrowed the gap.
 
-**Test.** `test_a_draining_gate_leaves_no_load_behind` in `python/tests/test_chart_hooks.py`, which is expected to fail.
+**Test.** `test_a_draining_gate_leaves_no_load_behind` in `python/tests/test_chart_hooks.py`.
 
-**Cost.** None.
+**Cost.** While that pod drains, a load of another version waits until it is whole.

@@ -9,7 +9,7 @@ from subprocess import PIPE
 
 import pytest
 import test_chart
-from conftest import BINARY, Cluster, known_bug, wait_until
+from conftest import BINARY, Cluster, wait_until
 from held_store import HeldStore
 from test_chart import CHART, LEAST
 
@@ -52,18 +52,22 @@ def test_uninstalling_succeeds_only_if_every_node_has_evicted_what_is_idle(
 @pytest.mark.usefixtures("gates")
 def test_a_draining_gate_leaves_no_load_behind(cluster: Cluster, held: HeldStore, tmp_path: Path) -> None:
     ref = cluster.publish("m", {"config.json": b"{}", "w.safetensors": b"weights"})
-    agent, env = cluster.add_agent(store=held.url), with_programs(tmp_path, sleep="echo $1; read go")
-    script = ["sh", CHART / "files/drain-gates.sh"]
+    socket, env = cluster.dir / "gate.sock", with_programs(tmp_path, sleep="echo $1; read go")
+    agent = cluster.add_agent(store=held.url, gate_socket=socket)
+    agent.children.append(subprocess.Popen([BINARY, "gate", "--user=0", f"--gate-socket={socket}"]))
+    wait_until(socket.exists)
+    script = ["sh", CHART / "files/drain-gates.sh", socket]
     agent.children.append(hook := subprocess.Popen(script, env=env, stdin=PIPE, stdout=PIPE, text=True))
     while hook.stdout.readline() == "1\n":
         print(file=hook.stdin, flush=True)
     # The hook is in its last pause.
-    assert agent.spawn("run", ref, "--early", "--", "sh", "-c", "echo; read end").stdout.readline()
-    print(file=hook.stdin, flush=True)
+    late = agent.spawn("run", ref, "--early", "--", "echo", "started", stderr=subprocess.STDOUT)
+    said = next(line for line in late.stdout if line == "started\n" or "about to stop" in line)
+    assert "about to stop" in said, "the hook is ending, and a load needs its gate"
     mounts = Path("/proc/self/mounts").read_text().splitlines()
-    is_gated = any(str(agent.dir) in it and "fuse.chainload" in it for it in mounts)
-    with known_bug("V9", "the hook has ended"):
-        assert not is_gated or hook.stdout.readline(), "the hook has ended, and a load needs its gate"
+    assert not any(str(agent.dir) in it and "fuse.chainload" in it for it in mounts)
+    held.release_all()
+    assert late.wait() == 0
 
 
 def test_the_plugin_cannot_patch_other_nodes_before_kubernetes_1_30(
@@ -74,8 +78,7 @@ def test_the_plugin_cannot_patch_other_nodes_before_kubernetes_1_30(
         template.write_text(template.read_text().replace(".Capabilities.KubeVersion.Version", '"v1.29.0"'))
     rendered = test_chart.render(LEAST)
     may_patch = any("patch" in it["verbs"] for it in rendered["csi ClusterRole"]["rules"])
-    with known_bug("V13", "it may patch any node"):
-        assert not may_patch or "csi ValidatingAdmissionPolicy" in rendered, "it may patch any node"
+    assert not may_patch or "csi ValidatingAdmissionPolicy" in rendered, "it may patch any node"
 
 
 def test_the_list_that_a_nodes_labels_come_from_has_each_name_of_a_version(cluster: Cluster) -> None:
@@ -87,5 +90,4 @@ def test_the_list_that_a_nodes_labels_come_from_has_each_name_of_a_version(clust
     for ref in refs:
         agent.command("run", ref, "--", "true", check=True)
     listed = agent.command("ls", "--json", check=True).stdout
-    with known_bug("V14", "a name is missing"):
-        assert all(ref in listed for ref in refs), "a name is missing"
+    assert all(ref in listed for ref in refs), "a name is missing"

@@ -229,6 +229,11 @@ fn check_evictable(cache: &Cache, digest: Digest, is_wanted: impl Fn() -> bool) 
 pub fn describe(versions: Vec<VersionStatus>) -> Vec<CachedVersion> {
     let pods = Pods::default();
     let describe = |version: VersionStatus| CachedVersion {
+        also: version
+            .other_names
+            .into_iter()
+            .map(|name| ModelRef { name, digest: version.model.digest })
+            .collect(),
         model: version.model,
         total_bytes: version.total_bytes,
         tiers: version.tiers.into_iter().collect(),

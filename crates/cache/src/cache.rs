@@ -177,6 +177,7 @@ impl Cache {
     /// Moves removals on, and tries failed ones again, and the same for copies to disk. Call it every second.
     pub fn tidy(&self) {
         self.ledger().refresh();
+        self.ledger().keep_to_caps();
         self.forget_old_parts();
         names::keep(&self.ledger(), &self.disk);
         self.admitter.backups.catch_up();

@@ -186,18 +186,19 @@ impl Manager {
             patience.next().map(|step| MutexGuard::unlocked(ledger, || thread::sleep(step))).is_some()
         };
         let disk = ledger.tiers.root(Tier::Disk).cloned();
-        let all = [vec![digest], ledger.differences_of(digest)].concat();
+        let mut all = [vec![digest], ledger.differences_of(digest)].concat();
         let was_cached = all.iter().any(|it| ledger.versions.contains_key(it))
             || ledger.unread.iter().any(|it| it.0 == digest)
             || ledger.removals.iter().any(|it| it.has_files_of(digest));
-        let (versions, began) = (all.clone(), Instant::now());
+        let began = Instant::now();
         loop {
-            match all.iter().try_fold(true, |are_gone, &it| Ok(ledger.evict_version(it)? && are_gone)) {
+            match ledger.evict_with_differences(digest) {
                 Ok(true) => break,
                 Ok(false) if pause(&mut ledger) => {}
                 Ok(false) => return Err(ManageError::StillOnDisk),
                 Err(Obstacle::Pinned | Obstacle::PinsUnknown) => return Err(ManageError::Pinned),
                 Err(Obstacle::Loading | Obstacle::Staged) => return Err(ManageError::Loading),
+                Err(Obstacle::Immutable) => return Err(ManageError::FilesRemain),
                 Err(Obstacle::Leased) => {
                     let replicas = ledger.versions[&digest].replicas();
                     drop(ledger);
@@ -205,6 +206,8 @@ impl Manager {
                 }
             }
         }
+        all.retain(|it| !ledger.versions.contains_key(it));
+        let versions = all.clone();
         ledger.give_up_unread(|it, _| it == digest);
         let later_ids = ledger.next_id;
         // Whatever the ledger knew: an earlier eviction may have failed, or not be durable yet.
@@ -268,9 +271,10 @@ fn shown(ledger: &Ledger) -> impl Iterator<Item = &Version> {
 }
 
 fn absent(model: &ModelRef) -> VersionStatus {
-    let (total_bytes, part_bytes, tiers, ready, loading, leased, holders) = Default::default();
+    let (total_bytes, part_bytes, tiers, ready, loading, leased, holders, other_names) = Default::default();
     VersionStatus {
         model: model.clone(),
+        other_names,
         total_bytes,
         part_bytes,
         tiers,
@@ -298,6 +302,7 @@ fn status(version: &Version) -> VersionStatus {
         .for_each(|it| in_parts.add_all(it.chunks()));
     VersionStatus {
         model: version.model.clone(),
+        other_names: version.names.iter().filter(|&it| *it != version.model.name).cloned().collect(),
         total_bytes: version.manifest.total_bytes(),
         tiers: Tier::ALL.into_iter().filter(has_place_in).map(|tier| (tier, bytes[tier])).collect(),
         ready,

@@ -61,6 +61,8 @@ pub enum Obstacle {
     Staged,
     /// The list of pins is lost, and may name it.
     PinsUnknown,
+    /// Nobody can clear its flag just now.
+    Immutable,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -135,6 +137,7 @@ impl fmt::Display for WaitingFor {
                         Obstacle::Leased => "leased",
                         Obstacle::Loading => "loading",
                         Obstacle::Pinned => "pinned",
+                        Obstacle::Immutable => "immutable until `chainload gate` answers",
                         Obstacle::Staged => "staged by a later rollout",
                         Obstacle::PinsUnknown => "perhaps in a lost list of pins; see `chainload forget`",
                     };

@@ -10,6 +10,7 @@ use crate::{Tier, request::join};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VersionStatus {
     pub model: ModelRef,
+    pub other_names: Vec<String>,
     /// 0 for a pin whose version has no copy here.
     pub total_bytes: u64,
     /// Verified bytes in each tier that has a place for this version, best first. The disk's are all of it only once

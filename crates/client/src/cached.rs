@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CachedVersion {
     pub model: ModelRef,
+    /// The same version, under the other names by which this node has loaded it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub also: Vec<ModelRef>,
     pub total_bytes: u64,
     /// How much of the version each tier holds.
     pub tiers: BTreeMap<Tier, u64>,

@@ -44,6 +44,21 @@ impl Stopped {
         }
     }
 
+    /// Returns once they have closed their files, unless that takes long.
+    pub fn kill_and_wait(mut self) {
+        self.kill();
+        let began = Instant::now();
+        while self.0.iter().any(Process::lives) && began.elapsed() < PATIENCE {
+            thread::sleep(BETWEEN_LOOKS);
+        }
+    }
+
+    /// Children go first, since the kernel wakes a stopped process group that has lost its parent.
+    fn kill(&mut self) {
+        self.0.sort_by_key(|it| Reverse((it.born, it.pid)));
+        self.0.iter().for_each(|it| _ = pidfd_send_signal(&it.folder, Signal::KILL));
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -73,14 +88,16 @@ impl Stopped {
 }
 
 impl Drop for Stopped {
-    /// Children go first, since the kernel wakes a stopped process group that has lost its parent.
     fn drop(&mut self) {
-        self.0.sort_by_key(|it| Reverse((it.born, it.pid)));
-        self.0.iter().for_each(|it| _ = pidfd_send_signal(&it.folder, Signal::KILL));
+        self.kill();
     }
 }
 
 impl Process {
+    fn lives(&self) -> bool {
+        self.threads().any(|it| stat_field(&it, 3).is_some_and(|state| state != "Z"))
+    }
+
     fn path(&self) -> PathBuf {
         format!("/proc/self/fd/{}", self.folder.as_raw_fd()).into()
     }

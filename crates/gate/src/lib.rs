@@ -12,6 +12,7 @@ mod agent;
 mod bind;
 mod ending;
 mod inner_mounts;
+mod intake;
 mod mount;
 mod mount_table;
 mod order;

@@ -82,12 +82,16 @@ impl Mounts {
             .map(|mount| (mount, self.on(mount).find(|it| it.point == mount.point && it.is_the_versions)))
     }
 
+    /// Whether nothing is mounted inside it, but for the version's own files in their own places.
     fn is_bare(&self, mount: &Mount, gate: &str) -> bool {
-        self.on(mount).all(|it| {
-            let place = it.point.strip_prefix(&mount.point).map(|inner| mount.root.join(inner));
-            let folder = |place: PathBuf| Path::new(gate).join(PathBuf::from_iter(place.iter().skip(1)));
-            place.is_ok_and(|place| it.root.ends_with(folder(place)))
-        })
+        self.on(mount).filter(|it| it.point != mount.point).all(|it| self.is_in_its_place(it, mount, gate))
+    }
+
+    fn is_in_its_place(&self, inner: &Mount, volume: &Mount, gate: &str) -> bool {
+        let place = inner.point.strip_prefix(&volume.point).map(|it| volume.root.join(it));
+        let folder = |place: PathBuf| Path::new(gate).join(PathBuf::from_iter(place.iter().skip(1)));
+        place.is_ok_and(|place| inner.root.ends_with(folder(place)))
+            && self.on(inner).all(|it| self.is_in_its_place(it, volume, gate))
     }
 
     /// The kubelet's binds of what lies in a gate, which it makes for each `subPath`.

@@ -107,8 +107,13 @@ pub(crate) fn receive<T: DeserializeOwned>(line: &UnixStream) -> io::Result<T> {
     line.set_read_timeout(Some(PATIENCE))?;
     match BufReader::new(line.take(MOST_LINE_BYTES)).read_line(&mut text) {
         Ok(1..) => Ok(serde_json::from_str(&text)?),
-        Ok(0) | Err(_) => Err(io::Error::other("the gate gave no answer")),
+        Ok(0) | Err(_) => Err(away("the gate gave no answer".into())),
     }
+}
+
+/// No gate has said no, so it is worth asking again.
+pub(crate) fn away(cause: String) -> io::Error {
+    io::Error::new(io::ErrorKind::NotConnected, cause)
 }
 
 pub(crate) fn answer<T>(line: &UnixStream, outcome: &io::Result<T>) {

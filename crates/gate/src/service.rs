@@ -41,7 +41,7 @@ pub fn serve(socket: &Path, user: u32) -> io::Result<()> {
         fs::remove_file(socket)?;
     }
     socket.parent().map_or(Ok(()), fs::create_dir_all)?;
-    let (listener, keepers) = (UnixListener::bind(socket)?, Keepers::default());
+    let (keepers, listener) = (Keepers::behind(crate::intake::open(socket)?), UnixListener::bind(socket)?);
     fs::set_permissions(socket, Permissions::from_mode(0o666))?;
     loop {
         let Ok((line, _)) = listener.accept().inspect_err(|_| thread::sleep(PAUSE)) else { continue };

@@ -95,6 +95,7 @@ mod tests {
         let model = ModelRef { name: "m".into(), digest: Digest::of(b"") };
         let seconds = |held: Option<(Tier, u64)>, speeds: Speeds| {
             let held = held.map(|held| CachedVersion {
+                also: Vec::new(),
                 model: model.clone(),
                 total_bytes: 600,
                 tiers: [held].into(),

@@ -266,6 +266,9 @@ impl Ticket {
         if let Some(error) = self.check_own_room(ledger, &plan, &needs) {
             return Ok(Move::Refuse(error));
         }
+        if let Some(error) = self.check_lost_room(ledger, &plan, &needs) {
+            return Ok(Move::Refuse(error));
+        }
         if self.items.iter().any(|it| it.is_shrinking(ledger)) {
             return Err(COPYING);
         }
@@ -341,6 +344,26 @@ impl Ticket {
         let needed = kept + more.sum();
         (!alone.could_ever_fit(&rest, self.placement))
             .then(|| self.too_large(needed.0.iter().sum(), plan.caps, Some(own)))
+    }
+
+    /// Refuses a load that cannot fit beside the copies that this agent will never be able to remove.
+    fn check_lost_room<M: TierBackend>(
+        &self,
+        ledger: &Ledger<M>,
+        plan: &RoomPlan,
+        needs: &[Need],
+    ) -> Option<AdmitError> {
+        let lost = Vec::from_iter(ledger.entries().filter(|(version, entry)| {
+            entry.replica.is_immutable_for_good()
+                && self.items.iter().all(|it| it.model.digest != version.model.digest)
+        }));
+        let model = lost.first()?.0.model.short();
+        let rest = RoomPlan { caps: plan.caps - lost.iter().map(|(_, it)| it.charge).sum(), ..plan.clone() };
+        let cause = format!(
+            "{model} has the room, and is immutable, which this agent cannot undo; give the agent --gate-socket, or run \
+             `chattr -Rf -i` on the tier"
+        );
+        (!rest.could_ever_fit(needs, self.placement)).then(|| AdmitError::Io(std::io::Error::other(cause)))
     }
 
     fn is_plain_reader(&self) -> bool {

@@ -74,6 +74,16 @@ pub trait StoredReplica: Deref<Target = Contents> {
         false
     }
 
+    /// It may have the immutable flag, which must be cleared before any of it can go.
+    fn is_immutable(&self) -> bool {
+        false
+    }
+
+    /// The same, and this agent will never be able to clear that.
+    fn is_immutable_for_good(&self) -> bool {
+        false
+    }
+
     /// A load has found its file system full, below the cap.
     fn has_run_out(&self) -> bool {
         false

@@ -228,6 +228,25 @@ impl<M: TierBackend> Ledger<M> {
         Ok(!self.versions.contains_key(&digest))
     }
 
+    /// The same, and its differences too. One that another version's load is using goes once that has done with it.
+    pub(crate) fn evict_with_differences(&mut self, digest: Digest) -> Result<bool, Obstacle> {
+        let mut are_gone = self.evict_version(digest)?;
+        for difference in self.differences_of(digest) {
+            match self.evict_version(difference) {
+                Ok(has_gone) => are_gone &= has_gone,
+                Err(_) => _ = self.versions.entry(difference).and_modify(|it| it.goes_once_idle = true),
+            }
+        }
+        Ok(are_gone)
+    }
+
+    /// Leases or pins may have kept the copies above a cap that was lowered. Due every second.
+    pub(crate) fn keep_to_caps(&mut self) {
+        if !self.entries().map(|(_, it)| it.charge).sum::<Space>().fits_in(self.tiers.caps()) {
+            self.shrink_to_caps();
+        }
+    }
+
     pub(crate) fn entries(&self) -> impl Iterator<Item = Found<'_, M::Replica>> {
         self.versions.values().flat_map(|version| version.entries.iter().map(move |entry| (version, entry)))
     }
@@ -363,6 +382,7 @@ impl<M: TierBackend> Ledger<M> {
         let version = self.versions.entry(manifest.digest()).or_insert_with(|| Version {
             model: replica.model(),
             names: Vec::new(),
+            goes_once_idle: false,
             manifest: manifest.clone(),
             entries: Vec::new(),
             pinned: self.pins.contains_key(&manifest.digest()),

@@ -42,6 +42,8 @@ pub(crate) enum Reason {
     Queued,
     /// It is on disk, and its readers would want it after a reboot.
     Backing,
+    /// Its flag cannot be cleared just now, so evicting it would lose it and free nothing.
+    Immutable,
 }
 
 /// Who wants room.
@@ -87,6 +89,11 @@ impl<M: TierBackend> Ledger<M> {
         if is_superseded {
             return keeps;
         }
+        let is_stuck =
+            replica.is_immutable_for_good() || replica.is_immutable() && !self.tiers.gate_answers();
+        if is_stuck && entry.leased_parts().next().is_none() {
+            keep(&replica.whole, Reason::Immutable);
+        }
         for other in version.in_memory().filter(|it| it.replica.id != replica.id) {
             for (purpose, part) in other.claims().filter(|(_, part)| !other.replica.holds_part(part)) {
                 if replica.holds_any_of(part) {
@@ -116,6 +123,7 @@ impl<M: TierBackend> Ledger<M> {
         !entry.is_claimed()
             && (replica.is_deleted()
                 || version.is_superseded(entry)
+                || version.goes_once_idle && version.is_difference()
                 || is_empty() && !has(|it| it.part.chunks().is_empty())
                 || replica.is_unwritable() && !has(|it| it.reason == Reason::Pinned))
     }
@@ -161,7 +169,8 @@ impl Asker<'_> {
                 Hold::Free
             }
             (Reason::Leased, _) => Hold::Kept(Obstacle::Leased),
-            (Reason::Source, Self::Operator) => Hold::Free,
+            (Reason::Source | Reason::Immutable, Self::Operator) => Hold::Free,
+            (Reason::Immutable, _) => Hold::Kept(Obstacle::Immutable),
             (Reason::Prefetching(_), Self::Reader | Self::AfterDrain(_)) => Hold::Prefetch,
             (Reason::Prefetching(theirs), Self::Prefetch(ours)) if ours < theirs => Hold::Prefetch,
             (Reason::Loading | Reason::Source | Reason::Prefetching(_), _) => Hold::Kept(Obstacle::Loading),

@@ -191,7 +191,8 @@ impl RoomPlan {
         if let Some(victims) = fewest(&prefetches, |more| fits(freed + more)) {
             return Some(Step::Preempt(victims));
         }
-        let pinned: Space = held(Hold::Kept(Obstacle::Pinned)).map(|candidate| candidate.space).sum();
+        let lasting = held(Hold::Kept(Obstacle::Pinned)).chain(held(Hold::Kept(Obstacle::Immutable)));
+        let pinned: Space = lasting.map(|candidate| candidate.space).sum();
         Some(Step::Wait { on_pins: !fits(self.used - pinned - self.stuck) })
     }
 

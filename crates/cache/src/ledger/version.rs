@@ -20,6 +20,8 @@ pub(crate) struct Version<R: StoredReplica> {
     pub model: ModelRef,
     /// All that it was asked for under, the latest last.
     pub names: Vec<String>,
+    /// It is a difference that a load was using when its version was evicted.
+    pub goes_once_idle: bool,
     pub manifest: Arc<Manifest>,
     pub entries: Vec<Entry<R>>,
     /// As the ledger's pins say.

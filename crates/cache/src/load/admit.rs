@@ -12,6 +12,7 @@ use crate::{
     leases::untie,
     ledger::{backend::StoredReplica, entry::Purpose},
     load::{backup::Backups, restore::Copier},
+    recovery::gates::call_the_service,
     shared::SharedLedger,
     tiers::names,
 };
@@ -24,6 +25,9 @@ const MAX_PAUSE: Duration = Duration::from_secs(20);
 
 /// Of the load that all the others wait behind.
 const MAX_FIRST_PAUSE: Duration = Duration::from_millis(200);
+
+/// A service that is down says so at once. A frozen one must not hold loads up for long.
+const FOR_THE_GATE: Duration = Duration::from_secs(1);
 
 /// Leaves the queue on drop.
 struct Queued<'a>(&'a SharedLedger, Ticket);
@@ -46,6 +50,11 @@ impl Admitter {
         let ticket = Ticket::take(&mut self.ledger.lock(), requests);
         let (mut queued, mut told) = (Queued(&self.ledger, ticket), None);
         queued.while_it_needs_room(untie::settle_apart(|| untie::look(&self.ledger))).await;
+        if self.ledger.lock().entries().any(|(_, it)| it.replica.is_immutable()) {
+            queued
+                .while_it_needs_room(tokio::time::timeout(FOR_THE_GATE, call_the_service(&self.ledger)))
+                .await;
+        }
         queued.1.may_evict = !placement.is_disk();
         let mut last_poll = Duration::ZERO;
         let admitted = loop {

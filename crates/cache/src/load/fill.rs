@@ -9,7 +9,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use chainload_model::{ChunkId, ChunkSet, Manifest, Part};
@@ -33,6 +33,7 @@ use crate::{
 const QUICK_FILES: usize = 768;
 /// Each folder on the way is looked at too.
 const QUICK_DEPTH: usize = 6;
+const BETWEEN_CALLS_OF_THE_GATE: Duration = Duration::from_millis(250);
 
 /// Fills of one version share one reservation and one set of chunks. It cannot be evicted while any of
 /// them, or any of their slots, lives. After that, an unfinished one keeps its chunks and gives back the rest.
@@ -182,6 +183,30 @@ impl Fill {
     /// Readies a complete version for its readers, and gives its directory: exactly its files in its home
     /// tier, read-only. One on disk is synced instead, and gives `None`.
     pub async fn seal(&self) -> Result<Option<PathBuf>, SealError> {
+        let mut has_warned = false;
+        loop {
+            match self.try_to_seal().await {
+                Err(SealError::Io(error)) if self.waits_for_the_gate(&error, &mut has_warned).await => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// An immutable file can be linked into a part's folder only with the help of `chainload gate`.
+    async fn waits_for_the_gate(&self, error: &io::Error, has_warned: &mut bool) -> bool {
+        let waits = self.folder.links.is_some()
+            && !self.is_for_disk()
+            && self.replica().immutable.gate.is_away(error);
+        if waits {
+            if !std::mem::replace(has_warned, true) {
+                tracing::warn!(model = %self.replica().model().short(), %error, "a part waits for `chainload gate`");
+            }
+            tokio::time::sleep(BETWEEN_CALLS_OF_THE_GATE).await;
+        }
+        waits
+    }
+
+    async fn try_to_seal(&self) -> Result<Option<PathBuf>, SealError> {
         let (Copier { disk, verifier, .. }, replica) = (self.copier.clone(), self.replica().clone());
         let has_suspects = || !self.replica().suspects.lock().is_empty();
         while has_suspects() && replica.checking.is_locked() {
@@ -254,6 +279,16 @@ impl Fill {
 
     /// Readies a version in memory for readers that take its files as they land, and tells which have.
     pub async fn open_early(&self) -> io::Result<watch::Receiver<Arrivals>> {
+        let mut has_warned = false;
+        loop {
+            match self.try_to_open_early().await {
+                Err(error) if self.waits_for_the_gate(&error, &mut has_warned).await => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn try_to_open_early(&self) -> io::Result<watch::Receiver<Arrivals>> {
         let (verifier, replica, folder) =
             (self.copier.verifier.clone(), self.replica().clone(), self.folder.clone());
         let turn = replica.turn.clone().lock_owned().await;

@@ -24,17 +24,22 @@ pub(crate) async fn tend(ledger: &SharedLedger) {
         (ledger.tiers.gate.clone(), Vec::from_iter(repairs), Vec::from_iter(gone))
     };
     gate.reap();
-    if gate.is_a_service() {
-        let gate = gate.clone();
-        let answers = tokio::task::spawn_blocking(move || gate.trouble().is_none()).await;
-        ledger.lock().tiers.gate_answers = answers.unwrap_or(false);
-    }
+    call_the_service(ledger).await;
     if !repairs.is_empty() || !gone.is_empty() {
         _ = apart(move || {
             repairs.into_iter().for_each(|(repair, folder)| folder.gate.repair(repair));
             gone.iter().for_each(|replica| clear_away(&gate, replica));
         })
         .await;
+    }
+}
+
+/// Brings the ledger's verdict on `chainload gate` up to date.
+pub(crate) async fn call_the_service(ledger: &SharedLedger) {
+    let gate = ledger.lock().tiers.gate.clone();
+    if gate.is_a_service() {
+        let answers = tokio::task::spawn_blocking(move || gate.trouble().is_none()).await;
+        ledger.lock().tiers.gate_answers = answers.unwrap_or(false);
     }
 }
 

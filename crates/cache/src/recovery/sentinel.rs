@@ -20,6 +20,7 @@ use crate::{
     shared::SharedLedger,
     tiers::{
         files::{is_own, is_stamped, open_for_reading, stat},
+        holes::Holes,
         immutable,
         readers_view::{Flaw, find_flaw},
         replica::Replica,
@@ -42,6 +43,7 @@ pub struct Sentinel {
 struct Notes {
     leases: Vec<u64>,
     next_file: usize,
+    holes: Holes,
     /// Files that had their right bytes with these signs, and when one with a writer is next due.
     sound: HashMap<usize, (Signs, Instant)>,
 }
@@ -55,7 +57,9 @@ impl Sentinel {
     }
 
     pub fn has_work(&self) -> bool {
-        self.replicas().iter().any(|it| !it.immutable.is_clear() || it.is_leased() || is_touched(it))
+        self.replicas().iter().any(|it| {
+            !it.immutable.is_clear() || it.is_leased() || is_touched(it) || Holes::may_be_mapped(it)
+        })
     }
 
     /// Blocks.
@@ -70,6 +74,7 @@ impl Sentinel {
                     .filter(|&on| !on || !is_loading(&self.verifier.ledger, &replica))
                     .inspect(|&on| make_immutable(&replica, on));
                 notes.leases = leases;
+                notes.holes.empty(&replica);
                 if !notes.leases.is_empty() || is_touched(&replica) {
                     self.look_for_writes(&replica, &mut notes, FILES_PER_ROUND);
                 }

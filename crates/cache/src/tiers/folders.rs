@@ -13,7 +13,7 @@ use crate::{
     Tier,
     ledger::{contents::Contents, layout::DISK_ALIGN_BYTES},
     tiers::{
-        files::{is_same_file, make_dirs, make_way, set_mode, stat},
+        files::{is_same_file, make_dirs, set_mode, stat},
         open::Tiers,
         root::TierPath,
     },
@@ -28,7 +28,7 @@ pub(crate) const DATA: &str = "data";
 pub(crate) const FILLING: &str = "filling";
 /// Where each of those has a second name, for the moment in which it is opened for writing.
 pub(crate) const OPENING: &str = "opening";
-const FILLING_MODE: u32 = 0o700;
+const PRIVATE_MODE: u32 = 0o700;
 
 pub(crate) struct Folders {
     contents: Arc<Contents>,
@@ -155,18 +155,21 @@ impl Folders {
 
     /// Makes the folder of [`Self::in_filling`].
     pub fn make_filling(&self, file: usize) -> io::Result<()> {
-        let folder = self.beside(file).join(FILLING);
-        make_dirs(&folder)?;
-        if stat(&folder)?.st_mode & 0o777 == FILLING_MODE { Ok(()) } else { set_mode(&folder, FILLING_MODE) }
+        make_private(&self.beside(file).join(FILLING))
     }
 
-    /// Makes [`OPENING`], and returns the file's name there.
+    /// Makes [`OPENING`], and returns the file's name there. A reader who could open it could flood its watch.
     pub fn make_opening(&self, file: usize) -> io::Result<TierPath> {
-        let name = self.beside(file).join(OPENING).join(file.to_string());
-        make_way(&name).map(|()| name)
+        let folder = self.beside(file).join(OPENING);
+        make_private(&folder).map(|()| folder.join(file.to_string()))
     }
 
     fn beside(&self, file: usize) -> &TierPath {
         self.of(self.contents.layout.tier_of(file))
     }
+}
+
+fn make_private(folder: &TierPath) -> io::Result<()> {
+    make_dirs(folder)?;
+    if stat(folder)?.st_mode & 0o777 == PRIVATE_MODE { Ok(()) } else { set_mode(folder, PRIVATE_MODE) }
 }

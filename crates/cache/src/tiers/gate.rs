@@ -326,8 +326,14 @@ pub(crate) fn left_behind(root: &TierPath) -> Vec<TierPath> {
 /// descriptors would keep their memory.
 pub(crate) fn see_off(gate: &Gate, folder: &TierPath) {
     let place = place_of(folder);
-    if Hold::has_a_trace(&place) {
-        _ = gate.clear(place.clone());
+    match Hold::has_a_trace(&place) {
+        true if Hold::lives(&place) => _ = gate.clear(place.clone()),
+        // A dead one keeps the files that were open in it until the last process has left it.
+        true => {
+            _ = gate.end_stranded(place.clone(), true);
+            gate.await_searches();
+        }
+        false => {}
     }
     _ = patiently(|| if Hold::hasten_end(&place) { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) });
 }

@@ -4,7 +4,11 @@
 //! kernel keeps it through a crash. `model/` gets it first and loses it last, and so tells the next agent.
 //! A replica that holds only parts has it on its finished files alone, since its folders are no reader's.
 
-use std::{fs, io, os::fd::AsFd};
+use std::{
+    fs, io,
+    os::fd::AsFd,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+};
 
 use chainload_gate::Gate;
 use parking_lot::Mutex;
@@ -21,6 +25,8 @@ pub(crate) struct Immutable {
     /// It has the privilege, if the agent lacks it.
     pub gate: Gate,
     state: Mutex<State>,
+    /// Whether that is not `Clear`, for those who cannot wait for it.
+    may_be_set: AtomicBool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -44,7 +50,7 @@ pub(crate) fn is_wanted(leases: &[u64], earlier: &[u64]) -> Option<bool> {
 
 impl Immutable {
     pub fn new(gate: Gate) -> Self {
-        Self { gate, state: Mutex::new(State::Clear) }
+        Self { gate, state: Mutex::new(State::Clear), may_be_set: false.into() }
     }
 
     /// Finds what an earlier agent has set.
@@ -56,6 +62,11 @@ impl Immutable {
         } else if !model.tree.all_folders().all(is_closed) && model.held_files().any(|file| is_set(&file)) {
             *self.state.lock() = State::OnFiles(0);
         }
+        self.may_be_set.store(*self.state.lock() != State::Clear, SeqCst);
+    }
+
+    pub fn may_be_set(&self) -> bool {
+        self.may_be_set.load(SeqCst)
     }
 
     /// Never waits, and so may say no while it is being changed.
@@ -92,6 +103,7 @@ impl Immutable {
         let mut note = |outcome: &io::Result<()>| {
             if outcome.as_ref().err().is_none_or(|error| error.kind() == io::ErrorKind::TimedOut) {
                 *state = begun;
+                self.may_be_set.store(true, SeqCst);
             }
         };
         if is_whole {
@@ -116,7 +128,10 @@ impl Immutable {
         };
         self.gate.require_answers()?;
         (0..model.tracker.file_count()).try_for_each(|file| self.flag_file(model, file, false))?;
-        self.flag_folders(model, false, |_| {}).map(|()| *state = State::Clear)
+        self.flag_folders(model, false, |_| {})?;
+        *state = State::Clear;
+        self.may_be_set.store(false, SeqCst);
+        Ok(())
     }
 
     /// An immutable file can neither gain a name nor lose one, so its flag is lifted for that moment.
@@ -126,7 +141,15 @@ impl Immutable {
             return link();
         }
         let linked = flag(&self.gate, place, false).and_then(|()| link());
-        linked.and(flag(&self.gate, place, true).inspect_err(|_| *state = State::Partly))
+        // It may be off now, or come off late. The sentinel then sets it again.
+        if flag(&self.gate, place, true).is_err() || linked.is_err() {
+            *state = match *state {
+                State::Clear | State::OnFiles(_) => State::OnFiles(0),
+                State::Partly | State::OnAll => State::Partly,
+            };
+            self.may_be_set.store(true, SeqCst);
+        }
+        linked
     }
 
     fn flag_file(&self, model: &ModelDir, file: usize, on: bool) -> io::Result<()> {

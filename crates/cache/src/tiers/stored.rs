@@ -55,6 +55,14 @@ impl StoredReplica for Replica {
         self.is_forbidden.load(Relaxed)
     }
 
+    fn is_immutable(&self) -> bool {
+        self.immutable.may_be_set()
+    }
+
+    fn is_immutable_for_good(&self) -> bool {
+        self.is_immutable() && !self.immutable.gate.may_change_flags()
+    }
+
     fn has_run_out(&self) -> bool {
         self.ran_out.load(Relaxed)
     }

@@ -40,7 +40,9 @@ impl Labeller {
                     (told, pause) = match self.tell(&wanted).await {
                         Ok(()) => (Some((wanted, Instant::now())), BETWEEN_LOOKS),
                         Err(cause) => {
-                            tracing::warn!("cannot label this node: {cause:#}");
+                            tracing::warn!(
+                                "cannot label this node, which needs Kubernetes 1.30 or later: {cause:#}"
+                            );
                             (None, (pause * 2).min(BETWEEN_REPAIRS / 10))
                         }
                     };
@@ -69,9 +71,11 @@ fn labels(mut versions: Vec<CachedVersion>, driver: &str) -> Labels {
     versions.retain(CachedVersion::is_whole);
     versions.sort_by_key(|it| (it.total_bytes, it.model.digest));
     let mut labels = Labels::new();
-    for version in versions.iter().rev().take(MOST_VERSIONS) {
-        let (short, place) =
-            (version.model.short().replace('/', "_"), if version.ready { "memory" } else { "disk" });
+    let largest = versions.iter().rev().take(MOST_VERSIONS);
+    for (version, model) in
+        largest.flat_map(|it| it.also.iter().chain([&it.model]).map(move |model| (it, model)))
+    {
+        let (short, place) = (model.short().replace('/', "_"), if version.ready { "memory" } else { "disk" });
         for (prefix, name) in prefixes(driver).into_iter().zip(short.split('@')) {
             if name.len() <= MOST_NAME_BYTES && name.ends_with(|last: char| last.is_ascii_alphanumeric()) {
                 // Of a model's versions, one in memory counts.
@@ -103,6 +107,7 @@ mod tests {
     fn version(name: &str, digit: u8, ready: bool, on_disk: u64) -> CachedVersion {
         CachedVersion {
             model: format!("{name}@{}", format!("{digit:02x}").repeat(32)).parse().unwrap(),
+            also: Vec::new(),
             total_bytes: 10 + u64::from(digit),
             tiers: [(Tier::Disk, on_disk)].into(),
             ready,
@@ -131,6 +136,14 @@ mod tests {
             "version.d/040404040404": "memory",
         });
         assert_eq!(Value::from(changes(&present, &labels(versions, "d"), "d")), expected);
+    }
+
+    #[test]
+    fn each_name_of_a_version_has_a_label() {
+        let both =
+            CachedVersion { also: vec![version("second", 1, true, 0).model], ..version("first", 1, true, 0) };
+        let keys = Vec::from_iter(labels(vec![both], "d").into_keys());
+        assert_eq!(keys, ["model.d/first", "model.d/second", "version.d/010101010101"]);
     }
 
     #[test]

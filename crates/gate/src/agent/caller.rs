@@ -19,7 +19,7 @@ use rustix::{
     net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg},
 };
 
-use crate::order::ARE_YOU_THERE;
+use crate::order::{ARE_YOU_THERE, away};
 
 /// The service answers in microseconds, unless it has been stopped.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -39,7 +39,7 @@ impl Caller {
     pub fn require_answers(&self) -> io::Result<()> {
         let mut unanswered = self.unanswered.lock();
         unanswered.retain(|line| !is_answered(line, Duration::ZERO));
-        if unanswered.is_empty() { Ok(()) } else { Err(io::Error::other(self.silence())) }
+        if unanswered.is_empty() { Ok(()) } else { Err(away(self.silence())) }
     }
 
     pub fn ping(&self) -> io::Result<()> {
@@ -59,7 +59,7 @@ impl Caller {
     pub fn call(&self, kind: u8, files: &[BorrowedFd]) -> io::Result<UnixStream> {
         self.require_answers()?;
         let socket = &self.socket;
-        let explain = |cause| io::Error::other(format!("no `chainload gate` answers at {socket:?}: {cause}"));
+        let explain = |cause: io::Error| away(format!("no `chainload gate` answers at {socket:?}: {cause}"));
         let line = UnixStream::connect(socket).map_err(explain)?;
         let mut space = [MaybeUninit::uninit(); cmsg_space!(ScmRights(1))];
         let mut control = SendAncillaryBuffer::new(&mut space);
@@ -69,7 +69,7 @@ impl Caller {
         match sendmsg(&line, &[IoSlice::new(&[kind])], &mut control, SendFlags::NOSIGNAL) {
             // It may have refused us already, and said why.
             Ok(_) | Err(rustix::io::Errno::PIPE) => Ok(line),
-            Err(error) => Err(error.into()),
+            Err(error) => Err(explain(error.into())),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
-    os::unix::fs::MetadataExt,
+    os::{fd::OwnedFd, unix::fs::MetadataExt},
 };
 
 use rustix::{
@@ -27,8 +27,7 @@ impl Hold {
     /// `None` if no gate is running there. The error is `WouldBlock` while one is ending, or deciding whether to.
     /// With `is_whole`, it begins as after [`Self::allow_bypass`].
     pub fn take(place: &Place, is_whole: bool) -> io::Result<Option<Self>> {
-        let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        let open = |name| match rustix::fs::open(place.file(name), flags, Mode::empty()) {
+        let open = |name| match open(place, name, OFlags::WRONLY) {
             Err(Errno::NOENT | Errno::NXIO) => Ok(None),
             opened => opened.map(|it| Some(File::from(it))),
         };
@@ -48,17 +47,18 @@ impl Hold {
         place.file(BELL).exists()
     }
 
+    /// Whether a process of a gate there is running.
+    pub fn lives(place: &Place) -> bool {
+        open(place, ALIVE, OFlags::RDONLY).and_then(|it| rustix::io::read(it, &mut [0])) == Err(Errno::AGAIN)
+    }
+
     /// Dismisses any gate there, and has it look at once. Returns whether one of its processes still lives.
     pub fn hasten_end(place: &Place) -> bool {
-        let open = |name, access| {
-            let flags = access | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-            rustix::fs::open(place.file(name), flags, Mode::empty())
-        };
-        let lives =
-            open(ALIVE, OFlags::RDONLY).and_then(|it| rustix::io::read(it, &mut [0])) == Err(Errno::AGAIN);
+        let lives = Self::lives(place);
         if lives {
             _ = fs::remove_file(place.file(KEPT));
-            _ = open(BELL, OFlags::WRONLY).and_then(|bell| rustix::io::write(bell, &0_u32.to_ne_bytes()));
+            _ = open(place, BELL, OFlags::WRONLY)
+                .and_then(|bell| rustix::io::write(bell, &0_u32.to_ne_bytes()));
         }
         lives
     }
@@ -98,6 +98,11 @@ impl Hold {
     fn ring(&self, file: u32) -> bool {
         !(&self.bell).write(&file.to_ne_bytes()).is_err_and(|error| error.kind() == ErrorKind::BrokenPipe)
     }
+}
+
+fn open(place: &Place, name: &str, access: OFlags) -> rustix::io::Result<OwnedFd> {
+    let flags = access | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    rustix::fs::open(place.file(name), flags, Mode::empty())
 }
 
 impl Drop for Hold {

@@ -13,6 +13,7 @@ use std::{
 
 use caller::Caller;
 pub use hold::Hold;
+use parking_lot::RwLock;
 use rustix::thread::{CapabilitySet, capabilities};
 
 use crate::{
@@ -26,6 +27,8 @@ use crate::{
 pub struct Gate {
     starter: Starter,
     only_binds: bool,
+    /// Shared while a dead gate is searched, which keeps that gate's files in memory.
+    searches: Arc<RwLock<()>>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -47,12 +50,12 @@ impl Gate {
         } else {
             Starter::Own(Arc::default())
         };
-        Self { starter, only_binds: false }
+        Self { starter, ..Self::default() }
     }
 
     /// Asks the `chainload gate` at `socket`, which need not be up yet.
     pub fn at(socket: PathBuf) -> Self {
-        Self { starter: Starter::Service(Caller::new(socket).into()), only_binds: false }
+        Self { starter: Starter::Service(Caller::new(socket).into()), ..Self::default() }
     }
 
     /// Does without all that came with Linux 6.9.
@@ -85,7 +88,13 @@ impl Gate {
 
     /// Blocks. Kills every process that is inside the place's gate, which must have died.
     pub fn end_stranded(&self, place: Place, unmounts: bool) -> io::Result<()> {
+        let _search = self.searches.read_recursive();
         self.order(&Order::EndStranded { place, unmounts })
+    }
+
+    /// Blocks while any [`Self::end_stranded`] is under way.
+    pub fn await_searches(&self) {
+        drop(self.searches.write());
     }
 
     /// Blocks. Sets or clears the immutable flag of one of the agent's files or folders, with the privileges of
@@ -93,6 +102,17 @@ impl Gate {
     pub fn set_immutable(&self, file: BorrowedFd, is_on: bool) -> io::Result<()> {
         let Starter::Service(caller) = &self.starter else { return service::set_immutable(file, is_on) };
         order::await_answer(&caller.ask(if is_on { MAKE_IMMUTABLE } else { MAKE_MUTABLE }, &[file])?)
+    }
+
+    /// Whether this error of [`Self::set_immutable`] will pass once `chainload gate` is back.
+    pub fn is_away(&self, error: &io::Error) -> bool {
+        self.is_a_service() && matches!(error.kind(), io::ErrorKind::NotConnected | io::ErrorKind::TimedOut)
+    }
+
+    /// Whether [`Self::set_immutable`] can ever work.
+    pub fn may_change_flags(&self) -> bool {
+        self.is_a_service()
+            || capabilities(None).is_ok_and(|it| it.effective.contains(CapabilitySet::LINUX_IMMUTABLE))
     }
 
     /// Fails while a [`Self::set_immutable`] that gave `TimedOut` may yet take effect.

@@ -61,6 +61,7 @@ fn leave_the_parent() {
 
 fn obey(line: &UnixStream, is_leased: IsLeased) -> io::Result<Option<Inheritance>> {
     let (order, (user, group)) = (order::receive(line)?, peer_of(line)?);
+    let _intake = if matches!(order, Order::Show { .. }) { crate::intake::enter()? } else { None };
     let device = File::options().read(true).write(true).open("/dev/fuse");
     let device = device.map_err(|cause| io::Error::other(format!("cannot open /dev/fuse: {cause}")))?;
     // From here on, no path that the agent names leads to more than the agent could reach by itself.

@@ -23,7 +23,7 @@ use std::{
         fd::OwnedFd,
         unix::{net::UnixStream, process::CommandExt},
     },
-    path::Path,
+    path::{Path, PathBuf},
     process::{Child, Command, Stdio},
 };
 
@@ -45,21 +45,29 @@ pub fn serve_if_started_as_a_gate(is_leased: IsLeased) -> bool {
 
 /// The keepers that this process has started.
 #[derive(Debug, Default)]
-pub(crate) struct Keepers(Mutex<Vec<Child>>);
+pub(crate) struct Keepers {
+    children: Mutex<Vec<Child>>,
+    intake: Option<PathBuf>,
+}
 
 impl Keepers {
+    pub fn behind(intake: PathBuf) -> Self {
+        Self { intake: Some(intake), ..Self::default() }
+    }
+
     /// The new one reads its order from `line`.
     pub fn start(&self, line: UnixStream) -> io::Result<()> {
         let mut command = Command::new("/proc/self/exe");
         command.arg0(&*NAME.to_string_lossy()).env(ROLE_VARIABLE, "1").current_dir("/");
+        command.envs(self.intake.iter().map(|it| (crate::intake::VARIABLE, it)));
         let keeper =
             command.stdin(OwnedFd::from(line)).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
-        self.0.lock().push(keeper);
+        self.children.lock().push(keeper);
         Ok(())
     }
 
     pub fn reap(&self) {
-        self.0.lock().retain_mut(|keeper| matches!(keeper.try_wait(), Ok(None)));
+        self.children.lock().retain_mut(|keeper| matches!(keeper.try_wait(), Ok(None)));
     }
 }
 

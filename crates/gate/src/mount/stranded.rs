@@ -27,6 +27,7 @@ pub(super) fn end(point: &MountPoint, unmounts: bool) -> io::Result<()> {
     if !stopped.is_empty() {
         thread::sleep(FOR_THEIR_CLIENTS);
     }
+    stopped.kill_and_wait();
     outcome
 }
 

@@ -1,5 +1,6 @@
 {{- if .Values.volumes.enabled }}
 {{- $name := printf "%s-csi" .Release.Name }}
+{{- $hasPolicies := semverCompare ">=1.30.0-0" .Capabilities.KubeVersion.Version }}
 # The plug-in posts events on pods, and labels its node with what that holds.
 apiVersion: v1
 kind: ServiceAccount
@@ -10,7 +11,10 @@ kind: ClusterRole
 metadata: { name: {{ $name }} }
 rules:
   - { apiGroups: [""], resources: [events], verbs: [create] }
+  {{- if $hasPolicies }}
+  # Only with the policy below. An older cluster gets no labels.
   - { apiGroups: [""], resources: [nodes], verbs: [get, patch] }
+  {{- end }}
   {{- if .Values.volumes.readPods }}
   - { apiGroups: [""], resources: [pods], verbs: [get] }
   {{- end }}
@@ -21,7 +25,7 @@ metadata: { name: {{ $name }} }
 roleRef: { apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: {{ $name }} }
 subjects:
   - { kind: ServiceAccount, name: {{ $name }}, namespace: {{ .Release.Namespace }} }
-{{- if semverCompare ">=1.30.0-0" .Capabilities.KubeVersion.Version }}
+{{- if $hasPolicies }}
 ---
 # A role cannot say which node, or which of its fields.
 apiVersion: admissionregistration.k8s.io/v1

@@ -164,10 +164,37 @@ fn a_load_that_only_an_unremovable_version_keeps_out_is_refused() -> Result<()> 
     let Some(host) = host()? else { return Ok(()) };
     drop(stuck_version(&host)?);
     let (_agent, other) = (host.agent(&["--gate=off"])?, host.publish("b", &[2_000_000])?);
-    let said = host.command(&["run", &other, "--timeout=5", "--", "true"]).output()?.stderr;
-    let said = String::from_utf8(said)?;
-    chainload_abilities::known_bug("D4b", "it waited", || {
-        assert!(!said.contains("timed out"), "it waited: {said}")
-    });
+    let said =
+        String::from_utf8(host.command(&["run", &other, "--timeout=30", "--", "true"]).output()?.stderr)?;
+    assert!(said.contains("chattr") && !said.contains("timed out"), "it waited: {said}");
+    make_mutable(&host.path("home/ram"));
+    wait_until("it loads", || host.load(&other).is_ok())
+}
+
+#[test]
+fn a_version_that_cannot_be_removed_while_the_service_is_down_is_not_evicted() -> Result<()> {
+    let Some(host) = host()? else { return Ok(()) };
+    let ((_agent, model, _), other) = (stuck_version(&host)?, host.publish("b", &[2_000_000])?);
+    assert!(succeeds(host.command(&["run", &other, "--no-wait", "--", "true"])).is_err());
+    succeeds(host.command(&["run", &model, "--no-wait", "--", "true"]))?;
+    let _gate = service(&host)?;
+    host.load(&other).map(drop)
+}
+
+#[test]
+fn a_new_part_of_an_immutable_version_waits_for_the_service() -> Result<()> {
+    let Some(host) = host()? else { return Ok(()) };
+    let (gate, _agent, model) = (service(&host)?, host.agent(&[FLAG])?, host.publish("a", &[5, 5])?);
+    let folder = host.load(&model)?;
+    let _first = reader_of(&host, &model, "0")?;
+    wait_until("it is immutable", || is_immutable(&folder.join("1")))?;
+    drop(gate);
+    let look = ["run", &model, "--only=1", "--", "diff", "--no-dereference", "{}/1", "store/a/1"];
+    let mut second = Background::start(&mut host.command(&look))?;
+    wait_until("it has been tried", || {
+        host.log().contains("a part waits") || second.0.try_wait().is_ok_and(|it| it.is_some())
+    })?;
+    let _gate = service(&host)?;
+    assert_eq!(second.exit_code()?, 0);
     Ok(())
 }

@@ -3,6 +3,7 @@
 mod deaths;
 mod parts;
 mod programs;
+mod room;
 mod rot;
 mod rust_readers;
 mod users;

@@ -92,6 +92,21 @@ fn with_no_gate() -> Result<()> {
     cross("--gate=off", under_run).and_then(|()| cross("--gate=off", in_a_pod))
 }
 
+/// Up to 1.34, `tar` fails if that moves while it reads.
+#[test]
+fn a_second_reader_leaves_the_ctime_of_the_firsts_files_alone() -> Result<()> {
+    let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
+    node.rig.let_the_weights_go()?;
+    node.only = Some("late.bin");
+    let (mut first, look) = (under_run(&node, false)?, "stat -c %z $M/late.bin");
+    let before = first.ask(look)?;
+    node.only = Some("late.bin,config.json");
+    let _second = under_run(&node, false)?;
+    let moved = wait_until("it moves", || first.ask(look).is_ok_and(|it| it != before));
+    chainload_abilities::known_bug("C1b", "it has moved", || assert!(moved.is_err(), "it has moved"));
+    Ok(())
+}
+
 #[test]
 fn a_part_of_an_immutable_version_has_its_files_and_leaves_them_immutable() -> Result<()> {
     let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
