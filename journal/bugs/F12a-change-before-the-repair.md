@@ -1,5 +1,5 @@
 # F12a. A change that comes before the repair makes etcd's loss of rollouts final
-Status: open
+Status: fixed
 
 **Found by** a review of the fix of F12, by a model.
 
@@ -7,8 +7,8 @@ Status: open
 
 **Cause.** The two lists have gone separate ways, so neither is the older.
 
-**Fix.** None. To put the remembered list back would undo the confirmed change. Merging the two needs a lasting record of each cancellation, which was not built.
+**Fix.** The two are now joined, rollout by rollout, by [a log of starts](../what-etcd-loses.md#a-log-of-starts).
 
-**Test.** `a_rollout_outlasts_a_start_that_reaches_an_emptied_etcd_before_any_agent_that_knew_it`, expected to fail.
+**Test.** `a_rollout_outlasts_a_start_that_reaches_an_emptied_etcd_before_any_agent_that_knew_it`, `a_cancellation_outlasts_a_start_that_reaches_a_restored_etcd_first`, and the property test in `wishes/tests.rs`.
 
-**Cost.** None.
+**Cost.** Each start sends every agent the log: 29 bytes for each live rollout, and for up to 256 ended ones.

@@ -7,7 +7,8 @@ Status: open
 
 **Cause.** Memory's stamp shows that the list is old.
 
-**Fix.** None. Nothing is lost. To let the commands through would break the promise that they fail while the list is lost.
+**Fix.** None is possible within the promises. Promise 137 says that all three commands fail until a lost list is back or `forget` is run, and the manual counts a list that is older than a tier folder as lost.
+`evict` must fail, since the missing entries may pin the version. `pin` and `unpin` could be dated after the stamp, but an `unpin` would then free nothing, since no copy may be evicted meanwhile. Nothing is lost.
 
 **Test.** `commands_work_while_only_an_old_copy_of_the_list_is_at_hand`, expected to fail.
 

@@ -1,5 +1,5 @@
 # F3c. A former name undoes an `unpin`
-Status: open
+Status: fixed
 
 **Found by** a separate test of the fleet's fixes, by a model.
 
@@ -7,6 +7,9 @@ Status: open
 
 **Cause.** The new name may be a clone's, so its `unpin` does not reach the old list. That fix stays, since the bug before it lost pins.
 
-**Tried.** Nothing yet.
+**Fix.** A list with our machine and socket is joined whole if two of three signs agree: the machine has a card, the host name is ours, and the spare is in a local folder.
+One sign is too few, since clones may share a host name, and containers a card or a folder. With fewer, the files are exactly those of F3's clones, so the pin is kept, as the manual says.
 
-**Test.** `a_node_with_no_disk_keeps_its_pins_...` in `crates/cli/tests/cluster/local/disks/pin_lists.rs`.
+**Test.** `a_node_with_no_disk_keeps_its_pins_...` and `a_host_that_gets_its_former_name_back_...` in `crates/cli/tests/cluster/local/disks/pin_lists.rs`.
+
+**Cost.** Two containers pass for one node if they share the host's network and name, an image, a socket's path and a state folder, and cannot see each other's memory tiers.

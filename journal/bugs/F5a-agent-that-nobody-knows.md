@@ -3,12 +3,13 @@ Status: open
 
 **Found by** a review of weakened tests, by a model.
 
-**How it showed.** It exits with 0 while an agent that has never reached etcd holds the version. This is the rest of T6b. By reading, the same holds for an absent node when a registry directory is deleted, or when etcd is emptied and no agent that knew the node is back.
+**How it showed.** It exits with 0 while an agent that has never reached etcd holds the version. This is the rest of T6b. The same holds for an absent node when the registry is emptied and no agent that knew the node is back.
 
 **Cause.** No record of that node is within reach.
 
-**Fix.** None is possible for an agent from which no message has ever come. `--nodes` fails for a name that is absent. A directory could be repaired as etcd is, which was not tried.
+**Fix.** A lost directory is mended: each running agent now puts back the marks of the peers that it has seen. It does not keep them through a restart.
+For the rest none is possible. A fleet with such a node and one without it send the asked agent the same messages, and `evict` must succeed in the second. `--nodes` fails for a name that is absent.
 
-**Test.** `evict_does_not_pass_over_an_agent_that_has_never_reached_etcd`, expected to fail.
+**Test.** `an_absent_node_counts_though_the_registrys_directory_is_lost`. `evict_does_not_pass_over_an_agent_that_has_never_reached_etcd` is expected to fail.
 
-**Cost.** None.
+**Cost.** In a directory, one small read at each poll for each absent peer.

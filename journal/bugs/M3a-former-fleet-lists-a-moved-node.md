@@ -1,5 +1,5 @@
 # M3a. `ls --fleet` counts a node that has moved to another fleet
-Status: open
+Status: fixed
 
 **Found by** a separate test of the fleet's commands, by a model.
 
@@ -7,8 +7,8 @@ Status: open
 
 **Cause.** `Question::Status` carries no fleet's id.
 
-**Fix.** None. Every question should carry it.
+**Fix.** The id follows the question, where 55530738 ignores it. An agent that is in touch with another fleet's registry gives no answer, for itself or as a delegate.
 
-**Test.** `test_a_fleet_does_not_list_what_a_node_loads_in_its_next_fleet` in `python/tests/test_reports.py`, which is expected to fail.
+**Test.** `test_a_fleet_does_not_list_what_a_node_loads_in_its_next_fleet` in `python/tests/test_reports.py`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from checks import free_port
-from conftest import Cluster, known_bug, require, wait_until
+from conftest import Cluster, require, wait_until
 from test_chart import answers
 
 
@@ -32,10 +32,10 @@ def test_a_fleet_does_not_list_what_a_node_loads_in_its_next_fleet(cluster: Clus
     moves.argv = [f"{it}-other" if it.startswith("--registry-dir=") else it for it in moves.argv]
     moves.start()
     moves.command("run", ref, "--", "true", check=True)
-    with known_bug("M3a", "another fleet's version is listed"):
-        for _ in range(60):
-            assert ref not in stays.command("ls", "--fleet").stdout, "another fleet's version is listed"
-            time.sleep(0.5)
+    wait_until(lambda: moves.command("status").stdout.startswith("1 node"))
+    for _ in range(60):
+        assert ref not in stays.command("ls", "--fleet").stdout, "another fleet's version is listed"
+        time.sleep(0.5)
 
 
 def test_doctor_names_a_state_folder_that_the_agent_will_not_use(cluster: Cluster) -> None:

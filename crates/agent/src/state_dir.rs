@@ -36,6 +36,7 @@ pub fn state_places(
         list: std::path::absolute(dir.join(&list))?,
         spare: std::path::absolute(fixed.join(format!("spare-{list}")))?,
         spare_is_local: !is_at_home && (given.is_none() || fixed.starts_with("/var/lib")),
+        has_card: card().is_some(),
         old_notes: std::path::absolute(given.unwrap_or(&fixed).join(format!("unpins-{name}")))?,
     };
     Ok((dir, pins))
@@ -72,12 +73,16 @@ fn users_state_dir() -> Option<PathBuf> {
     chosen.or(env::home_dir().map(|it| it.join(".local/state"))).filter(|it| it.is_absolute())
 }
 
-/// Clones of one image have one id, but each has its own network card. Cards that are added later have later paths.
+/// Clones of one image have one id, but each has its own network card.
 fn machine() -> String {
+    [Some("/etc/machine-id".into()), card()].into_iter().flatten().flat_map(fs::read_to_string).collect()
+}
+
+/// The file that has the first card's address. Cards that are added later have later paths.
+fn card() -> Option<PathBuf> {
     let interfaces = fs::read_dir("/sys/class/net").into_iter().flatten().flatten().map(|it| it.path());
     let cards = interfaces.filter(|it| it.join("device").exists());
-    let address = cards.flat_map(|it| it.join("address").canonicalize()).min();
-    [Some("/etc/machine-id".into()), address].into_iter().flatten().flat_map(fs::read_to_string).collect()
+    cards.flat_map(|it| it.join("address").canonicalize()).min()
 }
 
 fn name_for(it: &impl AsRef<OsStr>) -> String {

@@ -68,6 +68,7 @@ struct Places {
     member: Option<Entry>,
     seat: Option<Entry>,
     term: Term,
+    marks: recent::Remembered,
 }
 
 impl Directory {
@@ -269,6 +270,7 @@ impl Entry {
 fn poll(root: &Path, me: &Peer, places: &mut Places, reporter: &Reporter) -> io::Result<usize> {
     let view = look(root, me, places, reporter)?;
     let entries = view.members.len() + view.seats.len();
+    places.marks.look_after(root, &view);
     reporter.listed(view, places.term);
     reporter.set_rollouts(live_rollouts(root)?);
     Ok(entries)

@@ -3,7 +3,10 @@
 //! Each registration of a peer begins a later life, and `forget` ends the one that it finds. So any two records of a peer
 //! have an order, and the later one wins: in the agent's memory, and in etcd. That etcd lacks a peer says nothing.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +33,11 @@ pub struct Record {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Vec<(Peer, Known)>", into = "Vec<(Peer, Known)>")]
-pub struct Witness(BTreeMap<Peer, Known>);
+pub struct Witness {
+    known: BTreeMap<Peer, Known>,
+    /// Forgotten peers that seem to have returned. A backup brings back their registration too.
+    returned: BTreeSet<Peer>,
+}
 
 /// With the date at which it last changed.
 type Known = (Record, Duration);
@@ -49,26 +56,36 @@ impl Record {
 
 impl Witness {
     pub fn peers(&self) -> impl Iterator<Item = &Peer> {
-        self.0.keys()
+        self.known.keys()
     }
 
     pub fn record_of(&self, peer: &Peer) -> Option<&Record> {
-        self.0.get(peer).map(|(record, _)| record)
+        self.known.get(peer).map(|(record, _)| record)
     }
 
     /// The peer is registered now. Returns whether that is news.
     pub fn meet(&mut self, peer: &Peer, now: Duration) -> bool {
         let known = self.record_of(peer);
         let mut life = known.map(|it| it.life.clone()).unwrap_or_default();
-        life.began += u64::from(life.home.is_some() && known.is_some_and(Record::is_forgotten));
+        if life.home.is_some() && known.is_some_and(Record::is_forgotten) {
+            life.began = life.began.saturating_add(1);
+            self.returned.insert(peer.clone());
+        }
         self.note(peer, Record { life, trace: Trace::Lapsed }, now)
     }
 
     /// Takes in what etcd has of a peer. Returns what it should have instead, if it is behind.
     pub fn compare(&mut self, peer: &Peer, found: Option<Record>, now: Duration) -> Option<Record> {
+        // Its life shows whether it has.
+        if self.returned.remove(peer)
+            && found.as_ref().is_some_and(|it| it.life.home.is_some())
+            && let Some((own, _)) = self.known.get_mut(peer)
+        {
+            (own.life.began, own.trace) = (own.life.began - 1, Trace::Forgotten);
+        }
         let is_over = |(it, since): &Known| it.is_forgotten() && now > *since + FORGOTTEN_FOR / 2;
-        if self.0.get(peer).is_some_and(is_over) {
-            self.0.remove(peer);
+        if self.known.get(peer).is_some_and(is_over) {
+            self.known.remove(peer);
         }
         let own = self.record_of(peer);
         let Some(found) = found.filter(|it| !own.is_some_and(|own| own.is_later_than(it))) else {
@@ -80,22 +97,29 @@ impl Witness {
         None
     }
 
+    /// etcd has lost no data, and has nothing of a peer. So 55530738 forgets one that it wrote no life for.
+    pub fn handle_erasure(&mut self, peer: &Peer) {
+        if self.record_of(peer).is_some_and(|it| it.life.home.is_none()) {
+            self.known.remove(peer);
+        }
+    }
+
     fn note(&mut self, peer: &Peer, record: Record, now: Duration) -> bool {
-        let is_news = self.record_of(peer).map_or(self.0.len() < MAX_KNOWN, |known| *known != record);
-        self.0.extend(is_news.then(|| (peer.clone(), (record, now))));
+        let is_news = self.record_of(peer).map_or(self.known.len() < MAX_KNOWN, |known| *known != record);
+        self.known.extend(is_news.then(|| (peer.clone(), (record, now))));
         is_news
     }
 }
 
 impl From<Vec<(Peer, Known)>> for Witness {
     fn from(known: Vec<(Peer, Known)>) -> Self {
-        Self(known.into_iter().collect())
+        Self { known: known.into_iter().collect(), returned: BTreeSet::new() }
     }
 }
 
 impl From<Witness> for Vec<(Peer, Known)> {
     fn from(witness: Witness) -> Self {
-        witness.0.into_iter().collect()
+        witness.known.into_iter().collect()
     }
 }
 
@@ -110,6 +134,8 @@ mod tests {
         /// The peer registers and leaves. These witnesses see that.
         Visit([bool; 3]),
         Forget,
+        /// A witness sees the registration that a backup has brought back.
+        Ghost(usize),
         /// A witness looks at etcd. Its write may be lost.
         Look(usize, bool),
         /// A witness gets the state folder that it, or one that it is cloned from, had at the last backup.
@@ -124,6 +150,7 @@ mod tests {
             2 => any::<[bool; 3]>().prop_map(Event::Visit),
             5 => (0..3usize, any::<bool>()).prop_map(|(who, lands)| Event::Look(who, lands)),
             1 => (0..3usize, 0..3usize).prop_map(|(who, whose)| Event::OldState(who, whose)),
+            2 => (0..3usize).prop_map(Event::Ghost),
             5 => prop::sample::select(&[Event::Forget, Event::BackUp, Event::Restore, Event::Empty]),
         ]
     }
@@ -156,6 +183,13 @@ mod tests {
                         let is_current = etcd == truth;
                         etcd.iter_mut().chain(truth.as_mut().filter(|_| is_current)).for_each(|it| it.trace = Trace::Forgotten);
                     }
+                    Event::Ghost(who) if etcd.as_ref().is_some_and(|it| !it.is_forgotten() && it.life.home.is_some()) => {
+                        let knew = witnesses[who].record_of(peer) == truth.as_ref();
+                        witnesses[who].meet(peer, Duration::ZERO);
+                        look(&mut witnesses[who], &mut etcd, true);
+                        prop_assert!(!knew || etcd == truth, "it counts again");
+                    }
+                    Event::Ghost(_) => {}
                     Event::Look(who, lands) => look(&mut witnesses[who], &mut etcd, lands),
                     Event::OldState(who, whose) => witnesses[who].clone_from(&backup.0[whose]),
                     Event::BackUp => backup = (witnesses.clone(), etcd.clone()),

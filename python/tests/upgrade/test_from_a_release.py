@@ -196,6 +196,22 @@ def test_pins_evictions_and_disk_copies_outlast_an_upgrade_and_a_reboot(cluster:
             finish(node.read(NEW, version))
 
 
+def test_a_pin_a_disk_copy_and_a_rollout_carry_over_under_a_reader(
+    cluster: Cluster, registry: dict[str, object]
+) -> None:
+    node, version = Node(cluster, **registry), publish(cluster, "m")
+    node.order("prefetch", version, "--tier=disk")
+    reader = node.read(OLD, version)
+    assert is_right(reader)
+    node.order("pin", version)
+    lose_weights(cluster)
+    for binary in [NEW, OLD, NEW]:
+        node.become(binary)
+        wait_until(lambda: '"staged"' in node.status())
+        assert node.has(version)["pinned"] and node.has_on_disk(version) and is_right(reader)
+    finish(reader)
+
+
 def test_after_a_rollback_the_release_opens_what_this_build_stored(cluster: Cluster) -> None:
     node, first, second = Node(cluster), publish(cluster, "m"), publish(cluster, "n", NEW)
     in_store(cluster, OLD, "tag", first, "prod")

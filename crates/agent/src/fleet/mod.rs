@@ -25,10 +25,16 @@ pub fn answer_peers(relay: &Relay, surveyor: Surveyor, commander: Commander) {
     relay.answer_with(move |question, picked_up| {
         let (surveyor, commander, enroller) = (surveyor.clone(), commander.clone(), enroller.clone());
         async move {
-            let Some((question, terms)) = Question::decode(&question) else { return Vec::new() };
+            let Some((question, rest)) = Question::decode(&question) else { return Vec::new() };
             match question {
-                Question::Status { others, detail } => surveyor.answer_peer(others, &detail).await,
+                Question::Status { others, detail } => {
+                    surveyor
+                        .answer_peer(others, &detail, serde_json::from_slice(rest).unwrap_or_default())
+                        .await
+                }
                 Question::Command { fleet, action, model, node, domain } => {
+                    let terms = (!rest.is_empty()).then(|| serde_json::from_slice(rest));
+                    let Ok(terms) = terms.transpose() else { return Vec::new() };
                     let outcome = match commander.objection(&node, &domain, fleet, terms).await {
                         Some(why) => Outcome::Failed(why),
                         None => commander.obey(action, &model, picked_up).await,

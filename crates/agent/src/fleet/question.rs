@@ -52,18 +52,23 @@ pub struct Terms {
     pub select: Vec<Condition>,
 }
 
+/// Whose status is wanted, since a node may move to another fleet and keep its address. It follows the question, in JSON.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Scope {
+    pub fleet: Option<FleetId>,
+}
+
 impl Question {
-    pub fn decode(bytes: &[u8]) -> Option<(Self, Option<Terms>)> {
-        let (question, rest) = postcard::take_from_bytes(bytes.get(..MAX_BYTES).unwrap_or(bytes)).ok()?;
-        let has_terms = matches!(question, Self::Command { .. }) && !rest.is_empty();
-        Some((question, has_terms.then(|| serde_json::from_slice(rest)).transpose().ok()?))
+    /// With what follows it.
+    pub fn decode(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        postcard::take_from_bytes(bytes.get(..MAX_BYTES).unwrap_or(bytes)).ok()
     }
 
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a Vec takes any length")
     }
 
-    pub fn encode_with(&self, terms: &Terms) -> Vec<u8> {
+    pub fn encode_with(&self, terms: &impl Serialize) -> Vec<u8> {
         [self.encode(), serde_json::to_vec(terms).expect("they are plain data")].concat()
     }
 }

@@ -25,7 +25,7 @@ use tokio::{
 use super::{
     members::Fleet,
     packing::{Quotas, Ration, pack},
-    question::{MAX_QUESTIONS_AT_ONCE, Question},
+    question::{MAX_QUESTIONS_AT_ONCE, Question, Scope},
 };
 use crate::report::{Detail, Reporter};
 
@@ -96,7 +96,17 @@ impl Surveyor {
         status
     }
 
-    pub(super) async fn answer_peer(&self, others: Vec<SocketAddr>, detail: &Detail) -> Vec<u8> {
+    pub(super) async fn answer_peer(
+        &self,
+        others: Vec<SocketAddr>,
+        detail: &Detail,
+        scope: Scope,
+    ) -> Vec<u8> {
+        // Only an agent that is in touch with its registry can be sure of its fleet.
+        let fleet = self.registry.fleet_id().filter(|_| self.registry.is_connected());
+        if scope.fleet.zip(fleet).is_some_and(|(theirs, ours)| theirs != ours) {
+            return Vec::new();
+        }
         pack(&self.speak_for(others, detail, |_, answer| self.ration.unpack(answer)).await)
     }
 
@@ -156,7 +166,8 @@ impl Surveyor {
         others: Vec<SocketAddr>,
         detail: &Detail,
     ) -> io::Result<impl Future<Output = io::Result<Vec<u8>>> + use<>> {
-        let question = Question::Status { others, detail: detail.clone() }.encode();
+        let question = Question::Status { others, detail: detail.clone() }
+            .encode_with(&Scope { fleet: self.registry.fleet_id() });
         // An agent of protocol 9 keeps no record of uses. As a delegate, it would hide those that do.
         let protocol = if matches!(detail, Detail::Uses(_)) { 10 } else { 9 };
         self.relay.ask_since(protocol, addr, question).await

@@ -104,7 +104,10 @@ impl Rollouts {
             let highest = live.values().filter_map(|it| it["number"].as_u64()).max();
             let number = highest.unwrap_or(0).saturating_add(1);
             let expires_unix_seconds = unix_seconds().saturating_add(lifetime.as_secs());
-            Some(encode(&Rollout { expires_unix_seconds, previous, previous_only, number, ..wish.clone() }))
+            let mut value =
+                encode(&Rollout { expires_unix_seconds, previous, previous_only, number, ..wish.clone() });
+            value["lifetime_seconds"] = lifetime.as_secs().into();
+            Some(value)
         };
         let replaces = &|old: &Value| Rollout::deserialize(old).is_ok_and(|old| key_of(&old) == *key);
         let written = self.registry.start_rollout(NewRollout { key, lifetime, value, replaces }).await;

@@ -6,14 +6,13 @@
 use std::{
     collections::BTreeMap,
     fs, io,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
 
 use chainload_model::{Digest, ModelRef, Tier};
 use chainload_watchdog::Watchdog;
-use rustix::fs::{Mode, OFlags, openat};
+use rustix::fs::{AtFlags, Mode, OFlags, ftruncate, openat, renameat, unlinkat};
 
 use super::list::Time;
 use crate::{
@@ -29,22 +28,24 @@ use crate::{
 const IN_COPY: &str = "pinned";
 /// Left by itself, it would tell 0.2.0 of an `unpin`.
 const WITNESS: &str = "pinned.witness";
-/// 0.2.0 makes no file with this mode.
-const SHOWN: u32 = 0o700;
+const DRAFT: &str = "pin.draft";
 
-/// Whether this is a pin that was only [shown](show) to 0.2.0. Those are never read back.
+/// Whether this is a pin that was only [shown](show) to 0.2.0, whose own are empty. Any copy of a file keeps its size.
 pub(super) fn is_shown(root: &TierPath, name: &str) -> bool {
-    name.starts_with("pin.") && root.join(name).symlink_metadata().is_ok_and(|it| it.mode() & 0o777 == SHOWN)
+    name.starts_with("pin.") && root.join(name).symlink_metadata().is_ok_and(|it| it.len() > 0)
 }
 
-/// Leaves the pins where 0.2.0 would look after a rollback. A failure costs this agent nothing.
+/// Leaves the pins where 0.2.0 would look after a rollback. Each is a hole, which takes no room.
+/// A failure costs this agent nothing.
 pub(super) fn show(folder: &fs::File, pins: &[ModelRef]) {
     for ModelRef { name, digest } in pins {
-        let (file, flags) = (
-            format!("pin.{digest}.{}", name.replace('/', "+")),
-            OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC,
-        );
-        _ = openat(folder, file, flags, Mode::from_raw_mode(SHOWN));
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        let shown = openat(folder, DRAFT, flags, Mode::RUSR | Mode::WUSR)
+            .and_then(|draft| ftruncate(draft, 1))
+            .and_then(|()| {
+                renameat(folder, DRAFT, folder, format!("pin.{digest}.{}", name.replace('/', "+")))
+            });
+        _ = shown.or_else(|_| unlinkat(folder, DRAFT, AtFlags::empty()));
     }
 }
 
@@ -65,7 +66,9 @@ pub(super) fn read(
     });
     let in_root = names.iter().filter_map(|file| {
         let (digest, name) = file.strip_prefix("pin.")?.split_once('.')?;
-        Some((digest.parse().ok()?, (modified(&root.join(file))?, name.replace('+', "/"))))
+        // With no stamp beside it, it may be all that is left of the list. But any command is later.
+        let at = if is_shown(root, file) { Duration::ZERO } else { modified(&root.join(file))? };
+        Some((digest.parse().ok()?, (at, name.replace('+', "/"))))
     });
     let mut found = Vec::from_iter(in_copies.chain(in_root));
     found.sort();

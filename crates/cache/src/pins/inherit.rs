@@ -45,16 +45,24 @@ pub(super) fn inherit(files: &PinFiles, list: &mut List, here: &Here, is_startin
         let Some(Ok(other)) = may_matter.then(|| read(&path)) else { continue };
         let has_our_name = node && (machine || socket) || is_akin && other.was_last_on_the_host_of(here);
         let is_local = files.spare_is_local && folder_of(&path) == folder_of(&files.spare);
+        // Clones may share a host name, and containers a card or a folder. So it takes two of the three.
+        let proofs = [is_local, files.has_card, other.was_last_on_the_host_of(here)];
+        let is_ours = machine
+            && socket
+            && !node
+            && proofs.iter().filter(|&&it| it).count() >= 2
+            && !stamp::is_in_memory(&other);
         let sign = match () {
             () if ahead.iter().any(|it| other.explains(it)) => Sign::Folder,
             () if !(is_akin || has_only_our_socket) || stamp::is_in_memory(&other) && is_new => continue,
-            () if has_our_name => Sign::Name,
+            () if has_our_name || is_ours => Sign::Name,
             () if is_akin || is_local => Sign::Likeness,
             () => Sign::Socket,
         };
         let was_ours = has_our_name && list.began_with(&other);
         match sign {
             _ if is_new => found.push((sign, path, other)),
+            _ if is_ours => list.join(other),
             Sign::Folder if was_ours => list.join(other),
             Sign::Folder => list.take_pins_of(other, &ahead),
             Sign::Name if was_ours && socket => list.take_pins_of(other, &[]),

@@ -134,6 +134,17 @@ impl List {
         Ok(())
     }
 
+    /// 55530738 kept no ids. An id is when its agent started, so the `lowest` of the copies that are here may be later.
+    pub fn give_ids_to_evictions(&mut self, lowest: &BTreeMap<Digest, u64>, here: &Here) {
+        let is_here = |id| here.values().any(|it| it.id == id);
+        if self.folders.keys().copied().all(is_here) {
+            for (digest, &at) in &self.evictions {
+                let later_ids = at.saturating_mul(1000).min(*lowest.get(digest).unwrap_or(&u64::MAX));
+                self.evicted_ids.entry(*digest).or_insert((at, later_ids));
+            }
+        }
+    }
+
     /// No new copy may have a lower id, whatever the date.
     pub fn first_free_id(&self) -> u64 {
         self.evicted_ids.values().map(|(_, id)| *id).max().unwrap_or(0)

@@ -18,7 +18,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use chainload_model::{ModelRef, Tier};
+use chainload_model::{Digest, ModelRef, Tier};
 use parking_lot::Mutex;
 
 use self::list::{Here, List, Time};
@@ -50,6 +50,8 @@ pub(crate) struct View {
     caught_up: BTreeMap<Tier, TierPath>,
     /// Pins that 0.2.0 made after a rollback. They are later than the list, so they wait until it has been read.
     pinned_since: Vec<ModelRef>,
+    /// Of the copies of each version that the folders had when they were taken up.
+    lowest_ids: BTreeMap<Digest, u64>,
     /// Why the last look at the file failed.
     trouble: Option<String>,
     /// Other names' lists have been looked for.
@@ -90,6 +92,9 @@ impl Pins {
                 Some(name) if seen.heard > 0 => view.pinned_since.push(ModelRef { name, digest }),
                 name => view.list.import(digest, at, name),
             }
+        }
+        for (id, digest) in names.iter().filter_map(|it| owner_of(it)) {
+            view.lowest_ids.entry(digest).and_modify(|it| *it = id.min(*it)).or_insert(id);
         }
         view.caught_up.remove(&tier);
         view.here.insert(tier, seen);
@@ -228,6 +233,7 @@ impl Pins {
             )));
         }
         list.meet(&here, now);
+        list.give_ids_to_evictions(&self.view.lock().lowest_ids, &here);
 
         let draft =
             |path, found: &List| (!is_sound || *found != list).then(|| file::draft(path, &list)).transpose();

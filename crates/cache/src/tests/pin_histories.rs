@@ -352,3 +352,16 @@ proptest! {
         prop_assert_eq!(BTreeSet::from_iter(all.pins().map(|it| it.0)), pinned);
     }
 }
+
+#[test]
+fn an_eviction_of_55530738_reaches_a_restored_copy_and_spares_one_that_was_loaded_since() {
+    let (mut node, [gone, again]) = (Node::default(), [0, 1].map(|it| Digest::of(&[it])));
+    [FIRST_START, Event::Date(NOW), Event::Evict(gone), Event::Evict(again)]
+        .iter()
+        .for_each(|it| node.handle(it));
+    let mut stored = serde_json::json!(node.held);
+    stored.as_object_mut().unwrap().remove("evicted_ids");
+    let mut list: List = serde_json::from_value(stored).unwrap();
+    list.give_ids_to_evictions(&[(again, 7)].into(), &node.here());
+    assert!(list.has_evicted(7, gone) && list.has_evicted(6, again) && !list.has_evicted(7, again));
+}

@@ -47,6 +47,8 @@ pub struct PinFiles {
     pub spare: PathBuf,
     /// No other machine has the spare's folder, so any list there is of this one, or of the image that it came from.
     pub spare_is_local: bool,
+    /// The machine's part of these names includes a network card's address, which no clone shares.
+    pub has_card: bool,
     /// The folder in which 0.2.0 noted unpins and evictions. It is only read.
     pub old_notes: PathBuf,
 }
@@ -71,6 +73,7 @@ impl PinFiles {
             list: dir.join("pins.json"),
             spare: dir.join("spare-pins.json"),
             spare_is_local: false,
+            has_card: false,
             old_notes: dir.join("unpins"),
         }
     }

@@ -1,6 +1,7 @@
 //! Who has been in a directory's fleet, and which fleet that is.
 
 use std::{
+    collections::{HashMap, HashSet},
     fs,
     io::{self, Write},
     os::unix::fs::MetadataExt,
@@ -13,7 +14,7 @@ use chainload_model::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::{new_draft, paths_in};
-use crate::{FleetId, Labels, Peer, Roster, Trace, escape, publisher::Reporter, roster::LATELY};
+use crate::{FleetId, Labels, Peer, Roster, Trace, View, escape, publisher::Reporter, roster::LATELY};
 
 const RENEW_EVERY: Duration = Duration::from_secs(60);
 
@@ -28,23 +29,57 @@ struct Mark {
 
 /// Leaves a mark that outlasts us, or renews it if that is due.
 pub fn mark(root: &Path, me: &Peer, reporter: &Reporter, is_joining: bool) -> io::Result<()> {
-    let folder = folder(root, me);
-    let path = folder.join(me.addr.to_string());
-    if !is_joining && age(&path)?.is_some_and(|age| age < RENEW_EVERY) {
+    if !is_joining && age(&path(root, me))?.is_some_and(|age| age < RENEW_EVERY) {
         return Ok(());
     }
-    let (draft, mut file) = new_draft(&folder)?;
     let mark = Mark { peer: me.clone(), labels: reporter.labels.clone(), home: Some(reporter.home.clone()) };
-    let written = file.write_all(&serde_json::to_vec(&mark)?).and_then(|()| fs::rename(&draft, path));
+    write(root, me, &serde_json::to_vec(&mark)?)
+}
+
+fn write(root: &Path, peer: &Peer, mark: &[u8]) -> io::Result<()> {
+    let (draft, mut file) = new_draft(&folder(root, peer))?;
+    let written = file.write_all(mark).and_then(|()| fs::rename(&draft, path(root, peer)));
     written.inspect_err(|_| _ = fs::remove_file(draft))
+}
+
+/// The marks of the peers that an agent has seen, which it puts back if the directory loses them.
+/// With each goes whether the last look found it forgotten.
+#[derive(Default)]
+pub struct Remembered(HashMap<Peer, (Vec<u8>, bool)>);
+
+impl Remembered {
+    /// [`forget`] leaves the mark's folder. So does a deletion of everything, but only for a moment.
+    pub fn look_after(&mut self, root: &Path, view: &View) {
+        let present = HashSet::<_>::from_iter(view.members.iter().chain(&view.seats));
+        self.0.retain(|peer, (mark, seemed_forgotten)| {
+            let was_forgotten = std::mem::take(seemed_forgotten);
+            match (!present.contains(peer)).then(|| fs::read(path(root, peer))) {
+                None => {}
+                Some(Ok(latest)) => *mark = latest,
+                Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => {}
+                Some(Err(_)) if folder(root, peer).exists() => *seemed_forgotten = true,
+                Some(Err(_)) => _ = write(root, peer, mark),
+            }
+            !(was_forgotten && *seemed_forgotten)
+        });
+        for peer in present {
+            if !self.0.contains_key(peer) {
+                self.0.extend(fs::read(path(root, peer)).map(|mark| (peer.clone(), (mark, false))));
+            }
+        }
+    }
 }
 
 /// An agent that is running makes its mark again.
 pub fn forget(root: &Path, peer: &Peer) -> io::Result<()> {
-    match fs::remove_file(folder(root, peer).join(peer.addr.to_string())) {
+    match fs::remove_file(path(root, peer)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         outcome => outcome,
     }
+}
+
+fn path(root: &Path, peer: &Peer) -> PathBuf {
+    folder(root, peer).join(peer.addr.to_string())
 }
 
 fn folder(root: &Path, peer: &Peer) -> PathBuf {

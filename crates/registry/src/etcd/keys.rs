@@ -6,8 +6,10 @@
 //! /chainload/council/NUMBER         ADDRESS DOMAIN/NODE    under the lease of a seat's holder
 //! /chainload/sites/SITE/NUMBER      ADDRESS DOMAIN/NODE    likewise, for the council of one site
 //! /chainload/rollouts/KEY           JSON                   under a lease of its lifetime
-//! /chainload/turn                   JSON                   written by each start or cancellation of a rollout
+//! /chainload/rollout-log            JSON                   which rollouts have been started
+//! /chainload/turn                                          written by each start or cancellation of a rollout
 //! /chainload/fleet                  CLUSTER ID             which fleet this is
+//! /chainload/origins/ID                                    for a day, the fleet whose etcd this is a copy of
 //! /chainload/roster/DOMAIN/NODE     ADDRESS                until the agent is found gone
 //! /chainload/recent/DOMAIN/NODE     MARK                   under the agent's long lease
 //! /chainload/recent/DOMAIN/NODE known    LABELS            until an operator forgets the node
@@ -19,16 +21,21 @@
 //! Entries that do not parse are passed over.
 
 use super::{
-    messages::{Compare, KeyValue, Put},
-    turn::Turn,
+    messages::{KeyValue, Put},
+    wishes::{Log, Wishes},
 };
-use crate::{Labels, Peer, escape, rollouts::has_expired, unescape, witness::Life};
+use crate::{FleetId, Labels, Peer, escape, rollouts::has_expired, unescape, witness::Life};
 
 pub const MEMBERS: &str = "/chainload/members/";
 pub const SEATS: &str = "/chainload/seats/";
 const COUNCIL: &str = "/chainload/council/";
 const SITES: &str = "/chainload/sites/";
 pub const ROLLOUTS: &str = "/chainload/rollouts/";
+pub const LOG: &str = "/chainload/rollout-log";
+/// One watch must bring both, or a rollout might be seen in the log alone, as if it had ended.
+pub const ROLLOUTS_AND_LOG: &str = "/chainload/rollout";
+/// The lists that make up [`Wishes`].
+pub const WISHES: [&str; 3] = [ROLLOUTS, LOG, TURN];
 pub const TURN: &str = "/chainload/turn";
 pub const FLEET: &str = "/chainload/fleet";
 pub const ROSTER: &str = "/chainload/roster/";
@@ -93,14 +100,29 @@ pub fn of_agent(peer: &Peer) -> [String; PER_AGENT] {
     [on(ROSTER, peer), on(RECENT, peer), put_known(peer).key, on(LIVES, peer)]
 }
 
-pub fn put_turn(turn: Turn) -> Put {
-    Put { key: TURN.to_owned(), value: serde_json::json!(turn).to_string(), lease: 0 }
+pub fn of_origin(FleetId(id): FleetId) -> String {
+    format!("/chainload/origins/{id:x}")
 }
 
-/// With the condition that nobody has taken another since.
-pub fn turn(entry: Option<&KeyValue>) -> (Turn, Compare) {
-    let turn = entry.map_or(Turn::None, |it| serde_json::from_slice(&it.value).unwrap_or(Turn::Unknown));
-    (turn, Compare::modified(TURN, entry.map_or(0, |it| it.mod_revision)))
+/// It is written only with the turn.
+pub fn put_log(log: &Log) -> Put {
+    Put { key: LOG.to_owned(), value: serde_json::json!(log).to_string(), lease: 0 }
+}
+
+pub fn put_turn() -> Put {
+    Put { key: TURN.to_owned(), ..Put::default() }
+}
+
+pub fn wishes<'a>(entries: impl Iterator<Item = &'a KeyValue>) -> Wishes {
+    let mut wishes = Wishes::default();
+    for entry in entries {
+        wishes.rollouts.extend(live_rollout(entry));
+        wishes.has_turn |= entry.key == TURN.as_bytes();
+        if entry.key == LOG.as_bytes() {
+            wishes.log = serde_json::from_slice(&entry.value).unwrap_or_default();
+        }
+    }
+    wishes
 }
 
 pub fn put_seat(peer: &Peer, lease: i64) -> Put {

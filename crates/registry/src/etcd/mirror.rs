@@ -75,6 +75,10 @@ impl Mirror {
         self.is_stale
     }
 
+    pub fn is_cut(&self, prefix: &str) -> bool {
+        self.lists.iter().any(|(it, list)| it == prefix && list.is_cut)
+    }
+
     pub fn get(&self, key: &str) -> Option<&KeyValue> {
         self.lists.iter().find_map(|(_, list)| list.entries.get(key.as_bytes()))
     }

@@ -12,7 +12,7 @@ mod repair;
 mod requests;
 mod roster;
 mod session;
-mod turn;
+mod wishes;
 
 use std::{
     collections::HashSet,
@@ -28,7 +28,7 @@ use std::{
 
 use chainload_watchdog::Errand;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, oneshot, watch};
 use tonic::{
     Code, Status,
     transport::{Certificate, ClientTlsConfig, Endpoint, Identity},
@@ -41,7 +41,7 @@ use self::{
     recollection::Recollection,
     session::Session,
 };
-use crate::{Peer, RegistryError, publisher::Reporter};
+use crate::{Peer, RegistryError, memory::RECALL_TIMEOUT, publisher::Reporter};
 
 /// With a renewal every 3 s, this leaves 3 s of a 10 s lease in which to find another member.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -90,10 +90,15 @@ pub struct Etcd {
     created: AtomicI64,
     /// The last that etcd told us, or 0.
     revision: AtomicI64,
+    /// The peers that have come in this session, and have not been looked after since.
+    met: Mutex<HashSet<Peer>>,
     recollection: watch::Sender<Recollection>,
+    hurry: mpsc::UnboundedSender<oneshot::Sender<()>>,
+    /// What we remember of an etcd at other URLs, until this one has shown whether it was restored from that.
+    former: Mutex<Option<Recollection>>,
     /// The peers in the last listing. Each registration counts as a change too.
     present: watch::Sender<HashSet<Peer>>,
-    /// The last listing had older rollouts than we remember.
+    /// The last listing lacked something that we know of the rollouts.
     is_behind: watch::Sender<bool>,
 }
 
@@ -105,13 +110,17 @@ impl Etcd {
         }
         let favourite = fastrand::usize(..endpoints.len()).into();
         let login = config.login.clone().map(Login::new);
-        let (recollection, changes) =
-            watch::channel(Recollection::recall(state_dir.as_deref(), &config.endpoints));
+        let (recollection, former) = Recollection::recall(state_dir.as_deref(), &config.endpoints);
+        let (recollection, changes) = watch::channel(recollection);
+        let (hurry, hurried) = mpsc::unbounded_channel();
         if let Some(dir) = state_dir {
-            tokio::spawn(Recollection::keep(dir, changes));
+            tokio::spawn(Recollection::keep(dir, changes, hurried));
         }
         Ok(Self {
             recollection,
+            hurry,
+            former: former.into(),
+            met: Mutex::default(),
             present: watch::Sender::default(),
             is_behind: watch::Sender::default(),
             config,
@@ -123,6 +132,13 @@ impl Etcd {
             created: AtomicI64::default(),
             revision: AtomicI64::default(),
         })
+    }
+
+    /// Before a change is confirmed. etcd has it by now, so a state folder that fails or hangs does not fail it.
+    async fn remember(&self) {
+        let (saved, is_saved) = oneshot::channel();
+        _ = self.hurry.send(saved);
+        _ = tokio::time::timeout(RECALL_TIMEOUT, is_saved).await;
     }
 
     /// Certificates are read for each connection, so that new ones need no restart.
@@ -162,6 +178,8 @@ impl Etcd {
         let (mut backoff, mut patience, mut last_cause) = (FIRST_BACKOFF, PATIENCE, None);
         loop {
             let Err(status) = self.run_session(me, reporter, patience).await;
+            self.met.lock().clear();
+            self.present.send_modify(HashSet::clear);
             if reporter.is_current() {
                 (backoff, patience, last_cause) = (FIRST_BACKOFF, PATIENCE, None);
             } else if status.code() == Code::DeadlineExceeded {
@@ -192,7 +210,7 @@ impl Etcd {
             admitted = self.take_pulse(&client, reporter).await;
         }
         if admitted.is_ok() {
-            admitted = identity::learn(&client, &reporter.allegiance).await;
+            admitted = self.learn_the_fleet(&client, &reporter.allegiance).await;
         }
         let (failure, next) = match admitted {
             Err(refusal) => (refusal, at + 1),

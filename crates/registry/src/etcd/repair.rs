@@ -11,9 +11,9 @@ use super::{
     keys,
     messages::*,
     recollection::date,
-    requests::{MAX_LEASE_SECONDS, list, live},
+    requests::{Look, MAX_LEASE_SECONDS},
     roster::{Entries, MAX_STEPS},
-    turn::Wishes,
+    wishes::Wishes,
 };
 use crate::{Peer, RegistryError, publisher::Reporter, roster::LATELY};
 
@@ -25,21 +25,27 @@ const BETWEEN_LOOKS: Duration = Duration::from_secs(15);
 const REPAIR_SECONDS: i64 = 15;
 
 impl Etcd {
-    /// Takes in one listing. Returns the rollouts to follow.
-    pub(super) fn hear(&self, present: HashSet<Peer>, found: Wishes) -> crate::Rollouts {
-        let mut is_behind = false;
+    pub(super) fn hear_peers(&self, present: HashSet<Peer>) {
         self.recollection.send_if_modified(|it| {
-            is_behind = found.turn.is_before(it.wishes.turn);
-            let is_news = !is_behind && it.wishes != found;
-            if is_news {
-                it.wishes = found;
-            }
-            present.iter().fold(is_news, |is_news, peer| it.witness.meet(peer, date()) | is_news)
+            present.iter().fold(false, |is_news, peer| it.witness.meet(peer, date()) | is_news)
         });
-        self.is_behind.send_replace(is_behind);
         if *self.present.borrow() != present {
+            self.met.lock().extend(present.difference(&self.present.borrow()).cloned());
             self.present.send_replace(present);
         }
+    }
+
+    /// Takes in one listing. Returns the rollouts to follow. One that `is_cut` does not show what has ended.
+    pub(super) fn hear_wishes(&self, found: &Wishes, is_cut: bool) -> crate::Rollouts {
+        if is_cut {
+            self.is_behind.send_replace(false);
+            return self.recollection.borrow().wishes.without_ended(found);
+        }
+        self.recollection.send_if_modified(|it| {
+            let before = it.wishes.clone();
+            self.is_behind.send_replace(it.wishes.join(found, date()));
+            it.wishes != before
+        });
         self.recollection.borrow().wishes.rollouts.clone()
     }
 
@@ -56,14 +62,24 @@ impl Etcd {
             let absent = Vec::from_iter(
                 self.recollection.borrow().witness.peers().filter(|it| !here.contains(it)).cloned(),
             );
-            has_failed = !reporter.is_current() || self.look_after(&absent).await.is_err();
+            // No loss of data leaves a session whole.
+            let has_just_left = |peer: &Peer| self.met.lock().remove(peer) && reporter.is_current();
+            has_failed = !reporter.is_current() || self.look_after(&absent, has_just_left).await.is_err();
         }
     }
 
-    async fn look_after(&self, absent: &[Peer]) -> Result<(), RegistryError> {
+    async fn look_after(
+        &self,
+        absent: &[Peer],
+        has_just_left: impl Fn(&Peer) -> bool,
+    ) -> Result<(), RegistryError> {
         for peers in absent.chunks(MAX_STEPS / keys::PER_AGENT) {
             let entries = self.entries_of(peers).await?;
+            for peer in peers.iter().filter(|it| has_just_left(it) && entries.record_of(it).is_none()) {
+                self.recollection.send_modify(|it| it.witness.handle_erasure(peer));
+            }
             self.put_back(&entries, &self.compare(peers, &entries)).await?;
+            self.send_steps(peers.iter().filter_map(|it| entries.first_life(it)).collect()).await?;
         }
         Ok(())
     }
@@ -85,7 +101,7 @@ impl Etcd {
         }
     }
 
-    /// The turn goes last, so that work which is cut short is taken up again.
+    /// The log goes last, or a rollout that is not yet back would seem to have ended.
     async fn put_rollouts_back(&self, client: &Client) -> Result<(), Status> {
         let grant =
             async |ttl_seconds| client.call(GRANT, Grant { ttl_seconds }).await.map(|it: Lease| it.id);
@@ -95,34 +111,35 @@ impl Etcd {
         if !client.call::<_, TxnDone>(TXN, lock).await?.succeeded {
             return Ok(());
         }
-        let Wishes { turn, rollouts } = self.recollection.borrow().wishes.clone();
-        let [entries, turns] = list(client, [keys::ROLLOUTS, keys::TURN]).await?;
-        let (found, (found_turn, is_unchanged)) = (live(&entries), keys::turn(turns.iter().next()));
-        let write = async |step: Step| {
-            let step = Txn::only_if(is_unchanged.clone(), vec![step]).into();
+        let Look { found, mut joined, is_our_turn, entries } = self.look(client).await?;
+        let write = async |steps: Vec<Step>| {
+            let step = Txn::only_if(is_our_turn.clone(), steps).into();
             client.call::<_, ()>(TXN, Txn::only_if(Compare::leased(keys::REPAIR, lease), vec![step])).await
         };
-        if found_turn.is_before(turn) {
-            tracing::warn!("etcd has lost changes to the rollouts; putting them back");
-            for key in found.keys() {
-                if !rollouts.contains_key(key) {
-                    write(Delete { key: keys::of_rollout(key) }.into()).await?;
+        joined.complete_the_log(date());
+        if (&joined.rollouts, &joined.log) != (&found.rollouts, &found.log) && !entries.is_cut() {
+            let ended = found.rollouts.keys().filter(|key| !joined.rollouts.contains_key(*key));
+            let mut steps =
+                Vec::from_iter(ended.map(|key| Step::from(Delete { key: keys::of_rollout(key) })));
+            if joined.rollouts != found.rollouts {
+                tracing::warn!("etcd has lost changes to the rollouts; putting them back");
+            }
+            while steps.len() >= MAX_STEPS {
+                write(steps.drain(..MAX_STEPS).collect()).await?;
+            }
+            for (key, value) in &joined.rollouts {
+                if found.rollouts.get(key) != Some(value) {
+                    let lease =
+                        grant(joined.seconds_left(key, value, date()).min(MAX_LEASE_SECONDS - 1) as i64 + 1)
+                            .await?;
+                    steps.push(Put { key: keys::of_rollout(key), value: value.to_string(), lease }.into());
+                }
+                if steps.len() == MAX_STEPS {
+                    write(std::mem::take(&mut steps)).await?;
                 }
             }
-            for (key, value) in &rollouts {
-                let left =
-                    value["expires_unix_seconds"].as_u64().unwrap_or(0).saturating_sub(date().as_secs());
-                if found.get(key) == Some(value) {
-                    continue;
-                }
-                let (key, value) = (keys::of_rollout(key), value.to_string());
-                let step = match left.min(MAX_LEASE_SECONDS - 1) as i64 {
-                    0 => Delete { key }.into(),
-                    left => Put { key, value, lease: grant(left + 1).await? }.into(),
-                };
-                write(step).await?;
-            }
-            write(keys::put_turn(turn).into()).await?;
+            steps.extend([keys::put_log(&joined.log), keys::put_turn()].map(Step::from));
+            write(steps).await?;
         }
         client.call(REVOKE, LeaseId { id: lease }).await
     }

@@ -19,9 +19,10 @@ use super::{
     messages::*,
     mirror::{List, too_long},
     recollection::date,
+    wishes::Wishes,
 };
 use crate::{
-    RegistryError, Rollouts,
+    RegistryError,
     rollouts::{Choice, NewRollout},
 };
 
@@ -38,6 +39,16 @@ const MOST_WAITS: u32 = 20;
 /// etcd takes values of up to 1.5 MB, so a page fits in an answer.
 const PAGE_ENTRIES: usize = 128;
 
+/// etcd's rollouts at one moment.
+pub(super) struct Look {
+    pub entries: List,
+    pub found: Wishes,
+    /// With what this agent remembers.
+    pub joined: Wishes,
+    /// Holds until somebody takes another turn.
+    pub is_our_turn: Compare,
+}
+
 impl Etcd {
     /// In one transaction, which holds only if no rollout has been started or cancelled since we looked.
     /// It is planned again only if it surely did not land, or it might undo a later change.
@@ -46,9 +57,13 @@ impl Etcd {
         let lease: Lease = self.send(GRANT, Grant { ttl_seconds }).await?;
         let mut may_have_landed = false;
         for race in 1..=MOST_RACES {
-            let [turns, entries] = self.list_once_repaired([keys::TURN, keys::ROLLOUTS]).await?;
+            let look = async |client: Client| {
+                Ok(Some(self.look(&client).await?).filter(|it| it.joined.rollouts == it.found.rollouts))
+            };
+            let Look { entries, mut joined, is_our_turn, .. } = self.once_repaired(look).await?;
             if let Some(entry) = entries.iter().find(|entry| entry.lease == lease.id) {
                 // A copy whose answer we did not get.
+                self.remember_wishes(&joined).await;
                 return Ok(keys::live_rollout(entry).map(|(_, value)| value));
             }
             if may_have_landed {
@@ -57,17 +72,20 @@ impl Etcd {
             if entries.is_cut() {
                 return Err(RegistryError::Invalid(too_long(keys::ROLLOUTS)));
             }
-            let Some((value, replaced)) = new.beside(&live(&entries))? else { return Ok(None) };
+            let Some((value, replaced)) = new.beside(&joined.rollouts)? else { return Ok(None) };
             let put = Put { key: keys::of_rollout(new.key), value: value.to_string(), lease: lease.id };
             let deletes = replaced.iter().map(|key| Step::from(Delete { key: keys::of_rollout(key) }));
-            let (turn, is_our_turn) = keys::turn(turns.iter().next());
-            let steps = deletes.chain([put, keys::put_turn(turn.next(date()))].map(Step::from)).collect();
+            joined.start(new.key, value.clone(), date());
+            joined.rollouts.retain(|key, _| !replaced.contains(key));
+            let steps =
+                deletes.chain([put, keys::put_log(&joined.log), keys::put_turn()].map(Step::from)).collect();
             let (change, copies) = (Txn::only_if(is_our_turn, steps), AtomicUsize::new(0));
             let write = async |client: Client| {
                 copies.fetch_add(1, Relaxed);
                 client.call::<_, TxnDone>(TXN, change.clone()).await
             };
             if self.ask(write).await?.succeeded {
+                self.remember_wishes(&joined).await;
                 return Ok(Some(value));
             }
             may_have_landed = copies.into_inner() > 1;
@@ -76,16 +94,31 @@ impl Etcd {
         Err(too_many_at_once())
     }
 
-    /// The first prefix is the turn's. A change to rollouts that have gone back in time would make the loss final.
-    async fn list_once_repaired<const N: usize>(
-        &self,
-        prefixes: [&str; N],
-    ) -> Result<[List; N], RegistryError> {
+    async fn remember_wishes(&self, written: &Wishes) {
+        self.recollection.send_modify(|it| _ = it.wishes.join(written, date()));
+        self.remember().await;
+    }
+
+    pub(super) async fn look(&self, client: &Client) -> Result<Look, Status> {
+        // Before the listing, so that news is not taken for something that etcd has lost.
+        let mut joined = self.recollection.borrow().wishes.clone();
+        let lists = list(client, keys::WISHES).await?;
+        let (found, [entries, _, turns]) = (keys::wishes(lists.iter().flat_map(List::iter)), lists);
+        match entries.is_cut() {
+            true => joined.clone_from(&found),
+            false => _ = joined.join(&found, date()),
+        }
+        Ok(Look { entries, found, joined, is_our_turn: is_still(&turns) })
+    }
+
+    /// Looks until there is an answer. A change must see the rollouts that it replaces or cancels.
+    async fn once_repaired<A, F>(&self, look: impl Fn(Client) -> F) -> Result<A, RegistryError>
+    where
+        F: Future<Output = Result<Option<A>, Status>>,
+    {
         for _ in 0..MOST_WAITS {
-            let known = self.recollection.borrow().wishes.turn;
-            let lists = self.ask(async |client| list(&client, prefixes).await).await?;
-            if !keys::turn(lists[0].iter().next()).0.is_before(known) {
-                return Ok(lists);
+            if let Some(answer) = self.ask(&look).await? {
+                return Ok(answer);
             }
             sleep(Duration::from_secs(1)).await;
         }
@@ -95,9 +128,16 @@ impl Etcd {
     /// Returns the revision at which it did. A full etcd gives nobody a turn, which is as good.
     async fn take_turn(&self) -> Result<i64, RegistryError> {
         for race in 1..=MOST_RACES {
-            let [turns] = self.list_once_repaired([keys::TURN]).await?;
-            let (turn, is_our_turn) = keys::turn(turns.iter().next());
-            let take = Txn::only_if(is_our_turn, vec![keys::put_turn(turn.next(date())).into()]);
+            // The rollouts may be too many to list. Beside the log alone, only those that are lost are left.
+            let look = async |client: Client| {
+                let mut known = self.recollection.borrow().wishes.clone();
+                let ([turns], [log]) =
+                    (list(&client, [keys::TURN]).await?, list(&client, [keys::LOG]).await?);
+                known.join(&keys::wishes(turns.iter().chain(log.iter())), date());
+                Ok(known.rollouts.is_empty().then(|| is_still(&turns)))
+            };
+            let is_our_turn = self.once_repaired(look).await?;
+            let take = Txn::only_if(is_our_turn, vec![keys::put_turn().into()]);
             let take = async |client: Client| match client.call::<_, TxnDone>(TXN, take.clone()).await {
                 Err(status) if status.code() == Code::ResourceExhausted => client.probe().await.map(Some),
                 done => done.map(|it| it.succeeded.then(|| it.header.unwrap_or_default().revision)),
@@ -126,6 +166,8 @@ impl Etcd {
                     if let Some((key, value)) = keys::live_rollout(entry).filter(is_meant) {
                         ended.lock().insert(key.clone());
                         end(&client, &key, &value, entry.lease).await?;
+                        // etcd may be lost before our watch has brought this.
+                        self.recollection.send_modify(|it| it.wishes.end(&key, &value, date()));
                     }
                     tokio::task::yield_now().await;
                 }
@@ -136,8 +178,8 @@ impl Etcd {
             }
         };
         let count = self.ask(walk).await?;
-        // Or a backup from the middle of the walk would pass for up to date.
-        self.take_turn().await.map(|_| count)
+        self.remember().await;
+        Ok(count)
     }
 
     pub(super) async fn send<Q, A>(&self, method: &'static str, question: Q) -> Result<A, RegistryError>
@@ -191,6 +233,10 @@ impl Etcd {
     }
 }
 
+fn is_still(turn: &List) -> Compare {
+    Compare::modified(keys::TURN, turn.iter().next().map_or(0, |it| it.mod_revision))
+}
+
 async fn after_losing(race: u32) {
     sleep(Duration::from_millis(fastrand::u64(..10 * u64::from(race.min(50))))).await;
 }
@@ -203,10 +249,6 @@ fn too_many_at_once() -> RegistryError {
 pub(super) async fn list<const N: usize>(client: &Client, prefixes: [&str; N]) -> Result<[List; N], Status> {
     let mut lists = client.list(&prefixes).await?.1.into_iter();
     Ok(prefixes.map(|prefix| List::of(prefix, lists.next().expect("a list for each prefix"))))
-}
-
-pub(super) fn live(entries: &List) -> Rollouts {
-    entries.iter().filter_map(keys::live_rollout).collect()
 }
 
 /// A later start may use the key again, but never the lease. So a late copy of a revocation ends nothing else.

@@ -9,15 +9,15 @@ use super::{
     client::{Client, GRANT, RANGE, REVOKE, STATUS, TXN, is_silence},
     keys,
     messages::*,
-    mirror::too_long,
+    mirror::{List, too_long},
     recollection::date,
-    requests::{list, live},
+    requests::list,
 };
 use crate::{
     LEAVE_TIMEOUT, Peer, RegistryError, Roster, Trace,
     publisher::Reporter,
     roster::LATELY,
-    witness::{FORGOTTEN_FOR, Record},
+    witness::{FORGOTTEN_FOR, Life, Record},
 };
 
 /// Well under etcd's limit on the steps of a transaction.
@@ -37,7 +37,7 @@ impl Entries {
         keys::of_agent(peer).map(|key| self.0.get(key.as_bytes()))
     }
 
-    fn record_of(&self, peer: &Peer) -> Option<Record> {
+    pub(super) fn record_of(&self, peer: &Peer) -> Option<Record> {
         let [listed, mark, known, life] = self.of(peer);
         let trace = match mark {
             Some(mark) if mark.value == keys::STOPPED.as_bytes() => Trace::Stopped,
@@ -45,20 +45,29 @@ impl Entries {
             None if known.is_some() => Trace::Away,
             None => listed.or(life).map(|_| Trace::Forgotten)?,
         };
-        Some(Record {
-            life: life.and_then(|it| serde_json::from_slice(&it.value).ok()).unwrap_or_default(),
-            trace,
-        })
+        // Only the life of a forgotten peer has a lease. 55530738 returns without beginning another.
+        let has_returned = trace != Trace::Forgotten && life.is_some_and(|it| it.lease != 0);
+        let mut life: Life = life.and_then(|it| serde_json::from_slice(&it.value).ok()).unwrap_or_default();
+        life.began = life.began.saturating_add(has_returned.into());
+        Some(Record { life, trace })
+    }
+
+    /// Gives a peer of 55530738's a life, if it has none. With one, that build's `forget` leaves a trace.
+    pub(super) fn first_life(&self, peer: &Peer) -> Option<Step> {
+        let life = keys::put_life(peer, &Life::default(), 0);
+        matches!(self.of(peer), [_, _, Some(_), None])
+            .then(|| Txn::only_if(Compare::modified(&life.key, 0), vec![life.into()]).into())
     }
 }
 
 impl Etcd {
     /// With what this agent knows and etcd has lost.
     pub async fn roster(&self, reporter: &Reporter) -> Result<Roster, RegistryError> {
-        let prefixes = [keys::MEMBERS, keys::RECENT, keys::ROSTER, keys::LIVES, keys::ROLLOUTS, keys::TURN];
+        let prefixes =
+            [keys::MEMBERS, keys::RECENT, keys::ROSTER, keys::LIVES, keys::ROLLOUTS, keys::LOG, keys::TURN];
         // Before the listing, so that news is not taken for something that etcd has lost.
         let mut peers = BTreeSet::from_iter(self.recollection.borrow().witness.peers().cloned());
-        let wishes = self.recollection.borrow().wishes.clone();
+        let mut wishes = self.recollection.borrow().wishes.clone();
         let look = async |client: Client| {
             let pulse = self.take_pulse(&client, reporter);
             let (lists, health, pulse) =
@@ -72,7 +81,7 @@ impl Etcd {
         };
         let (lists, errors) = self.ask(look).await?;
         let cut = lists.iter().zip(prefixes).find(|(list, _)| list.is_cut()).map(|(_, it)| too_long(it));
-        let [members, recent, all, lives, rollouts, turns] = lists;
+        let [members, recent, all, lives, listed @ ..] = lists;
         let registered: Vec<_> = members.iter().filter_map(keys::member).collect();
         peers.extend(all.iter().filter_map(keys::on_roster).chain(recent.iter().filter_map(keys::known)));
         let entries = Entries::from_iter([recent, all, lives].iter().flat_map(|it| it.iter().cloned()));
@@ -96,8 +105,8 @@ impl Etcd {
             roster.homes.extend(record.life.home.map(|home| (peer.clone(), home)));
             roster.absent.extend(is_absent.then_some((peer, record.trace)));
         }
-        let is_behind = keys::turn(turns.iter().next()).0.is_before(wishes.turn);
-        let rollouts = if is_behind { wishes.rollouts } else { live(&rollouts) };
+        wishes.join(&keys::wishes(listed.iter().flat_map(List::iter)), date());
+        let rollouts = wishes.rollouts;
         let alarm = errors.iter().find_map(|error| error.split_once("alarm:")).map(|(_, alarm)| {
             format!("etcd has raised the alarm {}, so agents cannot register", alarm.trim())
         });
@@ -175,7 +184,7 @@ impl Etcd {
         self.send(GRANT, Grant { ttl_seconds: time.as_secs() as i64 }).await.map(|it: Lease| it.id)
     }
 
-    async fn send_steps(&self, steps: Vec<Step>) -> Result<(), RegistryError> {
+    pub(super) async fn send_steps(&self, steps: Vec<Step>) -> Result<(), RegistryError> {
         for batch in steps.chunks(MAX_STEPS) {
             self.send::<_, ()>(TXN, Txn::always(batch.to_vec())).await?;
         }
@@ -192,7 +201,9 @@ impl Etcd {
 
     /// Takes these off the roster, unless they are registered now.
     pub async fn forget(&self, gone: &[Peer]) -> Result<(), RegistryError> {
-        self.end_lives(gone, unless_registered).await
+        self.end_lives(gone, unless_registered).await?;
+        self.remember().await;
+        Ok(())
     }
 
     /// A late copy ends no later life.

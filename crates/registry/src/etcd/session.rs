@@ -16,7 +16,6 @@ use super::{
     messages::*,
     mirror::{Mirror, is_cut_by_etcd},
     recollection::date,
-    turn::Wishes,
 };
 use crate::{
     Peer, View,
@@ -114,8 +113,12 @@ impl<'a> Session<'a> {
         let lists: Vec<_> = prefixes(self.me).map(|prefix| Step::from(Range::under(&prefix))).collect();
         let salt = self.etcd.recollection.borrow().salt.map(|it| format!("-{it:x}"));
         let home = Some(reporter.home.clone() + &salt.unwrap_or_default());
+        // The last life may have had a faster clock, and 55530738 may have begun the one after it.
+        let last: Ranged = self.client.call(RANGE, Range::only(&keys::on(keys::LIVES, self.me))).await?;
+        let last = last.kvs.first().and_then(|it| serde_json::from_slice::<Life>(&it.value).ok());
+        let began = last.map_or(0, |it| it.began.saturating_add(2)).max(date().as_millis() as u64);
         let join = [
-            keys::put_life(self.me, &Life { began: date().as_millis() as u64, home }, 0).into(),
+            keys::put_life(self.me, &Life { began, home }, 0).into(),
             self.put_entry().into(),
             keys::put_on_roster(self.me).into(),
             keys::put_labels(self.me, &reporter.labels).into(),
@@ -188,7 +191,8 @@ impl<'a> Session<'a> {
     async fn follow(&mut self, revision: i64, reporter: &Reporter) -> Result<(), Status> {
         self.check_entry(reporter);
         let (watches, requests) = unbounded();
-        prefixes(self.me).for_each(|prefix| ask(&watches, Watch::under(&prefix, revision)));
+        let watched = peer_prefixes(self.me).chain([keys::ROLLOUTS_AND_LOG, keys::TURN].map(String::from));
+        watched.for_each(|prefix| ask(&watches, Watch::under(&prefix, revision)));
         let mut watched = self.take_office(None, &watches).await?;
         self.report(reporter);
 
@@ -370,9 +374,9 @@ impl<'a> Session<'a> {
         let seats = councils.chain(peers(keys::seat)).collect();
         let view = View { members: peers(keys::member).collect(), seats };
         let entry = self.own_entry().map_or(0, |entry| entry.create_revision);
-        let (turn, _) = keys::turn(self.mirror.get(keys::TURN));
-        let wishes = Wishes { turn, rollouts: self.mirror.values().filter_map(keys::live_rollout).collect() };
-        let rollouts = self.etcd.hear(view.members.iter().chain(&view.seats).cloned().collect(), wishes);
+        self.etcd.hear_peers(view.members.iter().chain(&view.seats).cloned().collect());
+        let rollouts =
+            self.etcd.hear_wishes(&keys::wishes(self.mirror.values()), self.mirror.is_cut(ROLLOUTS));
         reporter.listed(view, Term { lease: self.lease, entry });
         reporter.set_rollouts(rollouts);
     }
@@ -380,11 +384,11 @@ impl<'a> Session<'a> {
 
 /// What every agent of this domain follows.
 fn prefixes(me: &Peer) -> impl Iterator<Item = String> {
-    me.scopes().map(keys::council_prefix).chain([
-        keys::domain_prefix(&me.domain),
-        ROLLOUTS.to_owned(),
-        keys::TURN.to_owned(),
-    ])
+    peer_prefixes(me).chain(keys::WISHES.map(String::from))
+}
+
+fn peer_prefixes(me: &Peer) -> impl Iterator<Item = String> {
+    me.scopes().map(keys::council_prefix).chain([keys::domain_prefix(&me.domain)])
 }
 
 fn empty_mirror(me: &Peer, lease: i64) -> Mirror {

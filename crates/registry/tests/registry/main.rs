@@ -1,5 +1,6 @@
 mod both;
 mod council;
+mod lives;
 mod outages;
 mod security;
 mod server;

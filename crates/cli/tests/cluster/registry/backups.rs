@@ -1,6 +1,6 @@
 //! etcd is emptied, restored or copied, and nothing that an agent knows is lost.
 
-use chainload_lab::{Fault, Shape};
+use chainload_lab::{Fault, Model, Shape};
 
 use super::{
     lost_members::{evict_everywhere, held_by, stop},
@@ -129,7 +129,126 @@ fn a_rollout_outlasts_a_start_that_reaches_an_emptied_etcd_before_any_agent_that
     printed(&cluster, 1, &["prefetch", &new])?;
     cluster.start_agents([0])?;
     await_memory(&cluster, 0, |it| it.contains(&new))?;
-    let wanted = wanted(&cluster, 0);
-    chainload_abilities::known_bug("F12a", "it is lost", || assert!(wanted.contains(&old), "it is lost"));
+    await_keys(&cluster, "rollouts", 2)?;
+    let wanted = wanted(&cluster, 1);
+    assert!(wanted.contains(&old) && wanted.contains(&new));
+    Ok(())
+}
+
+/// Node 0, which has staged a rollout.
+fn staged() -> Result<(Cluster, Model)> {
+    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
+    cluster.start_agents([0])?;
+    let model = cluster.publish("old", Shape::of(1000))?;
+    printed(&cluster, 0, &["prefetch", &model.reference])?;
+    await_memory(&cluster, 0, |it| it.contains(&model.reference))?;
+    Ok((cluster, model))
+}
+
+fn withdraw_and_kill(cluster: &Cluster, model: &Model) -> Result<()> {
+    printed(cluster, 0, &["prefetch", &model.reference, "--cancel"])?;
+    wait_until("it is evicted", || printed(cluster, 0, &["evict", &model.reference]).is_ok())?;
+    await_memory(cluster, 0, |it| !it.contains(&model.reference))?;
+    cluster.nodes[0].kill_agent();
+    Ok(())
+}
+
+/// `registry` has the etcd that node 0 now uses.
+fn check_it_stays_ended(cluster: &Cluster, registry: &Cluster, model: &Model) -> Result<()> {
+    let is_back = || !cached(cluster, 0, model).is_null();
+    let names_it = |it: &Value| {
+        gate::contains(&STANDARD.decode(it["value"].as_str().unwrap()).unwrap(), &model.reference)
+    };
+    wait_until("it ends", || is_back() || !rollout_entries(registry).unwrap().iter().any(names_it))?;
+    ensure!(!is_back(), "it is staged again");
+    Ok(())
+}
+
+#[test]
+fn a_cancellation_outlasts_a_backup_that_55530738_wrote() -> Result<()> {
+    let (cluster, model) = staged()?;
+    let mut backup = rollout_entries(&cluster)?;
+    backup.push(json!({"key": STANDARD.encode("/chainload/turn"), "value": ""}));
+    cluster.nodes[0].kill_agent();
+    std::fs::remove_file(flag(&cluster, 0, "--state-dir") + "/registry")?;
+    restore(&cluster, &backup).and_then(|()| cluster.start_agents([0]))?;
+    await_memory(&cluster, 0, |it| it.contains(&model.reference))?;
+    withdraw_and_kill(&cluster, &model)?;
+    restore(&cluster, &backup).and_then(|()| cluster.start_agents([0]))?;
+    check_it_stays_ended(&cluster, &cluster, &model)
+}
+
+#[test]
+fn a_cancellation_in_a_full_etcd_outlasts_a_restore() -> Result<()> {
+    let (cluster, model) = staged()?;
+    let alarm = |action| {
+        etcd(&cluster, "maintenance/alarm", &json!({"action": action, "alarm": "NOSPACE", "memberID": 1}))
+    };
+    let backup = back_up(&cluster)?;
+    alarm("ACTIVATE")?;
+    withdraw_and_kill(&cluster, &model)?;
+    alarm("DEACTIVATE")?;
+    restore(&cluster, &backup).and_then(|()| cluster.start_agents([0]))?;
+    check_it_stays_ended(&cluster, &cluster, &model)
+}
+
+#[test]
+fn a_cancellation_outlasts_a_start_that_reaches_a_restored_etcd_first() -> Result<()> {
+    let (cluster, model) = staged()?;
+    let (backup, new) = (back_up(&cluster)?, cluster.publish("new", Shape::of(1000))?.reference);
+    withdraw_and_kill(&cluster, &model)?;
+    restore(&cluster, &backup).and_then(|()| cluster.start_agents([1]))?;
+    printed(&cluster, 1, &["prefetch", &new, "--nodes=node-0-1"])?;
+    cluster.start_agents([0])?;
+    check_it_stays_ended(&cluster, &cluster, &model)?;
+    assert_eq!(wanted(&cluster, 1), [new]);
+    Ok(())
+}
+
+#[test]
+fn agents_bring_what_they_know_to_a_backup_at_another_url_and_not_to_another_fleet() -> Result<()> {
+    let (cluster, model) = staged()?;
+    let [copy, stranger] = [(); 2].map(|()| Cluster::without_agents(with_etcd(&[1])).unwrap());
+    restore(&copy, &back_up(&cluster)?)?;
+    let new = cluster.publish("new", Shape::of(1000))?.reference;
+    printed(&cluster, 0, &["prefetch", &new])?;
+    withdraw_and_kill(&cluster, &model)?;
+    let move_to = |node, to| start_with(&cluster, node, &[("--etcd", &flag(to, 0, "--etcd"))]);
+    // It remembers nothing, and draws the fleet's new id.
+    let _newcomer = move_to(1, &copy)?;
+    await_keys(&copy, "members", 1)?;
+    let agent = move_to(0, &copy)?;
+    check_it_stays_ended(&cluster, &copy, &model)?;
+    await_keys(&copy, "rollouts", 1)?;
+    drop(agent);
+    let _agent = move_to(0, &stranger)?;
+    await_memory(&cluster, 0, |it| !it.contains(&new))?;
+    assert!(rollout_entries(&stranger)?.is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_rollout_that_has_expired_stays_so_after_a_restore() -> Result<()> {
+    let (cluster, model) = staged()?;
+    let backup = back_up(&cluster)?;
+    etcd(&cluster, "lease/revoke", &json!({"ID": rollout_entries(&cluster)?[0]["lease"]}))?;
+    await_memory(&cluster, 0, |it| !it.contains(&model.reference))?;
+    wait_until("it is evicted", || printed(&cluster, 0, &["evict", &model.reference]).is_ok())?;
+    cluster.nodes[0].kill_agent();
+    restore(&cluster, &backup).and_then(|()| cluster.start_agents([0]))?;
+    check_it_stays_ended(&cluster, &cluster, &model)
+}
+
+#[test]
+fn a_change_is_remembered_before_it_is_confirmed() -> Result<()> {
+    let (cluster, old) = staged()?;
+    let (backup, new) = (back_up(&cluster)?, cluster.publish("new", Shape::of(1000))?.reference);
+    for (version, flag, count) in [(&old.reference, "--cancel", 0), (&new, "--detach", 1)] {
+        printed(&cluster, 0, &["prefetch", version, flag])?;
+        cluster.nodes[0].kill_agent();
+        restore(&cluster, &backup).and_then(|()| cluster.start_agents([0]))?;
+        await_keys(&cluster, "rollouts", count)?;
+    }
+    assert_eq!(wanted(&cluster, 0), [new]);
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! The rollouts that a real 0.2.0 left in a registry go on, for as long as they would have, and can be ended.
+//! The rollouts that a real 0.2.0 or 55530738 left in a registry go on, for as long as they would have, and can be ended.
 
 use std::{fs, path::Path};
 
@@ -7,7 +7,7 @@ use chainload_lab::Model;
 use super::{rollouts::wanted, *};
 use crate::cli::{cached, json, printed};
 
-const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/rollouts-0.2.0");
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/rollouts");
 
 /// As the script beside the fixtures does.
 fn publish(cluster: &Cluster, folder: &str, name: &str) -> Result<Model> {
@@ -39,11 +39,10 @@ fn check_they_go_on(cluster: &Cluster, entries: &[Value]) -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn rollouts_of_the_first_release_carry_over_in_etcd() -> Result<()> {
+fn check_in_etcd(build: &str) -> Result<()> {
     let (cluster, mut values) = (Cluster::without_agents(with_etcd(&[1]))?, Vec::new());
     wait_until("etcd answers", || etcd(&cluster, "lease/leases", &json!({})).is_ok())?;
-    for entry in serde_json::from_slice::<Vec<Value>>(&fs::read(format!("{FIXTURES}/etcd.json"))?)? {
+    for entry in serde_json::from_slice::<Vec<Value>>(&fs::read(format!("{FIXTURES}-{build}/etcd.json"))?)? {
         let lease = etcd(&cluster, "lease/grant", &json!({"TTL": entry["seconds"]}))?["ID"].take();
         let value = serde_json::from_str(entry["value"].as_str().unwrap())?;
         put(&cluster, entry["key"].as_str().unwrap(), &value, &lease)?;
@@ -52,10 +51,9 @@ fn rollouts_of_the_first_release_carry_over_in_etcd() -> Result<()> {
     check_they_go_on(&cluster, &values)
 }
 
-#[test]
-fn rollouts_of_the_first_release_carry_over_in_a_directory() -> Result<()> {
+fn check_in_a_directory(build: &str) -> Result<()> {
     let (cluster, mut values) = (Cluster::without_agents(Spec::new(BINARY, &[1]))?, Vec::<Value>::new());
-    for file in fs::read_dir(format!("{FIXTURES}/directory"))? {
+    for file in fs::read_dir(format!("{FIXTURES}-{build}/directory"))? {
         values.push(serde_json::from_slice(&fs::read(file?.path())?)?);
     }
     // Only the dates move, so that the brief one has 10 s left on whatever day this runs.
@@ -68,4 +66,24 @@ fn rollouts_of_the_first_release_carry_over_in_a_directory() -> Result<()> {
         fs::write(folder.join(value["id"].as_str().unwrap()), value.to_string())?;
     }
     check_they_go_on(&cluster, &values)
+}
+
+#[test]
+fn rollouts_of_the_first_release_carry_over_in_etcd() -> Result<()> {
+    check_in_etcd("0.2.0")
+}
+
+#[test]
+fn rollouts_of_the_first_release_carry_over_in_a_directory() -> Result<()> {
+    check_in_a_directory("0.2.0")
+}
+
+#[test]
+fn rollouts_of_55530738_carry_over_in_etcd() -> Result<()> {
+    check_in_etcd("55530738")
+}
+
+#[test]
+fn rollouts_of_55530738_carry_over_in_a_directory() -> Result<()> {
+    check_in_a_directory("55530738")
 }

@@ -629,6 +629,21 @@ fn a_selector_goes_by_the_labels_that_an_agent_could_not_register() -> Result<()
 }
 
 #[test]
+fn an_absent_node_counts_though_the_registrys_directory_is_lost() -> Result<()> {
+    let cluster = start_joined(Spec { registry: Registry::Embedded, ..Spec::new(BINARY, &[2]) })?;
+    let (model, folder) = (held_by(&cluster, &[1, 0])?, flag(&cluster, 0, "--registry-dir"));
+    stop(&cluster, 1)?;
+    std::fs::rename(&folder, format!("{folder}-lost"))?;
+    wait_until("its mark is back", || {
+        outcome(&cluster, 0, &["status"]).is_ok_and(|it| it.1.contains("not counted: node-0-1"))
+    })?;
+    assert!(matches!(evict_everywhere(&cluster, &model)?, (1, said) if said.contains("node-0-1")));
+    printed(&cluster, 0, &["forget", "--nodes=node-0-1"])?;
+    assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
+    Ok(())
+}
+
+#[test]
 fn evict_does_not_pass_over_an_agent_that_has_never_reached_etcd() -> Result<()> {
     let cluster = Cluster::without_agents(with_etcd(&[2]))?;
     cluster.start_agents([0])?;

@@ -95,13 +95,36 @@ fn a_node_with_no_disk_keeps_its_pins_through_reboots_under_other_names_and_at_a
         host.load(&model)?;
         host.must(&[command, &model])?;
         agent = host.power_off(agent).and_then(|()| host.agent(&["--node", name]))?;
-        let check = || assert_eq!(is_pinned(&host, &model), stays_pinned, "as {name}");
-        if name == "one" { chainload_abilities::known_bug("F3c", "as one", check) } else { check() }
+        assert_eq!(is_pinned(&host, &model), stays_pinned, "as {name}");
     }
     host.power_off(agent)?;
     let flags = ["--node", "two", "--socket", "home/other", "--disk-size", "0"];
     let _agent = host.start(host.disk_agent(&flags), "home/other")?;
     assert!(host.must(&["ls", "--socket", "home/other"])?.contains("pinned"));
+    Ok(())
+}
+
+#[test]
+fn a_host_that_gets_its_former_name_back_keeps_what_it_was_told_under_the_other() -> Result<()> {
+    if !chainload_abilities::can_mount() {
+        return Ok(());
+    }
+    let host = Host::new()?;
+    let boot = |name: &str| {
+        let script = r#"hostname $1 && mkdir -p net/eth0/device && echo card >net/eth0/address &&
+            mount --bind net /sys/class/net && exec "$0" agent"#;
+        let mut agent = host.program(None, "unshare");
+        agent.args(["--mount", "--uts", "sh", "-c", script, crate::BINARY, name]);
+        host.start(agent, "home/socket")
+    };
+    let model = host.publish("m", &[CHUNK])?;
+    for (name, command) in [("one", "pin"), ("two", "unpin"), ("one", "pin"), ("two", "unpin")] {
+        let agent = boot(name)?;
+        host.load(&model)?;
+        assert_eq!(is_pinned(&host, &model), command == "unpin", "as {name}");
+        host.must(&[command, &model])?;
+        host.power_off(agent)?;
+    }
     Ok(())
 }
 
@@ -205,6 +228,38 @@ fn no_backup_brings_an_evicted_copy_however_it_is_restored_and_though_evict_foun
         let _agent = agent.map_or_else(|| host.boot(&[]), Ok)?;
         chainload_lab::wait_until("the backup is taken up", || host.listed(&other).is_some())?;
         assert!(host.listed(&model).is_none(), "{restore}");
+    }
+    Ok(())
+}
+
+/// The first is the manual's procedure. The others keep neither modes nor dates, as a copy through a bucket does not.
+#[test]
+fn a_restored_node_keeps_every_later_command_whatever_the_backup_keeps_of_its_files() -> Result<()> {
+    let bare = "mkdir old && tar -xmf backup -C old && find old -type f -exec chmod 644 {} +";
+    for restore in [
+        "rm -rf disk && tar -xf backup".to_owned(),
+        format!("{bare} && rm -rf disk && mv old/disk disk"),
+        format!("{bare} && cp -rfT old/disk disk"),
+        format!("{bare} && rm -rf disk old/disk/cache/chainload-disk/folder.* && mv old/disk disk"),
+    ] {
+        let host = Host::new()?;
+        let shell =
+            |script| assert!(host.program(None, "sh").args(["-c", script]).status().unwrap().success());
+        let [gone, kept, later] = ["gone", "kept", "later"].map(|it| host.publish(it, &[CHUNK]).unwrap());
+        let agent = host.boot(&[])?;
+        [&gone, &kept, &later].into_iter().try_for_each(|it| host.stage(it))?;
+        host.must(&["pin", &gone]).and_then(|_| host.must(&["pin", &kept]))?;
+        // With 1, it says that a folder changed meanwhile.
+        shell("tar -cf backup disk || [ $? = 1 ]");
+        for command in [["unpin", &gone], ["evict", &gone], ["pin", &later]] {
+            host.must(&command)?;
+        }
+        host.power_off(agent)?;
+        shell(&restore);
+        let _agent = host.boot_without_storage(&[])?;
+        let pins = [&gone, &kept, &later].map(|it| host.listed(it).map(|it| it.pinned));
+        assert_eq!(pins, [None, Some(true), Some(true)], "{restore}");
+        host.load(&kept)?;
     }
     Ok(())
 }

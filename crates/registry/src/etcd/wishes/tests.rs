@@ -1,0 +1,132 @@
+use proptest::{collection::vec, prelude::*, sample::select};
+use serde_json::json;
+
+use super::*;
+
+#[derive(Clone, Debug)]
+enum Event {
+    /// Under this key, through an agent that remembers nothing.
+    Start(usize),
+    /// It only deletes, as in a full etcd, through an earlier build, or when a lease runs out.
+    End(usize),
+    /// An agent lists etcd, and this many of its repair's writes land.
+    Look(usize, usize),
+    /// An agent gets the state folder that it, or one that it is cloned from, had at the last backup.
+    OldState(usize, usize),
+    Date(u64),
+    BackUp,
+    Restore,
+    Empty,
+}
+
+fn event() -> impl Strategy<Value = Event> {
+    prop_oneof![
+        3 => (0..3usize).prop_map(Event::Start),
+        2 => (0..3usize).prop_map(Event::End),
+        5 => (0..3usize, 0..6usize).prop_map(|(who, writes)| Event::Look(who, writes)),
+        1 => (0..3usize, 0..3usize).prop_map(|(who, whose)| Event::OldState(who, whose)),
+        1 => (0..100u64).prop_map(Event::Date),
+        4 => select(&[Event::BackUp, Event::Restore, Event::Empty]),
+    ]
+}
+
+fn rollout(number: usize) -> Value {
+    json!({"id": number, "expires_unix_seconds": u32::MAX})
+}
+
+fn look(agent: &mut Wishes, etcd: &mut Wishes, writes: usize, date: Duration) {
+    if !agent.join(etcd, date) {
+        return;
+    }
+    for key in ["0", "1", "2"].into_iter().take(writes) {
+        etcd.rollouts.remove(key);
+        etcd.rollouts.extend(agent.rollouts.get(key).map(|it| (key.to_owned(), it.clone())));
+    }
+    if writes > 3 {
+        etcd.clone_from(agent);
+        etcd.complete_the_log(date);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1000))]
+
+    #[test]
+    fn whatever_start_or_end_anyone_knows_of_holds_in_whatever_order_agents_return(
+        history in vec(event(), 0..40),
+        order in Just([0, 1, 2]).prop_shuffle(),
+    ) {
+        let (mut agents, mut etcd, mut date) = <([Wishes; 3], Wishes, Duration)>::default();
+        let mut backup = (agents.clone(), etcd.clone());
+        let (mut started, mut ended) = (Vec::new(), Vec::new());
+        for (number, event) in history.into_iter().enumerate() {
+            match event {
+                Event::Start(key) => {
+                    etcd.start(&key.to_string(), rollout(number), date);
+                    etcd.has_turn = true;
+                    started.push((key.to_string(), rollout(number)));
+                }
+                Event::End(key) => ended.extend(etcd.rollouts.remove(&key.to_string())),
+                Event::Look(who, writes) => look(&mut agents[who], &mut etcd, writes, date),
+                Event::OldState(who, whose) => agents[who].clone_from(&backup.0[whose]),
+                Event::Date(seconds) => date = Duration::from_secs(seconds),
+                Event::BackUp => backup = (agents.clone(), etcd.clone()),
+                Event::Restore => etcd.clone_from(&backup.1),
+                Event::Empty => etcd = Wishes::default(),
+            }
+        }
+        let before = Vec::from_iter(agents.iter().chain([&etcd]).cloned());
+        order.into_iter().for_each(|who: usize| look(&mut agents[who], &mut etcd, usize::MAX, date));
+        for (key, value) in &started {
+            let has = |it: &Wishes| it.rollouts.get(key) == Some(value);
+            let has_rival = started.iter().any(|it| it.0 == *key && it.1 != *value);
+            let logs = |it: &Wishes| it.log.entry(key, value).0.is_some();
+            if before.iter().any(|it| logs(it) && !has(it)) {
+                prop_assert!(!has(&etcd), "{value} is back");
+            }
+            if before.iter().any(|it| logs(it) && has(it)) && !has_rival && !ended.contains(value) {
+                prop_assert!(has(&etcd), "{value} is lost");
+            }
+        }
+        for agent in &mut agents {
+            prop_assert!(!agent.join(&etcd, date) && agent.rollouts == etcd.rollouts, "they never agree");
+        }
+    }
+}
+
+#[test]
+fn the_log_stops_growing_and_neither_an_old_backup_nor_a_long_absent_agent_revives_anything() {
+    let (mut etcd, date) = (Wishes::default(), Duration::ZERO);
+    etcd.start("0", rollout(0), date);
+    etcd.start("1", rollout(1), date);
+    let old = etcd.clone();
+    etcd.rollouts.remove("0");
+    (2..2 * MOST_ENDED).for_each(|number| etcd.start("2", rollout(number), date));
+    assert!(etcd.log.starts.len() <= MOST_ENDED + 3);
+    for (mut agent, mut found) in [(old.clone(), etcd.clone()), (etcd.clone(), old)] {
+        look(&mut agent, &mut found, usize::MAX, date);
+        assert_eq!(found.rollouts, etcd.rollouts);
+    }
+}
+
+#[test]
+fn of_two_starts_under_one_key_that_never_met_the_later_holds() {
+    let [early, late] = [1, 2].map(|number| {
+        let mut wishes = Wishes::default();
+        wishes.start("0", rollout(number), Duration::from_secs(number as u64));
+        wishes
+    });
+    for (mut agent, mut etcd) in [(early.clone(), late.clone()), (late.clone(), early)] {
+        look(&mut agent, &mut etcd, usize::MAX, Duration::ZERO);
+        assert_eq!(etcd.rollouts, late.rollouts);
+    }
+}
+
+#[test]
+fn a_fast_clock_does_not_shorten_a_rollout_that_is_put_back() {
+    let ([mut agent, mut etcd], at) = (<[Wishes; 2]>::default(), Duration::from_secs);
+    let value = json!({"expires_unix_seconds": 100, "lifetime_seconds": 100});
+    etcd.start("0", value.clone(), at(0));
+    agent.join(&etcd, at(1000));
+    assert!(agent.join(&Wishes::default(), at(1010)) && agent.seconds_left("0", &value, at(1010)) == 90);
+}
