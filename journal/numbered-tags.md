@@ -35,6 +35,6 @@ A head that is restored from a backup cannot be told from a late request, so it 
 
 ## A source's URL
 
-`origins/HASH` had kept the old fault, and a worse one: it lists a version for each name, so a publisher of one name could write back another's old line. It now uses the same numbers (`store/src/moves.rs`).
+`origins/HASH` had kept the old fault, and a worse one: it lists a version for each name, so a publisher of one name could write back another's old line. It now uses the same numbers (`store/src/moves/`).
 Those order writes, but do not make a read and a write one step. So a publisher reads the last move only after taking its number, and tries again if the next number is taken by the time its own move has landed.
 A log of one line a move would need no second try, but every `run` of the URL would then read all of it.

@@ -147,6 +147,6 @@ The keys changed `floats-1` and `difference-1` under their old names, as did a q
 | option | why |
 | --- | --- |
 | Keep the keys as second formats, and read both | Two decoders for each, for good. The keys still leak between related checkpoints, which is the usual case for a private fine-tune, and an operator who trusts them sets no policy. They also cost a fifth of a bucket's speed. |
-| **Go back to the first formats, and refuse a bucket until `--packs-guarded` is given** | Chosen. Nothing leaks from a bucket by default. A directory behind a web server stays open, as [B1a](bugs/B1a-pack-behind-a-web-server.md). |
+| **Go back to the first formats, and refuse a bucket until `--packs-guarded` is given** | Chosen. Nothing leaks from a bucket by default. In a directory they are the publisher's alone until then, which leaves [B1a](bugs/B1a-pack-behind-a-web-server.md). |
 
 The code of the keys and of that layout is in commit 17dc3f97.

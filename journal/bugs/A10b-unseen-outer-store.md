@@ -7,7 +7,9 @@ Status: open
 
 **Cause.** Nothing in the inner store tells of the outer one.
 
-**Fix.** None. `gc` now looks above its root, but to take a denial there for doubt would stop every login that is limited to its prefix. `publish` cannot leave a mark beside the files, since it writes only under its own `.chainload/`.
+**Tried.** `gc` now looks above its root, but to take a denial there for doubt would stop every login that is limited to its prefix. `publish` cannot leave a mark beside the files, since it writes only under its own `.chainload/`.
+
+So no fix is possible in `gc`: every answer that its login can get is the same with and without the outer store. A refusal in the outer `publish` would not do either, since the inner store may be made afterwards, as it is in the test.
 
 **Test.** `files_stay_that_a_store_higher_up_in_the_bucket_has`, whose second half is expected to fail.
 

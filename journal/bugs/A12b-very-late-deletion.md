@@ -7,7 +7,9 @@ Status: open
 
 **Cause.** A killed `gc` must not hold publishers up for good, and looks just like one whose request is still on its way.
 
-**Fix.** None. It takes a conditional delete, which `object_store` lacks. Since `gc` now keeps surveying, a wrong clock alone matters only for a `publish` within moments of the deletion.
+**Tried.** It takes a conditional delete, which `object_store` lacks. Since `gc` now keeps surveying, a wrong clock alone matters only for a `publish` within moments of the deletion.
+
+Conditional deletes have since been built for [A7b](A7b-deletion-under-way.md), and do not help. `publish` may not touch a checkpoint's files, so the file that it needs is the very one that the late request names, with the same ETag. Any wait that ends can be outlasted, and one that does not end breaks the promise that a killed `gc` holds publishers up for only an hour.
 
 **Test.** `a_deletion_that_is_an_hour_late_undoes_no_publish`, which is expected to fail.
 

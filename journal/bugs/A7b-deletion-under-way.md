@@ -7,7 +7,10 @@ Status: open
 
 **Cause.** A look and a deletion are two steps, and neither a trainer nor an agent writes anything that `gc` could wait for.
 
-**Fix.** None. POSIX has no conditional unlink, and `object_store` no conditional delete. To rename the file aside first would copy it on a bucket's mount, and a kill would leave a new file under the wrong name; that was not built. The window was narrowed instead.
+**Tried.** POSIX has no conditional unlink, and `object_store` no conditional delete. To rename the file aside first would copy it on a bucket's mount, and a kill would leave a new file under the wrong name; that was not built. The window was narrowed instead.
+
+**Narrowed.** Both were then built. On S3 the `DELETE` has `If-Match`. In a directory the file is renamed aside, looked at there, and deleted or put back; the next run puts back what a killed one left. See `test_where_deletions_take_a_condition_none_takes_a_file_that_was_just_saved` and `a_file_that_is_not_the_one_meant_stays_even_if_the_deletion_is_killed`.
+That leaves FUSE mounts, which may copy on a rename, and buckets that ignore the condition. It was not built for GCS and Azure. A load cannot be helped, since agents write nothing to the store.
 
 **Test.** `a_deletion_under_way_spares_a_file_that_is_saved_meanwhile`, which is expected to fail.
 

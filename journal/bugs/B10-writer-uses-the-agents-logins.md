@@ -1,5 +1,5 @@
 # B10. A store's writer can use the agents' logins at any source
-Status: open
+Status: fixed
 
 **Found by** a separate test of what the documents admit, by a model.
 
@@ -7,6 +7,8 @@ Status: open
 
 **Cause.** The default allows every source.
 
-**Tried.** Nothing yet. With no `--sources`, an agent could read only as a stranger. That stops every fleet that loads a gated model, until it lists its sources.
+**Fix.** With no `--sources`, an agent looks for no login at any source, and its errors name that flag. The accounts of `gcloud` and `az` are still not looked for, as the manual says. To refuse wherever one is found would leave such a user no way to choose the machine's identity.
 
 **Test.** `python/tests/sources/test_refusals.py::test_a_writer_of_the_store_cannot_use_an_agents_token_by_default`.
+
+**Cost.** A fleet that reads a gated model at its source must list its sources. Without them, a public model is read at a stranger's rate limit.

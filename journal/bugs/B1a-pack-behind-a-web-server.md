@@ -9,4 +9,8 @@ Status: open
 
 **Tried.** Encrypting under bytes of the files closed this case, but changed both stored formats, and let related checkpoints open each other's packs: see [the journal](../packs.md#the-keys-are-undone). Demanding `--packs-guarded` of every directory would only move the question to the operator. A key that agents hold, in a second format, would close it.
 
-**Test.** `python/tests/sources/test_packs.py::test_a_web_server_that_denies_the_files_gives_nothing_by_their_pack`.
+**Narrowed.** Without `--packs-guarded`, a pack or a difference now has mode 600, so a server with a user of its own cannot give it out. One that runs as root or as the publisher still can, since no mode stops it. Only refusing `--pack` in every directory would, and that stops every script that uses the flag, though few have such a server.
+
+**Test.** `python/tests/sources/test_packs.py::test_a_web_server_that_denies_the_files_gives_nothing_by_their_pack` is expected to fail. `test_a_pack_and_a_difference_are_their_publishers_alone_by_default` shows the new default.
+
+**Cost.** Until the flag is given, agents of another user read the files in place of a new pack or difference. `publish` warns of that.

@@ -1,5 +1,5 @@
 # B2a. An upload of a private source is open to all
-Status: open
+Status: fixed
 
 **Found by** a separate test of the store's fixes, by a model.
 
@@ -7,6 +7,8 @@ Status: open
 
 **Cause.** Only packs and differences ask whether a source needs a login.
 
-**Tried.** Nothing yet. A private copy would stop every agent of another user, so it needs a way to say that the store's readers are meant.
+**Fix.** One rule, in `publish/privacy.rs`, covers every copy. The source is asked for a byte of its largest blob with no login. If it refuses, the copy has mode 600, and a bucket is refused, until `--uploads-guarded` is given. A private local folder went into a bucket with only a warning, and is now refused alike.
 
-**Test.** `python/tests/sources/test_refusals.py::test_an_upload_of_a_private_source_is_private`.
+**Test.** `python/tests/sources/test_refusals.py::test_an_upload_of_a_private_source_is_private`, and `test_an_upload_is_open_only_if_its_original_is_or_its_folder_is_said_to_be_guarded`.
+
+**Cost.** One more read from the source. Agents of another user, and buckets, need the flag for a gated model.

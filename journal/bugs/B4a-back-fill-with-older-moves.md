@@ -1,5 +1,5 @@
 # B4a. Moves that name no forerunner still win in a merged store
-Status: open
+Status: fixed
 
 **Found by** reading the fix of B4, by a model.
 
@@ -9,4 +9,8 @@ Status: open
 
 **Tried.** To skip it above a move that has a time would lose that build's confirmed move whenever an earlier head lands late. The two cases leave the same bytes, so no rule can tell them apart.
 
-**Test.** `python/tests/sources/test_tag_histories.py::test_filling_a_store_with_moves_that_name_no_forerunner_moves_no_tag`.
+**Fix.** That holds only while both series use the same numbers. A new tag or URL now begins at 1,000,001, so every move that is copied in from an earlier release lies below its head. A random beginning was rejected, since two rivals who make one tag would choose two. [B4c](B4c-second-fill-of-a-copied-store.md) is left.
+
+**Test.** `python/tests/sources/test_tag_histories.py::test_filling_a_store_with_moves_that_name_no_forerunner_moves_no_tag`, and `test_filling_a_new_store_from_one_of_55530738_moves_no_tag`, with that build's own files.
+
+**Cost.** Up to two more reads when a head has no number. 55530738 reads, moves and removes such a tag, but its `tag-history` counts down to 1, and had not ended after 20 s. If 55530738 moves such a new tag while its head is deleted or written by hand, it begins at 1, and an earlier copy of the head would then undo its move.

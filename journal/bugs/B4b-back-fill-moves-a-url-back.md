@@ -1,5 +1,5 @@
 # B4b. Filling a moved store from the old one puts a published URL back
-Status: open
+Status: fixed
 
 **Found by** a separate test of the store's fixes, by a model.
 
@@ -7,6 +7,6 @@ Status: open
 
 **Cause.** A URL's moves name no forerunners, as a tag's now do.
 
-**Tried.** Nothing yet. `origins.rs` should use the tags' `Series`.
+**Fix.** Tags and URLs share one format of move and one rule for which moves count, in `moves/`. The numbers are white space, so 55530738 still reads the files.
 
 **Test.** `python/tests/sources/test_refusals.py::test_filling_a_store_from_an_older_one_moves_no_url`.

@@ -9,4 +9,6 @@ Status: open
 
 **Tried.** Writing the head before the move closes this, but shows two rivals' tags as B, A, B. A conditional write would help only in some buckets, and 0.2.0 takes no lock in a directory. See [the options](../tag-histories.md).
 
+**Narrowed.** In a bucket, every write of the head now depends on its ETag, at the price of one `HEAD` each. That closes it wherever conditions are honoured: see `test_where_writes_take_a_condition_none_undoes_a_rollback_by_hand`. In a directory, or a bucket that ignores them, our write leaves the same bytes whether or not a person wrote just before it, so nothing can tell.
+
 **Test.** `python/tests/sources/test_tag_histories.py::test_the_last_write_of_a_tag_leaves_a_later_rollback_by_hand`.

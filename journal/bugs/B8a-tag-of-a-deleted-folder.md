@@ -9,4 +9,6 @@ Status: open
 
 **Tried.** No request tells the two apart. A listing would, but is what the login lacks.
 
+**Narrowed.** Where AWS explains a denial, it names `s3:ListBucket` for an absent file, and that now counts as 404. The wording is from users' public reports, and only a mock was run: `test_tag_sees_a_lost_folder_where_the_denial_is_for_not_listing`. With a bare 403, both logins get the same answer to every request, so no fix is possible.
+
 **Test.** `python/tests/sources/test_vouching.py::test_tag_sees_a_lost_folder_where_absence_is_denied`.

@@ -1,5 +1,5 @@
 # L7f. A private entry that is replaced keeps its old group and ACL in place of the new ones
-Status: open
+Status: fixed
 
 **How it showed.** A tag had mode 0640 and the wrong group. It was set again with the agents' group, and they still got 77. Nor does a reader who is added to the folder's default ACL get it.
 
@@ -7,6 +7,6 @@ Status: open
 
 **Cause.** A file has one group and one ACL. The old ones win, since their readers may be at work.
 
-**Fix.** None tried; there is a warning now. An ACL that names both would do, but only on file systems that have POSIX ACLs.
+**Fix.** An ACL names every reader of the old file, and of a new one, whom the owner and group leave out. Where there are no POSIX ACLs a file can have only one group, so the old one stays, with a warning.
 
-**Test.** `python/tests/sources/test_umasks.py::test_the_new_group_can_read_too`, which is expected to fail.
+**Test.** `python/tests/sources/test_umasks.py::test_the_new_group_can_read_too`.

@@ -56,10 +56,7 @@ pub struct Agent {
 impl Agent {
     pub fn assemble(config: &Config, has_dead_holder: bool) -> anyhow::Result<Self> {
         let access = Access::new(config.admin_group.as_deref())?;
-        let mut store = Store::open(&config.store)?;
-        if let Some(prefixes) = &config.sources {
-            store = store.with_only_sources(prefixes);
-        }
+        let store = Store::open(&config.store)?.with_only_sources(config.sources.as_deref());
         let cache = Cache::open(tiers_that_fit(config))?;
         cache.admit_readers(readers(config)?).context("cannot open the tiers to the --socket-group")?;
         let (addr, listener) = ports::listen(config, has_dead_holder)?;

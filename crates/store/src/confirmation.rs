@@ -6,13 +6,9 @@
 use std::collections::BTreeSet;
 
 use chainload_model::ModelRef;
-use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Store, StoreError, VersionRecord, backend::parse_path, record::record_path, retry::retrying,
-    sweep::unix_seconds,
-};
+use crate::{Store, StoreError, VersionRecord, record::record_path, retry::retrying, sweep::unix_seconds};
 
 const PUBLISHED: &str = "published";
 const RESTORED: &str = "restored";
@@ -104,9 +100,8 @@ impl Store {
     ) {
         let (published, restored): (Vec<_>, Vec<_>) = earlier.iter().partition(|it| it.is_of_publishing());
         let replaced = published.into_iter().skip(1).filter(|_| own.is_of_publishing()).chain(restored);
-        let Ok(objects) = self.objects() else { return };
-        for path in replaced.flat_map(|it| parse_path(&it.path(model))) {
-            if objects.delete(&path).await.is_err() {
+        for old in replaced {
+            if self.delete_once(&old.path(model)).await.is_err() {
                 break;
             }
         }

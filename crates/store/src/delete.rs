@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fs, io};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
+use object_store::{ObjectMeta, ObjectStoreExt};
 
 use crate::{
     Store, StoreError,
@@ -26,13 +26,12 @@ impl Store {
 
     pub(crate) async fn delete_once(&self, path: &str) -> Result<(), StoreError> {
         let parsed = parse_path(path)?;
-        if let Backend::Directory(directory) = &*self.backend {
-            let place = directory.root().join(parsed.as_ref());
-            return unless_gone(path, blocking(move || fs::remove_file(place)).await).map(drop);
-        }
-        match self.objects()?.delete(&parsed).await {
-            Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-            Err(error) => Err(StoreError::from_objects(path, error)),
+        match &*self.backend {
+            Backend::Directory(directory) => {
+                let place = directory.root().join(parsed.as_ref());
+                unless_gone(path, blocking(move || fs::remove_file(place)).await).map(drop)
+            }
+            Backend::Remote(remote) => remote.delete(&parsed, None).await,
         }
     }
 
@@ -60,7 +59,7 @@ impl Store {
         if !path.ends_with('/') {
             return Ok(retrying(|| self.head(path))
                 .await?
-                .map(|it| (path.into(), it.0))
+                .map(|it| (path.into(), it.size))
                 .into_iter()
                 .collect());
         }
@@ -69,10 +68,10 @@ impl Store {
         retrying(|| list().map_ok(|it| (it.location.into(), it.size)).try_collect()).await
     }
 
-    /// One attempt. The size of a file in a bucket, and a text that changes when the file does.
-    pub(crate) async fn head(&self, path: &str) -> Result<Option<(u64, String)>, StoreError> {
+    /// One attempt. For a file in a bucket.
+    pub(crate) async fn head(&self, path: &str) -> Result<Option<ObjectMeta>, StoreError> {
         match self.objects()?.head(&parse_path(path)?).await {
-            Ok(it) => Ok(Some((it.size, format!("{:?} {}", it.e_tag, it.last_modified)))),
+            Ok(it) => Ok(Some(it)),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(StoreError::from_objects(path, error)),
         }

@@ -79,7 +79,7 @@ impl StoreError {
     /// Whether a bucket does not know the kind of request, such as a write with a condition.
     pub(crate) fn is_unsupported(error: &object_store::Error) -> bool {
         matches!(error, object_store::Error::NotImplemented { .. })
-            || status(error) == Some(501)
+            || matches!(status(error), Some(405 | 501))
             || status(error) == Some(400) && is_final(400, &error.to_string())
     }
 

@@ -56,7 +56,7 @@ pub use gc::{Fate, Policy, Reason, Verdict};
 pub use inventory::{Catalog, PublishedVersion};
 use object_store::ObjectStore;
 pub use pack::{PackIndex, Unpacker, pack_chunk};
-pub use publish::DEFAULT_CHUNK_BYTES;
+pub use publish::{DEFAULT_CHUNK_BYTES, Guarded};
 pub use record::{Location, VersionRecord};
 pub use retry::retrying;
 pub use selection::{DRAFT_PREFIX, Selection, is_draft};
@@ -75,6 +75,7 @@ pub struct Store {
     backend: Arc<Backend>,
     sources: Sources,
     allows_incomplete: bool,
+    guarded: Guarded,
 }
 
 impl Store {
@@ -102,11 +103,17 @@ impl Store {
         if matches!(backend, Backend::Directory(_)) {
             Credential::find(None).map_err(invalid)?;
         }
-        Ok(Self { backend: backend.into(), sources: Sources::default(), allows_incomplete: false })
+        Ok(Self {
+            backend: backend.into(),
+            sources: Sources::default(),
+            allows_incomplete: false,
+            guarded: Guarded::default(),
+        })
     }
 
-    /// Reads from no hub or registry but those under these prefixes, such as `hf://our-org`.
-    pub fn with_only_sources(self, prefixes: &[String]) -> Self {
+    /// For an agent, which goes wherever a record sends it. It reads only under these prefixes, such as `hf://our-org`.
+    /// With no list it reads anywhere, but uses no login.
+    pub fn with_only_sources(self, prefixes: Option<&[String]>) -> Self {
         Self { sources: self.sources.only(prefixes), ..self }
     }
 

@@ -1,22 +1,26 @@
 //! What has been published from an `hf://` or `oci://` URL, so that a load can go by that.
 //!
-//! `origins/HASH` is the head of a series of [`Moves`], and holds only a number. Each move has a line `NAME@DIGEST` for
+//! `origins/HASH` is the head of a [`Series`] of moves, and holds only a number. Each move has a line `NAME@DIGEST` for
 //! the last version that each name took from there. `origins/HASH@url` says which URL that is.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt::Display,
-    str::FromStr,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use chainload_model::{Digest, ModelRef};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
-    Store, StoreError, backend::OWN_FOLDER, is_source, moves::Moves, retry::retrying, source::canonical,
+    Store, StoreError,
+    backend::OWN_FOLDER,
+    is_source,
+    moves::{
+        Moves,
+        format::{Move, Value},
+        series::Series,
+    },
+    retry::retrying,
+    source::canonical,
 };
 
-const MAX_BYTES: usize = 1 << 20;
 const ORIGINS_AT_ONCE: usize = 16;
 
 impl Store {
@@ -27,7 +31,7 @@ impl Store {
         }
         let url = canonical(text)?;
         let (origin, mut models) = (Origin::new(self, &url), Vec::new());
-        for model in retrying(|| origin.models()).await? {
+        for model in origin.models().await? {
             match retrying(|| self.record(&model)).await {
                 Err(StoreError::UnknownVersion(_)) => {} // It has been withdrawn.
                 Err(error) if !error.is_permanent() => return Err(error),
@@ -55,7 +59,7 @@ impl Store {
             _ => return self.untag(&text.parse()?).await.map(Vec::from_iter),
         };
         self.objects()?;
-        let was = match retrying(|| origin.models()).await {
+        let was = match origin.models().await {
             Ok(models) if models.is_empty() => {
                 return self.check_is_mounted().await.and(Err(StoreError::UnknownTag(text.into())));
             }
@@ -68,7 +72,7 @@ impl Store {
     pub(crate) async fn note_origin(&self, url: &str, model: &ModelRef) -> Result<(), StoreError> {
         let url = canonical(url)?;
         let origin = Origin::new(self, &url);
-        origin.0.write("url", url + "\n").await?;
+        origin.0.files.write("url", url + "\n").await?;
         origin.set(Some(model)).await?;
         self.keep_named(model).await
     }
@@ -80,7 +84,7 @@ impl Store {
             BTreeSet::<Digest>::from_iter(entries.iter().filter_map(|it| it.split('@').next()?.parse().ok()));
         let read = async |hash| {
             let (origin, name) = (Origin::at(self, hash), format!("origins/{hash}"));
-            let models = async || match retrying(|| origin.models()).await {
+            let models = async || match origin.models().await {
                 Ok(models) if models.is_empty() => Err(StoreError::UnknownTag(name.clone())),
                 Err(cause @ (StoreError::Missing(_) | StoreError::Damaged { .. })) => {
                     Err(StoreError::Invalid(format!(
@@ -89,8 +93,8 @@ impl Store {
                 }
                 models => models,
             };
-            let models = self.unless_absent(&origin.0.head, models).await?.unwrap_or_default();
-            let url = origin.read(origin.0.path("url")).await.ok().and_then(|mut it| it.pop());
+            let models = self.unless_absent(&origin.0.files.head, models).await?.unwrap_or_default();
+            let url = origin.url().await;
             Ok::<_, StoreError>((url.unwrap_or(name), models))
         };
         let (mut origins, mut urls) =
@@ -102,7 +106,7 @@ impl Store {
     }
 }
 
-struct Origin<'a>(Moves<'a>);
+struct Origin<'a>(Series<'a, Vec<ModelRef>>);
 
 impl<'a> Origin<'a> {
     fn new(store: &'a Store, url: &str) -> Self {
@@ -110,25 +114,24 @@ impl<'a> Origin<'a> {
     }
 
     fn at(store: &'a Store, hash: Digest) -> Self {
-        Self(Moves { store, head: format!("{OWN_FOLDER}/origins/{hash}") })
+        let files = Moves { store, head: format!("{OWN_FOLDER}/origins/{hash}") };
+        Self(Series::new(files, |path, cause| StoreError::damaged(path, cause)))
     }
 
     /// Adds a version in place of its name's last, or removes them all.
     async fn set(&self, model: Option<&ModelRef>) -> Result<(), StoreError> {
-        let number = self.0.contend(|| self.try_to_set(model)).await?;
-        self.0.store.write(&self.0.head, format!("{number}\n").into()).await
+        let files = &self.0.files;
+        let number = files.contend(|| Box::pin(self.try_to_set(model))).await?;
+        files.store.write(&files.head, format!("{number}\n").into()).await
     }
 
-    /// One attempt.
     async fn models(&self) -> Result<Vec<ModelRef>, StoreError> {
         let Some(known) = self.head().await? else { return Ok(Vec::new()) };
-        for number in (known + 1..=self.0.last_taken(known).await?).rev() {
-            match self.read(self.0.path(number)).await {
-                Err(error) if self.0.may_mean_absent(&error) => {}
-                models => return models,
-            }
+        if let Some(last) = self.0.last_above(known).await? {
+            return Ok(last.value);
         }
-        self.read(self.0.path(known)).await
+        let path = self.0.files.path(known);
+        self.0.read(&path, Value::decode).await?.ok_or(StoreError::Missing(path))
     }
 
     /// Returns the move's number, or `None` if a rival was in the way.
@@ -136,42 +139,56 @@ impl<'a> Origin<'a> {
     /// A move counts only if the next number is still free once it has landed. Whoever takes that one reads the earlier
     /// moves only afterwards, and so carries this one's lines on.
     async fn try_to_set(&self, model: Option<&ModelRef>) -> Result<Option<u64>, StoreError> {
-        let known = match retrying(|| self.head()).await {
+        let files = &self.0.files;
+        let known = match self.head().await {
             Err(StoreError::Damaged { .. }) => None,
             known => known?,
         };
-        let Some(number) = self.0.take_number(known.unwrap_or(0)).await? else { return Ok(None) };
-        let earlier = retrying(|| self.last_below(number)).await?;
-        let models = earlier.iter().filter(|it| model.is_some_and(|new| it.name != new.name)).chain(model);
-        self.0.write(number, Vec::from_iter(models.map(ToString::to_string)).join("\n") + "\n").await?;
-        Ok((!retrying(|| self.0.is_taken(number + 1)).await?).then_some(number))
+        let known = files.start(known).await?;
+        let Some(number) = files.take_number(known).await? else { return Ok(None) };
+        let last = self.last_sound(known, number).await?;
+        let earlier = last.iter().flat_map(|it| &it.value);
+        let models = earlier.filter(|it| model.is_some_and(|new| it.name != new.name)).chain(model);
+        files.write(number, Move::after(last.as_ref(), number, models.cloned().collect()).encode()).await?;
+        Ok((!retrying(|| files.is_taken(number + 1)).await?).then_some(number))
     }
 
-    async fn last_below(&self, number: u64) -> Result<Vec<ModelRef>, StoreError> {
-        for number in (1..number).rev() {
-            match self.read(self.0.path(number)).await {
-                Err(StoreError::Missing(_)) if !self.0.is_taken(number).await? => break,
-                Err(StoreError::Missing(_) | StoreError::Damaged { .. }) => {}
-                models => return models,
+    /// Of those below `number`. Publishing again is what mends a damaged move.
+    async fn last_sound(&self, known: u64, number: u64) -> Result<Option<Move<Vec<ModelRef>>>, StoreError> {
+        let (mut later, trouble) = self.0.readable_between(known, number).await?;
+        trouble.filter(|it| !matches!(it, StoreError::Damaged { .. })).map_or(Ok(()), Err)?;
+        if !later.is_empty() {
+            return Ok(later.pop());
+        }
+        for number in (1..=known).rev() {
+            match self.0.read(&self.0.files.path(number), |text| Move::decode(text, number)).await {
+                Ok(None) if !retrying(|| self.0.files.is_taken(number)).await? => break,
+                Ok(None) | Err(StoreError::Damaged { .. }) => {}
+                found => return found,
             }
         }
-        Ok(Vec::new())
+        Ok(None)
     }
 
     async fn head(&self) -> Result<Option<u64>, StoreError> {
-        match self.read::<u32>(self.0.head.clone()).await {
-            Err(StoreError::Missing(_)) => Ok(None),
-            numbers => Ok(Some(
-                numbers?.pop().ok_or_else(|| StoreError::damaged(&self.0.head, "it is empty"))?.into(),
-            )),
-        }
+        let decode = |text: &str| text.trim().parse::<u32>().map(u64::from).map_err(|it| it.to_string());
+        self.0.read(&self.0.files.head, decode).await
     }
 
-    async fn read<T: FromStr<Err: Display>>(&self, path: String) -> Result<Vec<T>, StoreError> {
-        let decode = |bytes: &[u8]| {
-            let parse = |line: &str| line.parse().map_err(|cause| StoreError::damaged(&path, cause));
-            String::from_utf8_lossy(bytes).split_whitespace().map(parse).collect()
-        };
-        self.0.store.read_decoded(&path, MAX_BYTES, decode).await
+    async fn url(&self) -> Option<String> {
+        let url = self.0.read(&self.0.files.path("url"), |text| Ok(text.trim().to_owned())).await;
+        url.ok()?.filter(|it| !it.is_empty())
+    }
+}
+
+impl Value for Vec<ModelRef> {
+    const MAX_FILE_BYTES: usize = 1 << 20;
+
+    fn encode(&self) -> String {
+        Vec::from_iter(self.iter().map(ToString::to_string)).join("\n")
+    }
+
+    fn decode(text: &str) -> Result<Self, String> {
+        text.split_whitespace().map(|line| line.parse::<ModelRef>().map_err(|it| it.to_string())).collect()
     }
 }

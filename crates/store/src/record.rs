@@ -198,6 +198,10 @@ impl VersionRecord {
         [&self.location].into_iter().chain(&self.fallbacks)
     }
 
+    pub fn has_upload(&self) -> bool {
+        self.places().any(|place| crate::publish::is_upload(&place.folder))
+    }
+
     pub(crate) fn first_published(&self) -> u64 {
         self.first_published_unix_seconds.unwrap_or(self.published_unix_seconds)
     }

@@ -87,11 +87,16 @@ impl<'a> Sweep<'a> {
     }
 
     /// One attempt. `announced` is the path that stands for this one.
-    pub async fn delete(&self, path: &str, announced: &str) -> Result<(), StoreError> {
+    pub async fn delete(
+        &self,
+        path: &str,
+        announced: &str,
+        request: impl Future<Output = Result<(), StoreError>>,
+    ) -> Result<(), StoreError> {
         assert!(self.has(announced), "publishers have not been told of {announced}");
         self.check()?;
         self.unsettled.lock().push(announced.into());
-        let outcome = self.store.delete_once(path).await;
+        let outcome = request.await;
         if outcome.as_ref().err().is_none_or(StoreError::is_permanent) {
             let mut unsettled = self.unsettled.lock();
             let at = unsettled.iter().position(|it| it == announced).expect("it was added");
@@ -105,7 +110,8 @@ impl<'a> Sweep<'a> {
         paths: impl Iterator<Item = &String>,
         announced: &str,
     ) -> Result<(), StoreError> {
-        let deletions = stream::iter(paths).map(|path| retrying(|| self.delete(path, announced)));
+        let deletions = stream::iter(paths)
+            .map(|path| retrying(|| self.delete(path, announced, self.store.delete_once(path))));
         deletions.buffer_unordered(DELETIONS_AT_ONCE).try_collect().await
     }
 

@@ -6,7 +6,7 @@ use std::fs::File;
 
 use object_store::{
     Error::{AlreadyExists, NotFound, Precondition},
-    ObjectStoreExt, PutMode, PutPayload, UpdateVersion,
+    ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion,
     path::Path,
 };
 
@@ -31,10 +31,19 @@ impl<'a> Turn<'a> {
             Backend::Remote(_) => match objects.head(&path).await {
                 Ok(it) => (None, PutMode::Update(UpdateVersion { e_tag: it.e_tag, version: it.version })),
                 Err(NotFound { .. }) => (None, PutMode::Create),
+                Err(error) if StoreError::is_unsupported(&error) => (None, PutMode::Overwrite),
                 Err(error) => return Err(StoreError::from_objects(&path, error)),
             },
         };
         Ok(Self { store, path, mode, _lock })
+    }
+
+    /// For a file that people write too. They take no lock, so in a directory there is no turn to be had.
+    pub async fn take_in_bucket(store: &'a Store, path: &str) -> Result<Option<Self>, StoreError> {
+        match &*store.backend {
+            Backend::Directory(_) => Ok(None),
+            Backend::Remote(_) => Self::take(store, path).await.map(Some),
+        }
     }
 
     /// One attempt. If another has written first, it calls `on_overtaken`, and fails as in an outage.
@@ -47,11 +56,22 @@ impl<'a> Turn<'a> {
         let objects = self.store.objects()?;
         let outcome = match objects.put_opts(path, payload.clone(), self.mode.clone().into()).await {
             Err(error) if StoreError::is_unsupported(&error) => objects.put(path, payload).await,
+            Err(error @ Precondition { .. }) => match self.bare_condition(&*objects).await {
+                Some(bare) => objects.put_opts(path, payload, bare.into()).await.or(Err(error)),
+                None => Err(error),
+            },
             outcome => outcome,
         };
         if let Err(AlreadyExists { .. } | Precondition { .. }) = outcome {
             on_overtaken();
         }
         outcome.map(drop).map_err(|error| StoreError::from_objects(path, error))
+    }
+
+    /// Some buckets match an ETag only without its quotes. `None` if the file has really changed.
+    async fn bare_condition(&self, objects: &dyn ObjectStore) -> Option<PutMode> {
+        let PutMode::Update(old) = &self.mode else { return None };
+        let now = objects.head(&self.path).await.ok()?.e_tag.filter(|it| Some(it) == old.e_tag.as_ref())?;
+        Some(PutMode::Update(UpdateVersion { e_tag: Some(now.trim_matches('"').into()), ..old.clone() }))
     }
 }

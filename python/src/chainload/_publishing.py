@@ -36,6 +36,7 @@ def publish(
     upload: bool = False,
     pack: bool = False,
     packs_guarded: bool = False,
+    uploads_guarded: bool = False,
     include: Iterable[str] = (),
     exclude: Iterable[str] = (),
     chunk_size: int | str | None = None,
@@ -50,9 +51,8 @@ def publish(
     """
     flags = {"name": name, "store": store, "base": base, "upload": upload, "pack": pack}
     files = {"include": listed(include), "exclude": listed(exclude), "allow_incomplete": allow_incomplete}
-    return _run(
-        "publish", path, chunk_size=chunk_size, packs_guarded=packs_guarded, **flags, **files
-    ).split()[-1]
+    guards = {"packs_guarded": packs_guarded, "uploads_guarded": uploads_guarded}
+    return _run("publish", path, chunk_size=chunk_size, **flags, **files, **guards).split()[-1]
 
 
 def tag(ref: str, tag: str, *, store: Place | None = None, allow_incomplete: bool = False) -> None:

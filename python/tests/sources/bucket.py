@@ -28,9 +28,12 @@ class Bucket(Server):
                 [key] = re.findall("<Key>(.*?)</Key>", exchange.body.decode())
                 self.objects.pop(key, None)
                 return 200, {}, f"<DeleteResult><Deleted><Key>{key}</Key></Deleted></DeleteResult>".encode()
+            if self.has_conditions and not self.meets(exchange.headers, key):
+                return 412, {}, b""
+            if exchange.method == "DELETE":
+                self.objects.pop(key, None)
+                return 204, {}, b""
             if exchange.method == "PUT":
-                if self.has_conditions and not self.meets(exchange.headers, key):
-                    return 412, {}, b""
                 self.objects[key] = exchange.body
                 return 200, self.headers(key), b""
             if key not in self.objects:

@@ -8,11 +8,18 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import numpy
+import pytest
 import safetensors.numpy
 
 import chainload
 
 NO_SUCH_VERSION, BAD_REQUEST, BAD_DATA, DENIED = 66, 2, 65, 77
+
+
+@pytest.fixture(autouse=True)
+def agents_log_in(monkeypatch: pytest.MonkeyPatch) -> None:
+    """For every test of a module that imports it."""
+    monkeypatch.setenv("CHAINLOAD_SOURCES", "hf://,oci://,oci+http://")
 
 
 def checkpoint(weight_bytes=3_000_000):

@@ -55,7 +55,7 @@ def test_a_copy_outlasts_an_outage_of_the_bucket_and_reads_its_source_once(hub, 
         return (503, {}, b"") if ends and time.monotonic() < ends[0] else bucket.answer(exchange)
 
     with behind(gateway) as (_, store):
-        published = cluster.try_index("hf://org/llama", "--upload", store=store)
+        published = cluster.try_index("hf://org/llama", "--upload", "--uploads-guarded", store=store)
     assert_fails(published, 0, "trying again")
     assert published.stdout.strip() == cluster.publish("m", files)
     assert hub.cdn.file_bytes() <= size(files) + 1

@@ -17,6 +17,7 @@ from checks import (
     read_folder,
     size,
 )
+from checks import agents_log_in as agents_log_in
 from conftest import Cluster, wait_until
 from hub import Hub, sha256
 from server import Server

@@ -12,6 +12,7 @@ from subprocess import CompletedProcess
 
 import pytest
 from checks import BAD_DATA, BAD_REQUEST, DENIED, NO_SUCH_VERSION, assert_fails, load
+from checks import agents_log_in as agents_log_in
 from conftest import Cluster
 from server import Server, ranged
 from test_oci import ORAS_FILE, archive, digest, log_in

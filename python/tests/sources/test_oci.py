@@ -27,6 +27,7 @@ from checks import (
     service,
     size,
 )
+from checks import agents_log_in as agents_log_in
 from conftest import wait_until
 from server import Server
 

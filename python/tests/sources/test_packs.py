@@ -60,8 +60,8 @@ def test_a_part_that_hangs_is_not_waited_for_by_one_node_after_another(cluster):
     assert asked[-1].at - asked[0].at < 7
 
 
-def packed_part(cluster, ref):
-    cluster.command("publish", ref, "--pack", "--store", cluster.store, umask=0o022, check=True)
+def packed_part(cluster, ref, flags=("--packs-guarded",)):
+    cluster.command("publish", ref, "--pack", *flags, "--store", cluster.store, umask=0o022, check=True)
     [part] = cluster.store.glob(".chainload/packs/*/*/0")
     return part
 
@@ -129,8 +129,44 @@ def test_a_sources_pack_is_private_if_the_source_needs_a_login(hub, registry, cl
     assert stat.S_IMODE(packed_part(cluster, ref).stat().st_mode) == (0o644 if guard == "none" else 0o600)
 
 
+def test_a_pack_and_a_difference_are_their_publishers_alone_by_default(cluster):
+    base = cluster.publish("a", {"w": (weights := bf16(99_998))})
+    part = packed_part(cluster, cluster.publish("m", {"w": weights[:-2] + b"up"}), [f"--base={base}"])
+    [patches] = [it for it in part.parents[1].glob("difference-1/*/*") if it.name != "manifest"]
+    assert [stat.S_IMODE(it.stat().st_mode) for it in (part, patches)] == [0o600, 0o600]
+
+
+@pytest.mark.parametrize("guard", ["none", "private", "gated", "registry", "folder"])
+def test_an_upload_is_open_only_if_its_original_is_or_its_folder_is_said_to_be_guarded(
+    hub, registry, cluster, monkeypatch, guard
+):
+    hub.push("org/llama", files := {"README.md": b"a card", "w": bf16(199_998)})
+    monkeypatch.setenv("HF_TOKEN", "hf_member")
+    monkeypatch.setenv("DOCKER_CONFIG", str(cluster.dir))
+    getattr(hub, guard, set()).add("org/llama")
+    registry.layers, registry.login = [(None, archive(files))], "user:secret"
+    log_in(registry.host, registry.login)
+    (folder := cluster.dir / "local").mkdir(0o700)
+    (folder / "w").write_text("weights")
+    original = {"registry": registry.artifact, "folder": folder}.get(guard, "hf://org/llama")
+
+    def upload(store, *flags):
+        return cluster.command(
+            "publish", original, "--upload", "--name=m", *flags, "--store", store, umask=0o022
+        )
+
+    for flags, is_open in ([], guard == "none"), (["--uploads-guarded"], True):
+        assert_fails(upload(cluster.store, *flags), 0)
+        mode = max(cluster.store.glob("chainload-uploads/m/*/w")).stat().st_mode
+        assert stat.S_IMODE(mode) == (0o644 if is_open and guard != "folder" else 0o600)
+        with Bucket({}) as bucket:
+            assert_fails(upload(bucket.store, *flags), 0 if is_open else BAD_REQUEST)
+            assert bool(bucket.objects) == is_open
+
+
 def test_a_web_server_that_denies_the_files_gives_nothing_by_their_pack(cluster):
-    part = packed_part(cluster, cluster.publish("m", {"w": bf16(1 << 20)}))
+    """This server runs as the publisher."""
+    part = packed_part(cluster, cluster.publish("m", {"w": bf16(1 << 20)}), flags=[])
     ref, pack_was_asked = "m@" + part.parts[-3], threading.Event()
 
     def answer(exchange):

@@ -5,7 +5,7 @@ from subprocess import PIPE
 
 import test_copying
 from bucket import Bucket
-from checks import BAD_DATA, DENIED, assert_fails, load
+from checks import BAD_DATA, DENIED, NO_SUCH_VERSION, assert_fails, load
 from conftest import known_bug
 from server import Server, served
 
@@ -37,7 +37,17 @@ def test_a_denied_file_is_not_called_bad_data(cluster):
 def test_a_cached_digest_loads_only_under_a_name_that_it_has(cluster):
     ref, agent = cluster.publish("m", FILES), cluster.add_agent()
     assert load(agent, ref) == FILES
-    with known_bug("B13a", "it loaded"):
+    assert agent.command("run", "other" + ref, "--", "true").returncode == NO_SUCH_VERSION
+    assert load(agent, cluster.index("m", name="otherm")) == FILES
+
+
+def test_a_node_with_no_store_refuses_a_wrong_name(cluster):
+    ref, agent = cluster.publish("m", FILES), cluster.add_agent()
+    assert load(agent, ref) == FILES
+    second = cluster.index("m", name="second")
+    cluster.store.rename(cluster.dir / "away")
+    assert load(agent, second) == FILES
+    with known_bug("B13b", "it loaded"):
         assert agent.command("run", "other" + ref, "--", "true").returncode, "it loaded"
 
 
@@ -46,8 +56,8 @@ def test_a_writer_of_the_store_cannot_use_an_agents_token_by_default(hub, cluste
     hub.private.add("org/secret")
     monkeypatch.setenv("HF_TOKEN", "hf_member")
     ref = cluster.index("hf://org/secret")
-    with known_bug("B10", "was used"):
-        assert cluster.add_agent().command("run", ref, "--", "true").returncode, "its token was used"
+    assert_fails(cluster.add_agent().command("run", ref, "--", "true", stderr=PIPE), BAD_DATA, "--sources")
+    assert load(cluster.add_agent(sources="hf://org"), ref) == FILES
 
 
 def test_a_key_that_is_refused_is_read_again(cluster, monkeypatch):
@@ -69,24 +79,21 @@ def test_a_key_that_is_refused_is_read_again(cluster, monkeypatch):
         agent = cluster.add_agent(store=f"s3://bucket?endpoint={gateway.url}")
         assert load(agent, first) == {"w": b"1"}
         keys.write_text(keys.read_text().replace("FIRST", "SECOND"))
-        with known_bug("B15", "denied"):
-            assert_fails(agent.command("run", second, "--", "true", stderr=PIPE), 0)
+        assert_fails(agent.command("run", second, "--", "true", stderr=PIPE), 0)
 
 
 def test_an_attribute_with_a_line_feed_spoils_no_layer(registry, cluster):
     entry = tarfile.TarInfo("w")
     entry.pax_headers = {"SCHILY.xattr.user.note": "two\nlines"}
     registry.layers = [(None, entry.tobuf(tarfile.PAX_FORMAT) + bytes(1024))]
-    with known_bug("B18a", "makes no sense"):
-        assert_fails(cluster.try_index(registry.artifact), 0)
+    assert_fails(cluster.try_index(registry.artifact), 0)
 
 
 def test_a_base_whose_files_have_gone_hides_no_published_version(cluster):
     base = cluster.publish("a", {"w": b"1" * 9999})
     cluster.publish("b", {"w": b"2" * 9999})
     (cluster.store / "a/w").unlink()
-    with known_bug("M7", "not printed"):
-        assert cluster.try_index("b", f"--base={base}").stdout.startswith("m@"), "it is not printed"
+    assert cluster.try_index("b", f"--base={base}").stdout.startswith("m@"), "it is not printed"
 
 
 def test_an_upload_of_a_private_source_is_private(hub, cluster, monkeypatch):
@@ -97,8 +104,7 @@ def test_an_upload_of_a_private_source_is_private(hub, cluster, monkeypatch):
         "publish", "hf://org/secret", "--upload", "--name=m", "--store", cluster.store, umask=0o022
     )
     [copy] = cluster.store.glob("chainload-uploads/**/w")
-    with known_bug("B2a", "anyone may"):
-        assert not copy.stat().st_mode & 0o004, "anyone may read it"
+    assert not copy.stat().st_mode & 0o004, "anyone may read it"
 
 
 def test_filling_a_store_from_an_older_one_moves_no_url(hub, cluster):
@@ -112,5 +118,4 @@ def test_filling_a_store_from_an_older_one_moves_no_url(hub, cluster):
         latest = release(b"3")
         bucket.objects = old | bucket.objects
         now = cluster.command("resolve", "hf://org/m", "--store", bucket.store, check=True).stdout.strip()
-    with known_bug("B4b", "went back"):
-        assert now == latest, "it went back"
+    assert now == latest, "it went back"

@@ -2,7 +2,6 @@
 
 import json
 import random
-import re
 import time
 from urllib.parse import unquote
 
@@ -118,13 +117,24 @@ def test_filling_a_store_from_an_older_one_moves_no_tag(rig):
     assert [version for version, _ in rig.history()] == [0, 2]
 
 
+def moves_of_55530738(rig, *versions):
+    moves = {f"{HEAD}@{at + 1}": rig.refs[it][-64:].encode() for at, it in enumerate(versions)}
+    return moves | {f"{key}.taken": b"\n" for key in moves}
+
+
+def test_filling_a_store_that_began_as_a_copy_moves_no_tag(rig):
+    rig.bucket.objects |= moves_of_55530738(rig, 0)
+    rig.tag(2)
+    rig.bucket.objects = moves_of_55530738(rig, 0, 1, 0) | rig.bucket.objects
+    with known_bug("B4c", "went back"):
+        assert rig.version() == 2, "the tag went back"
+
+
 def test_filling_a_store_with_moves_that_name_no_forerunner_moves_no_tag(rig):
-    rig.tag(0, 1)
-    old = {key: re.sub(rb"\s+", b"\n", it) for key, it in rig.start_afresh().items()}
+    old = moves_of_55530738(rig, 0, 1)
     rig.tag(2)
     rig.bucket.objects = old | rig.bucket.objects
-    with known_bug("B4a", "went back"):
-        assert rig.version() == 2, "the tag went back"
+    assert rig.version() == 2, "the tag went back"
 
 
 @pytest.mark.parametrize("seen", [0, 1], ids=["another login", "a stale mount"])
@@ -164,6 +174,14 @@ def roll_back_by_hand_before(rig, request):
 
 def test_a_paused_tag_leaves_a_later_rollback_by_hand(rig):
     roll_back_by_hand_before(rig, ["GET", "PUT"])
+
+
+def test_where_writes_take_a_condition_none_undoes_a_rollback_by_hand(rig):
+    rig.bucket.has_conditions = True
+    roll_back_by_hand_before(rig, ["PUT"])
+    for write in list(filter(writes_tag, rig.bucket.log)):
+        rig.bucket.answer(write)
+    assert rig.version() == 0
 
 
 def test_the_last_write_of_a_tag_leaves_a_later_rollback_by_hand(rig):

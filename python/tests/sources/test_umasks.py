@@ -7,10 +7,11 @@ import struct
 import subprocess
 
 import pytest
-from conftest import BINARY, Cluster, known_bug, require
+from conftest import BINARY, Cluster, require
 
 OTHER = 61_007
 ACL = "system.posix_acl_access"
+POWERLESS = ["setpriv", "--inh-caps=-chown", "--bounding-set=-chown"]
 
 
 def publish(cluster, folder, umask):
@@ -63,22 +64,29 @@ def tag_again(cluster, mode, umask, launcher=()):
 def test_the_old_group_does_not_get_the_new_groups_right_to_write(cluster):
     tagged, tag = tag_again(cluster, 0o640, umask=0o007)
     assert (tagged.returncode, tag.st_gid, stat.S_IMODE(tag.st_mode)) == (0, OTHER, 0o640)
-    assert "keeps its old group" in tagged.stderr
+
+
+def can_read_tag(cluster: Cluster, user: int, group: int) -> bool:
+    as_them = {"user": user, "group": group, "extra_groups": [], "capture_output": True}
+    return not subprocess.run(["cat", "m@prod"], cwd=cluster.store / ".chainload/tags", **as_them).returncode
 
 
 def test_the_new_group_can_read_too(cluster):
-    _, tag = tag_again(cluster, 0o640, umask=0o027)
-    has_acl = ACL in os.listxattr(cluster.store / ".chainload/tags/m@prod")
-    with known_bug("L7f", "it is shut out"):
-        assert tag.st_gid == os.getegid() or has_acl, "it is shut out"
+    tag_again(cluster, 0o640, umask=0o027)
+    assert [can_read_tag(cluster, OTHER + 1, it) for it in (OTHER, os.getegid(), OTHER + 1)] == [1, 1, 0]
 
 
-def test_a_publisher_who_may_not_chown_locks_no_owner_out(cluster):
-    powerless = ["setpriv", "--inh-caps=-chown", "--bounding-set=-chown"]
-    tagged, tag = tag_again(cluster, 0o600, umask=0o077, launcher=powerless)
-    assert "check that agents can still read it" in tagged.stderr
-    with known_bug("L7g", "the owner is locked out"):
-        assert tag.st_uid == OTHER or tag.st_mode & 0o044, "the owner is locked out"
+@pytest.mark.parametrize("mode", [0o600, 0o640])
+def test_a_publisher_who_may_not_chown_locks_no_owner_out(cluster, mode):
+    assert tag_again(cluster, mode, umask=0o077, launcher=POWERLESS)[0].returncode == 0
+    readers = [(OTHER, OTHER + 1), (OTHER + 1, OTHER), (OTHER + 1, os.getegid())]
+    assert [can_read_tag(cluster, *it) for it in readers] == [True, mode == 0o640, False]
+
+
+def test_where_there_are_no_acls_such_a_publisher_leaves_the_old_entry(cluster):
+    require("mount", subprocess.run(["mount", "-t", "ramfs", "none", cluster.store]).returncode == 0)
+    tagged, tag = tag_again(cluster, 0o600, umask=0o077, launcher=POWERLESS)
+    assert (tagged.returncode, tag.st_uid) == (77, OTHER)
 
 
 @pytest.mark.parametrize("umask", [0o000, 0o022, 0o077])

@@ -25,12 +25,12 @@ def test_tag_hashes_the_last_chunk_of_every_file(cluster):
 
 
 @contextmanager
-def tagging(cluster, is_denied):
+def tagging(cluster, is_denied, denial=b""):
     """Gives a bucket's objects, and a way to tag its version through a gateway that denies some answers."""
 
     def answer(exchange):
         status, headers, body = bucket.answer(exchange)
-        return (403, {}, b"") if is_denied(exchange.path, status) else (status, headers, body)
+        return (403, {}, denial) if is_denied(exchange.path, status) else (status, headers, body)
 
     with Bucket({f"m/{it}": it.encode() for it in [*"abc", "d.json"]}) as bucket, Server(answer) as gateway:
         ref, store = cluster.index("m", store=bucket.store), bucket.store.replace(bucket.url, gateway.url)
@@ -49,6 +49,14 @@ def test_tag_sees_a_lost_folder_where_absence_is_denied(cluster):
         del objects["m/a"], objects["m/b"], objects["m/c"], objects["m/d.json"]
         with known_bug("B8a", "it was tagged"):
             assert tag().returncode != 0, "it was tagged"
+
+
+def test_tag_sees_a_lost_folder_where_the_denial_is_for_not_listing(cluster):
+    denial = b"<Message>User: ci is not authorized to perform: s3:ListBucket on resource</Message>"
+    with tagging(cluster, lambda path, status: status == 404, denial) as (objects, tag):
+        assert_fails(tag(), 0)
+        del objects["m/a"], objects["m/b"], objects["m/c"], objects["m/d.json"]
+        assert_fails(tag(), BAD_DATA, "is missing")
 
 
 def test_a_denied_file_only_warns_and_hides_no_loss(cluster):

@@ -13,7 +13,7 @@ use chainload_cache::{Cache, Fill};
 use chainload_client::{ModelRef, Refusal, RefusalKind, status::Member};
 use chainload_model::{ChunkSet, Digest, Manifest};
 use chainload_relay::{Relay, RelayError};
-use chainload_store::Store;
+use chainload_store::{Store, StoreError};
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
@@ -21,6 +21,8 @@ use super::{metrics::LoadMetrics, shared::SharedWork, slow_disk::SlowDisk, table
 use crate::{history::Recorder, refusal};
 
 const NAME_LOOKUPS: usize = 16;
+/// A version that is here waits no longer for a store that hangs.
+const NAME_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const NAME_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Loader {
@@ -166,6 +168,28 @@ impl Loader {
         }
     }
 
+    /// For a version that is cached. A name that is new here is refused if the store lacks its record, though it gives that
+    /// of a name which we have. A store that gives neither proves nothing, and the cache must serve without one.
+    pub(super) async fn check_name(&self, model: &ModelRef) -> Result<(), Refusal> {
+        if self.cache.models().contains(model) {
+            return Ok(());
+        }
+        let true_name = async {
+            // S3 answers 403 for what it lacks, to a login that may not list.
+            let lack = self.store.locate(model).await.err();
+            lack.filter(|it| matches!(it, StoreError::UnknownVersion(_) | StoreError::Denied { .. }))?;
+            self.first_published(self.other_names(model).collect()).await
+        };
+        let Ok(Some(other)) = timeout(NAME_CHECK_TIMEOUT, true_name).await else { return Ok(()) };
+        let cause = format!("that digest is published as {}, but not under this name", other.name);
+        Err(self.refusal(RefusalKind::UnknownVersion, model, cause))
+    }
+
+    async fn first_published(&self, models: Vec<ModelRef>) -> Option<ModelRef> {
+        let published = |model| async move { self.store.locate(&model).await.ok().map(|_| model) };
+        stream::iter(models).map(published).buffered(NAME_LOOKUPS).filter_map(ready).boxed().next().await
+    }
+
     fn other_names(&self, own: &ModelRef) -> impl Iterator<Item = ModelRef> {
         self.cache.models().into_iter().filter(move |model| model.digest == own.digest && model != own)
     }
@@ -181,10 +205,8 @@ impl Loader {
         if others.is_empty() {
             return own.clone();
         }
-        let published = |model| async move { self.store.locate(&model).await.ok().map(|_| model) };
-        let lookups =
-            stream::iter([own.clone()].into_iter().chain(others)).map(published).buffered(NAME_LOOKUPS);
-        let first = timeout(NAME_LOOKUP_TIMEOUT, lookups.filter_map(ready).boxed().next()).await;
+        let names = [own.clone()].into_iter().chain(others).collect();
+        let first = timeout(NAME_LOOKUP_TIMEOUT, self.first_published(names)).await;
         first.ok().flatten().unwrap_or_else(|| own.clone())
     }
 

@@ -41,9 +41,8 @@ pub struct Args {
     labels: Option<labels::Labels>,
     #[command(flatten)]
     store: StoreLocation,
-    // Keeps whoever can publish from sending agents, with their tokens, to any source; there is no gain to measure.
-    // Off, since only the operator knows the list. Set it whenever agents hold tokens. No
-    // journal entry weighs it; see docs/reference/sources.md.
+    // Lets an agent use its logins. Off, since whoever can write to the store could then fetch any model with them. Set it
+    // where agents read private models at their source. See journal/bugs/B10-writer-uses-the-agents-logins.md.
     /// The hubs and registries that it may read, such as hf://our-org,oci://ghcr.io/our-org [default: any]
     #[arg(long, env = "CHAINLOAD_SOURCES", value_name = "PREFIXES", value_delimiter = ',')]
     sources: Option<Vec<String>>,

@@ -59,7 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Ok(output::line(model)?);
     }
     let policy = Policy {
-        name: args.name,
+        name: args.name.clone(),
         keep_newest: args.keep,
         in_use: BTreeSet::new(),
         grace: Some(args.grace),
@@ -95,7 +95,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.json {
         output::json(&verdicts)?;
     } else {
-        let rows = verdicts.iter().map(|it| row(it, args.grace, args.dry_run));
+        let rows = verdicts.iter().map(|it| row(it, &args));
         output::line(output::table("VERSION\tSIZE\tPUBLISHED\tFOLDER\tFATE", rows))?;
     }
     if !args.delete_files && has_changed {
@@ -119,8 +119,7 @@ fn parse_grace(text: &str) -> Result<Duration, &'static str> {
 
 fn row(
     Verdict { version, urls, fate, freed_bytes, error }: &Verdict,
-    grace: Duration,
-    is_dry: bool,
+    &Args { grace, dry_run: is_dry, delete_files, .. }: &Args,
 ) -> String {
     let (record, mood) = (&version.record, if is_dry { "would be " } else { "" });
     let why = |reason| match reason {
@@ -134,6 +133,9 @@ fn row(
         (_, Some(error)) => format!("failed: {error}"),
         (Fate::Keep(reason), _) => format!("kept: {}", why(reason)),
         (Fate::Restore(reason), _) => format!("{mood}restored: {}", why(reason)),
+        (Fate::Wait, _) if record.has_upload() && !delete_files => {
+            "retired: only --delete-files frees an upload".into()
+        }
         (Fate::Retire | Fate::Wait, _) => match record.retired_unix_seconds {
             Some(since) => format!("retired until {}", date(since.saturating_add(grace.as_secs()))),
             None => format!("{mood}retired"),

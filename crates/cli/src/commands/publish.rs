@@ -3,7 +3,7 @@ use std::time::Instant;
 use anyhow::Context;
 use chainload_client::Speedometer;
 use chainload_model::{Manifest, ModelRef};
-use chainload_store::{DEFAULT_CHUNK_BYTES, Selection, Store, StoreError, is_source, retrying};
+use chainload_store::{DEFAULT_CHUNK_BYTES, Guarded, Selection, Store, StoreError, is_source, retrying};
 use clap::builder::BoolishValueParser;
 
 use super::StoreLocation;
@@ -52,19 +52,29 @@ pub struct Args {
     /// Also keep the difference from this version, which is all that a node with that one then fetches
     #[arg(long, env = "CHAINLOAD_BASE", value_name = "NAME@DIGEST|NAME:TAG")]
     base: Option<String>,
-    // Lets a bucket keep packs and differences. Off, since a policy for the files' prefix does not cover them. Turn it on
-    // once the policy covers .chainload/packs/ too, or if the model is no secret. See journal/packs.md.
+    // Lets others than the publisher read packs and differences. Off, since a rule for the files' path does not cover them.
+    // Turn it on once the rules cover .chainload/packs/ too, or if the model is no secret. See journal/packs.md.
     /// Vouch that whoever may read .chainload/packs/ may read this model; in a bucket, --pack and --base need it
     #[arg(long, env = "CHAINLOAD_PACKS_GUARDED", value_parser = BoolishValueParser::new())]
     packs_guarded: bool,
+    // The same for the copy of a private model. See journal/bugs/B2a-upload-of-a-private-source-is-public.md.
+    /// Vouch that whoever may read chainload-uploads/ may read this model; otherwise a copy from a private source is yours alone, and a bucket refuses all that is private
+    #[arg(long, env = "CHAINLOAD_UPLOADS_GUARDED", hide = true, value_parser = BoolishValueParser::new())]
+    uploads_guarded: bool,
+}
+
+impl Args {
+    fn with_store<T>(&self, work: impl AsyncFnOnce(Store) -> Result<T, StoreError>) -> anyhow::Result<T> {
+        let guarded = Guarded { packs: self.packs_guarded, uploads: self.uploads_guarded };
+        self.store.with(async |store| {
+            work(store.with_incomplete_allowed(self.allow_incomplete).with_guarded(guarded)).await
+        })
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let derives = args.pack || args.base.is_some();
-    if derives && !args.packs_guarded && !args.store.with(async |store| Ok(store.can_guard_packs()))? {
-        let refusal = "--pack and --base put weights in .chainload/packs/, which a bucket's policy for the files does not \
-            cover; once whoever may read that folder may read this model, say so with --packs-guarded";
-        return Err(StoreError::Invalid(refusal.into()).into());
+    if args.pack || args.base.is_some() {
+        args.with_store(async |store| store.check_can_keep_packs())?;
     }
     let base = args.base.as_deref().map(|base| find_base(&args.store, base)).transpose()?;
     let model = match (&args.name, args.path.parse()) {
@@ -75,22 +85,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             return Err(StoreError::Invalid(advice.into()).into());
         }
     };
-    if let Some(base) = base {
-        let failed = || format!("{model} is published, but its difference was not kept");
-        keep_difference(&args.store, &model, &base).with_context(failed)?;
+    let compared = base.map_or(Ok(()), |base| keep_difference(&args, &model, &base));
+    let packed = if args.pack { pack(&args, &model) } else { Ok(()) };
+    let state = if args.name.is_some() { "is published, but was" } else { "was" };
+    let outcome = compared
+        .with_context(|| format!("{model} is published, but its difference was not kept"))
+        .and(packed.with_context(|| format!("{model} {state} not packed")));
+    // A version loads without those two, so a script may go on with it.
+    if args.name.is_some() || outcome.is_ok() {
+        output::line(model)?;
     }
-    if args.pack {
-        let state = if args.name.is_some() { "is published, but was" } else { "was" };
-        pack(&args.store, &model).with_context(|| format!("{model} {state} not packed"))?;
-    }
-    Ok(output::line(model)?)
+    outcome
 }
 
 fn publish(args: &Args, name: &str) -> anyhow::Result<ModelRef> {
     let selection = Selection::new(&args.include, &args.exclude)?;
     let chunk_bytes = args.chunk_size.unwrap_or(DEFAULT_CHUNK_BYTES);
     let upload = async |store: Store| {
-        let store = store.with_incomplete_allowed(args.allow_incomplete);
         if !is_source(&args.path) {
             return store.upload(args.path.as_ref(), name, &selection, chunk_bytes).await;
         }
@@ -99,15 +110,12 @@ fn publish(args: &Args, name: &str) -> anyhow::Result<ModelRef> {
         let upload = store.download(&args.path, name, &selection, chunk_bytes, progress).await;
         upload.inspect(|_| meter.finish("copied"))
     };
-    let upload = args.upload.then(|| args.store.with(upload)).transpose()?;
+    let upload = args.upload.then(|| args.with_store(upload)).transpose()?;
     let mut meter = Meter::new(name);
     let progress = paced(&mut meter, "hashing");
-    let model = args.store.with(async |store| match &upload {
+    let model = args.with_store(async |store| match &upload {
         Some(upload) => store.publish_upload(upload, name, &selection, progress).await,
-        None => {
-            let store = store.with_incomplete_allowed(args.allow_incomplete);
-            store.publish(&args.path, name, &selection, chunk_bytes, progress).await
-        }
+        None => store.publish(&args.path, name, &selection, chunk_bytes, progress).await,
     })?;
     meter.finish("published");
     for pattern in selection.unused_excludes() {
@@ -144,10 +152,10 @@ fn find_base(store: &StoreLocation, text: &str) -> anyhow::Result<ModelRef> {
     find().context("cannot use --base")
 }
 
-fn keep_difference(store: &StoreLocation, model: &ModelRef, base: &ModelRef) -> anyhow::Result<()> {
+fn keep_difference(args: &Args, model: &ModelRef, base: &ModelRef) -> anyhow::Result<()> {
     let mut meter = Meter::new(&model.name);
-    let (fetched, total) =
-        store.with(async |store| store.keep_difference(model, base, paced(&mut meter, "comparing")).await)?;
+    let (fetched, total) = args
+        .with_store(async |store| store.keep_difference(model, base, paced(&mut meter, "comparing")).await)?;
     meter.finish("compared");
     if fetched < total {
         output::note(format_args!(
@@ -162,9 +170,10 @@ fn keep_difference(store: &StoreLocation, model: &ModelRef, base: &ModelRef) -> 
     Ok(())
 }
 
-fn pack(store: &StoreLocation, model: &ModelRef) -> anyhow::Result<()> {
+fn pack(args: &Args, model: &ModelRef) -> anyhow::Result<()> {
     let mut meter = Meter::new(&model.name);
-    let (packed, raw) = store.with(async |store| store.pack(model, paced(&mut meter, "packing")).await)?;
+    let (packed, raw) =
+        args.with_store(async |store| store.pack(model, paced(&mut meter, "packing")).await)?;
     meter.finish("packed");
     if packed < raw {
         output::note(format_args!("with its pack, a load reads {} instead of {}", size(packed), size(raw)));

@@ -150,7 +150,7 @@ pub fn is_empty_folder(entry: &walkdir::DirEntry) -> bool {
 
 /// Unlike the time of the last write, ctime cannot be set back.
 pub fn stamp(meta: &Metadata) -> String {
-    format!("{} {}.{} {}.{}", meta.ino(), meta.mtime(), meta.mtime_nsec(), meta.ctime(), meta.ctime_nsec())
+    format!("{}.{} {}.{}", meta.mtime(), meta.mtime_nsec(), meta.ctime(), meta.ctime_nsec())
 }
 
 /// A file keeps its own name even if it is a link, since that name is part of the version.
@@ -177,7 +177,7 @@ fn describe(root: &path::Path, place: &path::Path) -> Result<ListedFile, StoreEr
     if !meta.is_file() {
         return Err(failed(io::Error::other(Unfit::Kind)));
     }
-    Ok(ListedFile { path: path.into(), target, size: meta.len(), stamp: stamp(&meta) })
+    Ok(ListedFile { path: path.into(), target, size: meta.len(), stamp: stamp(&meta), inode: meta.ino() })
 }
 
 pub(super) fn sync(opened: io::Result<impl std::os::fd::AsFd>) -> io::Result<()> {

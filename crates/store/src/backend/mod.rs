@@ -1,7 +1,9 @@
 //! The two kinds of store: a directory, and one behind a URL.
 
+mod acl;
 pub mod bucket;
 pub mod credentials;
+pub mod deletion;
 pub mod directory;
 pub mod folder;
 pub mod inside;
@@ -21,6 +23,7 @@ use crate::StoreError;
 pub const OWN_FOLDER: &str = ".chainload";
 /// The attribute that holds a file's POSIX ACL.
 pub const ACL: &str = "system.posix_acl_access";
+const NFS4_ACL: &str = "system.nfs4_acl";
 
 pub enum Backend {
     Directory(Directory),
@@ -35,6 +38,8 @@ pub struct ListedFile {
     pub target: Option<String>,
     pub size: u64,
     pub stamp: String,
+    /// Some mounts number a file anew once the kernel has forgotten it.
+    pub inode: u64,
 }
 
 impl ListedFile {

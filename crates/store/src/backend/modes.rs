@@ -9,10 +9,8 @@ use std::{
 
 use rustix::io::Errno;
 
-use super::ACL;
+use super::{ACL, NFS4_ACL};
 
-const NFS4_ACL: &str = "system.nfs4_acl";
-const MAX_ACL_BYTES: usize = 64 << 10;
 const OWNER_READS: u32 = 0o400;
 const GROUP_READS: u32 = 0o040;
 const OWNER: u32 = 0o600;
@@ -108,7 +106,7 @@ impl Access {
 /// Whether everyone whom the file's ACL names has this right, as is so if it has none.
 fn acl_grants_all(path: &Path, right: u32) -> bool {
     let read = |name: &str| {
-        let mut acl = vec![0; MAX_ACL_BYTES];
+        let mut acl = vec![0; super::acl::MAX_BYTES];
         match rustix::fs::lgetxattr(path, name, &mut acl[..]) {
             Err(Errno::NODATA | Errno::NOTSUP) => Ok(Vec::new()),
             len => len.map(|len| acl[..len].to_vec()),

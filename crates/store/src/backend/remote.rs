@@ -81,6 +81,10 @@ impl Remote {
         Ok(self.client.objects.clone())
     }
 
+    pub(super) fn single_deletes(&self) -> Option<&dyn ObjectStore> {
+        self.client.single_deletes.as_ref()?.as_deref()
+    }
+
     pub(super) fn multipart(&self) -> Option<&dyn MultipartStore> {
         self.client.multipart.as_deref()
     }
@@ -181,8 +185,24 @@ impl Remote {
     ) -> BoxFuture<'static, Result<GetResult, StoreError>> {
         let (objects, mut options) = (self.client.objects.clone(), GetOptions::new().with_range(range));
         options.extensions.insert(TimedByCaller);
+        let login = self.client.login.clone();
         Box::pin(async move {
-            objects.get_opts(&path, options).await.map_err(|it| StoreError::from_read(path, it))
+            let began = tokio::time::Instant::now();
+            let send = || {
+                objects
+                    .get_opts(&path, options.clone())
+                    .map(|it| it.map_err(|it| StoreError::from_read(&path, it)))
+            };
+            match (send().await, login) {
+                (Err(error), Some(login)) if may_fault_the_key(&error) => {
+                    if login.renew(began).await {
+                        send().await
+                    } else {
+                        Err(error)
+                    }
+                }
+                (outcome, _) => outcome,
+            }
         })
     }
 
@@ -290,9 +310,21 @@ impl Remote {
             target: None,
             size: object.size,
             stamp: format!("{} {:?}", object.last_modified, object.e_tag),
+            inode: 0,
         };
         files.try_filter_map(|object| future::ok(object.map(describe))).try_collect().await
     }
+}
+
+fn may_fault_the_key(error: &StoreError) -> bool {
+    const CODES: [&str; 4] = ["InvalidAccessKeyId", "SignatureDoesNotMatch", "ExpiredToken", "InvalidToken"];
+    // A login that may not list is denied whatever is absent, as our other files often are.
+    let is_needed = |path: &str| {
+        path.strip_prefix(OWN_FOLDER)
+            .is_none_or(|it| it.starts_with("/manifests/") || it.starts_with("/versions/"))
+    };
+    matches!(error, StoreError::Denied { path, .. } if is_needed(path))
+        || CODES.iter().any(|code| error.to_string().contains(code))
 }
 
 /// Saying that there is no such file will do.
@@ -313,6 +345,8 @@ fn open_http(url: &Url, credential: Option<Credential>) -> Outcome<Client> {
         objects: Arc::new(builder.with_retry(one_attempt()).build()?),
         multipart: None,
         bucket: None,
+        single_deletes: None,
+        login: None,
     })
 }
 

@@ -13,7 +13,11 @@ use std::{
 use object_store::PutPayload;
 use rustix::fs::{XattrFlags, fgetxattr, fsetxattr, lgetxattr};
 
-use super::{ACL, modes::Access};
+use super::{
+    ACL, NFS4_ACL,
+    acl::{self, Acl},
+    modes::Access,
+};
 
 /// No name of ours has it, so listings pass over a draft that a crash has left.
 const DRAFT_MARK: char = '#';
@@ -21,7 +25,6 @@ const GROUP_READS: u32 = 0o040;
 const GROUP_WRITES: u32 = 0o020;
 const ALL_READ: u32 = 0o044;
 const ALL_LIST: u32 = 0o055;
-const MAX_ACL_BYTES: usize = 64 << 10;
 
 /// The file keeps the readers of `forerunner`, which is usually `path` itself. The caller syncs the folders.
 pub fn replace(path: &Path, bytes: &PutPayload, forerunner: &Path) -> io::Result<()> {
@@ -92,49 +95,68 @@ fn fill(mut draft: File, bytes: &PutPayload) -> io::Result<()> {
     Ok(nix::unistd::close(draft)?)
 }
 
-/// Nobody gains access whom neither the old file nor the umask gave it. A file has one group and one ACL, and the old
-/// ones win, since their readers may be at work.
+/// Whoever could read the old file, or could read a new one, can read this, and nobody else. The old owner, group and ACL
+/// stay if they can, since their readers may be at work. An ACL names the rest.
 fn keep_readers(path: &Path, old: &Metadata, file: &File) -> io::Result<()> {
     let new = file.metadata()?;
     if new.mode() & ALL_READ == ALL_READ {
         return Ok(());
     }
     let (mut mode, mut readers) = (new.mode(), old.mode() & ALL_READ);
-    let (mut are_kept, mut are_displaced) = (true, false);
+    let of_old = |name: &str| attribute(|room| lgetxattr(path, name, room));
+    let of_new = |name: &str| attribute(|room| fgetxattr(file, name, room));
+    let present = || file.metadata().map(|it| Acl::new(&it, of_new(ACL).as_deref()));
+    let wanted = &Acl::new(old, of_old(ACL).as_deref()).readers() | &present()?.readers();
+    let mut are_kept = true;
     if readers == GROUP_READS && old.gid() != new.gid() {
         // That right was meant for another group.
         set_mode(file, mode & !GROUP_WRITES)?;
         if fchown(file, None, Some(old.gid())).is_ok() {
-            (mode, are_displaced) = (mode & !GROUP_WRITES, true);
+            mode &= !GROUP_WRITES;
         } else {
             (readers, are_kept) = (0, false);
         }
     }
-    let mut acl = vec![0; MAX_ACL_BYTES];
     if readers == GROUP_READS
-        && let Ok(len) = lgetxattr(path, ACL, &mut acl[..])
+        && let Some(acl) = of_old(ACL)
     {
         // The group's bits then speak of those whom the list names.
-        let mut inherited = vec![0; MAX_ACL_BYTES];
-        let inherited = fgetxattr(file, ACL, &mut inherited[..]).map(|len| &inherited[..len]);
-        if fsetxattr(file, ACL, &acl[..len], XattrFlags::empty()).is_ok() {
+        if fsetxattr(file, ACL, &acl, XattrFlags::empty()).is_ok() {
             mode = old.mode();
-            are_displaced |= inherited != Ok(&acl[..len]);
         } else {
             (readers, are_kept) = (0, false);
         }
     }
     set_mode(file, mode | readers)?;
-    if readers != ALL_READ && old.uid() != new.uid() {
+    if readers == ALL_READ {
+        return Ok(());
+    }
+    if let Some(acl) = of_old(NFS4_ACL).filter(|it| Some(it) != of_new(NFS4_ACL).as_ref()) {
+        fsetxattr(file, NFS4_ACL, &acl, XattrFlags::empty()).map_err(|_| locks_out())?;
+    }
+    if old.uid() != new.uid() {
         are_kept &= fchown(file, Some(old.uid()), None).is_ok() || readers != 0;
     }
-    let path = path.display();
-    if !are_kept {
-        tracing::warn!("{path} gets another owner or group; check that agents can still read it");
-    } else if are_displaced && new.mode() & GROUP_READS != 0 {
-        tracing::warn!("{path} keeps its old group and ACL; to let others read it, use chgrp or setfacl");
+    let present = present()?;
+    let missing = &wanted - &present.readers();
+    if missing.is_empty() || fsetxattr(file, ACL, &present.with(missing), XattrFlags::empty()).is_ok() {
+        return Ok(());
     }
-    Ok(())
+    if are_kept && file.metadata()?.gid() != new.gid() {
+        tracing::warn!("{} keeps its old group, and can have no ACL for yours; use chgrp", path.display());
+    }
+    if are_kept { Ok(()) } else { Err(locks_out()) }
+}
+
+fn attribute(get: impl FnOnce(&mut [u8]) -> rustix::io::Result<usize>) -> Option<Vec<u8>> {
+    let mut room = vec![0; acl::MAX_BYTES];
+    get(&mut room).ok().map(|len| room[..len].to_vec())
+}
+
+fn locks_out() -> io::Error {
+    let cause = "its readers would be locked out, since we may set neither its owner and group nor an ACL; \
+        run as its owner, or with umask 022";
+    io::Error::new(io::ErrorKind::PermissionDenied, cause)
 }
 
 /// If a mount refuses, the old file stays: going on would lock its readers out.

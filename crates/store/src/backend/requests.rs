@@ -8,12 +8,12 @@ use object_store::{
     client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
 };
 use reqwest::{
-    StatusCode,
-    header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_RANGE, RANGE},
+    Method, StatusCode,
+    header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_RANGE, IF_MATCH, RANGE},
 };
 use tokio::time::timeout;
 
-use super::credentials::Credential;
+use super::{bucket::FIXED_KEY, credentials::Credential};
 use crate::lookup::Lookups;
 
 /// Stands in for the length of an answer that is streamed.
@@ -27,6 +27,13 @@ const TLS_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const SILENCE: Duration = Duration::from_secs(30);
 /// We cannot see a request's body leave, and an upload may have a hundred under way on one link.
 const LEAST_BYTES_PER_SECOND: u64 = 16 << 10;
+
+const MAX_REFUSAL_BYTES: usize = 4096;
+
+tokio::task_local! {
+    /// The ETag that a `DELETE` depends on, for which `object_store` has no argument.
+    pub static ONLY_IF: HeaderValue;
+}
 
 /// Marks a request whose caller decides how long to wait.
 #[derive(Clone)]
@@ -55,30 +62,65 @@ impl HttpConnector for Server {
 #[async_trait::async_trait]
 impl HttpService for Requests {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_read = request.method() == Method::GET && request.uri().query().is_none();
         let answer = match &self.server {
             Server::Web(credential) => self.ask_web_server(request, credential.as_ref()).await,
-            Server::Bucket(_) if request.extensions().get::<TimedByCaller>().is_some() => {
-                self.client.execute(request).await
-            }
-            Server::Bucket(_) => self.ask_within_limits(request).await,
+            Server::Bucket(_) => self.ask_bucket(request).await,
         }?;
-        if !matches!(answer.status(), StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) {
+        if !matches!(answer.status().as_u16(), 400 | 401 | 403) {
             return Ok(answer);
         }
-        // An error quotes the body, so this is how every denial comes to say who was denied.
+        let (mut head, body) = answer.into_parts();
+        let (mut pieces, mut said) = (body.bytes_stream(), String::new());
+        let listen = async {
+            while said.len() < MAX_REFUSAL_BYTES
+                && let Ok(Some(piece)) = pieces.try_next().await
+            {
+                said += &String::from_utf8_lossy(&piece);
+            }
+        };
+        _ = timeout(SILENCE, listen).await;
         let identity = match &self.server {
-            Server::Bucket(identity) => identity,
+            Server::Bucket(identity) => {
+                if is_read && said.contains("not authorized to perform: s3:ListBucket") {
+                    // AWS asks for that right only once it has allowed the read, and found nothing.
+                    head.status = StatusCode::NOT_FOUND;
+                } else if said.contains("ExpiredToken") && identity.starts_with(FIXED_KEY) {
+                    head.status = StatusCode::FORBIDDEN;
+                }
+                identity
+            }
             Server::Web(credential) => credential.as_ref().map_or("no login", Credential::origin),
         };
-        let (head, body) = answer.into_parts();
-        let said =
-            timeout(SILENCE, body.bytes_stream().try_next()).await.ok().and_then(|piece| piece.ok()?);
-        let body = format!("(we used {identity}) {}", String::from_utf8_lossy(&said.unwrap_or_default()));
-        Ok(HttpResponse::from_parts(head, body.into()))
+        // An error quotes the body, so this is how every denial comes to say who was denied.
+        if head.status != StatusCode::BAD_REQUEST {
+            said = format!("(we used {identity}) {said}");
+        }
+        Ok(HttpResponse::from_parts(head, said.into()))
     }
 }
 
 impl Requests {
+    async fn ask_bucket(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if request.method() == Method::DELETE
+            && let Ok(tag) = ONLY_IF.try_with(Clone::clone)
+        {
+            request.headers_mut().insert(IF_MATCH, tag);
+        }
+        if request.extensions().get::<TimedByCaller>().is_none() {
+            return self.ask_within_limits(request).await;
+        }
+        let asked = request.headers().get(RANGE).cloned();
+        let mut answer = self.client.execute(request).await?;
+        if answer.status() == StatusCode::OK
+            && let Some(range) = range_of(asked, &answer)
+        {
+            answer.headers_mut().insert(CONTENT_RANGE, range);
+            *answer.status_mut() = StatusCode::PARTIAL_CONTENT;
+        }
+        Ok(answer)
+    }
+
     /// For listing, writing and logging in, whose answers are small.
     async fn ask_within_limits(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let silent = |_| HttpError::new(HttpErrorKind::Timeout, std::io::Error::other("the store is silent"));
@@ -118,16 +160,10 @@ impl Requests {
         let asked = request.headers().get(RANGE).cloned();
         let mut answer = self.client.execute(request).await?;
         if answer.status().is_success() {
-            let given = std::mem::replace(answer.headers_mut(), HeaderMap::new());
-            let length = given.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
+            let (range, length) = (range_of(asked, &answer), length_of(&answer));
+            *answer.headers_mut() = HeaderMap::new();
             answer.headers_mut().insert(CONTENT_LENGTH, length.unwrap_or(UNKNOWN_LENGTH).into());
-            // Some servers answer with a plain 200 if the range is the whole file.
-            let whole = length.filter(|_| answer.status() == StatusCode::OK);
-            let whole = whole.and_then(|it| format!("bytes 0-{}/{it}", it.checked_sub(1)?).try_into().ok());
-            match asked
-                .zip(given.get(CONTENT_RANGE).cloned().or(whole))
-                .and_then(|(asked, given)| range(&asked, &given))
-            {
+            match range {
                 Some(range) => {
                     answer.headers_mut().insert(CONTENT_RANGE, range);
                     *answer.status_mut() = StatusCode::PARTIAL_CONTENT;
@@ -170,6 +206,17 @@ fn fault_of_listing(page: &str) -> Option<&'static str> {
 fn is_cut_short(page: &str) -> bool {
     let text_of = |tag| Some(page.split_once(tag)?.1.split('<').next()?.trim());
     text_of("<IsTruncated>") == Some("true") && text_of("<NextContinuationToken>").is_none_or(str::is_empty)
+}
+
+fn length_of(answer: &HttpResponse) -> Option<u64> {
+    answer.headers().get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok()
+}
+
+/// Some servers answer a range with 200, and with no `Content-Range` if it is the whole file.
+fn range_of(asked: Option<HeaderValue>, answer: &HttpResponse) -> Option<HeaderValue> {
+    let whole = length_of(answer).filter(|_| answer.status() == StatusCode::OK);
+    let whole = whole.and_then(|it| format!("bytes 0-{}/{it}", it.checked_sub(1)?).try_into().ok());
+    range(&asked?, &answer.headers().get(CONTENT_RANGE).cloned().or(whole)?)
 }
 
 /// A `Content-Range` with the file's length in it. `None` unless it is what was asked for, or as much of that as the file has.

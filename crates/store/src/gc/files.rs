@@ -62,6 +62,9 @@ impl Folder {
             Vec::from_iter(own.filter_map(|(at, it)| Some((it.size, at, own_path(place, &it.path)?))));
         own.sort();
         let Some((.., largest)) = own.iter().rfind(|it| surveyor.is_needless(&it.2)) else { return Ok(None) };
+        for (.., path) in &own {
+            store.put_back(path).await?;
+        }
         let (mut files, mut listed, mut hashes, mut is_as_published) = (vec![], vec![], vec![], true);
         for ((size, at, path), stamp) in own.iter().zip(stamps(store, own.iter().map(|it| &it.2)).await?) {
             let Some(stamp) = stamp else {
@@ -71,7 +74,13 @@ impl Folder {
             };
             is_as_published &= stamp.is_plain && stamp.size == *size;
             hashes.extend(manifest.chunks_of_file(*at).map(|id| manifest.chunk(id).hash));
-            listed.push(ListedFile { path: path.clone(), target: None, size: *size, stamp: String::new() });
+            listed.push(ListedFile {
+                path: path.clone(),
+                target: None,
+                size: *size,
+                stamp: String::new(),
+                inode: 0,
+            });
             files.push((path.clone(), stamp));
         }
         // A link such as `latest` may lead to another checkpoint by now.
@@ -151,7 +160,7 @@ async fn delete(
     let is_repeat = Cell::new(false);
     retrying(|| async {
         if !is_repeat.replace(true) || store.stamp(path).await?.is_some_and(|it| it.is_still(hashed)) {
-            sweep.delete(path, path).await?;
+            sweep.delete(path, path, store.delete_if_still(path, hashed)).await?;
         }
         Ok(hashed.size)
     })

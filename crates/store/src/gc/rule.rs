@@ -88,6 +88,8 @@ pub fn judge(
             (Some(reason), Some(_), _) => Fate::Restore(reason),
             (None, None, None) => Fate::Keep(Reason::Doubt),
             (None, None, Some(_)) => Fate::Retire,
+            // Only its record leads to a copy that we made, so the two go together.
+            (None, Some(_), _) if record.has_upload() && !policy.deletes_files => Fate::Wait,
             (None, Some(since), Some(grace)) if since.saturating_add(grace.as_secs()) <= now => Fate::Free,
             (None, Some(_), _) => Fate::Wait,
         }

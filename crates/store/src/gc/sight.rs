@@ -9,7 +9,14 @@ use std::{
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
-use crate::{Store, StoreError, backend::Backend, blocking, delete::unless_gone, is_source, retry::retrying};
+use crate::{
+    Store, StoreError,
+    backend::{Backend, deletion, parse_path},
+    blocking,
+    delete::unless_gone,
+    is_source,
+    retry::retrying,
+};
 
 /// What was at a path.
 #[derive(Default)]
@@ -18,6 +25,7 @@ pub struct Stamp {
     /// It is a regular file, with no link on the way.
     pub is_plain: bool,
     content: String,
+    e_tag: Option<String>,
     changed: (i64, i64),
     names: u64,
 }
@@ -41,7 +49,13 @@ impl Store {
     /// One attempt.
     pub(super) async fn stamp(&self, path: &str) -> Result<Option<Stamp>, StoreError> {
         let Backend::Directory(directory) = &*self.backend else {
-            let stamp = |(size, content)| Stamp { size, is_plain: true, content, ..Stamp::default() };
+            let stamp = |it: object_store::ObjectMeta| Stamp {
+                size: it.size,
+                is_plain: true,
+                content: it.last_modified.to_string(),
+                e_tag: it.e_tag,
+                ..Stamp::default()
+            };
             return Ok(self.head(path).await?.map(stamp));
         };
         let (root, inside) = (directory.root().to_owned(), path.to_owned());
@@ -53,12 +67,33 @@ impl Store {
             place.symlink_metadata().map(|it| Stamp {
                 size: it.len(),
                 is_plain: is_direct && it.is_file(),
-                content: format!("{} {}.{}", it.ino(), it.mtime(), it.mtime_nsec()),
+                content: content(&it),
+                e_tag: None,
                 changed: (it.ctime(), it.ctime_nsec()),
                 names: it.nlink(),
             })
         });
         unless_gone(path, stamp.await)
+    }
+
+    /// One attempt. Where the store can tell that the file has changed, this fails as in an outage.
+    pub(super) async fn delete_if_still(&self, path: &str, old: &Stamp) -> Result<(), StoreError> {
+        let parsed = parse_path(path)?;
+        match &*self.backend {
+            Backend::Remote(remote) => remote.delete(&parsed, old.e_tag.as_deref()).await,
+            Backend::Directory(directory) => {
+                let (place, old) = (directory.root().join(parsed.as_ref()), old.content.clone());
+                let outcome = blocking(move || deletion::remove_if(&place, |now| content(now) == old)).await;
+                unless_gone(path, outcome).map(drop)
+            }
+        }
+    }
+
+    /// A run that was killed may have left the file under another name.
+    pub(super) async fn put_back(&self, path: &str) -> Result<(), StoreError> {
+        let Backend::Directory(directory) = &*self.backend else { return Ok(()) };
+        let place = directory.root().join(path);
+        blocking(move || deletion::put_back(&place)).await.map_err(|it| StoreError::from_io(path, it))
     }
 
     pub(super) async fn identify(&self, path: &str) -> Result<Identity, StoreError> {
@@ -78,7 +113,8 @@ impl Store {
 impl Stamp {
     /// Deleting another name of a file changes its ctime too.
     pub fn is_still(&self, old: &Self) -> bool {
-        (self.size, self.is_plain, &self.content) == (old.size, old.is_plain, &old.content)
+        (self.size, self.is_plain, &self.content, &self.e_tag)
+            == (old.size, old.is_plain, &old.content, &old.e_tag)
             && (self.changed == old.changed || self.names < old.names)
     }
 }
@@ -100,6 +136,11 @@ impl Identity {
         let are_hard_links = a.file.nlink() > 1 && entry(a) != entry(b);
         a.file.ino() == b.file.ino() && !are_hard_links
     }
+}
+
+/// Renaming the file leaves this as it is.
+fn content(file: &Metadata) -> String {
+    format!("{} {} {}.{}", file.ino(), file.len(), file.mtime(), file.mtime_nsec())
 }
 
 fn identify(root: &Path, path: &Path) -> io::Result<Identity> {

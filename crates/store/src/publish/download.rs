@@ -3,7 +3,6 @@
 use std::{
     cell::RefCell,
     collections::BTreeMap,
-    fs::{self, File},
     io::{self, Read, Write},
     sync::{
         Arc,
@@ -24,7 +23,7 @@ use super::{
 };
 use crate::{
     Location, Selection, Store, StoreError,
-    backend::{Backend, parse_path},
+    backend::{Backend, modes::Access, parse_path},
     blocking,
     retry::Job,
     source::{
@@ -46,6 +45,7 @@ struct Copy {
     folder: String,
     selection: Selection,
     chunk_bytes: u32,
+    access: Access,
     /// Apart from the reading, whose requests keep their turns while they wait for a write.
     writing: Job,
     /// Each that has been begun.
@@ -74,18 +74,23 @@ impl Store {
         self.objects()?;
         let (exact, blobs) = self.sources.downloads(url, selection).await?;
         let total = blobs.iter().fold(0, |sum: u64, blob| sum.saturating_add(blob.size));
+        let job = Job::of(total);
+        self.try_a_write(&job).await?;
+        let access = match blobs.iter().max_by_key(|blob| blob.size) {
+            Some(largest) if largest.size > 0 => job.run(self.access_to_download(url, &largest.path)).await?,
+            _ => Access::PUBLIC,
+        };
         let copy = Arc::new(Copy {
             store: self.clone(),
             folder,
             selection: selection.clone(),
             chunk_bytes,
+            access,
             writing: Job::of(total),
             files: Mutex::default(),
             chunks: AtomicU64::new(0),
             written_bytes: AtomicU64::new(0),
         });
-        let job = Job::of(total);
-        self.try_a_write(&job).await?;
         let filling = job.run(async {
             let manifest = copy.manifest(url, copy.fill(blobs).await?)?;
             let location = Location { folder: copy.folder.clone(), ..Location::default() };
@@ -155,9 +160,7 @@ impl Copy {
         drop(files);
         let hashes = match &*self.store.backend {
             Backend::Directory(directory) => {
-                let place = directory.root().join(path.as_ref());
-                let file = fs::create_dir_all(place.parent().expect("it is in the store"))
-                    .and_then(|()| File::create_new(place));
+                let file = self.access.create(&directory.root().join(path.as_ref()));
                 self.pour(name, size, bytes, &mut file.map_err(unwritten(name))?)?
             }
             Backend::Remote(remote) => {

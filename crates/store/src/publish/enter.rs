@@ -10,11 +10,10 @@ use std::{
 };
 
 use chainload_model::{Manifest, ModelRef};
-use object_store::ObjectStoreExt;
 
 use crate::{
-    Location, Store, StoreError, VersionRecord, backend::parse_path, catalog::manifest_path, pack::FLOATS,
-    record::record_path, retry::retrying, sweep::Lookout, turn::Turn,
+    Location, Store, StoreError, VersionRecord, catalog::manifest_path, pack::FLOATS, record::record_path,
+    retry::retrying, sweep::Lookout, turn::Turn,
 };
 
 impl Store {
@@ -160,7 +159,7 @@ impl Store {
                 "the version lies in too many places, so loads will no longer look in {}",
                 place.folder
             );
-            _ = self.objects()?.delete(&parse_path(&place.note(model).0)?).await;
+            _ = self.delete_once(&place.note(model).0).await;
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ mod enter;
 mod headers;
 mod pack;
 mod patcher;
+mod privacy;
 mod published;
 mod upload;
 
@@ -13,9 +14,10 @@ use std::time::Duration;
 
 use chainload_model::{Digest, FileEntry, MAX_CHUNKS, Manifest, ModelRef, check_name};
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{ObjectStoreExt, path::Path};
+use object_store::path::Path;
 
 use self::upload::Upload;
+pub use self::{privacy::Guarded, upload::is_upload};
 use crate::{
     Location, Selection, Store, StoreError,
     backend::{Backend, ListedFile, OWN_FOLDER, parse_path},
@@ -144,7 +146,10 @@ impl Store {
         }
         let hashes = job.run(self.hash_files(&listed, chunk_bytes, progress)).await?;
         let lookout = job.run(Lookout::post(self)).await?;
-        check_unchanged(&listed, &job.run(self.list(&start, selection)).await?)?;
+        let after = job.run(self.list(&start, selection)).await?;
+        check_unchanged(&listed, &after)?;
+        // Only its bytes can tell a file that was numbered anew from one that replaced it within a tick of the clock.
+        needs_second_look |= listed != after;
         if needs_second_look && hashes != job.run(self.hash_files(&listed, chunk_bytes, |_, _| {})).await? {
             return Err(changed(path));
         }
@@ -218,7 +223,7 @@ impl Store {
         }
         retrying(|| self.write_once(&path, "\n".into(), &path)).await?;
         // A publisher need not be allowed to delete.
-        _ = self.objects()?.delete(&parse_path(&path)?).await;
+        _ = self.delete_once(&path).await;
         new_folders.into_iter().for_each(|folder| _ = std::fs::remove_dir(folder));
         Ok(())
     }
@@ -290,7 +295,11 @@ fn job_for(files: &[FileEntry]) -> Job {
 
 /// Both listings are sorted.
 fn check_unchanged(before: &[ListedFile], after: &[ListedFile]) -> Result<(), StoreError> {
-    let lacks = |files: &[ListedFile], file| files.binary_search(file).is_err();
+    fn key(file: &ListedFile) -> impl Ord {
+        (&file.path, &file.target, file.size, &file.stamp)
+    }
+    let lacks =
+        |files: &[ListedFile], file: &ListedFile| files.binary_search_by_key(&key(file), key).is_err();
     let differs = before.iter().find(|it| lacks(after, it)).or(after.iter().find(|it| lacks(before, it)));
     differs.map_or(Ok(()), |file| Err(changed(&file.path)))
 }

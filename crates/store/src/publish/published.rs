@@ -24,13 +24,6 @@ pub struct Published<'a> {
     pub manifest: Arc<Manifest>,
 }
 
-impl Store {
-    /// Whether what is derived from a version can be made as private as its files. A bucket's policy can be neither seen nor set.
-    pub fn can_guard_packs(&self) -> bool {
-        matches!(&*self.backend, Backend::Directory(_))
-    }
-}
-
 impl<'a> Published<'a> {
     pub async fn open(store: &'a Store, model: &ModelRef) -> Result<Self, StoreError> {
         let record = retrying(|| store.record(model)).await?;
@@ -111,20 +104,14 @@ impl<'a> Published<'a> {
                 .map(|places| places.iter().filter_map(at).reduce(Access::and).unwrap_or(Access::PRIVATE));
             each.fold(Access::PUBLIC, Access::and)
         });
-        let access = access.await;
-        if !access.is_public() {
-            tracing::warn!(
-                "not everyone may read the files, so what is derived from them is as private; check that agents can read it"
-            );
-        }
-        access
+        self.store.access_to_derived(access.await)
     }
 
     /// A gated repository shows its card to anyone, so it is the largest file that tells.
     async fn access_at_sources(&self) -> Access {
         let largest = self.manifest.files().iter().max_by_key(|file| file.size);
         for path in self.record.places().filter_map(|place| Some(place.path_of(&largest?.path))) {
-            if is_source(&path) && !self.store.sources.is_public(&path).await {
+            if is_source(&path) && !self.store.sources.is_public(&path).await.unwrap_or(false) {
                 return Access::PRIVATE;
             }
         }

@@ -1,10 +1,13 @@
 //! Copies a local folder into the store, for what was not made there, such as an engine's compile cache.
 
-use std::{os::fd::OwnedFd, path::Path, time::SystemTime};
+use std::{
+    os::{fd::OwnedFd, unix::fs::MetadataExt},
+    path::Path,
+    time::SystemTime,
+};
 
 use chainload_model::{Attributes, Digest, FileEntry, Manifest, check_name};
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
 use tokio::{
     fs::File,
     io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -64,13 +67,13 @@ impl Store {
         let access = |file: &ListedFile| Access::of(folder, &file.path).map_err(|_| changed(&file.path));
         let accesses = files.iter().map(access).collect::<Result<Vec<_>, _>>()?;
         if let Some((file, _)) = files.iter().zip(&accesses).find(|(_, access)| !access.is_public()) {
-            let fate = match &*self.backend {
-                Backend::Directory(_) => "their copies are as private, so check that agents can read them",
-                Backend::Remote(_) => {
-                    "a bucket has no modes, so its policy alone says who can read their copies"
-                }
-            };
-            tracing::warn!("not everyone may read some files, such as {}; {fate}", file.path);
+            self.check_can_upload_private(&file.path)?;
+            if matches!(&*self.backend, Backend::Directory(_)) {
+                tracing::warn!(
+                    "not everyone may read some files, such as {}; their copies are as private, so check that agents can read them",
+                    file.path
+                );
+            }
         }
         let (job, attributes) = (job_for(&entries), attributes::of(folder, &entries));
         self.try_a_write(&job).await?;
@@ -100,8 +103,8 @@ impl Store {
         copy: &str,
         files: impl Iterator<Item = &String>,
     ) -> Result<(), StoreError> {
-        for path in files.flat_map(|file| parse_path(&format!("{copy}/{file}"))) {
-            _ = self.objects()?.delete(&path).await;
+        for file in files {
+            _ = self.delete_once(&format!("{copy}/{file}")).await;
         }
         Ok(())
     }
@@ -136,6 +139,11 @@ impl Store {
             }
         }
     }
+}
+
+/// Whether we made this folder of the store.
+pub fn is_upload(folder: &str) -> bool {
+    folder.split('/').next() == Some(UPLOADS)
 }
 
 pub(super) fn new_folder_for(name: &str) -> Result<String, StoreError> {
@@ -193,7 +201,13 @@ fn files_under(folder: &Path, selection: &Selection) -> Result<Vec<ListedFile>, 
         }
         let meta = entry.metadata().map_err(|cause| unreadable(folder, cause))?;
         let path = path.to_str().ok_or_else(|| unreadable(&path, "its name is not UTF-8"))?.to_owned();
-        files.push(ListedFile { path, target: None, size: meta.len(), stamp: stamp(&meta) });
+        files.push(ListedFile {
+            path,
+            target: None,
+            size: meta.len(),
+            stamp: stamp(&meta),
+            inode: meta.ino(),
+        });
     }
     files.sort();
     selection.check(files.iter().map(|file| file.path.as_str()))?;

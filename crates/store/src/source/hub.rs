@@ -116,8 +116,7 @@ impl Revision {
         request: Request,
         what: impl fmt::Display,
     ) -> Result<Response, StoreError> {
-        let Token { secret, origin } = Token::find().await?;
-        let secret = secret.filter(|_| !web.is_stranger);
+        let Token { secret, origin } = if web.is_stranger { Token::default() } else { Token::find().await? };
         let login =
             Login { home: self.endpoint.origin(), value: secret.map(|token| format!("Bearer {token}")) };
         let answer = web.send(request, &login).await?;
@@ -126,6 +125,7 @@ impl Revision {
         let absent = |message: String| Err(StoreError::NotAtSource(message));
         let access = match login.value {
             Some(_) => format!("the token's account has no access (we used {origin})"),
+            None if web.is_stranger => super::NO_LOGIN.into(),
             None => format!("there is no token; set HF_TOKEN, or run `hf auth login` ({origin})"),
         };
         let is_unauthorized = answer.status() == 401 && answer.url().origin() == login.home;

@@ -29,6 +29,7 @@ use self::{
 use crate::StoreError;
 
 const SCHEMES: [&str; 3] = ["hf://", "oci://", "oci+http://"];
+const NO_LOGIN: &str = "an agent logs in only where its --sources allows";
 /// For a login, a redirect and the head of the answer together.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -64,8 +65,15 @@ enum SourceFile {
 
 impl Sources {
     /// Each prefix is a scheme, a registry, an organisation or a repository.
-    pub fn only(self, prefixes: &[String]) -> Self {
-        Self { allowed: Some(prefixes.into()), ..self }
+    pub fn only(self, prefixes: Option<&[String]>) -> Self {
+        match prefixes {
+            Some(prefixes) => Self { allowed: Some(prefixes.into()), ..self },
+            None => self.as_a_stranger(),
+        }
+    }
+
+    fn as_a_stranger(&self) -> Self {
+        Self { web: self.web.as_a_stranger(), allowed: self.allowed.clone(), ..Self::default() }
     }
 
     /// Shares links, logins and rate limits with `self`, but no connection.
@@ -74,9 +82,13 @@ impl Sources {
     }
 
     /// Whether the source has just given some of this file to someone with no login.
-    pub async fn is_public(&self, path: &str) -> bool {
-        let stranger = Self { web: Web::for_a_stranger(), allowed: self.allowed.clone(), ..Self::default() };
-        crate::retrying(|| stranger.read_to_vec(path, 0, 1)).await.is_ok()
+    pub async fn is_public(&self, path: &str) -> Result<bool, StoreError> {
+        let (stranger, place) = (self.as_a_stranger(), self.place(path)?);
+        match crate::retrying(|| stranger.open_in_time(path, &place, "bytes=0-0")).await {
+            Err(error) if error.is_permanent() => Ok(false),
+            // A proxy may send a stranger to its page for logging in.
+            answer => Ok(!web::text(&answer?, "content-type").is_some_and(|it| it.starts_with("text/html"))),
+        }
     }
 
     /// Exactly `len` bytes, in one attempt.
@@ -215,7 +227,8 @@ mod tests {
 
     #[test]
     fn a_path_cannot_leave_the_sources_that_are_allowed() {
-        let sources = Sources::default().only(&["hf://ours".into(), "oci://registry.example/models/".into()]);
+        let sources =
+            Sources::default().only(Some(&["hf://ours".into(), "oci://registry.example/models/".into()]));
         let (commit, digest) = ("a".repeat(40), format!("sha256:{}", "b".repeat(64)));
         let is_allowed = |path: String| sources.place(&path).is_ok();
         assert!(is_allowed(format!("hf://ours/llama@{commit}/sub/w.bin")));

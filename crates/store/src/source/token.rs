@@ -13,6 +13,7 @@ use crate::{
 /// Logins that need the hub's own client to make or renew them.
 const UNUSABLE: [&str; 2] = ["HF_PROFILE", "HF_OIDC_RESOURCE"];
 
+#[derive(Default)]
 pub struct Token {
     pub secret: Option<String>,
     /// Where it is from or, if there is none, why not.

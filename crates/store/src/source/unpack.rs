@@ -10,6 +10,7 @@ use super::{
     oci::{
         archive::{self, Members},
         descriptor::{Compression, Packing, SNIFF_BYTES},
+        entries::Entries,
         tree::{Changes, clean},
     },
 };
@@ -66,13 +67,13 @@ impl Download {
             Packing::CompressedTar(Compression::Zstd) => Box::new(zstd::Decoder::new(bytes)?),
         };
         let mut members = Members::default();
-        for entry in tar::Archive::new(&mut tar).entries()? {
-            let mut entry = entry?;
-            let path = clean(&String::from_utf8_lossy(&entry.path_bytes()));
+        let mut entries = Entries::new(&mut tar);
+        while let Some(entry) = entries.next_entry()? {
+            let path = clean(&String::from_utf8_lossy(&entry.path));
             if !members.changes.add_if_deletion(&path).map_err(io::Error::other)?
-                && let Some(file) = members.add(&mut entry, selection)?
+                && let Some(file) = members.add(&entry, selection)?
             {
-                keep(&file.name, file.size, &mut entry)?;
+                keep(&file.name, file.size, &mut entries)?;
             }
         }
         archive::check_is_padding(tar, "its last entry").map(|()| members.changes)

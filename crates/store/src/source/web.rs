@@ -67,8 +67,8 @@ impl Request {
 }
 
 impl Web {
-    pub fn for_a_stranger() -> Self {
-        Self { is_stranger: true, ..Self::default() }
+    pub fn as_a_stranger(&self) -> Self {
+        Self { is_stranger: true, ..self.clone() }
     }
 
     pub fn reopen(&self) -> Self {

@@ -1,9 +1,9 @@
-//! A tag's files. Each is documented to hold a digest, and its readers trim white space. So numbers follow the digest
-//! on lines of their own, in binary, as spaces and tabs.
+//! A tag's files. Each is documented to hold a digest.
 
 use chainload_model::Digest;
 
 use super::Tag;
+use crate::moves::format::{Value, decode, encode, hash};
 
 /// Stands in place of a digest. To delete the head instead would let a late request undo a later move.
 const REMOVED: &str = "removed";
@@ -17,23 +17,6 @@ pub struct Head {
     pub number: Option<u64>,
 }
 
-/// The earliest builds that numbered their moves wrote only the digest.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Move {
-    pub number: u64,
-    pub digest: Option<Digest>,
-    pub unix_nanos: Option<u64>,
-    /// The last move that its writer saw.
-    pub follows: Option<MoveId>,
-}
-
-/// Two stores, or two views of one, can give one number to different moves.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct MoveId {
-    pub number: u64,
-    hash: u64,
-}
-
 impl Head {
     pub fn decode(text: &str, tag: &Tag) -> Result<Self, String> {
         let (digest, numbers) = decode(text)?;
@@ -43,51 +26,21 @@ impl Head {
     }
 
     pub fn encode(tag: &Tag, digest: Option<Digest>, number: u64) -> String {
-        let seal = hash(&format!("{tag} {}", word(digest))) as u32;
-        encode(digest, [number, seal.into()])
+        let seal = hash(&format!("{tag} {}", digest.encode())) as u32;
+        encode(&digest, [number, seal.into()])
     }
 }
 
-impl Move {
-    pub fn decode(text: &str, number: u64) -> Result<Self, String> {
-        let (digest, numbers) = decode(text)?;
-        let follows = match numbers[..] {
-            [_, earlier, hash] if earlier < number => Some(MoveId { number: earlier, hash }),
-            _ => None,
-        };
-        Ok(Self { number, digest, unix_nanos: numbers.first().copied(), follows })
+impl Value for Option<Digest> {
+    const MAX_FILE_BYTES: usize = 4096;
+
+    fn encode(&self) -> String {
+        self.map_or(REMOVED.into(), |it| it.to_string())
     }
 
-    pub fn encode(&self) -> String {
-        let follows = self.follows.into_iter().flat_map(|it| [it.number, it.hash]);
-        encode(self.digest, self.unix_nanos.into_iter().chain(follows))
+    fn decode(text: &str) -> Result<Self, String> {
+        (text != REMOVED).then(|| text.parse::<Digest>()).transpose().map_err(|cause| cause.to_string())
     }
-
-    pub fn id(&self) -> MoveId {
-        MoveId { number: self.number, hash: hash(&self.encode()) }
-    }
-}
-
-fn encode(digest: Option<Digest>, numbers: impl IntoIterator<Item = u64>) -> String {
-    let lines = numbers.into_iter().map(|it| format!("{it:b}\n").replace('0', " ").replace('1', "\t"));
-    format!("{}\n{}", word(digest), String::from_iter(lines))
-}
-
-fn decode(text: &str) -> Result<(Option<Digest>, Vec<u64>), String> {
-    let digest = (text.trim() != REMOVED).then(|| text.trim().parse::<Digest>());
-    let number = |line: &str| u64::from_str_radix(&line.replace(' ', "0").replace('\t', "1"), 2).ok();
-    Ok((
-        digest.transpose().map_err(|cause| cause.to_string())?,
-        text.lines().skip(1).map_while(number).collect(),
-    ))
-}
-
-fn word(digest: Option<Digest>) -> String {
-    digest.map_or(REMOVED.into(), |it| it.to_string())
-}
-
-fn hash(text: &str) -> u64 {
-    u64::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("a hash is longer"))
 }
 
 #[cfg(test)]
@@ -99,13 +52,5 @@ proptest::proptest! {
         assert_eq!(text.trim(), digest.unwrap().to_string());
         assert_eq!(Head::decode(&text, &own), Ok(Head { digest, number: Some(number.into()) }));
         assert_eq!(Head::decode(&text, &other), Ok(Head { digest, number: None }));
-    }
-
-    #[test]
-    fn a_move_reads_back_and_is_a_digest_to_whoever_trims_it(time: u64, follows: Option<(u32, u64)>) {
-        let follows = follows.map(|(number, hash)| MoveId { number: number.into(), hash });
-        let step = Move { number: 1 << 32, digest: Some(Digest::of(b"")), unix_nanos: Some(time), follows };
-        assert_eq!(step.encode().trim(), Digest::of(b"").to_string());
-        assert_eq!(Move::decode(&step.encode(), step.number), Ok(step));
     }
 }

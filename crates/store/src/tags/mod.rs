@@ -1,14 +1,14 @@
-//! Tags. Each is a [`Series`] of moves, whose head is `tags/NAME@TAG`. A move holds a digest, and the head a recent one too.
+//! Tags. Each is a series of moves, whose head is `tags/NAME@TAG`. A move holds a digest, and the head a recent one too.
 
 mod format;
-mod series;
+mod pointer;
 
 use std::{fmt, str::FromStr, time::Duration};
 
 use chainload_model::{Digest, ModelRef, check_name};
 use serde::Serialize;
 
-use self::{format::Head, series::Series};
+use self::{format::Head, pointer::Pointer};
 use crate::{Store, StoreError, backend::OWN_FOLDER};
 
 /// `NAME:TAG`: a movable pointer to one version of that name.
@@ -31,7 +31,7 @@ impl Store {
     pub async fn tag(&self, model: &ModelRef, label: &str) -> Result<Tag, StoreError> {
         let tag: Tag = format!("{}:{label}", model.name).parse()?;
         self.prepare_to_name(model).await?;
-        Series::of(&tag, self).point_to(Some(model.digest), Box::pin(self.keep_named(model))).await?;
+        Pointer::of(&tag, self).point_to(Some(model.digest), Box::pin(self.keep_named(model))).await?;
         Ok(tag)
     }
 
@@ -42,12 +42,12 @@ impl Store {
             Err(StoreError::Invalid(_) | StoreError::Damaged { .. }) => None,
             was => Some(was?),
         };
-        Series::of(tag, self).point_to(None, async { Ok(()) }).await.map(|()| was)
+        Pointer::of(tag, self).point_to(None, async { Ok(()) }).await.map(|()| was)
     }
 
     /// Its latest moves, newest first.
     pub async fn history(&self, tag: &Tag, most: usize) -> Result<Vec<TagMove>, StoreError> {
-        let changes = Series::of(tag, self).changes(self.head_of(tag).await?, most).await?;
+        let changes = Pointer::of(tag, self).changes(self.head_of(tag).await?, most).await?;
         let describe = |(digest, unix_nanos): (Option<_>, _)| TagMove {
             model: digest.map(|it| tag.version(it)),
             unix_seconds: Duration::from_nanos(unix_nanos).as_secs(),
@@ -56,12 +56,12 @@ impl Store {
     }
 
     pub async fn resolve(&self, tag: &Tag) -> Result<ModelRef, StoreError> {
-        let digest = Series::of(tag, self).last_word(self.head_of(tag).await?).await?;
+        let digest = Pointer::of(tag, self).last_word(self.head_of(tag).await?).await?;
         digest.map(|it| tag.version(it)).ok_or_else(|| StoreError::UnknownTag(tag.to_string()))
     }
 
     async fn head_of(&self, tag: &Tag) -> Result<Head, StoreError> {
-        match Series::of(tag, self).head().await? {
+        match Pointer::of(tag, self).head().await? {
             Some(head) => Ok(head),
             None => self.check_is_mounted().await.and(Err(StoreError::UnknownTag(tag.to_string()))),
         }

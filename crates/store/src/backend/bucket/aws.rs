@@ -28,6 +28,8 @@ const UNUSABLE: [&str; 6] = [
     "AWS_CONTAINER_AUTHORIZATION_TOKEN",
     "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE",
 ];
+/// How the identity of a key begins that can never be renewed.
+pub const FIXED_KEY: &str = "the key in";
 const IPV6_METADATA: &str = "http://[fd00:ec2::254]";
 
 pub fn configure(settings: &Settings) -> Outcome<(AmazonS3Builder, String)> {
@@ -81,7 +83,7 @@ fn choose(settings: &Settings, keyed: &Keyed<Key>) -> Outcome<(String, Option<Sd
     keyed.with(Key::SecretAccessKey, &[Key::AccessKeyId])?;
     keyed.with(Key::Token, &[Key::AccessKeyId])?;
     if let Some(name) = keyed.with(Key::AccessKeyId, &[Key::SecretAccessKey])? {
-        return Ok((format!("the key in {name}"), None, named));
+        return Ok((format!("{FIXED_KEY} {name}"), None, named));
     }
     let named = match named {
         Some(profile) if profile.has_login() => return by_profile(profile),

@@ -12,17 +12,22 @@ mod login;
 mod session;
 mod settings;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 pub use login::LoginError;
-use object_store::{ObjectStore, multipart::MultipartStore, path::Path, prefix::PrefixStore};
+use object_store::{
+    ObjectStore, aws::AmazonS3Builder, multipart::MultipartStore, path::Path, prefix::PrefixStore,
+};
 use url::Url;
 
-pub use self::settings::Outcome;
 use self::settings::Settings;
+pub use self::{aws::FIXED_KEY, settings::Outcome};
 
 /// Gives a client with connections of its own. All of a store's clients share one login.
 pub type Connect = Arc<dyn Fn() -> Outcome<Client> + Send + Sync>;
+
+type Lazily =
+    LazyLock<Option<Box<dyn ObjectStore>>, Box<dyn FnOnce() -> Option<Box<dyn ObjectStore>> + Send>>;
 
 #[derive(Clone)]
 pub struct Client {
@@ -31,6 +36,9 @@ pub struct Client {
     pub multipart: Option<Arc<dyn MultipartStore>>,
     /// The whole bucket, and the store's place in it.
     pub bucket: Option<(Arc<dyn ObjectStore>, Path)>,
+    /// For S3: the same, but it deletes by `DELETE`, where the other sends `DeleteObjects`.
+    pub single_deletes: Option<Arc<Lazily>>,
+    pub login: Option<Arc<dyn login::Renew>>,
 }
 
 /// With whom it logs in as, in words that hold no secret.
@@ -39,21 +47,35 @@ pub fn open(url: &Url) -> Outcome<(Connect, String)> {
     let settings = Settings::new(std::env::vars_os(), url);
     // The three builders have the same methods, but no trait in common.
     macro_rules! open {
-        ($cloud:ident) => {{
+        ($cloud:ident, $builder:ty, $for_single_deletes:expr) => {{
             let (builder, identity) = $cloud::configure(&settings)?;
-            let server = super::requests::Server::Bucket(identity.clone());
-            let builder = builder
-                .with_url(bucket)
-                .with_retry(super::requests::one_attempt())
-                .with_http_connector(server);
-            let login = login::on_own_thread(builder.clone().build()?.credentials())?;
-            let builder = builder.with_credentials(login);
+            let finish = |builder: $builder, bucket: &str, identity| {
+                let server = super::requests::Server::Bucket(identity);
+                builder
+                    .with_url(bucket)
+                    .with_retry(super::requests::one_attempt())
+                    .with_http_connector(server)
+            };
+            let builder = finish(builder, bucket, identity.clone());
+            let (bucket, same) = (bucket.to_owned(), identity.clone());
+            let begin_again = move || match $cloud::configure(&settings)? {
+                (builder, identity) if identity == same => {
+                    Ok(finish(builder, &bucket, identity).build()?.credentials().clone())
+                }
+                _ => Err("the settings now give another login".into()),
+            };
+            let login =
+                Arc::new(login::Login::new(builder.clone().build()?.credentials().clone(), begin_again)?);
+            let builder = builder.with_credentials(login.clone());
+            let can_change = identity != settings::NO_LOGIN && !identity.starts_with(FIXED_KEY);
             let connect = move || {
                 let whole = builder.clone().build()?;
                 let objects = Arc::new(PrefixStore::new(whole.clone(), prefix.clone()));
                 Ok(Client {
                     multipart: Some(objects.clone()),
                     objects,
+                    single_deletes: $for_single_deletes(&builder, &prefix),
+                    login: can_change.then(|| login.clone() as _),
                     bucket: Some((Arc::new(whole), prefix.clone())),
                 })
             };
@@ -61,9 +83,19 @@ pub fn open(url: &Url) -> Outcome<(Connect, String)> {
         }};
     }
     match url.scheme() {
-        "s3" | "s3a" => open!(aws),
-        "gs" => open!(google),
-        "az" | "azure" | "abfs" | "abfss" => open!(azure),
+        "s3" | "s3a" => open!(aws, AmazonS3Builder, for_single_deletes),
+        "gs" => open!(google, object_store::gcp::GoogleCloudStorageBuilder, |_, _| None),
+        "az" | "azure" | "abfs" | "abfss" => {
+            open!(azure, object_store::azure::MicrosoftAzureBuilder, |_, _| None)
+        }
         _ => Err("unknown scheme; use a directory, or file, http, https, s3, gs or az".into()),
     }
+}
+
+/// It is built on first use, since an agent never deletes.
+fn for_single_deletes(builder: &AmazonS3Builder, prefix: &Path) -> Option<Arc<Lazily>> {
+    let (builder, prefix) = (builder.clone().with_disable_bulk_delete(true), prefix.clone());
+    Some(Arc::new(LazyLock::new(Box::new(|| {
+        Some(Box::new(PrefixStore::new(builder.build().ok()?, prefix)) as _)
+    }))))
 }

@@ -2,13 +2,16 @@
 
 use std::{
     fmt::Display,
-    io::{self, Read, Seek, SeekFrom},
+    io::{self, Read},
 };
 
 use tar::EntryType;
 use tokio::runtime::Handle;
 
-use super::tree::{Changes, Kind, clean};
+use super::{
+    entries::{Entries, Entry, number},
+    tree::{Changes, Kind, clean},
+};
 use crate::{
     Selection, StoreError, blocking,
     retry::retrying,
@@ -52,8 +55,12 @@ pub async fn list(
 
 fn members(blob: &mut RemoteFile, selection: &Selection) -> io::Result<Members> {
     let (blob_size, mut members) = (blob.size, Members::default());
-    for entry in tar::Archive::new(&mut *blob).entries_with_seek()? {
-        let file = members.add(&mut entry?, selection)?;
+    let mut entries = Entries::skipping_by(&mut *blob, |blob, len| {
+        blob.skip(len);
+        Ok(())
+    });
+    while let Some(entry) = entries.next_entry()? {
+        let file = members.add(&entry, selection)?;
         if file.is_some_and(|file| file.start.saturating_add(file.size) > blob_size) {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
@@ -64,22 +71,18 @@ fn members(blob: &mut RemoteFile, selection: &Selection) -> io::Result<Members> 
 
 impl Members {
     /// Returns the entry if it is a file to take.
-    pub fn add(
-        &mut self,
-        entry: &mut tar::Entry<impl Read>,
-        selection: &Selection,
-    ) -> io::Result<Option<&BlobFile>> {
-        let name = String::from_utf8(entry.path_bytes().into_owned()).map_err(io::Error::other)?;
-        let (name, start, size) = (clean(&name), entry.raw_file_position(), entry.size());
+    pub fn add(&mut self, entry: &Entry, selection: &Selection) -> io::Result<Option<&BlobFile>> {
+        let name = String::from_utf8(entry.path.clone()).map_err(io::Error::other)?;
+        let (name, start, size) = (clean(&name), entry.start, entry.size);
         check_is_plain(entry).map_err(|cause| io::Error::other(format!("{name} {cause}")))?;
-        let kind = match entry.header().entry_type() {
+        let kind = match entry.kind {
             EntryType::Directory if size > 0 => {
                 return Err(io::Error::other(format!("{name} is a folder that has a size")));
             }
             EntryType::Directory => Kind::Folder,
             EntryType::XGlobalHeader => return Ok(None),
             EntryType::Symlink if !selection.takes(&name) => {
-                Kind::Link(String::from_utf8_lossy(&entry.link_name_bytes().unwrap_or_default()).into())
+                Kind::Link(String::from_utf8_lossy(&entry.link).into())
             }
             _ if !selection.takes(&name) => Kind::Other,
             EntryType::Regular => Kind::Chosen,
@@ -106,26 +109,23 @@ pub fn check_is_padding(rest: impl Read, end: impl Display) -> io::Result<()> {
 }
 
 /// Refuses what `tar` or a container runtime would unpack as something else. It may bear on any file, chosen or not.
-fn check_is_plain(entry: &mut tar::Entry<impl Read>) -> Result<(), &'static str> {
-    if entry.path_bytes().split(|&byte| byte == b'/').any(|part| part.starts_with(b".wh.")) {
+fn check_is_plain(entry: &Entry) -> Result<(), &'static str> {
+    if entry.path.split(|&byte| byte == b'/').any(|part| part.starts_with(b".wh.")) {
         return Err("deletes files of an earlier layer; push the files as they should end up");
     }
-    if entry.path_bytes().split(|&byte| byte == b'/').any(|part| part == b"..") {
+    if entry.path.split(|&byte| byte == b'/').any(|part| part == b"..") {
         return Err("has `..` in its path");
     }
-    let is_global = entry.header().entry_type() == EntryType::XGlobalHeader;
-    let unreadable = |_| "has an extended header that makes no sense";
-    let (name, size) = (entry.path_bytes().into_owned(), entry.size());
-    for extension in entry.pax_extensions().map_err(unreadable)?.into_iter().flatten() {
-        let extension = extension.map_err(unreadable)?;
-        match extension.key_bytes() {
+    let is_global = entry.kind == EntryType::XGlobalHeader;
+    for (key, value) in &entry.records {
+        match &key[..] {
             key if key.starts_with(b"GNU.sparse.") => {
                 return Err("is a sparse file; pack it without --sparse");
             }
             b"path" | b"size" if is_global => return Err("sets a name or a size for all later files"),
             // Our reader takes the first, and others the last.
-            b"path" if extension.value_bytes() != name => return Err("has two names"),
-            b"size" if extension.value().ok().and_then(|it| it.parse().ok()) != Some(size) => {
+            b"path" if *value != entry.path => return Err("has two names"),
+            b"size" if number(value) != Some(entry.size) => {
                 return Err("has two sizes");
             }
             _ => {}
@@ -158,11 +158,9 @@ impl Read for RemoteFile<'_> {
     }
 }
 
-impl Seek for RemoteFile<'_> {
-    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
-        let SeekFrom::Current(step @ 0..) = to else { return Err(io::ErrorKind::Unsupported.into()) };
-        self.ahead.seek(to)?;
-        self.position = self.position.saturating_add(step as u64);
-        Ok(self.position)
+impl RemoteFile<'_> {
+    fn skip(&mut self, len: u64) {
+        self.ahead.set_position(self.ahead.position().saturating_add(len));
+        self.position = self.position.saturating_add(len);
     }
 }

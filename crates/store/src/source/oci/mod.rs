@@ -4,6 +4,7 @@ pub mod archive;
 pub mod artifact;
 mod credential;
 pub mod descriptor;
+pub mod entries;
 pub mod layer;
 pub mod repository;
 pub mod tree;

@@ -12,7 +12,7 @@ use crate::{
     StoreError,
     backend::credentials::basic,
     source::{
-        is_hex, is_plain,
+        NO_LOGIN, is_hex, is_plain,
         renewable::Renewables,
         web::{self, Login, Request, Web},
     },
@@ -59,7 +59,7 @@ impl Repository {
             answer = web.send(request, &login).await?;
         }
         match answer.status().as_u16() {
-            401 | 403 if answer.url().origin() == login.home => Err(self.denied().await),
+            401 | 403 if answer.url().origin() == login.home => Err(self.denied(web).await),
             404 => Err(StoreError::NotAtSource(format!(
                 "{} does not have {what}: the name is wrong, or it has been deleted or replaced",
                 self.registry
@@ -90,14 +90,14 @@ impl Repository {
 
     /// Returns the `Authorization` to try next.
     async fn log_in(&self, web: &Web, challenges: &str) -> Result<String, StoreError> {
-        let (credential, origin) = self.credential().await?.filter(|_| !web.is_stranger).unzip();
+        let (credential, origin) = self.credential(web).await?.unzip();
         let password = match &credential {
             Some(DockerCredential::UsernamePassword(user, password)) => Some(basic(user, password)),
             _ => None,
         };
         let challenges = http_auth::parse_challenges(challenges).unwrap_or_default();
         let Some(bearer) = challenges.iter().find(|it| it.scheme.eq_ignore_ascii_case("bearer")) else {
-            return password.ok_or_else(|| self.refusal(origin));
+            return password.ok_or_else(|| self.refusal(web, origin));
         };
         let parameter = |name: &str| {
             bearer
@@ -127,20 +127,24 @@ impl Repository {
         }
         let answer = web.send(request, &login).await?;
         if matches!(answer.status().as_u16(), 400 | 401 | 403) {
-            return Err(self.refusal(origin));
+            return Err(self.refusal(web, origin));
         }
         let what = format!("the token for {}", self.shown);
         let granted: Granted =
             web::parse(&what, &web::document(&what, web::unless_refused(&what, answer).await?).await?)?;
-        let token = granted.token.or(granted.access_token).ok_or_else(|| self.refusal(origin))?;
+        let token = granted.token.or(granted.access_token).ok_or_else(|| self.refusal(web, origin))?;
         Ok(format!("Bearer {token}"))
     }
 
-    async fn denied(&self) -> StoreError {
-        self.credential().await.map_or_else(|error| error, |found| self.refusal(found.unzip().1))
+    async fn denied(&self, web: &Web) -> StoreError {
+        self.credential(web).await.map_or_else(|error| error, |found| self.refusal(web, found.unzip().1))
     }
 
-    fn refusal(&self, origin: Option<String>) -> StoreError {
+    fn refusal(&self, web: &Web, origin: Option<String>) -> StoreError {
+        if web.is_stranger {
+            let cause = format!("there is no such public repository, and {NO_LOGIN}");
+            return StoreError::Denied { path: self.shown.clone(), cause };
+        }
         let registry = &self.registry;
         let cause = match origin {
             Some(origin) => {
@@ -154,7 +158,10 @@ impl Repository {
         StoreError::Denied { path: self.shown.clone(), cause }
     }
 
-    async fn credential(&self) -> Result<Option<(DockerCredential, String)>, StoreError> {
+    async fn credential(&self, web: &Web) -> Result<Option<(DockerCredential, String)>, StoreError> {
+        if web.is_stranger {
+            return Ok(None);
+        }
         let path = self.shown.clone();
         look_up(&self.registry, &self.name).await.map_err(|error| match error {
             LookupError::Silent(cause) => StoreError::Unavailable { path, cause },

@@ -297,6 +297,21 @@ fn a_deletion_under_way_spares_a_file_that_is_saved_meanwhile() {
     chainload_abilities::known_bug("A7b", "it is deleted", || assert!(is_there, "it is deleted"));
 }
 
+#[tokio::test]
+async fn an_upload_stays_known_until_its_files_go() {
+    let (root, local) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (store, all) = (&open(root.path()), &Selection::default());
+    write(local.path(), &files_of(1));
+    for _ in 0..2 {
+        let upload = store.upload(local.path(), "m", all, CHUNK_BYTES).await.unwrap();
+        store.publish_upload(&upload, "m", all, |_, _| {}).await.unwrap();
+    }
+    for deletes_files in [false, false, true] {
+        fates(store, &Policy { deletes_files, ..ruthless() }).await;
+    }
+    assert_eq!(bytes_in(root.path()), 0);
+}
+
 #[test]
 fn a_deletion_that_is_an_hour_late_undoes_no_publish() {
     let is_there = outlasts_a_deletion_under_way(async |root| {

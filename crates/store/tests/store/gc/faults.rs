@@ -30,11 +30,21 @@ enum Command {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Mishap {
+pub enum Mishap {
     Pause,
     Kill,
     Error(u16),
     LateLanding,
+}
+
+impl Mishap {
+    pub fn fault(self) -> Fault {
+        match self {
+            Self::Pause | Self::Kill => Fault::Hold,
+            Self::Error(status) => Fault::Refuse(status),
+            Self::LateLanding => Fault::Late,
+        }
+    }
 }
 
 struct World<'a> {
@@ -121,15 +131,8 @@ async fn play(
     let world = World { root, models, used, owed, runs, ended_runs };
     world.obey_all(before.iter().copied()).await;
 
-    let (mut numbers, fault) = (
-        0..,
-        match mishap {
-            Mishap::Pause | Mishap::Kill => Fault::Hold,
-            Mishap::Error(status) => Fault::Refuse(status),
-            Mishap::LateLanding => Fault::Late,
-        },
-    );
-    gateway.plan(fault, move |_, _| numbers.next() == Some(at));
+    let mut numbers = 0..;
+    gateway.plan(mishap.fault(), move |_, _| numbers.next() == Some(at));
     let mut work = Box::pin(world.obey(&gateway.store, victim));
     let is_paused = gateway.until_held(&mut work).await.is_none() && mishap == Mishap::Pause;
     // A use leaves no mark in the store, so it cannot stop a deletion that has been sent.
@@ -244,4 +247,11 @@ fn a_tag_that_is_paused_while_its_version_is_freed_fails_and_is_not_set() {
 #[test]
 fn one_conflict_leaves_no_published_version_retired() {
     at_each_request(&[Command::Gc], AGAIN, Mishap::Error(409), &[]);
+}
+
+#[test]
+fn a_gc_that_is_killed_or_denied_while_it_frees_undoes_no_publish_and_the_next_frees_the_rest() {
+    for mishap in [Mishap::Kill, Mishap::Error(403)] {
+        at_each_request(&[Command::Tag(1), Command::Use(2), Command::Gc], Command::Gc, mishap, &[AGAIN]);
+    }
 }

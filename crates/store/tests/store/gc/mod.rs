@@ -3,6 +3,7 @@
 mod doubts;
 mod faults;
 mod gateway;
+mod tag_faults;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -10,6 +10,9 @@
 //!
 //! Only `GET` and `PUT` are used, with no listing, lock or condition, since some stores lack or ignore each of those.
 
+pub mod format;
+pub mod series;
+
 use std::{fmt, time::Duration};
 
 use crate::{Store, StoreError, backend::Backend, retry::retrying};
@@ -21,6 +24,10 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// Above the head. It stops a server that claims to have every file.
 const MAX_MOVES_AHEAD: u64 = 100_000;
 
+/// A new series begins above this. Earlier releases began at 1 and named no forerunners, so only their numbers can keep
+/// their moves from counting in a store that they are copied into.
+pub const FLOOR: u64 = 1_000_000;
+
 pub struct Moves<'a> {
     pub store: &'a Store,
     /// The head's path.
@@ -30,6 +37,16 @@ pub struct Moves<'a> {
 impl Moves<'_> {
     pub fn path(&self, part: impl fmt::Display) -> String {
         format!("{}@{part}", self.head)
+    }
+
+    /// The head's number or, if it has none, the one below the series' first.
+    pub async fn start(&self, of_head: Option<u64>) -> Result<u64, StoreError> {
+        let is_taken = |number| retrying(move || self.is_taken(number));
+        match of_head {
+            Some(number) => Ok(number),
+            None if is_taken(1).await? && !is_taken(FLOOR + 1).await? => Ok(0),
+            None => Ok(FLOOR),
+        }
     }
 
     /// Repeats an attempt that gives `None` when a rival is in the way.

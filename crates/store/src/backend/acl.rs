@@ -1,0 +1,74 @@
+//! A file's POSIX ACL. A file with none has the one that its mode amounts to.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::Metadata,
+    os::unix::fs::MetadataExt,
+};
+
+pub const MAX_BYTES: usize = 64 << 10;
+const VERSION: u32 = 2;
+const OWNER: u16 = 0x01;
+const USER: u16 = 0x02;
+const OWN_GROUP: u16 = 0x04;
+const GROUP: u16 = 0x08;
+const MASK: u16 = 0x10;
+const OTHERS: u16 = 0x20;
+const NO_ID: u32 = u32::MAX;
+const READ: u16 = 4;
+
+/// A kind of entry, and an id.
+pub type Reader = (u16, u32);
+
+/// The rights of each entry, with the mask applied. So a wider mask gives nobody more.
+pub struct Acl {
+    rights: BTreeMap<Reader, u16>,
+    owner: u32,
+    group: u32,
+}
+
+impl Acl {
+    /// After a version, each entry of the `attribute` has two bytes for its kind, two for its rights, and an id.
+    pub fn new(file: &Metadata, attribute: Option<&[u8]>) -> Self {
+        let of_mode = [(OWNER, 6), (OWN_GROUP, 3), (OTHERS, 0)];
+        let mut rights =
+            BTreeMap::from(of_mode.map(|(kind, at)| ((kind, NO_ID), (file.mode() >> at & 7) as u16)));
+        for &[a, b, c, d, id @ ..] in
+            attribute.and_then(|it| it.get(4..)).unwrap_or_default().as_chunks::<8>().0
+        {
+            let kind = u16::from_le_bytes([a, b]);
+            let id = if matches!(kind, USER | GROUP) { u32::from_le_bytes(id) } else { NO_ID };
+            rights.insert((kind, id), u16::from_le_bytes([c, d]));
+        }
+        let mask = rights.remove(&(MASK, NO_ID)).unwrap_or(7);
+        rights.iter_mut().filter(|it| is_masked(it.0)).for_each(|it| *it.1 &= mask);
+        Self { rights, owner: file.uid(), group: file.gid() }
+    }
+
+    /// The users and groups that may read, but for root, who needs no right.
+    pub fn readers(&self) -> BTreeSet<Reader> {
+        let named =
+            self.rights.iter().filter(|it| it.1 & READ != 0).filter_map(|(&(kind, id), _)| match kind {
+                OWNER => Some((USER, self.owner)),
+                OWN_GROUP => Some((GROUP, self.group)),
+                OTHERS => None,
+                _ => Some((kind, id)),
+            });
+        named.filter(|&it| it != (USER, 0)).collect()
+    }
+
+    /// The attribute that lets these read too.
+    pub fn with(mut self, readers: impl IntoIterator<Item = Reader>) -> Vec<u8> {
+        readers.into_iter().for_each(|it| *self.rights.entry(it).or_default() |= READ);
+        let mask = self.rights.iter().filter(|it| is_masked(it.0)).fold(0, |mask, it| mask | it.1);
+        self.rights.insert((MASK, NO_ID), mask);
+        let entry = |((kind, id), rights): (Reader, u16)| {
+            [&kind.to_le_bytes()[..], &rights.to_le_bytes(), &id.to_le_bytes()].concat()
+        };
+        VERSION.to_le_bytes().into_iter().chain(self.rights.into_iter().flat_map(entry)).collect()
+    }
+}
+
+fn is_masked(&(kind, _): &Reader) -> bool {
+    matches!(kind, USER | OWN_GROUP | GROUP)
+}

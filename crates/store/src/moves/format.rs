@@ -1,0 +1,85 @@
+//! A move's file. Its readers in every release trim white space. So numbers follow its value on lines of their own, in
+//! binary, as spaces and tabs.
+
+/// What a move sets.
+pub trait Value: Sized + Send + Sync {
+    const MAX_FILE_BYTES: usize;
+
+    /// With no white space at its ends.
+    fn encode(&self) -> String;
+
+    fn decode(text: &str) -> Result<Self, String>;
+}
+
+/// The earliest builds that numbered their moves wrote only the value.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Move<V> {
+    pub number: u64,
+    pub value: V,
+    pub unix_nanos: Option<u64>,
+    /// The last move that its writer saw.
+    pub follows: Option<MoveId>,
+}
+
+/// Two stores, or two views of one, can give one number to different moves.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct MoveId {
+    pub number: u64,
+    hash: u64,
+}
+
+impl<V: Value> Move<V> {
+    pub fn after(last: Option<&Self>, number: u64, value: V) -> Self {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Self { number, value, unix_nanos: Some(now.as_nanos() as u64), follows: last.map(Self::id) }
+    }
+
+    pub fn decode(text: &str, number: u64) -> Result<Self, String> {
+        let (value, numbers) = decode(text)?;
+        let follows = match numbers[..] {
+            [_, earlier, hash] if earlier < number => Some(MoveId { number: earlier, hash }),
+            _ => None,
+        };
+        Ok(Self { number, value, unix_nanos: numbers.first().copied(), follows })
+    }
+
+    pub fn encode(&self) -> String {
+        let follows = self.follows.into_iter().flat_map(|it| [it.number, it.hash]);
+        encode(&self.value, self.unix_nanos.into_iter().chain(follows))
+    }
+
+    pub fn id(&self) -> MoveId {
+        MoveId { number: self.number, hash: hash(&self.encode()) }
+    }
+}
+
+pub fn encode(value: &impl Value, numbers: impl IntoIterator<Item = u64>) -> String {
+    let lines = numbers.into_iter().map(|it| format!("{it:b}\n").replace('0', " ").replace('1', "\t"));
+    format!("{}\n{}", value.encode(), String::from_iter(lines))
+}
+
+pub fn decode<V: Value>(text: &str) -> Result<(V, Vec<u64>), String> {
+    let number = |line: &str| u64::from_str_radix(&line.replace(' ', "0").replace('\t', "1"), 2).ok();
+    let numbers = text[text.trim_end().len()..].lines().skip(1).map_while(number);
+    Ok((V::decode(text.trim())?, numbers.collect()))
+}
+
+pub fn hash(text: &str) -> u64 {
+    u64::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("a hash is longer"))
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn a_move_reads_back_and_is_its_value_to_whoever_trims_it(time: u64, follows: Option<(u32, u64)>, names in 0..3_usize) {
+        use chainload_model::{Digest, ModelRef};
+        let (digest, number, unix_nanos) = (Digest::of(b""), 1 << 32, Some(time));
+        let follows = follows.map(|(number, hash)| MoveId { number: number.into(), hash });
+        let step = Move { number, value: Some(digest), unix_nanos, follows };
+        assert_eq!(step.encode().trim(), digest.to_string());
+        assert_eq!(Move::decode(&step.encode(), number), Ok(step));
+        let step = Move { number, value: vec![ModelRef { name: "m".into(), digest }; names], unix_nanos, follows };
+        assert_eq!(step.encode().split_whitespace().count(), names);
+        assert_eq!(Move::decode(&step.encode(), number), Ok(step));
+    }
+}

@@ -1,0 +1,72 @@
+//! Who may read a copy of a model's bytes: an upload, a pack or a difference.
+//!
+//! A copy has another path than its original, and we see neither a bucket's policy nor a web server's rules. So it is
+//! private unless it is shown to be public, or the operator vouches for its folder. What cannot be made private is refused.
+
+use crate::{
+    Store, StoreError,
+    backend::{Backend, modes::Access},
+};
+
+/// The folders whose readers may all read the model, by the operator's word.
+#[derive(Clone, Copy, Default)]
+pub struct Guarded {
+    pub packs: bool,
+    pub uploads: bool,
+}
+
+impl Store {
+    pub fn with_guarded(self, guarded: Guarded) -> Self {
+        Self { guarded, ..self }
+    }
+
+    /// Due before any work that is to end in a pack or a difference.
+    pub fn check_can_keep_packs(&self) -> Result<(), StoreError> {
+        let refusal = "--pack and --base put weights in .chainload/packs/, which a bucket's policy for the files does not \
+            cover; once whoever may read that folder may read this model, say so with --packs-guarded";
+        self.check_has_modes_unless(self.guarded.packs, refusal.into())
+    }
+
+    /// Due before `original`, which not everyone may read, is copied.
+    pub(super) fn check_can_upload_private(&self, original: &str) -> Result<(), StoreError> {
+        let refusal = format!(
+            "not everyone may read {original}, and a bucket cannot keep its copy as private; once whoever may read \
+             chainload-uploads/ may read this model, say so with --uploads-guarded"
+        );
+        self.check_has_modes_unless(self.guarded.uploads, refusal)
+    }
+
+    /// For the copy of `url`. A gated repository shows its card to anyone, so it is the `largest` blob that tells.
+    pub(super) async fn access_to_download(&self, url: &str, largest: &str) -> Result<Access, StoreError> {
+        if self.guarded.uploads || self.sources.is_public(largest).await? {
+            return Ok(Access::PUBLIC);
+        }
+        self.check_can_upload_private(url)?;
+        tracing::warn!(
+            "{url} needs a login, so only you can read its copy; if agents run as another user, give --uploads-guarded"
+        );
+        Ok(Access::PRIVATE)
+    }
+
+    /// For a pack or a difference in a directory, of files that have this access.
+    pub(super) fn access_to_derived(&self, of_files: Access) -> Access {
+        if !self.guarded.packs {
+            tracing::warn!(
+                "only you can read what --pack and --base keep, since a web server's rules for the files would not \
+                 cover it; if agents or that server run as another user, give --packs-guarded"
+            );
+            return Access::PRIVATE;
+        }
+        if !of_files.is_public() {
+            tracing::warn!(
+                "not everyone may read the files, so what is derived from them is as private; check that agents can read it"
+            );
+        }
+        of_files
+    }
+
+    fn check_has_modes_unless(&self, is_guarded: bool, refusal: String) -> Result<(), StoreError> {
+        let has_modes = matches!(&*self.backend, Backend::Directory(_));
+        if is_guarded || has_modes { Ok(()) } else { Err(StoreError::Invalid(refusal)) }
+    }
+}
