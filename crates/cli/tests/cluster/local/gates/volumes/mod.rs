@@ -4,6 +4,7 @@ mod kubelet;
 mod neighbours;
 mod parts;
 mod sub_paths;
+mod upgrades;
 mod views;
 
 use std::{fs, os::unix::fs::MetadataExt, time::Duration};
