@@ -13,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_cache::{Cache, Placement, Priority};
+use chainload_cache::{Cache, Placement, Prefetch, Priority};
 use chainload_client::{
     ModelRef, Refusal, RefusalKind, Tier,
     status::{Member, Rollout, Staging},
@@ -162,7 +162,11 @@ impl Rollouts {
             }
         }
         let planned = steps.iter().filter(|(_, step)| step.is_in_plan());
-        self.cache.rank_prefetches(planned.map(|(it, _)| (it.rollout.model.digest, it.placement())));
+        self.cache.rank_prefetches(planned.map(|(it, _)| Prefetch {
+            version: it.rollout.model.digest,
+            placement: it.placement(),
+            part: it.state.lock().part.as_ref().map(|(_, part)| part.clone()),
+        }));
         let active = steps.into_iter().filter(|(_, step)| matches!(step, Step::Stage | Step::Keep));
         active.map(|(it, _)| it.clone()).collect()
     }
@@ -171,7 +175,7 @@ impl Rollouts {
         plan(&Vec::from_iter(self.standings(ours).iter().map(Standing::want)), self.caps())
     }
 
-    /// The cache ranks only versions, so it would not spare another part of this one.
+    /// The plan cannot tell whether both fit until the newer one's part is known.
     fn may_displace_a_newer_part(&self, Rollout { id, model, only, .. }: &Rollout) -> bool {
         let ours = self.ours.lock().clone();
         let Some(place) = ours.iter().position(|it| it.rollout.id == *id) else { return false };
@@ -245,6 +249,8 @@ impl Rollouts {
             .of_part(Selection::files(ours.rollout.only.clone()));
         let manifest = load.manifest().await?;
         ours.state.lock().part = Some((manifest, load.part().clone()));
+        // The cache finds a load's rank by its part.
+        self.replan();
         self.news.notify_one();
         while self.may_displace_a_newer_part(&ours.rollout) {
             sleep(BETWEEN_PLANS).await;

@@ -47,8 +47,9 @@ impl<'a> Standing<'a> {
                 state.part.as_ref().map(|it| &it.1).filter(|it| !it.is_whole()),
                 Tier::ALL.map(Placement::Only),
             );
-            let has_it =
-                |&place: &Placement| part.is_some_and(|part| holds(rollout.model.digest, part, place));
+            let has_it = |&place: &Placement| {
+                part.is_some_and(|part| part.chunks().is_empty() || holds(rollout.model.digest, part, place))
+            };
             let part_is_in = places.into_iter().chain([Placement::Memory]).filter(has_it).collect();
             Self { rollout, state, copy: copy_of(rollout), part_is_in }
         };

@@ -244,6 +244,20 @@ async fn evict_takes_the_versions_difference_too() {
 }
 
 #[tokio::test]
+async fn evict_succeeds_beside_a_load_that_uses_the_difference_and_that_goes_afterwards() {
+    let (node, a) = (Node::new([0, room(9), 0]), model("a"));
+    let (cache, difference) = (node.open(), difference_of(&a, 1));
+    load(&cache, &a, &part(&a, [0], &[])).await;
+    let in_use = admit_difference(&cache, &difference).await.unwrap();
+    complete(&difference, &in_use).await;
+    cache.manage().evict(a.digest()).unwrap();
+    assert_eq!(cache.differences(), [difference.digest()]);
+    drop(in_use);
+    cache.tidy();
+    assert_eq!(cache.differences(), []);
+}
+
+#[tokio::test]
 async fn an_early_reader_is_followed_to_its_own_copy_though_another_is_whole() {
     let (node, a) = (Node::new([room(4), room(4), 0]), model("a"));
     let (cache, request) = (node.open(), part(&a, 0..3, &[]));

@@ -7,6 +7,9 @@ use std::{
         unix::net::{SocketAddr, UnixDatagram},
     },
     path::Path,
+    sync::mpsc,
+    thread,
+    time::Duration,
 };
 
 use chainload_cache::Signs;
@@ -16,6 +19,8 @@ use rustix::{fs::statfs, io::Errno};
 
 /// So that a flood holds up no signal.
 const MESSAGES_PER_LOOK: usize = 1024;
+/// A dead gate fails a call at once. One that gives no answer lives, and so has failed none of the command's.
+const FOR_A_GATE: Duration = Duration::from_secs(5);
 
 pub struct Held {
     pub leases: Vec<Lease>,
@@ -40,13 +45,21 @@ impl Held {
     /// Due before a success is reported.
     pub fn look_last(&self) -> Result<(), Error> {
         // A dying gate fails its calls a moment before its FIFO shows anything.
-        let is_dead = |path: &&Path| matches!(statfs(*path), Err(Errno::NOTCONN | Errno::CONNABORTED));
-        if let Some(path) = self.leases.iter().map(Lease::path).find(is_dead) {
+        if let Some(path) = self.leases.iter().map(Lease::path).find(|it| is_in_a_dead_gate(it)) {
             return Err(Error::GateLost { path: path.into() });
         }
         // First too, since the agent mends the path when it is asked.
         self.check()?;
         self.leases.iter().try_for_each(Lease::look_last).and_then(|()| self.check())
+    }
+}
+
+fn is_in_a_dead_gate(path: &Path) -> bool {
+    let fails = |path: &Path| matches!(statfs(path), Err(Errno::NOTCONN | Errno::CONNABORTED));
+    let ((tell, answer), owned) = (mpsc::channel(), path.to_owned());
+    match thread::Builder::new().spawn(move || tell.send(fails(&owned))) {
+        Ok(_) => answer.recv_timeout(FOR_A_GATE) == Ok(true),
+        Err(_) => fails(path),
     }
 }
 

@@ -163,3 +163,70 @@ fn a_narrow_part_is_rebuilt_from_its_difference() -> Result<()> {
     succeeds(host.command(&["run", &model, "--only=w0.bin", "--", "cmp", "{}/w0.bin", "store/next/away"]))
         .map(drop)
 }
+
+/// Nine megabytes, which fit only over both of [`TWO_TIERS`].
+const FIVE_FILES: [usize; 5] = [2_700_000, 2_250_000, 1_800_000, 1_350_000, 900_000];
+const TWO_TIERS: [&str; 3] = ["--accel-dir=home/accel", "--accel-size=5MB", "--ram-size=7MB"];
+
+#[test]
+fn the_rollout_of_a_whole_version_does_not_wait_for_that_of_its_part() -> Result<()> {
+    if !chainload_abilities::has_fuse() {
+        return Ok(());
+    }
+    let host = Host::new()?;
+    let flags = [&TWO_TIERS[..], &["--registry-dir=home/registry", "--insecure", "--node=n"]].concat();
+    let (model, _agent) = (host.publish("m", &FIVE_FILES)?, host.agent(&flags)?);
+    succeeds(host.command(&["prefetch", &model, "--only=0,1", "--nodes=n"]))?;
+    succeeds(host.command(&["prefetch", &model, "--timeout=50"])).map(drop)
+}
+
+#[test]
+fn a_part_of_only_empty_files_is_staged_on_disk() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) =
+        (host.publish("m", &[5, 0])?, host.agent(&["--disk-dir=home/disk", "--disk-size=3MB"])?);
+    succeeds(host.command(&["prefetch", &model, "--only=1", "--tier=disk"])).map(drop)
+}
+
+#[test]
+fn a_part_of_a_whole_spread_version_reaches_the_accelerator_without_storage() -> Result<()> {
+    if !chainload_abilities::has_fuse() {
+        return Ok(());
+    }
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("m", &FIVE_FILES)?, host.agent(&TWO_TIERS)?);
+    for model in [&host.publish("other", &[900_000])?, &model] {
+        succeeds(host.run(model, "true"))?;
+        wait_until("its lease has ended", || succeeds(host.command(&["evict", "--dry-run", model])).is_ok())?;
+    }
+    fs::remove_dir_all(host.path("store/m"))?;
+    let loaded = succeeds(host.command(&[
+        "run",
+        &model,
+        "--tier=accel",
+        "--only=2,3,4",
+        "--timeout=30",
+        "--",
+        "true",
+    ]));
+    chainload_abilities::known_bug("D6a", "it needed storage", || {
+        assert!(loaded.is_ok(), "it needed storage: {loaded:?}")
+    });
+    Ok(())
+}
+
+#[test]
+fn a_part_on_disk_survives_a_restore_that_fills_its_holes() -> Result<()> {
+    let host = Host::new()?;
+    let (model, flags) = (publish(&host)?, ["--disk-dir=home/disk", "--disk-size=3MB"]);
+    let agent = host.agent(&flags)?;
+    succeeds(host.command(&["prefetch", &model, "--only=two", "--tier=disk"]))?;
+    drop(agent);
+    let mut restore = host.program(None, "sh");
+    restore.args(["-ec", "tar -cf backup home/disk; rm -r home/disk; tar -xf backup"]);
+    succeeds(restore)?;
+    let _agent = host.agent(&[&flags[..], &["--store=home"]].concat())?;
+    let listed = succeeds(host.command(&["ls", "--json"]))?;
+    chainload_abilities::known_bug("D5c", "it has gone", || assert!(listed.contains(&model), "it has gone"));
+    Ok(())
+}

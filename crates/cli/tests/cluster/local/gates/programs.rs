@@ -186,3 +186,13 @@ fn a_sandbox_that_the_command_starts_gets_its_late_files() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_frozen_gate_does_not_hold_up_the_exit_of_run() -> Result<()> {
+    let Some(rig) = Rig::new(&SPREAD)? else { return Ok(()) };
+    rig.let_the_weights_go()?;
+    let mut shell = rig.shell(&[], &[])?;
+    assert_eq!(shell.ask(SAME)?, "same");
+    assert_eq!(rig.while_frozen(|| shell.end())?, 0, "{}", rig.notes());
+    Ok(())
+}
