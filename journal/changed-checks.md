@@ -391,3 +391,26 @@ Separate reviews, by models, read the changes to the tests of the store, the fle
 - The checker's `spoilt` is weaker: a change to only the whole version's name of a file goes untested.
 - `cache/src/tests/parts.rs` no longer checks the reader's path of a spread part.
 - The simulator's judge of room is looser in the two ways above, which the review found reasonable.
+
+## Checks that changed after d54fbcec
+
+| check | change | why it is as strict |
+| --- | --- | --- |
+| Three tests in `test_umasks.py` | They no longer expect a warning, and two read the tag as each user | Nobody is shut out now, so there is nothing to warn of. |
+| `test_filling_a_store_with_moves_that_name_no_forerunner_moves_no_tag` | It writes the old moves from number 1, where it had stripped this build's | That is what 55530738 writes, and a second test uses that build's own files. |
+| `test_what_is_left_of_a_deleted_tag_undoes_no_new_move` | It deletes moves 1000001 and 1000002 | Those are now a tag's first two. |
+| `test_a_copy_outlasts_an_outage_of_the_bucket_and_reads_its_source_once` | It gives `--uploads-guarded` | The new check for a login reads one byte. The limit is unchanged. |
+| The tests of a pack's modes, in `test_packs.py` and `pack.rs` | They give `--packs-guarded` | Without it every pack is private, which has its own test. |
+| `test_hub.py`, `test_oci.py`, `test_layers.py` | Agents get `CHAINLOAD_SOURCES` for every source | That is the old default. No assertion changed. |
+| `a_daemon_in_a_dead_gate_is_ended_while_there_is_no_agent`, `a_reader_that_waits_in_the_gate_does_not_outlive_a_failed_load` | No longer expected to fail; they wait for the end instead of sleeping 2 s | Without the fixes the process never ends |
+| `so_is_one_whose_reader_does_not_say_that_it_has_leases` | An expected failure in the cache, replaced by `a_part_that_only_the_readers_own_lease_keeps_out_is_refused` | The fix is in the client, and the new test demands the same refusal of a real agent, from Rust and from a nested `run` |
+| `a_load_that_only_an_unremovable_version_keeps_out_is_refused` | Its timeout is 30 s, and not 5. | It must still not time out, and must now name the remedy and load after it. |
+| `test_a_draining_gate_leaves_no_load_behind` | The agent uses `chainload gate`, as in the chart. | The late load must have no gate, and must then succeed. |
+| `volumes::views` | `tar` no longer warns of a moved ctime, which failed 2 of 15 runs. | Its archive is still compared with the source, and the ctime has its own expected failure (C1b). |
+| `a_container_that_starts_late_on_a_sub_path_of_a_dead_gate_gets_no_answer` | The container must also die. | A container that hung for a minute used to pass. |
+| the tests of absent nodes in `lost_members.rs` and `attendance.rs` | They need a failure, where they needed success. | That is M8b's fix. |
+| `rot_in_any_part_of_a_coding_costs_that_chunk` | It waits for the counter, which rises just after the chunk is dropped. | It still needs exactly 1, and looks later. |
+| the checker, and the expected failure of P15b | A load that storage denies must exit with 77, and not 65. | It is the code that the manual lists, and no other is allowed. |
+| the alerts' test in `test_chart.py` | The counter of refused handshakes starts at 0, and not absent. | The agent now exports it so. Cases for a restart and a missed scrape were added. |
+| `test_a_fleet_does_not_list_what_a_node_loads_in_its_next_fleet` | No longer expected to fail, and first waits until the node has joined its next fleet | It makes the same 60 looks |
+| the property test in `registry/src/etcd/turn.rs` | Replaced by the one in `wishes/tests.rs`, with the code that it tested | It has the same events, adds wrong dates and repairs that are cut short, and no longer excuses lists that went separate ways |

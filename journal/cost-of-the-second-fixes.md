@@ -11,3 +11,12 @@ Release builds ran in turn on 32 idle cores of AMD EPYC, three times each after 
 
 Only `tag` differs by more than the noise. It now [hashes every file's last chunk](bugs/B8-tag-vouches-for-lost-weights.md), which here is everything.
 The restart with faults and the encrypted hop have not been timed since, nor has any commit after fabf4159.
+
+## Costs that are known from reading
+
+- A pack or a difference in a directory speeds up agents of another user only with `--packs-guarded`. `tag` makes two more `HEAD` requests in a bucket. A cached version's new name costs one request, or 3 s if the store hangs.
+- `run`'s keeper reads one file in `/proc` a second for each of the command's threads.
+- While no agent answers, the end of a successful `run`, `Model.close` and dropping a `Lease` hash the reader's files on all cores (not measured; the agent takes 0.35 core-seconds a GB).
+- A new part of an immutable version waits while `chainload gate` is down, where 55530738 started it at once.
+- A container ends whole if any of its processes is in a gate that dies. One with a mount inside its volume stays in the gate.
+- Each start of a rollout sends every agent a log of 29 bytes for each live rollout and for up to 256 ended ones. Each registration reads two more keys. `prefetch`, `--cancel` and `forget` wait for one synced file. None of this was measured on a large fleet.

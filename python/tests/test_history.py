@@ -42,6 +42,18 @@ def test_parts_that_load_together_count_each_byte_once(cluster):
     assert 4 << 20 < sum(it["received"]["storage"] for it in servers(agent)[0]["loads"]) <= 8 << 20
 
 
+def test_overlapping_parts_count_each_byte_once_and_invent_no_peer(cluster):
+    ref = cluster.publish("m", {"a": b"a" * (24 << 20), "b": b"b" * (1 << 20), "c": b"c"})
+    agent = cluster.add_agent(max_storage_rate="4MB")
+    assert [it.wait() for it in [start(agent, ref, f"--only={it}", "--", "true") for it in ("a", "a,b")]] == [
+        0,
+        0,
+    ]
+    received = [it["received"] for it in servers(agent)[0]["loads"]]
+    assert not any(it["domain"] + it["fleet"] for it in received)
+    assert 16 << 20 < sum(it["storage"] for it in received) <= 25 << 20
+
+
 def test_a_record_from_a_fast_clock_hides_no_later_load(cluster):
     agent = cluster.add_agent(state_dir=cluster.dir / "state")
     old, new = (cluster.publish(name, {"w": name.encode()}) for name in "ab")

@@ -89,3 +89,13 @@ def test_run_puts_no_path_in_place_of_an_empty_json_object(cluster: Cluster) -> 
     assert (refused.returncode, refused.stdout) == (2, "") and "{{}}" in refused.stderr
     given = json.loads(agent.command("run", ref, "--", "echo", '{"a":{{}},"b":"{}"}').stdout)
     assert given["a"] == {} and Path(given["b"]).is_absolute()
+
+
+def test_doctor_passes_a_mended_disk_only_if_its_tier_is_on(cluster: Cluster) -> None:
+    (disk := cluster.dir / "disk").write_text("no folder")
+    agent = cluster.add_agent(disk_dir=disk, disk_size="100MB", state_dir=cluster.dir / "state")
+    wait_until(lambda: "disk tier is off" in agent.command("status").stdout)
+    disk.unlink()
+    (disk / "chainload-disk").mkdir(parents=True)
+    passes = re.search(r"^disk tier +ok", agent.command("doctor", "--link-speed=1kB").stdout, re.MULTILINE)
+    assert not (passes and "disk tier is off" in agent.command("status").stdout)

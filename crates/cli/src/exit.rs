@@ -28,7 +28,7 @@ pub enum Failure {
     NoAgent = 69,
     /// The version can never fit this node's tiers, or the one that `--tier` asks for.
     TooLarge = 73,
-    /// The version does not fit now, and `--no-wait` was given.
+    /// The version does not fit now, or its room is being drained for an earlier load, and `--no-wait` was given.
     NoRoom = 75,
     /// The version is leased, pinned or loading, so it cannot be evicted.
     InUse = 76,

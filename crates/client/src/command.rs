@@ -33,9 +33,6 @@ pub enum Outcome {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub outcomes: Vec<(Member, Outcome)>,
-    /// Agents that have been absent for over ten minutes. Only an eviction fails for those.
-    #[serde(default)]
-    pub away: Vec<Member>,
     /// Those that stage this version on any of these nodes.
     pub rollouts: Vec<Rollout>,
     /// Why this may have reached only part of the fleet.

@@ -38,7 +38,8 @@ def after_a_failure(cluster, view, rng):
     """Nobody can read it, so loads fail. That must not be held against a node whose storage has since been mended."""
     version = cluster.models.weights("mended")
     mended, *others = rng.sample(cluster.nodes, len(cluster.nodes))
-    with wrong_view(cluster, others, view), cluster.record.span("excuse", cause="absence", ref=version.ref):
+    cause = "denial" if view == "denied" else "absence"
+    with wrong_view(cluster, others, view), cluster.record.span("excuse", cause=cause, ref=version.ref):
         with wrong_view(cluster, [mended], view):
             finish([Load(node, version.ref) for node in (mended, others[0])], f"when storage is {view} for all")
             late = Load(others[1], version.ref)

@@ -70,6 +70,20 @@ impl Doctor {
         findings.extend(cpu.map(|cpu| cpu.judge(link)));
         findings.push(machine::judge_link(link, self.config.relay.max_send_rate));
         let disk = disk.unwrap_or_else(|| Some(Err(std::io::Error::other("it hangs"))));
+        let disk = match (disk, self.cache.manage().disk_trouble()) {
+            (Some(Ok(_)), Some(cause)) => {
+                findings.push(Finding::fail(
+                    "disk tier",
+                    format!("it answers now, but is off ({cause})"),
+                    "restart the agent",
+                ));
+                None
+            }
+            (disk, _) => disk,
+        };
+        findings.extend(self.cache.manage().pins_trouble().map(|trouble| {
+            Finding::warn("pins", "`pin`, `unpin` and `evict` fail here", trouble.to_string())
+        }));
         let races_peers = self.config.restore_from_peers;
         findings.extend(disk.as_ref().map(|disk| machine::judge_disk(disk, &used, link, races_peers)));
         findings.push(storage.finding);

@@ -52,10 +52,8 @@ impl Commander {
             (member, outcome.unwrap_or(Outcome::NoAnswer))
         });
         let mut outcomes: Vec<_> = commands.buffer_unordered(MAX_QUESTIONS_AT_ONCE).collect().await;
-        if matches!(action, Action::Evict | Action::EvictDryRun) {
-            outcomes.extend(fleet.away.drain(..).map(|member| (member, Outcome::NoAnswer)));
-        }
-        Report { outcomes, away: fleet.away, rollouts: fleet.rollouts, registry_error: fleet.doubt }
+        outcomes.extend(fleet.away.into_iter().map(|member| (member, Outcome::NoAnswer)));
+        Report { outcomes, rollouts: fleet.rollouts, registry_error: fleet.doubt }
     }
 
     /// Why a peer's command is not for this agent. Else its word is enough, since only an administrator can have made it ask.

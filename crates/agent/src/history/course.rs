@@ -20,6 +20,8 @@ pub struct Tracker {
     idle_since: Option<f64>,
     /// What the network will have given by the end, at least.
     fetched_bytes: Option<u64>,
+    /// What other parts of the version have counted meanwhile: from the domain, the fleet and storage.
+    pub counted_by_others: [u64; 3],
 }
 
 impl Tracker {
@@ -69,15 +71,21 @@ impl Tracker {
         self.fetched_bytes.get_or_insert(it.domain + it.fleet + it.storage + bytes);
     }
 
+    /// Another part of the version goes on, and will count what the relay has yet to.
+    pub fn leave_the_rest_to_another(&mut self) {
+        self.fetched_bytes = None;
+    }
+
     pub fn handle_whole(&mut self, now: f64, total_bytes: u64) {
         let whole =
             Progress { stage: Stage::Fetching, held_bytes: total_bytes, total_bytes, ..Progress::default() };
         self.handle_progress(now, &whole);
         let Course { received, last_byte_at, failure, .. } = &mut self.course;
         // The last chunks can be in the tier before the relay has counted them. They go to the main source.
-        let counted = received.domain + received.fleet + received.storage;
-        let main = (&mut received.storage).max(&mut received.fleet).max(&mut received.domain);
-        *main += self.fetched_bytes.unwrap_or(0).min(total_bytes).saturating_sub(counted);
+        let own = [&mut received.domain, &mut received.fleet, &mut received.storage];
+        let counted = [0, 1, 2].map(|at| *own[at] + self.counted_by_others[at]);
+        let main = (0..3).rev().max_by_key(|&at| counted[at]).unwrap_or(0);
+        *own[main] += self.fetched_bytes.unwrap_or(0).min(total_bytes).saturating_sub(counted.iter().sum());
         received.tier = total_bytes.saturating_sub(received.domain + received.fleet + received.storage);
         (*last_byte_at, *failure) = (Some(now), None);
     }

@@ -301,6 +301,14 @@ impl Recording {
         let mut book = self.recorder.book.lock();
         if book.open.get(&self.number).is_some_and(|it| it.received_before.is_some()) {
             book.note_transfers(self.number, &transfers());
+            let version = book.open[&self.number].model.digest;
+            let counting =
+                book.open.values().filter(|it| it.model.digest == version && it.received_before.is_some());
+            if counting.count() > 1
+                && let Some(open) = book.open.get_mut(&self.number)
+            {
+                open.tracker.leave_the_rest_to_another();
+            }
         }
         drop(book);
         self.end(|open, now| open.tracker.handle_whole(now, total_bytes));
@@ -351,7 +359,13 @@ impl Book {
         open.note_transfers(transfers);
         let (version, counted) = (open.model.digest, open.received_before);
         let sharers = self.open.values_mut().filter(|it| it.model.digest == version && !is_first_look);
-        sharers.for_each(|it| it.received_before = counted);
+        for sharer in sharers {
+            if let Some((before, now)) = mem::replace(&mut sharer.received_before, counted).zip(counted) {
+                (0..3).for_each(|at| {
+                    sharer.tracker.counted_by_others[at] += now[at].saturating_sub(before[at])
+                });
+            }
+        }
     }
 
     fn take_cut_short(&mut self, version: Digest) -> Option<LoadRecord> {

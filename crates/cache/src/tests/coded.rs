@@ -68,8 +68,10 @@ async fn rot_in_any_part_of_a_coding_costs_that_chunk() {
         file.write_all_at(&[!fs::read(&data).unwrap()[at]], at as u64).unwrap();
         cache = node.reboot(cache);
         assert_eq!(model.load(&cache).await.fetched_chunks, 1, "byte {at}");
-        assert_eq!(cache.manage().counters().rotten_chunks, 1);
+        // It is counted just after it is dropped.
+        wait_until(|| cache.manage().counters().rotten_chunks > 0);
         settle(&cache);
+        assert_eq!(cache.manage().counters().rotten_chunks, 1);
     }
 }
 

@@ -210,7 +210,7 @@ struct Access {
     /// The socket's group, by name or number [default: the agent's]
     #[arg(long, env = "CHAINLOAD_SOCKET_GROUP", value_name = "GROUP")]
     socket_group: Option<String>,
-    /// Who may pin, unpin, evict, prefetch and run doctor, besides root and the agent's user
+    /// Who may pin, unpin, evict, prefetch, forget and run doctor, besides root and the agent's user
     #[arg(long, env = "CHAINLOAD_ADMIN_GROUP", value_name = "GROUP")]
     admin_group: Option<String>,
 }

@@ -108,12 +108,6 @@ fn is_obeyed(outcome: &Outcome, action: Action) -> bool {
 
 /// Succeeds only if every node that was meant is known to have obeyed.
 fn judge(report: &Report, action: Action, targets: &Targets, share: Share) -> anyhow::Result<()> {
-    if !report.away.is_empty() {
-        let names = super::status::some_of(&Vec::from_iter(report.away.iter().map(|it| it.node.clone())));
-        output::note(format_args!(
-            "not told, after over 10 minutes away: {names}; repeat this if they return"
-        ));
-    }
     if let Some(why) = &report.registry_error {
         bail!("this may have reached only part of the fleet, so repeat it later: {why}");
     }

@@ -114,7 +114,6 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
     } else if let Some(names) = lost {
         bail!("{names} dropped out, or cannot hear the registry; the rollout goes on, for any that return");
     }
-    status::note_stopped(&fleet);
     if let Some(why) = &fleet.registry_error {
         bail!("the rollout goes on, but may have more targets: {why}");
     }

@@ -14,12 +14,12 @@ const GRACE: Duration = Duration::from_secs(60);
 pub struct Attendance {
     /// With since when each has been away: gone, silent, or deaf to the rollout.
     seen: HashMap<Member, Option<Instant>>,
-    began: Option<Instant>,
 }
 
 impl Attendance {
-    /// Adds the targets that `fleet` no longer lists to its silent ones.
+    /// Adds the targets that are absent, or that `fleet` no longer lists, to its silent ones.
     pub fn take(&mut self, fleet: &mut FleetStatus, rollout: &Rollout, now: Instant) {
+        fleet.silent.extend(fleet.stopped.drain(..).chain(fleet.away.drain(..)));
         let answered = fleet.nodes.iter().map(|node| (&node.member, node.staging(rollout).is_none()));
         let silent = fleet.silent.iter().map(|member| (member, true));
         let listed: HashMap<_, _> = answered.chain(silent).collect();
@@ -37,11 +37,6 @@ impl Attendance {
         }
         let gone: Vec<_> = self.seen.keys().filter(|member| !listed.contains_key(member)).cloned().collect();
         fleet.silent.extend(gone);
-
-        // One that was stopped before we began may be restarting, or its node may have been removed.
-        if now < *self.began.get_or_insert(now) + GRACE {
-            fleet.silent.extend(fleet.stopped.iter().filter(|it| !self.seen.contains_key(it)).cloned());
-        }
     }
 
     /// The names of those that are not worth waiting for any longer.
@@ -108,13 +103,15 @@ mod tests {
     }
 
     #[test]
-    fn a_stopped_target_is_waited_for_and_then_blamed_only_if_it_was_seen_running() {
+    fn a_target_that_is_stopped_or_long_away_counts_and_is_blamed_after_the_wait() {
         let (mut it, now) = (Attendance::default(), Instant::now());
-        let fleet =
-            || FleetStatus { stopped: vec![member("a", 1), member("b", 2)], ..FleetStatus::default() };
-        poll(&mut it, now, &[member("a", 1)], false);
+        let fleet = || FleetStatus {
+            stopped: vec![member("a", 1)],
+            away: vec![member("b", 2)],
+            ..FleetStatus::default()
+        };
         assert_eq!(show(&mut it, now, fleet()), (2, "".into()));
-        assert_eq!(show(&mut it, now + GRACE, fleet()), (1, "a".into()));
+        assert_eq!(show(&mut it, now + GRACE, fleet()), (2, "a,b".into()));
     }
 
     #[test]

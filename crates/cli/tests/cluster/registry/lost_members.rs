@@ -350,7 +350,7 @@ fn an_agent_fails_commands_however_long_it_is_away_until_it_is_forgotten_or_back
             let (code, said) = evict_everywhere(&cluster, &model)?;
             assert!(code == 1 && said.contains("node-1-0") && said.contains("chainload forget"), "{said}");
             let (code, said) = outcome(&cluster, 0, &["unpin", &model.reference, "--fleet"])?;
-            assert!(code != 1 && said.contains("10 minutes away: node-1-0"), "{code}: {said}");
+            assert!(code == 1 && said.contains("node-1-0"), "{code}: {said}");
             let (code, said) =
                 outcome(&cluster, 0, &["gc", &format!("--store={}", cluster.store_dir().display())])?;
             assert!(
