@@ -1,7 +1,7 @@
 """A reader that names files, tensors or ranges gets those, and an error for anything else."""
 
-import errno
 import contextlib
+import errno
 import json
 import os
 import random
@@ -14,7 +14,7 @@ from unittest.mock import Mock
 
 import numpy
 import pytest
-from conftest import Agent, Cluster, wait_until
+from conftest import Agent, Cluster, known_bug, wait_until
 from safetensors.numpy import save
 
 import chainload

@@ -92,10 +92,11 @@ def test_run_puts_no_path_in_place_of_an_empty_json_object(cluster: Cluster) -> 
 
 
 def test_doctor_passes_a_mended_disk_only_if_its_tier_is_on(cluster: Cluster) -> None:
-    (disk := cluster.dir / "disk").write_text("no folder")
+    require("mount", subprocess.run(["unshare", "--mount", "true"]).returncode == 0)
+    (disk := cluster.dir / "disk").mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "ro,size=500m,mode=755", "none", disk], check=True)
     agent = cluster.add_agent(disk_dir=disk, disk_size="100MB", state_dir=cluster.dir / "state")
     wait_until(lambda: "disk tier is off" in agent.command("status").stdout)
-    disk.unlink()
-    (disk / "chainload-disk").mkdir(parents=True)
+    subprocess.run(["mount", "-o", "remount,rw", disk], check=True)
     passes = re.search(r"^disk tier +ok", agent.command("doctor", "--link-speed=1kB").stdout, re.MULTILINE)
     assert not (passes and "disk tier is off" in agent.command("status").stdout)
