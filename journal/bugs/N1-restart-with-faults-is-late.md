@@ -1,12 +1,58 @@
 # N1. The restart with faults misses its 90 s
-Status: open, with no test yet
+Status: fixed
 
 **Found by** a separate test of the agents, by a model.
 
 **How it showed.** Four seeds served after 105.5, 100.6, 85.3 and 95.9 s.
 
-**Cause.** There are six. A late rack starves behind a node that wakes. A restarted agent gets a lane that it lacks. A deposed planner keeps its place in the ring. A healed node stays quarantined. A slow planner stays in office. Each retry shuts a standby for 2 s.
+**Cause and fix.** Several rules were at fault. Most struck when a node came back, and not when it failed.
 
-**Fix.** None has been built.
+| | cause | rule now |
+| --- | --- | --- |
+| 1 | A late rack gives way, and so told a node that woke nothing of what it lacked. That one fetched its own first files, and relayed nothing new. | An upstream that is a tenth behind is always told (`Urgency::pass_on`). |
+| 2 | A restarted agent got its lane back, but fetched what it had missed last. | An early loader that is a tenth behind its rack's middle gets no lane (`keep_level`). |
+| 3 | A deposed planner stayed in the fleet's ring as a slow domain of one. It costs each exit of a large rack too little for a standby to be let in. | The next domain goes around a slow one, if the domain before has several loaders (`Ring::before`). So it does if most of the slow one's members are slow. The deposed planner still keeps its place. |
+| 4 | A healed node stayed quarantined, and took half of its feeder's upload. | A quarantine ends when a slow link heals. Any other quarantined member takes a lane from each mate (`share_feeding`). |
+| 5 | A slow planner stayed in office, since pings passed its queue. | A choked planner counts as jammed if it has judged itself slow while three others get on, or cannot call the domain before it (`Node::is_too_slow_to_plan`). That proves no failure. |
+| 6 | Each retry from a closed standby added 2 s of debt. | A debt shrinks as the limit rises. |
+| 7 | If a fleet fell under 17 domains while a holder was spared a summons, its planner never granted a read again. We found this while tracing 5. | That flag is worked out at each roll call. |
+| 8 | A node that had been slow for 4 to 7 s did not give way once it healed, so all behind it lost as long. The test of 4 found this. | A spell on a slow link is a setback, as a pause is. |
 
-**Test.** None yet.
+Simulated, at a ten-thousandth: seconds until the last healthy engine has its weights, as the median and the worst. The limit is 51. Each was taken as its rule came in.
+
+| scenario | orders | before | after |
+| --- | --: | --- | --- |
+| a late rack, and a node that wakes | 24 | 51.9, 59.0 | With 1: 45.3, 53.4. With 2 and 6 too: 43.2, 44.8 |
+| five racks, a slow uplink and four crashes | 24 | 42.1, 50.7; six over 46 | With 1, 2 and 6: 41.3, 51.5; three. With 3 too: 41.3, 46.8; two |
+| a slow domain of one between large racks | 12 | 53.2, 54.2 | With 3: 39.1, 39.6 |
+| a slow node that takes no calls, and heals | 24 | 54.2, 57.5 | With the first half of 4: 40.3, 56.2. With both: 40.3, 45.2 |
+| the same with another planner, after 1 to 7 | 12 | 52.2, 56.7 | With 8: 39.2, 39.5 |
+| a node that is slow for 7.5 s, after 1 to 7 | 12 | 45.6, 45.8 | With 8: 38.7, 39.0 |
+| a node that is corrupt for 8 s | 24 | 58.6, 61.8 | With the second half: 41.3, 41.5 |
+| a slow planner in a rack of 16 | 24 | 40.9, 59.9 | With the first form of 5: 40.8, 42.8 |
+
+With these and the fixes of N3, N6, N8 and N15, but before 7, we played the same 9,000 fresh seeds as without: 600 of each family, from 93,000,000.
+
+| | before | after |
+| --- | --: | --: |
+| seeds that break a promise | 1 | 2 |
+| seeds with a false proof | 3 | 3 |
+| mean of the slowest healthy wait, s | 14.78 | 14.70 |
+| seeds in which that was over 10 s longer than in the other | 34 | 13 |
+| mean copies read | 0.943 | 0.943 |
+
+The new failure is `parts` 93000531, which is slow to fail a bad source. It breaks in 4 orders of 60 before, and 7 after.
+
+**Attempts that lost.**
+- Lanes only for those near the rack's *leader*. One node then got every lane, and so ever further ahead, while its mates had a fifth of their rate.
+- No exports for a node that is behind, but still imports: 45.1 and 50.2 for the late rack.
+- Telling every upstream that is behind: no better than 1.
+- Standing aside on any verdict of one's own. Both ends of a collapsed link get one, and six tests of collapses failed.
+- The same while *one* other loader gets on. A stuttering mate's last report looks like that, and 6 orders of 60 took up to 22 s for 7. In a fleet of five, the election cost 4 s in 5 of 120.
+- Standing aside only once a follower is heard late: 2 orders of 32 still passed 46 s.
+- Trials by what all standbys take together: no gain.
+
+**Not shown.** The simulator's handshakes are small, so no test shows the second half of 5.
+
+**Test.** `testing/sim/tests/sim/returns.rs`. Without its rule, that of 1 fails 8 rounds of 8, those of 3 fail 4 of 4 and 1 of 16, that of the lanes of 4 fails 4 of 4, that of 5 fails 2 of 16, and that of 8 most.
+Rules 2, 4, 6 and 7 have tests beside their code.

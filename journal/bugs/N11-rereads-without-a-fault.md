@@ -1,5 +1,5 @@
 # N11. Chunks are read twice with no fault
-Status: open, with no test yet
+Status: open
 
 **Found by** a separate test of the agents, by a model.
 
@@ -9,4 +9,4 @@ Status: open, with no test yet
 
 **Fix.** None has been built.
 
-**Test.** None yet.
+**Test.** `links_that_were_swapped_for_slower_ones_between_loads_are_no_failure`, expected to fail: it reads 1.17 copies. The case of parts has none.

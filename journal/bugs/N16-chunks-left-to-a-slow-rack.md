@@ -1,12 +1,13 @@
 # N16. A denied node waits for a slow rack beside idle lenders
-Status: open, with no test yet
+Status: open
 
 **Found by** a separate test of the agents, by a model.
 
-**How it showed.** In the checker's `copies`, seed 5123, it took over 120 s, which breaks promise 4.
+**How it showed.** In the checker's `copies`, seed 5123, it took over 120 s, which breaks promise 4: see [the last check](../the-last-check.md). The simulator takes 101 s.
 
-**Cause.** Not traced: see [the last check](../the-last-check.md).
+**Cause.** In the simulator, the denied node stops borrowing as soon as the slow rack offers it chunks, since a head reads only while its upstreams offer little (`Downloader::backlog`).
+That rack's link was always slow, so the fleet's planner judges the waiting rack slow in its place. It is the open case of P6.
 
 **Fix.** None has been built.
 
-**Test.** None yet.
+**Test.** `a_rack_that_has_dropped_a_version_does_not_wait_for_a_slow_one_to_read_it`, expected to fail.

@@ -1,5 +1,5 @@
 # N7. A region with faults leaves loads unfinished
-Status: open, with no test yet
+Status: open
 
 **Found by** a separate test of the agents, by a model.
 
@@ -9,4 +9,6 @@ Status: open, with no test yet
 
 **Fix.** None has been built.
 
-**Test.** None yet.
+**Test.** `a_region_whose_planners_are_short_of_cpu_ends_its_loads_in_spite_of_faults`, expected to fail. It has 64 racks and 129 versions, with a floor of 25.6 s, and less CPU stands for more racks.
+With a tenth of a core they took 31 s with faults, with 0.05 up to 42, and with 0.03 up to 67. With 0.015, one order went a minute without a chunk, and another took 250 s and read 2.25 copies.
+Without faults they took 30, 36, 59 and 213 s. So there the cause is the cost of planning, and faults add little.

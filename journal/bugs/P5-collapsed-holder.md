@@ -11,11 +11,11 @@ and can go by the holder's peak. A loader that has proven a deep fall in its own
 one from a standing queue and a crawling fetch (`health/crawl.rs`). An agent with no peak rate gauges its link by sending ballast to a third node (`member/gauge.rs`). That took a first load beside a holder with no queue
 from 138 s to 4 to 9 s in the simulator.
 **Still open.** With no third node and no queue, a fallen holder and a loader that was always slow give the two of them the same bytes at the same times.
-Promise 5 forbids a read in the second case, so no fix is possible. With a queue of 4 s and chunks of 4 MiB, a first load takes up to 13 s, where it took 17.
+Promise 5 forbids a read in the second case, so no fix is possible. With a queue of 4 s and chunks of 4 MiB, a first load took 17 s, then 13, and under 10 since [N6](N6-lucky-orders.md).
 A node that has been slow ever since its agent started has no peak to fall from, so its rack waits for what it has read: 10.1 s in the checker's `crawl`, seed 580051, and on 346299 until the rig mended the link, after 20 s.
 A first load also waits for a holder between a 20th and a 40th (21 s), while most mates that it could gauge with are dead (24 s), or if it is cut off from its senior too (140 s).
 **Test.** `testing/sim/tests/sim/collapses.rs::a_collapsed_holder_is_not_waited_for_by_its_mate` and two more there, which fail without the fix.
-Three more, for the open cases, are expected to fail, as is `crawl.rs::a_fellow_loader_that_has_only_just_started_holds_up_nobody`.
+Two more, for the open cases, are expected to fail, as is `crawl.rs::a_fellow_loader_that_has_only_just_started_holds_up_nobody`.
 **Cost.** The protocol gains `Crawl`, and fields in `Plan`, `LinkStats` and `Allowance`. Up to 2 MiB of ballast for each try. A link that sends twenty times
 faster than it receives would be taken for fallen.
 

@@ -143,7 +143,7 @@ impl Node {
             meter.note_lent(now);
         }
         let (sees_jam, sees_fall) = (self.sees_jam(), self.sees_fall());
-        if sees_jam || sees_fall {
+        if sees_jam || sees_fall || self.is_too_slow_to_plan() {
             meter.note_jam(sees_fall, now);
         }
         let absent = self.rosters().flat_map(|roster| roster.roll_call.absent());
@@ -166,6 +166,14 @@ impl Node {
         let has_lent = self.lent_at.is_some_and(|at| self.lines.now < at + PROOF);
         (self.lines.is_choked && self.lines.are_peers_late(BEAT))
             || (has_lent && self.lines.are_peers_late(IDLE_BEAT))
+    }
+
+    /// Whether our link is choked, and as a planner we have judged it slow, or cannot call the domain before ours.
+    /// Pings may still pass its queue, but plans and handshakes do not. That is a jam, though it proves nothing.
+    fn is_too_slow_to_plan(&self) -> bool {
+        let mut uncalled = self.domain.iter().flat_map(|planner| planner.border.unreachable(&self.lines));
+        (self.lines.is_choked && self.rosters().any(|roster| roster.is_straggler(self.config.me)))
+            || (self.lines.is_clogged && uncalled.next().is_some())
     }
 
     fn sees_fall(&self) -> bool {

@@ -66,6 +66,10 @@ impl Grade {
         self.health
     }
 
+    pub fn is_slow(self) -> bool {
+        self.health >= Health::Slow
+    }
+
     pub fn start_afresh(&mut self) {
         self.differs_since = None;
     }

@@ -20,7 +20,8 @@ pub struct Contact {
     dialled: Option<(Time, Round)>,
     /// An open line cannot show that an agent has stopped. A new call can.
     probe: Option<(ConnId, Time)>,
-    /// The worst of late. A line outlasts many loads, and the queues that they met.
+    /// A member's worst of late, since a queue that has gone must not excuse its silence. A seat's worst ever, since an
+    /// uplink's queue comes back with each load, and to miss the domain behind it costs a copy.
     pub round_trip: Time,
 }
 
@@ -64,6 +65,7 @@ impl Contact {
         if has_ended {
             self.state = State::Down;
         }
+        let kept = if level == Level::Fleet { self.round_trip } else { Time::ZERO };
         match &mut self.state {
             State::Down => {
                 // An agent that has just come back may hold the version that is asked for next.
@@ -74,7 +76,7 @@ impl Contact {
                 if self.dialled.is_none_or(|(at, last)| at + gap(at, last < round) <= lines.now) {
                     let conn = lines.open(Role::Planner(level), addr, Message::Watch(level));
                     (self.state, self.dialled) = (State::Calling(conn, round), Some((lines.now, round)));
-                    self.round_trip = Time::ZERO;
+                    self.round_trip = kept;
                     // If it had woken, it would have answered on the line that has just ended.
                     self.stopped_at.take_if(|_| !has_ended);
                 }
@@ -83,7 +85,7 @@ impl Contact {
             State::Listed { conn, answered, asked, .. } => {
                 self.since = lines.heard(*conn).expect("its line is open");
                 self.stopped_at.take_if(|at| *at < self.since);
-                self.round_trip = lines.round_trip_of(*conn);
+                self.round_trip = lines.round_trip_of(*conn).max(kept);
                 if level == Level::Domain && *answered < round && asked.is_none() {
                     lines.send(*conn, Message::Watch(level));
                     *asked = Some((round, lines.now));

@@ -189,6 +189,7 @@ impl Load {
                 .for_each(|(chunk, _)| self.downloader.withdraw(chunk));
         }
         self.downloader.pump(&mut self.needs, traffic, lines);
+        self.downloader.cannot_read = self.head.only_borrows;
         self.downloader.poll_hurry(&self.needs, lines);
         ask
     }

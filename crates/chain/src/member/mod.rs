@@ -297,9 +297,20 @@ impl Member {
             // That inquiry was into the loads before ours. Another follows.
             Some(Message::Command(Command::GiveUp))
                 if self.blame.as_ref().is_some_and(|blame| blame.is_new(lines.now)) => {}
+            Some(Message::Command(Command::GiveUp)) if self.outlasts_inquiry(lines.now) => {}
             Some(Message::Command(command)) => self.obey(command, lines),
             _ => {}
         }
+    }
+
+    /// An inquiry is into the one chunk that everyone was asked to check, and says nothing of a part without it.
+    /// But a part that gets nothing either ends with it, or each would need an inquiry of its own, one after another.
+    fn outlasts_inquiry(&self, now: Time) -> bool {
+        let running = self.load.as_ref().filter(|load| load.is_running);
+        let Some((load, chunk)) = running.zip(self.checked) else { return false };
+        let is_fed = self.gained_at.is_some_and(|at| now < at + STALL)
+            || load.downloader.windows().any(|window| !window.is_empty());
+        is_fed && !load.needs.part.contains(chunk)
     }
 
     pub fn handle_upstream(&mut self, conn: ConnId, message: Option<Message>, lines: &mut Lines) {

@@ -170,7 +170,7 @@ impl Election {
                 Some((conn, Standing::Busy)) if level == Level::Fleet => winner = Some((addr, conn)),
                 Some((conn, _)) => aside.push((addr, conn)),
                 None if knock.answer.is_some() || knock.conn.is_none() || knock.first_at.is_some() => {}
-                None if may_be_busy => return None,
+                None if may_be_busy && !knock.is_beyond_busy(addr, lines) => return None,
                 None => is_open |= lines.waited_for_answer(knock.at) <= ANSWER,
             }
             // We wait that long only once, since all the rest may be out of reach too.
@@ -232,6 +232,14 @@ impl Election {
 }
 
 impl Knock {
+    /// However busy a planner is, its kernel takes the call. And one that has not run for this long resigns on waking.
+    fn is_beyond_busy(&self, addr: Addr, lines: &Lines) -> bool {
+        let is_reached = self.conn.is_some_and(|conn| lines.is_reached(conn));
+        let has_stopped = lines.known_failure(addr, self.at).is_some();
+        let waited = lines.waited_for_answer(self.at);
+        (!is_reached && waited > DEAD) || (has_stopped && waited > PROOF)
+    }
+
     /// Chains keep running without a planner, so there is no hurry to replace one. Its words may be in our own
     /// queue, and it must go on hearing us to find that out.
     fn live(&self, lines: &Lines) -> Option<(ConnId, Standing)> {

@@ -29,6 +29,8 @@ pub struct Downloader {
     urgency: Urgency,
     hurried: Time,
     has_news: bool,
+    /// Our storage is blamed, so what no domain has yet may be for a mate to read.
+    pub cannot_read: bool,
     /// Chunks whose last fetch failed. Any upstream is asked for these, whatever it can spare.
     failed: ChunkSet,
     bypass: Bypass,
@@ -199,6 +201,10 @@ impl Downloader {
                 self.moved = upstream.window.oldest().map(|(chunk, asked)| (chunk, lines.waited(asked)));
                 upstream.abort(lines);
             }
+        }
+        // A spell on a slow link sets us back as a pause does.
+        if traffic.is_choked && self.is_outpaced(traffic, lines) {
+            self.handle_setback(lines.now);
         }
         self.bypass.tick(&self.upstreams, traffic, lines);
         self.unanswered.tick(&self.upstreams, lines);
@@ -426,7 +432,7 @@ impl Downloader {
             // Word of a chunk that is ours to import would go round a ring of latecomers for ever.
             let imports =
                 self.upstreams.iter().filter(|import| import.is_primary() && import.feed.distance > 0);
-            for import in imports.filter(|_| upstream.feed.distance == 0) {
+            for import in imports.filter(|_| upstream.feed.distance == 0 && !self.cannot_read) {
                 awaited.remove_all(&import.carried(&awaited.without(&needs.covered)));
             }
             awaited

@@ -9,7 +9,7 @@ use crate::{
     Time, Traffic,
     health::FALLEN,
     talk::{ConnId, Lines},
-    timing::{IDLE_BEAT, PENALTY, PROOF, QUEUE, STALL},
+    timing::{BEAT, IDLE_BEAT, PENALTY, PROOF, QUEUE, STALL},
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -60,7 +60,10 @@ impl Drain {
                     Some(rate) if !is_fetching && rate < sliver => Self::Fallen(filled_by),
                     _ => Self::Filling(now, traffic.arrived),
                 },
-                Some((sent, _)) if sent >= (since + STALL).max(emptied + longest) => Self::Far(now + PENALTY),
+                // The first ping to follow our chunks still meets the messages that had waited behind them.
+                Some((sent, _)) if sent >= (since + STALL).max(emptied + longest + BEAT) => {
+                    Self::Far(now + PENALTY)
+                }
                 _ => Self::Draining {
                     since,
                     longest: if filled_by.is_some() { longest.max(late) } else { longest },

@@ -20,4 +20,5 @@ pub use needs::Needs;
 pub use spare::Allowance;
 pub use uploader::Uploader;
 pub use upstream::{Fetches, Trouble, Upstream};
+pub use urgency::FAR_BEHIND;
 pub use window::{Contest, SLACK as WINDOW_SLACK, Window};

@@ -149,6 +149,12 @@ impl Upstream {
             peak: if allowance.peak == 0 { self.allowance.peak } else { allowance.peak },
             ..allowance
         };
+        // A debt is paid sooner under a higher limit. Retries and small files are taken even under a limit of nothing.
+        if let Some((old, new)) = self.allowance.limit.zip(allowance.limit).filter(|(old, new)| old < new)
+            && let Some(debt) = self.paid_until.checked_sub(now)
+        {
+            self.paid_until = now + debt.mul_f64(old as f64 / new as f64);
+        }
         (self.left, self.allowance, self.has_answered) = (left, allowance, true);
         self.offered.add_all(&chunks);
         let chunks = self.ours(&chunks, needs);
@@ -237,7 +243,9 @@ impl Upstream {
         let sliver = if self.is_queued { ours.max(theirs) } else { ours };
         // If its link works and others are using it up, our trickle says nothing of either link.
         let is_free = (capacity as f64) < sliver || spare as f64 > sliver * 2.0;
-        let is_held_up = (is_trickling || self.is_queued)
+        // A link that is sending more than a fallen one could has not fallen, though our requests wait behind that.
+        let is_sending = traffic.may_be_sending && traffic.speed > ours.max(theirs);
+        let is_held_up = ((is_trickling && !is_sending) || self.is_queued)
             && is_free
             && !lines.is_lagging()
             && self.is_backlogged(lines)
@@ -495,6 +503,20 @@ mod tests {
     #[test]
     fn a_stall_is_no_failure_while_the_peer_is_heard_through_a_queue() {
         assert_eq!([ms(1), ms(600)].map(is_stall_a_failure), [true, false]);
+    }
+
+    #[test]
+    fn retries_from_a_closed_standby_do_not_keep_it_closed() {
+        let addr = |host| Addr::from(([10, 0, 0, host], 1));
+        let (mut needs, mut lines) = (Needs::of_chunks(9), Lines::new(addr(0), Time::ZERO));
+        let mut standby = Upstream::new(Feed::in_ring(addr(1), 1));
+        (0..4).for_each(|chunk| standby.fetch(chunk, &mut needs, &mut lines));
+        let allowance = Allowance { limit: Some(1024), ..Allowance::NONE };
+        let offer = Offer { chunks: ChunkSet::all(9), left: None, allowance };
+        standby.handle_message(Message::Offer(offer), &needs, lines.now);
+        assert!(standby.may_fetch(lines.now));
+        standby.fetch(4, &mut needs, &mut lines);
+        assert!(!standby.may_fetch(ms(900)), "the limit still holds");
     }
 
     #[test]

@@ -21,13 +21,15 @@ use crate::{
 
 /// Bounds a message. The least urgent are merged into one.
 const MAX_LACKS: usize = 12;
+/// A node that trails another by one part in this many of the version has been away, and not just kept waiting.
+pub const FAR_BEHIND: u32 = 10;
 /// An early load gives way once it is behind by one of these shares of the version: the first after a setback of its
 /// own, and the second whatever the cause.
-const EARLY_SHARES: (u32, u32) = (10, 5);
+const EARLY_SHARES: (u32, u32) = (FAR_BEHIND, 5);
 
 #[derive(Default)]
 pub struct Urgency {
-    /// When it last began, woke or gave way.
+    /// When it last began, woke, crawled or gave way.
     setback: Option<Time>,
     heard: BTreeMap<ConnId, (Time, Vec<Lack>)>,
     /// Of nodes well ahead of us, most urgent first.
@@ -76,7 +78,9 @@ impl Urgency {
     /// What those ahead of an upstream with `left` to go, ourselves included, are waiting for it to have.
     pub fn pass_on(&self, left: u32, awaited: impl FnOnce() -> ChunkSet, needs: &Needs) -> Vec<Lack> {
         let theirs = self.lacks.iter().map(|lack| (lack.left, &lack.chunks));
-        let is_putting_off = needs.first.is_some() && self.is_giving_way();
+        // One that has been away must hear even so, or it would fetch its own first files and relay nothing new.
+        let is_far_behind = left.saturating_sub(needs.left()) >= needs.size() / FAR_BEHIND;
+        let is_putting_off = needs.first.is_some() && self.is_giving_way() && !is_far_behind;
         let all = theirs.chain([(needs.left(), &needs.wanted)].into_iter().filter(|_| !is_putting_off));
         let mut ahead = all.filter(|&(other, _)| needs.is_behind(left, other)).peekable();
         let Some(awaited) = ahead.peek().map(|_| awaited()) else { return Vec::new() };

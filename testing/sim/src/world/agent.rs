@@ -394,7 +394,7 @@ impl World<'_> {
         let ahead = Time::from_secs_f64(ahead);
         let manifest = copy.has_manifest.then(|| self.manifests[model].clone());
         let wall_ms = (self.agenda.now + ahead).as_millis() as u64;
-        let first = self.scenario.ingest.map(|_| ChunkSet::default());
+        let first = self.scenario.ingest.map(|_| ChunkSet::from_iter([0]));
         let part = Part::new(&copy.wanted(), self.manifests[model].chunk_count());
         Inventory { manifest, have: copy.have.clone(), want, part, first, wall_ms, ..Inventory::default() }
     }

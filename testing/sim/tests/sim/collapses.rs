@@ -5,7 +5,7 @@ use chainload_sim::{Cut, Fault, Fleet, Model, Scenario, Step, Time, Who};
 
 use crate::{
     for_good, for_seconds, load,
-    orders::{in_every_round, known_bug_in_rounds, known_bug_in_some_round},
+    orders::{in_every_round, known_bug_in_some_round},
     play,
 };
 
@@ -75,7 +75,7 @@ fn a_rack_does_not_go_back_to_a_collapsed_planner() {
 
 #[test]
 fn a_rack_of_two_does_not_go_back_to_a_collapsed_planner() {
-    known_bug_in_rounds(32, "N6", "s in [2, 2]", || assert_prompt(&ALL[5..], Who::All, holder));
+    in_every_round(32, || assert_prompt(&ALL[5..], Who::All, holder));
 }
 
 #[test]
@@ -153,7 +153,7 @@ fn a_collapsed_lender_goes_on_planning_for_the_fleet_while_it_lends() {
 
 #[test]
 fn a_collapsed_holder_is_never_waited_for_on_an_agents_first_load() {
-    known_bug("P5", "held up for", || assert_prompt(&[(4096, false)], Who::Host(0), holder));
+    in_every_round(32, || assert_prompt(&[(4096, false)], Who::Host(0), holder));
 }
 
 #[test]

@@ -117,3 +117,16 @@ fn a_version_that_begins_after_the_planners_pause_shares_the_cap() {
         assert!(end > 19.0, "beyond the cap: {report}");
     }
 }
+
+/// A hundredth of a core stands for the many more racks and versions of a whole region.
+#[test]
+fn a_region_whose_planners_are_short_of_cpu_ends_its_loads_in_spite_of_faults() {
+    let mut scenario = storm(0.0)
+        .at(3.0, for_seconds(20.0, Who::FleetPlanner, Fault::Slow(0.05)))
+        .at(5.0, for_seconds(20.0, Who::Hosts(vec![10, 20]), Fault::Freeze))
+        .at(7.0, for_seconds(5.0, Who::FleetPlanner, Fault::Crash));
+    scenario.fleet.cores = Some(0.01);
+    chainload_abilities::known_bug("N7", "promise 4 broken", || {
+        _ = run(&scenario, false).inspect_err(|breach| panic!("{breach}"));
+    });
+}

@@ -30,5 +30,7 @@ fn one_cut_link_strands_no_part() {
     let cut = racks(&[1; 4]).at(0.0, for_good(Who::Host(3), Fault::Cut(Cut::From(0))));
     let scenario =
         cut.at(0.0, part(0, 0..80)).at(15.0, part(1, 80..400)).at(15.0, part(2, 80..400)).at(16.0, load(3));
-    known_bug_in_some_round("N3", "promise 4 broken", || _ = play(scenario.clone()));
+    crate::orders::in_every_round(16, || {
+        play(scenario.clone()).iter().for_each(|it| assert!(it.slowest(true) <= 40.0, "held up: {it}"));
+    });
 }

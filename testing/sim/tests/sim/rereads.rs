@@ -5,7 +5,7 @@ use chainload_sim::{Fault, Fleet, Model, Scenario, Step, Who, ms};
 
 use crate::{
     LOAD_ALL, assert_copies_at_most, for_good, for_seconds, load,
-    orders::{known_bug_in_rounds, known_bug_in_some_round},
+    orders::{in_every_round, known_bug_in_some_round},
     play, racks,
 };
 
@@ -30,7 +30,7 @@ fn a_link_at_six_or_seven_percent_is_no_failure() {
     for (share, sizes) in [(0.06, &[2][..]), (0.07, &[2]), (0.06, &[2, 2])] {
         assert_no_failure(share, sizes);
     }
-    known_bug_in_rounds(32, "N6", "all but stopped", || assert_no_failure(0.06, &[4]));
+    in_every_round(32, || assert_no_failure(0.06, &[4]));
 }
 
 #[test]
@@ -124,4 +124,16 @@ fn the_only_mate_of_a_corrupt_fleet_planner_is_fed_by_the_other_rack() {
         |host| scenario.clone().at(0.1, LOAD_ALL).at(0.6, for_good(Who::Host(host), Fault::Corrupt(1.0)));
     let most = (0..4).flat_map(|host| play(corrupt(host))).map(|it| it.storage_copies).fold(0.0, f64::max);
     known_bug("R13", "copies are read", || assert!(most <= 1.5, "{most} copies are read"));
+}
+
+/// The peak rates of the first load stand for those that agents recall from their disks.
+#[test]
+fn links_that_were_swapped_for_slower_ones_between_loads_are_no_failure() {
+    let mut scenario = racks(&[6]).at(0.0, LOAD_ALL).at(20.0, for_good(Who::All, Fault::Slow(0.04)));
+    scenario.models.push(Model { bytes: 16_000_000, files: 1, chunk_bytes: 1 << 20 });
+    scenario.starved *= 5;
+    let scenario = scenario.at(60.0, Step::Load(Who::All, 1));
+    crate::orders::known_bug_in_some_round("N11", "read twice", || {
+        play(scenario.clone()).iter().for_each(|it| assert!(it.storage_copies <= 1.001, "read twice: {it}"));
+    });
 }

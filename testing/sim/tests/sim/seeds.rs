@@ -124,19 +124,12 @@ fn seeds_that_once_stalled_or_failed_a_load_pass() {
 
 #[test]
 fn a_slow_holder_leaves_no_load_a_minute_without_a_chunk() {
-    known_bug_in_rounds(32, "N6", "promise 4 broken", || assert_pass(&[(Family::Roomy, 1_022_007)]));
+    in_every_round(32, || assert_pass(&[(Family::Roomy, 1_022_007)]));
 }
 
 #[test]
 fn a_long_queue_makes_nobody_read_what_peers_hold() {
-    // Three rounds meet another open bug first.
-    let play = |meets_it: bool| {
-        if [12, 13, 31].contains(&round()) == meets_it {
-            assert_pass(&[(Family::Tenth, 5_004_847)])
-        }
-    };
-    known_bug_in_rounds(32, "N6", "no stampede broken", || play(false));
-    known_bug_in_rounds(32, "R7", "proof: Silent", || play(true));
+    in_every_round(32, || assert_pass(&[(Family::Tenth, 5_004_847)]));
 }
 
 #[test]

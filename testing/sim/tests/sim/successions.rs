@@ -75,7 +75,22 @@ fn new_loads_of_a_large_fleet_do_not_wait_for_a_frozen_planner() {
     };
     let frozen = load_four(scenario, 0.0, 0).at(2.0, for_seconds(40.0, Who::FleetPlanner, Fault::Freeze));
     let scenario = load_four(frozen, 2.1, 4);
-    crate::orders::known_bug_in_some_round("N15", "held up", || {
+    crate::orders::in_every_round(8, || {
         play(scenario.clone()).iter().for_each(|it| assert!(it.slowest(false) <= 10.0, "held up: {it}"));
     });
+}
+
+#[test]
+fn a_large_fleet_does_not_take_a_successor_without_power_for_busy() {
+    let model = || Model { bytes: 200_000, files: 1, chunk_bytes: 20_000 };
+    let fleet = Fleet { cold_agents: true, ..Fleet::larkspur(vec![1; 24], 1000.0) };
+    let mut scenario = Scenario::new(fleet, model()).at(0.0, Step::Load(Who::Hosts(vec![0, 1]), 0));
+    scenario.models.extend((1..8).map(|_| model()));
+    let load_four = |it: Scenario, at, first| {
+        (first..first + 4).fold(it, |it, model| it.at(at, Step::Load(Who::All, model)))
+    };
+    let dead = load_four(scenario, 1.0, 0).at(8.0, for_seconds(40.0, Who::Hosts(vec![0, 1]), Fault::Wipe));
+    for report in play(load_four(dead, 8.1, 4)) {
+        assert!(report.slowest(false) <= 7.0, "held up: {report}");
+    }
 }

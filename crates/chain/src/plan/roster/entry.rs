@@ -92,6 +92,11 @@ impl Entry {
         self.health <= Health::Halved
     }
 
+    /// A domain's few quick members cannot both feed their mates and export for them.
+    pub fn keeps_pace(&self) -> bool {
+        self.is_able() && (self.state.slow <= self.state.loaders / 2)
+    }
+
     /// Whether it can feed a chain by itself.
     pub fn can_feed(&self) -> bool {
         self.is_able() && !self.state.is_on_disk

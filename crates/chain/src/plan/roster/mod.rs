@@ -264,9 +264,8 @@ impl Roster {
         let expected = self.roll_call.poll_expected(known, lines);
         let absent = expected.iter().chain(self.entries.keys()).filter(is_absent);
         let mut absent = absent.map(|addr| (*addr, self.entries.contains_key(addr))).collect();
-        if self.level == Level::Fleet && lines.is_large_fleet {
-            self.spare(&mut absent, lines);
-        }
+        self.is_anyone_spared =
+            self.level == Level::Fleet && lines.is_large_fleet && self.spare(&mut absent, lines);
         let detour = self.present().find_map(|entry| entry.state.detour);
         // Few know every seat. But a domain that follows us, though we have none, goes by an old list.
         let is_stale =
@@ -281,10 +280,20 @@ impl Roster {
     pub fn refuse_stranded(&mut self, lines: &mut Lines) {
         let of = |reach| self.present().filter(move |entry| entry.reach == reach);
         let is_wanting = |entry: &Entry| entry.state.want != Want::Nothing;
-        if of(Reach::Home).any(|it| is_wanting(it) || !it.have.is_empty())
+        let is_version_stranded = of(Reach::Home).any(|it| is_wanting(it) || !it.have.is_empty())
             && of(Reach::Direct).filter(|it| is_wanting(it)).nth(1).is_none()
-            && !of(Reach::Direct).any(Entry::is_complete)
-        {
+            && !of(Reach::Direct).any(Entry::is_complete);
+        // Each slice has its own ring, and a domain relays only those that it loads.
+        let is_stranded = |slice: &Part| {
+            let takes_part = |it: &Entry| it.loads(slice) || slice.count(&it.have) > 0;
+            let is_served = |it: &Entry| !it.loads(slice) || of(it.reach).any(|near| near.holds(slice));
+            *slice != Part::WHOLE
+                && [Reach::Proxied, Reach::Home].into_iter().all(|side| of(side).any(takes_part))
+                && !of(Reach::Proxied).chain(of(Reach::Home)).all(is_served)
+                && of(Reach::Direct).filter(|it| it.loads(slice)).nth(1).is_none()
+                && !of(Reach::Direct).any(|it| it.holds(slice))
+        };
+        if is_version_stranded || self.slices.iter().any(is_stranded) {
             for conn in Vec::from_iter(of(Reach::Proxied).map(|entry| entry.conn)) {
                 lines.close(conn);
                 self.handle_closed(conn);
@@ -319,9 +328,15 @@ impl Roster {
         fetchers.sort_by_key(|entry| (entry.state.blame.by_all, entry.state.storage_failures));
         let is_split = fetchers.iter().any(|entry| entry.reach == Reach::Proxied);
         let fetchers: Vec<_> = fetchers.iter().map(|entry| (entry.addr, entry.state.blame.by_all)).collect();
-        let able =
-            self.present().filter(|entry| entry.is_able() && !(is_split && entry.reach == Reach::Home));
-        let holders: Vec<_> = able.filter_map(|entry| entry.state.manifest_at).collect();
+        let holders_up_to = |worst| {
+            let is_of_use = |it: &&Entry| it.health <= worst && !(is_split && it.reach == Reach::Home);
+            Vec::from_iter(self.present().filter(is_of_use).filter_map(|it| it.state.manifest_at))
+        };
+        let mut holders = holders_up_to(Health::Halved);
+        // A slow holder is better than none.
+        if holders.is_empty() && outside.0 == Source::Storage && fetchers.iter().all(|&(_, blames)| blames) {
+            holders = holders_up_to(Health::Failed);
+        }
         for (fetcher, source) in self.manifest_scheduler.poll(&fetchers, &holders, outside, lines.now) {
             self.command(fetcher, Command::ManifestFrom(source), lines);
         }
@@ -425,5 +440,26 @@ impl Roster {
         self.lost.add_all(&self.grants.forget(addr));
         (self.is_dirty, self.must_recount) = (true, true);
         Some(entry)
+    }
+}
+
+#[cfg(test)]
+impl Roster {
+    /// Each holds so many chunks of 1,000, and has its place for a port.
+    pub fn of_early_loaders(held: &[u32]) -> (Self, Lines) {
+        let addr = |port| Addr::from(([10, 0, 0, 1], port));
+        let (mut roster, mut lines) = (Self::new(Level::Domain), Lines::new(addr(999), Time::ZERO));
+        for (port, &held) in (0..).zip(held) {
+            let (want, chunk_count, first) = (Want::Chunks, Some(1000), ChunkSet::all(1));
+            let state =
+                FollowerState { want, chunk_count, first, since: Some(0), loaders: 1, ..Default::default() }
+                    .into();
+            let (have, (permit, spent)) = (ChunkSet::all(held), Default::default());
+            let join =
+                Message::Join { level: Level::Domain, follower: addr(port), state, have, permit, spent };
+            roster.handle_message(lines.add(Role::New), join, &mut lines);
+        }
+        roster.take_dirty();
+        (roster, lines)
     }
 }

@@ -18,8 +18,8 @@ const REPLACEMENTS: usize = 3;
 const STANDBYS: usize = 2;
 
 impl Roster {
-    /// Takes those who need no summons out of the `absent`.
-    pub(super) fn spare(&mut self, absent: &mut BTreeMap<Addr, bool>, lines: &Lines) {
+    /// Takes those who need no summons out of the `absent`, and returns whether there were any.
+    pub(super) fn spare(&mut self, absent: &mut BTreeMap<Addr, bool>, lines: &Lines) -> bool {
         let needy = self.present().filter(|it| is_needy(it)).count();
         self.needy_since = (needy > 0).then(|| self.needy_since.unwrap_or(lines.now));
         let strangers = absent.iter().filter(|&(_, has_followed)| !has_followed).map(|(&addr, _)| addr);
@@ -30,8 +30,8 @@ impl Roster {
             let salt = self.present().filter(|it| is_needy(it)).fold(0, |all, it| all ^ it.lot());
             uncalled.sort_by_cached_key(|&addr| (!self.roll_call.is_prompt(addr), lot(addr, salt)));
         }
-        self.is_anyone_spared = more < uncalled.len();
         uncalled.iter().skip(more).for_each(|addr| _ = absent.remove(addr));
+        more < uncalled.len()
     }
 
     /// How many more must be summoned, for each of the `needy` to have a supplier.
@@ -56,4 +56,11 @@ impl Roster {
 
 fn is_needy(entry: &Entry) -> bool {
     entry.state.want != Want::Nothing && !(entry.holds(&Part::WHOLE) && entry.can_feed())
+}
+
+#[test]
+fn a_fleet_that_has_lost_so_many_domains_that_it_is_small_spares_nobody() {
+    let mut roster = Roster { is_anyone_spared: true, ..Roster::new(crate::Level::Fleet) };
+    roster.call_roll(&[], 0, &mut Lines::new(([10, 0, 0, 1], 1).into(), crate::Time::ZERO));
+    assert!(!roster.is_anyone_spared);
 }

@@ -7,7 +7,7 @@ use chainload_model::{ChunkSet, MAX_CHUNKS};
 use super::{Roster, entry::Entry};
 use crate::{
     Addr, Cause, Note, Part, Proof, Time, Want,
-    health::{Health, OutlierDetector},
+    health::{Health, OutlierDetector, SLOW},
     talk::{Level, Lines, LinkStats},
     timing::{ANSWER, BEAT, DEAD, FAR, IDLE_BEAT, PENALTY, PROOF, SUCCESSION},
 };
@@ -16,6 +16,8 @@ use crate::{
 const FOLLOWERS_PER_BEAT: usize = 25;
 /// Failures that are told apart. A peer may join under any number of names.
 const MAX_WRITTEN_OFF: usize = 64;
+/// So many loaders that get on show that a slow one is not just waiting for its source, whose last report may be stale.
+const YARDSTICKS: usize = 3;
 
 /// The witness to what followers report of their links, and of each other.
 pub struct Verdict(());
@@ -60,7 +62,10 @@ impl Roster {
                 && !(entry.is_loading()
                     || entry.holds(&Part::WHOLE)
                     || detector.starves_a_loader(entry.addr));
+            let was_slow = entry.grade.is_slow();
             entry.grade.update(if is_excused { (Health::Good, Time::ZERO) } else { finding }, lines);
+            // Fetches from a slow link stall. If more than that was wrong with it, it is soon accused again.
+            entry.quarantine.take_if(|_| was_slow && !entry.grade.is_slow());
             let is_silent = entry.is_closed || lines.overdue(entry.conn) > grace;
             let delay = if is_silent { lines.now - entry.heard } else { lines.queueing(entry.conn) };
             let late = lines.waited_for_answer(lines.now - delay);
@@ -127,6 +132,17 @@ impl Roster {
         let all = self.present().filter(|entry| entry.is_loading() || !entry.have.is_empty());
         let short = all.clone().filter(|entry| entry.stats.is_short_of_cpu).count();
         short > 0 && short * 2 >= all.count()
+    }
+
+    /// Whether it is judged slow while several other loaders get on.
+    pub fn is_straggler(&self, addr: Addr) -> bool {
+        let gets_on = |it: &Entry| {
+            it.is_loading()
+                && it.is_able()
+                && it.stats.receiving as f64 > it.stats.peaks.link as f64 * SLOW / 2.0
+        };
+        self.entries.get(&addr).is_some_and(|it| it.is_loading() && it.grade.is_slow())
+            && self.present().filter(|it| gets_on(it)).count() >= YARDSTICKS
     }
 
     /// One whose link has fallen is granted chunks only while nobody else can read them. They are not waited for after that.
@@ -232,6 +248,26 @@ impl Roster {
 mod tests {
     use super::*;
     use crate::talk::{Message, Role};
+
+    #[test]
+    fn a_quarantine_ends_early_only_if_a_slow_link_has_healed() {
+        let lasts = |was| {
+            let (mut roster, mut lines) = Roster::of_early_loaders(&[0; 3]);
+            let entry = roster.entries.values_mut().next().unwrap();
+            entry.quarantine = Some((PENALTY, Proof::new(Verdict(()), Cause::Faulty(entry.addr))));
+            entry.grade.update((was, Time::ZERO), &lines);
+            for beat in 1..8 {
+                lines.advance(BEAT * beat);
+                for entry in roster.entries.values_mut() {
+                    entry.stats = LinkStats { speed: 1000, receiving: 1000, ..LinkStats::default() };
+                    lines.handle_message(entry.conn, &Message::Pong);
+                }
+                roster.tick(&mut lines);
+            }
+            roster.present().any(|entry| entry.health == Health::Quarantined)
+        };
+        assert_eq!([Health::Good, Health::Slow].map(lasts), [true, false]);
+    }
 
     #[test]
     fn followers_that_come_and_die_without_end_leave_few_records_and_every_chunk_accounted_for() {

@@ -22,6 +22,7 @@ use crate::{
         roster::{Roster, entry::Entry},
     },
     talk::{Exit, Feed, MAX_ADDRS, Plan, Route, Way},
+    transfer::FAR_BEHIND,
 };
 
 /// Bounds the connections into a small domain from a large one.
@@ -94,8 +95,15 @@ impl Layout {
             import.add_to(&mut self.imports);
         }
 
-        for (addr, up) in upstreams {
+        for (addr, mut up) in upstreams {
             let feeds = &mut self.plans.entry(addr).or_default().feeds;
+            // A link has one lane for all slices.
+            if roster.slices.len() == 1 {
+                *feeds = share_feeding(&roster.entries[&addr], &ring, &up.standbys);
+                let is_replaced =
+                    |from: &Addr| !feeds.is_empty() && ring.places.iter().any(|it| it.addr == *from);
+                up.primaries.retain(|from| !is_replaced(from));
+            }
             for (rank, from) in up.ranked() {
                 // A mate that feeds us one slice cannot stand by for another, so it feeds us both.
                 feeds.retain(|known| known.from != from || known.rank <= rank);
@@ -135,6 +143,7 @@ fn deal_lanes(mut entries: Vec<&Entry>, slice: &Part, count: u32) -> Vec<Exit> {
     entries.retain(|entry| Some(entry.health) == best);
     let narrowest = entries.iter().map(|entry| entry.breadth(slice)).min().unwrap_or(0);
     entries.retain(|entry| !entry.is_broader(narrowest, slice));
+    keep_level(&mut entries, slice, count);
     // Each lane costs a link, and all must fit one message. So a small slice gets few, and each picks others to carry them.
     let share = |lanes: usize, of: u64| (lanes as u64 * u64::from(slice.len(count))).checked_div(of);
     let most = share(MAX_LANES * 2, narrowest).min(share((MAX_ADDRS - MAX_SLICES) / 2, count.into()));
@@ -148,6 +157,30 @@ fn deal_lanes(mut entries: Vec<&Entry>, slice: &Part, count: u32) -> Vec<Exit> {
     }
     let lanes = entries.iter().zip(Lane::split(entries.len()));
     lanes.map(|(entry, lane)| Exit { addr: entry.addr, lane, part: slice.clone() }).collect()
+}
+
+/// One that has been away fetches what passed meanwhile last, and every early reader beyond would wait for that.
+/// The yardstick is the middle one, since a leader with all the lanes would only get further ahead.
+fn keep_level(entries: &mut Vec<&Entry>, slice: &Part, count: u32) {
+    let mut held = Vec::from_iter(entries.iter().map(|entry| slice.count(&entry.have)));
+    held.sort_unstable();
+    let Some(&middle) = held.get(held.len() / 2) else { return };
+    // A ring spreads its members over about a chunk for each place.
+    let slack = u64::from(slice.len(count) / FAR_BEHIND).max(held.len() as u64);
+    entries.retain(|entry| slice.count(&entry.have) + slack >= middle || entry.state.first.is_empty());
+}
+
+/// A quarantined member relays nothing, so one feeder would have only half its upload left for the ring. It takes a
+/// lane from each mate instead, unless its link is too slow for so many streams, or to take much.
+fn share_feeding(entry: &Entry, ring: &Ring, standbys: &[Addr]) -> Vec<Feed> {
+    if entry.health != Health::Quarantined || entry.grade.is_slow() {
+        return Vec::new();
+    }
+    let is_free = |addr| !entry.state.accused.contains(addr) && !standbys.contains(addr);
+    let mates = ring.places.iter().filter(|mate| mate.is_able() && is_free(&mate.addr));
+    let mates = Vec::from_iter(mates.take(MAX_LANES));
+    let lanes = mates.iter().zip(Lane::split(mates.len()));
+    lanes.map(|(mate, lane)| Feed { lane, ..Feed::in_ring(mate.addr, 0) }).collect()
 }
 
 /// Every exit that the route leads to, with the slices that may be taken from it.
@@ -192,4 +225,14 @@ fn add(feeds: &mut Vec<Feed>, feed: Feed) -> bool {
         None => feeds.push(feed),
     }
     true
+}
+
+#[test]
+fn one_that_has_been_away_gets_no_lane_and_one_that_leads_does_not_get_them_all() {
+    let exits = |held: &[u32]| {
+        let layout = Layout::new(&Roster::of_early_loaders(held).0, &Route::default(), &Border::default());
+        BTreeSet::from_iter(layout.exits.iter().map(|exit| exit.addr.port()))
+    };
+    assert_eq!(exits(&[500, 360, 480, 510]), [0, 2, 3].into());
+    assert_eq!(exits(&[500, 800, 480, 510]).len(), 4);
 }

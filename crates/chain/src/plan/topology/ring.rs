@@ -166,8 +166,11 @@ impl<'a> Ring<'a> {
         let (last, breadth) = (back.next(), self.places[place].breadth(self.slice));
         // One that wants much more than we do relays only some of this slice in time, so the rest goes around it.
         // So does a slow one. Standbys would see to that, but among parts each has too many to serve.
-        let avoids_slow = *self.slice != Part::WHOLE;
-        let lags = |it: &&Entry| it.is_broader(breadth, self.slice) || (avoids_slow && !it.is_able());
+        // And each of a domain's many exits loses too little of its upload to it to let any standby in.
+        let has_many_exits =
+            || back.clone().find(|it| it.keeps_pace()).is_some_and(|it| it.state.loaders > 1);
+        let avoids_slow = *self.slice != Part::WHOLE || (self.places[place].is_able() && has_many_exits());
+        let lags = |it: &&Entry| it.is_broader(breadth, self.slice) || (avoids_slow && !it.keeps_pace());
         let around = last.filter(|last| lags(last)).and_then(|_| back.clone().position(|it| !lags(it)));
         let primaries = last.into_iter().chain(around.and_then(|skipped| back.nth(skipped)));
         let primaries = primaries.map(|entry| entry.addr).collect();

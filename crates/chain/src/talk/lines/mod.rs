@@ -190,6 +190,13 @@ impl Lines {
         self.conns.get(&id).map(|conn| conn.liveness.heard())
     }
 
+    /// Whether the other end's kernel has answered, if not its agent.
+    pub fn is_reached(&self, id: ConnId) -> bool {
+        self.conns
+            .get(&id)
+            .is_some_and(|conn| conn.liveness.has_heard() || conn.liveness.round_trip().is_some())
+    }
+
     pub fn has_heard(&self, id: ConnId) -> bool {
         self.conns.get(&id).is_some_and(|conn| conn.liveness.has_heard())
     }

@@ -1,0 +1,64 @@
+//! A load that storage denies does not fail while another node could supply it.
+
+use chainload_sim::{Fault, Scenario, Step, Who};
+
+use crate::{
+    for_good, for_seconds, load,
+    orders::{in_every_round, known_bug_in_rounds},
+    play, racks,
+};
+
+fn part(host: usize, chunks: std::ops::Range<u32>) -> Step {
+    Step::LoadPart(Who::Host(host), 0, chunks.collect())
+}
+
+/// Storage denies host 0.
+#[track_caller]
+fn assert_served(scenario: &Scenario) {
+    for report in play(scenario.clone().at(0.0, for_seconds(600.0, Who::Host(0), Fault::Denied))) {
+        assert!(
+            report.waits.iter().any(|it| it.host == 0 && it.took.as_secs() < 500),
+            "not served: {report}"
+        );
+    }
+}
+
+#[test]
+fn a_rack_that_is_judged_slow_still_gives_its_manifest() {
+    let scenario = racks(&[1, 2]).at(0.0, Step::Load(Who::Rack(1), 0));
+    let scenario = scenario.at(2.0, for_good(Who::Rack(1), Fault::Slow(0.02))).at(10.0, load(0));
+    in_every_round(2, || assert_served(&scenario));
+}
+
+#[test]
+fn a_bad_file_of_one_part_fails_no_load_of_another() {
+    let mut scenario = racks(&[3]).at(0.0, part(0, 0..200)).at(0.0, for_good(Who::All, Fault::Lacks(3)));
+    scenario.fleet.node_speeds = vec![0.1];
+    scenario.fleet.storage_per_node = scenario.fleet.link;
+    let scenario = scenario.at(1.0, part(1, 0..200)).at(4.0, part(2, 300..400));
+    in_every_round(2, || assert_served(&scenario));
+}
+
+#[test]
+fn a_part_does_not_fail_while_those_who_could_read_it_load_another() {
+    let mut scenario = racks(&[1, 2]).at(0.0, part(1, 0..396)).at(0.0, part(2, 0..396));
+    scenario.fleet.node_speeds = vec![1.0, 0.03, 0.03];
+    let scenario = scenario.at(0.0, part(0, 396..400));
+    known_bug_in_rounds(2, "N8", "promise 4 broken", || assert_served(&scenario));
+}
+
+#[test]
+fn a_rack_that_has_dropped_a_version_does_not_wait_for_a_slow_one_to_read_it() {
+    let mut scenario = racks(&[3, 1]).at(0.0, load(1)).at(20.0, Step::Evict(Who::All, 0));
+    scenario.models[0].bytes /= 4;
+    scenario.fleet.node_speeds = vec![1.0, 1.0, 1.0, 0.01];
+    let scenario = scenario.at(0.0, for_seconds(600.0, Who::Host(0), Fault::Denied));
+    let assert_prompt = |scenario: Scenario| {
+        for report in play(scenario.at(60.0, load(0))) {
+            let wait = report.waits.iter().find(|it| it.host == 0).unwrap();
+            assert!(wait.took.as_secs() < 15, "held up: {wait:?}");
+        }
+    };
+    assert_prompt(scenario.clone());
+    known_bug_in_rounds(2, "N16", "held up", || assert_prompt(scenario.clone().at(25.0, load(3))));
+}
