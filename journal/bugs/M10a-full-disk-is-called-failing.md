@@ -10,3 +10,5 @@ Status: fixed
 **Fix.** `ENOSPC` and `EDQUOT` count in `disk_full_total`, which has its own alert.
 
 **Test.** `test_a_full_disk_is_not_counted_as_a_failing_one` in `python/tests/test_reports.py`.
+
+A prefetch that fails on a full disk is not counted, as a separate test of the fix noticed. Its command fails with that cause, and the counter is for what would otherwise be silent.

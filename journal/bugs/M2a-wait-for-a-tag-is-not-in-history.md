@@ -11,3 +11,5 @@ Status: fixed
 A record that holds a tag was the other option, but every reader of the stored file and of the survey would have had to learn it.
 
 **Test.** `python/tests/test_history.py::test_history_shows_a_server_that_waits_for_its_tag`, and the one in `lookups.rs`.
+
+A separate test of the fix, by a model, found that it missed one slow answer, and lost a wait in a restart. Both are mended.

@@ -7,6 +7,6 @@ Status: fixed
 
 **Cause.** `forgetfulness` in `doctor/setup.rs` makes its own guess.
 
-**Fix.** `doctor` makes the very call by which the agent accepts the folder.
+**Fix.** `doctor` reports what the agent met at its start. A first fix repeated the agent's check, and so passed a folder that had been mended but was still unused.
 
 **Test.** `test_doctor_names_a_state_folder_that_the_agent_will_not_use` in `python/tests/test_reports.py`.

@@ -45,6 +45,7 @@ def test_doctor_names_a_state_folder_that_the_agent_will_not_use(cluster: Cluste
         state.chmod(0o777)
         agent = cluster.add_agent(state_dir=state)
         wait_until(lambda: agent.command("status").stdout.startswith("1 node"))
+        state.chmod(0o700)
         findings = json.loads(agent.command("doctor", "--json").stdout)["findings"]
         agent.kill()
         assert any(state.iterdir()) or str(state) in str(findings), "it is unused, and passes"
@@ -87,6 +88,7 @@ def test_run_puts_no_path_in_place_of_an_empty_json_object(cluster: Cluster) -> 
     ref, agent = cluster.publish("m", {"w": b"weights"}), cluster.add_agent()
     refused = agent.command("run", ref, "--", "echo", '--flag={"a":{}}', stderr=subprocess.PIPE)
     assert (refused.returncode, refused.stdout) == (2, "") and "{{}}" in refused.stderr
+    assert agent.command("run", ref, "--", "echo", '[{"a":{}}]').returncode == 2
     given = json.loads(agent.command("run", ref, "--", "echo", '{"a":{{}},"b":"{}"}').stdout)
     assert given["a"] == {} and Path(given["b"]).is_absolute()
 
@@ -98,5 +100,5 @@ def test_doctor_passes_a_mended_disk_only_if_its_tier_is_on(cluster: Cluster) ->
     agent = cluster.add_agent(disk_dir=disk, disk_size="100MB", state_dir=cluster.dir / "state")
     wait_until(lambda: "disk tier is off" in agent.command("status").stdout)
     subprocess.run(["mount", "-o", "remount,rw", disk], check=True)
-    passes = re.search(r"^disk tier +ok", agent.command("doctor", "--link-speed=1kB").stdout, re.MULTILINE)
-    assert not (passes and "disk tier is off" in agent.command("status").stdout)
+    said = agent.command("doctor").stdout
+    assert "but is off" in said or "disk tier is off" not in agent.command("status").stdout

@@ -74,6 +74,7 @@ impl Agent {
         let state_dir = state_dir.context("it hangs").and_then(|made| made).inspect_err(|error| {
             warn!(%error, dir = %config.state_dir.display(), "peers will not be remembered across restarts");
         });
+        let state_trouble = state_dir.as_ref().err().map(ToString::to_string);
         let registry = Registry::start(RegistryConfig {
             me: Peer { node: node.clone(), domain: domain.clone(), addr },
             labels: config.labels.clone(),
@@ -149,6 +150,7 @@ impl Agent {
             manager: manager.clone(),
         };
         let doctor = Doctor {
+            state_trouble,
             me: me.clone(),
             config: config.clone(),
             store,
@@ -194,7 +196,7 @@ pub fn socket_group(config: &Config) -> anyhow::Result<u32> {
 }
 
 /// Anyone else who could write there could point our writes at any file.
-pub(crate) fn make_own_dir(dir: &Path) -> anyhow::Result<PathBuf> {
+fn make_own_dir(dir: &Path) -> anyhow::Result<PathBuf> {
     let dir = chainload_paths::make_dirs(dir)?;
     ensure!(!chainload_paths::is_shared(&dir.metadata()?), "other users can write there");
     Ok(dir)

@@ -39,6 +39,8 @@ pub struct Doctor {
     pub cache: Cache,
     pub registry: Registry,
     pub manager: Manager,
+    /// Why the agent started without its state folder.
+    pub state_trouble: Option<String>,
 }
 
 impl Doctor {
@@ -89,6 +91,16 @@ impl Doctor {
         findings.push(storage.finding);
         findings.extend(fleet.findings);
         findings.extend(setup);
+        findings.extend(self.state_trouble.as_ref().map(|cause| {
+            Finding::warn(
+                "state",
+                format!(
+                    "{} is not used ({cause}), so peers and loads are not remembered",
+                    self.config.state_dir.display()
+                ),
+                "give a --state-dir that only the agent's user can write to, and restart the agent",
+            )
+        }));
         let gate = self.config.tiers.gate.clone();
         findings.extend(apart(move || gate.trouble()).await.flatten().map(|cause| {
             Finding::warn("gate", "there is none, so `run --early` waits for all the weights", cause)

@@ -13,7 +13,7 @@ use rustix::{
 use super::apart;
 use crate::{
     Config,
-    agent::{make_own_dir, readers, socket_group},
+    agent::{readers, socket_group},
     state_dir::is_lost_in_a_reboot,
 };
 
@@ -84,13 +84,6 @@ fn rights(group: Option<u32>, path: &Path) -> u32 {
 
 fn forgetfulness(config: &Config) -> Option<Finding> {
     let dir = &config.state_dir;
-    if let Err(error) = make_own_dir(dir) {
-        return Some(Finding::warn(
-            "state",
-            format!("{} cannot be used ({error}), so peers and loads will not be remembered", dir.display()),
-            "give a --state-dir that only the agent's user can write to, and restart the agent",
-        ));
-    }
     let why = match config.registry {
         Backend::Etcd(_) if is_lost_in_a_reboot(dir) => "does not last",
         Backend::Etcd(_) if access(dir, Access::WRITE_OK).is_err() => "cannot be written",

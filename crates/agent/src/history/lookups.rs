@@ -11,6 +11,8 @@ use super::{choice::MOST_KEPT, course::brief};
 
 /// Between an answer and a waiting reader's next request.
 const LONGEST_GAP_SECONDS: f64 = 5.0;
+/// A quicker answer is not worth a record.
+const LEAST_WAIT_SECONDS: f64 = 1.0;
 
 /// The latest wait for each name, oldest first.
 #[derive(Default)]
@@ -20,6 +22,8 @@ struct Wait {
     record: LoadRecord,
     /// A command that gives up at its first failure is no server.
     is_readers: bool,
+    /// How soon a request must come to be its reader's.
+    gap_seconds: f64,
 }
 
 /// One request to the store, in Unix seconds.
@@ -31,31 +35,36 @@ pub struct Try<'a> {
     pub is_patient: bool,
 }
 
+impl Try<'_> {
+    fn first_record(&self, model: ModelRef) -> LoadRecord {
+        LoadRecord { model, asked_unix_seconds: self.began, course: Course::default() }
+    }
+}
+
 impl Lookups {
+    /// Takes its own out of the last agent's records. Their readers may come back within `gap_seconds`.
+    pub fn resume(stored: &mut Vec<LoadRecord>, gap_seconds: f64) -> Self {
+        let own = stored.extract_if(.., |it| it.model.digest == UNKNOWN_VERSION);
+        Self(own.map(|record| Wait { record, is_readers: true, gap_seconds }).collect())
+    }
+
     pub fn handle_outage(&mut self, attempt: &Try, cause: &str) {
         let Ok(model) = format!("{}@{UNKNOWN_VERSION}", attempt.name).parse() else { return };
         let earlier = self.take(attempt.began, |it| *it == model);
         let is_readers = attempt.is_patient || earlier.is_some();
-        if !is_readers && self.0.iter().any(|it| it.is_readers && it.record.model == model) {
-            self.0.retain(|it| it.is_readers || it.record.model != model);
-        } else {
-            self.0.retain(|it| it.record.model != model);
-        }
-        let mut record = earlier.unwrap_or(LoadRecord {
-            model,
-            asked_unix_seconds: attempt.began,
-            course: Course::default(),
-        });
+        self.0.retain(|it| it.record.model != model || it.is_readers && !is_readers);
+        let mut record = earlier.unwrap_or_else(|| attempt.first_record(model));
         record.course.failure =
             Some(brief(&format!("the store has not said which version is meant: {cause}")));
-        self.keep(Wait { record, is_readers }, attempt.ended);
+        self.keep(record, is_readers, attempt.ended);
     }
 
     pub fn handle_answer(&mut self, attempt: &Try, model: &ModelRef) {
         let is_meant = |it: &ModelRef| it.name == attempt.name && it.digest == UNKNOWN_VERSION;
         if let Some(record) = self.take(attempt.began, is_meant) {
-            let record = LoadRecord { model: model.clone(), ..record };
-            self.keep(Wait { record, is_readers: true }, attempt.ended);
+            self.keep(LoadRecord { model: model.clone(), ..record }, false, attempt.ended);
+        } else if attempt.ended - attempt.began >= LEAST_WAIT_SECONDS {
+            self.keep(attempt.first_record(model.clone()), false, attempt.ended);
         }
     }
 
@@ -72,18 +81,18 @@ impl Lookups {
 
     fn take(&mut self, at: f64, is_meant: impl Fn(&ModelRef) -> bool) -> Option<LoadRecord> {
         let goes_on =
-            |it: &LoadRecord| at < it.asked_unix_seconds + it.course.last_seen_at + LONGEST_GAP_SECONDS;
-        let found = self.0.iter().rposition(|it| is_meant(&it.record.model) && goes_on(&it.record))?;
+            |it: &Wait| at < it.record.asked_unix_seconds + it.record.course.last_seen_at + it.gap_seconds;
+        let found = self.0.iter().rposition(|it| is_meant(&it.record.model) && goes_on(it))?;
         Some(self.0.remove(found).record)
     }
 
-    fn keep(&mut self, mut wait: Wait, until: f64) {
-        let seconds = (until - wait.record.asked_unix_seconds).max(0.0);
-        (wait.record.course.last_seen_at, wait.record.course.manifest_seconds) = (seconds, seconds);
-        if self.0.len() == MOST_KEPT {
+    fn keep(&mut self, mut record: LoadRecord, is_readers: bool, until: f64) {
+        let seconds = (until - record.asked_unix_seconds).max(0.0);
+        (record.course.last_seen_at, record.course.manifest_seconds) = (seconds, seconds);
+        if self.0.len() >= MOST_KEPT {
             self.0.remove(0);
         }
-        self.0.push(wait);
+        self.0.push(Wait { record, is_readers, gap_seconds: LONGEST_GAP_SECONDS });
     }
 }
 
@@ -102,4 +111,20 @@ fn a_run_of_tries_is_one_wait_that_its_load_takes_over_and_a_lone_try_is_none() 
     let LoadRecord { asked_unix_seconds, course, .. } = lookups.take_for_load(&model, 103.0).unwrap();
     assert_eq!((asked_unix_seconds, course.last_seen_at, course.failure), (100.0, 3.0, None));
     assert!(lookups.records().is_empty());
+}
+
+#[test]
+fn one_slow_answer_is_a_wait_and_so_is_what_the_last_agent_left() {
+    let model: ModelRef = format!("m@{}", "1".repeat(64)).parse().unwrap();
+    let between = |began, ended| Try { name: "m", began, ended, is_patient: true };
+    let mut lookups = Lookups::default();
+    lookups.handle_answer(&between(0.0, 14.0), &model);
+    assert_eq!(lookups.take_for_load(&model, 14.0).unwrap().course.last_seen_at, 14.0);
+
+    lookups.handle_outage(&between(20.0, 21.0), "down");
+    let mut next = Lookups::resume(&mut lookups.records(), 600.0);
+    assert_eq!(next.records().len(), 1);
+    next.handle_answer(&between(90.0, 90.0), &model);
+    assert_eq!(next.take_for_load(&model, 90.0).unwrap().asked_unix_seconds, 20.0);
+    assert!(next.records().is_empty());
 }

@@ -100,17 +100,12 @@ impl Recorder {
 
     pub fn start(cache: Cache, stored: Option<(PathBuf, Stored)>) -> Arc<Self> {
         let ((folder, stored), started) = (stored.unzip(), Instant::now());
-        let (open, lookups, next_number, last_pause, news, writer) = Default::default();
+        let (open, next_number, last_pause, news, writer) = Default::default();
         let (ended, uses) = stored.map(|Stored(ended, uses)| (ended, uses)).unzip();
         let uses = Uses::start(cache.clone(), folder.clone().zip(uses));
-        let book = Book {
-            ended: ended.unwrap_or_default(),
-            open,
-            lookups,
-            next_number,
-            last_beat: started,
-            last_pause,
-        };
+        let mut ended = ended.unwrap_or_default();
+        let lookups = Lookups::resume(&mut ended, LONGEST_ABSENCE_SECONDS);
+        let book = Book { ended, open, lookups, next_number, last_beat: started, last_pause };
         let recorder = Arc::new(Self { uses, book: book.into(), cache, folder, started, news, writer });
         tokio::spawn(recorder.clone().keep_saved());
         recorder
@@ -153,6 +148,7 @@ impl Recorder {
             Ok(model) => self.book.lock().lookups.handle_answer(&attempt, model),
             Err(Refusal { kind: RefusalKind::Unavailable, message }) => {
                 self.book.lock().lookups.handle_outage(&attempt, message);
+                self.news.notify_one();
             }
             Err(_) => {}
         }
@@ -217,7 +213,7 @@ impl Recorder {
     }
 
     pub async fn save_before_exit(&self) {
-        let has_records = self.book.lock().next_number > 0;
+        let has_records = !self.records().is_empty();
         let saves = async {
             // The first may only join a write that began earlier.
             for _ in 0..2 {

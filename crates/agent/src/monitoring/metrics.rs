@@ -128,7 +128,11 @@ fn expose(now: &Readings) -> String {
         ),
         ("rotten_chunks", "Cached chunks that failed their checksum", cache.rotten_chunks),
         ("disk_errors", "Failed reads and writes in the disk tier", cache.disk_errors),
-        ("disk_full", "Copies for which the file system of the disk tier had no room", cache.disk_full),
+        (
+            "disk_full",
+            "Copies from memory for which the file system of the disk tier had no room",
+            cache.disk_full,
+        ),
     ] {
         scrape.counter(name, help, [(Vec::new(), value)]);
     }

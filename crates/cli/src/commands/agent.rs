@@ -43,7 +43,7 @@ pub struct Args {
     store: StoreLocation,
     // Lets an agent use its logins. Off, since whoever can write to the store could then fetch any model with them. Set it
     // where agents read private models at their source. See journal/bugs/B10-writer-uses-the-agents-logins.md.
-    /// The hubs and registries that it may read, such as hf://our-org,oci://ghcr.io/our-org [default: any]
+    /// The hubs and registries that it may read and log in to, such as hf://our-org,oci://ghcr.io/our-org [default: any, with no login]
     #[arg(long, env = "CHAINLOAD_SOURCES", value_name = "PREFIXES", value_delimiter = ',')]
     sources: Option<Vec<String>>,
     /// Where to listen for peers

@@ -54,12 +54,12 @@ pub struct Args {
     base: Option<String>,
     // Lets others than the publisher read packs and differences. Off, since a rule for the files' path does not cover them.
     // Turn it on once the rules cover .chainload/packs/ too, or if the model is no secret. See journal/packs.md.
-    /// Vouch that whoever may read .chainload/packs/ may read this model; in a bucket, --pack and --base need it
+    /// Vouch that whoever may read .chainload/packs/ may read this model; otherwise a pack or a difference is yours alone, and a bucket refuses it
     #[arg(long, env = "CHAINLOAD_PACKS_GUARDED", value_parser = BoolishValueParser::new())]
     packs_guarded: bool,
     // The same for the copy of a private model. See journal/bugs/B2a-upload-of-a-private-source-is-public.md.
     /// Vouch that whoever may read chainload-uploads/ may read this model; otherwise a copy from a private source is yours alone, and a bucket refuses all that is private
-    #[arg(long, env = "CHAINLOAD_UPLOADS_GUARDED", hide = true, value_parser = BoolishValueParser::new())]
+    #[arg(long, env = "CHAINLOAD_UPLOADS_GUARDED", value_parser = BoolishValueParser::new())]
     uploads_guarded: bool,
 }
 

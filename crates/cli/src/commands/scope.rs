@@ -42,7 +42,7 @@ impl FromArgMatches for Scope {
             let cause = "--fleet cannot be used with --domains or --nodes, or with their variables";
             return Err(Error::raw(ErrorKind::ArgumentConflict, cause));
         }
-        if is_flag("fleet") && !targets.select.is_empty() && !is_flag("select") {
+        if fleet && !targets.select.is_empty() && !is_flag("select") {
             let cause = "CHAINLOAD_SELECT would narrow --fleet; unset it, or give --select instead";
             return Err(Error::raw(ErrorKind::ArgumentConflict, cause));
         }

@@ -54,14 +54,13 @@ pub fn substitute(word: &OsStr, directories: &[(&str, &Path)]) -> OsString {
     result
 }
 
-/// Whether the word is a JSON object with members that a directory in place of `{}` would break, as `{"a":{}}` is.
+/// Whether the word is JSON that a directory in place of `{}` would break, as `{"a":{}}` is. A bare `{}` or `[{}]` is meant for one.
 pub fn is_json_that_would_break(word: &OsStr) -> bool {
     // It may be a flag's value.
-    let word =
-        OsStr::from_bytes(&word.as_bytes()[word.as_bytes().iter().take_while(|&&it| it != b'{').count()..]);
-    let members = |word: &OsStr| serde_json::from_slice::<serde_json::Map<_, _>>(word.as_bytes());
-    members(word).is_ok_and(|it| !it.is_empty())
-        && members(&substitute(word, &[("", Path::new("/"))])).is_err()
+    let value = &word.as_bytes()[word.as_bytes().iter().take_while(|it| !b"{[".contains(it)).count()..];
+    let is_json = |text: &[u8]| serde_json::from_slice::<serde_json::Value>(text).is_ok();
+    let replaced = substitute(OsStr::from_bytes(value), &[("", Path::new("/"))]);
+    value.contains(&b'"') && is_json(value) && !is_json(replaced.as_bytes())
 }
 
 #[test]
