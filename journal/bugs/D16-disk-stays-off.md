@@ -1,5 +1,5 @@
 # D16. A disk that fails at the start stays off
-Status: open
+Status: fixed
 
 **Found by** a separate test of the known issues, by a model.
 
@@ -8,8 +8,9 @@ Two more were listed with it: a rollout that storage stalls keeps an older one o
 
 **Cause.** The tier's root, cap and block size are set only at the start. The newer rollout keeps its room by the rule that it wins. Rust aborts when an allocation fails.
 
-**Fix.** None was tried. The way in which a replaced disk is taken up could serve one that was off too.
+**Fix.** While the disk is off, the agent tries a write each second. Once that works, the disk is taken up as a replaced one is, and only then gets its cap.
+The other two are left as they are. The newest rollout wins by a promise, until it is cancelled or its lifetime ends. An abort is a crash like any other.
 
-**Test.** In `crates/cache/src/tests/needs.rs`: `a_disk_that_failed_at_the_start_is_used_once_it_works` is expected to fail. The other two have no test.
+**Test.** `a_disk_that_failed_at_the_start_is_used_once_it_works`, on a real file system that is read-only at first.
 
 **Cost.** None.

@@ -12,7 +12,7 @@ use crate::{
     Manager, Tier,
     ledger::{backend::PendingRemoval, contents::ReplicaId, version::Backup},
     recovery::{
-        remount::take_up_disk,
+        remount::{take_up_disk, try_disk_again},
         strays::{Sightings, take_up_restored},
     },
     tiers::{replica::Replica, root::TierPath},
@@ -68,7 +68,7 @@ struct Stall {
 impl Review {
     /// Due every second. It waits for nothing, and starts no work while the last of its kind goes on.
     pub fn tick(&self, manager: Manager) {
-        let Some(root) = manager.disk.root() else { return };
+        let Some(root) = manager.disk.root() else { return self.tick_while_off(manager) };
         if manager.disk.watchdog.is_hanging() {
             return;
         }
@@ -89,6 +89,17 @@ impl Review {
         if !is_looking {
             let (tick, last) = (state.ticks, state.look.take().and_then(|it| it.join().ok()));
             state.look = spawn(move || look(&manager, &root, last.unwrap_or_default(), tick));
+        }
+    }
+
+    fn tick_while_off(&self, manager: Manager) {
+        let is_wanted = manager.disk_trouble().is_some() && !manager.disk.watchdog.is_hanging();
+        let mut state = self.0.lock();
+        if is_wanted && state.look.as_ref().is_none_or(|it| it.is_finished()) {
+            state.look = spawn(move || {
+                try_disk_again(&manager.disk);
+                Looked::default()
+            });
         }
     }
 }

@@ -13,7 +13,10 @@ use crate::{
     admission::ticket::POLL_INTERVAL,
     disk::{Disk, DiskThread, SYNC_TIMEOUT, hangs},
     pins::Pins,
-    tiers::root::{TierPath, replica_folders},
+    tiers::{
+        open::probe_granule,
+        root::{TierPath, replica_folders},
+    },
 };
 
 /// Blocks, but not for long. For a command, which cannot wait for the next review. Its own calls meet a bad disk.
@@ -31,6 +34,15 @@ pub(crate) fn follow_disk(disk: &Disk, pins: &Arc<Pins>) -> io::Result<()> {
         }
     }
     Err(io::Error::other("the disk tier's folder has been replaced, and the old one is still in use"))
+}
+
+/// Blocks, perhaps for ever. If a disk that failed at the start takes a write, it is taken up like a new one.
+pub(crate) fn try_disk_again(disk: &Disk) -> Option<()> {
+    let dir = disk.ledger.lock().tiers.disk_config.clone()?.dir;
+    let root = TierPath::open_root(&dir, Tier::Disk).ok()?;
+    let granule = probe_granule(&root).ok()?;
+    disk.ledger.lock().tiers.offer_disk(&root, granule);
+    Some(())
 }
 
 /// Blocks, perhaps for ever. If it is `Interrupted`, try again.

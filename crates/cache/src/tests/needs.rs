@@ -291,17 +291,6 @@ async fn a_load_that_its_readers_leases_keep_out_only_together_is_refused() {
     assert!(matches!(ask_beside_two_own_leases().await, AdmitError::NeverFits { .. }));
 }
 
-#[test]
-fn a_disk_that_failed_at_the_start_is_used_once_it_works() {
-    chainload_abilities::known_bug("D16", "NeverFits", || {
-        let node = Node::new([0, room(2), room(2)]);
-        let cache = node.open();
-        cache.ledger().tiers.turn_disk_off(&io::Error::other("it hung for a while"));
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-        runtime.block_on(cache.admit(prefetch(to(DISK, part(&model("a"), [0], &[]))), |_| {})).unwrap();
-    });
-}
-
 #[tokio::test]
 async fn two_parts_are_prefetched_to_disk_at_once_and_each_is_staged_by_its_own_sync() {
     let (node, a) = (Node::new([0, room(4), room(4)]), model("a"));

@@ -107,6 +107,7 @@ pub struct Tiers {
     pub(crate) watchdog: Arc<Watchdog>,
     /// Why the disk tier is off, though it was asked for. It may hold versions and pins that we cannot see.
     pub(crate) disk_trouble: Option<String>,
+    pub(crate) disk_config: Option<TierConfig>,
     pub(crate) gate: Gate,
     /// As of the latest second.
     pub(crate) gate_answers: bool,
@@ -128,6 +129,7 @@ impl Tiers {
             accel,
             watchdog,
             disk_trouble: None,
+            disk_config: config.disk.clone(),
             gate_answers: !config.gate.is_a_service() || config.gate.trouble().is_none(),
             gate: config.gate,
             watcher: Arc::default(),
@@ -188,11 +190,20 @@ impl Tiers {
     /// The disk's root has become this one, and has been read. Until then, all that is placed there is stale.
     pub(crate) fn move_disk_to(&mut self, root: TierPath) {
         self.roots[Tier::Disk as usize] = Some(root);
+        if let (Some(_), Some(config)) = (self.disk_trouble.take(), &self.disk_config) {
+            self.caps[Tier::Disk] = config.cap_bytes;
+        }
+    }
+
+    /// A disk that was off now counts as replaced. It gets its cap once it has been read.
+    pub(crate) fn offer_disk(&mut self, root: &TierPath, granule: u64) {
+        self.roots[Tier::Disk as usize] = Some(root.as_stale());
+        self.granules[Tier::Disk] = self.granules[Tier::Disk].max(granule);
     }
 
     /// Only before any replica has been placed there.
     pub(crate) fn turn_disk_off(&mut self, cause: &io::Error) {
-        tracing::warn!(%cause, "the disk tier is off until the agent restarts");
+        tracing::warn!(%cause, "the disk tier is off until it works");
         self.roots[Tier::Disk as usize].take().inspect(TierPath::unlock_root);
         (self.caps[Tier::Disk], self.disk_trouble) = (0, Some(cause.to_string()));
     }

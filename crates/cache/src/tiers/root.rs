@@ -191,6 +191,11 @@ impl TierPath {
         Self { renewals: self.root.renewals.load(SeqCst), ..self.clone() }
     }
 
+    /// The same path, meant for no folder that the root has been.
+    pub(crate) fn as_stale(&self) -> Self {
+        Self { renewals: u64::MAX, ..self.clone() }
+    }
+
     /// Of all that is in this folder. One that has been deleted has none.
     pub(crate) fn names(&self) -> io::Result<Vec<String>> {
         let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());

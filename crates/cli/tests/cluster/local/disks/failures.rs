@@ -155,6 +155,24 @@ fn a_load_that_has_only_its_disk_finishes_once_that_can_be_read_again() -> Resul
 }
 
 #[test]
+fn a_disk_that_failed_at_the_start_is_used_once_it_works() -> Result<()> {
+    let host = Host::new()?;
+    let Some(volume) = Volume::on(&host)? else { return Ok(()) };
+    let model = host.publish("m", &MODEL)?;
+    volume.remount("ro")?;
+    let agent = host.boot(&[])?;
+    let is_off = || host.must(&["status"]).map(|it| it.contains("its disk tier is off")).ok();
+    host.load(&model)?;
+    assert_eq!(is_off(), Some(true));
+    volume.remount("rw")?;
+    wait_until("it is on", || is_off() == Some(false))?;
+    host.stage(&model)?;
+    host.power_off(agent)?;
+    let _agent = host.boot_without_storage(&[])?;
+    host.load(&model).map(drop)
+}
+
+#[test]
 fn an_agent_starts_on_a_read_only_disk_and_serves_from_it() -> Result<()> {
     let host = Host::new()?;
     let Some(volume) = Volume::on(&host)? else { return Ok(()) };
