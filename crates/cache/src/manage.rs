@@ -122,7 +122,7 @@ impl Manager {
             return Some(trouble.to_string());
         }
         if let Some(cause) = self.disk_trouble() {
-            return Some(format!("its disk tier is off ({cause}); mend the disk, and restart the agent"));
+            return Some(format!("its disk tier is off ({cause}); it is used again once it is mended"));
         }
         self.pins.hold_in(&mut self.ledger.lock());
         let view = self.pins.view.lock();
