@@ -1,5 +1,5 @@
 # E8b. A plain start does not miss a layer's single scale
-Status: open
+Status: fixed
 
 **Found by:** A reading of the project's own notes, by a model, and then a run.
 
@@ -12,6 +12,11 @@ same holds for a weight's single scale, for experts' `weight_scale`, and for qua
 keep scales that they never read, so it would refuse sound models in formats that a CPU cannot run. Swaps and weights last prove every byte, and are
 not affected.
 
-**Test:** `test_one_that_lacks_the_single_scale_of_a_layers_input_gives_no_answer` in `python/tests/engines/test_gaps.py`, expected to fail.
+What worked needs no marks. A scale that got nothing is found like any other parameter ([E8c](E8c-parameters-that-nobody-checks.md)). One that got only
+a part is found by the checkpoint's names (`fused.py`): each of the matrices that vLLM fuses needs the scales that the others have, and padded
+quantised experts must all be there. No CPU kernel pads those, so that was tried on unpadded ones that the check was told are padded.
 
-**Cost:** None yet.
+**Test:** `test_one_that_lacks_the_single_scale_of_a_layers_input_gives_no_answer` in `python/tests/engines/test_gaps.py`, and
+`python/tests/test_vllm_fused.py`.
+
+**Cost:** None known.

@@ -7,7 +7,12 @@ from pathlib import Path
 import torch
 from safetensors.torch import load, save
 from tokenizers import Tokenizer, models, pre_tokenizers
-from transformers import AutoConfig, AutoModelForCausalLM, PreTrainedTokenizerFast
+from transformers import (
+    AutoConfig,
+    AutoModelForCausalLM,
+    AutoModelForImageTextToText,
+    PreTrainedTokenizerFast,
+)
 
 # On a busy machine, its threads spin for minutes over what one does in seconds.
 torch.set_num_threads(1)
@@ -58,6 +63,24 @@ def small(kind, shard_size="1MB", **settings):
     torch.manual_seed(0)
     model = AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
     return saved(model, tokenizer(config.vocab_size), shard_size)
+
+
+def hybrid():
+    """A Qwen3.5, which is multimodal and has linear attention. Serve it with `--language-model-only`."""
+    rope = {
+        "rope_type": "default",
+        "rope_theta": 1e4,
+        "mrope_section": [3, 3, 2],
+        "partial_rotary_factor": 0.25,
+    }
+    layers = {"layer_types": ["linear_attention", "full_attention"] * 2, "num_hidden_layers": 4}
+    heads = {"linear_num_key_heads": 2, "linear_num_value_heads": 4, "rope_parameters": rope}
+    eyes = {"depth": 1, "hidden_size": 128, "intermediate_size": 128, "num_heads": 2, "out_hidden_size": 256}
+    config = AutoConfig.for_model("qwen3_5", text_config=SIZES | layers | heads, vision_config=eyes)
+    torch.manual_seed(0)
+    return saved(
+        AutoModelForImageTextToText.from_config(config, dtype=torch.bfloat16), tokenizer(1000), "1MB"
+    )
 
 
 def saved(model, processor, shard_size):

@@ -12,7 +12,7 @@ from urllib.request import Request, urlopen
 
 import pytest
 import torch
-from cases import small, trained
+from cases import hybrid, small, trained
 from safetensors.torch import load, save
 from server import RELEASES, Server
 from test_adapters import ALLOWED, adapter, adapter_of_every_layer
@@ -205,3 +205,45 @@ def test_no_adapter_reaches_another_request(cluster, monkeypatch, kind, ranks, r
         partly = cluster.publish("lora/partly", changed(whole, lambda it: it.update(more)))
         assert answer(server, partly, QUESTIONS[0])[0] == 400
         assert "takes no adapter for model.embed_tokens" in server.log() or release != "0.32"
+
+
+def adapter_of_one_layer(name, inputs, outputs, value):
+    sides = {"A": (8, inputs), "B": (outputs, 8)}
+    pair = {f"base_model.model.{name}.lora_{it}.weight": torch.full(sides[it], value) for it in sides}
+    return changed(adapter(1), lambda it: (it.clear(), it.update(pair)))
+
+
+def test_no_adapter_reaches_another_prompt_through_linear_attention(cluster):
+    layer = "model.language_model.layers.0.mlp.down_proj"
+    huge = cluster.publish("lora/huge", adapter_of_one_layer(layer, 512, 256, 1e30))
+    base, flags = cluster.publish("m", hybrid()), [*NAMED, "--enable-lora", "--language-model-only"]
+    with Server(cluster.add_agent(), base, ALLOWED, flags=flags, variables=ONE_THREAD) as server:
+        expected, seen = lone_answers(server), Counter()
+
+        def check(choices=random.Random(0)):  # noqa: B008
+            place = choices.randrange(len(QUESTIONS) // 2) * 2 + 1  # The scored prompts.
+            status, _, numbers = answer(server, "m", QUESTIONS[place])
+            # Its kernels take only BF16, in which a batch changes more.
+            assert status == 200 and numbers == pytest.approx(expected[place], abs=0.05)
+            seen["right"] += 1
+
+        def overflow():
+            assert answer(server, huge, {"prompt": [7] * 100, "max_tokens": 1, "temperature": 0})[0] == 200
+            seen["huge"] += 1
+
+        with repeating(check, check, check, overflow, overflow) as until:
+            until(lambda: min(seen["right"], seen["huge"]) > 60)
+
+
+def test_an_adapter_of_a_layer_that_vllm_never_calls_is_refused(cluster):
+    heads = {"num_attention_heads": 16, "num_key_value_heads": 16, "q_lora_rank": 128}
+    base = cluster.publish("m", small("deepseek_v3", first_k_dense_replace=2, **heads))
+    called, bypassed = (
+        cluster.publish(f"lora/{name}", adapter_of_one_layer(f"model.layers.0.self_attn.{name}", *sizes, 0.1))
+        for name, sizes in (("o_proj", (2048, 256)), ("kv_b_proj", (512, 4096)))
+    )
+    flags = [*NAMED, "--enable-lora"]
+    with Server(cluster.add_agent(), base, ALLOWED, flags=flags, variables=ONE_THREAD) as server:
+        assert lone_answers(server, called) != lone_answers(server)
+        assert answer(server, bypassed, QUESTIONS[0])[0] == 400
+        assert "takes no adapter for model.layers.0.self_attn.kv_b_proj" in server.log()

@@ -10,8 +10,7 @@ from urllib.request import Request, urlopen
 import pytest
 import torch
 import transformers
-from cases import SIZES, saved, small, tokenizer, trained, without
-from conftest import known_bug
+from cases import SIZES, hybrid, saved, small, tokenizer, trained, without
 from PIL import Image
 from quantised import quantised
 from safetensors.torch import load, save
@@ -20,6 +19,7 @@ from server import FIRST, OUR_MODULES, Server
 pytestmark = pytest.mark.timeout(1800)
 
 TEXT = "/v1/completions", {"prompt": [5, 6, 7], "temperature": 0, "max_tokens": 8, "logprobs": 0}
+CONVOLUTION = "model.language_model.layers.0.linear_attn.conv1d.weight"
 GUESSING = {"method": "draft_model", "model": "{draft}", "num_speculative_tokens": 2}
 
 
@@ -81,6 +81,16 @@ KINDS = {
         "model.layers.1.mlp.experts.2.up_proj.weight",
     ),
 }
+# The model, the engine's flags, and a tensor that it needs.
+EXEMPT_IN_VLLM = {
+    "bias of experts": (
+        lambda: small("gpt_oss", num_local_experts=4, num_experts_per_tok=2),
+        [],
+        "model.layers.1.mlp.experts.down_proj_bias",
+    ),
+    "convolution": (hybrid, ["--language-model-only"], CONVOLUTION),
+    "convolution for pooling": (hybrid, ["--language-model-only", "--runner=pooling"], CONVOLUTION),
+}
 
 
 def answer_of(server, path, question):
@@ -133,13 +143,38 @@ def test_one_that_was_saved_without_its_tower_still_serves_text(cluster):
         assert answer_of(server, *TEXT) and "has none of visual" in server.log()
 
 
-def test_one_that_lacks_the_scales_of_a_layers_channels_is_refused(cluster):
-    files = quantised(small("qwen2", "1GB"), "w8a8")
+@pytest.mark.parametrize(
+    ("form", "tensor", "named"),
+    [
+        ("w8a8", "layers.1.self_attn.k_proj.weight_scale", "qkv_proj.weight_scale"),
+        ("awq", "norm.weight", "model.norm.weight"),
+        ("awq", "layers.1.mlp.down_proj.qzeros", "down_proj.qzeros"),
+        ("awq", "layers.1.self_attn.k_proj.qzeros", "k_proj.qzeros"),
+    ],
+)
+def test_a_quantised_one_that_lacks_a_tensor_is_refused(cluster, form, tensor, named):
+    files = quantised(small("qwen2", "1GB"), form)
     weights = load(files["model.safetensors"])
-    del weights["model.layers.1.self_attn.k_proj.weight_scale"]
+    del weights[f"model.{tensor}"]
     ref = cluster.publish("m", files | {"model.safetensors": save(weights, {"format": "pt"})})
     with Server(cluster.add_agent(), ref) as server:
-        assert "qkv_proj.weight_scale without values" in server.await_failure()
+        assert f"{named} without values" in server.await_failure()
+
+
+@pytest.mark.parametrize("kind", EXEMPT_IN_VLLM)
+def test_one_that_lacks_a_tensor_that_vllm_exempts_is_refused(cluster, kind):
+    make, flags, tensor = EXEMPT_IN_VLLM[kind]
+    with Server(cluster.add_agent(), cluster.publish("m", without(make(), tensor)), flags=flags) as server:
+        assert "the checkpoint leaves all or part of" in server.await_failure()
+
+
+def test_one_that_is_quantised_as_it_loads_needs_every_tensor_too(cluster):
+    files = small("llama", num_hidden_layers=1)
+    # No layer is whole, since a CPU cannot quantise one.
+    for layer in "self_attn.k_proj", "self_attn.o_proj", "mlp.up_proj", "mlp.down_proj":
+        files = without(files, f"model.layers.0.{layer}.weight")
+    with Server(cluster.add_agent(), cluster.publish("m", files), flags=["--quantization=fp8"]) as server:
+        assert re.search("part of .*qkv_proj.*o_proj.* without values", server.await_failure())
 
 
 @pytest.mark.short
@@ -152,8 +187,7 @@ def test_one_that_lacks_the_single_scale_of_a_layers_input_gives_no_answer(clust
     with Server(cluster.add_agent(), ref) as server:
         is_answered = answer_of(server, *TEXT)
         assert "Loading weights took" in server.log()
-        with known_bug("E8b", "no scale is missed"):
-            assert not is_answered and "without values" in server.log(), "no scale is missed"
+        assert not is_answered and "without values" in server.log()
 
 
 def publish_draft(cluster):

@@ -18,9 +18,9 @@ from .headers import read_headers_early
 from .hooks import or_else
 from .kv_cache import zero_blocks_that_change_hands
 from .live_swap import Engine, SwapFailed, SwapRefused, swap
-from .marks import check_plain_loads
 from .one_endpoint import compare_engines
 from .one_version import compare_ranks
+from .plain_loads import check_plain_loads
 from .revision import name_versions_in_configs
 from .sampler import keep_log_probabilities_apart
 from .swap_worker import teach_workers

@@ -1,6 +1,7 @@
 """Whether vLLM would apply all of an adapter, as it was trained.
 
-vLLM skips the layers that take no adapter, pads or cuts those of another size, and takes any values.
+vLLM skips the layers that take no adapter or that it never calls, pads or cuts those of another size,
+and takes any values.
 """
 
 from collections.abc import Iterator
@@ -9,6 +10,7 @@ from typing import Any, NamedTuple
 from unittest.mock import patch
 
 from .._errors import Error
+from .bypassed import is_bypassed
 
 # An adapter's copy of an embedding may have been rounded to BF16 or FP16.
 ROUNDING = {"rtol": 2**-7, "atol": 1e-7}
@@ -77,6 +79,8 @@ def _places(manager: Any) -> Iterator[tuple[str, _Place]]:
     from vllm.lora import layers
 
     for name, it in manager.modules.items():
+        if is_bypassed(manager.model, name):
+            continue
         parts = manager.packed_modules.get(name, [name])
         if isinstance(it, layers.LogitsProcessorWithLoRA):
             yield name, _Place(it.hidden_size, {it.base_layer.org_vocab_size})

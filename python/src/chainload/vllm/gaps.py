@@ -1,7 +1,7 @@
 """Keeps an engine from answering with parameters that a plain load has left without values.
 
-A model of text uses all its layers, so its start fails. A pooling or multimodal model may rightly leave empty
-a layer that it never uses, so there it is the layer's first use that fails.
+A language model that generates uses all its layers, so its start fails. A pooling model or a tower may
+rightly leave empty a layer that it never uses. There the layer's first use fails, if we would see that use.
 """
 
 import copy
@@ -9,6 +9,7 @@ import logging
 from functools import partial
 from typing import Any
 
+from .bypassed import is_bypassed
 from .missing import refuse_unfilled, some_of
 
 log = logging.getLogger("vllm.chainload")
@@ -17,15 +18,16 @@ log = logging.getLogger("vllm.chainload")
 USES = "apply", "embedding"
 
 
-def refuse_gaps(model: Any, settings: Any, is_filled: dict[str, bool]) -> None:
-    if not (gaps := [name for name, it in is_filled.items() if not it]):
+def refuse_gaps(model: Any, settings: Any, marked: dict[str, bool], touched: dict[str, bool]) -> None:
+    """Both say whether a parameter is filled. The first has only matrices, and knows those better."""
+    if not (gaps := [name for name, it in (touched | marked).items() if not it]):
         return
-    if absent := _absent_towers(model, settings, is_filled):
+    language = _language_model(model, settings)
+    if absent := _absent_towers(model, settings, marked, touched):
         log.warning("Chainload: the checkpoint has none of %s, so give it only text", some_of(absent))
-        gaps = [it for it in gaps if not it.startswith(tuple(f"{tower}." for tower in absent))]
-    if settings.runner_type == "generate" and not settings.multimodal_config:
-        refuse_unfilled(gaps)
-    refuse_unfilled([it for it in gaps if it.rpartition(".")[2].startswith(("w13_", "w2_"))])  # Experts.
+        # What lies in no layer, such as the embedding of a picture's line break, goes with the towers.
+        gaps = [it for it in gaps if "." in it and not it.startswith(tuple(f"{tower}." for tower in absent))]
+    refuse_unfilled([it for it in gaps if it.startswith(language) or not _can_be_trapped(model, it)])
     if gaps:
         log.warning("Chainload: %s got no values, and the engine will end if it uses them", some_of(gaps))
     for name in gaps:
@@ -35,18 +37,37 @@ def refuse_gaps(model: Any, settings: Any, is_filled: dict[str, bool]) -> None:
             setattr(layer.quant_method, use, partial(_refuse, name))
 
 
-def _absent_towers(model: Any, settings: Any, is_filled: dict[str, bool]) -> list[str]:
+def _language_model(model: Any, settings: Any) -> tuple[str, ...]:
+    """The prefixes of the parameters that every answer needs."""
+    if settings.runner_type != "generate":
+        return ()
+    if not settings.multimodal_config:
+        return ("",)
+    towers = getattr(model, "_tower_model_names", [])
+    prefixes = (f"{it}." for it in ["lm_head", *getattr(model, "_language_model_names", [])])
+    return tuple(it for it in prefixes if not any(tower.startswith(it) for tower in towers))
+
+
+def _can_be_trapped(model: Any, name: str) -> bool:
+    from vllm.model_executor.layers.linear import LinearBase
+    from vllm.model_executor.layers.vocab_parallel_embedding import VocabParallelEmbedding
+
+    layer = model.get_submodule(path := name.rpartition(".")[0])
+    return isinstance(layer, LinearBase | VocabParallelEmbedding) and not is_bypassed(model, path)
+
+
+def _absent_towers(model: Any, settings: Any, marked: dict[str, bool], touched: dict[str, bool]) -> list[str]:
     """A checkpoint that was saved without them serves text rightly, though vLLM's warm-up runs them."""
     towers = set(getattr(model, "_tower_model_names", []))
     # That has only those of the last kind of input. A pooling model's other parts may be its head.
     language = {it.partition(".")[0] for it in getattr(model, "_language_model_names", [])}
     if language and settings.runner_type == "generate":
         towers |= {name for name, _ in model.named_children()} - language - {"lm_head"}
-    return sorted(
-        tower
-        for tower in towers
-        if {it for name, it in is_filled.items() if name.startswith(f"{tower}.")} == {False}
-    )
+
+    def findings(tower: str, is_filled: dict[str, bool]) -> set[bool]:
+        return {it for name, it in is_filled.items() if name.startswith(f"{tower}.")}
+
+    return sorted(it for it in towers if (findings(it, marked) or findings(it, touched)) == {False})
 
 
 def _refuse(name: str, /, *_: object, **__: object) -> None:

@@ -6,6 +6,8 @@ that request then leaves more of them behind.
 
 from typing import Any
 
+from .delta_rule import take_one_prompt_at_a_time
+
 
 def zero_all_blocks(worker: Any) -> None:
     import torch
@@ -26,6 +28,8 @@ def zero_blocks_that_change_hands() -> None:
     def allocate_and_mend(wrapper: Any, *args: Any, **kwargs: Any) -> Any:
         result = allocate(wrapper, *args, **kwargs)
         _zero_sliding_windows_too(wrapper.worker)
+        if wrapper.worker.vllm_config.device_config.device_type == "cpu":
+            take_one_prompt_at_a_time()
         return result
 
     if not hasattr(KVCacheConfig, "needs_kv_cache_zeroing"):
