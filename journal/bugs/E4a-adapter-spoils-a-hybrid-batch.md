@@ -11,6 +11,7 @@ not read. The convolution and the gating were suspected too, and carried nothing
 
 **Fix:** Under `--adapters` and `--follow`, that kernel is called for each prompt by itself (`delta_rule.py`). A trace of every layer's output then
 found no NaN in another request's rows on Qwen3.5, Falcon-H1, LFM2 or DeepSeek V3. Kernels for GPUs were not tried.
+The first version patched `vllm._custom_ops`, which has lost that kernel by 0.36, and so would have ended every such start there.
 
 **Test:** `test_no_adapter_reaches_another_prompt_through_linear_attention` in `python/tests/engines/test_apart.py`.
 

@@ -22,6 +22,7 @@ Small random models of 166 architectures were then tried. The plug-in refused no
 itself. Each tensor of a layer was also left out in turn, from dense models and ones with experts, in AWQ, GPTQ, W4A16, W8A8, FP8 and MXFP4. Those
 loads ended before any kernel ran. Only `g_idx`, `weight_shape` and a symmetric format's `qzeros` could be missing. The exceptions for formats that
 need a GPU come from reading vLLM 0.32.
+On vLLM 0.36, 95 of the architectures loaded, and none was refused either.
 
 **Test:** `test_a_quantised_one_that_lacks_a_tensor_is_refused`, `test_one_that_lacks_a_tensor_that_vllm_exempts_is_refused` and
 `test_one_that_is_quantised_as_it_loads_needs_every_tensor_too` in `python/tests/engines/test_gaps.py`.

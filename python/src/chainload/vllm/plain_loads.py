@@ -14,7 +14,7 @@ from .fused import Matrices
 from .gaps import refuse_gaps
 from .hooks import cannot_check
 from .loading import expert_layers, is_padded
-from .marks import Marks
+from .marks import ALWAYS_STORED, Marks
 from .missing import refuse_unfilled
 from .order import or_doubt
 from .revision import revision_of
@@ -94,7 +94,14 @@ def _quantised_as_they_load(model: Any) -> Iterator[tuple[str, bool]]:
     padded = set(filter(is_padded, expert_layers(model)))
     for prefix, layer in used_layers(model):
         if getattr(getattr(layer, "quant_method", None), "uses_meta_device", False):
-            waiting = [it for it in layer.parameters(recurse=False) if it.is_meta and not has_defaults(it)]
+            stored = (
+                it
+                for name, it in layer.named_parameters(recurse=False)
+                if ALWAYS_STORED.fullmatch(name)
+                or name.endswith("weight_scale")
+                or (name in ("w13_bias", "w2_bias") and layer.moe_config.has_bias)
+            )
+            waiting = [it for it in stored if it.is_meta and not has_defaults(it)]
             needed = sum(getattr(it, "weight_loader_numel", it.numel()) for it in waiting)
             given = get_layerwise_info(layer).load_numel
             yield f"{prefix}weight", given >= needed or (layer in padded and given > 0)
