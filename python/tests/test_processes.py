@@ -2,9 +2,11 @@
 
 import subprocess
 import sys
+from collections.abc import Callable
 
 import pytest
-from conftest import BINARY, wait_until
+from conftest import BINARY, Cluster, wait_until
+from held_store import HeldStore
 
 SHARD = "w.safetensors"
 PRELUDE = f"""
@@ -56,6 +58,44 @@ def test_a_daemon_under_run_that_closes_its_descriptors_keeps_its_lease(cluster)
     with command.stdin:
         assert (command.stdout.readline(), command.wait()) == ("\n", 0)
         assert agent.command("evict", ref).returncode == 76
+
+
+@pytest.mark.usefixtures("gates")
+def test_closing_an_early_model_closes_no_file_of_a_daemons(
+    start: Callable[..., subprocess.Popen[str]],
+) -> None:
+    daemon = start("""
+model = chainload.open(late, early=True)
+os.closerange(3, 999)
+own = [os.dup(1) for _ in range(20)]
+model.close()
+print(all(map(os.fstat, own)))
+""")
+    assert daemon.stdout.read() == "True\n"
+
+
+@pytest.mark.usefixtures("gates")
+def test_a_failed_load_spares_a_reader_that_waits_for_another_version(
+    cluster: Cluster, held: HeldStore, start: Callable[..., subprocess.Popen[str]]
+) -> None:
+    engine = start(f"""
+unread = chainload.open(late, early=True)
+print()
+with contextlib.suppress(chainload.BadSource):
+    unread.wait()
+sound = chainload.open("{cluster.publish("sound", {"w.bin": b"sound"})}", early=True)
+print()
+subprocess.run(["cat", sound.path / "w.bin"])
+""")
+    assert engine.stdout.readline() == "\n"
+    [source] = (it for it in cluster.store.rglob(SHARD) if it.read_bytes() == b"late")
+    source.write_bytes(b"LATE")
+    held.release(SHARD)
+    assert engine.stdout.readline() == "\n"
+    with pytest.raises(subprocess.TimeoutExpired):
+        engine.wait(12)
+    held.release_all()
+    assert (engine.stdout.read(), engine.wait()) == ("sound", 0)
 
 
 def test_closing_a_copy_of_a_model_ends_no_lease(start):

@@ -6,7 +6,7 @@ import signal
 import socket
 from typing import Any
 
-from conftest import Agent, Cluster, known_bug, wait_until
+from conftest import Agent, Cluster, wait_until
 from held_store import HeldStore
 
 
@@ -42,5 +42,4 @@ def test_a_client_that_has_ceased_to_send_is_told_a_versions_files(cluster: Clus
     client = send(agent, op="files", model=ref)
     client.shutdown(socket.SHUT_WR)
     agent.process.send_signal(signal.SIGCONT)
-    with known_bug("C29", "no reply"):
-        assert reply(client), "no reply"
+    assert reply(client), "no reply"

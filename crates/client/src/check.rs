@@ -45,10 +45,12 @@ impl Check {
     /// `readers` are folders in `/proc`. Their descendants count as readers too.
     pub fn make(&self, lease: &File, readers: impl IntoIterator<Item = PathBuf>) -> Result<(), Error> {
         let spoilt = |cause| Err(Error::Spoilt { path: self.path.clone(), cause });
-        if let Some(cause) = why_spoilt(lease) {
-            spoilt(cause)
-        } else if self.gate.as_ref().is_some_and(|gate| gate.is_lost(readers)) {
+        // The gate comes first, since the agent notes the death of a spread version's as it does a spoilt file.
+        let note = why_spoilt(lease);
+        if self.gate.as_ref().is_some_and(|gate| gate.is_lost(readers)) {
             Err(Error::GateLost { path: self.path.clone() })
+        } else if let Some(cause) = note {
+            spoilt(cause)
         } else if chainload_paths::leads_astray(&self.path) {
             spoilt("it was deleted, or replaced".into())
         } else {

@@ -30,9 +30,15 @@ pub(crate) fn start(check: Check, lease: File, load: &LastLook) -> io::Result<mp
     let ((client, wanted), model, part) =
         (Client::new(&load.socket).cancellable(), load.model.clone(), load.part.clone());
     // A program may handle a failure, and begin another attempt. So one counts only if we asked while it was stuck.
-    let ask = move || match client.await_whole(&model, part, |_| {}) {
-        Err(error @ Error::Refused(_)) if has_a_waiter() => end(&error),
-        _ => {}
+    let gate = check.gate.clone();
+    let waits_here = move || has_a_waiter() && gate.as_ref().is_some_and(|it| it.may_be_awaited());
+    let ask = move || {
+        if waits_here()
+            && let Err(error @ Error::Refused(_)) = client.await_whole(&model, part, |_| {})
+            && waits_here()
+        {
+            end(&error);
+        }
     };
     thread::Builder::new().name("lease-guard".into()).spawn(move || {
         _ = SigSet::all().thread_block();
@@ -64,9 +70,6 @@ pub(crate) fn end_unless_sound(check: &Check, lease: &File) {
             thread::sleep(FOR_A_DELETION);
         }
         if is_deleted() {
-            if check.gate.as_ref().is_some_and(|gate| gate.is_lost(["/proc/self".into()])) {
-                end(&Error::GateLost { path: check.path.clone() });
-            }
             return;
         }
     }

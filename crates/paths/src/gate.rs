@@ -14,6 +14,8 @@ pub const GATED: &str = "ok";
 pub const BINDS_ATTRIBUTE: &str = "user.chainload.binds";
 /// An extended attribute that only a file which has not arrived has.
 pub const LATE_ATTRIBUTE: &str = "user.chainload.late";
+/// An extended attribute of a gated directory: `1` while somebody waits for one of the version's files, and else `0`.
+pub const AWAITED_ATTRIBUTE: &str = "user.chainload.awaited";
 /// In the mode of a gate's FIFO, while the version is whole and no path leads through the gate.
 pub const BYPASSED: u32 = 0o100;
 /// In the same mode, once nothing is open in the gate either.

@@ -17,6 +17,7 @@ from ._progress import Progress
 
 VERDICT_ATTRIBUTE = "user.chainload.gate"
 LATE_ATTRIBUTE = "user.chainload.late"
+AWAITED_ATTRIBUTE = "user.chainload.awaited"
 GATED = "ok"
 NO_ATTRIBUTE = (errno.ENODATA, errno.ENOTSUP)
 SILENT = "the gate does not answer"
@@ -74,6 +75,13 @@ def opens_at_once(file: Path) -> bool:
     except OSError as cause:
         return cause.errno in NO_ATTRIBUTE and os.path.isfile(file)
     return False
+
+
+def may_be_awaited(folder: Path) -> bool:
+    """Whether anybody waits in this gate. One that is older does not say."""
+    with suppress(OSError):
+        return os.getxattr(folder, AWAITED_ATTRIBUTE) != b"0"
+    return True
 
 
 def is_bypassed(fifo: int) -> bool:

@@ -226,9 +226,10 @@ impl Session<'_> {
 
     /// One file, or the list of them all.
     async fn describe(&mut self, model: ModelRef, file: Option<&str>) -> anyhow::Result<()> {
-        self.await_searches(&[&model]).await?;
+        let turn = self.share.start_searches(|| self.agent.loader.is_new(&model).into());
+        report_on(turn, behind_own_loads, &mut self.replies).await.context("it hung up")?;
         let load = Load::follow(&self.agent.loader, model);
-        let described = self.attend(early::describe(&load, file), || load.progress()).await;
+        let described = report_on(early::describe(&load, file), || load.progress(), &mut self.replies).await;
         drop(load);
         let (manifest, file) = described.context("it hung up")??;
         let write = async {
@@ -256,17 +257,15 @@ impl Session<'_> {
         .await
     }
 
-    /// Reports on `work` until it ends. `None` if the client goes first.
+    /// Reports on `work` until it ends. `None` if the client goes first, or only ceases to send.
     async fn attend<T>(
         &mut self,
         work: impl Future<Output = T>,
         progress: impl Fn() -> Progress,
     ) -> Option<T> {
-        // Side by side, so that a client that does not read its reports cannot hold up a shared transfer.
         tokio::select! {
             biased;
-            outcome = work => Some(outcome),
-            _ = report(progress, &mut self.replies) => None,
+            outcome = report_on(work, progress, &mut self.replies) => outcome,
             _ = self.requests.next() => None,
         }
     }
@@ -413,6 +412,20 @@ fn visible_pid(client: UCred) -> Option<u32> {
 
 fn behind_own_loads() -> Progress {
     Progress { waiting_for: Some("this user's other loads".into()), ..Progress::default() }
+}
+
+/// `None` if the client goes first, which the next report shows.
+async fn report_on<T>(
+    work: impl Future<Output = T>,
+    progress: impl Fn() -> Progress,
+    replies: &mut Replies<'_>,
+) -> Option<T> {
+    // Side by side, so that a client that does not read its reports cannot hold up a shared transfer.
+    tokio::select! {
+        biased;
+        outcome = work => Some(outcome),
+        _ = report(progress, replies) => None,
+    }
 }
 
 async fn report(progress: impl Fn() -> Progress, replies: &mut Replies<'_>) -> anyhow::Result<()> {

@@ -10,7 +10,8 @@ use std::{
 };
 
 use chainload_paths::gate::{
-    BYPASSED, GATED, GATES, LATE_ATTRIBUTE, UNUSED, VERDICT_ATTRIBUTE, device_of_folder, was_given, works_in,
+    AWAITED_ATTRIBUTE, BYPASSED, GATED, GATES, LATE_ATTRIBUTE, UNUSED, VERDICT_ATTRIBUTE, device_of_folder,
+    was_given, works_in,
 };
 use chainload_paths::without_name;
 use nix::sys::signal::SigSet;
@@ -115,6 +116,12 @@ impl Watch {
     /// `None` once it has gone and harmed nobody. Another gate may have its place by now.
     pub fn place(&self) -> Option<Place> {
         (self.is_lost.get() != Some(&false)).then(|| self.place.clone())
+    }
+
+    /// Whether anybody waits in this gate. One that is older, or stopped, does not say.
+    pub fn may_be_awaited(&self) -> bool {
+        let (mount_point, mut value) = (mount_point_beside(&self.place.fifo), [0]);
+        ask(move || getxattr(&mount_point, AWAITED_ATTRIBUTE, &mut value).map(|_| value)) != Some(Ok(*b"0"))
     }
 
     pub fn is_bypassed(&self) -> bool {

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use chainload_paths::gate::{BINDS_ATTRIBUTE, LATE_ATTRIBUTE, VERDICT_ATTRIBUTE};
+use chainload_paths::gate::{AWAITED_ATTRIBUTE, BINDS_ATTRIBUTE, LATE_ATTRIBUTE, VERDICT_ATTRIBUTE};
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, Generation, INodeNo, InitFlags, KernelConfig, LockOwner,
     OpenFlags, ReplyAttr, ReplyData, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyXattr,
@@ -187,6 +187,8 @@ impl fuser::Filesystem for Filesystem {
     fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
         let value = match self.file(inode) {
             None if name == VERDICT_ATTRIBUTE => self.server.verdict(request.pid()),
+            None if name == AWAITED_ATTRIBUTE && self.server.is_awaited() => "1",
+            None if name == AWAITED_ATTRIBUTE => "0",
             None if name == BINDS_ATTRIBUTE && self.server.binds() => "1",
             Some((file, _)) if name == LATE_ATTRIBUTE && self.server.gate.copy.find(file).is_none() => "1",
             _ => return reply.error(Errno::ENODATA),

@@ -165,6 +165,10 @@ impl Server {
         }
     }
 
+    pub fn is_awaited(&self) -> bool {
+        self.waiting.has_any()
+    }
+
     pub fn binds(&self) -> bool {
         !self.gate.notes.has(Note::Passthrough)
     }

@@ -4,6 +4,7 @@
 
 use std::{
     fs, mem,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
     time::{Duration, Instant},
 };
 
@@ -29,6 +30,8 @@ pub(super) struct Open {
 pub(super) struct Waiting {
     opens: Mutex<Vec<Open>>,
     added: Condvar,
+    /// Some are out of `opens` for a moment.
+    is_reviewing: AtomicBool,
     /// The kernel tells only of a call's first signal, so these are looked at again and again.
     signalled: Mutex<Vec<(RequestId, Instant)>>,
 }
@@ -51,6 +54,12 @@ impl Waiting {
         self.opens.lock().is_empty()
     }
 
+    /// Counts those under review too.
+    pub fn has_any(&self) -> bool {
+        let opens = self.opens.lock();
+        !opens.is_empty() || self.is_reviewing.load(SeqCst)
+    }
+
     pub fn has_signals(&self) -> bool {
         !self.signalled.lock().is_empty()
     }
@@ -59,7 +68,11 @@ impl Waiting {
     pub fn review(&self, answer: impl Fn(Open) -> Option<Open>) {
         // In this order, since a call is added before its signal.
         let signalled = mem::take(&mut *self.signalled.lock());
-        let opens = mem::take(&mut *self.opens.lock());
+        let opens = {
+            let mut opens = self.opens.lock();
+            self.is_reviewing.store(!opens.is_empty(), SeqCst);
+            mem::take(&mut *opens)
+        };
         for open in opens.into_iter().filter_map(answer) {
             if let Some(&(id, since)) = signalled.iter().find(|(id, _)| *id == open.id) {
                 // A thread's name need not be UTF-8.
@@ -74,5 +87,6 @@ impl Waiting {
             }
             self.add(open);
         }
+        self.is_reviewing.store(false, SeqCst);
     }
 }

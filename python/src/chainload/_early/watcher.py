@@ -5,7 +5,6 @@ code may hold the interpreter's lock while it waits.
 """
 
 import json
-import mmap
 import os
 import select
 import stat
@@ -14,26 +13,24 @@ import sys
 import threading
 import time
 import uuid
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
 from .. import _heirs
 from .._errors import Error
 from .._first_process import become_killable
-from .._gate import is_bypassed
+from .._gate import is_bypassed, may_be_awaited
 from .._keeper_main import Heirs, kill
 from .._version import Version
+from .badge import CLOSED, Badge
 
 LOOK_SECONDS = 0.1
 # The gate answers all but a late file's `open` in microseconds.
 STUCK_LOOKS = 20
 # A search for forks reads the mappings of every process.
 BETWEEN_SEARCHES_SECONDS = 2
-CLOSED = b"\1"
 PROGRAM = f"import sys; sys.path.append(sys.argv[1]); from {__name__} import watch; watch(*sys.argv[2:])"
-
-# An engine may keep only the path, and let the `Model` be collected.
-_badges: list[mmap.mmap] = []
 
 
 class Watcher:
@@ -47,8 +44,8 @@ class Watcher:
         self._name = f"chainload-reader-{uuid.uuid4()}"
         with open(os.memfd_create(self._name), "wb") as badge:
             badge.truncate(1)
-            self._badge = mmap.mmap(badge.fileno(), 1)
-            _badges.append(self._badge)
+            # It lasts until `stop`, since an engine may keep only the path, and let the `Model` be collected.
+            self._badges = [Badge(badge.fileno())]
             words = [Path(__file__).parents[2], self._reader, version.ref, version._folder, version._socket]
             words += [
                 json.dumps([version._part, version._deadline, _heirs.from_now_on()]),
@@ -66,12 +63,10 @@ class Watcher:
     def stop(self) -> None:
         """This process reads no more. Its forks may."""
         try:
-            _badges.remove(self._badge)
-        except ValueError:
+            badge = self._badges.pop()
+        except IndexError:
             return
-        with self._badge:
-            if os.getpid() == self._reader:
-                self._badge[:] = CLOSED
+        badge.give_up(is_opener=os.getpid() == self._reader)
         if os.getpid() == self._reader and not _Readers(self._reader, self._name).forks():
             self._process.kill()
             self._process.wait()
@@ -86,6 +81,12 @@ class _Readers:
 
     def has_opener(self) -> bool:
         return os.getppid() == self.opener and os.pread(1, 1, 0) != CLOSED
+
+    def nearest_first(self) -> Iterator[int]:
+        """A search is slow, and the agent waits only a second for us to say why a dead gate's reader ends."""
+        if self.has_opener():
+            yield from _family(self.opener)
+        yield from self.all()
 
     def all(self) -> set[int]:
         if time.monotonic() >= self._due or not (self._forks or self.has_opener()):
@@ -107,12 +108,11 @@ class _Readers:
     def kill(self, cause: str) -> None:
         self._due = 0
         words = f"chainload: killed process {self.opener} and its workers: {cause}\n".encode()
-        pids = sorted(self.all(), reverse=True)
         # It comes first, since we end with a container's first process. A stalled log must not hold it up.
         with suppress(OSError):
             if select.select([], [2], [], 0)[1]:
                 os.write(2, words[: select.PIPE_BUF])
-        for pid in pids:
+        for pid in sorted(self.all(), reverse=True):
             with suppress(OSError):
                 kill(pid)
 
@@ -130,7 +130,7 @@ def watch(pid: str, ref: str, folder: str, socket: str, load: str, copy: str, *d
         mounts = _mounts_of(copy)
         if not (readers.has_opener() or readers.all()):
             return
-        if is_bypassed(0) and not any(_is_inside(it, gate) for it in readers.all()):
+        if is_bypassed(0) and not any(_is_inside(it, gate) for it in readers.nearest_first()):
             return
         if has_gate_ended or not mounts:
             return readers.kill(f"the gate of {ref} is gone, so its files would look absent")
@@ -162,7 +162,8 @@ def _await_failure(readers: _Readers, version: Version, failures: list[Error]) -
     def is_waiting() -> bool:
         time.sleep(LOOK_SECONDS)
         # Some kernels do not tell where a process waits.
-        return not os.path.exists("/proc/self/wchan") or any(map(_waits_in_fuse, readers.all()))
+        waits = not os.path.exists("/proc/self/wchan") or any(map(_waits_in_fuse, readers.all()))
+        return waits and may_be_awaited(version._folder)
 
     was_stuck = False
     while True:

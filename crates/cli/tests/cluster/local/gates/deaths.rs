@@ -99,6 +99,21 @@ fn a_daemon_is_ended_if_the_gate_of_its_spread_version_dies() -> Result<()> {
 }
 
 #[test]
+fn a_dead_gate_is_not_taken_for_bad_data_though_the_agent_notices_first() -> Result<()> {
+    let Some(rig) = Rig::new(&SPREAD)? else { return Ok(()) };
+    rig.let_the_weights_go()?;
+    let mut shell = rig.shell(&[], &[])?;
+    let lease = shell.ask("readlink /proc/self/fd/100")?;
+    signal(shell.run.0.id(), Signal::STOP)?;
+    kill(&rig.gate()?)?;
+    wait_until("the agent has noticed", || fs::metadata(&lease).is_ok_and(|it| it.len() > 0))?;
+    rig.host.load(&rig.model)?;
+    signal(shell.run.0.id(), Signal::CONT)?;
+    assert_eq!(shell.run.exit_code()?, 1, "{}", rig.notes());
+    Ok(())
+}
+
+#[test]
 fn run_fails_if_its_command_ends_before_the_gates_death_shows() -> Result<()> {
     let Some(rig) = Rig::new(&SPREAD)? else { return Ok(()) };
     rig.let_the_weights_go()?;
