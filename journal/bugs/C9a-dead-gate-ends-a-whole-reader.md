@@ -7,7 +7,11 @@ Status: open
 
 **Cause.** Its working folder is in the gate, which no other gate can take over.
 
-**Fix.** None was tried.
+**Fix.** None is possible once the gate is dead. The kernel aborts a FUSE connection for good when its last descriptor closes, and no process can move another's working folder.
+The test spares the reader, by pausing `run`, and shows what that buys: its next relative `open` fails, which is [C8](C8-daemon-in-a-dead-gate.md)'s wrong answer. Nobody can tell beforehand whether it will make one.
+
+Two designs would prevent the death, and neither was built. A reader's keeper could hold the connection for a successor, but could then answer other users' calls.
+Or the folder could be a real one, with links into the gate, but a copy or a bind of it would then lack its weights, as in [C1](C1-copy-of-a-part-lacks-its-weights.md).
 
 **Test.** `a_reader_that_works_in_its_whole_version_outlives_the_gate`, which is expected to fail.
 

@@ -25,3 +25,23 @@ fn it_does_with_no_agent_too() -> Result<()> {
     assert_eq!(run.exit_code()?, 65);
     Ok(())
 }
+
+#[test]
+fn a_changed_range_fails_its_reader_with_no_agent() -> Result<()> {
+    use chainload_client::{Client, LoadOptions, Selection};
+    let host = Host::new()?;
+    let (model, agent) = (host.publish("a", &[CHUNK])?, host.agent(&[])?);
+    let part = Some(Selection { ranges: [("0".into(), vec![(0, 9)])].into(), ..Default::default() });
+    let client = Client::new(host.path("home/socket")).checking_itself();
+    let lease = client.load(&model.parse()?, &LoadOptions { part, ..Default::default() }, |_| {})?;
+    let before = lease.read("0", 0..9)?.to_vec();
+    drop(agent);
+    for file in files_under(&host.path("home/ram")) {
+        if file.metadata()?.len() == CHUNK as u64 {
+            rot::flip(&file, 5)?;
+        }
+    }
+    assert_ne!(*lease.read("0", 0..9)?, before);
+    chainload_abilities::known_bug("C5b", "it passed", || assert!(lease.look_last().is_err(), "it passed"));
+    Ok(())
+}
