@@ -160,6 +160,25 @@ def test_a_server_that_outlives_its_launcher_keeps_the_lease_and_is_watched(
     wait_until(lambda: agent.command("evict", ref).returncode != IN_USE)
 
 
+def test_a_launchers_caller_does_not_wait_for_its_server(node: tuple[str, Agent]) -> None:
+    reader = start(node, "import subprocess; subprocess.Popen(['cat'], stderr=subprocess.DEVNULL)")
+    with reader.stdin:
+        assert reader.stderr.read() == ""
+
+
+def test_a_forks_keeper_ends_with_the_fork(node: tuple[str, Agent]) -> None:
+    script = """
+import subprocess
+ours, theirs = os.pipe()
+if not os.fork():
+    os.dup2(theirs, 2)
+    os._exit(subprocess.call(["true"]))
+os.close(theirs)
+print(os.read(ours, 1))
+"""
+    assert start(node, script).stdout.readline() == "b''\n"
+
+
 def test_closing_ends_the_lease_whatever_the_reader_has_started(node: tuple[str, Agent]) -> None:
     reader = start(node, "import subprocess; subprocess.Popen(['cat']); model.close()")
     with reader.stdin:

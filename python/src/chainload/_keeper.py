@@ -37,7 +37,7 @@ class Keeper:
     def __init__(self, version: Version, lease: Path, end_if_spoilt: bool) -> None:
         self._ref, self._lease, self._ends_us = version.ref, lease, end_if_spoilt
         self._last_look = LastLook(version, lease) if end_if_spoilt else None
-        self._path = str(version.path)
+        self._path, self._opener = str(version.path), os.getpid()
         if end_if_spoilt:
             become_killable()
             _look_before_a_worker_exits()
@@ -52,7 +52,11 @@ class Keeper:
             return
         try:
             self._process = _Process(
-                self._lease, self._path, *_heirs.from_now_on(), self._ref if self._ends_us else ""
+                self._lease,
+                self._path,
+                *_heirs.from_now_on(),
+                os.getpid() != self._opener,
+                self._ref if self._ends_us else "",
             )
         except _CannotStart as cause:
             import logging

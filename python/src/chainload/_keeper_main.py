@@ -1,8 +1,8 @@
 """The program of a lease's keeper, which `_keeper.py` starts. It imports nothing of the package.
 
 Its input is a socket to the reader. Its arguments are the reader's pid, a descriptor of the reader's
-`/proc/PID/stat`, a descriptor that locks the lease, the model's path, the two arguments of `Heirs`, and what
-to call the model if it is to end anybody.
+`/proc/PID/stat`, a descriptor that locks the lease, the model's path, the two arguments of `Heirs`, whether
+the reader is a fork of the one that opened the model, and what to call the model if it is to end anybody.
 """
 
 import errno
@@ -60,7 +60,7 @@ class Heirs:
         return set(self._known)
 
 
-def keep(reader: int, state: int, lease: int, path: str, heirs: Heirs, name: str) -> None:
+def keep(reader: int, state: int, lease: int, path: str, heirs: Heirs, is_fork: bool, name: str) -> None:
     is_closed, has_heirs, line, seen = False, True, [0], time.monotonic()
     # A record lock tells the agent that, once the reader has ended, the lease is about to.
     fcntl.lockf(lease, fcntl.LOCK_SH)
@@ -87,9 +87,12 @@ def keep(reader: int, state: int, lease: int, path: str, heirs: Heirs, name: str
         if not is_closed and not has_ended(state):
             seen = time.monotonic()
         elif not is_closed and (has_heirs := has_heirs and heirs.remain()):
+            # Or whoever reads the launcher's standard error would wait for its servers.
+            with open(os.devnull, "wb") as nowhere:
+                os.dup2(nowhere.fileno(), 2)
             if time.monotonic() > seen + FOR_STRAGGLERS_SECONDS:
                 fcntl.lockf(lease, fcntl.LOCK_UN)
-        elif not is_shared(lease):
+        elif is_fork or not is_shared(lease):  # The opener's keeper stays for the other forks.
             return None
         if said:
             say_that_we_stay()
@@ -243,6 +246,7 @@ if __name__ == "__main__":
     if keeper := os.fork():
         os.write(0, b"%d" % keeper)
     else:
-        reader, state, lease, path, token, since_ticks, name = sys.argv[1:]
-        keep(int(reader), int(state), int(lease), path, Heirs(token, int(since_ticks)), name)
+        reader, state, lease, path, token, since_ticks, is_fork, name = sys.argv[1:]
+        heirs = Heirs(token, int(since_ticks))
+        keep(int(reader), int(state), int(lease), path, heirs, is_fork == "True", name)
     os._exit(0)
