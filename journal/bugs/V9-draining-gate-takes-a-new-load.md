@@ -9,6 +9,8 @@ Status: fixed
 
 **Fix.** The service mounts each gate under a shared lock on a file beside its socket, and the hook first locks and deletes that file
 (`crates/gate/src/intake.rs`). A second look would only have narrowed the gap.
+A test of this fix found that the agent then still spread versions, which no gate would show. So the service now tells the agent that it drains
+(`a_version_that_fits_one_tier_waits_for_that_while_the_service_drains`).
 
 **Test.** `test_a_draining_gate_leaves_no_load_behind` in `python/tests/test_chart_hooks.py`.
 

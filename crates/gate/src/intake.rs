@@ -13,6 +13,7 @@ use std::{
 
 /// Names the file to a keeper.
 pub(crate) const VARIABLE: &str = "_CHAINLOAD_GATE_INTAKE";
+pub(crate) const CLOSED: &str = "`chainload gate` is about to stop";
 
 /// Returns the file's path.
 pub(crate) fn open(socket: &Path) -> io::Result<PathBuf> {
@@ -26,6 +27,6 @@ pub(crate) fn enter() -> io::Result<Option<File>> {
     match File::open(path).and_then(|file| file.lock_shared().map(|()| file)) {
         Ok(file) if file.metadata()?.nlink() > 0 => Ok(Some(file)),
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-        _ => Err(io::Error::other("`chainload gate` is about to stop")),
+        _ => Err(io::Error::other(CLOSED)),
     }
 }

@@ -25,7 +25,7 @@ pub(crate) const KEPT: &str = "gate-kept";
 pub(crate) const ANY_FILE: u32 = u32::MAX;
 
 pub(crate) const ORDER_FOLLOWS: u8 = b'o';
-/// Any answer will do.
+/// Any answer will do, unless it says that the service mounts no more gates.
 pub(crate) const ARE_YOU_THERE: u8 = 0;
 /// These two come with a descriptor.
 pub(crate) const MAKE_IMMUTABLE: u8 = b'i';

@@ -62,7 +62,10 @@ fn attend(line: &UnixStream, user: u32, keepers: &Keepers) -> io::Result<()> {
     }
     match receive(line)? {
         (ARE_YOU_THERE, None) => {
-            order::answer(line, &Ok(()));
+            order::answer(
+                line,
+                &keepers.are_open().then_some(()).ok_or(io::Error::other(crate::intake::CLOSED)),
+            );
             Ok(())
         }
         (ORDER_FOLLOWS, None) => keepers.start(line.try_clone()?),

@@ -42,8 +42,8 @@ impl Caller {
         if unanswered.is_empty() { Ok(()) } else { Err(away(self.silence())) }
     }
 
-    pub fn ping(&self) -> io::Result<()> {
-        self.ask(ARE_YOU_THERE, &[]).map(drop)
+    pub fn ping(&self) -> io::Result<UnixStream> {
+        self.ask(ARE_YOU_THERE, &[])
     }
 
     /// Returns once the answer can be read. After `TimedOut`, the service may still do what was asked.

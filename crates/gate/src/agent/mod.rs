@@ -72,7 +72,13 @@ impl Gate {
         match &self.starter {
             Starter::Off | Starter::Own(_) => None,
             Starter::Unable(cause) => Some(cause.to_string()),
-            Starter::Service(service) => service.ping().err().map(|cause| cause.to_string()),
+            Starter::Service(service) => match service.ping() {
+                Ok(line) => order::await_answer(&line)
+                    .err()
+                    .map(|it| it.to_string())
+                    .filter(|it| it == crate::intake::CLOSED),
+                Err(cause) => Some(cause.to_string()),
+            },
         }
     }
 
@@ -137,7 +143,7 @@ impl Gate {
         let line = match &self.starter {
             Starter::Off => return Err(io::Error::other("the agent has --gate off")),
             Starter::Unable(cause) => return Err(io::Error::other(*cause)),
-            Starter::Service(service) => service.ping().and_then(|()| service.call(ORDER_FOLLOWS, &[]))?,
+            Starter::Service(service) => service.ping().and_then(|_| service.call(ORDER_FOLLOWS, &[]))?,
             Starter::Own(keepers) => {
                 let (ours, theirs) = UnixStream::pair()?;
                 keepers.start(theirs).map(|()| ours)?

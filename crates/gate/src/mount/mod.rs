@@ -66,6 +66,10 @@ impl Keepers {
         Ok(())
     }
 
+    pub fn are_open(&self) -> bool {
+        self.intake.as_ref().is_none_or(|it| it.exists())
+    }
+
     pub fn reap(&self) {
         self.children.lock().retain_mut(|keeper| matches!(keeper.try_wait(), Ok(None)));
     }

@@ -102,10 +102,21 @@ fn a_frozen_service_is_known_to_be_so_and_is_used_again_once_it_wakes() -> Resul
 
 #[test]
 fn a_version_that_fits_one_tier_waits_for_that_while_the_service_is_down() -> Result<()> {
-    let host = Host::new()?;
+    assert_nothing_is_spread(&Host::new()?)
+}
+
+#[test]
+fn a_version_that_fits_one_tier_waits_for_that_while_the_service_drains() -> Result<()> {
+    let Some(host) = host()? else { return Ok(()) };
+    let _gate = service(&host)?;
+    fs::remove_file(host.path("gate.sock.open"))?;
+    assert_nothing_is_spread(&host)
+}
+
+fn assert_nothing_is_spread(host: &Host) -> Result<()> {
     let _agent = host.agent(&[FLAG, "--accel-dir=home/accel", "--accel-size=1400KB"])?;
     let (model, other) = (host.publish("a", &[600_000; 4])?, host.publish("b", &[1_500_000])?);
-    let (reader, _) = reader_of(&host, &other, "0")?;
+    let (reader, _) = reader_of(host, &other, "0")?;
     let refused = host.command(&["run", &model, "--no-wait", "--", "true"]).output()?;
     let said = String::from_utf8(refused.stderr)?;
     assert!(!refused.status.success() && said.contains("leased"), "{said}");
@@ -196,5 +207,20 @@ fn a_new_part_of_an_immutable_version_waits_for_the_service() -> Result<()> {
     })?;
     let _gate = service(&host)?;
     assert_eq!(second.exit_code()?, 0);
+    Ok(())
+}
+
+#[test]
+fn a_trim_takes_no_file_that_it_cannot_free_while_the_service_is_down() -> Result<()> {
+    let Some(host) = host()? else { return Ok(()) };
+    let (gate, _agent) = (service(&host)?, host.agent(&[FLAG])?);
+    let (model, other) = (host.publish("a", &[5, 2_000_000])?, host.publish("b", &[2_000_000])?);
+    let folder = host.load(&model)?;
+    let _reader = reader_of(&host, &model, "0")?;
+    wait_until("it is immutable", || is_immutable(&folder.join("1")))?;
+    drop(gate);
+    let _waiting = Background::start(&mut host.run(&other, "true"))?;
+    let is_lost = wait_until("it is trimmed", || host.log().contains("cannot evict a file")).is_ok();
+    chainload_abilities::known_bug("D4d", "in vain", || assert!(!is_lost, "it was trimmed in vain"));
     Ok(())
 }
