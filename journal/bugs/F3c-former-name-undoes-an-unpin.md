@@ -12,4 +12,4 @@ One sign is too few, since clones may share a host name, and containers a card o
 
 **Test.** `a_node_with_no_disk_keeps_its_pins_...` and `a_host_that_gets_its_former_name_back_...` in `crates/cli/tests/cluster/local/disks/pin_lists.rs`.
 
-**Cost.** Two containers pass for one node if they share the host's network and name, an image, a socket's path and a state folder, and cannot see each other's memory tiers.
+**Cost.** See [F3d](F3d-neighbour-takes-a-pin.md).

@@ -59,6 +59,11 @@ impl Witness {
         self.known.keys()
     }
 
+    /// Whether its life has yet to be read, since it was forgotten and then seen.
+    pub fn may_have_returned(&self, peer: &Peer) -> bool {
+        self.returned.contains(peer)
+    }
+
     pub fn record_of(&self, peer: &Peer) -> Option<&Record> {
         self.known.get(peer).map(|(record, _)| record)
     }

@@ -33,7 +33,7 @@ pub(super) fn inherit(files: &PinFiles, list: &mut List, here: &Here, is_startin
     if !is_new && !is_starting && ahead.is_empty() {
         return None;
     }
-    let mut found = Vec::new();
+    let (own, mut found) = (list.clone(), Vec::new());
     let spares = those_like(folder_of(&files.spare)).flat_map(|it| those_like(&it.join("*.json")));
     for path in spares.chain(those_like(&files.list)) {
         let (theirs, ours) = (path.to_string_lossy(), files.list.to_string_lossy());
@@ -62,8 +62,8 @@ pub(super) fn inherit(files: &PinFiles, list: &mut List, here: &Here, is_startin
         let was_ours = has_our_name && list.began_with(&other);
         match sign {
             _ if is_new => found.push((sign, path, other)),
-            _ if is_ours => list.join(other),
-            Sign::Folder if was_ours => list.join(other),
+            _ if is_ours && own.was_succeeded_by(&other, here) => list.take_over(other),
+            Sign::Folder if was_ours => list.take_over(other),
             Sign::Folder => list.take_pins_of(other, &ahead),
             Sign::Name if was_ours && socket => list.take_pins_of(other, &[]),
             _ => {}
@@ -79,7 +79,7 @@ pub(super) fn inherit(files: &PinFiles, list: &mut List, here: &Here, is_startin
     }
     match best {
         Sign::Likeness => list.take_pins_of(all, &[]),
-        _ => list.join(all),
+        _ => list.take_over(all),
     }
     None
 }

@@ -26,6 +26,9 @@ pub(crate) struct List {
     /// The same in all copies of one list.
     began: Option<Time>,
     clock: Time,
+    /// The clock of the last list that it took over from another name.
+    #[serde(default)]
+    took_over: Time,
     /// Each version's last `pin`, with its name, or `unpin`.
     commands: BTreeMap<Digest, (Time, Option<String>)>,
     evictions: BTreeMap<Digest, Time>,
@@ -87,8 +90,25 @@ impl List {
         keep_later(&mut self.folders, other.folders);
         self.began = self.began.max(other.began);
         self.clock = self.clock.max(other.clock);
+        self.took_over = self.took_over.max(other.took_over);
         self.evictions_from = self.evictions_from.max(other.evictions_from);
         self.folders_from = self.folders_from.max(other.folders_from);
+    }
+
+    pub fn take_over(&mut self, other: Self) {
+        self.took_over = self.took_over.max(other.clock);
+        self.join(other);
+    }
+
+    /// Whether the other took this list over and went on alone. One that ran beside it is another node's.
+    pub fn was_succeeded_by(&self, other: &Self, here: &Here) -> bool {
+        let ran_beside = self.folders.iter().any(|(id, (_, own))| {
+            let is_of_an_earlier_boot = here.values().all(|it| it.folder.boot != own.boot);
+            is_of_an_earlier_boot
+                && !other.folders.contains_key(id)
+                && other.folders.values().any(|(_, it)| it.tier != Tier::Disk && it.boot == own.boot)
+        });
+        other.took_over >= self.clock && !ran_beside && here.values().all(|it| it.heard == 0)
     }
 
     pub fn began_with(&self, other: &Self) -> bool {

@@ -13,6 +13,7 @@ use super::{
     client::{Client, GRANT, RANGE, TXN},
     keys::{FLEET, of_origin},
     messages::{Compare, Grant, Lease, Put, Range, Ranged, Txn},
+    recollection::Recollection,
 };
 use crate::{FleetId, fleet_id::Allegiance};
 
@@ -26,14 +27,15 @@ impl Etcd {
         allegiance: &Allegiance,
     ) -> Result<(), Status> {
         learn(client, allegiance).await?;
-        let (fleet, former) = (allegiance.told(), self.former.lock().as_ref().and_then(|it| it.fleet));
-        let is_restored = match former {
-            Some(id) if former != fleet => {
-                !client.call::<_, Ranged>(RANGE, Range::only(&of_origin(id))).await?.kvs.is_empty()
-            }
-            _ => former.is_some(),
-        };
-        if let Some(former) = self.former.lock().take().filter(|_| is_restored) {
+        let ids = |it: &Recollection| Vec::from_iter(it.origins.iter().copied().chain(it.fleet));
+        let (fleet, origins) = (allegiance.told(), self.former.lock().as_ref().map(ids).unwrap_or_default());
+        let mut is_restored = false;
+        for &id in &origins {
+            let origin: Ranged = client.call(RANGE, Range::only(&of_origin(id))).await?;
+            is_restored |= Some(id) == fleet || !origin.kvs.is_empty();
+        }
+        if let Some(mut former) = self.former.lock().take().filter(|_| is_restored) {
+            former.origins = origins;
             self.recollection.send_replace(former);
         }
         self.recollection.send_if_modified(|it| std::mem::replace(&mut it.fleet, fleet) != fleet);

@@ -29,6 +29,9 @@ const BETWEEN_TRIES: Duration = Duration::from_secs(60);
 pub struct Recollection {
     endpoints: Vec<String>,
     pub fleet: Option<FleetId>,
+    /// The ids that the fleet had before its etcd was restored at other URLs.
+    #[serde(default)]
+    pub origins: Vec<FleetId>,
     pub witness: Witness,
     pub wishes: Wishes,
     /// Drawn once this agent has run beside another of its name, which may be its clone.

@@ -59,9 +59,12 @@ impl Etcd {
             }
             sleep(FIRST_LOOK.mul_f64(0.5 + fastrand::f64() / 2.0)).await;
             let here = present.borrow_and_update().clone();
-            let absent = Vec::from_iter(
-                self.recollection.borrow().witness.peers().filter(|it| !here.contains(it)).cloned(),
-            );
+            let absent = {
+                let witness = &self.recollection.borrow().witness;
+                Vec::from_iter(
+                    witness.peers().filter(|it| !here.contains(it) || witness.may_have_returned(it)).cloned(),
+                )
+            };
             // No loss of data leaves a session whole.
             let has_just_left = |peer: &Peer| self.met.lock().remove(peer) && reporter.is_current();
             has_failed = !reporter.is_current() || self.look_after(&absent, has_just_left).await.is_err();

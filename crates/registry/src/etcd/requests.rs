@@ -126,18 +126,21 @@ impl Etcd {
     }
 
     /// Returns the revision at which it did. A full etcd gives nobody a turn, which is as good.
-    async fn take_turn(&self) -> Result<i64, RegistryError> {
+    async fn take_turn(&self, cancelled: &HashSet<String>) -> Result<i64, RegistryError> {
         for race in 1..=MOST_RACES {
             // The rollouts may be too many to list. Beside the log alone, only those that are lost are left.
             let look = async |client: Client| {
                 let mut known = self.recollection.borrow().wishes.clone();
                 let ([turns], [log]) =
                     (list(&client, [keys::TURN]).await?, list(&client, [keys::LOG]).await?);
-                known.join(&keys::wishes(turns.iter().chain(log.iter())), date());
-                Ok(known.rollouts.is_empty().then(|| is_still(&turns)))
+                let found = keys::wishes(turns.iter().chain(log.iter()));
+                known.join(&found, date());
+                Ok(known.rollouts.is_empty().then(|| (is_still(&turns), found.log)))
             };
-            let is_our_turn = self.once_repaired(look).await?;
-            let take = Txn::only_if(is_our_turn, vec![keys::put_turn().into()]);
+            let (is_our_turn, mut log) = self.once_repaired(look).await?;
+            cancelled.iter().for_each(|key| log.cancel(key, date()));
+            let puts = [Some(keys::put_turn()), (!cancelled.is_empty()).then(|| keys::put_log(&log))];
+            let take = Txn::only_if(is_our_turn, puts.into_iter().flatten().map(Step::from).collect());
             let take = async |client: Client| match client.call::<_, TxnDone>(TXN, take.clone()).await {
                 Err(status) if status.code() == Code::ResourceExhausted => client.probe().await.map(Some),
                 done => done.map(|it| it.succeeded.then(|| it.header.unwrap_or_default().revision)),
@@ -153,7 +156,7 @@ impl Etcd {
     /// Ends those that were there at its turn. Page by page, so that it works however long the list is.
     pub async fn cancel_rollouts(&self, chosen: Choice<'_>) -> Result<usize, RegistryError> {
         // First, so that no start which is still on its way can follow.
-        let revision = self.take_turn().await?;
+        let revision = self.take_turn(&HashSet::new()).await?;
         // Outside the walk, since that may begin again on another member.
         let ended = Mutex::new(HashSet::new());
         let walk = async |client: Client| {
@@ -178,6 +181,9 @@ impl Etcd {
             }
         };
         let count = self.ask(walk).await?;
+        if count > 0 {
+            self.take_turn(&ended.into_inner()).await?;
+        }
         self.remember().await;
         Ok(count)
     }

@@ -208,8 +208,8 @@ fn a_cancellation_outlasts_a_start_that_reaches_a_restored_etcd_first() -> Resul
 #[test]
 fn agents_bring_what_they_know_to_a_backup_at_another_url_and_not_to_another_fleet() -> Result<()> {
     let (cluster, model) = staged()?;
-    let [copy, stranger] = [(); 2].map(|()| Cluster::without_agents(with_etcd(&[1])).unwrap());
-    restore(&copy, &back_up(&cluster)?)?;
+    let [copy, second, stranger] = [(); 3].map(|()| Cluster::without_agents(with_etcd(&[1])).unwrap());
+    [&copy, &second].into_iter().try_for_each(|it| restore(it, &back_up(&cluster)?))?;
     let new = cluster.publish("new", Shape::of(1000))?.reference;
     printed(&cluster, 0, &["prefetch", &new])?;
     withdraw_and_kill(&cluster, &model)?;
@@ -220,6 +220,9 @@ fn agents_bring_what_they_know_to_a_backup_at_another_url_and_not_to_another_fle
     let agent = move_to(0, &copy)?;
     check_it_stays_ended(&cluster, &copy, &model)?;
     await_keys(&copy, "rollouts", 1)?;
+    drop(agent);
+    let agent = move_to(0, &second)?;
+    check_it_stays_ended(&cluster, &second, &model)?;
     drop(agent);
     let _agent = move_to(0, &stranger)?;
     await_memory(&cluster, 0, |it| !it.contains(&new))?;
@@ -250,5 +253,38 @@ fn a_change_is_remembered_before_it_is_confirmed() -> Result<()> {
         await_keys(&cluster, "rollouts", count)?;
     }
     assert_eq!(wanted(&cluster, 0), [new]);
+    Ok(())
+}
+
+#[test]
+fn a_cancellation_ends_a_repeat_that_etcd_had_lost() -> Result<()> {
+    let (cluster, model) = staged()?;
+    let (backup, new) = (back_up(&cluster)?, cluster.publish("new", Shape::of(1000))?.reference);
+    printed(&cluster, 0, &["prefetch", &model.reference])
+        .and_then(|_| printed(&cluster, 0, &["prefetch", &new]))?;
+    cluster.nodes[0].kill_agent();
+    restore(&cluster, &backup).and_then(|()| cluster.start_agents([1]))?;
+    printed(&cluster, 1, &["prefetch", &model.reference, "--cancel"])?;
+    cluster.start_agents([0])?;
+    wait_until("etcd is repaired", || !rollout_entries(&cluster).unwrap().is_empty())?;
+    assert_eq!(wanted(&cluster, 1), [new]);
+    Ok(())
+}
+
+#[test]
+fn a_forgotten_node_that_has_returned_counts_after_a_restore() -> Result<()> {
+    let cluster = start_joined(with_etcd(&[2]))?;
+    stop(&cluster, 1).and_then(|()| printed(&cluster, 0, &["forget", "--nodes=node-0-1"]))?;
+    let backup = back_up(&cluster)?;
+    cluster.start_agents([1]).and_then(|()| await_keys(&cluster, "members", 2))?;
+    let text = |it: &Value| String::from_utf8(STANDARD.decode(it.as_str().unwrap()).unwrap()).unwrap();
+    let life = back_up(&cluster)?.into_iter().find(|it| text(&it["key"]).contains("lives/rack-0/node-0-1"));
+    let began =
+        serde_json::from_str::<Value>(&text(&life.context("no life")?["value"]))?["began"].to_string();
+    await_memory(&cluster, 0, |it| it.contains(&began))?;
+    let model = held_by(&cluster, &[1])?;
+    cluster.all().for_each(|node| cluster.nodes[node].kill_agent());
+    restore(&cluster, &backup).and_then(|()| cluster.start_agents([0]))?;
+    assert!(matches!(evict_everywhere(&cluster, &model)?, (1, said) if said.contains("node-0-1")));
     Ok(())
 }

@@ -130,3 +130,14 @@ fn a_fast_clock_does_not_shorten_a_rollout_that_is_put_back() {
     agent.join(&etcd, at(1000));
     assert!(agent.join(&Wishes::default(), at(1010)) && agent.seconds_left("0", &value, at(1010)) == 90);
 }
+
+#[test]
+fn an_earlier_builds_start_that_never_met_ours_holds_if_it_ends_later() {
+    for end in [99, 101] {
+        let [mut agent, mut etcd] = <[Wishes; 2]>::default();
+        agent.start("0", json!({"expires_unix_seconds": 100}), Duration::ZERO);
+        etcd.rollouts.insert("0".into(), json!({"expires_unix_seconds": end}));
+        look(&mut agent, &mut etcd, usize::MAX, Duration::ZERO);
+        assert_eq!(etcd.rollouts["0"]["expires_unix_seconds"], end.max(100));
+    }
+}

@@ -128,6 +128,23 @@ fn a_host_that_gets_its_former_name_back_keeps_what_it_was_told_under_the_other(
     Ok(())
 }
 
+/// As two containers on the host's network do, with tiers of their own at one path.
+#[test]
+fn agents_that_differ_only_in_name_and_keep_their_own_tiers_do_not_undo_each_others_pins() -> Result<()> {
+    let host = Host::new()?;
+    let (model, ram) = (host.publish("m", &[CHUNK])?, host.path("home/ram"));
+    for (name, command) in [("one", "pin"), ("two", "unpin")] {
+        let agent = host.agent(&["--node", name])?;
+        host.load(&model).and_then(|_| host.must(&[command, &model]))?;
+        drop(agent);
+        fs::rename(&ram, host.path(name))?;
+    }
+    fs::rename(host.path("one"), &ram)?;
+    let _agent = host.agent(&["--node", "one"])?;
+    assert!(is_pinned(&host, &model));
+    Ok(())
+}
+
 #[test]
 fn a_second_agent_of_the_same_name_on_a_machine_inherits_nothing() -> Result<()> {
     let host = Host::new()?;

@@ -1,0 +1,14 @@
+# F3d. A container's `unpin` ends its neighbour's pin
+Status: fixed
+
+**Found by** a separate test of the fleet's fixes, by a model.
+
+**How it showed.** Two containers shared the host's network and a state folder. One lost its pin at a restart. It came with the fix of F3c.
+
+**Cause.** They showed all the signs of one renamed node.
+
+**Fix.** The other list must also have taken over all of ours. Ours must have no tier folder left, and the two must not have had different folders in an earlier boot.
+
+**Test.** `agents_that_differ_only_in_name_and_keep_their_own_tiers_do_not_undo_each_others_pins`.
+
+**Cost.** One case still leaves the files of a renamed node: the neighbour inherited the pin and ended it, and this agent then loses every tier folder with no reboot.
