@@ -31,6 +31,7 @@ pub enum Outcome {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "SentReport")]
 pub struct Report {
     pub outcomes: Vec<(Member, Outcome)>,
     /// Those that stage this version on any of these nodes.
@@ -45,4 +46,27 @@ pub struct Forgotten {
     pub forgotten: Vec<Member>,
     /// These are registered or answer, and so still count.
     pub running: Vec<Member>,
+}
+
+/// An agent of 55530738 lists those that have long been `away` apart.
+#[derive(Deserialize)]
+struct SentReport {
+    outcomes: Vec<(Member, Outcome)>,
+    #[serde(default)]
+    away: Vec<Member>,
+    rollouts: Vec<Rollout>,
+    registry_error: Option<String>,
+}
+
+impl From<SentReport> for Report {
+    fn from(SentReport { mut outcomes, away, rollouts, registry_error }: SentReport) -> Self {
+        outcomes.extend(away.into_iter().map(|member| (member, Outcome::NoAnswer)));
+        Self { outcomes, rollouts, registry_error }
+    }
+}
+
+#[test]
+fn a_node_that_an_earlier_agent_calls_away_has_not_answered() {
+    let sent = r#"{"outcomes":[],"rollouts":[],"away":[{"node":"n","domain":"d","addr":"127.0.0.1:1"}]}"#;
+    assert!(matches!(serde_json::from_str::<Report>(sent).unwrap().outcomes[..], [(_, Outcome::NoAnswer)]));
 }

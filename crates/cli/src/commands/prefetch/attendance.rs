@@ -14,15 +14,21 @@ const GRACE: Duration = Duration::from_secs(60);
 pub struct Attendance {
     /// With since when each has been away: gone, silent, or deaf to the rollout.
     seen: HashMap<Member, Option<Instant>>,
+    /// Those that have been listed as running. Any other leaves the list only by being forgotten.
+    ran: HashSet<Member>,
 }
 
 impl Attendance {
     /// Adds the targets that are absent, or that `fleet` no longer lists, to its silent ones.
     pub fn take(&mut self, fleet: &mut FleetStatus, rollout: &Rollout, now: Instant) {
+        self.ran.extend(fleet.nodes.iter().map(|node| &node.member).chain(&fleet.silent).cloned());
         fleet.silent.extend(fleet.stopped.drain(..).chain(fleet.away.drain(..)));
         let answered = fleet.nodes.iter().map(|node| (&node.member, node.staging(rollout).is_none()));
         let silent = fleet.silent.iter().map(|member| (member, true));
         let listed: HashMap<_, _> = answered.chain(silent).collect();
+        self.seen.retain(|it, _| {
+            listed.contains_key(it) || self.ran.contains(it) || fleet.registry_error.is_some()
+        });
 
         // An agent may come back at another address.
         let new = listed.keys().filter(|member| !self.seen.contains_key(member));
@@ -112,6 +118,7 @@ mod tests {
         };
         assert_eq!(show(&mut it, now, fleet()), (2, "".into()));
         assert_eq!(show(&mut it, now + GRACE, fleet()), (2, "a,b".into()));
+        assert_eq!(show(&mut it, now + GRACE, FleetStatus::default()), (0, "".into()), "they are forgotten");
     }
 
     #[test]
