@@ -2,13 +2,15 @@
 //!
 //! A call that is stuck in the kernel cannot be cancelled. So it is made on a thread of its own, which
 //! holds nothing that others need, and can be left behind. Until the stuck calls come back, further
-//! ones fail at once, and the caller gets its bytes elsewhere.
+//! ones fail at once, and the caller gets its bytes elsewhere. A caller that names its files is refused only those that hang.
 
 mod errand;
 mod lock;
+mod stuck;
 
 use std::{
-    sync::mpsc::{self, RecvTimeoutError, TryRecvError},
+    path::Path,
+    sync::mpsc::{self, RecvTimeoutError},
     thread,
     time::{Duration, Instant},
 };
@@ -16,6 +18,7 @@ use std::{
 pub use errand::{Errand, look_up};
 pub use lock::MortalLock;
 use parking_lot::Mutex;
+use stuck::{Standing, StuckCalls};
 
 /// An irreplaceable device that is only slow gets up to this many times the usual patience.
 const MAX_SLACK: u32 = 32;
@@ -32,18 +35,11 @@ pub struct Watchdog {
 #[derive(Default)]
 struct State {
     is_irreplaceable: bool,
-    stuck: Vec<Stuck>,
+    stuck: StuckCalls,
     /// The last sign of life, from any call.
     headway: Option<Instant>,
     /// How long the slowest call of late has taken.
     slowest: Duration,
-}
-
-struct Stuck {
-    /// Yields how long the call took, once it is back.
-    back: mpsc::Receiver<Duration>,
-    /// When it was given up on. `None` once a later call has shown that the device works.
-    since: Option<Instant>,
 }
 
 /// A thread for one caller's calls, which ends when this is dropped.
@@ -70,14 +66,12 @@ impl Watchdog {
     }
 
     pub fn is_hanging(&self) -> bool {
-        self.state.lock().hangs_since().is_some()
+        self.state.lock().review().is_hanging()
     }
 
     /// Whether a call that was given up on has yet to come back, even if later ones have worked.
     pub fn has_stuck_calls(&self) -> bool {
-        let mut state = self.state.lock();
-        state.hangs_since();
-        !state.stuck.is_empty()
+        self.state.lock().review().len() > 0
     }
 
     /// A long call has made headway.
@@ -91,23 +85,29 @@ impl Watchdog {
         helper: &mut Helper,
         call: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Unheard> {
-        self.attempt_within(helper.patience, helper, call)
+        self.attempt_on(Path::new(""), helper.patience, helper, call)
     }
 
-    /// The same, for a call that costs little to give up on. It gets `least`, or more if the device is known to be slow.
-    pub fn attempt_within<T: Send + 'static>(
+    /// The same, for a call on one of the device's files. It gets `least`, or more if the device is known to be slow.
+    pub fn attempt_on<T: Send + 'static>(
         &self,
+        file: &Path,
         least: Duration,
         helper: &mut Helper,
         call: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Unheard> {
         let mut state = self.state.lock();
-        let hangs_since = state.hangs_since();
+        let standing = state.review().standing_of(file);
         // Each trial may cost a thread for good, so they grow rarer. None is ever the last.
         let rest = helper.patience * state.stuck.len().isqrt() as u32 / 2;
-        if hangs_since.is_some_and(|since| !state.is_irreplaceable || since.elapsed() < rest) {
-            return Err(Unheard::Unavailable);
-        }
+        let trial = match standing {
+            Standing::Sound => None,
+            _ if !state.is_irreplaceable => return Err(Unheard::Unavailable),
+            // Several may follow each other. One that comes back late still clears the device.
+            Standing::Untried => Some(helper.patience / 32),
+            Standing::Suspect(since) if since.elapsed() < rest => return Err(Unheard::Unavailable),
+            Standing::Suspect(_) => Some(helper.patience / 8),
+        };
         let (began, (took, back), (answer, answered)) = (Instant::now(), mpsc::channel(), mpsc::channel());
         let job = move || {
             _ = answer.send(call());
@@ -118,22 +118,22 @@ impl Watchdog {
         let patience = slack.min(helper.patience * MAX_SLACK).max(least);
         // A trial counts as stuck from the start, which keeps others from making one too.
         let mut call = Some(back);
-        if let Some(back) = call.take_if(|_| hangs_since.is_some()) {
-            state.stuck.push(Stuck { back, since: Some(began) });
+        if let Some(back) = call.take_if(|_| trial.is_some()) {
+            state.stuck.add(file, back);
         }
         drop(state);
 
-        let wait = if call.is_some() { patience } else { helper.patience / 8 };
-        if let Some(answer) = self.wait(&answered, wait) {
+        if let Some(answer) = self.wait(&answered, trial.unwrap_or(patience)) {
             let mut state = self.state.lock();
+            state.stuck.clear_file(file);
             state.slowest = state.slowest * 7 / 8;
             state.handle_life(began.elapsed());
             return Ok(answer);
         }
         helper.jobs = None;
         let mut state = self.state.lock();
-        let was_hanging = state.hangs_since().is_some();
-        state.stuck.extend(call.map(|back| Stuck { back, since: Some(Instant::now()) }));
+        let was_hanging = state.review().is_hanging();
+        call.into_iter().for_each(|back| state.stuck.add(file, back));
         Err(if was_hanging { Unheard::Unavailable } else { Unheard::BeganToHang })
     }
 
@@ -191,20 +191,14 @@ impl State {
     fn handle_life(&mut self, took: Duration) {
         if self.is_irreplaceable {
             (self.headway, self.slowest) = (Some(Instant::now()), self.slowest.max(took));
-            self.stuck.iter_mut().for_each(|stuck| stuck.since = None);
+            self.stuck.clear_device();
         }
     }
 
-    /// When a call was last given up on, if the device still counts as hanging.
-    fn hangs_since(&mut self) -> Option<Instant> {
-        let mut longest = None;
-        self.stuck.retain(|stuck| {
-            let heard = stuck.back.try_recv();
-            longest = longest.max(heard.ok());
-            heard == Err(TryRecvError::Empty)
-        });
-        longest.into_iter().for_each(|took| self.handle_life(took));
-        self.stuck.iter().filter_map(|stuck| stuck.since).max()
+    /// Takes note of the calls that have come back.
+    fn review(&mut self) -> &StuckCalls {
+        self.stuck.reap().into_iter().for_each(|took| self.handle_life(took));
+        &self.stuck
     }
 }
 

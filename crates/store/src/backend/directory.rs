@@ -126,7 +126,7 @@ impl Directory {
             Ok(open_at(&root, &place, offset)?.take(max_bytes))
         };
         self.mount
-            .call(self.open_patience, open, read)
+            .call(path.as_ref().into(), self.open_patience, open, read)
             .await
             .map_err(|error| StoreError::from_io(path, error))
     }
@@ -233,14 +233,16 @@ impl Directory {
     pub async fn is_empty(&self) -> bool {
         let root = self.root.clone();
         let open = move |_: &Watchdog| std::fs::read_dir(&root);
-        let is_empty =
-            self.mount.call(self.open_patience, open, |mut entries, _| Ok(entries.next().is_none()));
+        let is_empty = self
+            .mount
+            .call(PathBuf::new(), self.open_patience, open, |mut entries, _| Ok(entries.next().is_none()));
         is_empty.await.unwrap_or(false)
     }
 
     pub async fn names_in(&self, folder: &Path) -> Result<Vec<String>, StoreError> {
         let (root, place) = (self.root.clone(), folder.clone());
         let names = self.mount.call(
+            folder.as_ref().into(),
             self.open_patience,
             move |_| {
                 let folder = real_root(&root)?.join(place.as_ref());

@@ -1,4 +1,4 @@
-//! Reading from a mount that may hang. Once it does, reads fail at once: other nodes then read the
+//! Reading from a mount that may hang. Once a file does, its reads fail at once: other nodes then read the
 //! chunks, and this one loads from them.
 //!
 //! A read that has begun must be waited for, or its chunk would be read twice. Giving up on opening the file reads
@@ -43,12 +43,13 @@ impl Mount {
 
     /// A small file, whole.
     pub async fn read(&self, path: PathBuf) -> io::Result<Vec<u8>> {
-        self.call(STALL_TIMEOUT, |_| std::fs::read(path), |bytes, _| Ok(bytes)).await
+        self.call(path.clone(), STALL_TIMEOUT, |_| std::fs::read(path), |bytes, _| Ok(bytes)).await
     }
 
     /// `read` never runs if `open` is given up on. A long one should tell the watchdog of its headway.
     pub async fn call<F: Send + 'static, T: Send + 'static>(
         &self,
+        file: PathBuf,
         open_patience: Duration,
         open: impl FnOnce(&Watchdog) -> io::Result<F> + Send + 'static,
         read: impl FnOnce(F, &Watchdog) -> io::Result<T> + Send + 'static,
@@ -60,9 +61,11 @@ impl Mount {
             let _permit = permit;
             HELPER.with_borrow_mut(|helper| {
                 let opened = watchdog
-                    .attempt_within(open_patience, helper, move || open(&for_open))
+                    .attempt_on(&file, open_patience, helper, move || open(&for_open))
                     .map_err(hangs)??;
-                watchdog.attempt(helper, move || read(opened, &for_read)).map_err(hangs)?
+                watchdog
+                    .attempt_on(&file, STALL_TIMEOUT, helper, move || read(opened, &for_read))
+                    .map_err(hangs)?
             })
         })
         .await
@@ -75,13 +78,13 @@ async fn calls_that_never_end_time_out_and_give_up_their_places() {
     let hang = |_| {
         let (release, stuck) = std::sync::mpsc::channel::<()>();
         releases.push(release);
-        mount.call(STALL_TIMEOUT, |_| Ok(()), move |(), _| Ok(stuck.recv()))
+        mount.call("file".into(), STALL_TIMEOUT, |_| Ok(()), move |(), _| Ok(stuck.recv()))
     };
     for outcome in futures::future::join_all((0..MAX_CALLS).map(hang)).await {
         assert_eq!(outcome.unwrap_err().kind(), io::ErrorKind::TimedOut);
     }
     let recovery = async {
-        while mount.call(STALL_TIMEOUT, |_| Ok(()), |(), _| Ok(())).await.is_err() {
+        while mount.call("file".into(), STALL_TIMEOUT, |_| Ok(()), |(), _| Ok(())).await.is_err() {
             tokio::time::sleep(STALL_TIMEOUT / 10).await;
         }
     };
@@ -97,7 +100,7 @@ async fn a_mount_that_is_always_slow_to_open_is_read_once() {
             std::thread::sleep(STALL_TIMEOUT / 2);
             Ok(())
         };
-        mount.call(STALL_TIMEOUT / 100, open, move |(), _| Ok(began.send(())))
+        mount.call("file".into(), STALL_TIMEOUT / 100, open, move |(), _| Ok(began.send(())))
     };
     let retries = async {
         while attempt().await.is_err() {
@@ -108,11 +111,11 @@ async fn a_mount_that_is_always_slow_to_open_is_read_once() {
     assert_eq!(reads.try_iter().count(), 1);
 }
 
-/// Nothing tells the watchdog which file a call is for.
 #[test]
 fn a_file_that_hangs_keeps_no_other_from_being_read() {
-    let (mount, (_release, stuck)) = (Mount::new(), std::sync::mpsc::channel::<()>());
-    mount.watchdog.attempt(&mut Helper::with_patience(STALL_TIMEOUT), move || stuck.recv()).unwrap_err();
-    let other = mount.watchdog.attempt(&mut Helper::with_patience(Duration::from_secs(3600)), || ());
-    chainload_abilities::known_bug("N5", "a sound file", || assert_eq!(other, Ok(()), "a sound file"));
+    let (Mount { watchdog, .. }, (_release, stuck)) = (Mount::new(), std::sync::mpsc::channel::<()>());
+    let patient = &mut Helper::with_patience(Duration::from_secs(3600));
+    watchdog.attempt_on("hung".as_ref(), STALL_TIMEOUT, patient, move || stuck.recv()).unwrap_err();
+    let mut is_read = |file: &str| watchdog.attempt_on(file.as_ref(), STALL_TIMEOUT, patient, || ()).is_ok();
+    assert!(is_read("sound") && !is_read("hung"));
 }
