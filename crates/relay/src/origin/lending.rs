@@ -23,7 +23,7 @@ use tokio::time::timeout;
 use crate::{
     Count, Shared,
     background::Pacer,
-    origin::{names, pack::Pack, precheck::PATIENCE, storage::Attempt},
+    origin::{elsewhere, names, pack::Pack, precheck::PATIENCE, storage::Attempt},
     peers::{
         allowance::{Share, Use},
         protocol::{Hello, patience, step},
@@ -55,6 +55,7 @@ struct Errand {
 pub struct Known {
     model: ModelRef,
     place: Location,
+    places: Vec<Location>,
     manifest: Arc<Manifest>,
     pack: Option<Arc<Pack>>,
 }
@@ -211,13 +212,15 @@ pub async fn lend(
             if is_patient { manifest.await } else { timeout(PATIENCE, manifest).await.ok().flatten() };
         let manifest = manifest.ok_or(Reply::Failed)?;
         let pack = record.is_packed().then(|| shared.lent_packs.get(&shared.store, &manifest));
-        Ok(Known { model: model.clone(), place: record.location, manifest, pack })
+        let places = record.places().cloned().collect();
+        Ok(Known { model: model.clone(), place: record.location, places, manifest, pack })
     };
-    let Known { mut place, manifest, pack, .. } = match keep_waiting(connection, pin!(get_ready)).await? {
-        Ok(known) if id < known.manifest.chunk_count() => known,
-        other => return frame::write(connection, &other.err().unwrap_or(Reply::Failed)).await,
-    };
-    let Chunk { file, offset, len, hash } = manifest.chunk(id);
+    let Known { mut place, places, manifest, pack, .. } =
+        match keep_waiting(connection, pin!(get_ready)).await? {
+            Ok(known) if id < known.manifest.chunk_count() => known,
+            other => return frame::write(connection, &other.err().unwrap_or(Reply::Failed)).await,
+        };
+    let chunk @ Chunk { file, offset, len, hash } = manifest.chunk(id);
     let file = &manifest.files()[file].path;
     let Some(_reading) = shared.departure.begin_read() else {
         return frame::write(connection, &Reply::Failed).await;
@@ -242,7 +245,12 @@ pub async fn lend(
         let _lent = shared.link.lend(len);
         let read = match read_packed(pack.as_ref(), id, hash, &shared.store).await.transpose() {
             Some(packed) => packed.map(Ok),
-            None => shared.store.read(&path, offset, len).await.map(|it| VerifiedChunk::check(it, hash)),
+            None => {
+                // Where nothing has failed, a second read would break promise 5.
+                let places = if is_patient { &places[..] } else { &[] };
+                let read = elsewhere::read(&shared.store, &mut place, places, file, chunk).await;
+                read.map(|it| VerifiedChunk::check(it, hash))
+            }
         };
         let is_refused = read.is_err();
         let is_down = read.as_ref().is_err_and(|error| !error.is_permanent());
@@ -264,7 +272,7 @@ pub async fn lend(
                 VerifiedChunk::check(bytes, hash).map_err(|_| None)?
             }
         };
-        *last = Some(Known { model: model.clone(), place, manifest: manifest.clone(), pack });
+        *last = Some(Known { model: model.clone(), place, places, manifest: manifest.clone(), pack });
         shared.troubles.handle_good_read();
         shared.counters.add(Count::LentBytes, len.into());
         Ok((chunk, room))

@@ -2,6 +2,7 @@
 
 pub mod by_name;
 mod crew;
+mod elsewhere;
 pub mod lending;
 pub mod lent_manifests;
 pub mod names;
