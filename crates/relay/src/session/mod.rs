@@ -9,6 +9,7 @@ pub mod job;
 mod lines;
 pub mod order;
 mod preemption;
+mod turns;
 mod waiters;
 
 use std::{
@@ -42,6 +43,7 @@ use crate::{
         job::Job,
         lines::Lines,
         preemption::Preemption,
+        turns::{Lack, Turns},
         waiters::Waiters,
     },
 };
@@ -130,6 +132,9 @@ struct Session {
     /// What the node was last told that we hold, and what has landed since.
     have: ChunkSet,
     waiters: Waiters,
+    turns: Turns,
+    /// What the node was last told to fetch before the rest, for the sake of some of the waiters.
+    favoured: Option<ChunkSet>,
     /// Of the latest load, if that is a prefetch.
     preemption: Option<Preemption>,
     /// The name under which the manifest is sought, and that lenders are told.
@@ -184,6 +189,8 @@ impl Session {
             manifest: None,
             have: ChunkSet::default(),
             waiters: Waiters::default(),
+            turns: Turns::default(),
+            favoured: None,
             preemption: None,
             model: None,
             origins: Origins::default(),
@@ -304,6 +311,14 @@ impl Session {
     fn handle_input(&mut self, input: Input) {
         match input {
             Input::Event(mut event) => {
+                let now = self.began.elapsed();
+                match event {
+                    Event::Fetched(_, chunk, Outcome::Landed) => self.turns.handle_landed(chunk, now),
+                    Event::Fetched(Source::Storage, chunk, Outcome::Failed) => {
+                        self.turns.handle_failed(chunk, now)
+                    }
+                    _ => {}
+                }
                 if let Event::Fetched(Source::Storage, chunk, outcome @ Outcome::BadSource(_)) = &mut event
                     && !self.origins.have_all_refused(*chunk, &self.waiters.names_for(*chunk))
                 {
@@ -406,15 +421,18 @@ impl Session {
                 .entry(version)
                 .and_modify(|handle| handle.manifest = Some(manifest.clone()));
         }
-        if let Some((_, oldest, _)) = self.waiters.fills.first() {
-            self.model = Some(oldest.clone());
+        let lacks = self.waiters.lacks();
+        self.turns.review(&lacks);
+        if let Some(((served, oldest), manifest)) =
+            self.waiters.served(&self.turns).zip(self.manifest.as_ref())
+        {
+            (part, self.model) = (Part::new(&served, manifest.chunk_count()), Some(oldest.clone()));
         }
         let want = self.waiters.want();
         self.status.loading = want != Want::Nothing;
         let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let is_in_order = self.shared.in_order.lock().contains(&version);
-        let first = self.manifest.as_deref().filter(|_| is_in_order).map(Manifest::chunks_besides_weights);
         let is_on_disk = want != Want::Chunks && !self.have.is_empty() && !cache.is_in_memory(version);
+        let first = self.choose_first(lacks);
         self.tell(Event::Inventory(Inventory {
             is_on_disk,
             manifest: self.manifest.clone(),
@@ -426,6 +444,23 @@ impl Session {
             wall_ms,
         }));
         self.publish_status();
+    }
+
+    /// What an early reader needs in order to start counts as one more waiter, and always goes first.
+    fn choose_first(&mut self, mut lacks: Vec<Lack>) -> Option<ChunkSet> {
+        self.favoured = self.turns.first(&lacks);
+        let is_in_order = self.shared.in_order.lock().contains(&self.status.version);
+        let Some(manifest) = self.manifest.as_ref().filter(|_| is_in_order) else {
+            return self.favoured.clone();
+        };
+        let mut first = manifest.chunks_besides_weights();
+        let chunks = first.common(&self.waiters.chunks().1);
+        if self.favoured.is_some() && !chunks.is_empty() {
+            lacks.push(Lack { chunks, is_for_a_reader: true });
+            self.favoured = self.turns.first(&lacks);
+        }
+        self.favoured.iter().for_each(|it| first.add_all(it));
+        Some(first)
     }
 
     fn carry_out(&mut self, action: Action) {
@@ -579,6 +614,12 @@ impl Session {
                 "giving up a prefetch's fetches, since a reader needs their room"
             );
             self.tell(Event::Abandon);
+        }
+        let lacks = if self.waiters.fills.len() > 1 { self.waiters.lacks() } else { Vec::new() };
+        if self.turns.poll(&lacks, self.began.elapsed())
+            || self.favoured.as_ref().is_some_and(|it| it.is_subset(&self.have))
+        {
+            self.restock();
         }
         // Chunks also arrive by being copied from other versions.
         if !self.status.loading && shared.cache.held(version) != self.have {

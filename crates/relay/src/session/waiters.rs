@@ -7,7 +7,10 @@ use chainload_chain::Want;
 use chainload_model::{ChunkId, ChunkSet, Manifest, ModelRef};
 use tokio::sync::oneshot;
 
-use crate::RelayError;
+use crate::{
+    RelayError,
+    session::turns::{Lack, Turns},
+};
 
 pub type Reply<T> = oneshot::Sender<Result<T, RelayError>>;
 
@@ -53,6 +56,22 @@ impl Waiters {
             wanted.add_all(fill.part());
         }
         (wanted, missing)
+    }
+
+    pub fn lacks(&self) -> Vec<Lack> {
+        let lacks =
+            self.fills().map(|it| Lack { chunks: it.missing(), is_for_a_reader: it.is_for_a_reader() });
+        lacks.filter(|it| !it.chunks.is_empty()).collect()
+    }
+
+    /// What those who do not stand aside want between them, and what the oldest calls the version.
+    pub fn served(&self, turns: &Turns) -> Option<(ChunkSet, &ModelRef)> {
+        let (mut wanted, mut oldest) = (ChunkSet::default(), None);
+        for (fill, name, _) in self.fills.iter().filter(|(fill, ..)| turns.serves(&fill.missing())) {
+            wanted.add_all(fill.part());
+            oldest.get_or_insert(name);
+        }
+        Some((wanted, oldest?))
     }
 
     /// Answers those who can be answered, and forgets those who left. Returns whether any went.

@@ -1,0 +1,54 @@
+"""A load that succeeds alone succeeds beside any other on its node."""
+
+import os
+import threading
+import time
+
+import pytest
+from conftest import wait_until
+from server import Server, served
+
+CHUNK = 256 << 10
+
+
+@pytest.mark.parametrize("large", [["run", "--only=a.bin", "--", "true"], ["prefetch", "--tier=ram"]])
+def test_a_small_part_does_not_wait_for_a_large_one(cluster, large):
+    chunks, turn = 400, threading.Lock()
+    ref = cluster.publish("m", {"a.bin": os.urandom(chunks * CHUNK), "z.bin": os.urandom(20 * CHUNK)})
+
+    def answer(exchange):
+        with turn:
+            time.sleep(0.08)
+        return served(exchange, cluster.store)
+
+    def reads():
+        return sum(it.path == "/m/a.bin" for it in store.log)
+
+    with Server(answer) as store:
+        agent = cluster.add_agent(store=store.url)
+        agent.spawn(large[0], ref, *large[1:])
+        wait_until(reads)
+        assert agent.command("run", ref, "--only=z.bin", "--", "true").returncode == 0
+        assert reads() < chunks * 0.9
+
+
+@pytest.mark.parametrize("fault", [503, "hang"])
+@pytest.mark.parametrize("down_chunks", [20, 100], ids=["smaller", "alike"])
+def test_a_sound_part_does_not_wait_for_anothers_file_that_is_down(cluster, fault, down_chunks):
+    ref = cluster.publish("m", {"a.bin": os.urandom(down_chunks * CHUNK), "z.bin": os.urandom(100 * CHUNK)})
+    asked, mended = threading.Event(), threading.Event()
+
+    def answer(exchange):
+        if exchange.path == "/m/a.bin" and not mended.is_set():
+            asked.set()
+            mended.wait(300 if fault == "hang" else 0)
+            return 503, {}, b""
+        return served(exchange, cluster.store)
+
+    with Server(answer) as store:
+        agent = cluster.add_agent(store=store.url)
+        other = agent.spawn("run", ref, "--only=a.bin", "--", "true")
+        wait_until(asked.is_set)
+        sound = agent.command("run", ref, "--only=z.bin", "--timeout=60", "--", "true")
+        mended.set()
+        assert (sound.returncode, other.wait(60)) == (0, 0)
