@@ -9,6 +9,7 @@ use crate::{
     ledger::{
         Ledger,
         backend::{StoredReplica, TierBackend},
+        contents::ReplicaId,
         entry::{Entry, Purpose},
         layout::Sizes,
         need::Reason,
@@ -105,8 +106,9 @@ impl Item {
     }
 
     /// The replica that another load is filling, if it would do once it had room for this part too.
+    /// Of two, the one that is fetching some of it.
     pub fn widened<'l, M: TierBackend>(&self, ledger: &'l Ledger<M>) -> Option<&'l Entry<M::Replica>> {
-        self.suitable(ledger).find(|entry| entry.is_loading())
+        self.suitable(ledger).filter(|entry| entry.is_loading()).min_by_key(|it| !self.is_fetched_by(it))
     }
 
     pub fn is_pinned<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
@@ -135,15 +137,26 @@ impl Item {
         self.entries(ledger).any(|entry| entry.replica.is_on_disk() && entry.is_loading())
     }
 
-    /// A version is loaded into one place at a time. A prefetch is asked to give way to a reader.
+    /// Whether all of the version's loads are into memory, and none is fetching any of this part.
+    pub fn is_apart_from_other_loads<M: TierBackend>(
+        &self,
+        ledger: &Ledger<M>,
+        own: Option<ReplicaId>,
+    ) -> bool {
+        !self.placement.is_disk()
+            && self.other_loads(ledger, own).all(|it| !it.replica.is_on_disk() && !self.is_fetched_by(it))
+    }
+
+    /// A chunk is loaded into one place at a time. A prefetch is asked to give way to a reader.
     pub fn check_other_load<M: TierBackend>(
         &self,
         ledger: &Ledger<M>,
         priority: Priority,
+        own: Option<ReplicaId>,
     ) -> Result<(), Delay> {
         match self
-            .entries(ledger)
-            .find(|entry| entry.is_loading())
+            .other_loads(ledger, own)
+            .min_by_key(|it| !self.is_fetched_by(it))
             .filter(|_| self.reserved(ledger).is_none())
         {
             None => Ok(()),
@@ -153,6 +166,19 @@ impl Item {
             }
             Some(_) => Err((WaitingFor::OtherLoad, WaitKind::Aside)),
         }
+    }
+
+    /// The copies that are being loaded, but for the one that this load is to use.
+    fn other_loads<'l, M: TierBackend>(
+        &self,
+        ledger: &'l Ledger<M>,
+        own: Option<ReplicaId>,
+    ) -> impl Iterator<Item = &'l Entry<M::Replica>> {
+        self.entries(ledger).filter(move |it| it.is_loading() && Some(it.replica.id) != own)
+    }
+
+    fn is_fetched_by<R: StoredReplica>(&self, entry: &Entry<R>) -> bool {
+        entry.writable.without(&entry.replica.held()).meets(self.sizes.part.chunks())
     }
 
     /// A part's folder is so small that it takes free space out of turn.

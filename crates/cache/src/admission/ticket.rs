@@ -282,19 +282,24 @@ impl Ticket {
         // A load to disk takes nothing from one that cannot enter anyway, and goes on until it could.
         let may_enter =
             || passing.is_some() || turn.is_ok() && plan.wait_for(&needs, self.placement).is_none();
+        let is_apart =
+            |it: &Item, own| self.priority == Priority::Reader && it.is_apart_from_other_loads(ledger, own);
+        let has_room = || plan.wait_for(&needs, self.placement).is_none();
         let mut rivalled = self
             .items
             .iter()
-            .filter(|it| it.widened(ledger).is_none())
+            .filter(|it| it.is_loading(ledger) && it.widened(ledger).is_none())
+            .filter(|it| !(is_apart(it, None) && has_room()))
             .filter(|it| self.placement.is_disk() || !it.is_loading_to_disk(ledger) || may_enter());
-        rivalled.try_for_each(|item| item.check_other_load(ledger, self.priority))?;
+        rivalled.try_for_each(|item| item.check_other_load(ledger, self.priority, None))?;
         turn.or_else(|delay| passing.as_ref().map(drop).ok_or(delay))?;
         let step = passing.unwrap_or_else(|| self.next_step(ledger, &plan, &needs));
-        // A part that gets no room beside another load's waits for that one to end, and then copies what they share.
+        // A part that gets no room beside another load's waits for what they share, and then copies that.
         if let Step::Place(spots) = &step {
             for (item, spot) in self.items.iter().zip(spots) {
-                if item.widened(ledger).is_some_and(|it| *spot != Spot::Cached(it.replica.id)) {
-                    item.check_other_load(ledger, self.priority)?;
+                let own = if let Spot::Cached(id) = *spot { Some(id) } else { None };
+                if !is_apart(item, own) {
+                    item.check_other_load(ledger, self.priority, own)?;
                 }
             }
         }

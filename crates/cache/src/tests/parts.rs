@@ -414,3 +414,23 @@ async fn a_wider_part_waits_for_the_leases_of_others_but_never_for_its_readers_o
     outcomes.dedup();
     assert_eq!(outcomes, [true, false]);
 }
+
+#[tokio::test]
+async fn a_part_waits_for_a_load_into_another_tier_only_if_that_is_fetching_some_of_it() {
+    for placement in [Placement::Memory, Placement::Only(Tier::Accel)] {
+        let (node, model) = (Node::new([room(4), room(4), 0]), model("m"));
+        let cache = node.open();
+        let first = if placement == Placement::Memory { Tier::Accel } else { Tier::Ram };
+        let ask = |files, placement| {
+            cache.admit(Request { no_wait: true, placement, ..part(&model, files, &[]) }, |_| {})
+        };
+        let stalled = ask(0..4, Placement::Only(first)).await.unwrap();
+        assert!(matches!(ask(3..7, placement).await, Err(AdmitError::WouldWait(WaitingFor::OtherLoad))));
+        model.write(&stalled, 12..16);
+        let second = PartReader::finish(&model, ask(3..7, placement).await.unwrap()).await;
+        assert_eq!(second.fetched, (16..28).collect());
+        assert_eq!(PartReader::finish(&model, stalled).await.fetched, (0..12).collect());
+        second.check();
+        node.check_ledger(&cache);
+    }
+}
