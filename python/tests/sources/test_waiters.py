@@ -5,7 +5,7 @@ import threading
 import time
 
 import pytest
-from conftest import wait_until
+from conftest import known_bug, wait_until
 from server import Server, served
 
 CHUNK = 256 << 10
@@ -26,6 +26,7 @@ def test_a_small_part_does_not_wait_for_a_large_one(cluster, large):
 
     with Server(answer) as store:
         agent = cluster.add_agent(store=store.url)
+        wait_until(lambda: agent.command("status").stdout.startswith("1 node"))
         agent.spawn(large[0], ref, *large[1:])
         wait_until(reads)
         assert agent.command("run", ref, "--only=z.bin", "--", "true").returncode == 0
@@ -52,3 +53,27 @@ def test_a_sound_part_does_not_wait_for_anothers_file_that_is_down(cluster, faul
         sound = agent.command("run", ref, "--only=z.bin", "--timeout=60", "--", "true")
         mended.set()
         assert (sound.returncode, other.wait(60)) == (0, 0)
+
+
+def test_a_small_part_does_not_wait_for_one_that_went_first_before_it_came(cluster):
+    sizes, turn = {"a.bin": 200, "b.bin": 200, "z.bin": 20}, threading.Lock()
+    ref = cluster.publish("m", {name: os.urandom(chunks * CHUNK) for name, chunks in sizes.items()})
+
+    def answer(exchange):
+        with turn:
+            time.sleep(0.08)
+        return served(exchange, cluster.store)
+
+    def reads(name):
+        return sum(it.path == f"/m/{name}" for it in store.log)
+
+    with Server(answer) as store:
+        agent = cluster.add_agent(store=store.url)
+        wait_until(lambda: agent.command("status").stdout.startswith("1 node"))
+        agent.spawn("prefetch", ref, "--tier=ram")
+        wait_until(lambda: reads("a.bin"))
+        agent.spawn("run", ref, "--only=b.bin", "--", "true")
+        wait_until(lambda: reads("b.bin"))
+        assert agent.command("run", ref, "--only=z.bin", "--", "true").returncode == 0
+        with known_bug("N2", "it waited"):
+            assert reads("b.bin") < 120, "it waited"
