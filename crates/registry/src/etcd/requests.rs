@@ -2,7 +2,7 @@
 //! applied long afterwards. So each write either names what can never come back, or is conditional.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
@@ -126,7 +126,7 @@ impl Etcd {
     }
 
     /// Returns the revision at which it did. A full etcd gives nobody a turn, which is as good.
-    async fn take_turn(&self, cancelled: &HashSet<String>) -> Result<i64, RegistryError> {
+    async fn take_turn(&self, cancelled: &HashSet<Value>) -> Result<i64, RegistryError> {
         for race in 1..=MOST_RACES {
             // The rollouts may be too many to list. Beside the log alone, only those that are lost are left.
             let look = async |client: Client| {
@@ -138,7 +138,7 @@ impl Etcd {
                 Ok(known.rollouts.is_empty().then(|| (is_still(&turns), found.log)))
             };
             let (is_our_turn, mut log) = self.once_repaired(look).await?;
-            cancelled.iter().for_each(|key| log.cancel(key, date()));
+            cancelled.iter().for_each(|version| log.cancel(version, date()));
             let puts = [Some(keys::put_turn()), (!cancelled.is_empty()).then(|| keys::put_log(&log))];
             let take = Txn::only_if(is_our_turn, puts.into_iter().flatten().map(Step::from).collect());
             let take = async |client: Client| match client.call::<_, TxnDone>(TXN, take.clone()).await {
@@ -158,7 +158,7 @@ impl Etcd {
         // First, so that no start which is still on its way can follow.
         let revision = self.take_turn(&HashSet::new()).await?;
         // Outside the walk, since that may begin again on another member.
-        let ended = Mutex::new(HashSet::new());
+        let ended = Mutex::new(HashMap::new());
         let walk = async |client: Client| {
             let mut last = None;
             loop {
@@ -167,7 +167,7 @@ impl Etcd {
                 for entry in &page.kvs {
                     let is_meant = |it: &(String, Value)| entry.mod_revision <= revision && chosen(&it.1);
                     if let Some((key, value)) = keys::live_rollout(entry).filter(is_meant) {
-                        ended.lock().insert(key.clone());
+                        ended.lock().insert(key.clone(), value["model"].clone());
                         end(&client, &key, &value, entry.lease).await?;
                         // etcd may be lost before our watch has brought this.
                         self.recollection.send_modify(|it| it.wishes.end(&key, &value, date()));
@@ -182,7 +182,7 @@ impl Etcd {
         };
         let count = self.ask(walk).await?;
         if count > 0 {
-            self.take_turn(&ended.into_inner()).await?;
+            self.take_turn(&ended.into_inner().into_values().collect()).await?;
         }
         self.remember().await;
         Ok(count)

@@ -52,7 +52,7 @@ impl Wishes {
                 // An earlier build dates only its end.
                 (None, _) => rival["expires_unix_seconds"].as_u64() > value["expires_unix_seconds"].as_u64(),
                 entry => entry > own,
-            }) || found.log.cancelled(&key) > own.0.max(self.log.cancelled(&key));
+            }) || found.log.cancelled(&value) > own.0.max(self.log.cancelled(&value));
             // An earlier build logs nothing, so a loss of its rollout may look like a cancellation.
             let may_be_lost = own.0.is_some() || self.has_turn && !found.has_turn;
             if is_outdone || !may_be_lost || found.log.covers(&own) {
@@ -131,15 +131,15 @@ impl Log {
         self.starts.contains_key(id) || start.is_some_and(|it| it < self.from)
     }
 
-    /// A cancellation also ends the earlier rollouts under its key that etcd had lost.
-    pub fn cancel(&mut self, key: &str, date: Duration) {
-        let id = id_of(key, &Value::Null);
+    /// A cancellation also ends the earlier rollouts of its version that etcd had lost.
+    pub fn cancel(&mut self, version: &Value, date: Duration) {
+        let id = id_of("", version);
         let before = Duration::from_millis(self.starts.remove(&id).map_or(0, |it| it.saturating_add(1)));
         self.add(id, date.max(before));
     }
 
-    fn cancelled(&self, key: &str) -> Option<u64> {
-        self.entry(key, &Value::Null).0
+    fn cancelled(&self, rollout: &Value) -> Option<u64> {
+        self.entry("", &rollout["model"]).0
     }
 
     fn add(&mut self, id: String, date: Duration) {

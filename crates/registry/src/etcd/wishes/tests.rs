@@ -141,3 +141,17 @@ fn an_earlier_builds_start_that_never_met_ours_holds_if_it_ends_later() {
         assert_eq!(etcd.rollouts["0"]["expires_unix_seconds"], end.max(100));
     }
 }
+
+#[test]
+fn a_cancellation_ends_the_lost_rollouts_of_its_version_and_of_no_other() {
+    let ([mut agent, mut etcd], at) = (<[Wishes; 2]>::default(), Duration::from_secs);
+    let of = |model| json!({"model": model, "expires_unix_seconds": 100});
+    etcd.start("0", of("old"), at(0));
+    agent.clone_from(&etcd);
+    agent.start("0", of("new"), at(1));
+    agent.start("1", of("old"), at(1));
+    etcd.rollouts.clear();
+    etcd.log.cancel(&json!("old"), at(2));
+    look(&mut agent, &mut etcd, usize::MAX, at(3));
+    assert_eq!(Vec::from_iter(etcd.rollouts.into_values()), [of("new")]);
+}
