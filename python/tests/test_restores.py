@@ -1,0 +1,101 @@
+"""What agents know must outlast a restore of etcd, whichever of them is back first."""
+
+import json
+import subprocess
+from collections.abc import Iterator
+from typing import Any
+
+import pytest
+from conftest import Agent, Cluster, known_bug, wait_until
+from test_backups import draw_host
+
+
+class Etcd:
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster, self.host, self.restores = cluster, draw_host(), 0
+        self.start()
+
+    def url(self) -> str:
+        return f"http://{self.host}:12379"
+
+    def member(self) -> list[str]:
+        url = f"http://{self.host}:12380"
+        urls = [f"--initial-cluster=default={url}", f"--initial-advertise-peer-urls={url}"]
+        return [f"--data-dir={self.cluster.dir}/etcd{self.restores}", *urls]
+
+    def start(self) -> None:
+        urls = [f"--{kind}-client-urls={self.url()}" for kind in ["listen", "advertise"]]
+        urls.append(f"--listen-peer-urls=http://{self.host}:12380")
+        self.process = subprocess.Popen(["etcd", *self.member(), *urls])
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def ask(self, *args: str) -> str:
+        flags = [f"--endpoints={self.url()}", "--dial-timeout=60s", "--command-timeout=60s"]
+        return subprocess.check_output(["etcdctl", *flags, *args], text=True, cwd=self.cluster.dir)
+
+    def back_up(self) -> None:
+        self.ask("snapshot", "save", "snapshot")
+
+    def restore(self) -> None:
+        self.kill()
+        self.restores += 1
+        self.ask("snapshot", "restore", "snapshot", *self.member())
+        self.start()
+
+    def rollouts(self) -> dict[str, Any]:
+        lines = self.ask("get", "--prefix", "/chainload/rollouts/").splitlines()
+        return {key: json.loads(value) for key, value in zip(lines[::2], lines[1::2], strict=True)}
+
+    def add_agent(self) -> Agent:
+        agent = self.cluster.add_agent(etcd=self.url(), registry_dir=None, listen=f"{draw_host()}:17400")
+        wait_until(lambda: self.lists(agent))
+        return agent
+
+    def lists(self, agent: Agent) -> bool:
+        return agent.dir.name in self.ask("get", "--prefix", "/chainload/members/")
+
+
+@pytest.fixture
+def etcd(cluster: Cluster) -> Iterator[Etcd]:
+    etcd = Etcd(cluster)
+    yield etcd
+    etcd.kill()
+
+
+def insist(agent: Agent, *words: str) -> None:
+    """It may not have reached etcd yet."""
+    wait_until(lambda: agent.command(*words).returncode == 0)
+
+
+def kill_once_it_remembers(etcd: Etcd, agent: Agent) -> None:
+    memory, rollouts = agent.dir / "state/registry", etcd.rollouts().values()
+    wait_until(lambda: memory.exists() and all(it["id"] in memory.read_text() for it in rollouts))
+    agent.kill()
+
+
+def wanted_once_repaired(etcd: Etcd, agent: Agent) -> list[str]:
+    """A start waits until etcd has all that its agent knows."""
+    probe = etcd.cluster.publish("probe", {"w": b"probe"})
+    insist(agent, "prefetch", probe, "--detach")
+    return [it["model"] for it in etcd.rollouts().values() if it["model"] != probe]
+
+
+def test_a_lost_rollout_does_not_replace_a_briefer_one_of_55530738(cluster: Cluster, etcd: Etcd) -> None:
+    later, earlier = (cluster.publish("m", {"w": it}) for it in [b"later", b"earlier"])
+    agent = etcd.add_agent()
+    etcd.back_up()
+    insist(agent, "prefetch", earlier, "--detach")
+    [(key, value)] = etcd.rollouts().items()
+    kill_once_it_remembers(etcd, agent)
+    etcd.restore()
+    # That build writes the rollout and the turn, but no log.
+    del value["lifetime_seconds"]
+    value |= {"model": later, "id": "later", "expires_unix_seconds": value["expires_unix_seconds"] - 3600}
+    etcd.ask("put", key, json.dumps(value))
+    etcd.ask("put", "/chainload/turn", "")
+    agent.start()
+    with known_bug("F12i", "the earlier one is back"):
+        assert wanted_once_repaired(etcd, agent) == [later], "the earlier one is back"
