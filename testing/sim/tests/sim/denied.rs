@@ -17,7 +17,7 @@ fn part(host: usize, chunks: std::ops::Range<u32>) -> Step {
 fn assert_served(scenario: &Scenario) {
     for report in play(scenario.clone().at(0.0, for_seconds(600.0, Who::Host(0), Fault::Denied))) {
         assert!(
-            report.waits.iter().any(|it| it.host == 0 && it.took.as_secs() < 500),
+            report.waits.iter().any(|it| (it.host, it.model) == (0, 0) && it.took.as_secs() < 500),
             "not served: {report}"
         );
     }
@@ -61,4 +61,18 @@ fn a_rack_that_has_dropped_a_version_does_not_wait_for_a_slow_one_to_read_it() {
     };
     assert_prompt(scenario.clone());
     known_bug_in_rounds(2, "N16", "held up", || assert_prompt(scenario.clone().at(25.0, load(3))));
+}
+
+#[test]
+fn a_large_fleet_finds_the_two_idle_nodes_that_can_read_a_version_between_them() {
+    let mut scenario = racks(&[1; 22]).at(0.0, for_good(Who::Hosts((3..22).collect()), Fault::Denied));
+    scenario.models[0].bytes /= 12;
+    let scenario = scenario
+        .at(0.0, for_good(Who::Host(1), Fault::Lacks(0)))
+        .at(0.0, for_good(Who::Host(2), Fault::Lacks(1)));
+    // Three versions in a row make planners take the fleet for a busy one.
+    let scenario =
+        (1..4).fold(scenario, |it, model| it.with_adapter(0.5, 1, 1000).at(1.0, Step::Load(Who::All, model)));
+    let scenario = scenario.at(3.0, load(0)).at(3.0, load(5));
+    in_every_round(16, || assert_served(&scenario));
 }

@@ -63,7 +63,8 @@ impl Lending {
         roster: &Roster,
         lines: &mut Lines,
     ) {
-        let mut is_over = is_complete;
+        // A plan that has been put off may be about to use a domain that has only just heard that it lends.
+        let mut is_over = is_complete && !roster.is_dirty;
         for (addr, route) in routes {
             let own = roster.entries.get(addr).map_or(&[][..], |entry| &entry.state.lenders);
             if route.permit.lenders.iter().any(|lender| !own.contains(lender)) {
