@@ -57,7 +57,10 @@ impl Load {
         needs.wanted.remove_all(&in_flight);
         self.stall_detector = StallDetector::new(lines.now);
         if !self.is_running {
-            self.downloader.handle_setback(lines.now);
+            // One that is only late is healthy. To put off its first files would cost it more than its lateness costs others.
+            if !self.needs.have.is_empty() {
+                self.downloader.handle_setback(lines.now);
+            }
             self.backstop = Backstop::new(lines.now);
         }
         self.stop(lines);
@@ -412,7 +415,11 @@ impl Load {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Addr;
+    use crate::{
+        Addr,
+        talk::{Feed, Lack, Message, Offer},
+        transfer::Allowance,
+    };
 
     /// Whether a chunk that a lender has taken seconds over may still be on its way to that lender.
     fn may_be_unread(inflow: f64, in_flight: u64) -> bool {
@@ -448,12 +455,27 @@ mod tests {
     }
 
     #[test]
-    fn what_a_restock_brings_is_not_fetched_from_an_upstream_that_is_late() {
-        use crate::{
-            talk::{Feed, Message, Offer},
-            transfer::Allowance,
+    fn an_early_load_that_is_a_little_behind_gives_way_if_it_has_resumed_and_not_if_it_is_only_late() {
+        let keeps_its_order = |held: u32| {
+            let addr = |host| Addr::from(([10, 0, 0, host], 1));
+            let (mut load, mut lines) =
+                (Load::new(Needs::of_chunks(100).manifest, Time::ZERO), Lines::new(addr(0), Time::ZERO));
+            load.needs.first = Some(ChunkSet::default());
+            load.restock(ChunkSet::all(held), true, &mut lines);
+            load.follow(&Plan { feeds: vec![Feed::in_ring(addr(1), 0)], ..Plan::default() }, &mut lines);
+            let conn = load.downloader.first_conn();
+            let all = Offer { chunks: ChunkSet::all(100), left: None, allowance: Allowance::ALL };
+            load.downloader.handle_message(conn, Some(Message::Offer(all)), &load.needs, &mut lines);
+            let lack = Lack { left: 85, chunks: (15..100).collect() };
+            load.downloader.handle_hurry(conn, vec![lack], &load.needs, lines.now);
+            load.pump(&Traffic::default(), &mut lines);
+            !load.needs.wanted.contains(held)
         };
+        assert_eq!([0, 1].map(keeps_its_order), [true, false]);
+    }
 
+    #[test]
+    fn what_a_restock_brings_is_not_fetched_from_an_upstream_that_is_late() {
         let addr = |host| Addr::from(([10, 0, 0, host], 1));
         let (needs, mut lines) = (Needs::of_chunks(100), Lines::new(addr(0), Time::ZERO));
         let (mut load, traffic) = (Load::new(needs.manifest, Time::ZERO), Traffic::default());

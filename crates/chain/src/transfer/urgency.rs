@@ -29,7 +29,7 @@ const EARLY_SHARES: (u32, u32) = (FAR_BEHIND, 5);
 
 #[derive(Default)]
 pub struct Urgency {
-    /// When it last began, woke, crawled or gave way.
+    /// When it last resumed, woke, crawled or gave way.
     setback: Option<Time>,
     heard: BTreeMap<ConnId, (Time, Vec<Lack>)>,
     /// Of nodes well ahead of us, most urgent first.
@@ -79,7 +79,10 @@ impl Urgency {
     pub fn pass_on(&self, left: u32, awaited: impl FnOnce() -> ChunkSet, needs: &Needs) -> Vec<Lack> {
         let theirs = self.lacks.iter().map(|lack| (lack.left, &lack.chunks));
         // One that has been away must hear even so, or it would fetch its own first files and relay nothing new.
-        let is_far_behind = left.saturating_sub(needs.left()) >= needs.size() / FAR_BEHIND;
+        // One that is nearer to us than we are to the leaders is a fellow latecomer, and relays what we both need.
+        let gap = left.saturating_sub(needs.left());
+        let is_far_behind = self.lacks.iter().all(|lack| gap > needs.left().saturating_sub(lack.left))
+            && gap >= needs.size() / FAR_BEHIND;
         let is_putting_off = needs.first.is_some() && self.is_giving_way() && !is_far_behind;
         let all = theirs.chain([(needs.left(), &needs.wanted)].into_iter().filter(|_| !is_putting_off));
         let mut ahead = all.filter(|&(other, _)| needs.is_behind(left, other)).peekable();
@@ -138,6 +141,17 @@ mod tests {
         };
         assert_eq!([15, 30, 50].map(|behind| gives_way(behind, true)), [false, true, true]);
         assert_eq!([15, 30, 50].map(|behind| gives_way(behind, false)), [false, false, true]);
+    }
+
+    #[test]
+    fn one_that_gives_way_asks_for_its_first_files_of_one_that_was_away_and_not_of_a_fellow_latecomer() {
+        let (have, wanted) = (ChunkSet::all(100), (100..200).collect());
+        let needs = Needs { first: Some(ChunkSet::default()), have, wanted, ..Needs::of_chunks(200) };
+        let urgency = hurried(&[(50, 150..200)], &needs);
+        let is_asked = |left| {
+            urgency.pass_on(left, || ChunkSet::all(200), &needs).iter().any(|it| it.chunks.contains(100))
+        };
+        assert_eq!([130, 190].map(is_asked), [false, true]);
     }
 
     #[test]

@@ -24,10 +24,15 @@ fn one_large_rack() -> Scenario {
 /// An engine that has its weights after 51 s serves after 90. A larger fleet needs some of that.
 #[track_caller]
 fn assert_on_time(rounds: u64, scenario: Scenario) {
+    assert_ingested_within(48.0, rounds, scenario);
+}
+
+#[track_caller]
+fn assert_ingested_within(seconds: f64, rounds: u64, scenario: Scenario) {
     in_every_round(rounds, || {
         let report = run(&Scenario { seed: round(), ..scenario.clone() }, false).unwrap();
         let last = report.waits.iter().filter(|it| !it.was_struck).max_by_key(|it| it.ingested).unwrap();
-        assert!(last.ingested.as_secs_f64() <= 48.0, "held up: {last:?}");
+        assert!(last.ingested.as_secs_f64() <= seconds, "held up: {last:?}");
     });
 }
 
@@ -35,8 +40,10 @@ fn assert_on_time(rounds: u64, scenario: Scenario) {
 fn a_late_rack_does_not_starve_behind_a_node_that_wakes() {
     let racks = [&[16][..], &[1; 13]].concat();
     let late = restart(&racks).at(0.0, Step::Load(Who::Hosts((16..29).collect()), 0));
-    let late = late.at(5.5, Step::Load(Who::Rack(0), 0));
-    assert_on_time(8, late.at(10.0, for_seconds(20.0, Who::Host(10), Fault::Freeze)));
+    let late = |by| late.clone().at(by, Step::Load(Who::Rack(0), 0));
+    assert_on_time(8, late(5.5).at(10.0, for_seconds(20.0, Who::Host(10), Fault::Freeze)));
+    // This one puts off its first files for the others, which has a cost of its own.
+    assert_ingested_within(53.0, 4, late(8.5).at(12.0, for_seconds(18.0, Who::Host(10), Fault::Freeze)));
 }
 
 #[test]
