@@ -9,7 +9,7 @@ Status: fixed
 
 | | cause | rule now |
 | --- | --- | --- |
-| 1 | A late rack gives way, and so told a node that woke nothing of what it lacked. That one fetched its own first files, and relayed nothing new. | An upstream that is a tenth behind is always told (`Urgency::pass_on`). |
+| 1 | A late rack gives way, and so told a node that woke nothing of what it lacked. That one fetched its own first files, and relayed nothing new. | An upstream is told if it trails us by a tenth, and by more than we trail the leaders (`Urgency::pass_on`). |
 | 2 | A restarted agent got its lane back, but fetched what it had missed last. | An early loader that is a tenth behind its rack's middle gets no lane (`keep_level`). |
 | 3 | A deposed planner stayed in the fleet's ring as a slow domain of one. It costs each exit of a large rack too little for a standby to be let in. | The next domain goes around a slow one, if the domain before has several loaders (`Ring::before`). So it does if most of the slow one's members are slow. The deposed planner still keeps its place. |
 | 4 | A healed node stayed quarantined, and took half of its feeder's upload. | A quarantine ends when a slow link heals. Any other quarantined member takes a lane from each mate (`share_feeding`). |
@@ -17,6 +17,7 @@ Status: fixed
 | 6 | Each retry from a closed standby added 2 s of debt. | A debt shrinks as the limit rises. |
 | 7 | If a fleet fell under 17 domains while a holder was spared a summons, its planner never granted a read again. We found this while tracing 5. | That flag is worked out at each roll call. |
 | 8 | A node that had been slow for 4 to 7 s did not give way once it healed, so all behind it lost as long. The test of 4 found this. | A spell on a slow link is a setback, as a pause is. |
+| 9 | A healthy rack that began 4 to 7 s late put off its first files for the others, and so served last. | A late start is no setback, so it gives way only from a fifth. |
 
 Simulated, at a ten-thousandth: seconds until the last healthy engine has its weights, as the median and the worst. The limit is 51. Each was taken as its rule came in.
 
@@ -29,9 +30,10 @@ Simulated, at a ten-thousandth: seconds until the last healthy engine has its we
 | the same with another planner, after 1 to 7 | 12 | 52.2, 56.7 | With 8: 39.2, 39.5 |
 | a node that is slow for 7.5 s, after 1 to 7 | 12 | 45.6, 45.8 | With 8: 38.7, 39.0 |
 | a node that is corrupt for 8 s | 24 | 58.6, 61.8 | With the second half: 41.3, 41.5 |
+| 128 nodes that start over 5.5 s, of which 4 slow down, 4 freeze and 2 crash | 24, 48, 32 | 43.5, 60.1; five over 51 | With 1 to 8: 43.3, 56.2; one. With 9 too: 43.6, 47.0; none |
 | a slow planner in a rack of 16 | 24 | 40.9, 59.9 | With the first form of 5: 40.8, 42.8 |
 
-With these and the fixes of N3, N6, N8 and N15, but before 7, we played the same 9,000 fresh seeds as without: 600 of each family, from 93,000,000.
+With these and the fixes of N3, N6, N8, N8a and N15, we played the same 9,000 fresh seeds as without: 600 of each family, from 93,000,000.
 
 | | before | after |
 | --- | --: | --: |
@@ -39,11 +41,22 @@ With these and the fixes of N3, N6, N8 and N15, but before 7, we played the same
 | seeds with a false proof | 3 | 3 |
 | mean of the slowest healthy wait, s | 14.78 | 14.70 |
 | seeds in which that was over 10 s longer than in the other | 34 | 13 |
-| mean copies read | 0.943 | 0.943 |
+| mean copies read | 0.943 | 0.942 |
 
 The new failure is `parts` 93000531, which is slow to fail a bad source. It breaks in 4 orders of 60 before, and 7 after.
 
+The finder's small scenarios ran on real links, on a machine of 32 cores whose load was 34, 121 and 315 in the three rounds. **400 real nodes were not run.**
+
+| cause | limit, s | before, by the finder | after |
+| --- | --: | --- | --- |
+| 1 | 51 | 53.1 to 58.4 | 45.2, 47.1, 45.8. Without 9: **51.5**, 47.7, **51.8** |
+| 2 | 49 | 52.3 to 53.8 | 44.9, 46.0, 46.7 |
+| 3 | 49 | 44.5 to 54.2 | 45.1, 44.6, 46.1 |
+| 4 | 49 | 44.5 to 54.5 | 44.7, 44.6, 44.5 |
+| 5 | 20 | 22.0 to 45.2, and 18.4 in our one run | 17.2, **20.8**, **30.0**. Earlier builds of the fix took 15.6 and 19.3. The misses may be the machine's, but were not traced. |
+
 **Attempts that lost.**
+- Telling every upstream that is a tenth behind. Latecomers then fetched first files for each other, and a fleet with staggered starts took 20.5 to 21.4 s on real links, for 17.7 to 17.9. It takes 17.7 to 17.9 again.
 - Lanes only for those near the rack's *leader*. One node then got every lane, and so ever further ahead, while its mates had a fifth of their rate.
 - No exports for a node that is behind, but still imports: 45.1 and 50.2 for the late rack.
 - Telling every upstream that is behind: no better than 1.
@@ -54,5 +67,8 @@ The new failure is `parts` 93000531, which is slow to fail a bad source. It brea
 
 **Not shown.** The simulator's handshakes are small, so no test shows the second half of 5.
 
-**Test.** `testing/sim/tests/sim/returns.rs`. Without its rule, that of 1 fails 8 rounds of 8, those of 3 fail 4 of 4 and 1 of 16, that of the lanes of 4 fails 4 of 4, that of 5 fails 2 of 16, and that of 8 most.
-Rules 2, 4, 6 and 7 have tests beside their code.
+**Leads.** A rack that starts 8.5 s late still gives way, and beside a node that wakes took 48.1 to 51.3 s.
+With queues that small packets do not pass, three racks of 16 and eleven of one took about 80 s with the faults of 3, before these fixes and after the first six. That was not traced, nor tried without faults.
+
+**Test.** `testing/sim/tests/sim/returns.rs`. Without its rule, that of 1 fails 4 rounds of 4, those of 3 fail 4 of 4 and 1 of 16, that of the lanes of 4 fails 4 of 4, that of 5 fails 2 of 16, and that of 8 most.
+Rules 1, 2, 4, 6, 7 and 9 have tests beside their code, and each fails without its rule.
