@@ -13,4 +13,4 @@ Status: fixed
 
 **Test.** `python/tests/sources/test_tag_histories.py::test_filling_a_store_with_moves_that_name_no_forerunner_moves_no_tag`, and `test_filling_a_new_store_from_one_of_55530738_moves_no_tag`, with that build's own files.
 
-**Cost.** Up to two more reads when a head has no number. 55530738 reads, moves and removes such a tag, but its `tag-history` counts down to 1, and had not ended after 20 s. If 55530738 moves such a new tag while its head is deleted or written by hand, it begins at 1, and an earlier copy of the head would then undo its move.
+**Cost.** Up to two more reads when a head has no number. 55530738 reads, moves and removes such a tag, but its `tag-history` counts down to 1, and had not ended after 20 s. If 55530738 moves such a new tag while its head is deleted or written by hand, it begins at 1, and an earlier copy of the head would then undo its move: see [B4d](B4d-two-releases-split-a-tag.md).

@@ -20,7 +20,7 @@ use crate::{
     Config, TieKeeper,
     access::{Access, find_group},
     doctor::{Doctor, tiers_that_fit},
-    fleet::{Commander, Surveyor},
+    fleet::{Commander, Surveyor, Witnesses},
     history::Recorder,
     loads::{LinkRates, Loader, SlowDisk, early::EarlyLoads},
     manage::Manager,
@@ -99,7 +99,7 @@ impl Agent {
         let loader = Arc::new(Loader::new(
             me.clone(),
             cache.clone(),
-            relay.clone(),
+            Witnesses { me: addr, registry: registry.clone(), relay: relay.clone() },
             store.clone(),
             slow_disk,
             Recorder::start(cache.clone(), state_dir.ok()),

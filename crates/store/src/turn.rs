@@ -12,7 +12,7 @@ use object_store::{
 
 use crate::{
     Store, StoreError,
-    backend::{Backend, parse_path},
+    backend::{Backend, deletion::can_match, parse_path},
 };
 
 pub struct Turn<'a> {
@@ -29,6 +29,7 @@ impl<'a> Turn<'a> {
         let (_lock, mode) = match &*store.backend {
             Backend::Directory(directory) => (directory.lock().await, PutMode::Overwrite),
             Backend::Remote(_) => match objects.head(&path).await {
+                Ok(it) if !it.e_tag.as_deref().is_some_and(can_match) => (None, PutMode::Overwrite),
                 Ok(it) => (None, PutMode::Update(UpdateVersion { e_tag: it.e_tag, version: it.version })),
                 Err(NotFound { .. }) => (None, PutMode::Create),
                 Err(error) if StoreError::is_unsupported(&error) => (None, PutMode::Overwrite),

@@ -45,7 +45,8 @@ def test_each_write_may_lose_its_answer_once(source, cluster):
     assert not bucket.uploads and [n for (_, it), n in tries.items() if "partNumber" in it] == [2, 2]
 
 
-def test_a_copy_outlasts_an_outage_of_the_bucket_and_reads_its_source_once(hub, cluster):
+@pytest.mark.parametrize(("flags", "probes"), [(["--uploads-guarded"], 1), ([], 2)])
+def test_a_copy_outlasts_an_outage_of_the_bucket_and_reads_its_source_once(hub, cluster, flags, probes):
     files, ends = {"w.bin": FILES["sub/w.bin"] * 7}, []
     hub.push("org/llama", files)
 
@@ -55,10 +56,10 @@ def test_a_copy_outlasts_an_outage_of_the_bucket_and_reads_its_source_once(hub, 
         return (503, {}, b"") if ends and time.monotonic() < ends[0] else bucket.answer(exchange)
 
     with behind(gateway) as (_, store):
-        published = cluster.try_index("hf://org/llama", "--upload", "--uploads-guarded", store=store)
+        published = cluster.try_index("hf://org/llama", "--upload", *flags, store=store)
     assert_fails(published, 0, "trying again")
     assert published.stdout.strip() == cluster.publish("m", files)
-    assert hub.cdn.file_bytes() <= size(files) + 1
+    assert hub.cdn.file_bytes() <= size(files) + probes
 
 
 def test_a_part_that_is_refused_leaves_nothing_to_pay_for(source, cluster):

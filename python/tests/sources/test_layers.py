@@ -86,6 +86,12 @@ def folder(size):
     return entry.tobuf()
 
 
+def entry_of(kind: bytes, name: str, content: bytes = b"") -> bytes:
+    entry = tarfile.TarInfo(name)
+    entry.type, entry.size = kind, len(content)
+    return entry.tobuf(tarfile.GNU_FORMAT) + content + bytes(-len(content) % 512)
+
+
 def named_twice(second):
     """Unpackers differ on which name wins."""
     first = tarfile.TarInfo("a")
@@ -112,6 +118,12 @@ MISLEADING = {
         "more follows",
     ),
     "sized folder": ([(None, folder(1024) + archive({"a": b"1"})), ("b", b"2")], "folder that has a size"),
+    "sized link": ([(None, entry_of(b"2", "l", entry_of(b"0", "b")) + archive(FILES))], "that has a size"),
+    "Solaris": ([(None, entry_of(b"X", "x", b"13 path=real\n") + archive(FILES))], "unpackers differ"),
+    "a name, then a global header": (
+        [(None, entry_of(b"L", "l", b"long") + entry_of(b"g", "g") + archive(FILES))],
+        "unpackers differ",
+    ),
     "two PAX names": ([(None, named_twice("pax"))], "two names"),
     "a GNU and a PAX name": ([(None, named_twice("gnu"))], "two names"),
     "two PAX sizes": ([(None, sized_twice())], "two sizes"),
@@ -129,6 +141,11 @@ MISLEADING = {
 def test_a_layer_that_would_be_unpacked_otherwise_is_refused(registry, cluster, form):
     registry.layers, phrase = MISLEADING[form]
     assert_fails(cluster.try_index(registry.artifact), BAD_REQUEST, phrase)
+
+
+def test_a_folder_of_the_oldest_format_is_no_file(registry: Registry, cluster: Cluster) -> None:
+    registry.layers = [(None, entry_of(b"\0", "empty/") + archive(FILES))]
+    assert cluster.index(registry.artifact) == cluster.publish("m", FILES)
 
 
 @pytest.mark.parametrize("flags", [[], ["--exclude=w.bin"]])

@@ -9,7 +9,9 @@ from server import Exchange, Server
 GC = ["gc", "--keep=0", "--grace=0s", "--delete-files", "--without-fleet"]
 
 
-@pytest.mark.parametrize("oddity", ["bare ETags", "no DeleteObjects", "no DELETE", "whole is 200"])
+@pytest.mark.parametrize(
+    "oddity", ["bare ETags", "no DeleteObjects", "no DELETE", "whole is 200", "weak ETags", "no ETags"]
+)
 def test_a_version_lives_its_whole_life(cluster: Cluster, oddity: str) -> None:
     def answer(exchange: Exchange) -> tuple[int, dict[str, str], bytes]:
         if exchange.method == {"no DeleteObjects": "POST", "no DELETE": "DELETE"}.get(oddity):
@@ -19,6 +21,9 @@ def test_a_version_lives_its_whole_life(cluster: Cluster, oddity: str) -> None:
         status, headers, body = bucket.answer(exchange)
         if oddity == "whole is 200" and body == b"weights":
             status, _ = 200, headers.pop("Content-Range", None)
+        if oddity in ("weak ETags", "no ETags") and exchange.method == "HEAD" and status == 200:
+            tag = headers.pop("ETag")
+            headers |= {"ETag": f"W/{tag}"} if oddity == "weak ETags" else {}
         return status, headers, body
 
     files = {"a/w": b"weights", "copy/w": b"weights"}
@@ -29,6 +34,8 @@ def test_a_version_lives_its_whole_life(cluster: Cluster, oddity: str) -> None:
         for _ in range(2):
             assert_fails(cluster.command(*GC, "--store", store), 0)
         assert all(key.startswith(".chainload/sweeps/") for key in files)
+        for files["a/w"] in b"1", b"2":
+            assert_fails(cluster.command("tag", cluster.index("a", store=store), "prod", "--store", store), 0)
 
 
 def test_where_deletions_take_a_condition_none_takes_a_file_that_was_just_saved(cluster: Cluster) -> None:
@@ -41,6 +48,19 @@ def test_where_deletions_take_a_condition_none_takes_a_file_that_was_just_saved(
         for _ in range(2):
             assert_fails(cluster.command(*GC, "--store", bucket.store), 0)
     assert files.get("a/w") == b"new"
+
+
+def test_a_deletion_that_finds_a_change_spares_the_rest_of_the_folder(cluster: Cluster) -> None:
+    def save(exchange: Exchange) -> None:
+        if exchange.method == "DELETE":
+            files["a/head"] = b"new"
+
+    with Bucket(files := {"a/head": b"old", "a/body": b"frozen"}, save, has_conditions=True) as bucket:
+        cluster.index("a", store=bucket.store)
+        assert_fails(cluster.command(*GC, "--store", bucket.store), 0)
+        assert_fails(cluster.command(*GC, "--store", bucket.store), 0, "leaving a/")
+        saved = cluster.publish("m", {"head": b"new", "body": b"frozen"})
+        assert cluster.index("a", store=bucket.store) == saved
 
 
 def test_an_expired_key_that_cannot_be_renewed_is_a_denial(cluster: Cluster) -> None:

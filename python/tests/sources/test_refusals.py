@@ -1,13 +1,18 @@
 """What is sound is accepted, and what can never work fails with its cause."""
 
+import shutil
 import tarfile
 from subprocess import PIPE
 
+import pytest
 import test_copying
 from bucket import Bucket
 from checks import BAD_DATA, DENIED, NO_SUCH_VERSION, assert_fails, load
-from conftest import known_bug
-from server import Server, served
+from conftest import BINARY, Cluster, known_bug, wait_until
+from hub import Hub
+from server import Exchange, Server, served
+
+from chainload.vllm import prove
 
 hub, registry = test_copying.hub, test_copying.registry
 FILES = {"w": b"weights"}
@@ -119,3 +124,40 @@ def test_filling_a_store_from_an_older_one_moves_no_url(hub, cluster):
         bucket.objects = old | bucket.objects
         now = cluster.command("resolve", "hf://org/m", "--store", bucket.store, check=True).stdout.strip()
     assert now == latest, "it went back"
+
+
+def test_a_warm_node_whose_mirror_lags_takes_a_peers_word_for_a_name(cluster: Cluster) -> None:
+    ref = cluster.publish("m", FILES)
+    warm = cluster.add_agent(store=shutil.copytree(cluster.store, cluster.dir / "mirror"))
+    assert load(warm, ref) == FILES
+    second = cluster.index("m", name="second")
+    cluster.add_agent()
+    wait_until(lambda: warm.command("run", second, "--", "true").returncode == 0)
+    assert warm.command("run", "other" + ref, "--", "true").returncode == NO_SUCH_VERSION
+
+
+def test_a_bucket_takes_a_proof(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("chainload._publishing.find_binary", lambda: BINARY)
+    with Bucket({}) as bucket:
+        assert prove._publish("proof", {"failure": None}, bucket.store).startswith("proof@")
+
+
+def test_a_limit_on_strangers_fails_no_upload_that_has_a_login(
+    hub: Hub, cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    hub.push("org/m", FILES)
+    limit = 429, {"Retry-After": "21600"}, b""
+    with Server(lambda it: hub.answer(it) if "Authorization" in it.headers else limit) as gateway:
+        monkeypatch.setenv("HF_ENDPOINT", gateway.url)
+        monkeypatch.setenv("HF_TOKEN", "hf_member")
+        assert_fails(cluster.try_index("hf://org/m", "--upload"), 0, "only you can read")
+
+
+def test_a_version_whose_files_change_before_it_is_packed_is_not_printed(cluster: Cluster) -> None:
+    def save(exchange: Exchange) -> None:
+        if exchange.method == "PUT" and "/versions/" in exchange.path:
+            files["a/w"] = b"2" * 9999
+
+    with Bucket(files := {"a/w": b"1" * 9999}, save) as bucket:
+        published = cluster.try_index("a", "--pack", "--packs-guarded", store=bucket.store)
+    assert (published.returncode, published.stdout) == (BAD_DATA, "")

@@ -130,6 +130,30 @@ def test_filling_a_store_that_began_as_a_copy_moves_no_tag(rig):
         assert rig.version() == 2, "the tag went back"
 
 
+def test_an_earlier_head_undoes_no_move_of_a_series_that_55530738_began_anew(rig: Rig) -> None:
+    rig.bucket.objects |= moves_of_55530738(rig, 1)
+    rig.tag(2)
+    later = rig.start_afresh()
+    rig.tag(0)
+    early_head = rig.bucket.objects[HEAD]
+    # What a rollback by hand, a move by that build, and then one of ours leave.
+    rig.bucket.objects |= later
+    assert rig.version() == 2
+    rig.bucket.objects[HEAD] = early_head
+    with known_bug("B4d", "went back"):
+        assert rig.version() == 2, "the tag went back"
+
+
+def test_filling_a_store_with_moves_that_55530738_made_of_a_new_tag_moves_no_tag(rig: Rig) -> None:
+    rig.tag(0, 1)
+    old = rig.start_afresh()
+    old[f"{HEAD}@1000002"] = old[f"{HEAD}@1000002"].strip()
+    rig.tag(2)
+    rig.bucket.objects = old | rig.bucket.objects
+    with known_bug("B4c", "went back"):
+        assert rig.version() == 2, "the tag went back"
+
+
 def test_filling_a_store_with_moves_that_name_no_forerunner_moves_no_tag(rig):
     old = moves_of_55530738(rig, 0, 1)
     rig.tag(2)

@@ -83,6 +83,12 @@ def test_a_publisher_who_may_not_chown_locks_no_owner_out(cluster, mode):
     assert [can_read_tag(cluster, *it) for it in readers] == [True, mode == 0o640, False]
 
 
+def test_a_publisher_in_a_group_that_may_write_can_still_write_a_tag_by_hand(cluster: Cluster) -> None:
+    assert tag_again(cluster, 0o660, umask=0o007, launcher=POWERLESS)[0].returncode == 0
+    as_owner = {"user": OTHER, "group": os.getegid(), "extra_groups": []}
+    subprocess.run(["sh", "-c", ": >>m@prod"], cwd=cluster.store / ".chainload/tags", check=True, **as_owner)
+
+
 def test_where_there_are_no_acls_such_a_publisher_leaves_the_old_entry(cluster):
     require("mount", subprocess.run(["mount", "-t", "ramfs", "none", cluster.store]).returncode == 0)
     tagged, tag = tag_again(cluster, 0o600, umask=0o077, launcher=POWERLESS)

@@ -18,7 +18,7 @@ use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
 use super::{metrics::LoadMetrics, shared::SharedWork, slow_disk::SlowDisk, table::LoadTable};
-use crate::{history::Recorder, refusal};
+use crate::{fleet::Witnesses, history::Recorder, refusal};
 
 const NAME_LOOKUPS: usize = 16;
 /// A version that is here waits no longer for a store that hangs.
@@ -32,6 +32,7 @@ pub struct Loader {
     pub recorder: Arc<Recorder>,
     pub cache: Cache,
     pub(super) relay: Relay,
+    witnesses: Witnesses,
     me: Member,
     pub(super) store: Store,
     restore_from_peers: bool,
@@ -56,7 +57,7 @@ impl Loader {
     pub fn new(
         me: Member,
         cache: Cache,
-        relay: Relay,
+        witnesses: Witnesses,
         store: Store,
         slow_disk: SlowDisk,
         recorder: Arc<Recorder>,
@@ -69,7 +70,8 @@ impl Loader {
             slow_disk,
             recorder,
             cache,
-            relay,
+            relay: witnesses.relay.clone(),
+            witnesses,
             me,
             store,
             restore_from_peers,
@@ -169,7 +171,7 @@ impl Loader {
     }
 
     /// For a version that is cached. A name that is new here is refused if the store lacks its record, though it gives that
-    /// of a name which we have. A store that gives neither proves nothing, and the cache must serve without one.
+    /// of a name which we have, and no peer confirms it. A store that gives neither proves nothing, and the cache must serve without one.
     pub(super) async fn check_name(&self, model: &ModelRef) -> Result<(), Refusal> {
         if self.cache.models().contains(model) {
             return Ok(());
@@ -181,6 +183,9 @@ impl Loader {
             self.first_published(self.other_names(model).collect()).await
         };
         let Ok(Some(other)) = timeout(NAME_CHECK_TIMEOUT, true_name).await else { return Ok(()) };
+        if self.witnesses.confirm(model).await {
+            return Ok(());
+        }
         let cause = format!("that digest is published as {}, but not under this name", other.name);
         Err(self.refusal(RefusalKind::UnknownVersion, model, cause))
     }

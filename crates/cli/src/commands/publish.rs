@@ -87,12 +87,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     let compared = base.map_or(Ok(()), |base| keep_difference(&args, &model, &base));
     let packed = if args.pack { pack(&args, &model) } else { Ok(()) };
+    let is_spoilt = matches!(
+        packed.as_ref().map_err(anyhow::Error::downcast_ref),
+        Err(Some(StoreError::Changed(_) | StoreError::Shrunk(_) | StoreError::Missing(_)))
+    );
     let state = if args.name.is_some() { "is published, but was" } else { "was" };
     let outcome = compared
         .with_context(|| format!("{model} is published, but its difference was not kept"))
         .and(packed.with_context(|| format!("{model} {state} not packed")));
-    // A version loads without those two, so a script may go on with it.
-    if args.name.is_some() || outcome.is_ok() {
+    // A version loads without those two, so a script may go on with it, unless it is the version that failed them.
+    let stands = || !is_spoilt && args.with_store(async |store| store.restore(&model).await).is_ok();
+    if outcome.is_ok() || args.name.is_some() && stands() {
         output::line(model)?;
     }
     outcome

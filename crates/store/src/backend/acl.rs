@@ -57,9 +57,16 @@ impl Acl {
         named.filter(|&it| it != (USER, 0)).collect()
     }
 
-    /// The attribute that lets these read too.
-    pub fn with(mut self, readers: impl IntoIterator<Item = Reader>) -> Vec<u8> {
-        readers.into_iter().for_each(|it| *self.rights.entry(it).or_default() |= READ);
+    /// The attribute that lets these read too. A user's entry hides those of its groups, so it also keeps what both the
+    /// `old` file gave that user and a group has now.
+    pub fn with(mut self, readers: impl IntoIterator<Item = Reader>, old: &Self) -> Vec<u8> {
+        let groups = self.rights.iter().filter(|it| matches!(it.0.0, OWN_GROUP | GROUP));
+        let of_groups = groups.fold(0, |all, it| all | it.1);
+        for reader in readers {
+            let entry = if reader == (USER, old.owner) { (OWNER, NO_ID) } else { reader };
+            let kept = old.rights.get(&entry).filter(|_| reader.0 == USER).map_or(0, |it| it & of_groups);
+            *self.rights.entry(reader).or_default() |= READ | kept;
+        }
         let mask = self.rights.iter().filter(|it| is_masked(it.0)).fold(0, |mask, it| mask | it.1);
         self.rights.insert((MASK, NO_ID), mask);
         let entry = |((kind, id), rights): (Reader, u16)| {

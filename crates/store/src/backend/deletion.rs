@@ -2,8 +2,10 @@
 //! file is still the one that was seen.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, Metadata},
     io,
+    os::unix::fs::MetadataExt,
     path::{self, PathBuf},
 };
 
@@ -13,11 +15,13 @@ use super::{remote::Remote, requests::ONLY_IF};
 use crate::{DRAFT_PREFIX, StoreError};
 
 const FUSE: rustix::fs::FsWord = 0x6573_5546;
+/// A draft's name has twice as many.
+const HASH_DIGITS: usize = 16;
 
 impl Remote {
-    /// One attempt. If S3 finds another ETag than `only_if`, this fails as in an outage.
+    /// One attempt. If S3 finds another ETag than `only_if`, this gives [`StoreError::Changed`].
     pub async fn delete(&self, path: &Path, only_if: Option<&str>) -> Result<(), StoreError> {
-        let objects = self.objects()?;
+        let (objects, only_if) = (self.objects()?, only_if.filter(|it| can_match(it)));
         let outcome = match self.delete_if(path, only_if).await {
             Some(outcome) => outcome,
             None => match objects.delete(path).await {
@@ -30,6 +34,12 @@ impl Remote {
         };
         match outcome {
             Ok(()) | Err(Error::NotFound { .. }) => Ok(()),
+            Err(Error::Precondition { .. })
+                if only_if.is_some()
+                    && objects.head(path).await.is_ok_and(|it| it.e_tag.as_deref() != only_if) =>
+            {
+                Err(StoreError::Changed(path.to_string()))
+            }
             Err(error) => Err(StoreError::from_objects(path, error)),
         }
     }
@@ -51,55 +61,104 @@ impl Remote {
     }
 }
 
-/// Moves the file aside, where nobody saves, and deletes it there only if it `is_meant`. Blocks.
-pub fn remove_if(place: &path::Path, is_meant: impl FnOnce(&Metadata) -> bool) -> io::Result<()> {
-    // A bucket's mount would copy the file.
-    if rustix::fs::statfs(place)?.f_type == FUSE {
-        return fs::remove_file(place);
-    }
-    match fs::rename(place, aside(place)) {
-        Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
-            return fs::remove_file(place);
-        }
-        outcome => outcome?,
-    }
-    if !aside(place).symlink_metadata().is_ok_and(|it| is_meant(&it)) {
-        return put_back(place).and(Err(io::Error::other("it has changed since it was last looked at")));
-    }
-    fs::remove_file(aside(place)).inspect_err(|_| _ = put_back(place))
+/// A weak ETag, as a proxy that compresses gives, meets no `If-Match`.
+pub fn can_match(e_tag: &str) -> bool {
+    !e_tag.starts_with("W/")
 }
 
-/// Undoes a [`remove_if`] that did not end. A file that has been saved since then stays. Blocks.
-pub fn put_back(place: &path::Path) -> io::Result<()> {
+/// Changes when the file is saved, but not when it is renamed.
+pub fn content(file: &Metadata) -> String {
+    format!("{} {} {}.{}", file.ino(), file.len(), file.mtime(), file.mtime_nsec())
+}
+
+/// Moves the file aside, where nobody saves, and deletes it there only if its [`content`] is the one `meant`. Gives
+/// whether it was. Blocks.
+pub fn remove_if(place: &path::Path, meant: &str) -> io::Result<bool> {
+    let aside = &aside(place, meant);
+    // A bucket's mount would copy the file.
+    if rustix::fs::statfs(place)?.f_type == FUSE {
+        return fs::remove_file(place).map(|()| true);
+    }
+    match fs::rename(place, aside) {
+        Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
+            fs::remove_file(place).map(|()| true)
+        }
+        moved => moved.and_then(|()| settle(place, aside).inspect_err(|_| _ = put_back(place, aside))),
+    }
+}
+
+/// Ends each [`remove_if`] of these files that was killed. Blocks.
+pub fn finish_removals(places: &[PathBuf]) -> io::Result<()> {
+    let is_gone =
+        |it: &io::Error| matches!(it.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory);
+    let mut folders = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for place in places {
+        folders.entry(place.parent().expect("it is in the store")).or_default().insert(stem(place), place);
+    }
+    for (folder, places) in folders {
+        let entries = match fs::read_dir(folder) {
+            Err(error) if is_gone(&error) => continue,
+            entries => entries?.collect::<io::Result<Vec<_>>>()?,
+        };
+        for entry in entries {
+            let name = entry.file_name();
+            let place = name.to_str().and_then(|it| places.get(it.get(..DRAFT_PREFIX.len() + HASH_DIGITS)?));
+            if let Some(Err(error)) = place.map(|it| settle(it, &entry.path()))
+                && !is_gone(&error)
+            {
+                return Err(error);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Deletes the file that was `moved` if its name says that it was meant, or else puts it back.
+fn settle(place: &path::Path, moved: &path::Path) -> io::Result<bool> {
+    let is_meant = moved == aside(place, &content(&moved.symlink_metadata()?));
+    if is_meant { fs::remove_file(moved) } else { put_back(place, moved) }.map(|()| is_meant)
+}
+
+/// A file that has been saved since stays.
+fn put_back(place: &path::Path, moved: &path::Path) -> io::Result<()> {
     use io::ErrorKind::{AlreadyExists, NotADirectory, NotFound};
     // NFS has no rename that spares its target, and some file systems have no links.
-    let outcome = match aside(place).symlink_metadata().and_then(|_| fs::hard_link(aside(place), place)) {
-        Err(error) if error.kind() == AlreadyExists => fs::remove_file(aside(place)),
-        Err(_) if place.symlink_metadata().is_err_and(|it| it.kind() == NotFound) => {
-            fs::rename(aside(place), place)
-        }
-        outcome => outcome.and_then(|()| fs::remove_file(aside(place))),
+    let outcome = match moved.symlink_metadata().and_then(|_| fs::hard_link(moved, place)) {
+        Err(error) if error.kind() == AlreadyExists => fs::remove_file(moved),
+        Err(_) if place.symlink_metadata().is_err_and(|it| it.kind() == NotFound) => fs::rename(moved, place),
+        outcome => outcome.and_then(|()| fs::remove_file(moved)),
     };
     outcome
         .or_else(|error| if matches!(error.kind(), NotFound | NotADirectory) { Ok(()) } else { Err(error) })
 }
 
-/// Named as a draft, which `publish` leaves out.
-fn aside(place: &path::Path) -> PathBuf {
+/// Named as a draft, which `publish` leaves out. Its name tells the next run where it was, and which file was meant.
+fn aside(place: &path::Path, meant: &str) -> PathBuf {
+    place.with_file_name(stem(place) + &blake3::hash(meant.as_bytes()).to_hex()[..HASH_DIGITS])
+}
+
+fn stem(place: &path::Path) -> String {
     let hash = blake3::hash(place.file_name().unwrap_or_default().as_encoded_bytes());
-    place.with_file_name(format!("{DRAFT_PREFIX}{}", &hash.to_hex()[..32]))
+    format!("{DRAFT_PREFIX}{}", &hash.to_hex()[..HASH_DIGITS])
 }
 
 #[test]
 fn a_file_that_is_not_the_one_meant_stays_even_if_the_deletion_is_killed() {
     let folder = tempfile::tempdir_in("/dev/shm").unwrap();
-    let place = &folder.path().join("w");
+    let places @ [place] = &[folder.path().join("w")];
     let left = || Vec::from_iter(folder.path().read_dir().unwrap().map(|it| it.unwrap().path()));
+    let now = || content(&place.metadata().unwrap());
+    let kill = |meant: &str| fs::rename(place, aside(place, meant)).unwrap();
     fs::write(place, "new").unwrap();
-    assert!(remove_if(place, |_| false).is_err() && left() == [place.clone()]);
-    std::panic::catch_unwind(|| remove_if(place, |_| panic!("killed"))).unwrap_err();
-    assert!(put_back(place).is_ok() && left() == [place.clone()]);
-    remove_if(place, |_| fs::write(place, "newer").is_ok()).unwrap();
-    assert!(fs::read(place).unwrap() == b"newer" && left() == [place.clone()]);
-    assert!(remove_if(place, |_| true).is_ok() && left().is_empty());
+    assert!(!remove_if(place, "another").unwrap() && left() == places);
+    kill("another");
+    assert!(finish_removals(places).is_ok() && left() == places);
+    kill(&now());
+    fs::write(place, "newer").and(finish_removals(places)).unwrap();
+    assert!(fs::read(place).unwrap() == b"newer" && left() == places);
+    assert!(remove_if(place, &now()).unwrap() && left().is_empty());
+
+    fs::write(place, "an old shard").unwrap();
+    kill(&now());
+    assert!(finish_removals(places).is_ok() && left().is_empty(), "the one that was meant came back");
 }

@@ -13,6 +13,7 @@ use super::{ACL, NFS4_ACL};
 
 const OWNER_READS: u32 = 0o400;
 const GROUP_READS: u32 = 0o040;
+const ALL_READ: u32 = 0o044;
 const OWNER: u32 = 0o600;
 const OWNER_AND_GROUP: u32 = 0o660;
 const ALL: u32 = 0o666;
@@ -23,11 +24,13 @@ const SETS_GROUP: u32 = 0o2000;
 pub struct Access {
     mode: u32,
     group: u32,
+    /// Some mounts show every file with one mode. A copy is refused if that is wider than this.
+    widest: u32,
 }
 
 impl Access {
-    pub const PUBLIC: Self = Self { mode: ALL, group: 0 };
-    pub const PRIVATE: Self = Self { mode: OWNER, group: 0 };
+    pub const PUBLIC: Self = Self { mode: ALL, group: 0, widest: ALL };
+    pub const PRIVATE: Self = Self { mode: OWNER, group: 0, widest: OWNER };
 
     /// As for `cp -r`, `top` counts, and the folders above it do not.
     pub fn of(top: &Path, file: &str) -> io::Result<Self> {
@@ -56,7 +59,7 @@ impl Access {
                 _ => OWNER,
             };
         }
-        Ok(Self { mode, group })
+        Ok(Self { mode, group, widest: mode })
     }
 
     /// Who can read both files.
@@ -64,9 +67,16 @@ impl Access {
         match (self.is_public(), other.is_public()) {
             (_, true) => self,
             (true, false) => other,
-            _ if self.group == other.group => Self { mode: self.mode & other.mode, ..self },
+            _ if self.group == other.group => {
+                Self { mode: self.mode & other.mode, widest: self.widest & other.widest, ..self }
+            }
             _ => Self::PRIVATE,
         }
+    }
+
+    /// On a mount that keeps no modes, a copy may be as open as `other`.
+    pub fn or_at_most(self, other: Self) -> Self {
+        Self { widest: other.widest, ..self }
     }
 
     pub fn is_public(self) -> bool {
@@ -83,7 +93,15 @@ impl Access {
         let mode = if keeps_group { self.mode } else { self.mode & OWNER };
         // An earlier try may have left it.
         _ = fs::remove_file(path);
-        File::options().write(true).create_new(true).mode(mode | OWNER_READS).open(path)
+        let file = File::options().write(true).create_new(true).mode(mode | OWNER_READS).open(path)?;
+        if file.metadata()?.mode() & ALL_READ & !self.widest != 0 {
+            drop(file);
+            _ = fs::remove_file(path);
+            let cause = "it keeps no modes, so the copy would be more open than its original; once whoever may read \
+                there may read this model, say so with --uploads-guarded or --packs-guarded";
+            return Err(io::Error::new(io::ErrorKind::Unsupported, cause));
+        }
+        Ok(file)
     }
 
     /// For a copy of what the store itself keeps private. So neither the group nor the ACL of the copy's folder gains a right.
@@ -91,7 +109,7 @@ impl Access {
         if self.is_public() {
             return self.create(path);
         }
-        let file = Self::PRIVATE.create(path)?;
+        let file = Self::PRIVATE.or_at_most(self).create(path)?;
         _ = rustix::fs::fremovexattr(&file, ACL);
         if self.mode & GROUP_READS != 0
             && rustix::fs::fgetxattr(&file, ACL, &mut [0u8; 0]).is_err()
@@ -137,4 +155,13 @@ fn an_nfs4_acl_is_private_if_any_entry_denies_reading() {
         [false, false, true].map(Some)
     );
     assert_eq!(denies_reading(&acl(0, 1)[..32]), None);
+}
+
+#[test]
+fn no_copy_stays_that_turns_out_more_open_than_it_may_be() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = &folder.path().join("w");
+    // A mount with no modes treats every request as one for a public file.
+    let is_made = Access::PUBLIC.or_at_most(Access::PRIVATE).create(path).is_ok();
+    assert_eq!(path.metadata().ok().map(|it| it.mode() & ALL_READ), is_made.then_some(0));
 }

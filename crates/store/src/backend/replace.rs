@@ -106,7 +106,8 @@ fn keep_readers(path: &Path, old: &Metadata, file: &File) -> io::Result<()> {
     let of_old = |name: &str| attribute(|room| lgetxattr(path, name, room));
     let of_new = |name: &str| attribute(|room| fgetxattr(file, name, room));
     let present = || file.metadata().map(|it| Acl::new(&it, of_new(ACL).as_deref()));
-    let wanted = &Acl::new(old, of_old(ACL).as_deref()).readers() | &present()?.readers();
+    let old_acl = Acl::new(old, of_old(ACL).as_deref());
+    let wanted = &old_acl.readers() | &present()?.readers();
     let mut are_kept = true;
     if readers == GROUP_READS && old.gid() != new.gid() {
         // That right was meant for another group.
@@ -139,7 +140,9 @@ fn keep_readers(path: &Path, old: &Metadata, file: &File) -> io::Result<()> {
     }
     let present = present()?;
     let missing = &wanted - &present.readers();
-    if missing.is_empty() || fsetxattr(file, ACL, &present.with(missing), XattrFlags::empty()).is_ok() {
+    if missing.is_empty()
+        || fsetxattr(file, ACL, &present.with(missing, &old_acl), XattrFlags::empty()).is_ok()
+    {
         return Ok(());
     }
     if are_kept && file.metadata()?.gid() != new.gid() {

@@ -62,9 +62,7 @@ impl Folder {
             Vec::from_iter(own.filter_map(|(at, it)| Some((it.size, at, own_path(place, &it.path)?))));
         own.sort();
         let Some((.., largest)) = own.iter().rfind(|it| surveyor.is_needless(&it.2)) else { return Ok(None) };
-        for (.., path) in &own {
-            store.put_back(path).await?;
-        }
+        store.finish_deletions(&place.folder, own.iter().map(|it| &it.2)).await?;
         let (mut files, mut listed, mut hashes, mut is_as_published) = (vec![], vec![], vec![], true);
         for ((size, at, path), stamp) in own.iter().zip(stamps(store, own.iter().map(|it| &it.2)).await?) {
             let Some(stamp) = stamp else {
@@ -134,10 +132,16 @@ impl Folder {
                 is_whole = look == 1 && !is_whole;
             }
             let next = next.iter().filter(|it| surveyor.is_going(model) && surveyor.is_needless(&it.0));
-            bytes += join_all(next.map(|it| delete(store, it, sweep)))
-                .await
-                .into_iter()
-                .sum::<Result<u64, _>>()?;
+            let outcomes = join_all(next.map(|it| delete(store, it, sweep))).await;
+            bytes += outcomes.iter().flatten().sum::<u64>();
+            match outcomes.into_iter().find_map(Result::err) {
+                Some(StoreError::Changed(_)) => {
+                    self.warn_of_change(model);
+                    return Ok(bytes);
+                }
+                Some(error) => return Err(error),
+                None => {}
+            }
             rest = later;
         }
         for (file, _) in going.iter().filter(|it| rest.is_empty() && sweep.has_deleted(&it.0)) {
@@ -159,9 +163,13 @@ async fn delete(
 ) -> Result<u64, StoreError> {
     let is_repeat = Cell::new(false);
     retrying(|| async {
-        if !is_repeat.replace(true) || store.stamp(path).await?.is_some_and(|it| it.is_still(hashed)) {
-            sweep.delete(path, path, store.delete_if_still(path, hashed)).await?;
+        if is_repeat.replace(true) {
+            let Some(now) = store.stamp(path).await? else { return Ok(hashed.size) };
+            if !now.has_content_of(hashed) {
+                return Err(StoreError::Changed(path.clone()));
+            }
         }
+        sweep.delete(path, path, store.delete_if_still(path, hashed)).await?;
         Ok(hashed.size)
     })
     .await

@@ -67,7 +67,7 @@ impl Store {
             place.symlink_metadata().map(|it| Stamp {
                 size: it.len(),
                 is_plain: is_direct && it.is_file(),
-                content: content(&it),
+                content: deletion::content(&it),
                 e_tag: None,
                 changed: (it.ctime(), it.ctime_nsec()),
                 names: it.nlink(),
@@ -76,24 +76,32 @@ impl Store {
         unless_gone(path, stamp.await)
     }
 
-    /// One attempt. Where the store can tell that the file has changed, this fails as in an outage.
+    /// One attempt. Where the store can tell that the file has changed, this gives [`StoreError::Changed`].
     pub(super) async fn delete_if_still(&self, path: &str, old: &Stamp) -> Result<(), StoreError> {
         let parsed = parse_path(path)?;
         match &*self.backend {
             Backend::Remote(remote) => remote.delete(&parsed, old.e_tag.as_deref()).await,
             Backend::Directory(directory) => {
                 let (place, old) = (directory.root().join(parsed.as_ref()), old.content.clone());
-                let outcome = blocking(move || deletion::remove_if(&place, |now| content(now) == old)).await;
-                unless_gone(path, outcome).map(drop)
+                match unless_gone(path, blocking(move || deletion::remove_if(&place, &old)).await)? {
+                    Some(false) => Err(StoreError::Changed(path.into())),
+                    _ => Ok(()),
+                }
             }
         }
     }
 
-    /// A run that was killed may have left the file under another name.
-    pub(super) async fn put_back(&self, path: &str) -> Result<(), StoreError> {
+    /// A run that was killed may have left one of this folder's files under another name.
+    pub(super) async fn finish_deletions(
+        &self,
+        folder: &str,
+        paths: impl Iterator<Item = &String>,
+    ) -> Result<(), StoreError> {
         let Backend::Directory(directory) = &*self.backend else { return Ok(()) };
-        let place = directory.root().join(path);
-        blocking(move || deletion::put_back(&place)).await.map_err(|it| StoreError::from_io(path, it))
+        let places = Vec::from_iter(paths.map(|it| directory.root().join(it)));
+        blocking(move || deletion::finish_removals(&places))
+            .await
+            .map_err(|it| StoreError::from_io(folder, it))
     }
 
     pub(super) async fn identify(&self, path: &str) -> Result<Identity, StoreError> {
@@ -113,9 +121,13 @@ impl Store {
 impl Stamp {
     /// Deleting another name of a file changes its ctime too.
     pub fn is_still(&self, old: &Self) -> bool {
+        self.has_content_of(old) && (self.changed == old.changed || self.names < old.names)
+    }
+
+    /// Leaves out the ctime, which a deletion that failed may have changed.
+    pub fn has_content_of(&self, old: &Self) -> bool {
         (self.size, self.is_plain, &self.content, &self.e_tag)
             == (old.size, old.is_plain, &old.content, &old.e_tag)
-            && (self.changed == old.changed || self.names < old.names)
     }
 }
 
@@ -136,11 +148,6 @@ impl Identity {
         let are_hard_links = a.file.nlink() > 1 && entry(a) != entry(b);
         a.file.ino() == b.file.ino() && !are_hard_links
     }
-}
-
-/// Renaming the file leaves this as it is.
-fn content(file: &Metadata) -> String {
-    format!("{} {} {}.{}", file.ino(), file.len(), file.mtime(), file.mtime_nsec())
 }
 
 fn identify(root: &Path, path: &Path) -> io::Result<Identity> {

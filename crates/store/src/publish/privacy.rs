@@ -43,9 +43,14 @@ impl Store {
         }
         self.check_can_upload_private(url)?;
         tracing::warn!(
-            "{url} needs a login, so only you can read its copy; if agents run as another user, give --uploads-guarded"
+            "{url} could not be read without a login, so only you can read its copy; if agents run as another user, give --uploads-guarded"
         );
         Ok(Access::PRIVATE)
+    }
+
+    /// For the copy of a local file.
+    pub(super) fn access_to_upload(&self, original: Access) -> Access {
+        if self.guarded.uploads { original.or_at_most(Access::PUBLIC) } else { original }
     }
 
     /// For a pack or a difference in a directory, of files that have this access.
@@ -55,14 +60,14 @@ impl Store {
                 "only you can read what --pack and --base keep, since a web server's rules for the files would not \
                  cover it; if agents or that server run as another user, give --packs-guarded"
             );
-            return Access::PRIVATE;
+            return Access::PRIVATE.or_at_most(of_files);
         }
         if !of_files.is_public() {
             tracing::warn!(
                 "not everyone may read the files, so what is derived from them is as private; check that agents can read it"
             );
         }
-        of_files
+        of_files.or_at_most(Access::PUBLIC)
     }
 
     fn check_has_modes_unless(&self, is_guarded: bool, refusal: String) -> Result<(), StoreError> {

@@ -79,8 +79,9 @@ impl Store {
         self.try_a_write(&job).await?;
         let (top, copy) = (&top, copy.as_str());
         let upload = async {
-            let hashes = stream::iter(files.iter().zip(accesses))
-                .map(|(file, access)| self.upload_file(top, copy, file, access, chunk_bytes));
+            let hashes = stream::iter(files.iter().zip(accesses)).map(|(file, access)| {
+                self.upload_file(top, copy, file, self.access_to_upload(access), chunk_bytes)
+            });
             let hashes: Vec<_> = job.run(hashes.buffered(FILES_IN_FLIGHT).try_collect()).await?;
             // Times alone would miss a write through a mapping.
             for (file, hash) in files.iter().zip(&hashes) {

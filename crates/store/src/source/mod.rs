@@ -85,7 +85,9 @@ impl Sources {
     pub async fn is_public(&self, path: &str) -> Result<bool, StoreError> {
         let (stranger, place) = (self.as_a_stranger(), self.place(path)?);
         match crate::retrying(|| stranger.open_in_time(path, &place, "bytes=0-0")).await {
-            Err(error) if error.is_permanent() => Ok(false),
+            Err(error) if error.is_permanent() || matches!(error, StoreError::RateLimited { .. }) => {
+                Ok(false)
+            }
             // A proxy may send a stranger to its page for logging in.
             answer => Ok(!web::text(&answer?, "content-type").is_some_and(|it| it.starts_with("text/html"))),
         }

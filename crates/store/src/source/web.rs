@@ -67,8 +67,9 @@ impl Request {
 }
 
 impl Web {
+    /// A stranger has a rate limit of its own.
     pub fn as_a_stranger(&self) -> Self {
-        Self { is_stranger: true, ..self.clone() }
+        Self { is_stranger: true, holds: Arc::default(), ..self.clone() }
     }
 
     pub fn reopen(&self) -> Self {

@@ -70,7 +70,8 @@ def prove(ref: str, flags: list[str], store: str) -> None:
 def _publish(name: str, record: dict[str, Any], store: str) -> str:
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "proof.json").write_text(json.dumps(record, indent=2, sort_keys=True))
-        return publish(folder, name=name, store=store, upload=True)
+        # A temporary folder is private, but a proof is for all who read the store.
+        return publish(folder, name=name, store=store, upload=True, uploads_guarded=True)
 
 
 if __name__ == "__main__":

@@ -75,11 +75,18 @@ impl Members {
         let name = String::from_utf8(entry.path.clone()).map_err(io::Error::other)?;
         let (name, start, size) = (clean(&name), entry.start, entry.size);
         check_is_plain(entry).map_err(|cause| io::Error::other(format!("{name} {cause}")))?;
+        // The oldest format marks a folder only by its slash.
+        let is_folder = entry.kind.is_dir() || entry.kind.is_file() && entry.path.ends_with(b"/");
         let kind = match entry.kind {
-            EntryType::Directory if size > 0 => {
+            _ if is_folder && size > 0 => {
                 return Err(io::Error::other(format!("{name} is a folder that has a size")));
             }
-            EntryType::Directory => Kind::Folder,
+            _ if is_folder => Kind::Folder,
+            EntryType::Link | EntryType::Symlink | EntryType::Char | EntryType::Block | EntryType::Fifo
+                if size > 0 =>
+            {
+                return Err(io::Error::other(format!("{name} is a link or a special file that has a size")));
+            }
             EntryType::XGlobalHeader => return Ok(None),
             EntryType::Symlink if !selection.takes(&name) => {
                 Kind::Link(String::from_utf8_lossy(&entry.link).into())

@@ -49,12 +49,16 @@ impl<R: Read> Entries<R> {
                 EntryType::GNULongName => &mut name,
                 EntryType::GNULongLink => &mut link,
                 EntryType::XHeader | EntryType::XGlobalHeader => &mut extended,
+                kind if kind.as_byte() == b'X' => return Err(unclear("an extended header of Solaris")),
                 _ => return self.describe(&header, [name, link, extended]).map(Some),
             };
             if extension.replace(self.read_extension(&header)?).is_some() {
                 return Err(io::Error::other("an entry has two extended headers of one kind"));
             }
             if header.entry_type() == EntryType::XGlobalHeader {
+                if name.is_some() || link.is_some() {
+                    return Err(unclear("a long name before a global header"));
+                }
                 let mut header = header;
                 header.set_size(0);
                 return self.describe(&header, [name, link, extended]).map(Some);
@@ -142,6 +146,10 @@ impl<R: Read> Read for Entries<R> {
         self.position += count as u64;
         Ok(count)
     }
+}
+
+fn unclear(what: &str) -> io::Error {
+    io::Error::other(format!("it has {what}, on which unpackers differ"))
 }
 
 /// Each is `LENGTH KEY=VALUE` and a line feed, all of which the length counts.
