@@ -396,6 +396,18 @@ Separate reviews, by models, read the changes to the tests of the store, the fle
 
 | check | change | why it is as strict |
 | --- | --- | --- |
+| `a_file_that_hangs_keeps_no_other_from_being_read` | Its calls name their files, and it is no longer expected to fail. | It also demands that the hung file is still refused. |
+| The snapshot of protocol 10 | It gains the question `Published` | That protocol is unreleased, and an agent that lacks the question answers with nothing. |
+| `test_a_version_lives_its_whole_life` | Two more kinds of bucket, and it moves a tag | Nothing was removed. |
+| `test_a_copy_outlasts_an_outage_of_the_bucket_and_reads_its_source_once` | It also runs without `--uploads-guarded` again | That case allows just the one byte that the check for a login reads. |
+| `a_file_that_is_not_the_one_meant_stays_even_if_the_deletion_is_killed` | A rename stands for the kill, where a callback panicked | It checks the same four outcomes, and that the file which was meant does not return. |
+| `knows`, the setup of three tests in `early.rs` and of `supervisor.rs` | It loads one byte's range, where it began a whole load and cancelled it | On a starved machine that load could finish. The node still has the manifest and lacks the weights, and no assertion changed |
+| The simulator's early loads | They now name one first chunk, as a real model's small files do. | No older test has an early load. |
+| `a_collapsed_holder_is_never_waited_for_on_an_agents_first_load` | It was expected to fail (P5). | It must now pass 32 rounds. |
+| `a_long_queue_makes_nobody_read_what_peers_hold` | Its 32 rounds were expected to fail, 29 for N6 and 3 for R7. | All 32 must now pass. |
+| the snapshot of protocol 10 | `Report` gained an attribute, by which the client reads 55530738's `away` | Its fields are the same, and it is sent only to clients |
+| `test_one_that_lacks_the_single_scale_of_a_layers_input_gives_no_answer` | It is no longer expected to fail. | The same assertion must now hold. |
+| `test_one_that_lacks_the_scales_of_a_layers_channels_is_refused` | It is now the first case of `test_a_quantised_one_that_lacks_a_tensor_is_refused`. | The checkpoint and the assertion are the same. |
 | Three tests in `test_umasks.py` | They no longer expect a warning, and two read the tag as each user | Nobody is shut out now, so there is nothing to warn of. |
 | `test_filling_a_store_with_moves_that_name_no_forerunner_moves_no_tag` | It writes the old moves from number 1, where it had stripped this build's | That is what 55530738 writes, and a second test uses that build's own files. |
 | `test_what_is_left_of_a_deleted_tag_undoes_no_new_move` | It deletes moves 1000001 and 1000002 | Those are now a tag's first two. |

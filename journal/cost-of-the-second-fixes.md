@@ -14,6 +14,14 @@ The restart with faults and the encrypted hop have not been timed since, nor has
 
 ## Costs that are known from reading
 
+- With several places, a lender's errand for a node whose storage fails makes one more request if its read takes over a second, and fails up to 2.5 s later.
+- A store directory that hangs altogether costs up to 256 more threads.
+- A part whose file has been mended may wait up to a minute for its turn beside other parts. While one part goes first, its node reads ahead without limit, and other nodes' early readers share the front of the queue with it.
+- Refusing a wrong name for a cached version asks up to 16 peers, for at most 3 s.
+- An early load that starts up to a fifth of the version late no longer gives way, so earlier loads may wait that long for chunks that pass through it (N1).
+- A large fleet leaves an overloaded planner sooner, if that takes no call for 2 s or answers no handshake for 5 (N15). No real region was run with this.
+- With parts, a rack that is cut from the fleet's planner may read from storage what a third rack has (N3).
+- On a CPU under `--adapters` or `--follow`, linear attention's kernel is called once for each prompt of a batch. A plain start reads about 64 values of each parameter. Neither was timed.
 - A pack or a difference in a directory speeds up agents of another user only with `--packs-guarded`. `tag` makes two more `HEAD` requests in a bucket. A cached version's new name costs one request, or 3 s if the store hangs.
 - `run`'s keeper reads one file in `/proc` a second for each of the command's threads.
 - While no agent answers, the end of a successful `run`, `Model.close` and dropping a `Lease` hash the reader's files on all cores (not measured; the agent takes 0.35 core-seconds a GB).
