@@ -3,7 +3,7 @@ Status: open
 
 **Found by.** A reading of the fix of [C2](C2-live-server-loses-its-lease.md), by a model.
 
-**How it showed.** After `run` has exited, a script that it left starts a server through `su -` and `setsid -f`, with the lease's descriptor closed. The lease ends with the script. In Python, it takes an emptied environment, and a parent that has gone before the keeper looks.
+**How it showed.** After `run` has exited, a script that it left starts a server through `su -` and `setsid -f`, with the lease's descriptor closed. The lease ends with the script. In Python, it takes an emptied environment or a new title, and a parent that has gone before the keeper looks.
 
 **Cause.** The server has no mark, no token, no parent and no session that the keeper knows.
 

@@ -4,14 +4,15 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, Agent, make_mutable, require, wait_until
+from conftest import BINARY, Agent, Cluster, make_mutable, require, wait_until
 
 import chainload
 
-IN_USE = 76
+NOT_HELD, IN_USE = 66, 76
 PRELUDE = """
 import chainload, os, signal, sys
 model = chainload.open(sys.argv[1], socket=sys.argv[2])
@@ -156,8 +157,68 @@ def test_a_server_that_outlives_its_launcher_keeps_the_lease_and_is_watched(
     else:
         reader.stdin.close()
     assert reader.stdout.read() == ""
-    # A spoilt version may have gone by itself.
-    wait_until(lambda: agent.command("evict", ref).returncode != IN_USE)
+    # The agent removes a spoilt version by itself, once nobody has it.
+    wait_until(lambda: agent.command("evict", ref).returncode in ((0, NOT_HELD) if is_spoilt else (0,)))
+    wait_until(lambda: not os.path.lexists(folder))
+
+
+def test_a_server_with_no_token_keeps_the_lease_of_a_killed_launcher(node: tuple[str, Agent]) -> None:
+    ref, agent = node
+    launch = "import subprocess; subprocess.Popen(['/bin/cat'], env={}, stderr=subprocess.DEVNULL)"
+    reader = start(node, f"{launch}; print(model._keeper._process._pid); signal.pause()")
+    status = Path("/proc", reader.stdout.readline().strip(), "status")
+
+    def checks() -> int:
+        return int(status.read_text().partition("\nvoluntary_ctxt_switches:")[2].split()[0])
+
+    enough, not_before = checks() + 30, time.monotonic() + 3
+    wait_until(lambda: checks() > enough and time.monotonic() > not_before)
+    reader.terminate()
+    assert (reader.wait(), reader.stderr.read()) == (-signal.SIGTERM, "")
+    assert agent.command("evict", ref).returncode == IN_USE
+    reader.stdin.close()
+    wait_until(lambda: agent.command("evict", ref).returncode == 0)
+
+
+SERVER = """
+import chainload, subprocess, sys
+socket, ours, *rest = sys.argv[1:]
+model = chainload.open(ours, socket=socket)
+if rest[1:]:
+    subprocess.Popen([sys.executable, "-u", rest[0], socket, rest[1], rest[2].format(model.path)])
+else:
+    subprocess.run(["sh", "-c", "echo up; read _"])
+"""
+
+
+@pytest.mark.parametrize(
+    ("program", "given", "keeps"),
+    [("old.py", "", False), ("old.py", "--model={}", True), ("new.py", "", True)],
+)
+def test_only_a_successor_lets_go_of_its_dead_launchers_lease(
+    cluster: Cluster, node: tuple[str, Agent], tmp_path: Path, program: str, given: str, keeps: bool
+) -> None:
+    (ref, agent), other = node, cluster.publish("next", {"w": b"others"})
+    for name in "old.py", "new.py":
+        (tmp_path / name).write_text(SERVER)
+    argv = [sys.executable, tmp_path / "old.py", agent.socket, ref, tmp_path / program, other, given]
+    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as first:
+        assert (first.stdout.readline(), first.wait()) == ("up\n", 0)
+        if keeps:
+            time.sleep(2)  # Long enough for a keeper to let go, if it would.
+            assert agent.command("evict", ref).returncode == IN_USE
+            first.stdin.close()
+        wait_until(lambda: agent.command("evict", ref).returncode == 0)
+
+
+def test_a_part_that_only_an_inherited_lease_keeps_out_is_refused(cluster: Cluster) -> None:
+    ref = cluster.publish("m", {name: os.urandom(2_000_000) for name in "ab"})
+    agent = cluster.add_agent(ram_size="3MB")
+    script = (
+        f"import chainload; chainload.open({ref!r}, socket='{agent.socket}', only=['b'], wait_for_room=False)"
+    )
+    run = agent.command("run", ref, "--only=a", "--", sys.executable, "-c", script, stderr=subprocess.STDOUT)
+    assert "TooLarge" in run.stdout
 
 
 def test_a_launchers_caller_does_not_wait_for_its_server(node: tuple[str, Agent]) -> None:
@@ -192,6 +253,16 @@ def test_a_reader_whose_path_is_replaced_never_succeeds(
     node: tuple[str, Agent], harm: str, ending: str
 ) -> None:
     reader = start(node, f"path = model.path; os.remove(path); {harm}; {ending}")
+    assert reader.wait(60) in (65, -signal.SIGTERM)
+    assert "its path was deleted, or replaced" in reader.stderr.read()
+
+
+@pytest.mark.parametrize("ending", ["pass", "signal.pause()"])
+@pytest.mark.parametrize("harm", ["os.symlink('/', link)", "pass"])
+def test_nor_does_one_whose_link_to_the_other_tier_is(cluster: Cluster, harm: str, ending: str) -> None:
+    agent = cluster.add_agent(accel_dir=cluster.dir / "accel", accel_size="400KB")
+    node = cluster.publish("m", {"w": bytes(2_000_000)}), agent
+    reader = start(node, f"[link] = model.path.parents[2].glob('tier-*'); link.unlink(); {harm}; {ending}")
     assert reader.wait(60) in (65, -signal.SIGTERM)
     assert "its path was deleted, or replaced" in reader.stderr.read()
 

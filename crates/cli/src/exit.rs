@@ -52,7 +52,11 @@ pub fn report(error: &anyhow::Error) -> u8 {
 }
 
 pub fn code(error: &anyhow::Error) -> u8 {
-    classify(error) as u8
+    let code = classify(error) as u8;
+    if let Some(Error::Refused(refusal)) = error.downcast_ref() {
+        debug_assert_eq!(code, refusal.kind.exit_code(), "a Rust reader would exit otherwise");
+    }
+    code
 }
 
 fn classify(error: &anyhow::Error) -> Failure {

@@ -4,6 +4,7 @@ use std::{
     fs::File,
     io,
     os::unix::fs::MetadataExt,
+    path::PathBuf,
     sync::mpsc::{self, RecvTimeoutError},
     thread::{self, JoinHandle},
     time::Duration,
@@ -11,9 +12,7 @@ use std::{
 
 use nix::sys::signal::SigSet;
 
-use crate::{
-    BETWEEN_CHECKS, Check, Client, Error, RefusalKind, early::gate::has_a_waiter, last_look::LastLook,
-};
+use crate::{BETWEEN_CHECKS, Check, Client, Error, early::gate::has_a_waiter, last_look::LastLook};
 
 /// `EX_DATAERR`, as `chainload run` gives.
 const BAD_DATA_CODE: i32 = 65;
@@ -64,9 +63,8 @@ pub(crate) fn end_unless_sound(check: &Check, lease: &File) {
     let is_untold = || lease.metadata().is_ok_and(|it| it.len() == 0);
     let is_deleted = || lease.metadata().is_ok_and(|it| it.nlink() == 0);
     if matches!(error, Error::Spoilt { .. }) && is_untold() {
-        let is_absent = |link: &std::path::Path| link.symlink_metadata().is_err();
-        if !is_deleted() && (is_absent(&check.path) || is_absent(&chainload_paths::without_name(&check.path)))
-        {
+        let is_absent = |link: &PathBuf| link.symlink_metadata().is_err();
+        if !is_deleted() && chainload_paths::links_of(&check.path).iter().any(is_absent) {
             thread::sleep(FOR_A_DELETION);
         }
         if is_deleted() {
@@ -83,7 +81,7 @@ pub(crate) fn end(error: &Error) -> ! {
     _ = chainload_watchdog::within(FOR_THE_LOG, move || rustix::io::write(io::stderr(), line.as_bytes()));
     let code = match error {
         Error::Spoilt { .. } => BAD_DATA_CODE,
-        Error::Refused(refusal) if refusal.kind == RefusalKind::BadSource => BAD_DATA_CODE,
+        Error::Refused(refusal) => refusal.kind.exit_code().into(),
         _ => 1,
     };
     // SAFETY: it takes only a number, and runs none of the program's code.

@@ -33,6 +33,22 @@ pub enum RefusalKind {
     Failed,
 }
 
+impl RefusalKind {
+    /// What `chainload` exits with for this, as does a reader that is ended for it.
+    pub fn exit_code(self) -> u8 {
+        match self {
+            Self::BadRequest | Self::NoSuchFile => 2,
+            Self::BadManifest | Self::BadSource => 65,
+            Self::UnknownVersion | Self::NotCached => 66,
+            Self::TooLarge => 73,
+            Self::NoRoom => 75,
+            Self::InUse => 76,
+            Self::Denied => 77,
+            Self::Failed | Self::Unavailable => 1,
+        }
+    }
+}
+
 impl Refusal {
     pub fn new(kind: RefusalKind, message: impl fmt::Display) -> Self {
         Self { kind, message: message.to_string() }

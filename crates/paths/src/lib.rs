@@ -6,6 +6,7 @@
 
 pub mod gate;
 mod handles;
+mod links;
 pub mod named_lease;
 pub mod record;
 mod users;
@@ -25,42 +26,15 @@ use rustix::{
 };
 
 use self::users::{is_trusted, owns_the_top};
-pub use self::{handles::open_dirs, users::is_unmapped};
+pub use self::{
+    handles::open_dirs,
+    links::{ALIAS_PREFIX, NAMES, alias_of, leads_astray, links_of, without_name},
+    users::is_unmapped,
+};
 
 /// The modification time of a version's finished files, which a write replaces however coarse the kernel's clock is.
 /// It is the start of 2000: some archive formats cannot hold a time before 1980.
 pub const FINISHED_TIME: i64 = 946_684_800;
-/// The folder in a tier's root that has the paths which readers are given.
-pub const NAMES: &str = "names";
-
-/// The link `ROOT/DIGEST`, to which a reader's `ROOT/names/NAME/DIGEST` leads.
-pub fn without_name(path: &Path) -> PathBuf {
-    match (path.ancestors().nth(2), path.file_name()) {
-        (Some(names), Some(digest)) if names.ends_with(NAMES) && is_a_root(names.parent()) => {
-            names.with_file_name(digest)
-        }
-        _ => path.into(),
-    }
-}
-
-/// Whether a reader's path no longer leads to a copy of its version. Nothing can protect its two links from root.
-/// It reads only those, so it asks no gate. A reader that has dropped its privileges may be unable to tell.
-pub fn leads_astray(path: &Path) -> bool {
-    let stable = without_name(path);
-    let Some(name) = stable.file_name().filter(|_| is_a_root(stable.parent())) else { return false };
-    let fails = |link: &Path, is_right: &dyn Fn(&Path) -> bool| match fs::read_link(link) {
-        Ok(target) => !is_right(&target),
-        Err(error) => {
-            matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidInput | ErrorKind::NotADirectory)
-        }
-    };
-    path != stable && fails(path, &|target| target == Path::new("../..").join(name))
-        || fails(&stable, &|target| target.parent().and_then(Path::file_stem) == Some(name))
-}
-
-fn is_a_root(folder: Option<&Path>) -> bool {
-    folder.and_then(Path::file_name).is_some_and(|name| name.as_encoded_bytes().starts_with(b"chainload-"))
-}
 
 /// As in the kernel.
 const MAX_LINKS: u32 = 40;

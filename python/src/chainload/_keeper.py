@@ -19,7 +19,7 @@ from typing import Any
 
 from . import _heirs, _keeper_main
 from ._first_process import become_killable
-from ._keeper_main import ASTRAY, CLOSED, EXITING, has_ended, why_spoilt
+from ._keeper_main import ASTRAY, CLOSED, EXITING, has_ended, leads_astray, why_spoilt
 from ._last_look import LastLook
 from ._version import Version
 
@@ -38,6 +38,7 @@ class Keeper:
         self._ref, self._lease, self._ends_us = version.ref, lease, end_if_spoilt
         self._last_look = LastLook(version, lease) if end_if_spoilt else None
         self._path, self._opener = str(version.path), os.getpid()
+        leads_astray(self._path)  # Learns where it leads.
         if end_if_spoilt:
             become_killable()
             _look_before_a_worker_exits()
@@ -191,7 +192,17 @@ def _start_time(pid: int) -> bytes:
 
 
 def has_a_part_of(ref: str, socket_path: str) -> bool:
-    return any(keeper.part_of == (ref, os.path.abspath(socket_path)) for keeper in list(_open))
+    """Whether this process has a lease on a part of the version, be that taken or inherited."""
+    keepers = list(_open)
+    if any(keeper.part_of == (ref, os.path.abspath(socket_path)) for keeper in keepers):
+        return True
+    pattern, taken = f"{ref.rpartition('@')[2]}-*/lease-*", {keeper._lease.name for keeper in keepers}
+    for number in os.listdir("/proc/self/fd") if os.access("/proc/self/fd", os.R_OK) else ():
+        with suppress(FileNotFoundError, PermissionError):
+            file, locks = Path("/proc/self/fd", number).readlink(), Path("/proc/self/fdinfo", number)
+            if file.match(pattern) and file.name not in taken and "FLOCK" in locks.read_text():
+                return True
+    return False
 
 
 @atexit.register

@@ -18,6 +18,8 @@ from contextlib import suppress
 
 BETWEEN_CHECKS_SECONDS = 0.1
 GRACE_SECONDS = 10
+# How often new children are noted. That reads a file for each thread of the reader and its heirs.
+BETWEEN_NOTES_SECONDS = 1
 # For whoever deletes a whole tier to get from the path to the lease's file.
 FOR_A_DELETION_SECONDS = 2
 # What is found sooner may be no server, but only on its way out.
@@ -31,40 +33,71 @@ CLOSED, EXITING = b".", b"?"
 ASTRAY = "its path was deleted, or replaced"
 OUR_HELPERS = b"_keeper_main.py", b"._early.watcher import watch"
 
+# Where each link to another tier led at first. Its name is a hash of that, which Python cannot compute.
+_roots: dict[str, str] = {}
+
 
 class Heirs:
-    """What a reader has started since it opened a model, known by its parent or by an inherited token."""
+    """What a reader has started since it opened a model, known by its parent or by an inherited token.
+
+    A successor, as `_heirs.py` defines it, is none. Nor is anything that it starts.
+    """
 
     def __init__(self, token: str, since_ticks: int) -> None:
         self._token, self._since_ticks = token.encode(), since_ticks
         self._known: dict[int, int] = {}
 
     def remain(self) -> bool:
-        is_any_alive = any(_birth(pid)[1] == started for pid, started in self._known.items())
+        is_any_alive = any(_birth(pid)[1] == at and not _is_a_helper(pid) for pid, at in self._known.items())
         # Twice, since a search misses a process that forks and exits meanwhile.
         return is_any_alive or bool(self.search() or self.search())
 
+    def note_births(self, readers: list[int]) -> None:
+        """Takes in children while their parents still show whose they are. It looks at no stranger."""
+        family, new = set[int](), {*readers, *self._known}
+        # Whoever has ended may have left orphans, which only a search finds.
+        if not readers and any(_birth(pid)[1] != started for pid, started in self._known.items()):
+            new = self.search()
+        while new and _is_our_proc():
+            family |= new
+            new = {child for pid in new for child in _children(pid)} - family
+        self._choose(family, readers)
+
     def search(self, readers: Iterable[int] = ()) -> set[int]:
+        return self._choose(_processes(), readers)
+
+    def _choose(self, among: Iterable[int], readers: Iterable[int]) -> set[int]:
         children: dict[int, list[int]] = {}
-        born, parents = {}, list(readers)
-        for pid in _processes():
+        born, elders = {}, list(readers)
+        for pid in among:
             parent, started = _birth(pid)
-            if started >= self._since_ticks and not any(it in _read(pid, "cmdline") for it in OUR_HELPERS):
+            if started >= self._since_ticks and not _is_a_helper(pid):
                 born[pid] = started
                 children.setdefault(parent, []).append(pid)
                 if self._known.get(pid) == started or self._token in _read(pid, "environ"):
-                    parents.append(pid)
-        for pid in parents:
-            parents += children.pop(pid, [])
-        self._known = {pid: born[pid] for pid in parents if pid in born}
-        return set(self._known)
+                    elders.append(pid)
+
+        def with_descendants(pids: list[int]) -> set[int]:
+            unseen = dict(children)
+            for pid in pids:
+                pids += unseen.pop(pid, [])
+            return born.keys() & pids
+
+        heirs = with_descendants(elders)
+        heirs -= with_descendants([pid for pid in heirs if _has_open(pid, self._token)])
+        self._known = {pid: born[pid] for pid in heirs}
+        return heirs
 
 
 def keep(reader: int, state: int, lease: int, path: str, heirs: Heirs, is_fork: bool, name: str) -> None:
     is_closed, has_heirs, line, seen = False, True, [0], time.monotonic()
     # A record lock tells the agent that, once the reader has ended, the lease is about to.
     fcntl.lockf(lease, fcntl.LOCK_SH)
+    noted = seen
     while True:
+        if has_heirs and not is_closed and time.monotonic() > noted + BETWEEN_NOTES_SECONDS:
+            heirs.note_births([] if has_ended(state) else [reader])
+            noted = time.monotonic()
         said = b""
         if select.select(line, [], [], BETWEEN_CHECKS_SECONDS)[0]:
             # An exec closes the socket too, but says nothing.
@@ -99,7 +132,10 @@ def keep(reader: int, state: int, lease: int, path: str, heirs: Heirs, is_fork: 
 
 
 def why_to_end(lease: int, path: str) -> str | None:
-    if (cause := why_spoilt(lease, path)) != ASTRAY or all(map(os.path.lexists, _links(path))):
+    if (cause := why_spoilt(lease, path)) != ASTRAY:
+        return cause
+    named, stable = _links(path)
+    if all(map(os.path.lexists, [named, stable, _alias_after(stable) or stable])):
         return cause
     time.sleep(FOR_A_DELETION_SECONDS)
     return cause if os.fstat(lease).st_nlink else None
@@ -121,13 +157,37 @@ def leads_astray(path: str) -> bool:
         return False
     try:
         copy = os.path.basename(os.path.dirname(os.readlink(stable)))
-        return os.path.splitext(copy)[0] != name or (
-            named != stable and os.readlink(named) != f"../../{name}"
+        return (
+            os.path.splitext(copy)[0] != name
+            or (named != stable and os.readlink(named) != f"../../{name}")
+            or _has_lost_its_alias(stable)
         )
     except OSError as cause:
         if cause.errno is None:
             raise  # A signal's handler did.
         return cause.errno in (errno.ENOENT, errno.EINVAL, errno.ENOTDIR)
+
+
+def _has_lost_its_alias(stable: str) -> bool:
+    if not (alias := _alias_after(stable)):
+        return False
+    try:
+        root = os.readlink(alias)
+    except FileNotFoundError:
+        # The path may have moved to another copy meanwhile, and the alias have gone for that.
+        return _alias_after(stable) == alias
+    return _roots.setdefault(alias, root) != root
+
+
+def _alias_after(stable: str) -> str | None:
+    """A path leads into the other memory tier through a third link, `ROOT/tier-HASH`."""
+    try:
+        first = os.readlink(stable).partition("/")[0]
+    except OSError as cause:
+        if cause.errno is None:
+            raise  # A signal's handler did.
+        return None
+    return os.path.join(os.path.dirname(stable), first) if first.startswith("tier-") else None
 
 
 def _links(path: str) -> tuple[str, str]:
@@ -214,10 +274,24 @@ def _has_open(pid: int, name: bytes) -> bool:
     return False
 
 
+def _is_a_helper(pid: int) -> bool:
+    return any(it in _read(pid, "cmdline") for it in OUR_HELPERS)
+
+
+def _is_our_proc() -> bool:
+    """Otherwise it has another namespace's numbers."""
+    return os.readlink("/proc/self") == str(os.getpid())
+
+
 def _processes() -> list[int]:
-    if os.readlink("/proc/self") != str(os.getpid()):
-        return []  # This /proc has another namespace's numbers.
-    return [int(it) for it in os.listdir("/proc") if it.isdigit()]
+    return [int(it) for it in os.listdir("/proc") if it.isdigit()] if _is_our_proc() else []
+
+
+def _children(pid: int) -> list[int]:
+    with suppress(OSError):
+        threads = os.listdir(f"/proc/{pid}/task")
+        return [int(it) for thread in threads for it in _read(pid, f"task/{thread}/children").split()]
+    return []
 
 
 def _birth(pid: int) -> tuple[int, int]:
@@ -242,11 +316,12 @@ if __name__ == "__main__":
     resource.setrlimit(RLIMIT_LOCKS, (most, most))
     with suppress(ValueError):
         resource.setrlimit(resource.RLIMIT_RSS, (NOBODYS_MARK, resource.getrlimit(resource.RLIMIT_RSS)[1]))
+    reader, state, lease, path, token, since_ticks, is_fork, name = sys.argv[1:]
+    leads_astray(path)  # Learns where it leads, before the reader goes on.
     # As an orphan, it holds up no `wait` of the reader's.
     if keeper := os.fork():
         os.write(0, b"%d" % keeper)
     else:
-        reader, state, lease, path, token, since_ticks, is_fork, name = sys.argv[1:]
         heirs = Heirs(token, int(since_ticks))
         keep(int(reader), int(state), int(lease), path, heirs, is_fork == "True", name)
     os._exit(0)

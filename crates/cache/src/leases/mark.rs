@@ -26,6 +26,11 @@ const SIGN: u64 = 1 << 62;
 const PIDS: u64 = 1 << 22;
 /// In the limit on resident memory, of a process that is no reader's. The Python client's keeper sets it too.
 const NOBODYS: u64 = SIGN;
+/// People set the limit on resident memory in whole KiB. So where a hard limit leaves no room for a number, these odd
+/// bytes still tell a command from a process that is no reader's, and both from one whose limits have been reset.
+const KIB: u64 = 1024;
+const ODD_BYTES_OF_A_COMMAND: u64 = 677;
+const ODD_BYTES_OF_NOBODYS: u64 = 678;
 /// Of `/proc`, in one search. A daemon forks twice, and each fork may slip past one.
 const LISTINGS: usize = 8;
 /// After the last look at a mark. To forget one whose tie is still there only causes another search.
@@ -61,6 +66,9 @@ pub struct Limits {
 pub fn make() -> u64 {
     if has_given_up() {
         drop_marks();
+    } else if Limits::ours().odd_bytes() == Some(ODD_BYTES_OF_A_COMMAND) {
+        // Or our keeper, which lifts its limit on locks, would seem to give up the outer lease.
+        set(Resource::Rss, None);
     }
     let number = SIGN + fastrand::u64(..SIGN / PIDS) * PIDS + u64::from(std::process::id());
     set(Resource::Locks, Some(number));
@@ -69,7 +77,7 @@ pub fn make() -> u64 {
 
 /// For a command, which has its `run`'s limit on locks already.
 pub fn bear(number: u64) {
-    set(Resource::Rss, Some(number));
+    set_memory(number, ODD_BYTES_OF_A_COMMAND);
 }
 
 pub fn has_given_up() -> bool {
@@ -78,13 +86,18 @@ pub fn has_given_up() -> bool {
 
 /// For a process that must not pass for a reader.
 pub fn drop_marks() {
-    set(Resource::Rss, Some(NOBODYS));
+    set_memory(NOBODYS, ODD_BYTES_OF_NOBODYS);
     set(Resource::Locks, None);
 }
 
 /// For a keeper, which an outer `run` takes for one of its own daemons.
 pub fn drop_own_mark() {
     set(Resource::Locks, Limits::ours().descent().filter(|&it| it != NOBODYS));
+}
+
+fn set_memory(number: u64, odd_bytes: u64) {
+    let too_low = getrlimit(Resource::Rss).maximum.filter(|&most| most < number);
+    set(Resource::Rss, Some(too_low.map_or(number, |most| (most / KIB).saturating_sub(1) * KIB + odd_bytes)));
 }
 
 fn set(limit: Resource, number: Option<u64>) {
@@ -109,12 +122,20 @@ impl Limits {
 
     /// The mark of the nearest `run` that it descends from.
     pub fn descent(self) -> Option<u64> {
-        self.memory.filter(is_a_mark)
+        let is_only_in_locks = self.odd_bytes() == Some(ODD_BYTES_OF_A_COMMAND);
+        if is_only_in_locks { self.locks } else { self.memory }.filter(is_a_mark)
+    }
+
+    fn odd_bytes(self) -> Option<u64> {
+        self.memory.filter(|it| !is_a_mark(it)).map(|it| it % KIB)
     }
 
     /// By `ulimit -Sx unlimited`. With a change of user, that may only be the new user's setting.
     pub fn show_giving_up(self, has_same_owner: bool) -> bool {
-        self.memory == Some(NOBODYS) || has_same_owner && self.locks.is_none() && self.descent().is_some()
+        let odd_bytes = self.odd_bytes();
+        let is_nobodys = self.memory == Some(NOBODYS) || odd_bytes == Some(ODD_BYTES_OF_NOBODYS);
+        let is_of_a_command = self.descent().is_some() || odd_bytes == Some(ODD_BYTES_OF_A_COMMAND);
+        is_nobodys || has_same_owner && self.locks.is_none() && is_of_a_command
     }
 }
 

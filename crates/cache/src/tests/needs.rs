@@ -271,7 +271,7 @@ async fn an_early_reader_is_followed_to_its_own_copy_though_another_is_whole() {
 }
 
 /// One process leases two parts, beside either of which a third would fit.
-async fn ask_beside_two_own_leases() -> AdmitError {
+async fn ask_beside_two_own_leases(has_lease: bool) -> AdmitError {
     let (node, a) = (Node::new([0, room(6), 0]), model("a"));
     let (cache, mut leases) = (node.open(), Vec::new());
     for files in [0..2, 2..4] {
@@ -279,16 +279,21 @@ async fn ask_beside_two_own_leases() -> AdmitError {
         complete(&a, &fill).await;
         leases.push(fill.offer_lease(Some(std::process::id())).unwrap());
     }
-    cache
-        .admit(Request { has_lease: true, no_wait: true, ..part(&a, 4..7, &[]) }, |_| {})
-        .await
-        .err()
-        .unwrap()
+    cache.admit(Request { has_lease, no_wait: true, ..part(&a, 4..7, &[]) }, |_| {}).await.err().unwrap()
 }
 
 #[tokio::test]
 async fn a_load_that_its_readers_leases_keep_out_only_together_is_refused() {
-    assert!(matches!(ask_beside_two_own_leases().await, AdmitError::NeverFits { .. }));
+    assert!(matches!(ask_beside_two_own_leases(true).await, AdmitError::NeverFits { .. }));
+}
+
+#[test]
+fn so_is_one_whose_reader_does_not_say_that_it_has_leases() {
+    chainload_abilities::known_bug("D7c", "it would have to wait", || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let error = runtime.block_on(ask_beside_two_own_leases(false));
+        assert!(matches!(error, AdmitError::NeverFits { .. }), "{error}");
+    });
 }
 
 #[tokio::test]

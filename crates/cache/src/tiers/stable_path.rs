@@ -12,8 +12,7 @@ use std::{
 };
 
 use chainload_gate::MODEL;
-use chainload_model::Digest;
-use chainload_paths::gate::GATES;
+use chainload_paths::{ALIAS_PREFIX, alias_of, gate::GATES};
 
 use super::{
     files::{clear_away_any_folder, unless_shortage},
@@ -23,8 +22,6 @@ use crate::{crash, leases::Leases};
 
 /// A new link has this name until it replaces the old one.
 const DRAFT: &str = "new-link";
-/// Begins the name of a link to the other memory tier's root.
-const ALIAS_PREFIX: &str = "tier-";
 
 /// How a reader sees a replica.
 #[derive(Clone, Copy, PartialEq)]
@@ -102,7 +99,7 @@ impl StablePath<'_> {
         if root == self.links.shown_root() {
             return Ok(PathBuf::new());
         }
-        let alias = format!("{ALIAS_PREFIX}{}", Digest::of(root.as_os_str().as_encoded_bytes()).short());
+        let alias = alias_of(root);
         self.point(&self.links.join(&alias), root)?;
         Ok(alias.into())
     }

@@ -154,6 +154,31 @@ fn a_child_can_give_up_the_lease() -> Result<()> {
 }
 
 #[test]
+fn a_child_can_give_up_the_lease_under_a_hard_limit_on_memory() -> Result<()> {
+    let host = Host::new()?;
+    let (model, next, _agent) = (host.publish("a", &[10])?, host.publish("b", &[11])?, host.agent(&[])?);
+    for (script, keeps) in [
+        (format!("ulimit -Sx unlimited; {DAEMON}"), false),
+        (format!("exec 100<&-; ulimit -Sx unlimited; {BINARY} run {next} -- {DAEMON}"), false),
+        (format!("ulimit -Sx unlimited -Sm hard; {DAEMON}"), true),
+        (format!("exec 100<&-; {BINARY} run {next} -- {DAEMON}"), true),
+        (format!("exec 100<&-; env -u _CHAINLOAD_READERS {BINARY} run {next} -- {DAEMON}"), true),
+        (DAEMON.into(), true),
+    ] {
+        let mut run = host.program(None, "bash");
+        run.args(["-c", r#"ulimit -m 10000000; exec "$0" run $1 -- bash -c "$2""#, BINARY, &model, &script]);
+        let mut run = Background::start(&mut run)?;
+        let input = run.0.stdin.take();
+        run.lines().next().unwrap();
+        assert_eq!(run.exit_code()?, 0);
+        assert_eq!(is_leased(&host, &model)?, keeps, "{script}");
+        drop(input);
+        wait_until("the lease ends", || !is_leased(&host, &model).unwrap())?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_copy_of_the_mark_is_no_lease_for_one_who_may_not_load() -> Result<()> {
     let Some(host) = Host::for_root()? else { return Ok(()) };
     let (model, _agent) = (host.publish("a", &[10])?, host.agent(&["--socket-group", &LOADERS.to_string()])?);

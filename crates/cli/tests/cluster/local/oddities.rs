@@ -172,6 +172,21 @@ fn a_part_that_only_the_readers_own_lease_keeps_out_is_refused() -> anyhow::Resu
 }
 
 #[test]
+fn a_part_that_the_readers_own_leases_keep_out_only_together_is_refused() -> anyhow::Result<()> {
+    use chainload_client::{Client, Error, LoadOptions, RefusalKind, Selection};
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[1_200_000; 3])?.parse()?, host.agent(&["--ram-size=3MB"])?);
+    let load = |file: &str| {
+        let options =
+            LoadOptions { part: Selection::files(vec![file.into()]), no_wait: true, ..Default::default() };
+        Client::new(host.path("home/socket")).load(&model, &options, |_| {})
+    };
+    let _leases = [load("0")?, load("1")?];
+    assert!(matches!(load("2"), Err(Error::Refused(it)) if it.kind == RefusalKind::TooLarge));
+    Ok(())
+}
+
+#[test]
 fn a_part_whose_names_fit_no_variable_starts_early() -> anyhow::Result<()> {
     let host = Host::new()?;
     let files = Vec::from_iter((0..700).map(|number| (format!("{number:é>100}"), 0)));

@@ -343,6 +343,18 @@ fn a_reader_whose_path_is_pointed_elsewhere_fails() -> Result<()> {
 }
 
 #[test]
+fn a_reader_whose_link_to_the_other_tier_is_replaced_fails() -> Result<()> {
+    for (harm, code) in [("test -L", 0), ("rm", 65), ("ln -sfT /", 65)] {
+        let host = Host::new()?;
+        let model = host.publish("a", &[2_000_000])?;
+        let _agent = host.agent(&["--accel-dir=home/accel", "--accel-size=400KB"])?;
+        let script = format!("{harm} {}/*/tier-*", host.path("home/accel").display());
+        assert_eq!(host.run(&model, &script).output()?.status.code(), Some(code), "{harm}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_daemon_and_a_rust_reader_notice_that_too() -> Result<()> {
     for harm in
         ["ln -sfT $PWD/store/a $0", "ln -sfT $PWD/store/a ${0%/*/*/*}/${0##*/}", "rm $0; mkdir $0", "rm $0"]

@@ -88,6 +88,8 @@ impl Rig {
         // The build's directory may be closed to other users.
         run.args(["sh", "-c", r#"exec "$@" 9<"$0""#, crate::BINARY]).args(around);
         run.args(["/proc/self/fd/9", "run", &self.model]).args(flags).args(["--", "env", "M={}", "sh"]);
+        // An earlier shell keeps its own file, or it would write over this one's words.
+        _ = fs::remove_file(self.host.path("notes"));
         run.env("TRUTH", self.host.path("store/m")).stderr(fs::File::create(self.host.path("notes"))?);
         Shell::start(run)
     }
@@ -170,6 +172,9 @@ fn serve(mut client: TcpStream, dir: &Path) -> Result<()> {
         Vec::from_iter(BufReader::new(&client).lines().map_while(Result::ok).take_while(|it| !it.is_empty()));
     let path = head.first().and_then(|line| line.split(' ').nth(1)).context("no request")?;
     wait_until("the weights are let go", || !path.contains("late") || dir.join("let").exists())?;
+    if dir.join("denied").exists() {
+        return Ok(client.write_all(b"HTTP/1.1 403 \r\ncontent-length: 0\r\nconnection: close\r\n\r\n")?);
+    }
     let Ok(bytes) = fs::read(dir.join(format!("store{path}"))) else {
         return Ok(client.write_all(b"HTTP/1.1 404 \r\ncontent-length: 0\r\nconnection: close\r\n\r\n")?);
     };

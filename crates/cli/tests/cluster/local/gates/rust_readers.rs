@@ -74,6 +74,16 @@ fn a_read_of_a_late_file_fails_with_its_load() -> Result<()> {
 }
 
 #[test]
+fn a_waiting_reader_that_storage_denies_exits_as_run_does() -> Result<()> {
+    let Some(rig) = Rig::new(&[])? else { return Ok(()) };
+    let (mut shell, mut reader) = (rig.early()?, start_reader(&rig, "reads by path")?);
+    fs::write(rig.host.path("denied"), "")?;
+    rig.let_the_weights_go()?;
+    assert_eq!((shell.run.exit_code()?, reader.run.exit_code()?), (77, 77), "{}", rig.notes());
+    Ok(())
+}
+
+#[test]
 fn a_reader_that_waits_in_the_gate_does_not_outlive_a_failed_load() -> Result<()> {
     let Some(rig) = Rig::new(&[])? else { return Ok(()) };
     let (lease, mut reader) = (early_lease(&rig)?, start_reader(&rig, "reads by path")?);
