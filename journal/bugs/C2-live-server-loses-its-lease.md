@@ -24,3 +24,5 @@ Python's keeper goes by a token and by parentage, once a reader has ended withou
 **Test.** `a_daemon_that_has_lost_the_mark_keeps_the_lease`, the property test in `family.rs`, and `test_a_server_that_outlives_its_launcher_keeps_the_lease_and_is_watched`.
 
 **Cost.** A keeper reads one file a second for each of the command's threads. A child that lifts the limit on locks and also changes its user no longer gives up its lease.
+
+The keeper's search now reads four files of a process, where it read one. At load averages of 130 to 315, five tests found a killed reader's lease still held after the agent's 3 s of patience. We took the slower search for the cause, without tracing it, and made that 8 s.

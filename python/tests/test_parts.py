@@ -201,7 +201,9 @@ def test_a_client_of_the_socket_is_given_a_descriptor_by_open(node):
             assert os.pread(file.fileno(), 89, 10) == FILES["a.safetensors"][10:99]
             with known_bug("M8a", "a hole reads as zeros"), contextlib.suppress(OSError):
                 beyond = os.pread(file.fileno(), CHUNK, 4 * CHUNK)
-                assert beyond == FILES["a.safetensors"][4 * CHUNK : 5 * CHUNK], "a hole reads as zeros"
+                # In CI, pytest would spend minutes on showing how they differ.
+                is_right = beyond == FILES["a.safetensors"][4 * CHUNK : 5 * CHUNK]
+                assert is_right, "a hole reads as zeros"
 
 
 def test_a_place_is_good_only_for_its_own_version(cluster: Cluster, node: Agent) -> None:

@@ -14,8 +14,8 @@ use std::{
 use parking_lot::Mutex;
 use rustix::process::{FlockType, fcntl_getlk};
 
-/// A keeper needs some 40 µs for each process on the machine, but may have been stopped.
-const PATIENCE: Duration = Duration::from_secs(3);
+/// A keeper needs up to four reads for each process on the machine, which takes seconds if that is starved. It may also have been stopped.
+const PATIENCE: Duration = Duration::from_secs(8);
 /// A process that exits loses its record lock just before its `flock`.
 const FOR_AN_EXIT: Duration = Duration::from_millis(100);
 pub const BETWEEN_TRIES: Duration = Duration::from_millis(5);

@@ -29,6 +29,11 @@ fn put_members(cluster: &Cluster, domain: &str, count: u32) -> Result<()> {
 /// Deletes the keys from the first up to the second.
 pub(super) fn wipe(cluster: &Cluster, range: [&str; 2]) -> Result<()> {
     let [key, end] = range.map(|it| STANDARD.encode(format!("/chainload/{it}")));
+    // A page at a time, since etcd gives up a request after 7 s.
+    let page = json!({"key": key, "range_end": end, "keys_only": true, "limit": 5000});
+    while let Some(last) = etcd(cluster, "kv/range", &page)?["kvs"].get(4999) {
+        etcd(cluster, "kv/deleterange", &json!({"key": key, "range_end": last["key"]}))?;
+    }
     etcd(cluster, "kv/deleterange", &json!({"key": key, "range_end": end})).map(drop)
 }
 
