@@ -37,5 +37,6 @@ Seven tests that had failed at loads of 150 to 220 were run 14 times each at 90 
 | `a_slow_heads_ranges_…` | It compared all that the head read in two runs, with reads in flight, which cannot be stolen. That was 115 to 857 kB with stealing, and as little as 164 without. | It compares what the head began after the others' last read: 0 in 14 runs of 14, against 180 to 1,760 kB. The total is held to 64 chunks. A separate review made a control that keeps nothing fail, as it used to. In 12 more runs the total came to 57 chunks at most, and the old comparison would have failed twice. |
 | `a_loader_and_a_lender_whose_mounts_hang_…` | Not found. It takes 6 s of its 12, even on one core. | None. |
 | `a_frozen_gate_holds_up_…`, later | Two shells wrote to one file, each at its own offset. The first one's progress line, at 5.3 s, overwrote the words that the second had written at 5.1 s. Stopping the test from 3 s to 8 s showed it at the first try. | Each shell has its own file. |
+| `a_file_that_root_has_given_away_…`, later | Between its two readers nobody wanted the version, so the gate ended under an `open` that had no lease. With a gap of 3 s put in, 7 of 8 runs failed. A pin did not help: 7 of 7 failed. | The next reader asks before the first goes. With the gap, 0 of 8 failed. |
 
 Optimising `chainload-hostile` cut `no_input_panics_…` from 46 CPU-s to 39, but that build took 320, so it was dropped.

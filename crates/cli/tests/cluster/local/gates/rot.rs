@@ -125,6 +125,14 @@ fn a_file_that_root_has_given_away_and_written_does_not_open_until_it_is_right()
         let read = thread::spawn(move || fs::read(reader.path));
         thread::sleep(Duration::from_millis(500));
         assert!(!read.is_finished(), "{kind}");
+        // Somebody must want the version meanwhile, or its gate ends for want of readers.
+        let mut next = rig.host.connect()?;
+        next.say("load", &rig.model)?;
+        (&mut next.0)
+            .lines()
+            .map_while(Result::ok)
+            .find(|it| it.contains("fetching"))
+            .context("no progress")?;
         // The old file may count against the tier for as long as this lives, and there is no room for two.
         drop(reader.lease);
         rig.let_the_weights_go()?;
