@@ -14,3 +14,5 @@ The kernel cannot forbid reading a hole, so a tier can still pass its cap for th
 **Test.** `pages_that_a_reader_of_ranges_has_put_into_holes_are_taken_back`.
 
 **Cost.** One `stat` a second for each file that is held only in part. A file whose holes were filled is hashed again.
+
+**Still open:** [D10b](D10b-reader-of-holes-passes-the-cap.md).

@@ -14,3 +14,7 @@ The other two are left as they are. The newest rollout wins by a promise, until 
 **Test.** `a_disk_that_failed_at_the_start_is_used_once_it_works`, on a real file system that is read-only at first.
 
 **Cost.** None.
+
+**Still open:** [D16a](D16a-stalled-rollout-keeps-an-older-out.md).
+
+**Still open:** [D16b](D16b-failed-allocation-ends-the-agent.md).

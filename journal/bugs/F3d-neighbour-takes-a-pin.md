@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `agents_that_differ_only_in_name_and_keep_their_own_tiers_do_not_undo_each_others_pins`.
 
 **Cost.** One case still leaves the files of a renamed node: the neighbour inherited the pin and ended it, and this agent then loses every tier folder with no reboot.
+
+**Still open:** [F3e](F3e-neighbour-takes-the-pin-of-an-emptied-node.md).

@@ -1,7 +1,10 @@
 """What agents know must outlast a restore of etcd, whichever of them is back first."""
 
 import json
+import os
+import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from typing import Any
 
@@ -99,3 +102,38 @@ def test_a_lost_rollout_does_not_replace_a_briefer_one_of_55530738(cluster: Clus
     agent.start()
     with known_bug("F12i", "the earlier one is back"):
         assert wanted_once_repaired(etcd, agent) == [later], "the earlier one is back"
+
+
+def freeze(process: subprocess.Popen[bytes]) -> None:
+    process.send_signal(signal.SIGSTOP)
+    os.waitpid(process.pid, os.WUNTRACED)
+
+
+def knows_a_forgotten_node(agent: Agent) -> bool:
+    memory = agent.dir / "state/registry"
+    return memory.exists() and '"forgotten"' in memory.read_text().lower()
+
+
+def test_a_forgotten_node_that_returns_just_before_a_restore_counts(cluster: Cluster, etcd: Etcd) -> None:
+    ref, witness, node = cluster.publish("m", {"w": b"weights"}), etcd.add_agent(), etcd.add_agent()
+    insist(node, "run", ref, "--", "true")
+    wait_until(lambda: witness.command("status").stdout.startswith("2 nodes"))
+    node.process.terminate()
+    node.process.wait()
+    insist(witness, "forget", "--nodes=node1")
+    wait_until(lambda: knows_a_forgotten_node(witness))
+    etcd.back_up()
+    # The witness hears of the return, and etcd answers nothing after that.
+    freeze(witness.process)
+    node.start()
+    wait_until(lambda: etcd.lists(node) and node.command("ls", "--json").stdout.count(ref))
+    freeze(etcd.process)
+    node.kill()
+    witness.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: not knows_a_forgotten_node(witness))
+    etcd.restore()
+    deadline = time.monotonic() + 50
+    with known_bug("F10d", "the node is passed over"):
+        while time.monotonic() < deadline:
+            assert witness.command("evict", ref, "--fleet").returncode, "the node is passed over"
+            time.sleep(0.2)

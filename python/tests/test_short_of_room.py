@@ -1,0 +1,62 @@
+"""A node whose tier or agent has no room to spare."""
+
+import mmap
+import os
+import resource
+import socket
+import time
+
+import pytest
+from conftest import Cluster, known_bug, wait_until
+from held_store import HeldStore
+from test_raw_requests import send
+from test_restores import insist
+
+CAP = 16 << 20
+
+
+def test_a_reader_of_holes_does_not_take_a_tier_past_its_cap(cluster: Cluster) -> None:
+    ref, agent = cluster.publish("m", {"w": os.urandom(2 * CAP)}), cluster.add_agent(ram_size=CAP)
+    insist(agent, "ls")
+    with send(agent, op="load", model=ref, part={"ranges": {"w": [[0, 99]]}}) as client:
+        assert any(b'"ready"' in line for line in client.makefile("rb"))
+        client.sendall(b'{"protocol":1,"op":"open","file":"w"}\n')
+        [file] = socket.recv_fds(client, 4096, 1)[1]
+        with open(file), known_bug("D10b", "past its cap"):
+            # The agent may empty the holes in the middle of a pass.
+            for _ in range(20):
+                with mmap.mmap(file, 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ):
+                    assert os.fstat(file).st_blocks * 512 <= CAP + (512 << 10), "the tier is past its cap"
+
+
+def test_a_stalled_rollout_lets_an_older_one_in(cluster: Cluster, held: HeldStore) -> None:
+    older, newer = (cluster.publish(it, {f"{it}.bin": os.urandom(10 << 20)}) for it in ["older", "newer"])
+    agent = cluster.add_agent(store=held.url, ram_size=CAP)
+    held.release("older.bin")
+
+    def is_listed(ref: str) -> bool:
+        return ref in agent.command("ls", "--json", check=True).stdout
+
+    insist(agent, "prefetch", older)
+    insist(agent, "prefetch", newer, "--detach")
+    wait_until(lambda: is_listed(newer) and not is_listed(older))
+    deadline = time.monotonic() + 20
+    while not is_listed(older) and time.monotonic() < deadline:
+        time.sleep(0.2)
+    with known_bug("D16a", "kept out"):
+        assert is_listed(older), "the older rollout is kept out"
+
+
+def test_an_agent_outlives_a_failed_allocation(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("RUST_BACKTRACE", "0")  # Printing one with no memory can hang instead.
+    ref, agent = cluster.publish("m", {"w": b"weights"}), cluster.add_agent()
+    insist(agent, "run", ref, "--", "true")
+    large = cluster.publish("large", {f"{it:0200}": b"w" for it in range(5000)})
+    resource.prlimit(agent.process.pid, resource.RLIMIT_CORE, (0, 0))
+    # Unlike a limit on address space, this also stops heaps that are reserved already.
+    resource.prlimit(agent.process.pid, resource.RLIMIT_DATA, (mmap.PAGESIZE, mmap.PAGESIZE))
+    with known_bug("D16b", "it has died"):
+        for _ in range(20):
+            load = agent.spawn("run", large, "--", "true")
+            wait_until(lambda load=load: agent.process.poll() is not None or load.poll() is not None)
+            assert agent.process.poll() is None, "it has died"
