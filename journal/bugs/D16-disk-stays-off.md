@@ -15,6 +15,4 @@ The other two are left as they are. The newest rollout wins by a promise, until 
 
 **Cost.** None.
 
-**Still open:** [D16a](D16a-stalled-rollout-keeps-an-older-out.md).
-
-**Still open:** [D16b](D16b-failed-allocation-ends-the-agent.md).
+**Still open:** [D16a](D16a-stalled-rollout-keeps-an-older-out.md) and [D16b](D16b-failed-allocation-ends-the-agent.md).
