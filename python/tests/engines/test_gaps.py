@@ -4,6 +4,7 @@ import base64
 import io
 import json
 import re
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from urllib.request import Request, urlopen
 
@@ -11,12 +12,15 @@ import pytest
 import torch
 import transformers
 from cases import SIZES, hybrid, saved, small, tokenizer, trained, without
+from conftest import Cluster
 from PIL import Image
 from quantised import quantised
 from safetensors.torch import load, save
 from server import FIRST, OUR_MODULES, Server
 
 pytestmark = pytest.mark.timeout(1800)
+
+Maker = Callable[[str | None], dict[str, bytes]]
 
 TEXT = "/v1/completions", {"prompt": [5, 6, 7], "temperature": 0, "max_tokens": 8, "logprobs": 0}
 CONVOLUTION = "model.language_model.layers.0.linear_attn.conv1d.weight"
@@ -188,6 +192,63 @@ def test_one_that_lacks_the_single_scale_of_a_layers_input_gives_no_answer(clust
         is_answered = answer_of(server, *TEXT)
         assert "Loading weights took" in server.log()
         assert not is_answered and "without values" in server.log()
+
+
+def embedder(lacking: str | None) -> dict[str, bytes]:
+    folders = {"Transformer": "", "Pooling": "1_Pooling", "Dense": "2_Dense"}
+    modules = [{"path": it, "type": f"sentence_transformers.models.{kind}"} for kind, it in folders.items()]
+    tensors = {"linear.weight": torch.eye(256).flip(0), "linear.bias": torch.ones(256)}
+    return small("llama") | {
+        "modules.json": json.dumps(modules).encode(),
+        "1_Pooling/config.json": b'{"pooling_mode_lasttoken": true}',
+        "2_Dense/config.json": b'{"in_features": 256, "out_features": 256}',
+        "2_Dense/model.safetensors": save({name: it for name, it in tensors.items() if name != lacking}),
+    }
+
+
+def reranker(lacking: str | None) -> dict[str, bytes]:
+    files = small("qwen3", classifier_from_token=["<500>", "<501>"], is_original_qwen3_reranker=True)
+    files["config.json"] = files["config.json"].replace(b"CausalLM", b"SequenceClassification")
+    return without(files, lacking) if lacking else files
+
+
+def classifier(lacking: str | None) -> dict[str, bytes]:
+    """Its norms equal their first values, and vLLM renames them."""
+    ids = {f"{it}_token_id": 0 for it in ("pad", "bos", "eos", "cls", "sep")}
+    config = transformers.ModernBertConfig(**SIZES | {"num_key_value_heads": 4}, **ids)
+    model = transformers.ModernBertForSequenceClassification(config).to(torch.bfloat16)
+    files = saved(model, tokenizer(1000), "1MB")
+    return without(files, lacking) if lacking else files
+
+
+@pytest.mark.parametrize("make", [embedder, reranker, classifier])
+def test_a_whole_head_answers_as_without_the_plug_in(cluster: Cluster, make: Maker) -> None:
+    ref, agent = cluster.publish("m", make(None)), cluster.add_agent()
+    question = "/v1/embeddings" if make is embedder else "/classify", {"input": "hello"}
+    with (
+        Server(cluster.add_agent(), ref, ["--split"]) as split,
+        Server(agent, ref) as checked,
+        Server(agent, ref, variables={"VLLM_PLUGINS": ""}) as plain,
+    ):
+        assert answer_of(split, *question) == answer_of(checked, *question) == answer_of(plain, *question)
+        assert plain.is_healthy()
+
+
+@pytest.mark.parametrize(
+    ("make", "tensor", "named"),
+    [
+        (embedder, "linear.weight", "2_Dense.weight"),
+        (embedder, "linear.bias", "2_Dense.bias"),
+        (reranker, "lm_head.weight", "lm_head.weight"),
+        (classifier, "classifier.weight", "classifier.weight"),
+        (classifier, "model.layers.1.mlp_norm.weight", "layers.1.mlp_norm.weight"),
+    ],
+)
+def test_a_pooling_model_that_lacks_what_vllm_does_not_list_is_refused(
+    cluster: Cluster, make: Maker, tensor: str, named: str
+) -> None:
+    with Server(cluster.add_agent(), cluster.publish("m", make(tensor))) as server:
+        assert f"{named} without values" in server.await_failure()
 
 
 def publish_draft(cluster):

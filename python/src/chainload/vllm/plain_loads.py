@@ -12,6 +12,7 @@ from unittest.mock import patch
 
 from .fused import Matrices
 from .gaps import refuse_gaps
+from .heads import lacking_in_heads
 from .hooks import cannot_check
 from .loading import expert_layers, is_padded
 from .marks import ALWAYS_STORED, Marks
@@ -82,7 +83,7 @@ class _Watch:
             count = min(it.moe_config.num_logical_experts for it in layers)
             numbers = [it for it in range(count) if own_experts is None or it in own_experts]
             lacking += self._matrices.lacking_experts(numbers, layers[0].moe_config.is_act_and_mul)
-        refuse_unfilled(lacking)
+        refuse_unfilled([*lacking, *lacking_in_heads(settings, self._stored_names)])
 
 
 def _quantised_as_they_load(model: Any) -> Iterator[tuple[str, bool]]:

@@ -7,6 +7,7 @@ shows, since models forget or change names, and a tensor may equal the parameter
 """
 
 import re
+from collections import Counter
 from collections.abc import Iterator
 from typing import Any
 
@@ -28,7 +29,9 @@ class Untouched:
 
     def is_filled(self, loaded_names: set[str] | None, stored_names: set[str]) -> dict[str, bool]:
         if loaded_names is None:  # Of vLLM's own models, only drafts and one classifier name nothing.
-            return {}
+            if not type(self._model).__name__.endswith("ForSequenceClassification"):
+                return {}
+            loaded_names = _with_namesakes(list(dict(self._model.named_parameters())), stored_names)
         now = dict(self._model.named_parameters(remove_duplicate=False))
         named = {
             id(it)
@@ -39,6 +42,16 @@ class Untouched:
             name: name not in now or id(now[name]) in named or _sample(now[name]) != before
             for name, before in self._before.items()
         }
+
+
+def _with_namesakes(names: list[str], stored_names: set[str]) -> set[str]:
+    """The parameters whose last two words end as many names in the checkpoint as in the model."""
+
+    def ending(name: str) -> tuple[str, ...]:
+        return tuple(name.split(".")[-2:])
+
+    scarce = Counter(map(ending, names)) - Counter(map(ending, stored_names))
+    return {it for it in names if ending(it) not in scarce}
 
 
 def used_layers(layer: Any, prefix: str = "") -> Iterator[tuple[str, Any]]:

@@ -1,0 +1,49 @@
+"""Finds what a checkpoint lacks of those last layers of a pooling model that are not among its parameters."""
+
+import json
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from .._version import read_header
+
+OUTPUT_LAYERS = {"lm_head", "head", "embed_out", "output", "output_layer"}
+
+
+def lacking_in_heads(settings: Any, stored_names: set[str]) -> Iterator[str]:
+    if settings.runner_type != "pooling":
+        return
+    # A reranker's classifier is made from rows of an output layer, which exists only during the load.
+    text = settings.hf_text_config
+    if any(getattr(it, "classifier_from_token", None) for it in (settings.hf_config, text)):
+        if not (text.tie_word_embeddings or any(OUTPUT_LAYERS & set(it.split(".")) for it in stored_names)):
+            yield "lm_head.weight"
+    if listing := _find(settings, "modules.json"):
+        modules = json.loads(listing.read_bytes())
+        for it in modules.get("modules", []) if isinstance(modules, dict) else modules:
+            if it.get("type", "").endswith(".Dense"):
+                yield from _lacking_in_dense(settings, Path(it.get("path", "")))
+
+
+def _lacking_in_dense(settings: Any, folder: Path) -> Iterator[str]:
+    """Sentence Transformers give such a layer its own folder. vLLM skips one that it cannot load."""
+    import torch
+
+    names = []
+    if file := _find(settings, folder / "model.safetensors"):
+        names = list(read_header(file))
+    elif file := _find(settings, folder / "pytorch_model.bin"):
+        names = list(torch.load(file, map_location="cpu", weights_only=True))
+    stored = {it.rpartition(".")[2] for it in names}
+    if not (config := _find(settings, folder / "config.json")) or "weight" not in stored:
+        yield f"{folder}.weight"
+    elif json.loads(config.read_bytes()).get("bias", True) and "bias" not in stored:
+        yield f"{folder}.bias"
+
+
+def _find(settings: Any, name: str | Path) -> Path | None:
+    """As vLLM does, so that `--split` fetches the file."""
+    from vllm.transformers_utils import repo_utils
+
+    found = repo_utils.try_get_local_file(settings.model, str(name))
+    return found if isinstance(found, Path) else None
