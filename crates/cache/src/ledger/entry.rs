@@ -105,6 +105,16 @@ impl<R: StoredReplica> Entry<R> {
         }
     }
 
+    /// The part of its charge that is not free yet, and that it has therefore not written.
+    pub fn owed(&self) -> Space {
+        self.credit.as_ref().map(|credit| credit.owed).unwrap_or_default()
+    }
+
+    /// Once nothing more will be written. A debt that ends unpaid takes its part of the charge with it.
+    pub fn cancel_debt(&mut self) {
+        (self.charge, self.credit) = (self.charge - self.owed(), None);
+    }
+
     /// `growth` is what [`Self::growth`] gave.
     pub fn widen(&mut self, part: &Arc<Part>, growth: Space) {
         (self.charge, self.reserved) = (self.charge + growth, true);
@@ -294,8 +304,8 @@ impl<R: StoredReplica> Entry<R> {
         let is_measured = self.replica.is_on_disk() || !is_awaited && !self.replica.is_complete();
         let most = if is_measured { self.replica.measure() } else { Some(self.most_with(writable.clone())) };
         let Some(most) = most else { return };
-        (self.charge, self.writable, self.reserved, self.credit) =
-            (self.charge.least(most), writable, is_awaited, None);
+        self.cancel_debt();
+        (self.charge, self.writable, self.reserved) = (self.charge.least(most), writable, is_awaited);
         self.demoted_bytes = self.demoted_bytes.map(|bytes| match self.is_ready() {
             true => self.sizes_of_a_copy().whole(Tier::Ram)[Tier::Ram],
             false => bytes,

@@ -264,8 +264,7 @@ impl<M: TierBackend> Ledger<M> {
 
     /// No less than what the tiers really hold.
     pub(crate) fn used(&self) -> Space {
-        let owed = self.entries().filter_map(|(_, entry)| entry.credit.as_ref()).map(|credit| credit.owed);
-        self.charged() - owed.sum()
+        self.charged() - self.entries().map(|(_, entry)| entry.owed()).sum()
     }
 
     /// With what a load on credit has yet to get.
@@ -358,7 +357,11 @@ impl<M: TierBackend> Ledger<M> {
     ) -> ReplicaId {
         let entry = self.entry_mut(id).expect("found under the same lock");
         entry.widen(part, growth);
-        entry.credit = credit.or(entry.credit.take());
+        if let Some(mut credit) = credit {
+            // It may be in debt in its other tier.
+            credit.owed = credit.owed + entry.owed();
+            entry.credit = Some(credit);
+        }
         id
     }
 
@@ -425,7 +428,7 @@ impl<M: TierBackend> Ledger<M> {
     fn begin_removal(&mut self, id: ReplicaId) {
         let Some(digest) = self.find(id).map(|(version, _)| version.model.digest) else { return };
         let entries = &mut self.versions.get_mut(&digest).expect("just found").entries;
-        let entry = entries.extract_if(.., |entry| entry.replica.id == id).next().expect("just found");
+        let mut entry = entries.extract_if(.., |entry| entry.replica.id == id).next().expect("just found");
         if !entry.replica.held().is_subset(&held_by(entries.iter())) {
             let _ = self.losses.send(digest);
         }
@@ -436,6 +439,7 @@ impl<M: TierBackend> Ledger<M> {
         if entries.is_empty() {
             self.versions.remove(&digest);
         }
+        entry.cancel_debt();
         let mut removal = entry.replica.remove(entry.charge);
         removal.poll();
         self.removals.push(removal);

@@ -6,10 +6,16 @@ use parking_lot::Mutex;
 
 use super::rig::*;
 use crate::{
+    ledger::{
+        credit::Credit,
+        entry::{Claim, Purpose},
+        layout::Sizes,
+    },
     space::Space,
     tiers::{
         files::{measure, remove_counting},
         removal::Removal,
+        replica::Replica,
     },
     *,
 };
@@ -64,6 +70,46 @@ async fn a_load_that_is_cancelled_on_credit_resumes_on_credit() {
     let fill = model.admit(&cache).await;
     assert_eq!(write_what_fits(&model, &fill), 8);
     assert!(node.occupied(Tier::Ram) + FILE <= ONE);
+    node.check_ledger(&cache);
+}
+
+/// Of a load that has written what it may, and ended. It can be dropped under the ledger's lock, as by another thread.
+async fn last_claim(model: &Model, cache: &Cache) -> Arc<Claim<Replica>> {
+    let fill = model.admit(cache).await;
+    assert_eq!(write_what_fits(model, &fill), 4);
+    let mut ledger = cache.ledger();
+    ledger.versions.get_mut(&model.digest()).unwrap().entries[0].claim(Purpose::Reader, fill.asked())
+}
+
+#[tokio::test]
+async fn a_copy_that_is_removed_in_debt_is_charged_only_what_it_was_given() {
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    let _victim = victim(&cache, 3 * FILE);
+    let claim = last_claim(&model, &cache).await;
+    let open_files = claim.0.open_files.clone();
+    let _holds_off_unlinking = open_files.visit().unwrap();
+    let mut ledger = cache.ledger();
+    drop(claim);
+    assert_eq!(ledger.evict_version(model.digest()), Ok(true));
+    drop(ledger);
+    node.check_ledger(&cache);
+}
+
+#[tokio::test]
+async fn credit_in_another_tier_does_not_cancel_a_debt() {
+    let (node, model) = (Node::new([ONE, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    let _reader = Model::new("b").load_in(&cache, ACCEL).await;
+    let _victim = victim(&cache, 3 * FILE);
+    let claim = last_claim(&model, &cache).await;
+    let (replica, none) = (&claim.0, Space::default());
+    let sizes = Sizes::new(&model.manifest, replica.layout.granules);
+    let mut credit =
+        Credit::offer(&sizes, &replica.layout, [replica.layout.space, none], none, none).unwrap();
+    credit.owed = Space::only(Tier::Accel, FILE);
+    cache.ledger().regrow(replica.id, claim.part(), credit.owed, Some(credit));
+    assert!(!cache.ledger().draw(replica, 4));
     node.check_ledger(&cache);
 }
 
