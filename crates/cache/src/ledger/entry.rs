@@ -287,10 +287,7 @@ impl<R: StoredReplica> Entry<R> {
         let is_as_claimed =
             self.replica.is_on_disk() || !has_shrunk && self.claims().count() == self.claims.len();
         let is_claimed = self.is_claimed();
-        if !self.reserved
-            || is_claimed && is_as_claimed
-            || self.credit.is_some() && (is_claimed || self.is_awaited())
-        {
+        if !self.reserved || is_claimed && (is_as_claimed || self.credit.is_some()) {
             return;
         }
         self.claims.retain(|(.., claim)| claim.strong_count() > 0);
@@ -299,6 +296,10 @@ impl<R: StoredReplica> Entry<R> {
         self.parts.retain(|part| part.is_whole() || folders.contains(part) || claimed.contains(part));
         let awaited = Vec::from_iter(self.parts.iter().filter(|part| self.awaits(part)).chain(&claimed));
         let (is_awaited, mut writable) = (!awaited.is_empty(), ChunkSet::default());
+        // By the same look at the leases that keeps its chunks writable, since another look may differ.
+        if is_awaited && self.credit.is_some() {
+            return;
+        }
         let kept = self.ready_parts().chain(awaited).filter(|_| !self.replica.is_on_disk());
         kept.for_each(|part| writable.add_all(part.chunks()));
         let is_measured = self.replica.is_on_disk() || !is_awaited && !self.replica.is_complete();

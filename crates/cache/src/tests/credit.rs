@@ -1,14 +1,21 @@
 //! Loads that begin while their victims are still being unlinked.
 
-use std::sync::{Arc, mpsc};
+use std::{
+    cell::Cell,
+    ops::Deref,
+    sync::{Arc, mpsc},
+};
 
+use chainload_model::Part;
 use parking_lot::Mutex;
 
 use super::rig::*;
 use crate::{
     ledger::{
+        backend::{LeaseId, StoredReplica},
+        contents::Contents,
         credit::Credit,
-        entry::{Claim, Purpose},
+        entry::{Claim, Entry, Purpose},
         layout::Sizes,
     },
     space::Space,
@@ -111,6 +118,67 @@ async fn credit_in_another_tier_does_not_cancel_a_debt() {
     cache.ledger().regrow(replica.id, claim.part(), credit.owed, Some(credit));
     assert!(!cache.ledger().draw(replica, 4));
     node.check_ledger(&cache);
+}
+
+/// Each look at its leases is answered by the next bit, as when descriptors come and go.
+struct Flickering(Contents, Cell<u8>);
+
+impl Deref for Flickering {
+    type Target = Contents;
+
+    fn deref(&self) -> &Contents {
+        &self.0
+    }
+}
+
+impl StoredReplica for Flickering {
+    type Removal = Removal;
+
+    fn is_leased(&self) -> bool {
+        self.1.replace(self.1.get() >> 1) & 1 == 1
+    }
+
+    fn lease_ids(&self) -> Vec<LeaseId> {
+        unreachable!()
+    }
+
+    fn lease_ids_for(&self, _: &Part) -> Vec<LeaseId> {
+        unreachable!()
+    }
+
+    fn end_leases(&self) -> bool {
+        unreachable!()
+    }
+
+    fn is_deleted(&self) -> bool {
+        false
+    }
+
+    fn measure(&self) -> Option<Space> {
+        Some(Space::default())
+    }
+
+    fn close(&self) {}
+
+    fn remove(&self, _: Space) -> Removal {
+        unreachable!()
+    }
+}
+
+#[test]
+fn a_debt_lasts_as_long_as_the_right_to_write_however_the_leases_seem_to_change() {
+    let (model, none, owed) = (Model::new("a"), Space::default(), Space::only(Tier::Ram, FILE));
+    let sizes = Sizes::new(&model.manifest, Space([4096; 3]));
+    let layout = sizes.all_in(Tier::Ram);
+    for answers in 0..=u8::MAX {
+        let contents = Contents::new(1, &model.name, model.manifest.clone(), layout.clone());
+        let mut entry = Entry::new(Flickering(contents, answers.into()));
+        entry.widen(&sizes.part, layout.space);
+        entry.credit = Credit::offer(&sizes, &layout, [layout.space; 2], layout.space - owed, owed);
+        entry.give_back_unused();
+        let expected = if entry.may_write(0) { (layout.space, owed) } else { (none, none) };
+        assert_eq!((entry.charge, entry.owed()), expected, "{answers:b}");
+    }
 }
 
 #[test]
