@@ -17,5 +17,6 @@ With only the first and third mended, 1 of 1,200 runs said "ram: 729088 there, 5
 
 **Test.** In `crates/cache/src/tests/credit.rs`, in the order of the causes: `a_copy_that_is_removed_in_debt_is_charged_only_what_it_was_given`,
 `a_debt_lasts_as_long_as_the_right_to_write_however_the_leases_seem_to_change` and `credit_in_another_tier_does_not_cancel_a_debt`. Each fails without its fix.
+The test of histories then passed 1,076 runs of 1,076. That is too few to prove that the second cause was behind the one failure in 1,200.
 
 **Cost.** None.
