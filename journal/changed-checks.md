@@ -396,6 +396,12 @@ Separate reviews, by models, read the changes to the tests of the store, the fle
 
 | check | change | why it is as strict |
 | --- | --- | --- |
+| `a_file_that_root_has_given_away_and_written_…` | The next reader asks before the first drops its lease | In between, the gate could rightly end for want of readers. No assertion changed |
+(`knows` was reviewed by one who did not write it, and is as strict)
+| `Rig::shell`, for `a_frozen_gate_holds_up_only_those_inside_it` | Each shell has its own file for standard error | The first wrote over the second's words. No assertion, limit or timing changed |
+| `test_a_server_that_outlives_its_launcher_…` | For a spoilt version, `evict` may give 66 as well as 0 | The agent removes such a version by itself. A sound one needs 0, and both must now lose their path |
+(drop the row for `so_is_one_whose_reader_does_not_say_that_it_has_leases`: it is back unchanged, as D7c's expected failure)
+| `wipe` in `floods.rs` | It deletes 5,000 keys at a time. | It only clears up. etcd timed out on 66,000 at once, twice, on a starved machine. |
 | `a_file_that_hangs_keeps_no_other_from_being_read` | Its calls name their files, and it is no longer expected to fail. | It also demands that the hung file is still refused. |
 | The snapshot of protocol 10 | It gains the question `Published` | That protocol is unreleased, and an agent that lacks the question answers with nothing. |
 | `test_a_version_lives_its_whole_life` | Two more kinds of bucket, and it moves a tag | Nothing was removed. |

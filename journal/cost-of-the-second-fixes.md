@@ -14,6 +14,7 @@ The restart with faults and the encrypted hop have not been timed since, nor has
 
 ## Costs that are known from reading
 
+- Python's keeper reads one file in `/proc` a second for each thread of its reader and that one's descendants, and lists the descendants' descriptors.
 - With several places, a lender's errand for a node whose storage fails makes one more request if its read takes over a second, and fails up to 2.5 s later.
 - A store directory that hangs altogether costs up to 256 more threads.
 - A part whose file has been mended may wait up to a minute for its turn beside other parts. While one part goes first, its node reads ahead without limit, and other nodes' early readers share the front of the queue with it.

@@ -10,3 +10,5 @@ Status: fixed
 **Fix.** A load knows what the others have counted meanwhile, and only the last to end adds the rest.
 
 **Test.** `test_overlapping_parts_count_each_byte_once_and_invent_no_peer` in `python/tests/test_history.py`.
+
+That alone lost bytes of parts that do not overlap: one counted another's, and had no room left for its own. So a part that ends now takes its bytes from those that saw them first.

@@ -72,7 +72,7 @@ def test_a_full_disk_is_not_counted_as_a_failing_one(cluster: Cluster) -> None:
         return int(found[1]) if found else 0
 
     wait_until(lambda: count("full") + count("errors"))
-    assert count("errors") == 0
+    assert "\nchainload_disk_errors_total 0" in answers(f"http://{address}/metrics")
 
 
 def test_an_exported_selector_does_not_narrow_the_whole_fleet(cluster: Cluster, monkeypatch) -> None:

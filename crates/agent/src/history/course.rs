@@ -71,6 +71,23 @@ impl Tracker {
         self.fetched_bytes.get_or_insert(it.domain + it.fleet + it.storage + bytes);
     }
 
+    /// A part that goes on may have been the first to see our bytes. It needs its count for its own.
+    pub fn take_own_bytes_from(&mut self, other: &mut Self, total_bytes: u64) {
+        let (ours, theirs) = (&mut self.course.received, &mut other.course.received);
+        let due = self.fetched_bytes.unwrap_or(0).min(total_bytes);
+        let mut lacking = due.saturating_sub(ours.domain + ours.fleet + ours.storage);
+        let pairs = [
+            (&mut ours.domain, &mut theirs.domain),
+            (&mut ours.fleet, &mut theirs.fleet),
+            (&mut ours.storage, &mut theirs.storage),
+        ];
+        for ((ours, theirs), by_others) in pairs.into_iter().zip(&mut other.counted_by_others) {
+            let moved = lacking.min(*theirs);
+            (*ours, *theirs, *by_others, lacking) =
+                (*ours + moved, *theirs - moved, *by_others + moved, lacking - moved);
+        }
+    }
+
     /// Another part of the version goes on, and will count what the relay has yet to.
     pub fn leave_the_rest_to_another(&mut self) {
         self.fetched_bytes = None;
@@ -161,6 +178,17 @@ mod tests {
         (it.course.received.fleet, it.course.received.storage) = (70, 19);
         it.handle_whole(1.0, 100);
         assert_eq!((it.course.received.tier, it.course.received.fleet), (10, 71));
+    }
+
+    #[test]
+    fn a_part_takes_its_bytes_from_one_that_saw_them_first() {
+        let [mut first, mut last] = [Tracker::default(), Tracker::default()];
+        first.handle_fetch(40);
+        last.handle_fetch(50);
+        last.course.received.storage = 50;
+        first.take_own_bytes_from(&mut last, 40);
+        last.handle_whole(1.0, 50);
+        assert_eq!((first.course.received.storage, last.course.received.storage), (40, 10));
     }
 
     #[test]

@@ -297,14 +297,7 @@ impl Recording {
         let mut book = self.recorder.book.lock();
         if book.open.get(&self.number).is_some_and(|it| it.received_before.is_some()) {
             book.note_transfers(self.number, &transfers());
-            let version = book.open[&self.number].model.digest;
-            let counting =
-                book.open.values().filter(|it| it.model.digest == version && it.received_before.is_some());
-            if counting.count() > 1
-                && let Some(open) = book.open.get_mut(&self.number)
-            {
-                open.tracker.leave_the_rest_to_another();
-            }
+            book.settle_with_other_parts(self.number, total_bytes);
         }
         drop(book);
         self.end(|open, now| open.tracker.handle_whole(now, total_bytes));
@@ -362,6 +355,19 @@ impl Book {
                 });
             }
         }
+    }
+
+    /// Due as a load becomes whole.
+    fn settle_with_other_parts(&mut self, number: u64, total_bytes: u64) {
+        let Some(mut open) = self.open.remove(&number) else { return };
+        let is_counting =
+            |it: &&mut Open| it.model.digest == open.model.digest && it.received_before.is_some();
+        let mut others = Vec::from_iter(self.open.values_mut().filter(is_counting));
+        others.iter_mut().for_each(|it| open.tracker.take_own_bytes_from(&mut it.tracker, total_bytes));
+        if !others.is_empty() {
+            open.tracker.leave_the_rest_to_another();
+        }
+        self.open.insert(number, open);
     }
 
     fn take_cut_short(&mut self, version: Digest) -> Option<LoadRecord> {

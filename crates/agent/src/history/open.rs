@@ -67,14 +67,17 @@ impl Open {
             transfer.map_or([0; 3], |it| [it.bytes_from_domain, it.bytes_from_fleet, it.bytes_from_storage]);
         let before = self.received_before.replace(totals).unwrap_or(totals);
         let Some(TransferStatus { chain, .. }) = transfer else { return };
-        // What came beyond a part's own size was for another part.
+        // What came beyond a part's own size is left for another part to count.
         let most = if self.part.is_some() { self.tracker.course.total_bytes } else { u64::MAX };
         let Sources { domain, fleet, storage, .. } = &mut self.tracker.course.received;
         let mut room = most.saturating_sub(*domain + *fleet + *storage);
+        let mut counted = totals;
         for (at, bytes) in [domain, fleet, storage].into_iter().enumerate() {
             let more = totals[at].saturating_sub(before[at]).min(room);
             (*bytes, room) = (*bytes + more, room - more);
+            counted[at] = totals[at].min(before[at] + more);
         }
+        self.received_before = Some(counted);
         let bypassed = chain.upstreams.iter().filter_map(|it| Some((it.addr, it.bypassed.as_ref()?)));
         let suspects = chain.slow.iter().map(|(peer, verdict)| (*peer, verdict)).chain(bypassed);
         suspects.for_each(|(peer, verdict)| self.tracker.handle_suspect(peer, verdict));
