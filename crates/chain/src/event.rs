@@ -146,14 +146,30 @@ pub enum Outcome {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Failure {
     UnknownVersion(String),
-    BadManifest(String),
-    BadSource(ChunkId, String),
+    BadManifest(Reason),
+    BadSource(ChunkId, Reason),
 }
 
 impl Failure {
     pub fn cause(&self) -> &str {
-        let (Self::UnknownVersion(cause) | Self::BadManifest(cause) | Self::BadSource(_, cause)) = self;
-        cause
+        match self {
+            Self::UnknownVersion(text) => text,
+            Self::BadManifest(reason) | Self::BadSource(_, reason) => &reason.text,
+        }
+    }
+}
+
+/// For whoever waits for the load. The chain only carries it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Reason {
+    pub text: String,
+    /// This node may not read the data, which says nothing against the data.
+    pub is_denial: bool,
+}
+
+impl From<&str> for Reason {
+    fn from(text: &str) -> Self {
+        Self { text: text.into(), is_denial: false }
     }
 }
 

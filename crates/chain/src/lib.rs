@@ -22,8 +22,8 @@ mod timing;
 mod transfer;
 
 pub use event::{
-    Action, Budget, Config, Demand, Directory, Event, Failure, Inventory, Note, Outcome, Request, Source,
-    Want,
+    Action, Budget, Config, Demand, Directory, Event, Failure, Inventory, Note, Outcome, Reason, Request,
+    Source, Want,
 };
 pub use health::{Health, Meter, PeakRates, Traffic};
 pub use index::Index;

@@ -39,6 +39,14 @@ def test_a_denied_file_is_not_called_bad_data(cluster):
     assert code == DENIED, f"it exited with {code}"
 
 
+def test_each_of_many_denied_versions_is_called_denied(cluster: Cluster) -> None:
+    refs = [cluster.publish(f"m{n}", {"w": b"weights %d" % n}) for n in range(40)]
+    with Server(lambda it: (403, {}, b"") if it.path.endswith("/w") else served(it, cluster.store)) as store:
+        agent = cluster.add_agent(store=store.url)
+        loads = [agent.spawn("run", ref, "--", "true") for ref in refs]
+        assert {it.wait(120) for it in loads} == {DENIED}
+
+
 def test_a_cached_digest_loads_only_under_a_name_that_it_has(cluster):
     ref, agent = cluster.publish("m", FILES), cluster.add_agent()
     assert load(agent, ref) == FILES

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use chainload_chain::{Failure, Outcome, Source};
+use chainload_chain::{Failure, Outcome, Reason, Source};
 use chainload_hop::Kept;
 use chainload_model::{Chunk, ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use chainload_store::{Store, StoreError, Stretch};
@@ -333,18 +333,19 @@ pub struct Attempt<'a> {
 impl Attempt<'_> {
     /// `None` is worth another try.
     pub fn failed(&self, error: &StoreError) -> Option<Failure> {
-        let cause = error.to_string();
-        self.shared.troubles.note_storage_fault(Some(self.version), StorageFault::of(error), &cause);
+        let (fault, text) = (StorageFault::of(error), error.to_string());
+        self.shared.troubles.note_storage_fault(Some(self.version), fault, &text);
         self.shared.troubles.confirm(self.version);
+        let is_denial = fault == StorageFault::Denied;
         match error {
-            StoreError::UnknownVersion(_) => Some(Failure::UnknownVersion(cause)),
-            _ => error.is_permanent().then_some(Failure::BadSource(self.chunk, cause)),
+            StoreError::UnknownVersion(_) => Some(Failure::UnknownVersion(text)),
+            _ => error.is_permanent().then_some(Failure::BadSource(self.chunk, Reason { text, is_denial })),
         }
     }
 
     pub fn wrong_bytes(&self, path: &str, offset: u64) -> Failure {
         let cause = format!("{path} has changed since it was published (in the chunk at byte {offset})");
         self.shared.troubles.note_storage_fault(Some(self.version), StorageFault::WrongBytes, &cause);
-        Failure::BadSource(self.chunk, cause)
+        Failure::BadSource(self.chunk, cause.as_str().into())
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{io, net::SocketAddr, time::Duration};
 
-use chainload_chain::{Failure, Node, Source};
+use chainload_chain::{Failure, Node, Reason, Source};
 use chainload_model::{Digest, Manifest, ModelRef};
 use chainload_store::ManifestBuffer;
 use tokio::{io::AsyncReadExt, time::timeout};
@@ -37,7 +37,9 @@ pub async fn manifest_from_storage(model: &ModelRef, shared: &Shared) -> Result<
         match fault {
             StorageFault::Unreachable => None,
             StorageFault::Missing => Some(Failure::UnknownVersion(why)),
-            StorageFault::Denied | StorageFault::WrongBytes => Some(Failure::BadManifest(why)),
+            StorageFault::Denied | StorageFault::WrongBytes => {
+                Some(Failure::BadManifest(Reason { text: why, is_denial: fault == StorageFault::Denied }))
+            }
         }
     })?;
     shared.troubles.handle_good_read();

@@ -22,7 +22,8 @@ use std::{
 
 use chainload_cache::SlotError;
 use chainload_chain::{
-    Action, Budget, Config, Directory, Event, Failure, Inventory, Node, Outcome, Part, Source, Status, Want,
+    Action, Budget, Config, Directory, Event, Failure, Inventory, Node, Outcome, Part, Reason, Source,
+    Status, Want,
 };
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use chainload_registry::View;
@@ -509,22 +510,13 @@ impl Session {
                 self.fail_unknown_names(&RelayError::UnknownVersion(why));
             }
             Action::Fail(Failure::BadManifest(why)) => {
-                self.handle_input(Input::Fail(self.denial_or(RelayError::BadManifest, why)))
+                self.handle_input(Input::Fail(denial_or(RelayError::BadManifest, why)))
             }
             Action::Fail(Failure::BadSource(chunk, why)) => {
-                self.waiters.fail_for(chunk, &self.denial_or(RelayError::BadSource, why));
+                self.waiters.fail_for(chunk, &denial_or(RelayError::BadSource, why));
                 self.restock();
             }
             Action::Note(note) => shared.counters.note(version, note),
-        }
-    }
-
-    /// The chain treats all that storage refuses alike, but a denial says nothing against the data.
-    fn denial_or(&self, bad_data: fn(String) -> RelayError, why: String) -> RelayError {
-        if self.shared.troubles.is_denied(self.status.version) {
-            RelayError::Denied(why)
-        } else {
-            bad_data(why)
         }
     }
 
@@ -648,4 +640,8 @@ impl Session {
             handle.status = Some(TransferStatus { chain, ..self.status.clone() });
         }
     }
+}
+
+fn denial_or(bad_data: fn(String) -> RelayError, reason: Reason) -> RelayError {
+    if reason.is_denial { RelayError::Denied(reason.text) } else { bad_data(reason.text) }
 }

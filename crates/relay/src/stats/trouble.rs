@@ -1,5 +1,5 @@
 //! What is wrong with this node's storage, and with its peers' set-up, for whoever has to mend it.
-//! Nothing is decided from this, but whether a failure is older than a load, and whether it is a denial.
+//! Nothing is decided from this, but whether a failure is older than a load.
 
 use std::{
     collections::BTreeMap,
@@ -103,13 +103,6 @@ impl Troubles {
 
     pub fn storage_for(&self, version: Digest) -> Option<StorageTrouble> {
         self.storage.lock().iter().rfind(|it| it.is_shown() && it.version == Some(version)).cloned()
-    }
-
-    /// Whether storage's last word against this version was that this node may not read it.
-    pub fn is_denied(&self, version: Digest) -> bool {
-        let is_refusal =
-            |it: &&StorageTrouble| it.version == Some(version) && it.fault != StorageFault::Unreachable;
-        self.storage.lock().iter().rfind(is_refusal).is_some_and(|it| it.fault == StorageFault::Denied)
     }
 
     /// The peers that could not be talked to, and why.
