@@ -1,5 +1,5 @@
 # N1. The restart with faults misses its 90 s
-Status: fixed
+Status: open
 
 **Found by** a separate test of the agents, by a model.
 
@@ -45,7 +45,7 @@ With these and the fixes of N3, N6, N8, N8a and N15, we played the same 9,000 fr
 
 The new failure is `parts` 93000531, which is slow to fail a bad source. It breaks in 4 orders of 60 before, and 7 after.
 
-The finder's small scenarios ran on real links, on a machine of 32 cores whose load was 34, 121 and 315 in the three rounds. **400 real nodes were not run.**
+The finder's small scenarios ran on real links, on a machine of 32 cores whose load was 34, 121 and 315 in the three rounds. 400 real nodes came later: see below.
 
 | cause | limit, s | before, by the finder | after |
 | --- | --: | --- | --- |
@@ -54,6 +54,16 @@ The finder's small scenarios ran on real links, on a machine of 32 cores whose l
 | 3 | 49 | 44.5 to 54.2 | 45.1, 44.6, 46.1 |
 | 4 | 49 | 44.5 to 54.5 | 44.7, 44.6, 44.5 |
 | 5 | 20 | 22.0 to 45.2, and 18.4 in our one run | 17.2, **20.8**, **30.0**. Earlier builds of the fix took 15.6 and 19.3. The misses may be the machine's, but were not traced. |
+
+**Reopened.** The same four seeds ran in turn, with 400 real agents on 32 quiet cores. Seconds until the last served:
+
+| build | 611 | 612 | 613 | 614 |
+| --- | --: | --: | --: | --: |
+| 55530738 | 86.5 | 87.5 | **99.9** | 87.1 |
+| fc9e41d3 | 88.9 | 88.5 | **90.2** | **91.8** |
+
+The worst run is 8 s better. But the other three are 1 to 5 s worse, and two miss where one did. Each is a single run, and neither miss was traced.
+fc9e41d3 lacks rule 9 and the second half of rule 1, so these runs say nothing of those.
 
 **Attempts that lost.**
 - Telling every upstream that is a tenth behind. Latecomers then fetched first files for each other, and a fleet with staggered starts took 20.5 to 21.4 s on real links, for 17.7 to 17.9. It takes 17.7 to 17.9 again.
@@ -68,7 +78,9 @@ The finder's small scenarios ran on real links, on a machine of 32 cores whose l
 **Not shown.** The simulator's handshakes are small, so no test shows the second half of 5.
 
 **Leads.** A rack that starts 8.5 s late still gives way, and beside a node that wakes took 48.1 to 51.3 s.
-With queues that small packets do not pass, three racks of 16 and eleven of one took about 80 s with the faults of 3, before these fixes and after the first six. That was not traced, nor tried without faults.
+With queues that small packets do not pass, three racks of 16 and eleven of one took about 80 s with the faults of 3, before these fixes and after the first six. With no fault at all, three orders took 75.6 to 90.7 s. That was not traced.
+With no fault, a rack that starts 7, 8.5 or 10 s late takes about 45, 48 and 48 s. Neither lead is known to be what the real runs met.
 
 **Test.** `testing/sim/tests/sim/returns.rs`. Without its rule, that of 1 fails 4 rounds of 4, those of 3 fail 4 of 4 and 1 of 16, that of the lanes of 4 fails 4 of 4, that of 5 fails 2 of 16, and that of 8 most.
+Both leads are expected to fail there: `racks_of_mixed_sizes_are_on_time_with_plain_queues`, and the end of `a_late_rack_does_not_starve_behind_a_node_that_wakes`.
 Rules 1, 2, 4, 6, 7 and 9 have tests beside their code, and each fails without its rule.

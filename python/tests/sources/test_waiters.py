@@ -5,8 +5,8 @@ import threading
 import time
 
 import pytest
-from conftest import known_bug, wait_until
-from server import Server, served
+from conftest import Cluster, known_bug, wait_until
+from server import Exchange, Server, served
 
 CHUNK = 256 << 10
 
@@ -77,3 +77,26 @@ def test_a_small_part_does_not_wait_for_one_that_went_first_before_it_came(clust
         assert agent.command("run", ref, "--only=z.bin", "--", "true").returncode == 0
         with known_bug("N2", "it waited"):
             assert reads("b.bin") < 120, "it waited"
+
+
+@pytest.mark.timeout(300)
+def test_a_sound_part_does_not_wait_for_each_of_many_that_hang(cluster: Cluster) -> None:
+    hung = {f"a{n}.bin": os.urandom(32 * CHUNK) for n in range(16)}
+    ref = cluster.publish("m", hung | {"z.bin": os.urandom(80 * CHUNK)})
+    asked, ended = set[str](), threading.Event()
+
+    def answer(exchange: Exchange) -> object:
+        if exchange.path.startswith("/m/a"):
+            asked.add(exchange.path)
+            ended.wait(300)
+        return served(exchange, cluster.store)
+
+    with Server(answer) as store:
+        agent = cluster.add_agent(store=store.url)
+        for name in hung:
+            agent.spawn("run", ref, f"--only={name}", "--", "true")
+        wait_until(lambda: len(asked) > 1)
+        sound = agent.command("run", ref, "--only=z.bin", "--timeout=60", "--", "true")
+        ended.set()
+    with known_bug("N2a", "exited with 124"):
+        assert sound.returncode == 0, f"it exited with {sound.returncode}"

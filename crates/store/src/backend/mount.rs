@@ -119,3 +119,17 @@ fn a_file_that_hangs_keeps_no_other_from_being_read() {
     let mut is_read = |file: &str| watchdog.attempt_on(file.as_ref(), STALL_TIMEOUT, patient, || ()).is_ok();
     assert!(is_read("sound") && !is_read("hung"));
 }
+
+#[test]
+fn many_files_that_hang_keep_no_other_of_their_folder_from_being_read() {
+    let (Mount { watchdog, .. }, mut releases) = (Mount::new(), Vec::new());
+    for file in (0..12).map(|it| PathBuf::from(format!("manifests/{it}"))) {
+        let (release, stuck) = std::sync::mpsc::channel::<()>();
+        releases.push(release);
+        let helper = &mut Helper::with_patience(STALL_TIMEOUT);
+        watchdog.attempt_on(&file, STALL_TIMEOUT, helper, move || stuck.recv()).unwrap_err();
+    }
+    let patient = &mut Helper::with_patience(Duration::from_secs(3600));
+    let read = watchdog.attempt_on("manifests/sound".as_ref(), STALL_TIMEOUT, patient, || ());
+    chainload_abilities::known_bug("N5b", "a sound file", || assert_eq!(read, Ok(()), "a sound file"));
+}

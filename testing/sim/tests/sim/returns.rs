@@ -1,10 +1,10 @@
 //! A restart with faults, cut down to one rule at a time. Healthy engines wait for no node that returns, heals or crawls.
 
-use chainload_sim::{Cut, Fault, Fleet, Model, Scenario, Step, Who, run};
+use chainload_sim::{Cut, Fault, Fleet, Model, Scenario, Step, Who, ms, run};
 
 use crate::{
     LOAD_ALL, for_seconds, load,
-    orders::{in_every_round, round},
+    orders::{in_every_round, known_bug_in_rounds, round},
 };
 
 const SLOW: Fault = Fault::Slow(0.05);
@@ -29,11 +29,13 @@ fn assert_on_time(rounds: u64, scenario: Scenario) {
 
 #[track_caller]
 fn assert_ingested_within(seconds: f64, rounds: u64, scenario: Scenario) {
-    in_every_round(rounds, || {
-        let report = run(&Scenario { seed: round(), ..scenario.clone() }, false).unwrap();
-        let last = report.waits.iter().filter(|it| !it.was_struck).max_by_key(|it| it.ingested).unwrap();
-        assert!(last.ingested.as_secs_f64() <= seconds, "held up: {last:?}");
-    });
+    in_every_round(rounds, || assert_round_within(seconds, &scenario));
+}
+
+fn assert_round_within(seconds: f64, scenario: &Scenario) {
+    let report = run(&Scenario { seed: round(), ..scenario.clone() }, false).unwrap();
+    let last = report.waits.iter().filter(|it| !it.was_struck).max_by_key(|it| it.ingested).unwrap();
+    assert!(last.ingested.as_secs_f64() <= seconds, "held up: {last:?}");
 }
 
 #[test]
@@ -43,7 +45,9 @@ fn a_late_rack_does_not_starve_behind_a_node_that_wakes() {
     let late = |by| late.clone().at(by, Step::Load(Who::Rack(0), 0));
     assert_on_time(8, late(5.5).at(10.0, for_seconds(20.0, Who::Host(10), Fault::Freeze)));
     // This one puts off its first files for the others, which has a cost of its own.
-    assert_ingested_within(53.0, 4, late(8.5).at(12.0, for_seconds(18.0, Who::Host(10), Fault::Freeze)));
+    let later = late(8.5).at(12.0, for_seconds(18.0, Who::Host(10), Fault::Freeze));
+    assert_ingested_within(53.0, 4, later.clone());
+    known_bug_in_rounds(4, "N1", "held up", || assert_round_within(51.0, &later));
 }
 
 #[test]
@@ -75,4 +79,13 @@ fn a_quarantined_node_does_not_halve_its_ring() {
 fn a_planner_that_finds_itself_slow_stands_aside() {
     let slow = one_large_rack().at(6.0, for_seconds(20.0, Who::Hosts(vec![0, 8, 13]), SLOW));
     assert_on_time(16, slow.at(10.0, for_seconds(20.0, Who::Host(12), Fault::Freeze)));
+}
+
+/// With queues that small packets pass, the same fleet is on time.
+#[test]
+fn racks_of_mixed_sizes_are_on_time_with_plain_queues() {
+    let mut scenario = restart(&[&[16; 3][..], &[1; 11]].concat()).at(0.0, load(0)).at(0.3, LOAD_ALL);
+    assert_on_time(1, scenario.clone());
+    scenario.fleet.set_queues(ms(250), false);
+    known_bug_in_rounds(2, "N1", "held up", || assert_round_within(51.0, &scenario));
 }

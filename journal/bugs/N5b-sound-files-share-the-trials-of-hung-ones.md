@@ -1,0 +1,18 @@
+# N5b. Sound files share the trials of hung ones
+Status: open
+
+**Found by** a separate test of the relay, by a model.
+
+**How it showed.** In a directory store, against promises 4 and 21:
+- One file each of 14 versions hung, and three were mended after 20 s. One load ended 66 s later, and two had not after 125 s. With 30 left hanging, none had.
+  With none left hanging, all ended about 12 s later.
+- The manifests of 12 or 24 versions hung, and readers waited for them. A sound version took 59 and 40 s, and in a third run was not held up. Beside 4 it took under 0.1 s.
+
+The build before N5's fix waits over 125 s in both.
+
+**Cause.** `StuckCalls::standing_of` suspects a file that has hung, and every file of a folder in which 8 have. All manifests lie in one folder.
+All suspects share one trial every 12 s or more, which goes to whoever asks first. The loads that still hang take most of them.
+
+**Fix.** None has been tried, for lack of time. Giving the trial to the file that has waited longest should bound the wait, though not at 12 s.
+
+**Test.** `many_files_that_hang_keep_no_other_of_their_folder_from_being_read`, expected to fail. The mended file has none of its own.
