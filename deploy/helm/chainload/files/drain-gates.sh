@@ -1,6 +1,6 @@
 # Runs before the gate's pod stops, and waits until each gate has stepped aside for its version's real folder.
 # First the gate's service must mount no more. Later loads wait for their whole versions instead.
-intake=${1:-/run/chainload-gate/gate.sock}.open
+intake=${1:-${CHAINLOAD_GATE_SOCKET:-/run/chainload-gate/gate.sock}}.open
 flock "$intake" rm "$intake"
 is_needed() {
     for gate in $(findmnt --noheadings --list --output TARGET --types fuse.chainload); do
