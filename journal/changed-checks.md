@@ -432,3 +432,13 @@ Separate reviews, by models, read the changes to the tests of the store, the fle
 | the alerts' test in `test_chart.py` | The counter of refused handshakes starts at 0, and not absent. | The agent now exports it so. Cases for a restart and a missed scrape were added. |
 | `test_a_fleet_does_not_list_what_a_node_loads_in_its_next_fleet` | No longer expected to fail, and first waits until the node has joined its next fleet | It makes the same 60 looks |
 | the property test in `registry/src/etcd/turn.rs` | Replaced by the one in `wishes/tests.rs`, with the code that it tested | It has the same events, adds wrong dates and repairs that are cut short, and no longer excuses lists that went separate ways |
+
+A separate review, by a model, read most of those changes, and found these weaker. They have not been restored:
+
+- M3a's wait leaves out a moved node that has not yet joined its next fleet.
+- The property test of wishes no longer says which of two rival rollouts wins.
+- `knows` no longer starts from a cancelled load.
+- The two tests of a dead gate have lost their bound of 2 s.
+- `volumes::views` no longer sees `tar`'s warning, which is the open bug C1b.
+
+The row for `so_is_one_whose_reader_does_not_say_that_it_has_leases` is out of date: that test is back, as D7c's expected failure.

@@ -23,3 +23,35 @@ Neither was run again after a4ffbd30, so the fixes of the gate's service, the ch
 
 Three leads from 17dc3f97 were each seen once: a pinned copy that was whole on disk was absent after a power cut; a memory tier held 13.7 MB of 12;
 and in seed 1 of our checker's `storms`, a disk tier passed its cap by 12 kB.
+
+## After d54fbcec
+
+| build | check | result |
+| --- | --- | --- |
+| d54fbcec | A separate test of the core, by a model: seeds 770109 to 770113, 99,972 calls | 101 promises held, 21 broke and 69 were not exercised. |
+| 9d2fa80c | The first reproductions, less 19 that need vLLM | 330 of 338 passed. |
+| 9d2fa80c | The outside checker, seed 880901, at loads of up to 255: 52,689 calls and 2,712 faults | Eight promises broke. |
+
+Of the eight reproductions, three show open bugs: N8, C9a and D4e. V9's passed once its hook followed `CHAINLOAD_GATE_SOCKET`, and two pass with the `--sources` that B10 asks for.
+Two fail their own controls, and were not traced: V9a's, and that of a write through a mapping, whose writer is now ended.
+
+| promise | times | what we know |
+| --- | --: | --- |
+| 4 | 1 | D5d |
+| 41 | 1 | A load that its own pin keeps out exits with 73, as the manual says. |
+| 71 | 2 | `ls` showed 2.2 MB in a tier for a part of 2.0. It seems to add up two copies. Not traced. |
+| 75 | 2 | A node with the whole version took in 472 kB, and a part timed out after 10 s. Not traced. |
+| 84 | 1 | The checker rebooted the node during the load. |
+| 102 | 145 | A repeated `tag` is no move: see B12. |
+| 106 | 6 | `gc` exits with 69 beside a dead agent, and frees nothing. |
+| 122 | 10 | C8b |
+
+At a load of 165, our own checker once had four loads that never ended, in `combinations` and `labels`. We deleted the record too soon, and 54 more runs passed.
+
+Leads that nobody has followed:
+
+- `Standing::is_all_in` may take two partial copies for a staged version.
+- `storage_failing` stays at 1 for 15 minutes after storage has recovered.
+- A short digest in a store that denies the agent exits with 2, and not 77.
+- vLLM died under `--adapters` with Qwen3-MoE, n-gram speculation and seeded sampling. Plain vLLM was not compared.
+- A file that is spoilt after `swap` ends the program, but not vLLM's workers.

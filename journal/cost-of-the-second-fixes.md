@@ -10,7 +10,20 @@ Release builds ran in turn on 32 idle cores of AMD EPYC, three times each after 
 | `tag` | 150, 155, 156 | 487, 518, 519 |
 
 Only `tag` differs by more than the noise. It now [hashes every file's last chunk](bugs/B8-tag-vouches-for-lost-weights.md), which here is everything.
-The restart with faults and the encrypted hop have not been timed since, nor has any commit after fabf4159.
+These have not been timed after fabf4159, and the encrypted hop not at all.
+
+## The restart with faults
+
+An outside judge ran 400 real agents on 32 idle cores, scaled down, with each build in turn with 55530738. These are the seconds until the last healthy server served. The limit is 90.
+
+| build | seed 611 | 612 | 613 | 614 |
+| --- | --: | --: | --: | --: |
+| 55530738 | 86.5 | 87.5 | **99.9** | 87.1 |
+| fc9e41d3, without dcc1d6db | 88.9 | 88.5 | **90.2** | **91.8** |
+| 55530738, again | | **99.0** | 85.2 | **103.4** |
+| 6a98dac2 | | 86.3 | 87.8 | 88.5 |
+
+A good night may be a second or two slower than before, and storage is read 1.04 to 1.05 times, against 1.02 to 1.05.
 
 ## Costs that are known from reading
 

@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `python/tests/sources/test_refusals.py::test_a_writer_of_the_store_cannot_use_an_agents_token_by_default`.
 
 **Cost.** A fleet that reads a gated model at its source must list its sources. Without them, a public model is read at a stranger's rate limit.
+
+Two older reproductions, of a login that is never renewed and of a credential helper that hangs, now need `--sources`. With it both pass.

@@ -84,3 +84,5 @@ With no fault, a rack that starts 7, 8.5 or 10 s late takes about 45, 48 and 48 
 **Test.** `testing/sim/tests/sim/returns.rs`. Without its rule, that of 1 fails 4 rounds of 4, those of 3 fail 4 of 4 and 1 of 16, that of the lanes of 4 fails 4 of 4, that of 5 fails 2 of 16, and that of 8 most.
 Both leads are expected to fail there: `racks_of_mixed_sizes_are_on_time_with_plain_queues`, and the end of `a_late_rack_does_not_starve_behind_a_node_that_wakes`.
 Rules 1, 2, 4, 6, 7 and 9 have tests beside their code, and each fails without its rule.
+
+With the last of those rules, 6a98dac2 served after 86.3, 87.8 and 88.5 s on seeds 612 to 614, and 55530738, in turn, after 99.0, 85.2 and 103.4 s. Seed 611 and fresh seeds have not been run on it.

@@ -183,6 +183,21 @@ fn a_load_that_only_an_unremovable_version_keeps_out_is_refused() -> Result<()> 
 }
 
 #[test]
+fn so_is_one_after_an_evict_of_that_version_has_failed() -> Result<()> {
+    let Some(host) = host()? else { return Ok(()) };
+    let model = stuck_version(&host)?.1;
+    let (_agent, other) = (host.agent(&["--gate=off"])?, host.publish("b", &[2_000_000])?);
+    assert!(succeeds(host.command(&["evict", &model])).is_err());
+    let said =
+        String::from_utf8(host.command(&["run", &other, "--timeout=30", "--", "true"]).output()?.stderr)?;
+    chainload_abilities::known_bug("D4e", "it waited", || {
+        assert!(!said.contains("timed out"), "it waited: {said}")
+    });
+    make_mutable(&host.path("home/ram"));
+    Ok(())
+}
+
+#[test]
 fn a_version_that_cannot_be_removed_while_the_service_is_down_is_not_evicted() -> Result<()> {
     let Some(host) = host()? else { return Ok(()) };
     let ((_agent, model, _), other) = (stuck_version(&host)?, host.publish("b", &[2_000_000])?);
