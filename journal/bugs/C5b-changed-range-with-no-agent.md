@@ -1,5 +1,5 @@
 # C5b. With no agent, a reader of ranges succeeds on changed bytes
-Status: open
+Status: fixed
 
 **Found by.** A reading of the fix of [C5a](C5a-change-with-no-agent.md), by a model.
 
@@ -7,8 +7,9 @@ Status: open
 
 **Cause.** The reader hashes only the files in its folder. Those of its ranges are not there.
 
-**Fix.** C5a's hash does not extend to them. A hash covers a whole chunk, while Python maps only its ranges' pages, and neither client keeps the descriptor that the agent gave it, since there may be thousands. Failing every such reader that ends with no agent would break the promise that readers outlive one. Keeping whole chunks mapped was not tried.
+**Fix.** The agent loads whole chunks, and a mapping needs no descriptor. So each client keeps all of a range's file mapped, and hashes the chunks that its ranges touch.
+Python has no BLAKE3, so its hasher asks it for each chunk. A file that has been cut off fails the look, and raises no SIGBUS: Python lets only the kernel read the mapping, and Rust asks the kernel first, from Linux 5.14 on.
 
-**Test.** `a_changed_range_fails_its_reader_with_no_agent`, which is expected to fail.
+**Test.** `a_changed_range_fails_its_reader_with_no_agent` and `test_with_no_agent_a_reader_of_ranges_succeeds_only_if_they_are_unchanged`.
 
-**Cost.** None.
+**Cost.** With no agent, a reader of ranges hashes them as it ends, on one core. Python has one more mapping for each file.

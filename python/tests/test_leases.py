@@ -74,6 +74,24 @@ def test_so_is_one_that_has_done_before_the_agent_has_noticed(node, ending, has_
     assert ("spoilt" if has_agent else "no agent could verify it") in reader.stderr.read()
 
 
+@pytest.mark.parametrize("change", [None, b"WEIGHTS", b""])
+def test_with_no_agent_a_reader_of_ranges_succeeds_only_if_they_are_unchanged(node, change):
+    again = "model = chainload.open(sys.argv[1], socket=sys.argv[2], ranges={'w': [(1, 3)]})"
+    again += f"; chainload._last_look.find_binary = lambda: {BINARY!r}"
+    reader = start(
+        node, f"print(os.path.realpath(model.path)); model.close(); {again}; print(); sys.stdin.read()"
+    )
+    file = Path(reader.stdout.readline().strip(), "w")
+    assert reader.stdout.readline(), reader.stderr.read()
+    node[1].kill()
+    if change is not None:
+        make_mutable(file)
+        file.chmod(0o644)
+        file.write_bytes(change)
+    reader.stdin.close()
+    assert reader.wait(60) in ([0] if change is None else [65, -signal.SIGTERM])
+
+
 def test_so_is_a_program_that_embeds_python(node):
     again = "model = chainload.open(sys.argv[1], socket=sys.argv[2])"
     reader = start(node, f"model.close(); sys.executable = '/bin/uwsgi'; {again}; print(model.path); input()")

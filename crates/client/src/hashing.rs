@@ -2,16 +2,17 @@
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind},
+    io::{self, BufRead, ErrorKind, Write},
     num::NonZero,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     thread,
 };
 
-use chainload_model::{ChunkId, Digest, Manifest, VerifiedChunk};
+use chainload_model::{ChunkId, Digest, Manifest, Part, VerifiedChunk};
 use chainload_paths::record::{MAGIC, RECORD, RECORD_OF_PARTS};
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 
 use crate::{
     Lease, ModelRef, Selection, Tier,
@@ -48,14 +49,22 @@ pub(crate) enum Verdict {
     },
 }
 
-/// If this process was started to hash, reads a [`Leased`], prints its [`Verdict`], and returns true.
+/// If this process was started to hash, does that and returns true.
 #[doc(hidden)]
 pub fn serve_if_started_as_a_hasher() -> bool {
-    let is_one = std::env::var_os(AS_A_HASHER).is_some();
-    if is_one && let Ok(leased) = serde_json::from_reader::<_, Leased>(io::stdin().lock()) {
-        _ = serde_json::to_writer(io::stdout(), &leased.hash());
-    }
-    is_one
+    std::env::var_os(AS_A_HASHER).inspect(|_| _ = serve(io::stdin().lock(), io::stdout())).is_some()
+}
+
+/// Reads a line with a [`Leased`], and prints one with its [`Verdict`]. In between it prints a line for each chunk of the
+/// ranges, and reads that chunk's bytes.
+fn serve(mut input: impl BufRead, mut output: impl Write) -> io::Result<()> {
+    let mut line = String::new();
+    input.read_line(&mut line)?;
+    let verdict = serde_json::from_str::<Leased>(&line)?.hash(|file, start, bytes| {
+        writeln!(output, "{}", json!({"file": file, "start": start, "end": start + bytes.len() as u64}))?;
+        input.read_exact(bytes)
+    });
+    writeln!(output, "{}", json!(verdict))
 }
 
 impl Lease {
@@ -63,7 +72,8 @@ impl Lease {
     /// every core until `is_wanted` says no. Files that a gate still holds back are left to the gate.
     pub fn proves_sound(&self, is_wanted: &(dyn Fn() -> bool + Sync)) -> bool {
         let leased = self.leased();
-        let Some((manifest, files)) = leased.contents() else { return false };
+        let Some((manifest, part)) = leased.contents() else { return false };
+        let files = part.files().to_vec();
         let mut names = names_in(self.path()).unwrap_or_default();
         names.sort();
         // One may have been written while the others were hashed. A gate's times never change.
@@ -82,15 +92,31 @@ impl Lease {
 }
 
 impl Leased {
-    /// All the files that have arrived, on every core.
-    pub fn hash(&self) -> Verdict {
+    /// All the files that have arrived, on every core, and then the chunks of the ranges. Those are in no folder of the
+    /// reader's, so `fill` gives their bytes from its mappings, or fails with `UnexpectedEof` if they have been cut off.
+    pub fn hash(&self, mut fill: impl FnMut(&str, u64, &mut [u8]) -> io::Result<()>) -> Verdict {
+        let Some((manifest, part)) = self.contents() else { return Verdict::Unknown };
         // A gate may have been stopped.
-        let contents = self.contents().filter(|_| look_at(&self.path, false, |it| names_in(it).is_ok()));
-        contents.map_or(Verdict::Unknown, |(manifest, files)| self.hash_files(&manifest, files, &|| true))
+        let of_files = match look_at(&self.path, false, |it| names_in(it).is_ok()) {
+            true => self.hash_files(&manifest, part.files().into(), &|| true),
+            false => Verdict::Unknown,
+        };
+        let mut bytes = Vec::new();
+        let chunks = part.chunks().iter().map(|id| manifest.chunk(id));
+        let mut of_ranges = chunks.filter(|chunk| part.place_of(chunk.file).is_none()).map(|chunk| {
+            let file = &manifest.files()[chunk.file].path;
+            bytes.resize(chunk.len as usize, 0);
+            match fill(file, chunk.offset, &mut bytes) {
+                Ok(()) if VerifiedChunk::check(&bytes, chunk.hash).is_ok() => Verdict::Sound,
+                Err(error) if error.kind() != ErrorKind::UnexpectedEof => Verdict::Unknown,
+                _ => Verdict::Wrong { file: file.clone() },
+            }
+        });
+        of_files.max(of_ranges.find(|it| *it != Verdict::Sound).unwrap_or(Verdict::Sound))
     }
 
-    /// The manifest, from the record of a copy in the lease's tier, and the numbers of the directory's files.
-    fn contents(&self) -> Option<(Manifest, Vec<usize>)> {
+    /// The manifest, from the record of a copy in the lease's tier, and what the lease has of it.
+    fn contents(&self) -> Option<(Manifest, Part)> {
         let prefix = format!("{}.", self.model.digest);
         let folders = self.lease.ancestors().take(4).flat_map(fs::read_dir).flatten().flatten();
         let manifest = folders
@@ -102,11 +128,11 @@ impl Leased {
                     postcard::from_bytes(record.strip_prefix(MAGIC)?).ok()?;
                 Manifest::decode(manifest, self.model.digest).ok()
             })?;
-        let files = match &self.part {
-            Some(part) => part.resolve(&manifest).ok()?.files().to_vec(),
-            None => (0..manifest.files().len()).collect(),
+        let part = match &self.part {
+            Some(part) => part.resolve(&manifest).ok()?,
+            None => Part::whole(&manifest),
         };
-        Some((manifest, files))
+        Some((manifest, part))
     }
 
     fn hash_files(

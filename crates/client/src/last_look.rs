@@ -18,6 +18,7 @@ use crate::{
         gate::{look_at, target_in_a_gate},
     },
     hashing::{Leased, Verdict},
+    ranges::Ranges,
 };
 
 /// For the agent to hash what was written, or to come back from a restart.
@@ -47,7 +48,7 @@ impl LastLook {
 
     /// Has a running agent look at the files, and else hashes them. If one is missing or its time shows a write, and it was
     /// not hashed here, an agent must verify the version. An agent's verdict goes to the lease's file, as `is_spoilt` tells.
-    pub fn take(&self, leased: &Leased, is_spoilt: impl Fn() -> bool) -> Result<(), Error> {
+    pub fn take(&self, leased: &Leased, ranges: &Ranges, is_spoilt: impl Fn() -> bool) -> Result<(), Error> {
         let unverified =
             |path| Err(Error::Spoilt { path, cause: "it has changed, and no agent could verify it".into() });
         let folder = &leased.path;
@@ -55,7 +56,7 @@ impl LastLook {
             && !Client::new(&self.socket).look(&self.model, &is_spoilt).unwrap_or(false)
             && !is_spoilt()
         {
-            match leased.hash() {
+            match leased.hash(|file, start, bytes| ranges.copy_chunk(file, start, bytes)) {
                 Verdict::Sound => return Ok(()),
                 Verdict::Wrong { file } if leased.lease.exists() => return unverified(folder.join(file)),
                 _ => {}

@@ -95,6 +95,12 @@ impl Lease {
         }
     }
 
+    /// If a gate shows the version, a FIFO that has a writer for as long as that lives. Reading it never blocks.
+    #[doc(hidden)]
+    pub fn gates_sign_of_life(&self) -> Option<&File> {
+        if let Sight::Gated(watch) = &self.sight { Some(&watch.sign_of_life) } else { None }
+    }
+
     /// Whether the agent had heard that `chainload gc` has retired the version.
     pub fn is_retired(&self) -> bool {
         self.is_retired
@@ -139,7 +145,8 @@ impl Lease {
     }
 
     fn await_verdict(&self) -> Result<(), Error> {
-        self.last_look.take(&self.leased(), || why_spoilt(&self.lock).is_some())
+        let ranges = self.ranges.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        self.last_look.take(&self.leased(), &ranges, || why_spoilt(&self.lock).is_some())
     }
 
     /// Whether it lasts as long as this process, even without its descriptor. That must have been asked for,

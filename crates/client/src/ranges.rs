@@ -9,7 +9,7 @@ use std::{
 };
 
 use chainload_model::Selection;
-use memmap2::Mmap;
+use memmap2::{Advice, Mmap};
 
 /// Verified bytes of a file, in the agent's own memory. They stay right even after the lease has ended.
 #[derive(Clone, Debug, Default)]
@@ -19,7 +19,7 @@ pub struct Mapped {
     range: Range<usize>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Ranges(BTreeMap<String, (Mapped, Vec<(u64, u64)>)>);
 
 impl Mapped {
@@ -49,6 +49,18 @@ impl Ranges {
         let all = Mapped::all_of(file)?;
         let ranges = ranges.map_or_else(|| vec![(0, all.len() as u64)], merged);
         self.0.insert(path.into(), (all, ranges));
+        Ok(())
+    }
+
+    /// For hashing. The agent loads whole chunks, so one that a range touches has no holes.
+    pub fn copy_chunk(&self, path: &str, start: u64, bytes: &mut [u8]) -> io::Result<()> {
+        let file = self.0.get(path).and_then(|it| it.0.file.as_ref()).ok_or(io::ErrorKind::NotFound)?;
+        let (start, len) = (start as usize, bytes.len());
+        // To touch a page that has been cut off is SIGBUS.
+        let touched = || file.advise_range(Advice::PopulateRead, start, len);
+        let is_cut_off = || touched().is_err_and(|it| it.raw_os_error() == Some(nix::libc::EFAULT));
+        let chunk = file.get(start..start + len).filter(|_| !is_cut_off());
+        bytes.copy_from_slice(chunk.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }
 

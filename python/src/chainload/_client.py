@@ -16,7 +16,7 @@ from ._keeper import has_a_part_of
 from ._model import Model
 from ._part import Part, part_of
 from ._progress import Progress
-from ._ranges import Range, Sparse
+from ._ranges import Range, Sparse, map_for_hashing
 from ._tensors import TensorPlace, check_version
 
 DEFAULT_SOCKET = "/run/chainload/agent.sock"
@@ -186,6 +186,7 @@ def _take_lease(
             if ranges:
                 with agent.open_file(name) as descriptor:
                     model._sparse[name] = Sparse(descriptor, name, ranges)
+                    model._to_hash[name] = map_for_hashing(descriptor)
         confirm()
         model._guard = Guard(model, ready, early, time_left())
         on_failure.pop_all()

@@ -13,6 +13,7 @@ import socket
 import subprocess
 import sys
 import time
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -34,9 +35,11 @@ _finalised_worker = 0
 
 
 class Keeper:
-    def __init__(self, version: Version, lease: Path, end_if_spoilt: bool) -> None:
+    def __init__(
+        self, version: Version, lease: Path, end_if_spoilt: bool, to_hash: Mapping[str, memoryview]
+    ) -> None:
         self._ref, self._lease, self._ends_us = version.ref, lease, end_if_spoilt
-        self._last_look = LastLook(version, lease) if end_if_spoilt else None
+        self._last_look = LastLook(version, lease, to_hash) if end_if_spoilt else None
         self._path, self._opener = str(version.path), os.getpid()
         leads_astray(self._path)  # Learns where it leads.
         if end_if_spoilt:

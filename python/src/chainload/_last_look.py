@@ -1,9 +1,11 @@
 """A look at a model's files as it is closed, since the agent takes up to a second to notice a write."""
 
+import errno
 import json
 import os
+import socket
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -19,8 +21,11 @@ PATIENCE_SECONDS = 10
 
 
 class LastLook:
-    def __init__(self, version: Version, lease: Path | None = None) -> None:
-        self._version, self._lease = version, lease
+    def __init__(
+        self, version: Version, lease: Path | None = None, to_hash: Mapping[str, memoryview] | None = None
+    ) -> None:
+        """`to_hash` has the files of the reader's ranges, by the time of the look."""
+        self._version, self._lease, self._to_hash = version, lease, {} if to_hash is None else to_hash
         # As they were at first, so that a deleted one is missed, and a stray one ignored.
         self._names = self._list()
 
@@ -60,14 +65,49 @@ class LastLook:
         """By the binary, since Python has no BLAKE3. The answer is empty if that is missing, or older."""
         version = self._version
         leased = {"model": version.ref, "part": version._part, "path": version.path, "lease": self._lease}
-        with suppress(FileNotFoundError, PermissionError, BlockingIOError, ValueError, RuntimeError):
-            hasher = subprocess.run(
-                [find_binary()],
-                input=json.dumps(leased, default=str).encode(),
-                env=os.environ | {"_CHAINLOAD_HASHER": "1"},
-                capture_output=True,
-            )
-            return dict(json.loads(hasher.stdout))
+        excused = (
+            FileNotFoundError,
+            PermissionError,
+            BlockingIOError,
+            ConnectionError,
+            ValueError,
+            RuntimeError,
+        )
+        # Unlike a pipe, this raises no SIGPIPE.
+        ours, theirs = socket.socketpair()
+        with suppress(*excused), ours, theirs:
+            ours.setblocking(True)
+            theirs.setblocking(True)
+            line, variables = theirs.fileno(), os.environ | {"_CHAINLOAD_HASHER": "1"}
+            with subprocess.Popen(
+                [find_binary()], stdin=line, stdout=line, stderr=subprocess.DEVNULL, env=variables
+            ) as hasher:
+                theirs.close()
+                try:
+                    ours.sendall(json.dumps(leased, default=str).encode() + b"\n", socket.MSG_NOSIGNAL)
+                    return self._answer(ours)
+                finally:
+                    hasher.kill()
+        return {}
+
+    def _answer(self, hasher: socket.socket) -> dict[str, str]:
+        """Sends it each chunk of the ranges that it asks for, until it has a verdict."""
+        with hasher.makefile("rb") as lines:
+            for said in map(json.loads, lines):
+                if "verdict" in said:
+                    return dict(said)
+                if said["file"] not in self._to_hash:
+                    break
+                chunk = self._to_hash[said["file"]][said["start"] : said["end"]]
+                cut_off = {"verdict": "wrong", "file": said["file"]}
+                if len(chunk) < said["end"] - said["start"]:
+                    return cut_off
+                try:
+                    hasher.sendall(chunk, socket.MSG_NOSIGNAL)
+                except OSError as cause:
+                    if cause.errno != errno.EFAULT:
+                        raise
+                    return cut_off
         return {}
 
     def _ask_a_running_agent(self, is_spoilt: Callable[[], bool]) -> bool:

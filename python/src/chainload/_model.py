@@ -37,11 +37,13 @@ class Model(Version):
     ) -> None:
         super().__init__(ref, path, socket, part)
         self._sparse: dict[str, Sparse] = {}
+        self._to_hash: dict[str, memoryview] = {}
+        """The files of the ranges, for the last look."""
         self._tensors: dict[str, list[TensorPlace]] = {}
         """Those that `open` was asked for."""
         self._lock = Lock(lock_path)
         try:
-            self._keeper = Keeper(Version(ref, path, socket, part), lock_path, end_if_spoilt)
+            self._keeper = Keeper(Version(ref, path, socket, part), lock_path, end_if_spoilt, self._to_hash)
         except BaseException:
             self._lock.close()
             raise
@@ -116,7 +118,10 @@ class Model(Version):
         """From now on, as if it had been opened with that."""
         if self._lock and (old := self._keeper):
             self._keeper = Keeper(
-                Version(self.ref, self._folder, self._socket, self._part), self._lock._path, True
+                Version(self.ref, self._folder, self._socket, self._part),
+                self._lock._path,
+                True,
+                self._to_hash,
             )
             old.close()
 
@@ -131,12 +136,13 @@ class Model(Version):
             if keeper := vars(self).pop("_keeper", None):
                 keeper.close()
         finally:
+            self._to_hash = {}
             if lock is not None:
                 lock.close()
 
     def __getstate__(self) -> dict[str, object]:
         """A copy, such as a worker is sent, holds no lease and so cannot end one."""
-        return vars(self) | {"_lock": None, "_keeper": None, "_sparse": {}}
+        return vars(self) | {"_lock": None, "_keeper": None, "_sparse": {}, "_to_hash": {}}
 
     def __enter__(self) -> Model:
         return self

@@ -58,6 +58,13 @@ class Sparse:
         return own[skipped:]
 
 
+def map_for_hashing(descriptor: int) -> memoryview:
+    """All of a file, as the tier has it. Only the kernel may read it, and only its loaded chunks."""
+    addresses = unreadable(os.fstat(descriptor).st_size)
+    _call("mmap", addresses, mmap.PROT_READ, mmap.MAP_SHARED | MAP_FIXED, descriptor, 0)
+    return addresses
+
+
 def not_loaded(name: str, start: int, end: int) -> NotLoaded:
     return NotLoaded(f"bytes {start} to {end} of {name} are not among those that were loaded")
 

@@ -43,7 +43,7 @@ pub(crate) enum Sight {
 
 #[derive(Debug)]
 pub(crate) struct Watch {
-    sign_of_life: File,
+    pub sign_of_life: File,
     place: Place,
     is_lost: OnceLock<bool>,
 }

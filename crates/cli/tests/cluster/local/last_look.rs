@@ -29,19 +29,21 @@ fn it_does_with_no_agent_too() -> Result<()> {
 #[test]
 fn a_changed_range_fails_its_reader_with_no_agent() -> Result<()> {
     use chainload_client::{Client, LoadOptions, Selection};
-    let host = Host::new()?;
-    let (model, agent) = (host.publish("a", &[CHUNK])?, host.agent(&[])?);
-    let part = Some(Selection { ranges: [("0".into(), vec![(0, 9)])].into(), ..Default::default() });
+    let host = Host::new()?.unprivileged()?;
+    let (model, agent) = (host.publish("a", &[3 * CHUNK])?, host.agent(&[])?);
+    let (start, end) = (CHUNK as u64, CHUNK as u64 + 9);
+    let part = Some(Selection { ranges: [("0".into(), vec![(start, end)])].into(), ..Default::default() });
     let client = Client::new(host.path("home/socket")).checking_itself();
     let lease = client.load(&model.parse()?, &LoadOptions { part, ..Default::default() }, |_| {})?;
-    let before = lease.read("0", 0..9)?.to_vec();
+    let before = lease.read("0", start..end)?.to_vec();
     drop(agent);
-    for file in files_under(&host.path("home/ram")) {
-        if file.metadata()?.len() == CHUNK as u64 {
-            rot::flip(&file, 5)?;
-        }
-    }
-    assert_ne!(*lease.read("0", 0..9)?, before);
-    chainload_abilities::known_bug("C5b", "it passed", || assert!(lease.look_last().is_err(), "it passed"));
+    lease.look_last()?;
+    let is_it = |file: &std::path::PathBuf| file.metadata().is_ok_and(|it| it.len() == 3 * CHUNK as u64);
+    let file = files_under(&host.path("home/ram")).into_iter().find(is_it).expect("it is in the tier");
+    rot::flip(&file, start + 5)?;
+    assert_ne!(*lease.read("0", start..end)?, before);
+    assert!(lease.look_last().is_err(), "it passed");
+    std::fs::File::options().write(true).open(file)?.set_len(1)?;
+    assert!(lease.look_last().is_err(), "it passed");
     Ok(())
 }
