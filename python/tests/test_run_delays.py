@@ -11,7 +11,7 @@ import time
 from contextlib import suppress
 
 import pytest
-from conftest import BINARY, known_bug, make_mutable, require, wait_until
+from conftest import BINARY, make_mutable, require, wait_until
 from traffic import leased
 
 # Runs a command as another user, whose home is a FUSE mount that never answers. If it is told to, the
@@ -66,9 +66,7 @@ def test_a_home_that_hangs_is_left_behind(cluster, flag):
 
 
 def test_so_is_one_whose_server_has_taken_the_request(cluster):
-    outcome = run_with_a_hung_home(cluster, "--compile-cache={}", takes_requests="yes")
-    with known_bug("H39a", "it hangs"):
-        assert outcome == "0", outcome
+    assert run_with_a_hung_home(cluster, "--compile-cache={}", takes_requests="yes") == "0"
 
 
 @pytest.mark.parametrize(("flags", "code"), [([], 0), (["--timeout=2"], 124)])

@@ -7,12 +7,8 @@ use std::{
     os::unix::process::CommandExt,
     process::{self, Command},
     ptr,
-    sync::{
-        atomic::{AtomicBool, Ordering},
-        mpsc,
-    },
+    sync::atomic::{AtomicBool, Ordering},
     thread,
-    time::Duration,
 };
 
 use nix::{
@@ -70,17 +66,6 @@ pub fn spawn_deaf<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) 
     let started = thread::Builder::new().spawn(work);
     ours.thread_set_mask()?;
     started.map(drop)
-}
-
-/// For work on a mount that may hang. It reports headway through its argument. After `patience` without any, it is left
-/// behind, until our exit ends it.
-pub fn deaf_within<T: Send + 'static>(
-    patience: Duration,
-    work: impl FnOnce(&(dyn Fn() + Sync)) -> T + Send + 'static,
-) -> io::Result<Option<T>> {
-    let (tell, news) = mpsc::channel();
-    spawn_deaf(move || _ = tell.send(Some(work(&|| _ = tell.send(None)))))?;
-    Ok(std::iter::from_fn(|| news.recv_timeout(patience).ok()).flatten().next())
 }
 
 fn is_ignored(number: i32) -> bool {

@@ -41,7 +41,7 @@ pub const NAME: &str = "tie-keeper";
 pub fn on_demand() -> Option<TieKeeper> {
     let line = LazyLock::new(|| {
         let helper = Helper::start(NAME, |command| command.process_group(0).current_dir("/"));
-        helper.and_then(Helper::detach).inspect_err(|error| warn!(%error, "cannot start {NAME}")).ok()
+        helper.map(Helper::detach).inspect_err(|error| warn!(%error, "cannot start {NAME}")).ok()
     });
     let keep = move |pid, tie| hand_over(line.as_ref().ok_or(io::ErrorKind::NotConnected)?, pid, &tie);
     (process::id() != 1).then(|| Arc::new(keep) as TieKeeper)

@@ -3,6 +3,7 @@
 //! The engine can always compile again, so nothing here can fail a run. A cache never queues for space, and
 //! has any only while the model has its own. Otherwise the model could queue behind a load that waits for the cache's.
 
+pub mod copier;
 mod copy;
 mod job;
 

@@ -11,7 +11,7 @@ use anyhow::Context;
 use chainload_client::{AnyRef, Attributes, CancelOnDrop, Client, Lease, LoadOptions};
 use parking_lot::{Condvar, Mutex};
 
-use super::copy::Copy;
+use super::copier::{self, Order, Question};
 use crate::{commands::note_choice, output, signals};
 
 /// For a copy that makes no headway, however little the command waits.
@@ -160,15 +160,14 @@ fn work(
     });
 
     let failure = format!("cannot copy it to {}", place.display());
-    let copied = signals::deaf_within(wait.max(LEAST_PATIENCE), move |headway| {
-        let copy = Copy {
-            cache: &source,
-            attributes: &attributes,
-            step: &|| lease_of(&job).map(|_| headway()),
-            vouch: &|| lease_of(&job)?.look_last().map_err(io::Error::other),
-            may_replace: &|| job.upgrade().is_some_and(|it| matches!(*it.state.lock(), State::Copying)),
-        };
-        copy.install(&place)
+    let order = Order { cache: source.into(), attributes, place: place.into() };
+    let copied = copier::oversee(&order, wait.max(LEAST_PATIENCE), |question| match question {
+        Question::MayGoOn => lease_of(&job).map(drop),
+        Question::WasAllRight => lease_of(&job)?.look_last().map_err(io::Error::other),
+        Question::MayReplace => {
+            let is_alone = job.upgrade().is_some_and(|it| matches!(*it.state.lock(), State::Copying));
+            if is_alone { Ok(()) } else { Err(io::Error::other("the command has started")) }
+        }
     });
     copied?.with_context(|| format!("{failure} in time (--compile-cache-wait)"))?.context(failure)
 }

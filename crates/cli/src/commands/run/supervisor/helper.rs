@@ -2,7 +2,7 @@
 //!
 //! A helper's standard input is a socket. It is sent numbers, of which the first is the command's pid, and echoes
 //! each once it has told all that it knew before. The command does without a helper that cannot start.
-//! The agent starts its [`tie_keeper`] in the same way.
+//! A compile cache's [`copier`] and the agent's [`tie_keeper`] are started in the same way.
 
 use std::{
     env,
@@ -25,9 +25,9 @@ use rustix::{
 };
 
 use super::{keeper, witness};
-use crate::commands::agent::tie_keeper;
+use crate::commands::{agent::tie_keeper, run::compile_cache::copier};
 
-pub const NAMES: [&str; 3] = [keeper::NAME, witness::NAME, tie_keeper::NAME];
+pub const NAMES: [&str; 4] = [keeper::NAME, witness::NAME, copier::NAME, tie_keeper::NAME];
 /// The variable that has a helper's name.
 const ROLE: &str = "_CHAINLOAD_HELPER";
 const OUR_PROGRAM: &str = "/proc/self/exe";
@@ -36,9 +36,12 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Dropping it ends the process.
 pub struct Helper {
-    process: Child,
+    process: Process,
     pub line: Line,
 }
+
+/// Killed when it is dropped.
+struct Process(Child);
 
 /// Each message is two numbers: a signal and its sender, or [`ECHO`] and what is echoed.
 pub struct Line(UnixStream);
@@ -56,6 +59,7 @@ pub fn serve_if_started_as_one() -> bool {
     let serve = match name {
         keeper::NAME => keeper::serve,
         witness::NAME => witness::serve,
+        copier::NAME => copier::serve,
         _ => tie_keeper::serve,
     };
     _ = io::stdin().as_fd().try_clone_to_owned().and_then(|line| serve(Line(line.into())));
@@ -72,25 +76,26 @@ impl Helper {
         command.arg0(name).env(ROLE, name).stdin(OwnedFd::from(theirs));
         // The loader reads the program from standard output.
         command.stdout(File::open(OUR_PROGRAM)?).stderr(Stdio::null());
-        Ok(Self { process: prepare(&mut command).spawn()?, line: Line(ours) })
+        Ok(Self { process: Process(prepare(&mut command).spawn()?), line: Line(ours) })
     }
 
-    /// Lets it outlive us. This is for one that is started once.
-    pub fn detach(self) -> io::Result<Line> {
-        let line = self.line.try_clone()?;
-        std::mem::forget(self);
-        Ok(line)
+    /// Lets it outlive us.
+    pub fn detach(self) -> Line {
+        std::mem::forget(self.process);
+        self.line
     }
 
     /// It may have been stopped with its group, and left so.
     pub fn wake(&mut self) {
-        if self.is_unreaped() {
-            _ = kill_process(Pid::from_child(&self.process), Signal::CONT);
+        if self.process.is_unreaped() {
+            _ = kill_process(Pid::from_child(&self.process.0), Signal::CONT);
         }
     }
+}
 
+impl Process {
     fn is_unreaped(&mut self) -> bool {
-        matches!(self.process.try_wait(), Ok(None))
+        matches!(self.0.try_wait(), Ok(None))
     }
 }
 
@@ -109,10 +114,10 @@ fn through_the_loader() -> Option<Command> {
     Some(command)
 }
 
-impl Drop for Helper {
+impl Drop for Process {
     fn drop(&mut self) {
-        if self.is_unreaped() && self.process.kill().is_ok() {
-            _ = self.process.wait();
+        if self.is_unreaped() && self.0.kill().is_ok() {
+            _ = self.0.wait();
         }
     }
 }
@@ -145,6 +150,12 @@ impl Line {
                 (signal, sender) => hear(signal, sender),
             }
         }
+    }
+}
+
+impl From<Line> for UnixStream {
+    fn from(line: Line) -> Self {
+        line.0
     }
 }
 

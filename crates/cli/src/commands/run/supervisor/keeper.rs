@@ -56,7 +56,8 @@ pub fn start(family: Option<&Family>, held: &Held) -> io::Result<Helper> {
 pub fn leave_if_needed(mut family: Family, held: &Held) {
     if descendants::have_children() && !(family.search().is_ok() && family.is_empty()) {
         family.abridge(MOST_TOLD);
-        _ = start(Some(&family), held).and_then(Helper::detach);
+        // The end of its line tells it that we have gone.
+        _ = start(Some(&family), held).map(std::mem::forget);
     }
 }
 
