@@ -25,4 +25,10 @@ Python's keeper goes by a token and by parentage, once a reader has ended withou
 
 **Cost.** A keeper reads one file a second for each of the command's threads. A child that lifts the limit on locks and also changes its user no longer gives up its lease.
 
-The keeper's search now reads four files of a process, where it read one. At load averages of 130 to 315, five tests found a killed reader's lease still held after the agent's 3 s of patience. We took the slower search for the cause, without tracing it, and made that 8 s.
+The keeper's search read four files of a process, where it had read one. At load averages of 130 to 315, five tests found a killed reader's lease still held after the agent's 3 s of patience, which we made 8 s.
+
+That was traced later. No call blocks: the longest of some 120,000 took 8 ms. The search is simply CPU, mostly the kernel's, for each file that it opens: 0.41 to 0.47 s among 5,700 processes, which a load of 300 on 32 cores would stretch past 3 s.
+Among about 2,500 processes it took 156 to 223 ms, where 55530738 took 46 and 59. It now reads `status` only of a marked process, and the small files in one call each, and takes 116 to 198 ms.
+We had guessed that parsing in a debug build was the cost, and that was wrong. To skip the environments of processes that are nobody's orphans would save more, but would lose a server that `at` or `nsenter` has started.
+
+So the patience is 3 s again, but the time that the keeper waits for a core does not count, up to 5 s (`leases/closing.rs`).

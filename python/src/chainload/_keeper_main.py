@@ -71,17 +71,19 @@ class Heirs:
         born, elders = {}, list(readers)
         for pid in among:
             parent, started = _birth(pid)
-            if started >= self._since_ticks and not _is_a_helper(pid):
+            if started >= self._since_ticks:
                 born[pid] = started
                 children.setdefault(parent, []).append(pid)
                 if self._known.get(pid) == started or self._token in _read(pid, "environ"):
                     elders.append(pid)
 
         def with_descendants(pids: list[int]) -> set[int]:
-            unseen = dict(children)
+            unseen, found = dict(children), set[int]()
             for pid in pids:
-                pids += unseen.pop(pid, [])
-            return born.keys() & pids
+                if pid not in born or not _is_a_helper(pid):
+                    found.add(pid)
+                    pids += unseen.pop(pid, [])
+            return born.keys() & found
 
         heirs = with_descendants(elders)
         heirs -= with_descendants([pid for pid in heirs if _has_open(pid, self._token)])
@@ -296,16 +298,24 @@ def _children(pid: int) -> list[int]:
 
 def _birth(pid: int) -> tuple[int, int]:
     """Its parent and its start time, which is -1 once it has ended."""
-    fields = _read(pid, "stat").rpartition(b")")[2].split()
+    fields = _read(pid, "stat").rpartition(b")")[2].split(maxsplit=20)
     return (
         (int(fields[1]), int(fields[19])) if fields and (fields[0], fields[17]) != (b"Z", b"1") else (0, -1)
     )
 
 
 def _read(pid: int, name: str) -> bytes:
-    with suppress(OSError), open(f"/proc/{pid}/{name}", "rb") as file:
-        return file.read()
-    return b""
+    """With no spare system call, since the agent waits for a search of every process."""
+    try:
+        file, text = os.open(f"/proc/{pid}/{name}", os.O_RDONLY), bytearray()
+        try:
+            while piece := os.read(file, 1 << 14):
+                text += piece
+        finally:
+            os.close(file)
+    except OSError:
+        return b""
+    return bytes(text)
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ use std::{
     collections::BTreeSet,
     env,
     fs::{self, File},
-    io,
+    io::{self, Read},
     path::Path,
     process::Command,
 };
@@ -126,15 +126,16 @@ impl Family {
     pub fn note_births(&mut self) {
         self.members.retain(|&id| is_alive(id));
         let born = descendants(self.members.iter().copied().chain([self.run]));
-        let found = Vec::from_iter(born.union(&self.members).filter_map(|id| self.inspect(id.0).ok()?));
+        let Ok(us) = our_pid() else { return };
+        let found = Vec::from_iter(born.union(&self.members).filter_map(|id| self.inspect(id.0, us).ok()?));
         let members = self.choose(&found, is_alive(self.run)).0;
         self.members.extend(members);
     }
 
     /// Looks at every process. After an error, all is as it was.
     pub fn search(&mut self) -> io::Result<()> {
-        let (has_run, mut found) = (is_alive(self.run), Vec::new());
-        mark::each_process(|pid| unless_gone(self.inspect(pid)).map(|it| found.extend(it)))?;
+        let (has_run, us, mut found) = (is_alive(self.run), our_pid()?, Vec::new());
+        mark::each_process(|pid| unless_gone(self.inspect(pid, us)).map(|it| found.extend(it)))?;
         (self.members, self.circles) = self.choose(&found, has_run);
         Ok(())
     }
@@ -152,21 +153,22 @@ impl Family {
     }
 
     /// `None` for one that cannot be a member.
-    fn inspect(&self, pid: u32) -> io::Result<Option<(Stat, Claim)>> {
+    fn inspect(&self, pid: u32, us: u32) -> io::Result<Option<(Stat, Claim)>> {
         let stat = Stat::of(pid)?;
-        if stat.id.1 < self.run.1
-            || stat.id == self.run
-            || self.bystanders.contains(&stat.id)
-            || pid == our_pid()?
-        {
+        if stat.id.1 < self.run.1 || stat.id == self.run || self.bystanders.contains(&stat.id) || pid == us {
             return Ok(None);
         }
-        let (limits, status, ours) = (Limits::of(pid)?, status_of(pid)?, self.marked.mark);
+        let (limits, ours) = (Limits::of(pid)?, self.marked.mark);
+        let needs_owner = limits.show_giving_up(true) || limits.have(ours.number);
+        let status = if needs_owner { status_of(pid)? } else { String::new() };
         let has_token = || {
-            let variables = fs::read(format!("/proc/{pid}/environ")).unwrap_or_default();
+            let mut variables = Vec::with_capacity(4 * mark::PAGE_BYTES);
+            // Through `take`, it does not ask for a size that this file lacks.
+            _ = File::open(format!("/proc/{pid}/environ"))
+                .and_then(|it| it.take(u64::MAX).read_to_end(&mut variables));
             String::from_utf8_lossy(&variables).contains(&self.token)
         };
-        let claim = if limits.show_giving_up(owner_in(&status) == ours.owner) {
+        let claim = if needs_owner && limits.show_giving_up(owner_in(&status) == ours.owner) {
             Claim::GivenUp
         } else if limits.have(ours.number) && self.marked.counts(&status) || has_token() {
             Claim::Member
@@ -210,10 +212,11 @@ impl Family {
 
 impl Stat {
     fn of(pid: u32) -> io::Result<Self> {
-        let stat = fs::read(format!("/proc/{pid}/stat"))?;
-        let stat = String::from_utf8_lossy(&stat);
+        let mut page = [0; mark::PAGE_BYTES];
+        let stat = String::from_utf8_lossy(mark::read_at_once(pid, "stat", &mut page)?);
         // The name comes second, and may hold any bytes. proc_pid_stat(5) numbers the fields.
-        let fields = Vec::from_iter(stat.rsplit(')').next().unwrap_or_default().split_whitespace());
+        let fields =
+            Vec::from_iter(stat.rsplit(')').next().unwrap_or_default().split_ascii_whitespace().take(20));
         // One that is being reaped has -1 for its group and its session.
         let number = |field: usize| fields.get(field - 3).and_then(|it| it.parse::<u64>().ok()).unwrap_or(0);
         Ok(Self {

@@ -11,7 +11,8 @@
 
 use std::{
     collections::{BTreeMap, HashSet},
-    fs, io,
+    fs,
+    io::{self, Read},
     time::{Duration, Instant},
 };
 
@@ -33,6 +34,8 @@ const ODD_BYTES_OF_A_COMMAND: u64 = 677;
 const ODD_BYTES_OF_NOBODYS: u64 = 678;
 /// Of `/proc`, in one search. A daemon forks twice, and each fork may slip past one.
 const LISTINGS: usize = 8;
+/// More than a process's `stat` or `limits` takes.
+pub const PAGE_BYTES: usize = 4096;
 /// After the last look at a mark. To forget one whose tie is still there only causes another search.
 const REMEMBERED: Duration = Duration::from_secs(60);
 
@@ -107,8 +110,9 @@ fn set(limit: Resource, number: Option<u64>) {
 
 impl Limits {
     pub fn of(pid: u32) -> io::Result<Self> {
-        let limits = fs::read_to_string(format!("/proc/{pid}/limits"))?;
-        let soft = |name| field(&limits, name).next().and_then(|soft| soft.parse().ok());
+        let mut page = [0; PAGE_BYTES];
+        let limits = str::from_utf8(read_at_once(pid, "limits", &mut page)?).unwrap_or_default();
+        let soft = |name| field(limits, name).next().and_then(|soft| soft.parse().ok());
         Ok(Self { locks: soft("Max file locks"), memory: soft("Max resident set") })
     }
 
@@ -228,6 +232,12 @@ pub fn number_of(pid: u32) -> io::Result<Option<u64>> {
 
 fn is_a_mark(number: &u64) -> bool {
     number / SIGN == 1
+}
+
+/// In three system calls, where `fs::read` makes up to a dozen. The agent waits for a search of every process.
+pub fn read_at_once<'p>(pid: u32, name: &str, page: &'p mut [u8; PAGE_BYTES]) -> io::Result<&'p [u8]> {
+    let len = fs::File::open(format!("/proc/{pid}/{name}"))?.read(page)?;
+    Ok(&page[..len])
 }
 
 pub fn status_of(pid: u32) -> io::Result<String> {
