@@ -4,15 +4,21 @@ use std::{
     fs::File,
     io,
     os::unix::fs::MetadataExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::mpsc::{self, RecvTimeoutError},
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use nix::sys::signal::SigSet;
 
-use crate::{BETWEEN_CHECKS, Check, Client, Error, early::gate::has_a_waiter, last_look::LastLook};
+use crate::{
+    BETWEEN_CHECKS, Check, Client, Error,
+    connection::Connection,
+    early::gate::has_a_waiter,
+    last_look::LastLook,
+    protocol::{Reply, Request, Until},
+};
 
 /// `EX_DATAERR`, as `chainload run` gives.
 const BAD_DATA_CODE: i32 = 65;
@@ -22,6 +28,10 @@ const FOR_THE_LOG: Duration = Duration::from_millis(250);
 const FOR_A_DELETION: Duration = Duration::from_secs(2);
 /// The gate answers all but a late file's `open` in microseconds.
 const STUCK_CHECKS: u32 = 10;
+/// Whoever has waited for so many when we hear of a failure began before the program can have heard of it.
+const EARLIER_CHECKS: u32 = 3;
+/// The agent has only just answered.
+const TO_CONNECT: Duration = Duration::from_secs(1);
 
 /// Starts a thread, which lasts until the result is dropped. `lease` must have no share in the lock.
 pub(crate) fn start(check: Check, lease: File, load: &LastLook) -> io::Result<mpsc::Sender<()>> {
@@ -31,6 +41,7 @@ pub(crate) fn start(check: Check, lease: File, load: &LastLook) -> io::Result<mp
     // A program may handle a failure, and begin another attempt. So one counts only if we asked while it was stuck.
     let gate = check.gate.clone();
     let waits_here = move || has_a_waiter() && gate.as_ref().is_some_and(|it| it.may_be_awaited());
+    let still_waits = waits_here.clone();
     let ask = move || {
         if waits_here()
             && let Err(error @ Error::Refused(_)) = client.await_whole(&model, part, |_| {})
@@ -39,21 +50,56 @@ pub(crate) fn start(check: Check, lease: File, load: &LastLook) -> io::Result<mp
             end(&error);
         }
     };
+    let first = Request::Wait { model: load.model.clone(), until: Until::Whole, part: load.part.clone() };
+    let (socket, (asking, asked)) = (load.socket.clone(), mpsc::channel::<()>());
     thread::Builder::new().name("lease-guard".into()).spawn(move || {
         _ = SigSet::all().thread_block();
         let (_wanted, mut stuck_checks, mut asker) = (wanted, 0, None);
+        let is_gated = || check.gate.as_ref().is_some_and(|it| !it.is_bypassed());
+        let mut first = FirstLoad::follow(&socket, is_gated().then_some(first));
+        drop(asking);
         while dropped.recv_timeout(BETWEEN_CHECKS) == Err(RecvTimeoutError::Timeout) {
             end_unless_sound(&check, &lease);
-            let may_ask = asker.as_ref().is_none_or(JoinHandle::is_finished);
-            let is_stuck =
-                may_ask && check.gate.as_ref().is_some_and(|it| !it.is_bypassed()) && has_a_waiter();
-            stuck_checks = if is_stuck { stuck_checks + 1 } else { 0 };
-            if stuck_checks == STUCK_CHECKS {
+            stuck_checks = if is_gated() && has_a_waiter() { stuck_checks + 1 } else { 0 };
+            if let Some(error) =
+                first.take_failure().filter(|_| stuck_checks >= EARLIER_CHECKS && still_waits())
+            {
+                end(&error);
+            }
+            let may_ask = first.0.is_none() && asker.as_ref().is_none_or(JoinHandle::is_finished);
+            if may_ask && stuck_checks >= STUCK_CHECKS {
                 (stuck_checks, asker) = (0, thread::Builder::new().spawn(ask.clone()).ok());
             }
         }
     })?;
+    _ = asked.recv();
     Ok(guarded)
+}
+
+/// The load that gave the lease. It is followed from the start, since the agent answers a later question by a new attempt.
+struct FirstLoad<'a>(Option<Connection<'a>>);
+
+impl<'a> FirstLoad<'a> {
+    fn follow(socket: &'a Path, request: Option<Request>) -> Self {
+        Self(request.and_then(|request| {
+            let mut connection = Connection::open(socket, Some(Instant::now() + TO_CONNECT)).ok()?;
+            connection.send(request).ok().map(|()| connection)
+        }))
+    }
+
+    /// Gives it once, and hardly waits.
+    fn take_failure(&mut self) -> Option<Error> {
+        loop {
+            match self.0.as_mut()?.receive(Some(Instant::now() + BETWEEN_CHECKS / 100)) {
+                Ok(Some(Reply::Progress(_))) => {}
+                Ok(None) => return None,
+                last => {
+                    self.0 = None;
+                    return last.err().filter(|it| matches!(it, Error::Refused(_)));
+                }
+            }
+        }
+    }
 }
 
 /// A tier that is deleted whole changes no byte, and leaves nothing to take for the model. Nor does an eviction, which may

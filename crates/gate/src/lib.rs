@@ -10,6 +10,7 @@
 
 mod agent;
 mod bind;
+mod device;
 mod ending;
 mod inner_mounts;
 mod intake;
@@ -20,6 +21,7 @@ mod service;
 
 pub use agent::{Gate, Hold};
 pub use bind::Bind;
+pub use device::copy_device;
 pub use ending::Stopped;
 pub use inner_mounts::{in_namespace_of, sparing_inner_mounts};
 pub use mount::{NAME, serve_if_started_as_a_gate};

@@ -2,7 +2,7 @@
 //!
 //! Our clients do that sooner, but only for their own descendants. A daemon or a container is nobody's.
 
-use std::{fs, io, os::unix::fs::MetadataExt, path::Path, thread, time::Duration};
+use std::{fs, io, os::unix::fs::MetadataExt, path::Path, sync::mpsc, thread, time::Duration};
 
 use chainload_paths::gate::{Device, device_of_folder, was_given, works_in};
 use nix::unistd::setfsuid;
@@ -13,12 +13,18 @@ use crate::Stopped;
 /// Between SIGSTOP and SIGKILL, so that `run` still finds its command inside, and says why that ends.
 const FOR_THEIR_CLIENTS: Duration = Duration::from_secs(1);
 
+/// For one who has [kept the device](crate::copy_device) to end its readers.
+const FOR_A_HOLDER: Duration = Duration::from_secs(2);
+
 /// With `unmounts`, that comes first, since it takes the cover from a container too.
 pub(super) fn end(point: &MountPoint, unmounts: bool) -> io::Result<()> {
     // While this is open, no other file system can get the device's number.
     let root = point.root()?;
     let device = device_of_folder(&path_of(&root)).filter(|&device| is_a_gate(device));
     if unmounts {
+        if device.is_some() {
+            await_holders(root.try_clone()?);
+        }
         point.unmount()?;
     }
     let Some(device) = device else { return Ok(()) };
@@ -29,6 +35,13 @@ pub(super) fn end(point: &MountPoint, unmounts: bool) -> io::Result<()> {
     }
     stopped.kill_and_wait();
     outcome
+}
+
+/// A call returns only once they have let go. Beneath the mount, their readers would find only some of the files.
+fn await_holders(root: fs::File) {
+    let (tell, answer) = mpsc::channel();
+    _ = thread::Builder::new().spawn(move || tell.send(rustix::fs::fstatfs(root).is_ok()));
+    _ = answer.recv_timeout(FOR_A_HOLDER);
 }
 
 fn is_a_gate((major, minor): Device) -> bool {

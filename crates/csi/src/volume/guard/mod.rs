@@ -12,10 +12,7 @@ mod duty;
 use std::{
     fs::{self, File},
     io::{self, Write},
-    os::{
-        fd::OwnedFd,
-        unix::{fs::MetadataExt, process::CommandExt},
-    },
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Command, Stdio},
     thread,
@@ -23,12 +20,9 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use chainload_gate::{ALIVE, NAME};
+use chainload_gate::copy_device;
 pub use duty::serve_if_started_as_a_guard;
-use rustix::{
-    fs::{CWD, Mode, OFlags, mkfifoat},
-    process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open},
-};
+use rustix::fs::{CWD, Mode, OFlags, mkfifoat};
 
 use super::{
     containers::{GUARDS_NAME, is_a_guard},
@@ -123,23 +117,4 @@ pub fn end_lease(lease: &Path) -> io::Result<()> {
         thread::sleep(Duration::from_millis(5));
     }
     Ok(())
-}
-
-/// From the gate's process that has this sign of life open.
-fn copy_device(alive: &File) -> Option<OwnedFd> {
-    let identify = |it: fs::Metadata| (it.dev(), it.ino());
-    let wanted = alive.metadata().map(identify).ok()?;
-    fs::read_dir("/proc").ok()?.flatten().find_map(|entry| {
-        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
-        let name = fs::read(entry.path().join("comm")).ok()?;
-        (name.trim_ascii_end() == NAME.to_bytes()).then_some(())?;
-        let process = pidfd_open(pid, PidfdFlags::empty()).ok()?;
-        let descriptor = |name: &str| {
-            let mut open = fs::read_dir(entry.path().join("fd")).ok()?.flatten();
-            open.find(|it| it.path().read_link().is_ok_and(|it| it.ends_with(name)))
-        };
-        (descriptor(ALIVE)?.path().metadata().map(identify).ok()? == wanted).then_some(())?;
-        let number = descriptor("/dev/fuse")?.file_name().to_str()?.parse().ok()?;
-        pidfd_getfd(process, number, PidfdGetfdFlags::empty()).ok()
-    })
 }

@@ -3,7 +3,7 @@
 //! The command shares our caller's process group, so a signal to the group would hit others too.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     fs::{self, File},
     io,
     path::Path,
@@ -16,13 +16,16 @@ use rustix::{
 
 use super::helper;
 
+/// One that has gained privileges cannot be killed, and may go on forking.
+const ROUNDS_OF_KILLS: usize = 4;
+
 pub struct Descendants {
     /// What a script had started before it became `run`, such as a `tee` of its log. They are not the command's.
     older: Vec<Process>,
 }
 
 /// Numbered as /proc numbers it, which may be for an outer PID namespace.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Process {
     pid: u32,
     started_ticks: u64,
@@ -41,11 +44,18 @@ impl Descendants {
     }
 
     pub fn signal(&self, signal: Signal) -> io::Result<()> {
-        for process in self.list()? {
-            // An open folder stays with its process, so a pid that has been reused meanwhile is left alone.
-            if let Some((folder, ..)) = inspect(process.pid).filter(|(_, found, _)| *found == process) {
-                _ = pidfd_send_signal(folder, signal);
+        self.list().map(|all| all.into_iter().for_each(|it| it.signal(signal)))
+    }
+
+    /// Those that are born meanwhile too.
+    pub fn kill(&self) -> io::Result<()> {
+        let mut killed = HashSet::new();
+        for _ in 0..ROUNDS_OF_KILLS {
+            let new = Vec::from_iter(self.list()?.into_iter().filter(|&it| killed.insert(it)));
+            if new.is_empty() {
+                break;
             }
+            new.into_iter().for_each(|it| it.signal(Signal::KILL));
         }
         Ok(())
     }
@@ -69,6 +79,15 @@ impl Descendants {
             next += 1;
         }
         Ok(found)
+    }
+}
+
+impl Process {
+    fn signal(self, signal: Signal) {
+        // An open folder stays with its process, so a pid that has been reused meanwhile is left alone.
+        if let Some((folder, ..)) = inspect(self.pid).filter(|(_, found, _)| *found == self) {
+            _ = pidfd_send_signal(folder, signal);
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod child;
 mod descendants;
+mod gates;
 pub mod helper;
 pub mod inherited;
 mod keeper;
@@ -22,7 +23,7 @@ use anyhow::Context;
 use chainload_client::{Arriving, BETWEEN_CHECKS};
 use rustix::process::Signal;
 
-use self::{child::Child, descendants::Descendants};
+use self::{child::Child, descendants::Descendants, gates::Gates};
 use super::{CannotStart, detail, explain, held::Held, readiness::Readiness};
 use crate::{exit, output, progress::Meter};
 
@@ -44,7 +45,7 @@ pub fn supervise(
     timeout: Option<Duration>,
     readiness: Option<Readiness>,
 ) -> anyhow::Error {
-    let descendants = Descendants::from_now_on();
+    let (descendants, mut gates) = (Descendants::from_now_on(), Gates::of(&held.leases));
     let mut child = match Child::spawn(&mut command, &held) {
         Ok(child) => child,
         Err(source) => return CannotStart { program: command.get_program().into(), source }.into(),
@@ -75,6 +76,11 @@ pub fn supervise(
             held.release_if_told();
         }
         let is_success = !is_arriving && child.has_succeeded();
+        if is_success {
+            gates.release();
+        }
+        // Before the check, so that each is judged before it is let go of.
+        let dead_gates = gates.take_the_dead();
         let failure = match news {
             Ok(error) => Err(error.context("stopping the command, because its model cannot be had")),
             Err(_) if is_success => held.look_last().context("the command may have read a wrong model"),
@@ -83,20 +89,23 @@ pub fn supervise(
         if let Err(error) = failure {
             // With no grace, since it would spend that taking every file for absent.
             if let Some(chainload_client::Error::GateLost { .. }) = error.downcast_ref() {
-                descendants.signal(Signal::KILL).unwrap_or_else(|_| child.signal(Signal::KILL.as_raw()));
+                descendants.kill().unwrap_or_else(|_| child.signal(Signal::KILL.as_raw()));
             }
+            drop((gates, dead_gates));
             let report = || output::can_note_within(FOR_THE_LOG).then(|| exit::report(&error));
             let reported = report();
             stop(&mut child, &descendants);
             child.leave(&held);
             process::exit(reported.or_else(report).unwrap_or_else(|| exit::code(&error)).into());
         }
+        drop(dead_gates);
         if child.has_ended() {
             // What the command has left is watched until its weights are there, or else it is stopped now.
             // No keeper could take over a lease that is ours alone.
             let needs_us = is_arriving || held.release.is_some() && child.is_done();
             let has_left_others = needs_us && descendants.remain().unwrap_or(false);
             if !(has_left_others && child.is_done()) {
+                drop(gates);
                 if has_left_others {
                     stop(&mut child, &descendants);
                 }

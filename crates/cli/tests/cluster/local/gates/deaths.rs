@@ -4,6 +4,15 @@ use std::os::unix::fs::MetadataExt;
 
 use super::*;
 
+/// Starts a `run` that cannot copy the gate's device.
+const WITHOUT_TRACING: [&str; 2] = ["setpriv", "--bounding-set=-sys_ptrace"];
+
+/// Within 2 s.
+pub(super) fn happens_promptly(mut has_happened: impl FnMut() -> bool) -> bool {
+    let limit = std::time::Instant::now() + 20 * chainload_client::BETWEEN_CHECKS;
+    wait_until("it is due", || has_happened() || std::time::Instant::now() > limit).is_ok() && has_happened()
+}
+
 #[test]
 fn a_reader_notices_nothing_when_the_gates_server_or_its_keeper_is_killed() -> Result<()> {
     let Some(rig) = Rig::new(&[])? else { return Ok(()) };
@@ -63,6 +72,41 @@ fn where_a_server_can_have_no_successor_the_command_is_ended_before_a_call_fails
     kill(&rig.gate()?[1..])?;
     assert_eq!(shell.run.exit_code()?, 1);
     assert!(!rig.host.path("absent").exists());
+    Ok(())
+}
+
+/// `run` is paused, which draws out the moment before it acts.
+fn does_a_call_fail_before_the_kill(rig: &Rig, around: &[&str]) -> Result<bool> {
+    let mut shell = rig.shell(around, &["--early"])?;
+    let waiter = shell.begin("{ true <$M/late.bin || true >absent; }")?;
+    signal(shell.run.0.id(), Signal::STOP)?;
+    kill(&rig.gate()?)?;
+    wait_until("the agent has noticed", || rig.host.log().contains("a gate has died"))?;
+    wait_until("the call has failed, or waits on", || {
+        let place = fs::read_to_string(format!("/proc/{waiter}/wchan")).unwrap_or_default();
+        place.contains("fuse") || place.contains("request_wait_answer") || rig.host.path("absent").exists()
+    })?;
+    signal(shell.run.0.id(), Signal::CONT)?;
+    assert_eq!(shell.run.exit_code()?, 1);
+    rig.leaves_no_mount().map(|()| rig.host.path("absent").exists())
+}
+
+#[test]
+fn roots_run_kills_its_command_before_a_call_fails_in_a_dead_gate() -> Result<()> {
+    for kind in KINDS {
+        let Some(rig) = Rig::new(&[kind])?.filter(|_| chainload_abilities::can_trace()) else {
+            return Ok(());
+        };
+        assert!(!does_a_call_fail_before_the_kill(&rig, &[])?, "{kind}");
+    }
+    Ok(())
+}
+
+#[test]
+fn so_does_a_run_that_may_not_trace_the_gate() -> Result<()> {
+    let Some(rig) = Rig::new(&[])? else { return Ok(()) };
+    let has_failed = does_a_call_fail_before_the_kill(&rig, &WITHOUT_TRACING)?;
+    chainload_abilities::known_bug("C8b", "a call failed", || assert!(!has_failed, "a call failed"));
     Ok(())
 }
 
@@ -283,13 +327,14 @@ fn a_daemon_in_a_dead_gate_is_ended_while_there_is_no_agent() -> Result<()> {
     assert_eq!(shell.end()?, 0);
     rig.agent = None;
     kill(&gate)?;
-    wait_until("it is ended", || fs::read_link(format!("/proc/{daemon}/exe")).is_err())
+    assert!(happens_promptly(|| fs::read_link(format!("/proc/{daemon}/exe")).is_err()), "it lives on");
+    Ok(())
 }
 
 #[test]
 fn a_reader_that_works_in_its_whole_version_outlives_the_gate() -> Result<()> {
     let Some(mut rig) = Rig::new(&[])? else { return Ok(()) };
-    let (mut shell, gate) = (rig.early()?, rig.gate()?);
+    let (mut shell, gate) = (rig.shell(&WITHOUT_TRACING, &["--early"])?, rig.gate()?);
     shell.ask("cd $M; echo")?;
     rig.let_the_weights_go()?;
     wait_until("it is whole", || shell.ask("stat -fc %T $M/").is_ok_and(|it| it == "tmpfs"))?;

@@ -88,6 +88,7 @@ fn a_reader_that_waits_in_the_gate_does_not_outlive_a_failed_load() -> Result<()
     let Some(rig) = Rig::new(&[])? else { return Ok(()) };
     let (lease, mut reader) = (early_lease(&rig)?, start_reader(&rig, "reads by path")?);
     fail_the_load(&rig, lease)?;
+    assert!(deaths::happens_promptly(|| matches!(reader.run.0.try_wait(), Ok(Some(_)))), "it waits on");
     assert_eq!(reader.run.exit_code()?, 65);
     Ok(())
 }
