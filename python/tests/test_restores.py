@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from typing import Any
 
 import pytest
-from conftest import Agent, Cluster, known_bug, wait_until
+from conftest import Agent, Cluster, wait_until
 from test_backups import draw_host
 
 
@@ -95,13 +95,12 @@ def test_a_lost_rollout_does_not_replace_a_briefer_one_of_55530738(cluster: Clus
     kill_once_it_remembers(etcd, agent)
     etcd.restore()
     # That build writes the rollout and the turn, but no log.
-    del value["lifetime_seconds"]
-    value |= {"model": later, "id": "later", "expires_unix_seconds": value["expires_unix_seconds"] - 3600}
-    etcd.ask("put", key, json.dumps(value))
+    value = {name: it for name, it in value.items() if name not in ("lifetime_seconds", "started_unix_ms")}
+    value |= {"model": later, "id": "later", "expires_unix_seconds": int(time.time()) + 3600}
+    etcd.ask("put", key, json.dumps(value), "--lease", etcd.ask("lease", "grant", "3600").split()[1])
     etcd.ask("put", "/chainload/turn", "")
     agent.start()
-    with known_bug("F12i", "the earlier one is back"):
-        assert wanted_once_repaired(etcd, agent) == [later], "the earlier one is back"
+    assert wanted_once_repaired(etcd, agent) == [later], "the earlier one is back"
 
 
 def freeze(process: subprocess.Popen[bytes]) -> None:
@@ -132,8 +131,33 @@ def test_a_forgotten_node_that_returns_just_before_a_restore_counts(cluster: Clu
     witness.process.send_signal(signal.SIGCONT)
     wait_until(lambda: not knows_a_forgotten_node(witness))
     etcd.restore()
+    assert_is_missed(witness, ref)
+
+
+def assert_is_missed(asked: Agent, ref: str) -> None:
+    """For longer than the doubt that follows a restore."""
     deadline = time.monotonic() + 50
-    with known_bug("F10d", "the node is passed over"):
-        while time.monotonic() < deadline:
-            assert witness.command("evict", ref, "--fleet").returncode, "the node is passed over"
-            time.sleep(0.2)
+    while time.monotonic() < deadline:
+        assert asked.command("evict", ref, "--fleet").returncode, "the node is passed over"
+        time.sleep(0.2)
+
+
+def test_so_does_one_whose_only_witness_never_knew_it_to_be_forgotten(cluster: Cluster, etcd: Etcd) -> None:
+    ref, first, node = cluster.publish("m", {"w": b"weights"}), etcd.add_agent(), etcd.add_agent()
+    insist(node, "run", ref, "--", "true")
+    node.process.terminate()
+    node.process.wait()
+    insist(first, "forget", "--nodes=node1")
+    etcd.back_up()
+    first.kill()
+    (memory := first.dir / "state/registry").unlink()
+    node.start()
+    wait_until(lambda: etcd.lists(node))
+    lives = etcd.ask("get", "--prefix", "/chainload/lives/").splitlines()
+    [life] = (json.loads(it) for key, it in zip(lives[::2], lives[1::2], strict=True) if "node1" in key)
+    first.start()
+    wait_until(lambda: memory.exists() and life["home"] in memory.read_text())
+    freeze(etcd.process)
+    node.kill()
+    etcd.restore()
+    assert_is_missed(first, ref)

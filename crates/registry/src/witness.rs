@@ -3,10 +3,7 @@
 //! Each registration of a peer begins a later life, and `forget` ends the one that it finds. So any two records of a peer
 //! have an order, and the later one wins: in the agent's memory, and in etcd. That etcd lacks a peer says nothing.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -35,8 +32,6 @@ pub struct Record {
 #[serde(from = "Vec<(Peer, Known)>", into = "Vec<(Peer, Known)>")]
 pub struct Witness {
     known: BTreeMap<Peer, Known>,
-    /// Forgotten peers that seem to have returned. A backup brings back their registration too.
-    returned: BTreeSet<Peer>,
 }
 
 /// With the date at which it last changed.
@@ -59,35 +54,29 @@ impl Witness {
         self.known.keys()
     }
 
-    /// Whether its life has yet to be read, since it was forgotten and then seen.
-    pub fn may_have_returned(&self, peer: &Peer) -> bool {
-        self.returned.contains(peer)
+    pub fn has_forgotten(&self, peer: &Peer) -> bool {
+        self.record_of(peer).is_some_and(Record::is_forgotten)
     }
 
     pub fn record_of(&self, peer: &Peer) -> Option<&Record> {
         self.known.get(peer).map(|(record, _)| record)
     }
 
-    /// The peer is registered now. Returns whether that is news.
-    pub fn meet(&mut self, peer: &Peer, now: Duration) -> bool {
+    /// Takes in a registration, with its life if that could be read. Returns whether that is news.
+    pub fn meet(&mut self, peer: &Peer, life: Option<Life>, now: Duration) -> bool {
         let known = self.record_of(peer);
-        let mut life = known.map(|it| it.life.clone()).unwrap_or_default();
-        if life.home.is_some() && known.is_some_and(Record::is_forgotten) {
-            life.began = life.began.saturating_add(1);
-            self.returned.insert(peer.clone());
-        }
-        self.note(peer, Record { life, trace: Trace::Lapsed }, now)
+        let life = life.unwrap_or_else(|| {
+            let mut last = known.map(|it| it.life.clone()).unwrap_or_default();
+            last.began = last.began.saturating_add((last.home.is_some() && self.has_forgotten(peer)).into());
+            last
+        });
+        let seen = Record { life, trace: Trace::Lapsed };
+        // A backup brings back registrations too.
+        !known.is_some_and(|it| it.is_later_than(&seen)) && self.note(peer, seen, now)
     }
 
     /// Takes in what etcd has of a peer. Returns what it should have instead, if it is behind.
     pub fn compare(&mut self, peer: &Peer, found: Option<Record>, now: Duration) -> Option<Record> {
-        // Its life shows whether it has.
-        if self.returned.remove(peer)
-            && found.as_ref().is_some_and(|it| it.life.home.is_some())
-            && let Some((own, _)) = self.known.get_mut(peer)
-        {
-            (own.life.began, own.trace) = (own.life.began - 1, Trace::Forgotten);
-        }
         let is_over = |(it, since): &Known| it.is_forgotten() && now > *since + FORGOTTEN_FOR / 2;
         if self.known.get(peer).is_some_and(is_over) {
             self.known.remove(peer);
@@ -118,7 +107,7 @@ impl Witness {
 
 impl From<Vec<(Peer, Known)>> for Witness {
     fn from(known: Vec<(Peer, Known)>) -> Self {
-        Self { known: known.into_iter().collect(), returned: BTreeSet::new() }
+        Self { known: known.into_iter().collect() }
     }
 }
 
@@ -136,8 +125,8 @@ mod tests {
 
     #[derive(Clone, Debug)]
     enum Event {
-        /// The peer registers and leaves. These witnesses see that.
-        Visit([bool; 3]),
+        /// The peer registers and leaves. Some witnesses see that, and some of those read its life in time.
+        Visit([Option<bool>; 3]),
         Forget,
         /// A witness sees the registration that a backup has brought back.
         Ghost(usize),
@@ -152,7 +141,7 @@ mod tests {
 
     fn event() -> impl Strategy<Value = Event> {
         prop_oneof![
-            2 => any::<[bool; 3]>().prop_map(Event::Visit),
+            2 => any::<[Option<bool>; 3]>().prop_map(Event::Visit),
             5 => (0..3usize, any::<bool>()).prop_map(|(who, lands)| Event::Look(who, lands)),
             1 => (0..3usize, 0..3usize).prop_map(|(who, whose)| Event::OldState(who, whose)),
             2 => (0..3usize).prop_map(Event::Ghost),
@@ -179,8 +168,16 @@ mod tests {
                     Event::Visit(seen) => {
                         truth = Some(Record { life: Life { began, home: Some("h".into()) }, trace: Trace::Lapsed });
                         etcd.clone_from(&truth);
-                        for (witness, _) in witnesses.iter_mut().zip(seen).filter(|it| it.1) {
-                            witness.meet(peer, Duration::ZERO);
+                        for (witness, reads) in witnesses.iter_mut().zip(seen) {
+                            let Some(reads) = reads else { continue };
+                            let before = witness.record_of(peer).cloned();
+                            witness.meet(peer, truth.clone().filter(|_| reads).map(|it| it.life), Duration::ZERO);
+                            // etcd is lost at once.
+                            for restored in [None, before, backup.1.clone().filter(|_| reads)] {
+                                let mut witness = witness.clone();
+                                witness.compare(peer, restored, Duration::ZERO);
+                                prop_assert!(witness.record_of(peer).is_some_and(|it| !it.is_forgotten() || it.life.home.is_none()));
+                            }
                             prop_assert!(!witness.clone().compare(peer, None, Duration::ZERO).unwrap().is_forgotten());
                         }
                     }
@@ -190,7 +187,7 @@ mod tests {
                     }
                     Event::Ghost(who) if etcd.as_ref().is_some_and(|it| !it.is_forgotten() && it.life.home.is_some()) => {
                         let knew = witnesses[who].record_of(peer) == truth.as_ref();
-                        witnesses[who].meet(peer, Duration::ZERO);
+                        witnesses[who].meet(peer, etcd.clone().map(|it| it.life), Duration::ZERO);
                         look(&mut witnesses[who], &mut etcd, true);
                         prop_assert!(!knew || etcd == truth, "it counts again");
                     }

@@ -19,7 +19,7 @@ use futures::{
 };
 use tokio::{
     sync::Semaphore,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use super::{
@@ -102,9 +102,8 @@ impl Surveyor {
         detail: &Detail,
         scope: Scope,
     ) -> Vec<u8> {
-        // Only an agent that is in touch with its registry can be sure of its fleet.
-        let fleet = self.registry.fleet_id().filter(|_| self.registry.is_connected());
-        if scope.fleet.zip(fleet).is_some_and(|(theirs, ours)| theirs != ours) {
+        // As for a command. One that has yet to learn its fleet may have left the caller's.
+        if scope.fleet.is_some() && scope.fleet != self.registry.fleet_id() {
             return Vec::new();
         }
         pack(&self.speak_for(others, detail, |_, answer| self.ration.unpack(answer)).await)
@@ -121,16 +120,21 @@ impl Surveyor {
             if delegates.is_empty() {
                 break;
             }
+            let deadline = Instant::now() + DOMAIN_TIMEOUT;
             let calls = delegates.iter().enumerate().map(|(turn, &addr)| {
                 Box::pin(async move {
                     sleep(HEAD_START * turn.min(MAX_DELEGATES) as u32).await;
                     let _call =
                         if turn < MAX_DELEGATES { None } else { Some(self.spare_calls.0.acquire().await) };
-                    self.ask(addr, others(addr), detail).await.map(|answer| (turn, answer))
+                    // The wait for a place is no silence of this node's.
+                    let deadline = deadline.max(Instant::now() + NODE_TIMEOUT);
+                    timeout_at(deadline, self.ask(addr, others(addr), detail))
+                        .await?
+                        .map(|answer| (turn, answer))
                 })
             });
             let first = select_ok(calls).map_ok(|(first, _others)| first);
-            let Ok(Ok((turn, answer))) = timeout(DOMAIN_TIMEOUT, first).await else { break };
+            let Ok((turn, answer)) = first.await else { break };
             if let Ok(Ok(answer)) = timeout(DOMAIN_TIMEOUT, answer).await
                 && let Some(mut nodes) = unpack(delegates[turn], &answer)
             {

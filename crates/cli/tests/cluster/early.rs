@@ -21,13 +21,18 @@ const EARLY: [&str; 1] = ["--early"];
 
 /// A model of nothing but weights starts at once, so this needs no storage once a node has the manifest.
 pub fn knows(cluster: &Cluster, model: &Model) -> Result<()> {
-    // A whole load might finish before a starved test could cancel it.
-    let (client, version) =
-        (Client::new(&cluster.nodes[0].socket).checking_itself(), model.reference.parse()?);
-    let first = client.files(&version, None)?.remove(0).path;
-    let part = chainload_client::Selection { ranges: [(first, vec![(0, 1)])].into(), ..Default::default() };
-    client.load(&version, &LoadOptions { part: Some(part), ..Default::default() }, |_| {})?;
-    Ok(())
+    loop {
+        let load = cluster.load(0, model)?;
+        wait_until("some of it is cached", || cached(cluster, 0, model)["tiers"]["ram"].as_u64() > Some(0))?;
+        drop(load);
+        if cached(cluster, 0, model)["tiers"]["ram"].as_u64() < Some(model.bytes / 2) {
+            return Ok(());
+        }
+        // A starved test has cancelled it too late.
+        wait_until("it is evicted", || {
+            cluster.cli(0, &["evict", &model.reference]).unwrap().status.success()
+        })?;
+    }
 }
 
 #[test]

@@ -50,7 +50,8 @@ fn serialized_items(source: &str) -> Vec<String> {
         items
     });
     let is_marker = |line: &str| {
-        line.starts_with("impl Serialize") || (line.starts_with("#[derive(") && line.contains("Serialize"))
+        let derives = |name| line.starts_with("#[derive(") && line.contains(name);
+        line.starts_with("impl Serialize") || derives("Serialize") || derives("Deserialize")
     };
     let is_sent = |item: &str| {
         !NOT_SENT

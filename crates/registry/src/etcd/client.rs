@@ -24,6 +24,7 @@ pub const TXN: &str = "/etcdserverpb.KV/Txn";
 pub const GRANT: &str = "/etcdserverpb.Lease/LeaseGrant";
 pub const RENEW: &str = "/etcdserverpb.Lease/LeaseKeepAlive";
 pub const REVOKE: &str = "/etcdserverpb.Lease/LeaseRevoke";
+pub const TIME_TO_LIVE: &str = "/etcdserverpb.Lease/LeaseTimeToLive";
 pub const WATCH: &str = "/etcdserverpb.Watch/Watch";
 pub const STATUS: &str = "/etcdserverpb.Maintenance/Status";
 pub const AUTHENTICATE: &str = "/etcdserverpb.Auth/Authenticate";

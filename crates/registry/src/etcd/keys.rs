@@ -104,7 +104,6 @@ pub fn of_origin(FleetId(id): FleetId) -> String {
     format!("/chainload/origins/{id:x}")
 }
 
-/// It is written only with the turn.
 pub fn put_log(log: &Log) -> Put {
     Put { key: LOG.to_owned(), value: serde_json::json!(log).to_string(), lease: 0 }
 }

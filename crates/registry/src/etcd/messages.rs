@@ -228,7 +228,7 @@ pub struct Grant {
     pub ttl_seconds: i64,
 }
 
-/// Asks to renew or to revoke.
+/// Asks to renew or to revoke, or for its terms.
 #[derive(Clone, Message)]
 pub struct LeaseId {
     #[prost(int64, tag = "1")]
@@ -242,6 +242,12 @@ pub struct Lease {
     pub id: i64,
     #[prost(int64, tag = "3")]
     pub ttl_seconds: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct LeaseTerms {
+    #[prost(int64, tag = "4")]
+    pub granted_seconds: i64,
 }
 
 #[derive(Clone, Message)]

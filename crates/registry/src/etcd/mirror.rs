@@ -80,7 +80,7 @@ impl Mirror {
     }
 
     pub fn get(&self, key: &str) -> Option<&KeyValue> {
-        self.lists.iter().find_map(|(_, list)| list.entries.get(key.as_bytes()))
+        self.lists.iter().find_map(|(_, list)| list.get(key))
     }
 
     pub fn values(&self) -> impl Iterator<Item = &KeyValue> {
@@ -112,6 +112,10 @@ impl List {
 
     pub fn is_cut(&self) -> bool {
         self.is_cut
+    }
+
+    pub fn get(&self, key: &str) -> Option<&KeyValue> {
+        self.entries.get(key.as_bytes())
     }
 
     /// Oldest first.

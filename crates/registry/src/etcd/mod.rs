@@ -1,6 +1,8 @@
 //! The registry in etcd: configuration and reconnection.
 
+mod arrivals;
 mod client;
+mod dating;
 mod identity;
 mod keys;
 mod liveness;

@@ -26,9 +26,6 @@ const REPAIR_SECONDS: i64 = 15;
 
 impl Etcd {
     pub(super) fn hear_peers(&self, present: HashSet<Peer>) {
-        self.recollection.send_if_modified(|it| {
-            present.iter().fold(false, |is_news, peer| it.witness.meet(peer, date()) | is_news)
-        });
         if *self.present.borrow() != present {
             self.met.lock().extend(present.difference(&self.present.borrow()).cloned());
             self.present.send_replace(present);
@@ -59,12 +56,9 @@ impl Etcd {
             }
             sleep(FIRST_LOOK.mul_f64(0.5 + fastrand::f64() / 2.0)).await;
             let here = present.borrow_and_update().clone();
-            let absent = {
-                let witness = &self.recollection.borrow().witness;
-                Vec::from_iter(
-                    witness.peers().filter(|it| !here.contains(it) || witness.may_have_returned(it)).cloned(),
-                )
-            };
+            let absent = Vec::from_iter(
+                self.recollection.borrow().witness.peers().filter(|it| !here.contains(it)).cloned(),
+            );
             // No loss of data leaves a session whole.
             let has_just_left = |peer: &Peer| self.met.lock().remove(peer) && reporter.is_current();
             has_failed = !reporter.is_current() || self.look_after(&absent, has_just_left).await.is_err();
@@ -89,8 +83,7 @@ impl Etcd {
 
     pub(super) async fn entries_of(&self, peers: &[Peer]) -> Result<Entries, RegistryError> {
         let looks = peers.iter().flat_map(keys::of_agent).map(|key| Range::only(&key).into()).collect();
-        let done: TxnDone = self.send(TXN, Txn::always(looks)).await?;
-        Ok(done.steps.into_iter().filter_map(|it| it.ranged).flat_map(|it| it.kvs).collect())
+        self.send::<_, TxnDone>(TXN, Txn::always(looks)).await.map(Entries::from)
     }
 
     pub(super) async fn repair_the_rollouts(&self) {
@@ -104,7 +97,6 @@ impl Etcd {
         }
     }
 
-    /// The log goes last, or a rollout that is not yet back would seem to have ended.
     async fn put_rollouts_back(&self, client: &Client) -> Result<(), Status> {
         let grant =
             async |ttl_seconds| client.call(GRANT, Grant { ttl_seconds }).await.map(|it: Lease| it.id);
@@ -130,14 +122,16 @@ impl Etcd {
             while steps.len() >= MAX_STEPS {
                 write(steps.drain(..MAX_STEPS).collect()).await?;
             }
+            let mut so_far = found.clone();
             for (key, value) in &joined.rollouts {
-                if found.rollouts.get(key) != Some(value) {
+                if so_far.rollouts.insert(key.clone(), value.clone()).as_ref() != Some(value) {
                     let lease =
                         grant(joined.seconds_left(key, value, date()).min(MAX_LEASE_SECONDS - 1) as i64 + 1)
                             .await?;
                     steps.push(Put { key: keys::of_rollout(key), value: value.to_string(), lease }.into());
                 }
                 if steps.len() == MAX_STEPS {
+                    steps.push(keys::put_log(&joined.log_beside(&so_far)).into());
                     write(std::mem::take(&mut steps)).await?;
                 }
             }

@@ -15,6 +15,7 @@ use tonic::{Code, Status};
 use super::{
     Etcd, PATIENCE,
     client::{Client, DELETE, GRANT, RANGE, REVOKE, TXN, describe, is_silence},
+    dating::date_starts,
     keys,
     messages::*,
     mirror::{List, too_long},
@@ -73,9 +74,9 @@ impl Etcd {
                 return Err(RegistryError::Invalid(too_long(keys::ROLLOUTS)));
             }
             let Some((value, replaced)) = new.beside(&joined.rollouts)? else { return Ok(None) };
+            joined.start(new.key, value.clone(), date());
             let put = Put { key: keys::of_rollout(new.key), value: value.to_string(), lease: lease.id };
             let deletes = replaced.iter().map(|key| Step::from(Delete { key: keys::of_rollout(key) }));
-            joined.start(new.key, value.clone(), date());
             joined.rollouts.retain(|key, _| !replaced.contains(key));
             let steps =
                 deletes.chain([put, keys::put_log(&joined.log), keys::put_turn()].map(Step::from)).collect();
@@ -103,10 +104,14 @@ impl Etcd {
         // Before the listing, so that news is not taken for something that etcd has lost.
         let mut joined = self.recollection.borrow().wishes.clone();
         let lists = list(client, keys::WISHES).await?;
-        let (found, [entries, _, turns]) = (keys::wishes(lists.iter().flat_map(List::iter)), lists);
+        let (mut found, [entries, _, turns]) = (keys::wishes(lists.iter().flat_map(List::iter)), lists);
         match entries.is_cut() {
             true => joined.clone_from(&found),
-            false => _ = joined.join(&found, date()),
+            false => {
+                let undated = found.undated();
+                date_starts(client, &mut found, |key| entries.get(key), undated).await?;
+                joined.join(&found, date());
+            }
         }
         Ok(Look { entries, found, joined, is_our_turn: is_still(&turns) })
     }

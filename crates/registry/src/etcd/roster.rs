@@ -7,6 +7,7 @@ use tokio::time::timeout;
 use super::{
     Etcd,
     client::{Client, GRANT, RANGE, REVOKE, STATUS, TXN, is_silence},
+    dating::date_starts,
     keys,
     messages::*,
     mirror::{List, too_long},
@@ -32,6 +33,12 @@ impl FromIterator<KeyValue> for Entries {
     }
 }
 
+impl From<TxnDone> for Entries {
+    fn from(done: TxnDone) -> Self {
+        done.steps.into_iter().filter_map(|it| it.ranged).flat_map(|it| it.kvs).collect()
+    }
+}
+
 impl Entries {
     fn of(&self, peer: &Peer) -> [Option<&KeyValue>; keys::PER_AGENT] {
         keys::of_agent(peer).map(|key| self.0.get(key.as_bytes()))
@@ -45,11 +52,14 @@ impl Entries {
             None if known.is_some() => Trace::Away,
             None => listed.or(life).map(|_| Trace::Forgotten)?,
         };
-        // Only the life of a forgotten peer has a lease. 55530738 returns without beginning another.
-        let has_returned = trace != Trace::Forgotten && life.is_some_and(|it| it.lease != 0);
-        let mut life: Life = life.and_then(|it| serde_json::from_slice(&it.value).ok()).unwrap_or_default();
-        life.began = life.began.saturating_add(has_returned.into());
-        Some(Record { life, trace })
+        Some(Record { life: life.map(|it| life_in(it, trace)).unwrap_or_default(), trace })
+    }
+
+    /// The life of a peer that was seen at this key and under this lease, if it is still there and says when it began.
+    pub(super) fn life_beside(&self, peer: &Peer, key: &str, lease: i64) -> Option<Life> {
+        self.0.get(key.as_bytes()).filter(|it| it.lease == lease)?;
+        let [.., life] = self.of(peer);
+        Some(life_in(life?, Trace::Lapsed)).filter(|it| it.home.is_some())
     }
 
     /// Gives a peer of 55530738's a life, if it has none. With one, that build's `forget` leaves a trace.
@@ -105,7 +115,18 @@ impl Etcd {
             roster.homes.extend(record.life.home.map(|home| (peer.clone(), home)));
             roster.absent.extend(is_absent.then_some((peer, record.trace)));
         }
-        wishes.join(&keys::wishes(listed.iter().flat_map(List::iter)), date());
+        let mut found = keys::wishes(listed.iter().flat_map(List::iter));
+        let rivals = wishes.undated_rivals(&found);
+        if !rivals.is_empty() {
+            let dated = async |client: Client| {
+                let mut found = found.clone();
+                date_starts(&client, &mut found, |key| listed[0].get(key), rivals.clone())
+                    .await
+                    .map(|()| found)
+            };
+            found = self.ask(dated).await?;
+        }
+        wishes.join(&found, date());
         let rollouts = wishes.rollouts;
         let alarm = errors.iter().find_map(|error| error.split_once("alarm:")).map(|(_, alarm)| {
             format!("etcd has raised the alarm {}, so agents cannot register", alarm.trim())
@@ -243,6 +264,13 @@ impl Etcd {
         let revoke = self.send::<_, ()>(REVOKE, LeaseId { id: leases.short });
         _ = timeout(LEAVE_TIMEOUT, futures::future::join(self.send::<_, ()>(TXN, mark), revoke)).await;
     }
+}
+
+fn life_in(entry: &KeyValue, trace: Trace) -> Life {
+    // Only the life of a forgotten peer has a lease. 55530738 returns without beginning another.
+    let has_returned = trace != Trace::Forgotten && entry.lease != 0;
+    let life: Life = serde_json::from_slice(&entry.value).unwrap_or_default();
+    Life { began: life.began.saturating_add(has_returned.into()), ..life }
 }
 
 fn unless_registered(peer: &Peer, steps: Vec<Step>) -> Step {

@@ -10,7 +10,9 @@ use tonic::{Code, Status, Streaming};
 
 use super::{
     Etcd,
+    arrivals::Arrivals,
     client::{Client, RANGE, TXN, WATCH, ask},
+    dating::date_starts,
     keys::{self, ROLLOUTS},
     liveness::{Leases, PROBE_EVERY},
     messages::*,
@@ -42,6 +44,7 @@ pub struct Session<'a> {
     entry: Put,
     /// Our domain's members, the councils, the rollouts and, if we are on a council, its seats.
     mirror: Mirror,
+    arrivals: Arrivals<'a>,
     has_seat: bool,
     has_warned: bool,
 }
@@ -77,10 +80,13 @@ impl<'a> Session<'a> {
                 revision = session.register(reporter).await?;
             }
         };
-        tokio::select! {
+        let failure = tokio::select! {
             failure = held.renew(client) => failure,
             failure = following => failure,
-        }
+        };
+        // Some may have come just before it.
+        session.arrivals.note(session.mirror.values());
+        failure
     }
 
     fn new(
@@ -98,6 +104,7 @@ impl<'a> Session<'a> {
             long_lease,
             entry,
             mirror: empty_mirror(me, lease),
+            arrivals: Arrivals::new(etcd),
             has_seat: false,
             has_warned: false,
         }
@@ -194,12 +201,13 @@ impl<'a> Session<'a> {
         let watched = peer_prefixes(self.me).chain([keys::ROLLOUTS_AND_LOG, keys::TURN].map(String::from));
         watched.for_each(|prefix| ask(&watches, Watch::under(&prefix, revision)));
         let mut watched = self.take_office(None, &watches).await?;
-        self.report(reporter);
+        self.report(reporter).await?;
 
         let mut changes: Streaming<Watched> = self.client.stream(WATCH, requests).await?;
         let (mut move_at, list_at) = (Instant::now() + MOVE_EVERY, Instant::now() + LIST_EVERY);
         loop {
             let next_move = self.me.scopes().find_map(|scope| self.next_move(scope));
+            let next_read = self.arrivals.next_read();
             tokio::select! {
                 change = changes.message() => {
                     self.apply(change?)?;
@@ -211,6 +219,10 @@ impl<'a> Session<'a> {
                 () = sleep_until(move_at), if next_move.is_some() => {
                     let moved = self.try_for(next_move.unwrap_or_default()).await?.succeeded;
                     move_at = Instant::now() + if moved { MOVE_EVERY } else { MOVE_EVERY * 4 };
+                }
+                () = sleep_until(next_read.unwrap_or(move_at)), if next_read.is_some() => {
+                    self.arrivals.read_lives(self.client).await;
+                    continue;
                 }
                 // To try again for what a full etcd refused, and to drop a rollout that has no lease.
                 () = sleep(PROBE_EVERY) => {}
@@ -231,7 +243,7 @@ impl<'a> Session<'a> {
             if watched != self.widest_office() || (self.mirror.is_stale() && Instant::now() >= list_at) {
                 return Ok(());
             }
-            self.report(reporter);
+            self.report(reporter).await?;
         }
     }
 
@@ -367,7 +379,11 @@ impl<'a> Session<'a> {
         peers
     }
 
-    fn report(&self, reporter: &Reporter) {
+    async fn report(&mut self, reporter: &Reporter) -> Result<(), Status> {
+        self.arrivals.note(self.mirror.values());
+        let mut found = keys::wishes(self.mirror.values());
+        let rivals = self.etcd.recollection.borrow().wishes.undated_rivals(&found);
+        date_starts(self.client, &mut found, |key| self.mirror.get(key), rivals).await?;
         let peers = |parse: Parse| self.by_seniority("", parse).into_iter().map(|(peer, _)| peer);
         // The publisher drops the second mention of each councillor.
         let councils = self.me.scopes().flat_map(|scope| self.council(scope)).map(|(peer, _)| peer);
@@ -375,10 +391,10 @@ impl<'a> Session<'a> {
         let view = View { members: peers(keys::member).collect(), seats };
         let entry = self.own_entry().map_or(0, |entry| entry.create_revision);
         self.etcd.hear_peers(view.members.iter().chain(&view.seats).cloned().collect());
-        let rollouts =
-            self.etcd.hear_wishes(&keys::wishes(self.mirror.values()), self.mirror.is_cut(ROLLOUTS));
+        let rollouts = self.etcd.hear_wishes(&found, self.mirror.is_cut(ROLLOUTS));
         reporter.listed(view, Term { lease: self.lease, entry });
         reporter.set_rollouts(rollouts);
+        Ok(())
     }
 }
 

@@ -3,6 +3,7 @@
 //! Beside the rollouts lies a log of those that have been started. One that is in the log and not among the rollouts has
 //! ended, for good. One that is in neither was lost. So an end needs no write, and counts whoever or whatever made it.
 
+mod log;
 #[cfg(test)]
 mod tests;
 
@@ -15,10 +16,8 @@ use chainload_model::Digest;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+pub use self::log::Log;
 use crate::Rollouts;
-
-/// Of the ended rollouts that the log names. They take 7 kB, which every agent is sent at each change.
-const MOST_ENDED: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -29,14 +28,9 @@ pub struct Wishes {
     pub has_turn: bool,
     /// By id, our own date when we first saw each rollout. A listing has none.
     heard: BTreeMap<String, Duration>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Log {
-    /// By [id](id_of), in milliseconds since 1970. Each is later than all before it, whatever the date.
-    starts: BTreeMap<String, u64>,
-    /// Every rollout from before this has ended, unless it is among the starts.
-    from: u64,
+    /// By id, the seconds for which the last listing's leases were granted, where a rollout does not say so itself.
+    #[serde(skip)]
+    lifetimes: BTreeMap<String, u64>,
 }
 
 impl Wishes {
@@ -47,63 +41,84 @@ impl Wishes {
             if rollouts.get(&key) == Some(&value) {
                 continue;
             }
-            let own = self.log.entry(&key, &value);
-            let is_outdone = rollouts.get(&key).is_some_and(|rival| match found.log.entry(&key, rival) {
-                // An earlier build dates only its end.
-                (None, _) => rival["expires_unix_seconds"].as_u64() > value["expires_unix_seconds"].as_u64(),
-                entry => entry > own,
-            }) || found.log.cancelled(&value) > own.0.max(self.log.cancelled(&value));
+            let (id, start, version) = (id_of(&key, &value), self.start_of(&key, &value), &value["model"]);
+            let is_later = |rival| (found.start_of(&key, rival), &id_of(&key, rival)) > (start, &id);
+            let is_outdone = rollouts.get(&key).is_some_and(is_later)
+                || found.log.cancelled(version) > start.max(self.log.cancelled(version));
             // An earlier build logs nothing, so a loss of its rollout may look like a cancellation.
-            let may_be_lost = own.0.is_some() || self.has_turn && !found.has_turn;
-            if is_outdone || !may_be_lost || found.log.covers(&own) {
+            let may_be_lost = self.log.get(&id).is_some() || self.has_turn && !found.has_turn;
+            if is_outdone || !may_be_lost || found.log.covers(&id, &self.log) {
                 continue;
             }
             match self.seconds_left(&key, &value, date) {
                 // Our date may be wrong, so others must not hear that it has ended.
-                0 => _ = self.log.starts.remove(&own.1),
+                0 => self.log.remove(&id),
                 _ => _ = rollouts.insert(key, value),
             }
         }
         self.rollouts = rollouts;
+        self.lifetimes.clone_from(&found.lifetimes);
         self.has_turn |= found.has_turn;
-        self.log.starts.extend(found.log.starts.clone());
-        self.log.from = self.log.from.max(found.log.from);
         let live = self.ids();
-        self.log.starts.retain(|id, start| *start >= self.log.from || live.contains(id));
+        self.log.join(&found.log, &live);
         self.heard = live.iter().map(|id| (id.clone(), *self.heard.get(id).unwrap_or(&date))).collect();
         self.rollouts != found.rollouts
-            || self.log.from > found.log.from
-            || live.iter().chain(self.log.starts.keys()).any(|id| !found.log.starts.contains_key(id))
+            || self.log.is_ahead_of(&found.log)
+            || live.iter().any(|id| found.log.get(id).is_none())
     }
 
     /// The rollouts of a listing, but for those that are known to have ended.
     pub fn without_ended(&self, found: &Self) -> Rollouts {
         let mut rollouts = found.rollouts.clone();
         rollouts.retain(|key, value| {
-            self.rollouts.get(key) == Some(value) || !self.log.covers(&found.log.entry(key, value))
+            self.rollouts.get(key) == Some(value) || !self.log.covers(&id_of(key, value), &found.log)
         });
         rollouts
     }
 
+    /// The keys of the rollouts whose start only their lease can tell.
+    pub fn undated(&self) -> Vec<String> {
+        self.rollouts.iter().filter(|it| self.start_of(it.0, it.1).is_none()).map(|it| it.0.clone()).collect()
+    }
+
+    /// Those of a listing's that stand in the place of a rollout which etcd has lost.
+    pub fn undated_rivals(&self, found: &Self) -> Vec<String> {
+        let is_lost = |key: &String| {
+            self.rollouts.get(key).is_some_and(|own| {
+                found.rollouts[key] != *own && !found.log.covers(&id_of(key, own), &self.log)
+            })
+        };
+        found.undated().into_iter().filter(is_lost).collect()
+    }
+
+    pub fn set_lifetime(&mut self, key: String, seconds: u64) {
+        self.lifetimes.extend(self.rollouts.get(&key).map(|value| (id_of(&key, value), seconds)));
+    }
+
     pub fn start(&mut self, key: &str, value: Value, date: Duration) {
         self.complete_the_log(date);
-        self.log.add(id_of(key, &value), date);
+        self.log.add(id_of(key, &value), date.as_millis() as u64);
         self.rollouts.insert(key.to_owned(), value);
     }
 
     pub fn end(&mut self, key: &str, value: &Value, date: Duration) {
-        self.log.add(id_of(key, value), date);
+        self.log.add(id_of(key, value), date.as_millis() as u64);
         self.rollouts.retain(|other, it| (other.as_str(), &*it) != (key, value));
     }
 
     /// Before each write: the rollouts of earlier builds enter the log, and the oldest ended ones leave it.
     pub fn complete_the_log(&mut self, date: Duration) {
-        let (live, log) = (self.ids(), &mut self.log);
-        live.iter().for_each(|id| log.add(id.clone(), date));
-        let mut ended = Vec::from_iter(log.starts.iter().filter(|it| !live.contains(it.0)).map(|it| *it.1));
-        ended.sort();
-        log.from = ended.iter().rev().nth(MOST_ENDED).map_or(0, |it| it.saturating_add(1)).max(log.from);
-        log.starts.retain(|id, start| *start >= log.from || live.contains(id));
+        let now = date.as_millis() as u64;
+        for (key, value) in &self.rollouts {
+            self.log.add(id_of(key, value), self.start_of(key, value).unwrap_or(now));
+        }
+        self.log.shorten(&self.ids(), now);
+    }
+
+    /// For a repair that may be cut short, and has so far left etcd like this.
+    pub fn log_beside(&self, etcd: &Self) -> Log {
+        let lacking = self.rollouts.iter().filter(|(key, value)| etcd.rollouts.get(*key) != Some(value));
+        self.log.without(lacking.map(|(key, value)| id_of(key, value)), &etcd.log)
     }
 
     /// Its starter's date may differ from ours, so the whole lifetime from when we saw it counts too.
@@ -114,39 +129,18 @@ impl Wishes {
         end.max(heard.saturating_add(lifetime)).saturating_sub(date.as_secs())
     }
 
+    /// By its starter's date. Outside the log only the second is known, and this is its last millisecond.
+    fn start_of(&self, key: &str, value: &Value) -> Option<u64> {
+        let id = id_of(key, value);
+        self.log.get(&id).map(|it| it.date).or_else(|| {
+            let lifetime = value["lifetime_seconds"].as_u64().or(self.lifetimes.get(&id).copied())?;
+            let second = value["expires_unix_seconds"].as_u64()?.saturating_sub(lifetime);
+            Some(second.saturating_mul(1000).saturating_add(999))
+        })
+    }
+
     fn ids(&self) -> BTreeSet<String> {
         self.rollouts.iter().map(|(key, value)| id_of(key, value)).collect()
-    }
-}
-
-impl Log {
-    /// A rollout's start, if that is logged, and its id.
-    fn entry(&self, key: &str, value: &Value) -> (Option<u64>, String) {
-        let id = id_of(key, value);
-        (self.starts.get(&id).copied(), id)
-    }
-
-    /// Whether it has heard of another log's entry.
-    fn covers(&self, (start, id): &(Option<u64>, String)) -> bool {
-        self.starts.contains_key(id) || start.is_some_and(|it| it < self.from)
-    }
-
-    /// A cancellation also ends the earlier rollouts of its version that etcd had lost.
-    pub fn cancel(&mut self, version: &Value, date: Duration) {
-        let id = id_of("", version);
-        let before = Duration::from_millis(self.starts.remove(&id).map_or(0, |it| it.saturating_add(1)));
-        self.add(id, date.max(before));
-    }
-
-    fn cancelled(&self, rollout: &Value) -> Option<u64> {
-        self.entry("", &rollout["model"]).0
-    }
-
-    fn add(&mut self, id: String, date: Duration) {
-        if !self.starts.contains_key(&id) {
-            let last = self.starts.values().fold(self.from, |last, &it| last.max(it));
-            self.starts.insert(id, last.saturating_add(1).max(date.as_millis() as u64));
-        }
     }
 }
 

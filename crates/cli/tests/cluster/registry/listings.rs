@@ -101,13 +101,7 @@ fn a_listing_has_the_junior_of_silent_seniors_beside_hundreds_of_other_silent_no
     await_keys(&cluster, "members", 16 * 64 + 3 + 2)?;
     let is_silent =
         || crate::cli::json(&cluster, 0, "status").unwrap()["silent"].to_string().contains("node-1-0");
-    // By luck, its call may get a turn as the others end, and on a busy machine many times running.
-    let was_silent = (0..5).any(|_| is_silent()) || wait_until("its luck runs out", is_silent).is_ok();
-    super::floods::wipe(&cluster, ["members/a", "members/b"])?;
-    super::floods::wipe(&cluster, ["members/z", "members/zz"])?;
-    wait_until("it is listed once the other domains are gone", || !is_silent())?;
-    chainload_abilities::known_bug("T5d", "it is called silent", || {
-        assert!(!was_silent, "it is called silent")
-    });
+    // By luck, its call may get a turn as the others end.
+    assert!(!(0..5).any(|_| is_silent()), "it is called silent");
     Ok(())
 }
