@@ -7,7 +7,7 @@ Status: fixed
 
 **Cause.** The snapshot has the node's registration, whose lease etcd starts afresh. Agents took that for its return.
 
-**Fix.** Such a return counts only until the node's life has been read from etcd, which then decides. An agent that restarts within those 12 s still takes it for a return.
+**Fix.** Such a return counts only until the node's life has been read from etcd, which then decides. [F10d](F10d-return-just-before-a-restore.md) has the present rule.
 
 **Test.** `Ghost` in the property test of `witness.rs`.
 

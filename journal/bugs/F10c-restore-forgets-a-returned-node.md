@@ -11,6 +11,4 @@ Status: fixed
 
 **Test.** `a_forgotten_node_that_has_returned_counts_after_a_restore`.
 
-**Cost.** A return in the last 2 s before the loss is still missed.
-
-**Still open:** [F10d](F10d-return-just-before-a-restore.md).
+**Cost.** A return in the last 2 s before the loss was still missed, until [F10d](F10d-return-just-before-a-restore.md) replaced this fix.

@@ -11,4 +11,4 @@ Status: fixed
 
 **Test.** `an_earlier_builds_start_that_never_met_ours_holds_if_it_ends_later`.
 
-**Cost.** That is wrong if the later one has a much shorter lifetime.
+**Cost.** That is wrong if the later one has a much shorter lifetime, so [F12i](F12i-briefer-rollout-of-an-earlier-build.md) replaced this fix and its test.

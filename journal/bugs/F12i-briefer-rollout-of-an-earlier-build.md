@@ -1,5 +1,5 @@
 # F12i. After a restore, a replaced rollout overwrites a briefer one of 55530738
-Status: open
+Status: fixed
 
 **Found by** a separate test of the fix of F12g, by a model.
 
@@ -7,7 +7,10 @@ Status: open
 
 **Cause.** 55530738 dates only a rollout's end, so the one that ends later is taken for the later.
 
-**Tried.** Only [F12g's fix](F12g-old-rollout-beats-an-earlier-builds.md). The time for which the lease was granted would give the start, but that was not built.
+**Fix.** The start is the end less the time for which the lease was granted, which etcd tells (`etcd/dating.rs`). That replaces [F12g's guess](F12g-old-rollout-beats-an-earlier-builds.md).
+Such a rollout also enters the log with that date. Before, one from an old backup seemed to have been started when it was logged.
 
-**Test.** `test_a_lost_rollout_does_not_replace_a_briefer_one_of_55530738` in `python/tests/test_restores.py`, which is expected to fail.
-It writes that build's keys itself. The real build showed the same.
+**Test.** `test_a_lost_rollout_does_not_replace_a_briefer_one_of_55530738` in `python/tests/test_restores.py`, which writes that build's keys itself,
+and `an_earlier_builds_start_that_never_met_ours_...` in `etcd/wishes/tests.rs`.
+
+**Cost.** One request for each rollout of an earlier build, until it is logged.

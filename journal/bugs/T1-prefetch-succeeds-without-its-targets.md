@@ -8,8 +8,8 @@ had hit the asker.
 **Fix.** `Fleet::find` is the one answer to who the fleet is, and carries any doubt. It goes by a roster in etcd, which outlasts the 10 s
 lease ([the rules](../../docs/concepts/registry.md#who-is-the-fleet)). `prefetch` waits while there is doubt, and remembers every target that it has
 seen. One that stays away for a minute is named, and the exit code is 1.
-**Test.** `crates/cli/tests/cluster/registry/lost_members.rs::a_waiting_prefetch_outlasts_the_restart_of_a_target`,
-`crates/cli/tests/cluster/registry/lost_members.rs::an_agent_that_has_lost_etcd_is_still_listed_and_commanded`, which fail without the fix.
+**Test.** `crates/cli/tests/cluster/registry/lost_members/absent.rs::a_waiting_prefetch_outlasts_the_restart_of_a_target`,
+`crates/cli/tests/cluster/registry/lost_members/unregistered.rs::an_agent_that_has_lost_etcd_is_still_listed_and_commanded`, which fail without the fix.
 The checker's `orders` stretch fails without it too. The minute is tested in `prefetch/attendance.rs`.
 **Cost.** After etcd has lost the asker, `prefetch` returns up to 30 s later. A target that dies or is removed meanwhile fails it. The
 roster's cost is under T6.

@@ -8,8 +8,8 @@ Status: fixed
 **Fix.** A refused office is logged and tried again later, and a session can resume with reads alone. The alarm is a doubt for every fleet
 command, and fails `doctor`. Each agent is also on a roster until it is found gone, with a mark under a 10 minute lease. A lapsed agent is
 still called. If it is silent, it fails the command while its mark lasts, and is struck off after that.
-**Test.** `crates/cli/tests/cluster/registry/lost_members.rs::a_full_etcd_drops_nobody_and_is_reported`,
-`crates/cli/tests/cluster/registry/lost_members.rs::a_silent_agent_fails_a_command_after_its_lease_too_but_one_that_has_left_does_not`,
+**Test.** `crates/cli/tests/cluster/registry/lost_members/ailing_etcd.rs::a_full_etcd_drops_nobody_and_is_reported`,
+`crates/cli/tests/cluster/registry/lost_members/absent.rs::a_silent_agent_fails_a_command_after_its_lease_too_but_one_that_has_left_does_not`,
 which fail without the fix. So does `an_agent_that_is_restarted_and_cannot_register_is_still_commanded`, if an agent that stops leaves the
 roster.
 **Cost.** Commands wait 3 s for a machine that has gone (T6a). For each agent, two more keys, one more lease, and one more renewal a

@@ -6,7 +6,7 @@ and it kept the version.
 **Cause.** A stopped agent gave up its 10 minute mark, so the first silence struck it off.
 **Fix.** It keeps the mark, which now says `stopped`. It counts if it answers, and cannot be struck off until the mark runs out. A full etcd
 refuses that write, and the mark is then given up as before.
-**Test.** `crates/cli/tests/cluster/registry/lost_members.rs::an_agent_that_is_restarted_and_cannot_register_is_still_commanded`, which
+**Test.** `crates/cli/tests/cluster/registry/lost_members/unregistered.rs::an_agent_that_is_restarted_and_cannot_register_is_still_commanded`, which
 fails without the fix.
 **Cost.** For 10 minutes after a machine was stopped and switched off, each fleet command waits 3 s for it, where only the first did.
 

@@ -12,7 +12,7 @@ A peer calls it back first. That covers one that was struck off, or lost with et
 **Still open** for its first 10 s, and for an agent that remembers no peer who can help, as one that has never reached etcd, or whose peers are `--insecure` ([T6d](T6d-anyone-could-enrol.md)). No fix is possible for that one without a list of machines from the
 operator: it knows no address, nobody knows its own, and agents cannot write to the store. `--nodes` is such a list, and fails for a name that is absent. Refusing to load would break promise 4.
 The agent itself logs, fails `doctor`, and has `registry_connected` at 0.
-**Test.** In `crates/cli/tests/cluster/registry/lost_members.rs`, `an_agent_that_was_struck_off_and_comes_back_without_etcd_is_commanded_again` fails without the fix.
+**Test.** In `crates/cli/tests/cluster/registry/lost_members/unregistered.rs`, `an_agent_that_was_struck_off_and_comes_back_without_etcd_is_commanded_again` fails without the fix.
 A test that asked `--fleet` to miss an agent that had never reached etcd is retired. `an_agent_that_has_never_reached_etcd_fails_a_command_that_names_it` asks only that of `--nodes`.
 **Cost.** Protocol: the question `Enrol`, last in its list, which a build that lacks it answers with nothing, as a refusal. While etcd is down, each agent makes three short calls
 in 5 to 10 s. An agent that has the secret can add five names a second to the roster through each peer, which count while they answer.

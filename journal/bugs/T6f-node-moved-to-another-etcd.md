@@ -7,7 +7,7 @@ In 0.3.0 a fleet has [an id of its own](../who-must-answer.md#which-fleet), and 
 **Found by.** A separate review of the operator's tools, on real processes.
 **Cause.** A remembered peer or a former member counts if it answers, and nothing said which fleet it was of.
 **Fix.** A command carries the cluster id of its sender's etcd, and a node that is registered in another refuses it.
-**Test.** `crates/cli/tests/cluster/registry/lost_members.rs::an_agent_that_has_moved_to_another_etcd_neither_obeys_its_former_fleet_nor_commands_it`, which fails without the fix.
+**Test.** `crates/cli/tests/cluster/registry/lost_members/moved.rs::an_agent_that_has_moved_to_another_etcd_neither_obeys_its_former_fleet_nor_commands_it`, which fails without the fix.
 **Cost.** Eight bytes follow each command, which earlier builds ignore. The protocol's snapshot has them as `CommandTrailer`. The former fleet's commands fail, by name, until the node is [taken off its roster](../../docs/concepts/registry.md#who-is-the-fleet).
 **Still open.** The command is obeyed unless both ends have an id, and these differ. An agent has none if it is an earlier build, is cut off from etcd, or has a `--registry-dir` or no registry. Two etcds with the same peer URLs and cluster token have the same.
 To refuse where one is missing would put an agent that has lost etcd out of its own fleet's reach. Only separate secrets keep fleets apart then.

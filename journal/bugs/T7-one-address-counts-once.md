@@ -6,7 +6,7 @@ Status: fixed
 **Cause.** Members were told apart by their addresses alone.
 **Fix.** A member is its name, domain and address. Two at one address are both counted, and are a doubt that names them, so commands and
 `doctor` fail. A loopback address is not refused at start: agents on one machine may well use an etcd elsewhere.
-**Test.** `crates/cli/tests/cluster/registry/lost_members.rs::two_agents_at_one_address_are_both_counted_and_reported`, which fails without
+**Test.** `crates/cli/tests/cluster/registry/lost_members/namesakes.rs::two_agents_at_one_address_are_both_counted_and_reported`, which fails without
 the fix.
 **Cost.** If an agent crashes, and comes back at its address under another name, commands fail for the 10 s of its old lease.
 

@@ -6,7 +6,7 @@ Status: fixed
 **Cause.** They shared one key in etcd.
 **Fix.** The agent that is displaced logs an error, and registers again under a key of its own. Both are listed, commanded and peers of each
 other, and `doctor` warns. A restart at another address still inherits its seniority.
-**Test.** `crates/cli/tests/cluster/registry/lost_members.rs::two_agents_with_one_name_are_both_listed_and_commanded`, which fails without
+**Test.** `crates/cli/tests/cluster/registry/lost_members/namesakes.rs::two_agents_with_one_name_are_both_listed_and_commanded`, which fails without
 the fix.
 **Cost.** A member's key may have a tab and a suffix after the name.
 

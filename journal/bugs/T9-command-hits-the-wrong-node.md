@@ -7,7 +7,7 @@ Status: fixed
 **Cause.** A command named no node.
 **Fix.** A command names its node and domain, and any other agent refuses it. A status counts only if it comes from the member that was
 meant.
-**Test.** `crates/cli/tests/cluster/registry/lost_members.rs::a_command_is_refused_by_a_node_that_has_taken_the_address_of_its_target`,
+**Test.** `crates/cli/tests/cluster/registry/lost_members/namesakes.rs::a_command_is_refused_by_a_node_that_has_taken_the_address_of_its_target`,
 which fails without the fix.
 **Cost.** The question between agents has changed, in protocol 6.
 

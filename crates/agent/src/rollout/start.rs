@@ -27,7 +27,9 @@ use crate::{blocking, fleet::Surveyor, refusal, report::Detail};
 /// Together, these are inside the time for which a client awaits an answer.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);
 const RECORD_TIMEOUT: Duration = Duration::from_secs(30);
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(25);
+/// It runs beside the survey.
+const FILES_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Rollouts {
     pub async fn start(
@@ -130,13 +132,14 @@ impl Rollouts {
             ));
         }
         let (files, fleet) = tokio::join!(
-            timeout(SURVEY_TIMEOUT, self.store.check_files(&new.model, manifest)),
+            timeout(FILES_TIMEOUT, self.store.check_files(&new.model, manifest)),
             timeout(SURVEY_TIMEOUT, surveyor.survey(&new.targets, &Detail::Loads)),
         );
         if let Ok(Err(loss)) = files {
             return Err((RefusalKind::Failed, loss.to_string()));
         }
-        let kinds = HashSet::<_>::from_iter(fleet.unwrap_or_default().nodes.iter().map(capacity));
+        let fleet = fleet.map_err(|_| (RefusalKind::Failed, "too many of its targets are silent".into()))?;
+        let kinds = HashSet::<_>::from_iter(fleet.nodes.iter().map(capacity));
         let (manifest, placement) = (manifest.clone(), new.tier.map_or(Placement::Memory, Placement::Only));
         if !kinds.is_empty()
             && !blocking(move || kinds.iter().any(|it| it.could_hold(&manifest, &part, placement))).await

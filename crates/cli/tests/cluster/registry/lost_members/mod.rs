@@ -1,0 +1,44 @@
+//! No fleet command passes over a live agent in silence.
+
+mod absent;
+mod ailing_etcd;
+mod lost_data;
+mod moved;
+mod namesakes;
+mod unregistered;
+
+use chainload_lab::{Fault, Model, Shape, Tiers};
+use rustix::process::Signal;
+
+use super::{gate::Gate, *};
+use crate::{
+    cli::{cached, command, json, printed},
+    rollouts::start_joined,
+};
+
+pub fn held_by(cluster: &Cluster, nodes: &[NodeId]) -> Result<Model> {
+    let model = cluster.publish("llama", Shape::of(100_000))?;
+    nodes.iter().try_for_each(|&node| cluster.load(node, &model)?.served().map(drop))?;
+    Ok(model)
+}
+
+/// Repeats it while the asked agent doubts its list, or a rollout is still at work, as on a busy machine.
+pub fn evict_everywhere(cluster: &Cluster, model: &Model) -> Result<(i32, String)> {
+    let mut last = Default::default();
+    wait_until("the list is trusted", || {
+        last = outcome(cluster, 0, &["evict", &model.reference, "--fleet"]).unwrap();
+        !last.1.contains("only part") && !last.1.contains("kept: loading")
+    })?;
+    Ok(last)
+}
+
+/// Forgets every node, as `etcdctl` can.
+fn delete_the_marks(cluster: &Cluster) -> Result<()> {
+    let [key, end] = ["/chainload/recent/", "/chainload/recent0"].map(|key| STANDARD.encode(key));
+    etcd(cluster, "kv/deleterange", &json!({"key": key, "range_end": end})).map(drop)
+}
+
+pub fn stop(cluster: &Cluster, node: NodeId) -> Result<()> {
+    cluster.nodes[node].signal(Signal::TERM)?;
+    wait_until("it has stopped", || cluster.nodes[node].exit_status().is_some())
+}
