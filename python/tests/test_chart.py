@@ -327,9 +327,12 @@ def test_each_alert_fires_on_its_fault_and_none_on_a_healthy_fleet(tmp_path):
 
     cases = [case(healthy, []), *(case(healthy | fault, [name]) for name, fault in faults.items())]
     cases.append(case(healthy | {"chainload_longest_wait_seconds": "0x80 120x10"}, ["LoadsSlow"]))
+    cases.append(case(healthy | {"chainload_disk_off": "1x900"}, ["HardwareFailing"]))
     counters = {
         "LoadsRefused": 'chainload_loads_total{outcome="refused"}',
         "PeersRefused": "chainload_refused_handshakes_total",
+        "HardwareFailing": "chainload_rotten_chunks_total",
+        "DiskFull": "chainload_disk_full_total",
     }
     for name, counter in counters.items():
         restarted = dict.fromkeys(counters.values(), "0x900")

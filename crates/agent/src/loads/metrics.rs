@@ -1,7 +1,12 @@
 //! How readers' loads have ended, and how long they waited.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
+};
 
+use chainload_client::{Refusal, RefusalKind};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{
     counter::Counter,
@@ -18,6 +23,8 @@ pub struct LoadMetrics {
     pub since: Instant,
     /// With when it ended. The histogram's buckets cannot tell 85 s from 160.
     longest_wait: Mutex<Option<(Duration, Instant)>>,
+    /// One for each reader that waits to hear what its tag stands for.
+    awaited_tags: Mutex<Vec<Weak<str>>>,
 }
 
 impl Default for LoadMetrics {
@@ -33,6 +40,7 @@ impl Default for LoadMetrics {
             wait_seconds: Histogram::new(exponential_buckets(0.01, 2.0, 18)),
             since: Instant::now(),
             longest_wait: Mutex::default(),
+            awaited_tags: Mutex::default(),
         }
     }
 }
@@ -53,6 +61,32 @@ impl LoadMetrics {
     pub fn longest_wait(&self) -> Duration {
         let recent = self.longest_wait.lock().filter(|(_, ended)| ended.elapsed() < LONGEST_WAIT_MEMORY);
         recent.map_or(Duration::ZERO, |(wait, _)| wait)
+    }
+
+    /// A reader's load begins with the lookup of its tag, and may wait or end there.
+    pub async fn watch_lookup<T>(
+        &self,
+        tag: &str,
+        lookup: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
+        // A URL may hold a login, and anyone may scrape.
+        let name = Arc::from(tag.chars().take_while(|it| *it != ':').take(128).collect::<String>());
+        self.awaited_tags.lock().retain(|it| it.strong_count() > 0);
+        self.awaited_tags.lock().push(Arc::downgrade(&name));
+        lookup.await.inspect_err(|refusal| {
+            if refusal.kind != RefusalKind::Unavailable {
+                self.refused();
+            }
+        })
+    }
+
+    /// How many readers wait for a lookup, by the model's name.
+    pub fn lookups(&self) -> BTreeMap<Arc<str>, u64> {
+        let mut readers = BTreeMap::new();
+        for name in self.awaited_tags.lock().iter().filter_map(Weak::upgrade) {
+            *readers.entry(name).or_default() += 1;
+        }
+        readers
     }
 
     pub fn refused(&self) {

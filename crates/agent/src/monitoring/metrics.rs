@@ -24,6 +24,9 @@ pub fn render(agent: &Agent) -> String {
         readers: load.readers.into(),
         missing_bytes: load.progress.total_bytes.saturating_sub(load.progress.held_bytes),
     });
+    let lookups = agent.loader.metrics.lookups().into_iter();
+    let loads =
+        loads.chain(lookups.map(|(name, readers)| Load { model: escape(&name), readers, missing_bytes: 0 }));
     let slow_peers = status.loads.iter().flat_map(|load| {
         let bypassed = load.upstreams.iter().filter_map(|it| Some((it.addr, it.bypassed.clone()?)));
         bypassed.chain(load.slow.clone())
@@ -34,6 +37,7 @@ pub fn render(agent: &Agent) -> String {
         ended_loads: &agent.loader.metrics,
         registry_connected: agent.registry.is_connected(),
         storage_failing: status.storage_trouble.is_some(),
+        is_disk_off: agent.cache.manage().disk_trouble().is_some(),
         tiers: &status.tiers,
         versions_not_on_disk: agent.cache.manage().not_on_disk().len() as u64,
         loads: loads.collect(),
@@ -50,6 +54,7 @@ struct Readings<'a> {
     ended_loads: &'a LoadMetrics,
     registry_connected: bool,
     storage_failing: bool,
+    is_disk_off: bool,
     tiers: &'a [TierUsage],
     versions_not_on_disk: u64,
     loads: Vec<Load>,
@@ -92,6 +97,8 @@ fn expose(now: &Readings) -> String {
     scrape.gauge("registry_connected", "Whether the view of the fleet is kept up to date", connected);
     let failing = [(Vec::new(), now.storage_failing.into())];
     scrape.gauge("storage_failing", "Whether this node has lately failed to read storage", failing);
+    let off = [(Vec::new(), now.is_disk_off.into())];
+    scrape.gauge("disk_off", "Whether the disk tier is off because it cannot be written", off);
     let tiers = || now.tiers.iter().map(|it| (vec![("tier", it.tier.to_string())], it));
     scrape.gauge("tier_cap_bytes", "A tier's cap", tiers().map(|(labels, it)| (labels, it.cap_bytes)));
     scrape.gauge(
@@ -108,7 +115,7 @@ fn expose(now: &Readings) -> String {
     let loads = || now.loads.iter().map(|it| (vec![("model", it.model.clone())], it));
     scrape.gauge(
         "load_readers",
-        "Readers waiting for a version",
+        "Readers waiting for a version, or under its bare name for a tag",
         loads().map(|(labels, it)| (labels, it.readers)),
     );
     let missing = loads().map(|(labels, it)| (labels, it.missing_bytes));

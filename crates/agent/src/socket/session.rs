@@ -157,7 +157,12 @@ impl Session<'_> {
                 return Ok(Some(Reply::Resolved { model: agent.resolver.resolve(&model).await? }));
             }
             Request::ResolveTag { tag, patient } => {
-                return Ok(Some(Reply::Resolved { model: agent.resolver.resolve_tag(&tag, patient).await? }));
+                let lookup = agent.resolver.resolve_tag(&tag, patient);
+                let model = match patient {
+                    true => agent.loader.metrics.watch_lookup(&tag, lookup).await?,
+                    false => lookup.await?,
+                };
+                return Ok(Some(Reply::Resolved { model }));
             }
             Request::Published { model } => agent.resolver.check_published(&model).await?,
             Request::Serving(server) => self.server = Some(agent.reporter.servers.enter(server)),

@@ -237,7 +237,7 @@ fn parse_log_level(text: &str) -> Result<Targets, &'static str> {
     let is_clear = |it: &str| {
         it.contains('=')
             || it.starts_with("chainload")
-            || it.parse::<tracing::level_filters::LevelFilter>().is_ok()
+            || !it.is_empty() && it.parse::<tracing::level_filters::LevelFilter>().is_ok()
     };
     let filter = text.parse().ok().filter(|_| text.split(',').all(is_clear));
     filter.ok_or("a level is error, warn, info, debug, trace or off, and may follow `MODULE=`")

@@ -60,13 +60,18 @@ groups:
           summary: The agent on {{ $labels.instance }} has peers with another secret, authority or protocol.
 
       - alert: ChainloadHardwareFailing
-        expr: increase(chainload_rotten_chunks_total[1h]) + increase(chainload_disk_errors_total[1h]) > 0
+        expr: |
+          increase(chainload_rotten_chunks_total[1h]) + increase(chainload_disk_errors_total[1h]) > 0
+          or chainload_rotten_chunks_total + chainload_disk_errors_total > 0 and chainload_uptime_seconds < 3600
+          or chainload_disk_off == 1
         labels: { severity: warning }
         annotations:
-          summary: The memory or the disk of {{ $labels.instance }} loses data.
+          summary: The memory or the disk of {{ $labels.instance }} loses data, or cannot be written.
 
       - alert: ChainloadDiskFull
-        expr: increase(chainload_disk_full_total[1h]) > 0
+        expr: |
+          increase(chainload_disk_full_total[1h]) > 0
+          or chainload_disk_full_total > 0 and chainload_uptime_seconds < 3600
         labels: { severity: warning }
         annotations:
           summary: The file system of the disk tier on {{ $labels.instance }} is full; make room there, or lower --disk-size.

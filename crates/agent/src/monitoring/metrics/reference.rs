@@ -76,6 +76,7 @@ fn full_scrape() -> String {
         ended_loads: &ended_loads,
         registry_connected: true,
         storage_failing: true,
+        is_disk_off: true,
         tiers: &[TierUsage { tier: Tier::Ram, used_bytes: 1, cap_bytes: 1 }],
         versions_not_on_disk: 1,
         loads: vec![Load { model: "llama".into(), readers: 1, missing_bytes: 1 }],

@@ -1,0 +1,14 @@
+# M10b. No alert fires for a disk that is bad at the start, or for a tag that is gone
+Status: fixed
+
+**Found by** a separate test of the operator's tools, by a model, with a real Prometheus.
+
+**How it showed.** Nothing fired for a disk that was read-only as the agent started, for rot that was met before the first scrape, or for servers that all exited with 66 after an `untag`.
+A server that waited seven minutes for its tag fired only the warning about storage.
+
+**Cause.** A tier that is off counts no errors. Only two rules had [M10](M10-alerts-miss-and-invent-refusals.md)'s clause for a young agent. A reader was counted only once its version was known.
+
+**Fix.** The gauge `disk_off`. Every rule on a counter has that clause. A reader's lookup of a tag counts in `load_readers` while it lasts, and in `loads_total` if it is refused.
+Counting each failed try of the disk as an error was the other option, but it would add one every second. A short digest's lookup is not counted, since the agent cannot tell a reader's from a command's.
+
+**Test.** `python/tests/test_metrics.py`, and `test_chart.py`'s test of the alerts.
