@@ -7,8 +7,8 @@ from contextlib import contextmanager
 
 import pytest
 from bucket import Bucket
-from checks import BAD_DATA, NO_SUCH_VERSION, assert_fails
-from conftest import BINARY, known_bug
+from checks import BAD_DATA, DENIED, NO_SUCH_VERSION, assert_fails
+from conftest import BINARY, Cluster
 from server import Server
 
 
@@ -25,16 +25,16 @@ def test_tag_hashes_the_last_chunk_of_every_file(cluster):
 
 
 @contextmanager
-def tagging(cluster, is_denied, denial=b""):
+def tagging(cluster, is_denied, denial=b"", denied=403):
     """Gives a bucket's objects, and a way to tag its version through a gateway that denies some answers."""
 
     def answer(exchange):
         status, headers, body = bucket.answer(exchange)
-        return (403, {}, denial) if is_denied(exchange.path, status) else (status, headers, body)
+        return (denied, {}, denial) if is_denied(exchange.path, status) else (status, headers, body)
 
     with Bucket({f"m/{it}": it.encode() for it in [*"abc", "d.json"]}) as bucket, Server(answer) as gateway:
         ref, store = cluster.index("m", store=bucket.store), bucket.store.replace(bucket.url, gateway.url)
-        yield bucket.objects, lambda: cluster.command("tag", ref, "prod", "--store", store)
+        yield bucket.objects, lambda *flags: cluster.command("tag", ref, "prod", *flags, "--store", store)
 
 
 def test_tag_sees_a_lost_file_where_absence_is_denied(cluster):
@@ -47,8 +47,27 @@ def test_tag_sees_a_lost_file_where_absence_is_denied(cluster):
 def test_tag_sees_a_lost_folder_where_absence_is_denied(cluster):
     with tagging(cluster, lambda path, status: status == 404) as (objects, tag):
         del objects["m/a"], objects["m/b"], objects["m/c"], objects["m/d.json"]
-        with known_bug("B8a", "it was tagged"):
-            assert tag().returncode != 0, "it was tagged"
+        assert_fails(tag(), DENIED, "may be gone")
+        assert not [it for it in objects if "/tags/" in it]
+
+
+def test_tag_sees_a_lost_manifest_where_absence_is_denied(cluster: Cluster) -> None:
+    with tagging(cluster, lambda path, status: status == 404) as (objects, tag):
+        del objects[next(it for it in objects if "/manifests/" in it)]
+        assert_fails(tag(), DENIED, "may be gone")
+
+
+def test_a_login_that_can_see_no_sign_of_the_files_tags_only_when_told_to(cluster: Cluster) -> None:
+    with tagging(cluster, lambda path, status: status == 404 or "/.chainload/" not in path) as (_, tag):
+        assert_fails(tag(), DENIED, "--allow-incomplete")
+        assert_fails(tag("--allow-incomplete"), 0)
+
+
+@pytest.mark.parametrize(("status", "code"), [(409, b"BlobArchived"), (403, b"InvalidObjectState")])
+def test_tag_refuses_a_version_that_is_archived(cluster: Cluster, status: int, code: bytes) -> None:
+    body = b"<Error><Code>%s</Code></Error>" % code
+    with tagging(cluster, lambda path, _: path.endswith("/m/d.json"), body, status) as (_, tag):
+        assert tag().returncode != 0
 
 
 def test_tag_sees_a_lost_folder_where_the_denial_is_for_not_listing(cluster):
@@ -110,5 +129,7 @@ def test_the_names_in_crowded_headers_are_not_kept(cluster):
 
 
 def test_a_login_that_may_read_only_the_configuration_can_tag(cluster):
-    with tagging(cluster, lambda path, status: status == 404 or path[:-1].endswith("/m/")) as (_, tag):
+    with tagging(cluster, lambda path, status: status == 404 or path[:-1].endswith("/m/")) as (objects, tag):
         assert_fails(tag(), 0, "cannot check")
+        del objects["m/b"]
+        assert_fails(tag(), DENIED, "m/b")

@@ -1,6 +1,9 @@
 //! The reads behind the rule, for `publish` and for `tag`.
 
-use std::path::Path;
+use std::{
+    collections::{HashMap, HashSet},
+    path::Path,
+};
 
 use chainload_model::{Chunk, Digest, FileEntry, Manifest, ModelRef};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -49,20 +52,56 @@ impl Store {
         if self.allows_incomplete {
             return Ok(());
         }
-        let faults = async {
-            let manifest = retrying(|| self.manifest(model)).await?;
-            let found = self.find_files(&manifest, record).await?;
-            // A version does not say what its publisher left out.
-            Ok(judge(&self.claims(found.into_iter()).await?, &[], |_| false).faults)
+        let manifest = match retrying(|| self.manifest(model)).await {
+            Err(error) => return self.excuse(vec![error]).await,
+            Ok(manifest) => manifest,
         };
-        match faults.await {
-            Ok(faults) => self.pronounce(Verdict { faults, warnings: Vec::new() }),
-            // Whoever moves tags need not be allowed to read weights.
-            Err(error @ (StoreError::Denied { .. } | StoreError::Invalid(_))) => {
-                tracing::warn!("cannot check that the version's files are still there: {error}");
-                Ok(())
+        let (found, refusals) = self.find_files(&manifest, record).await?;
+        if !refusals.is_empty() {
+            return self.excuse(refusals).await;
+        }
+        // A version does not say what its publisher left out.
+        let faults = judge(&self.claims(found.into_iter()).await?, &[], |_| false).faults;
+        self.pronounce(Verdict { faults, warnings: Vec::new() })
+    }
+
+    /// Whoever moves tags need not be allowed to read weights. But a refusal that may stand for a loss is no excuse.
+    async fn excuse(&self, refusals: Vec<StoreError>) -> Result<(), StoreError> {
+        let (warning, mut folders) = (refusals[0].to_string(), HashMap::new());
+        for refusal in refusals {
+            let (path, cause) = match refusal {
+                // S3 denies an archived object to everyone.
+                StoreError::Denied { path, cause } if !cause.contains("InvalidObjectState") => (path, cause),
+                other => return Err(other),
+            };
+            let (folder, name) = path.rsplit_once('/').unwrap_or(("", &path));
+            if !folders.contains_key(folder) {
+                folders.insert(folder.to_owned(), self.names_behind_denials(folder, &path).await?);
             }
-            Err(error) => Err(error),
+            if folders[folder].as_ref().is_some_and(|names| !names.contains(name)) {
+                let cause = format!(
+                    "{cause}\nThis store answers just so for what it lacks, so the file may be gone. \
+                     Let this login read it or list its folder, or give --allow-incomplete."
+                );
+                return Err(StoreError::Denied { path, cause });
+            }
+        }
+        tracing::warn!("cannot check that the version's files are as published: {warning}");
+        Ok(())
+    }
+
+    /// Those that are known to be in the folder, or `None` if a denial there never stands for absence.
+    async fn names_behind_denials(
+        &self,
+        folder: &str,
+        denied: &str,
+    ) -> Result<Option<HashSet<String>>, StoreError> {
+        if !self.denies_what_it_lacks(denied).await {
+            return Ok(None);
+        }
+        match retrying(|| self.names_in(folder)).await {
+            Err(error) if !error.is_permanent() => Err(error),
+            names => Ok(Some(names.into_iter().flatten().collect())),
         }
     }
 
@@ -101,12 +140,13 @@ impl Store {
         }
     }
 
-    /// Where each file still is. A trainer that saves over a checkpoint keeps every size, so each last chunk is hashed too.
+    /// Where each file still is, and why the others could not be read.
+    /// A trainer that saves over a checkpoint keeps every size, so each last chunk is hashed too.
     async fn find_files<'a>(
         &self,
         manifest: &'a Manifest,
         record: &VersionRecord,
-    ) -> Result<Vec<(&'a FileEntry, String)>, StoreError> {
+    ) -> Result<(Vec<(&'a FileEntry, String)>, Vec<StoreError>), StoreError> {
         let looks = stream::iter(manifest.files().iter().enumerate()).map(|(at, file)| async move {
             match manifest.chunks_of_file(at).next_back() {
                 // Loads never read an empty file.
@@ -116,15 +156,15 @@ impl Store {
         });
         let mut looks = looks
             .buffer_unordered(FILES_AT_ONCE.min((MAX_BYTES_IN_FLIGHT / manifest.chunk_bytes()) as usize));
-        let (mut found, mut refusal) = (Vec::new(), None);
+        let (mut found, mut refusals) = (Vec::new(), Vec::new());
         while let Some(look) = looks.next().await {
             match look {
                 // One file that we may not read must not hide the loss of another.
-                Err(error @ (StoreError::Denied { .. } | StoreError::Invalid(_))) => refusal = Some(error),
+                Err(error @ (StoreError::Denied { .. } | StoreError::Invalid(_))) => refusals.push(error),
                 look => found.push(look?),
             }
         }
-        if let Some(StoreError::Denied { path, .. }) = &refusal
+        if let Some(StoreError::Denied { path, .. }) = refusals.last()
             && found.iter().any(|(file, _)| {
                 file.size > 0 && Path::new(&file.path).extension() == Path::new(path).extension()
             })
@@ -134,7 +174,7 @@ impl Store {
                 "{path} is missing, or else denied though others of its kind are not"
             )]));
         }
-        refusal.map_or(Ok(found), Err)
+        Ok((found, refusals))
     }
 
     /// As S3 does to a login that may not list.
