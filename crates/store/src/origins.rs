@@ -141,10 +141,9 @@ impl<'a> Origin<'a> {
     async fn try_to_set(&self, model: Option<&ModelRef>) -> Result<Option<u64>, StoreError> {
         let files = &self.0.files;
         let known = match self.head().await {
-            Err(StoreError::Damaged { .. }) => None,
-            known => known?,
+            Err(StoreError::Damaged { .. }) => 0,
+            known => known?.unwrap_or(0),
         };
-        let known = files.start(known).await?;
         let Some(number) = files.take_number(known).await? else { return Ok(None) };
         let last = self.last_sound(known, number).await?;
         let earlier = last.iter().flat_map(|it| &it.value);

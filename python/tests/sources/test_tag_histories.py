@@ -52,6 +52,18 @@ class Rig:
     def write_by_hand(self, version):
         self.bucket.objects[HEAD] = self.refs[version][-64:].encode()
 
+    def tag_as_55530738(self, *versions: int) -> None:
+        """That build writes the same head, but a bare move and mark, and digits as its turn."""
+        for version in versions:
+            if (by_hand := self.bucket.objects.get(HEAD)) and by_hand == by_hand.strip():
+                del self.bucket.objects[HEAD]
+            before = self.files()
+            self.tag(version)
+            self.bucket.objects |= {
+                key: it.strip() + b"\n" for key, it in self.files().items() if key not in {*before, HEAD}
+            }
+            self.bucket.objects[f"{HEAD}@turn"] = b"%d" % random.getrandbits(128)
+
     def files(self):
         return {key: it for key, it in self.bucket.objects.items() if key.startswith(HEAD)}
 
@@ -126,32 +138,53 @@ def test_filling_a_store_that_began_as_a_copy_moves_no_tag(rig):
     rig.bucket.objects |= moves_of_55530738(rig, 0)
     rig.tag(2)
     rig.bucket.objects = moves_of_55530738(rig, 0, 1, 0) | rig.bucket.objects
-    with known_bug("B4c", "went back"):
-        assert rig.version() == 2, "the tag went back"
+    assert rig.version() == 2, "the tag went back"
 
 
-def test_an_earlier_head_undoes_no_move_of_a_series_that_55530738_began_anew(rig: Rig) -> None:
-    rig.bucket.objects |= moves_of_55530738(rig, 1)
-    rig.tag(2)
-    later = rig.start_afresh()
+def test_a_new_tags_moves_begin_where_55530738_looks_for_them(rig: Rig) -> None:
+    rig.tag(0)
+    assert f"{HEAD}@1" in rig.files()
+
+
+def test_an_earlier_head_undoes_no_move_of_either_release(rig: Rig) -> None:
     rig.tag(0)
     early_head = rig.bucket.objects[HEAD]
-    # What a rollback by hand, a move by that build, and then one of ours leave.
-    rig.bucket.objects |= later
-    assert rig.version() == 2
-    rig.bucket.objects[HEAD] = early_head
-    with known_bug("B4d", "went back"):
-        assert rig.version() == 2, "the tag went back"
+    rig.write_by_hand(2)
+    for move, version in (rig.tag_as_55530738, 1), (rig.tag, 2):
+        move(version)
+        rig.bucket.objects[HEAD] = early_head
+        assert rig.version() == version
+    assert [version for version, _ in rig.history()] == [2, 1, 0]
 
 
 def test_filling_a_store_with_moves_that_55530738_made_of_a_new_tag_moves_no_tag(rig: Rig) -> None:
-    rig.tag(0, 1)
+    rig.tag(0)
+    rig.tag_as_55530738(0, 1)
+    rig.tag(1)
     old = rig.start_afresh()
-    old[f"{HEAD}@1000002"] = old[f"{HEAD}@1000002"].strip()
     rig.tag(2)
     rig.bucket.objects = old | rig.bucket.objects
-    with known_bug("B4c", "went back"):
+    for write in range(4):
         assert rig.version() == 2, "the tag went back"
+        assert_fails(rig.tag_through(deny_nth_write(write), 0), DENIED)
+    assert rig.version() == 2
+    rig.tag(0)
+    assert [version for version, _ in rig.history()] == [0, 2]
+
+
+def test_an_earlier_copy_of_all_of_a_tags_files_undoes_no_move(rig: Rig) -> None:
+    rig.tag(0)
+    backup = rig.files()
+    rig.tag_as_55530738(1)
+    later = rig.files()
+    rig.tag(2)
+    rig.bucket.objects |= backup
+    assert rig.version() == 2
+    rig.start_afresh()
+    # This is also what a fill from `later` leaves in a store that is `backup`, and there the tag must stay at 0.
+    rig.bucket.objects |= later | backup
+    with known_bug("B4e", "went back"):
+        assert rig.version() == 1, "the tag went back"
 
 
 def test_filling_a_store_with_moves_that_name_no_forerunner_moves_no_tag(rig):

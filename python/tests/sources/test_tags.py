@@ -142,7 +142,7 @@ def test_what_is_left_of_a_deleted_tag_undoes_no_new_move(cluster: Cluster) -> N
         refs = publish_all(cluster, bucket)
         for ref in refs:
             tag(cluster, ref, bucket.store)
-        for part in "", "@1000001", "@1000001.taken", "@1000002", "@1000002.taken":
+        for part in "", "@1", "@1.taken", "@2", "@2.taken":
             del bucket.objects[f".chainload/tags/m@prod{part}"]
         for ref in refs[:2] * 2:
             tag(cluster, ref, bucket.store)

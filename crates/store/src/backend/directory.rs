@@ -18,7 +18,7 @@ use super::{
     inside::{open_inside, real_root},
     modes::Access,
     mount::{Mount, STALL_TIMEOUT},
-    replace::{remove_drafts, replace, replace_with},
+    replace::{remove_drafts, replace, replace_unless, replace_with},
 };
 use crate::{ManifestBuffer, StoreError, blocking};
 
@@ -175,6 +175,20 @@ impl Directory {
         .await
     }
 
+    /// The same, unless the file that it would replace `must_stay`. Gives whether it has written, and tries again after an outage.
+    pub async fn write_unless(
+        &self,
+        path: &Path,
+        text: &str,
+        must_stay: impl Fn(&[u8]) -> bool + Clone + Send + Sync + 'static,
+    ) -> Result<bool, StoreError> {
+        crate::retrying(|| {
+            let (place, text, must_stay) = (path.clone(), text.to_owned(), must_stay.clone());
+            self.write_by(path, move |root| replace_unless(&root.join(place.as_ref()), &text, must_stay))
+        })
+        .await
+    }
+
     /// The same for a copy of other files' bytes.
     pub async fn write_with(&self, path: &Path, bytes: PutPayload, access: Access) -> Result<(), StoreError> {
         let place = path.clone();
@@ -187,11 +201,11 @@ impl Directory {
         blocking(move || remove_drafts(&folder)).await;
     }
 
-    async fn write_by(
+    async fn write_by<T: Send + 'static>(
         &self,
         path: &Path,
-        write: impl FnOnce(&path::Path) -> io::Result<()> + Send + 'static,
-    ) -> Result<(), StoreError> {
+        write: impl FnOnce(&path::Path) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, StoreError> {
         let root = self.root.clone();
         let outcome = blocking(move || write(&real_root(&root)?)).await;
         outcome.map_err(|error| match (error.to_string(), StoreError::from_io(path, error)) {

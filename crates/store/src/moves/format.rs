@@ -54,14 +54,19 @@ impl<V: Value> Move<V> {
 }
 
 pub fn encode(value: &impl Value, numbers: impl IntoIterator<Item = u64>) -> String {
-    let lines = numbers.into_iter().map(|it| format!("{it:b}\n").replace('0', " ").replace('1', "\t"));
-    format!("{}\n{}", value.encode(), String::from_iter(lines))
+    format!("{}\n{}", value.encode(), encode_numbers(numbers))
 }
 
 pub fn decode<V: Value>(text: &str) -> Result<(V, Vec<u64>), String> {
-    let number = |line: &str| u64::from_str_radix(&line.replace(' ', "0").replace('\t', "1"), 2).ok();
-    let numbers = text[text.trim_end().len()..].lines().skip(1).map_while(number);
-    Ok((V::decode(text.trim())?, numbers.collect()))
+    Ok((V::decode(text.trim())?, decode_numbers(text[text.trim_end().len()..].lines().skip(1))))
+}
+
+pub fn encode_numbers(numbers: impl IntoIterator<Item = u64>) -> String {
+    numbers.into_iter().map(|it| format!("{it:b}\n").replace('0', " ").replace('1', "\t")).collect()
+}
+
+pub fn decode_numbers<'a>(lines: impl Iterator<Item = &'a str>) -> Vec<u64> {
+    lines.map_while(|line| u64::from_str_radix(&line.replace(' ', "0").replace('\t', "1"), 2).ok()).collect()
 }
 
 pub fn hash(text: &str) -> u64 {

@@ -5,16 +5,18 @@
 //! HEAD           has a recent move's number. Readers start there, and go up.
 //! HEAD@N.taken   number N is used up. These have no gaps.
 //! HEAD@N         move N. Only its number's winner writes it, and may have died first.
-//! HEAD@turn      a random word from whoever last tried for a number
+//! HEAD@turn      the word of whoever last tried for a number
 //! ```
 //!
 //! Only `GET` and `PUT` are used, with no listing, lock or condition, since some stores lack or ignore each of those.
 
 pub mod format;
 pub mod series;
+mod word;
 
-use std::{fmt, time::Duration};
+use std::{fmt, ops::Range, time::Duration};
 
+use self::word::Word;
 use crate::{Store, StoreError, backend::Backend, retry::retrying};
 
 const MAX_MARK_BYTES: usize = 4096;
@@ -23,10 +25,6 @@ const MAX_TRIES: u32 = 100;
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// Above the head. It stops a server that claims to have every file.
 const MAX_MOVES_AHEAD: u64 = 100_000;
-
-/// A new series begins above this. Earlier releases began at 1 and named no forerunners, so only their numbers can keep
-/// their moves from counting in a store that they are copied into.
-pub const FLOOR: u64 = 1_000_000;
 
 pub struct Moves<'a> {
     pub store: &'a Store,
@@ -37,16 +35,6 @@ pub struct Moves<'a> {
 impl Moves<'_> {
     pub fn path(&self, part: impl fmt::Display) -> String {
         format!("{}@{part}", self.head)
-    }
-
-    /// The head's number or, if it has none, the one below the series' first.
-    pub async fn start(&self, of_head: Option<u64>) -> Result<u64, StoreError> {
-        let is_taken = |number| retrying(move || self.is_taken(number));
-        match of_head {
-            Some(number) => Ok(number),
-            None if is_taken(1).await? && !is_taken(FLOOR + 1).await? => Ok(0),
-            None => Ok(FLOOR),
-        }
     }
 
     /// Repeats an attempt that gives `None` when a rival is in the way.
@@ -74,7 +62,7 @@ impl Moves<'_> {
         let Some((number, word)) = retrying(|| self.try_for_free_number(known)).await? else {
             return Ok(None);
         };
-        self.write(taken(number), "\n".into()).await?;
+        self.write(taken(number), word.clone()).await?;
         let turn = self.path("turn");
         match retrying(|| self.store.read_whole(&turn, MAX_MARK_BYTES)).await {
             Ok(last) if *last != *word.as_bytes() => Ok(None),
@@ -90,12 +78,23 @@ impl Moves<'_> {
         while self.is_taken(number + 1).await? {
             number = self.last_taken(number + 1).await? + 1;
         }
-        let word = u128::from_le_bytes(crate::random()).to_string();
+        let word = Word::new(number, self.not_won_by_earlier_builds().await?).encode();
         self.write_once("turn", word.clone()).await?;
         Ok((!self.is_taken(number).await?).then_some((number, word)))
     }
 
-    /// For a file that can only ever have this text.
+    /// Under these numbers, a move with no time has come from another store. One attempt.
+    pub async fn not_won_by_earlier_builds(&self) -> Result<Range<u64>, StoreError> {
+        let Some(last) = self.read_word("turn").await? else { return Ok(0..0) };
+        Ok(last.not_won(self.read_word(&taken(last.number)).await?))
+    }
+
+    async fn read_word(&self, part: &str) -> Result<Option<Word>, StoreError> {
+        let read = self.store.read_whole(&self.path(part), MAX_MARK_BYTES).await;
+        series::unless_unreadable(read.map(|bytes| Word::decode(&bytes)))
+    }
+
+    /// For a file that this text may reach twice, or late.
     pub async fn write(&self, part: impl fmt::Display, text: String) -> Result<(), StoreError> {
         retrying(|| self.write_once(&part, text.clone())).await
     }

@@ -2,9 +2,10 @@
 //!
 //! The head is believed. A higher move counts unless it comes from another history: it names a forerunner that is not
 //! the one which the store has under that number, or one that does not count. What cannot be read contradicts nothing,
-//! and rivals may name the same forerunner.
+//! and rivals may name the same forerunner. A move by 55530738 names none, and counts unless that build cannot have won
+//! its number here.
 
-use std::{collections::BTreeSet, marker::PhantomData};
+use std::{collections::BTreeMap, marker::PhantomData};
 
 use super::{
     Moves,
@@ -43,11 +44,13 @@ impl<'a, V: Value> Series<'a, V> {
         low: u64,
         high: u64,
     ) -> Result<(Vec<Move<V>>, Option<StoreError>), StoreError> {
-        let (mut own, mut foreign, mut damage) = (Vec::new(), BTreeSet::new(), None);
+        let (mut own, mut foreign, mut damage) = (Vec::new(), BTreeMap::new(), None);
         for number in low + 1..high {
             match self.read_move(number).await {
                 Ok(None) => {}
-                Ok(Some(step)) if self.is_foreign(&step, &foreign).await? => _ = foreign.insert(number),
+                Ok(Some(step)) if self.is_foreign(&step, low, &foreign).await? => {
+                    _ = foreign.insert(number, step)
+                }
                 Ok(Some(step)) => {
                     own.push(step);
                     damage = None;
@@ -59,10 +62,25 @@ impl<'a, V: Value> Series<'a, V> {
         Ok((own, damage))
     }
 
-    async fn is_foreign(&self, step: &Move<V>, foreign: &BTreeSet<u64>) -> Result<bool, StoreError> {
+    async fn is_foreign(
+        &self,
+        step: &Move<V>,
+        low: u64,
+        foreign: &BTreeMap<u64, Move<V>>,
+    ) -> Result<bool, StoreError> {
+        if step.unix_nanos.is_none() {
+            return Ok(retrying(|| self.files.not_won_by_earlier_builds()).await?.contains(&step.number));
+        }
         let Some(named) = step.follows else { return Ok(false) };
-        Ok(foreign.contains(&named.number)
-            || unless_unreadable(self.read_move(named.number).await)?.is_some_and(|it| it.id() != named))
+        let read = |number| async move { unless_unreadable(self.read_move(number).await) };
+        Ok(match foreign.get(&named.number) {
+            None => read(named.number).await?.is_some_and(|it| it.id() != named),
+            // A backup that is copied over the folder brings back an old `@turn` too. That must not cost every move since.
+            Some(undated @ Move { unix_nanos: None, .. }) => {
+                undated.id() != named || read(low).await?.is_some_and(|it| it.unix_nanos > step.unix_nanos)
+            }
+            Some(_) => true,
+        })
     }
 
     /// The first number above `known` that is free.

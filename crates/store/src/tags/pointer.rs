@@ -8,9 +8,9 @@ use object_store::ObjectStoreExt;
 use super::{Tag, format::Head};
 use crate::{
     Store, StoreError,
-    backend::parse_path,
+    backend::{Backend, parse_path},
     moves::{
-        FLOOR, Moves,
+        Moves,
         format::Move,
         series::{Series, unless_unreadable},
     },
@@ -42,12 +42,12 @@ impl<'a> Pointer<'a> {
 
     /// What it has pointed to and since when, newest first. A move to where it was already is none.
     pub async fn changes(&self, head: Head, most: usize) -> Result<Vec<(Option<Digest>, u64)>, StoreError> {
-        let (mut changes, mut from) = (Vec::new(), self.series.files.start(head.number).await?);
+        let (mut changes, mut from) = (Vec::new(), head.number.unwrap_or(0));
         if head.number.is_none() {
             changes.push((head.digest, self.time_of(&self.series.files.head).await?));
         }
         let mut to = self.series.end(from).await?;
-        while to > 0 && to != FLOOR && changes.len() <= most {
+        while to > 0 && changes.len() <= most {
             let first = self.series.read_move(from).await?;
             for step in self.series.between(from, to).await?.into_iter().rev().chain(first) {
                 changes.pop_if(|(digest, _)| *digest == step.value);
@@ -55,6 +55,9 @@ impl<'a> Pointer<'a> {
                     Some(time) => (step.value, time),
                     None => (step.value, self.time_of(&self.series.files.path(step.number)).await?),
                 });
+            }
+            if first.is_none() && !retrying(|| self.series.files.is_taken(from)).await? {
+                break;
             }
             (from, to) =
                 (first.and_then(|it| it.follows).map_or(from.saturating_sub(1), |it| it.number), from);
@@ -70,7 +73,7 @@ impl<'a> Pointer<'a> {
         confirm: impl Future<Output = Result<(), StoreError>>,
     ) -> Result<(), StoreError> {
         let head = self.series.files.contend(|| Box::pin(self.try_to_renew_head())).await?;
-        let known = self.series.files.start(head.and_then(|it| it.number)).await?;
+        let known = head.and_then(|it| it.number).unwrap_or(0);
         let was_absent = head.is_none() && matches!(self.head().await, Ok(None));
         let number = self.series.files.contend(|| self.series.files.take_number(known)).await?;
         let step = self.draft(known, number, digest).await?;
@@ -96,13 +99,12 @@ impl<'a> Pointer<'a> {
             Some(number) => number,
             None => {
                 let time = self.time_of(&self.series.files.head).await.ok();
-                let known = self.series.files.start(None).await?;
-                let Some(number) = self.series.files.take_number(known).await? else { return Ok(None) };
+                let Some(number) = self.series.files.take_number(0).await? else { return Ok(None) };
                 // While it is as we found it, no rival has made a move with a lower number.
                 if self.head().await? != Some(head) {
                     return Ok(None);
                 }
-                let step = self.draft(known, number, head.digest).await?;
+                let step = self.draft(0, number, head.digest).await?;
                 self.series
                     .files
                     .write(number, Move { unix_nanos: time.or(step.unix_nanos), ..step }.encode())
@@ -175,6 +177,17 @@ impl<'a> Pointer<'a> {
             let now = unless_unreadable(self.head().await)?;
             if now.is_some_and(|it| it.number.is_none() && is_later(it)) {
                 return Ok(Some(false));
+            }
+            if let Backend::Directory(directory) = &*store.backend {
+                let tag = self.tag.clone();
+                let is_by_hand_since =
+                    move |old: &[u8]| match Head::decode(&String::from_utf8_lossy(old), &tag) {
+                        Ok(old) => old.number.is_none() && Some(old) != now,
+                        // Its writer has yet to finish.
+                        Err(_) => now.is_some(),
+                    };
+                let is_written = directory.write_unless(&parse_path(path)?, text, is_by_hand_since).await?;
+                return store.sync(path).await.map(|()| is_written.then_some(true));
             }
             let Some(turn) = turn else {
                 return store.write(path, text.clone().into()).await.map(|()| Some(true));
