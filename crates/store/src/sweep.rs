@@ -82,17 +82,20 @@ impl<'a> Sweep<'a> {
         self.paths.contains(path)
     }
 
+    pub fn handle_deleted(&self, path: &str) {
+        self.deleted.lock().insert(path.into());
+    }
+
     pub fn has_deleted(&self, path: &str) -> bool {
         self.deleted.lock().contains(path)
     }
 
-    /// One attempt. `announced` is the path that stands for this one.
-    pub async fn delete(
+    /// One attempt. `announced` is the path that stands for the one that goes.
+    pub async fn delete<T>(
         &self,
-        path: &str,
         announced: &str,
-        request: impl Future<Output = Result<(), StoreError>>,
-    ) -> Result<(), StoreError> {
+        request: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T, StoreError> {
         assert!(self.has(announced), "publishers have not been told of {announced}");
         self.check()?;
         self.unsettled.lock().push(announced.into());
@@ -102,7 +105,7 @@ impl<'a> Sweep<'a> {
             let at = unsettled.iter().position(|it| it == announced).expect("it was added");
             unsettled.swap_remove(at);
         }
-        outcome.map(|()| _ = self.deleted.lock().insert(path.into()))
+        outcome
     }
 
     pub async fn delete_all(
@@ -110,8 +113,8 @@ impl<'a> Sweep<'a> {
         paths: impl Iterator<Item = &String>,
         announced: &str,
     ) -> Result<(), StoreError> {
-        let deletions = stream::iter(paths)
-            .map(|path| retrying(|| self.delete(path, announced, self.store.delete_once(path))));
+        let deletions =
+            stream::iter(paths).map(|path| retrying(|| self.delete(announced, self.store.delete_once(path))));
         deletions.buffer_unordered(DELETIONS_AT_ONCE).try_collect().await
     }
 

@@ -71,20 +71,53 @@ pub fn content(file: &Metadata) -> String {
     format!("{} {} {}.{}", file.ino(), file.len(), file.mtime(), file.mtime_nsec())
 }
 
-/// Moves the file aside, where nobody saves, and deletes it there only if its [`content`] is the one `meant`. Gives
-/// whether it was. Blocks.
-pub fn remove_if(place: &path::Path, meant: &str) -> io::Result<bool> {
-    let aside = &aside(place, meant);
+/// A file that has left its path, and can still return there. It does so unless it is deleted.
+pub struct Aside {
+    place: PathBuf,
+    moved: PathBuf,
+}
+
+pub enum Removal {
+    Done,
+    Begun(Aside),
+    /// It is not the file that was meant, and stays.
+    Refused,
+}
+
+impl Aside {
+    /// Blocks.
+    pub fn delete(self) -> io::Result<()> {
+        fs::remove_file(&self.moved)
+    }
+}
+
+impl Drop for Aside {
+    fn drop(&mut self) {
+        if let Err(error) = put_back(&self.place, &self.moved) {
+            tracing::warn!("cannot move {} back to {}: {error}", self.moved.display(), self.place.display());
+        }
+    }
+}
+
+/// Moves the file aside, where nobody saves, and leaves it there only if its [`content`] is the one `meant`. Blocks.
+pub fn remove_if(place: &path::Path, meant: &str) -> io::Result<Removal> {
     // A bucket's mount would copy the file.
     if rustix::fs::statfs(place)?.f_type == FUSE {
-        return fs::remove_file(place).map(|()| true);
+        return fs::remove_file(place).map(|()| Removal::Done);
     }
-    match fs::rename(place, aside) {
+    let moved = aside(place, meant);
+    match fs::rename(place, &moved) {
         Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
-            fs::remove_file(place).map(|()| true)
+            return fs::remove_file(place).map(|()| Removal::Done);
         }
-        moved => moved.and_then(|()| settle(place, aside).inspect_err(|_| _ = put_back(place, aside))),
+        outcome => outcome?,
     }
+    let file = Aside { place: place.into(), moved };
+    Ok(if content(&file.moved.symlink_metadata()?) == meant {
+        Removal::Begun(file)
+    } else {
+        Removal::Refused
+    })
 }
 
 /// Ends each [`remove_if`] of these files that was killed. Blocks.
@@ -150,13 +183,16 @@ fn a_file_that_is_not_the_one_meant_stays_even_if_the_deletion_is_killed() {
     let now = || content(&place.metadata().unwrap());
     let kill = |meant: &str| fs::rename(place, aside(place, meant)).unwrap();
     fs::write(place, "new").unwrap();
-    assert!(!remove_if(place, "another").unwrap() && left() == places);
+    assert!(matches!(remove_if(place, "another"), Ok(Removal::Refused)) && left() == places);
     kill("another");
     assert!(finish_removals(places).is_ok() && left() == places);
     kill(&now());
     fs::write(place, "newer").and(finish_removals(places)).unwrap();
     assert!(fs::read(place).unwrap() == b"newer" && left() == places);
-    assert!(remove_if(place, &now()).unwrap() && left().is_empty());
+    drop(remove_if(place, &now()));
+    assert_eq!(left(), places);
+    let Ok(Removal::Begun(file)) = remove_if(place, &now()) else { panic!("it was meant") };
+    assert!(file.delete().is_ok() && left().is_empty());
 
     fs::write(place, "an old shard").unwrap();
     kill(&now());

@@ -9,7 +9,9 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use super::{claims::own_path, sight::Stamp, survey::Surveyor};
 use crate::{
     Location, PublishedVersion, Store, StoreError,
-    backend::{Backend, ListedFile},
+    backend::{Backend, ListedFile, deletion::Aside},
+    blocking,
+    delete::unless_gone,
     retry::retrying,
     sweep::Sweep,
 };
@@ -115,6 +117,7 @@ impl Folder {
                 all.all(|((path, old), now)| now.map_or(may_be_gone(path), |it| it.is_still(old))),
             )
         };
+        surveyor.ask_about(model);
         while !rest.is_empty() && surveyor.is_going(model) {
             // The largest goes alone.
             let (next, later) = rest.split_at((rest.len() - 1).clamp(1, width));
@@ -132,9 +135,34 @@ impl Folder {
                 is_whole = look == 1 && !is_whole;
             }
             let next = next.iter().filter(|it| surveyor.is_going(model) && surveyor.is_needless(&it.0));
-            let outcomes = join_all(next.map(|it| delete(store, it, sweep))).await;
-            bytes += outcomes.iter().flatten().sum::<u64>();
-            match outcomes.into_iter().find_map(Result::err) {
+            let mut failure = None;
+            for ((path, stamp), outcome) in
+                join_all(next.map(async |&it| (it, delete(store, it, sweep).await))).await
+            {
+                match outcome {
+                    Ok(None) => {}
+                    Ok(Some(aside)) => {
+                        // The version has only now stopped loading, so every use that began while it was whole shows by now.
+                        if bytes == 0 {
+                            surveyor.ask_about(model);
+                        }
+                        // However long we were paused before the move, nobody can have published the file since.
+                        surveyor.keep_fresh().await?;
+                        sweep.check()?;
+                        if !surveyor.is_going(model) || !surveyor.is_needless(path) {
+                            return Ok(bytes);
+                        }
+                        unless_gone(path, blocking(move || aside.delete()).await)?;
+                    }
+                    Err(error) => {
+                        failure.get_or_insert(error);
+                        continue;
+                    }
+                }
+                sweep.handle_deleted(path);
+                bytes += stamp.size;
+            }
+            match failure {
                 Some(StoreError::Changed(_)) => {
                     self.warn_of_change(model);
                     return Ok(bytes);
@@ -160,17 +188,16 @@ async fn delete(
     store: &Store,
     (path, hashed): &(String, Stamp),
     sweep: &Sweep<'_>,
-) -> Result<u64, StoreError> {
+) -> Result<Option<Aside>, StoreError> {
     let is_repeat = Cell::new(false);
     retrying(|| async {
         if is_repeat.replace(true) {
-            let Some(now) = store.stamp(path).await? else { return Ok(hashed.size) };
+            let Some(now) = store.stamp(path).await? else { return Ok(None) };
             if !now.has_content_of(hashed) {
                 return Err(StoreError::Changed(path.clone()));
             }
         }
-        sweep.delete(path, path, store.delete_if_still(path, hashed)).await?;
-        Ok(hashed.size)
+        sweep.delete(path, store.delete_if_still(path, hashed)).await
     })
     .await
 }

@@ -11,7 +11,11 @@ use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::{
     Store, StoreError,
-    backend::{Backend, deletion, parse_path},
+    backend::{
+        Backend,
+        deletion::{self, Aside, Removal},
+        parse_path,
+    },
     blocking,
     delete::unless_gone,
     is_source,
@@ -77,15 +81,17 @@ impl Store {
     }
 
     /// One attempt. Where the store can tell that the file has changed, this gives [`StoreError::Changed`].
-    pub(super) async fn delete_if_still(&self, path: &str, old: &Stamp) -> Result<(), StoreError> {
+    /// Where it can, it only moves the file aside.
+    pub(super) async fn delete_if_still(&self, path: &str, old: &Stamp) -> Result<Option<Aside>, StoreError> {
         let parsed = parse_path(path)?;
         match &*self.backend {
-            Backend::Remote(remote) => remote.delete(&parsed, old.e_tag.as_deref()).await,
+            Backend::Remote(remote) => remote.delete(&parsed, old.e_tag.as_deref()).await.map(|()| None),
             Backend::Directory(directory) => {
                 let (place, old) = (directory.root().join(parsed.as_ref()), old.content.clone());
                 match unless_gone(path, blocking(move || deletion::remove_if(&place, &old)).await)? {
-                    Some(false) => Err(StoreError::Changed(path.into())),
-                    _ => Ok(()),
+                    Some(Removal::Refused) => Err(StoreError::Changed(path.into())),
+                    Some(Removal::Begun(file)) => Ok(Some(file)),
+                    Some(Removal::Done) | None => Ok(None),
                 }
             }
         }

@@ -67,6 +67,15 @@ impl<'a> Surveyor<'a> {
         Ok(())
     }
 
+    /// Asks only the fleet, and only about this version. Any news of it makes the survey stale.
+    pub fn ask_about(&mut self, model: &ModelRef) {
+        let asked = Vec::from_iter(self.verdict(model).cloned());
+        (self.ask)(&asked, &mut self.policy);
+        if self.policy.grace.is_none() || self.policy.in_use.contains(&model.digest) {
+            self.stale_at = None;
+        }
+    }
+
     async fn survey(&mut self) -> Result<(), StoreError> {
         self.store.check_is_mounted().await?;
         let (Catalog { versions, damage }, entries) = self.store.inventory(None).await?;
