@@ -127,7 +127,11 @@ impl Resolver {
                 Err(refuse(RefusalKind::Unavailable, cause.to_string()))
             }
             (Ok(None), Some(cause)) => Err(refuse(
-                RefusalKind::BadRequest,
+                if matches!(cause, StoreError::Denied { .. }) {
+                    RefusalKind::Denied
+                } else {
+                    RefusalKind::BadRequest
+                },
                 format!("give the whole digest, since the store cannot be listed ({cause})"),
             )),
         }

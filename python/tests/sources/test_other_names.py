@@ -6,15 +6,16 @@ from server import Server, served
 
 def test_a_node_that_waits_for_another_name_still_lends(cluster):
     ref = cluster.publish("m", {"w": b"weights"})
+    other = cluster.publish("other", {"w": b"weights"})
 
     def answer(exchange):
-        return (503, {}, b"") if "/other" in exchange.path else served(exchange, cluster.store)
+        return (503, {}, b"") if exchange.path == "/other/w" else served(exchange, cluster.store)
 
     (empty := cluster.dir / "empty" / ".chainload").mkdir(parents=True)
     with Server(answer) as store:
         lender, borrower = cluster.add_agent(store=store.url), cluster.add_agent(store=empty.parent)
         wait_until(lambda: borrower.command("status").stdout.startswith("2 nodes"))
-        lender.spawn("run", ref.replace("m@", "other@"), "--", "true")
+        lender.spawn("run", other, "--", "true")
         wait_until(lambda: any(it.status == 503 for it in store.log))
         code = borrower.command("run", ref, "--timeout=30", "--", "true").returncode
     with known_bug("P8c", "it exited with"):

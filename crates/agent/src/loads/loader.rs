@@ -13,7 +13,7 @@ use chainload_cache::{Cache, Fill};
 use chainload_client::{ModelRef, Refusal, RefusalKind, status::Member};
 use chainload_model::{ChunkSet, Digest, Manifest};
 use chainload_relay::{Relay, RelayError};
-use chainload_store::{Store, StoreError};
+use chainload_store::Store;
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
@@ -21,8 +21,6 @@ use super::{metrics::LoadMetrics, shared::SharedWork, slow_disk::SlowDisk, table
 use crate::{fleet::Witnesses, history::Recorder, refusal};
 
 const NAME_LOOKUPS: usize = 16;
-/// A version that is here waits no longer for a store that hangs.
-const NAME_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const NAME_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Loader {
@@ -32,7 +30,7 @@ pub struct Loader {
     pub recorder: Arc<Recorder>,
     pub cache: Cache,
     pub(super) relay: Relay,
-    witnesses: Witnesses,
+    pub(super) witnesses: Witnesses,
     me: Member,
     pub(super) store: Store,
     restore_from_peers: bool,
@@ -98,7 +96,11 @@ impl Loader {
     }
 
     /// A mount point with nothing on it lacks every record and file, which says nothing of the version.
-    async fn unless_unmounted<T>(&self, model: &ModelRef, outcome: Result<T, Refusal>) -> Result<T, Refusal> {
+    pub(super) async fn unless_unmounted<T>(
+        &self,
+        model: &ModelRef,
+        outcome: Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
         if let Err(Refusal { kind: RefusalKind::UnknownVersion | RefusalKind::BadSource, .. }) = outcome
             && let Err(trouble) = self.store.check_is_mounted().await
         {
@@ -170,32 +172,12 @@ impl Loader {
         }
     }
 
-    /// For a version that is cached. A name that is new here is refused if the store lacks its record, though it gives that
-    /// of a name which we have, and no peer confirms it. A store that gives neither proves nothing, and the cache must serve without one.
-    pub(super) async fn check_name(&self, model: &ModelRef) -> Result<(), Refusal> {
-        if self.cache.models().contains(model) {
-            return Ok(());
-        }
-        let true_name = async {
-            // S3 answers 403 for what it lacks, to a login that may not list.
-            let lack = self.store.locate(model).await.err();
-            lack.filter(|it| matches!(it, StoreError::UnknownVersion(_) | StoreError::Denied { .. }))?;
-            self.first_published(self.other_names(model).collect()).await
-        };
-        let Ok(Some(other)) = timeout(NAME_CHECK_TIMEOUT, true_name).await else { return Ok(()) };
-        if self.witnesses.confirm(model).await {
-            return Ok(());
-        }
-        let cause = format!("that digest is published as {}, but not under this name", other.name);
-        Err(self.refusal(RefusalKind::UnknownVersion, model, cause))
-    }
-
-    async fn first_published(&self, models: Vec<ModelRef>) -> Option<ModelRef> {
+    pub(super) async fn first_published(&self, models: Vec<ModelRef>) -> Option<ModelRef> {
         let published = |model| async move { self.store.locate(&model).await.ok().map(|_| model) };
         stream::iter(models).map(published).buffered(NAME_LOOKUPS).filter_map(ready).boxed().next().await
     }
 
-    fn other_names(&self, own: &ModelRef) -> impl Iterator<Item = ModelRef> {
+    pub(super) fn other_names(&self, own: &ModelRef) -> impl Iterator<Item = ModelRef> {
         self.cache.models().into_iter().filter(move |model| model.digest == own.digest && model != own)
     }
 

@@ -8,6 +8,7 @@ mod load;
 mod loader;
 mod mend;
 pub mod metrics;
+mod names;
 mod reader;
 mod rebuild;
 mod shared;
