@@ -67,15 +67,23 @@ impl Replica {
 
     /// Makes the folder of a part's readers, and the replica's own.
     pub(crate) fn create_with(&self, folder: &PartFolder) -> io::Result<()> {
-        self.create().map(|()| self.name_record()).and_then(|()| folder.create())
+        self.create()?;
+        // After a rollback, only an agent that finds the record can feed an early reader of the whole.
+        let has_no_reader_of_a_part =
+            || self.part_folders().all(|it| it.part.is_whole() || !it.leases().are_held());
+        self.show_record(|| self.is_complete() || folder.part.is_whole() && has_no_reader_of_a_part());
+        folder.create()
     }
 
-    /// Due when it gains a part, loses files, or is sealed.
+    /// Due when it loses files, or is sealed.
     pub(super) fn name_record(&self) {
+        self.show_record(|| self.is_complete());
+    }
+
+    fn show_record(&self, is_shown: impl FnOnce() -> bool) {
         if self.part_folders().count() > 1 {
             let _turn = self.is_created.lock();
-            let [from, to] =
-                if self.is_complete() { [RECORD_OF_PARTS, RECORD] } else { [RECORD, RECORD_OF_PARTS] };
+            let [from, to] = if is_shown() { [RECORD_OF_PARTS, RECORD] } else { [RECORD, RECORD_OF_PARTS] };
             _ = fs::rename(self.home().join(from), self.home().join(to));
         }
     }

@@ -35,9 +35,10 @@ fn a_copy_that_loads_whole_after_a_part_has_its_record_where_55530738_looks() ->
     let Some(rig) = Rig::new(&[])? else { return Ok(()) };
     let mut part = rig.shell(&[], &["--only=config.json"])?;
     part.ask("echo")?;
+    assert_eq!(part.end()?, 0);
     let mut whole = rig.early()?;
     let is_shown =
         std::path::Path::new(&whole.ask("readlink /proc/self/fd/100")?).with_file_name("record").exists();
-    chainload_abilities::known_bug("A20a", "is hidden", || assert!(is_shown, "it is hidden"));
+    assert!(is_shown, "it is hidden");
     Ok(())
 }
