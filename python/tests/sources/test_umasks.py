@@ -95,6 +95,13 @@ def test_where_there_are_no_acls_such_a_publisher_leaves_the_old_entry(cluster):
     assert (tagged.returncode, tag.st_uid) == (77, OTHER)
 
 
+def test_where_there_are_no_acls_a_publisher_is_told_that_its_group_is_shut_out(cluster: Cluster) -> None:
+    require("mount", subprocess.run(["mount", "-t", "ramfs", "none", cluster.store]).returncode == 0)
+    tagged, tag = tag_again(cluster, 0o640, umask=0o007)
+    assert (tagged.returncode, tag.st_gid, stat.S_IMODE(tag.st_mode)) == (0, OTHER, 0o640)
+    assert "keeps its old group" in tagged.stderr
+
+
 @pytest.mark.parametrize("umask", [0o000, 0o022, 0o077])
 def test_an_upload_widens_no_files_mode(cluster: Cluster, umask: int) -> None:
     require("root", os.geteuid() == 0)

@@ -61,7 +61,11 @@ fn what_is_tagged_leased_pinned_or_rolled_out_stays_and_the_rest_loads_until_it_
     assert!(refusal.contains("nothing was freed") && refusal.contains("node-0-1"), "{refusal}");
     cluster.nodes[1].signal(Signal::CONT)?;
     wait_until("it answers", || cluster.cli(0, &["ls", "--fleet"]).is_ok_and(|it| it.status.success()))?;
-    assert_eq!(fates(&cluster, &models, &[])?, ["free", "keep", "keep", "keep", "free"]);
+    for name in ["leased", "pinned", "wanted"] {
+        assert!(in_store(&cluster, &["gc", name, "--keep=0", "--without-fleet"])?.contains("retired until"));
+    }
+    assert_eq!(fates(&cluster, &models, &[])?, ["free", "restore", "restore", "restore", "free"]);
+    assert_eq!(fates(&cluster, &models, &[])?, ["keep"; 3]);
     assert!(models.iter().map(|it| it.source.exists()).eq([false, true, true, true, false]));
     Ok(())
 }
