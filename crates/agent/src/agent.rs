@@ -67,9 +67,9 @@ impl Agent {
         if let Backend::Directory(dir) = &config.registry {
             make_own_dir(dir).with_context(|| format!("cannot use {} (--registry-dir)", dir.display()))?;
         }
-        let state_dir = config.state_dir.clone();
+        let (state_dir, pins) = (config.state_dir.clone(), config.tiers.pins.clone());
         let state_dir = chainload_watchdog::within(STATE_TIMEOUT, move || {
-            make_own_dir(&state_dir).map(|dir| (dir.clone(), Recorder::read(&dir)))
+            make_own_dir(&state_dir).map(|dir| (dir.clone(), Recorder::read(&dir, &pins)))
         });
         let state_dir = state_dir.context("it hangs").and_then(|made| made).inspect_err(|error| {
             warn!(%error, dir = %config.state_dir.display(), "peers will not be remembered across restarts");
@@ -196,7 +196,7 @@ pub fn socket_group(config: &Config) -> anyhow::Result<u32> {
 }
 
 /// Anyone else who could write there could point our writes at any file.
-fn make_own_dir(dir: &Path) -> anyhow::Result<PathBuf> {
+pub(crate) fn make_own_dir(dir: &Path) -> anyhow::Result<PathBuf> {
     let dir = chainload_paths::make_dirs(dir)?;
     ensure!(!chainload_paths::is_shared(&dir.metadata()?), "other users can write there");
     Ok(dir)

@@ -61,6 +61,21 @@ impl LastUses {
         uses
     }
 
+    /// Adds what another file says, if it can be read. Blocks.
+    pub fn add(&mut self, file: &Path) {
+        let Some(mut other) = fs::read(file).ok().and_then(|it| serde_json::from_slice::<Self>(&it).ok())
+        else {
+            return;
+        };
+        self.handle_clock(Boot::now());
+        other.handle_clock(Boot::now());
+        self.others = self.others.max(other.others);
+        for (key, time) in other.known {
+            let last = self.known.entry(key).or_default();
+            *last = last.max(time);
+        }
+    }
+
     pub fn unknown_until(others: f64) -> Self {
         Self { others, ..Self::default() }
     }

@@ -18,7 +18,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_cache::Cache;
+use chainload_cache::{Cache, PinFiles};
 use chainload_client::{
     ModelRef, Progress, Refusal, RefusalKind, Selection,
     history::{Course, History, LoadRecord, unix_seconds},
@@ -76,7 +76,7 @@ pub struct Recording {
 }
 
 /// What the last agent left.
-pub struct Stored(Vec<LoadRecord>, LastUses);
+pub struct Stored(Vec<LoadRecord>, LastUses, Vec<PathBuf>);
 
 struct Book {
     /// In the order in which they ended.
@@ -90,19 +90,21 @@ struct Book {
 
 impl Recorder {
     /// Blocks.
-    pub fn read(folder: &Path) -> Stored {
+    pub fn read(folder: &Path, pins: &PinFiles) -> Stored {
         let mut records = file::read(folder);
         let unfinished = records.iter_mut().filter(|it| it.course.last_byte_at.is_none());
         unfinished.for_each(|it| _ = it.course.failure.get_or_insert(CUT_SHORT.into()));
-        let uses = LastUses::read(folder, &records);
-        Stored(records, uses)
+        let (mut uses, own_files) = (LastUses::read(folder, &records), Uses::own_files(pins));
+        own_files.iter().for_each(|it| uses.add(it));
+        Stored(records, uses, own_files)
     }
 
     pub fn start(cache: Cache, stored: Option<(PathBuf, Stored)>) -> Arc<Self> {
         let ((folder, stored), started) = (stored.unzip(), Instant::now());
         let (open, next_number, last_pause, news, writer) = Default::default();
-        let (ended, uses) = stored.map(|Stored(ended, uses)| (ended, uses)).unzip();
-        let uses = Uses::start(cache.clone(), folder.clone().zip(uses));
+        let own_files = stored.as_ref().map(|it| it.2.clone()).unwrap_or_default();
+        let (ended, uses) = stored.map(|Stored(ended, uses, _)| (ended, uses)).unzip();
+        let uses = Uses::start(cache.clone(), folder.clone().zip(uses), own_files);
         let mut ended = ended.unwrap_or_default();
         let lookups = Lookups::resume(&mut ended, LONGEST_ABSENCE_SECONDS);
         let book = Book { ended, open, lookups, next_number, last_beat: started, last_pause };

@@ -6,14 +6,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_cache::Cache;
+use chainload_cache::{Cache, PinFiles};
 use chainload_client::history::unix_seconds;
 use chainload_model::Digest;
 use chainload_watchdog::Errand;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::Notify, time::sleep};
 
-use super::last_uses::{Boot, LastUses};
+use super::{
+    file,
+    last_uses::{Boot, LastUses},
+};
 
 /// So that hundreds of adapters share a few writes.
 const BETWEEN_WRITES: Duration = Duration::from_millis(100);
@@ -22,16 +25,28 @@ pub struct Uses {
     last: Mutex<LastUses>,
     cache: Cache,
     folder: Option<PathBuf>,
+    /// See [`Self::own_files`].
+    own_files: Vec<PathBuf>,
     started: Instant,
     news: Notify,
     writer: Errand<()>,
 }
 
 impl Uses {
-    pub fn start(cache: Cache, stored: Option<(PathBuf, LastUses)>) -> Arc<Self> {
+    /// Agents may share a state folder, and it may move or be restored. So the uses are also kept beside both lists of
+    /// pins, under this agent's own name. Blocks.
+    pub fn own_files(pins: &PinFiles) -> Vec<PathBuf> {
+        let beside = |list: &PathBuf| {
+            let folder = crate::agent::make_own_dir(list.parent()?).ok()?;
+            Some(folder.join(list.file_name()?.to_str()?.replacen("pins", "uses", 1)))
+        };
+        [&pins.spare, &pins.list].into_iter().filter_map(beside).collect()
+    }
+
+    pub fn start(cache: Cache, stored: Option<(PathBuf, LastUses)>, own_files: Vec<PathBuf>) -> Arc<Self> {
         let ((folder, last), (news, writer)) = (stored.unzip(), Default::default());
         let last = last.unwrap_or_else(|| LastUses::unknown_until(unix_seconds())).into();
-        let uses = Arc::new(Self { last, cache, folder, started: Instant::now(), news, writer });
+        let uses = Arc::new(Self { last, cache, folder, own_files, started: Instant::now(), news, writer });
         uses.note_copies();
         tokio::spawn(uses.clone().keep_saved());
         uses
@@ -52,7 +67,9 @@ impl Uses {
     pub async fn save(&self) {
         let last = self.last().clone();
         let Some(folder) = self.folder.clone().filter(|_| !last.is_empty()) else { return };
+        let own_files = self.own_files.clone();
         let write = move || {
+            own_files.iter().for_each(|it| _ = file::replace(it, &last));
             if let Err(error) = last.write(&folder) {
                 tracing::debug!(%error, "the record of uses will not outlast this agent");
             }

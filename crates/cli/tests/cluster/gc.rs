@@ -201,9 +201,36 @@ fn a_pin_that_has_ended_counts_as_a_use() -> Result<()> {
 fn a_load_counts_if_only_the_record_of_loads_or_a_copy_is_left_of_it() -> Result<()> {
     script(
         "up; cl run $V -- true; until [ -s state/loads.json ]; do sleep 0.05; done; down
-         retire; rm state/uses.json; mv state/loads.json .; up; gc | grep 'restored: in use'; cl evict $V; down
-         retire; rm -f state/uses.json; mv loads.json state; up; gc | grep 'restored: in use'",
+         retire; rm state/uses* s.state/spare-uses*; mv state/loads.json .; up; gc | grep 'restored: in use'; cl evict $V; down
+         retire; rm -f state/uses* s.state/spare-uses*; mv loads.json state; up; gc | grep 'restored: in use'",
     )
+}
+
+#[test]
+fn a_load_counts_though_the_state_folder_has_moved_or_been_lost() -> Result<()> {
+    script("retire; up; cl run $V -- true; cl evict $V; down; rm -rf state; up; gc | grep 'restored: in use'")
+}
+
+#[test]
+fn a_load_counts_though_another_agent_shares_the_state_folder() -> Result<()> {
+    script(
+        r#"echo 2 > store/b; B=$(cl publish b --name=b); retire
+           "$0" agent --node=other --socket=t --listen=127.0.0.1:0 --ram-dir=ram2 --ram-size=9MB --state-dir=state --gate=off >log2 2>&1 &
+           other=$!; until cl ls --socket=t; do kill -0 $other; sleep 0.05; done
+           up; cl run $V -- true; cl evict $V; down
+           cl run $B --socket=t -- true; cl evict $B --socket=t; kill $other; wait $other
+           rm -rf s.state; up; gc m | grep 'restored: in use'"#,
+    )
+}
+
+#[test]
+fn the_last_sound_copy_of_a_tagged_version_stays() -> Result<()> {
+    ["echo 2 >", ": >"].into_iter().try_for_each(|save| {
+        script(&format!(
+            "cp -r store/a store/latest; cl tag $(cl publish latest --name=served) prod; retire
+             {save} store/latest/weights; gc --without-fleet; [ -e store/a/weights ]"
+        ))
+    })
 }
 
 #[test]
@@ -221,7 +248,7 @@ fn a_full_store_is_cleared() -> Result<()> {
 #[test]
 fn a_load_counts_though_its_node_has_lost_everything() {
     let outcome = script(
-        "retire; up; cl run $V -- true; cl evict $V; down; rm -rf state ram; up; gc
+        "retire; up; cl run $V -- true; cl evict $V; down; rm -rf state s.state ram; up; gc
          [ -e store/a ] || { echo $V is deleted >&2; exit 1; }",
     );
     chainload_abilities::known_bug("A17b", "is deleted", || outcome.unwrap());

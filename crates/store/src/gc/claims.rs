@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use chainload_model::{Digest, Manifest, ModelRef};
+use chainload_model::{Chunk, Digest, Manifest, ModelRef};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::sight::Identity;
@@ -27,6 +27,8 @@ pub struct Claims<'a> {
     store: &'a Store,
     /// What each manifest says, which never changes.
     contents: HashMap<Digest, Arc<[File]>>,
+    /// Whether a twin's copy ends as it should, by its path, its content and its last chunk's hash.
+    soundness: HashMap<(String, String, Digest), bool>,
 }
 
 /// Why each of these going versions cannot be shown to have its files to itself.
@@ -39,6 +41,7 @@ struct File {
     chunk_bytes: u32,
     /// Of its chunks' hashes.
     hash: Digest,
+    last_chunk: Option<Chunk>,
 }
 
 /// A staying version's file, which may have the bytes of some going ones.
@@ -46,12 +49,13 @@ struct Twin<'a> {
     model: &'a ModelRef,
     is_retired: bool,
     paths: BTreeSet<String>,
+    last_chunk: Chunk,
     going: Vec<&'a String>,
 }
 
 impl<'a> Claims<'a> {
     pub fn new(store: &'a Store) -> Self {
-        Self { store, contents: HashMap::new() }
+        Self { store, contents: HashMap::new(), soundness: HashMap::new() }
     }
 
     /// The versions that are not `going` stay, and those that are not `kept` either stay retired.
@@ -101,7 +105,14 @@ impl<'a> Claims<'a> {
                         false => going.extend(alike.values().flatten()),
                     }
                 }
-                twins.extend((!going.is_empty()).then_some(Twin { model, is_retired, paths: own, going }));
+                let last_chunk = file.last_chunk.filter(|_| !going.is_empty());
+                twins.extend(last_chunk.map(|last_chunk| Twin {
+                    model,
+                    is_retired,
+                    paths: own,
+                    last_chunk,
+                    going,
+                }));
             }
         }
         let mut doubts = self.tell_apart(twins, &mut paths).await?;
@@ -115,7 +126,7 @@ impl<'a> Claims<'a> {
 
     /// Takes those out of `paths` that a twin needs. Gives those of which that cannot be told, and why.
     async fn tell_apart(
-        &self,
+        &mut self,
         mut twins: Vec<Twin<'_>>,
         paths: &mut BTreeSet<String>,
     ) -> Result<BTreeMap<String, String>, StoreError> {
@@ -125,14 +136,17 @@ impl<'a> Claims<'a> {
         let looks = stream::iter(all).map(async |path| self.store.identify(path).await.map(|it| (path, it)));
         let seen: HashMap<_, _> = looks.buffer_unordered(LOOKS_AT_ONCE).try_collect().await?;
         let mut doubts = BTreeMap::new();
-        for Twin { model, is_retired, paths: theirs, going } in &twins {
+        for Twin { model, is_retired, paths: theirs, last_chunk, going } in &twins {
             let unknown = theirs.iter().find(|it| matches!(seen[it], Identity::Unknown));
             let is_found = theirs.iter().any(|it| seen[it].is_found());
+            // If theirs is gone or has been saved over, ours is the last copy of those bytes.
+            let mut is_last = !is_retired;
+            for path in theirs {
+                is_last = is_last && !self.is_sound(path, &seen[path], *last_chunk).await?;
+            }
             for &ours in going.iter().filter(|it| !matches!(seen[*it], Identity::Absent)) {
                 let may_be_ours =
                     |it: &String| it.to_lowercase() == ours.to_lowercase() || seen[it].may_be(&seen[ours]);
-                // If theirs is gone, ours is the last copy of those bytes.
-                let is_last = !is_found && !is_retired;
                 match unknown {
                     Some(path) if !is_found => {
                         let cause = format!(
@@ -147,6 +161,21 @@ impl<'a> Claims<'a> {
             }
         }
         Ok(doubts)
+    }
+
+    /// Goes by the last chunk, as `tag` does. A source's files cannot change.
+    async fn is_sound(&mut self, path: &str, seen: &Identity, last: Chunk) -> Result<bool, StoreError> {
+        let Some(content) = seen.content() else { return Ok(false) };
+        let key = (path.to_owned(), content, last.hash);
+        if let Some(known) = is_source(path).then_some(true).or(self.soundness.get(&key).copied()) {
+            return Ok(known);
+        }
+        let is_sound = match retrying(|| self.store.read(path, last.offset, last.len)).await {
+            Err(error) if !error.is_permanent() => return Err(error),
+            bytes => bytes.is_ok_and(|it| Digest::of(&it) == last.hash),
+        };
+        self.soundness.insert(key, is_sound);
+        Ok(is_sound)
     }
 
     /// Another store's records and fleet are beyond a survey, and its publishers read no sweep of ours.
@@ -209,7 +238,8 @@ impl<'a> Claims<'a> {
                 let hashes =
                     Vec::from_iter(manifest.chunks_of_file(at).flat_map(|id| manifest.chunk(id).hash.0));
                 let (name, chunk_bytes) = (file.path.clone(), manifest.chunk_bytes());
-                File { name, size: file.size, chunk_bytes, hash: Digest::of(&hashes) }
+                let last_chunk = manifest.chunks_of_file(at).next_back().map(|id| manifest.chunk(id));
+                File { name, size: file.size, chunk_bytes, hash: Digest::of(&hashes), last_chunk }
             });
             self.contents.insert(model.digest, files.collect());
         }

@@ -38,8 +38,8 @@ pub enum Identity {
     Absent,
     /// A link on the way cannot be followed here, or leads out of the store.
     Unknown,
-    /// In a bucket or at a source, where a file has one path.
-    Remote,
+    /// In a bucket or at a source, where a file has one path. It has what changes when the file is saved.
+    Remote(String),
     Local(Box<Local>),
 }
 
@@ -112,10 +112,10 @@ impl Store {
 
     pub(super) async fn identify(&self, path: &str) -> Result<Identity, StoreError> {
         match &*self.backend {
-            _ if is_source(path) => Ok(Identity::Remote),
-            Backend::Remote(_) => {
-                Ok(retrying(|| self.head(path)).await?.map_or(Identity::Absent, |_| Identity::Remote))
-            }
+            _ if is_source(path) => Ok(Identity::Remote(String::new())),
+            Backend::Remote(_) => Ok(retrying(|| self.head(path)).await?.map_or(Identity::Absent, |it| {
+                Identity::Remote(format!("{} {} {:?}", it.size, it.last_modified, it.e_tag))
+            })),
             Backend::Directory(directory) => {
                 let (root, path) = (directory.root().to_owned(), PathBuf::from(path));
                 Ok(blocking(move || identify(&root, &path).unwrap_or(Identity::Unknown)).await)
@@ -139,7 +139,16 @@ impl Stamp {
 
 impl Identity {
     pub fn is_found(&self) -> bool {
-        matches!(self, Self::Remote | Self::Local(_))
+        matches!(self, Self::Remote(_) | Self::Local(_))
+    }
+
+    /// Changes when the file is saved.
+    pub fn content(&self) -> Option<String> {
+        match self {
+            Self::Remote(content) => Some(content.clone()),
+            Self::Local(it) => Some(deletion::content(&it.file)),
+            Self::Absent | Self::Unknown => None,
+        }
     }
 
     /// Whether deleting `other` might take this too.
