@@ -24,7 +24,8 @@ PAUSE = r"""
 #include <unistd.h>
 static _Atomic int is_over;
 static void pause_at(const char *path) {
-    if (!is_over && strstr(path, getenv("PAUSED_AT"))) is_over = !system("LD_PRELOAD= sh -ec \"$MEANWHILE\" >&2");
+    if (!is_over && strstr(path, getenv("PAUSED_AT")))
+        is_over = !system("LD_PRELOAD= sh -ec \"$MEANWHILE\" >&2");
 }
 int rename(const char *from, const char *to) {
     pause_at(from);

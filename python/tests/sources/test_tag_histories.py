@@ -181,7 +181,7 @@ def test_an_earlier_copy_of_all_of_a_tags_files_undoes_no_move(rig: Rig) -> None
     rig.bucket.objects |= backup
     assert rig.version() == 2
     rig.start_afresh()
-    # This is also what a fill from `later` leaves in a store that is `backup`, and there the tag must stay at 0.
+    # A fill from `later` leaves the same in a store that is `backup`, and there the tag must stay at 0.
     rig.bucket.objects |= later | backup
     with known_bug("B4e", "went back"):
         assert rig.version() == 1, "the tag went back"
