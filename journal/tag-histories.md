@@ -21,4 +21,4 @@ A guard on the tag's file must hold the tag ([B6](bugs/B6-refused-tag-takes-effe
 | --- | --- |
 | The head first, and then the move | It closes both. But with two rivals, B's head, A's head and then B's move show B, A, B. |
 | Take the move back if the head is refused | Servers could start on the refused version meanwhile. It is kept for failures that come later. |
-| **Write the head as it is, then the move, then the head unless a person has since** | Chosen. A late copy of the first write is harmless, since it has a number. A head with none is made a move first. In a bucket, both writes depend on the ETag. Elsewhere [B7a](bugs/B7a-head-write-undoes-a-rollback.md) is left. |
+| **Write the head as it is, then the move, then the head unless a person has since** | Chosen. A late copy of the first write is harmless, since it has a number. A head with none is made a move first. In a bucket, both writes depend on the ETag. In a directory they are exchanges. Elsewhere [B7a](bugs/B7a-head-write-undoes-a-rollback.md) is left. |

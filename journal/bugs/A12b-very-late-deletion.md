@@ -11,6 +11,8 @@ Status: open
 
 Conditional deletes have since been built for [A7b](A7b-deletion-under-way.md), and do not help. `publish` may not touch a checkpoint's files, so the file that it needs is the very one that the late request names, with the same ETag. Any wait that ends can be outlasted, and one that does not end breaks the promise that a killed `gc` holds publishers up for only an hour.
 
-**Test.** `a_deletion_that_is_an_hour_late_undoes_no_publish`, which is expected to fail.
+**Narrowed.** In a directory that is not on FUSE, `gc` now checks its sweep's age after it has renamed a file aside, and puts the file back if the sweep has lapsed. So no pause loses a file there. In a bucket the argument above stands.
+
+**Test.** `python/tests/sources/test_pauses.py::test_a_deletion_that_is_hours_late_undoes_no_publish`, for a directory. `a_deletion_that_is_an_hour_late_undoes_no_publish`, for a bucket, is expected to fail.
 
 **Cost.** None.

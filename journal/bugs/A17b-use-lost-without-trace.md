@@ -3,13 +3,15 @@ Status: open
 
 **Found by** a model, while fixing A17.
 
-**How it showed.** A node loses both its `--state-dir` and its copy, or gets back a backup that has an older use of that version. `gc` frees the version, if nothing else has used it within the grace.
+**How it showed.** A node loses its `--state-dir`, its spare list and its copy, or gets back a backup of all three. `gc` frees the version, if nothing else has used it within the grace.
 
 **Cause.** Such a node looks just like a new one.
 
 **Tried.** To count a new node as having used everything would stop `gc` for good in a fleet that gains a node each week, and agents cannot write to the store.
 
 So no fix is possible from the nodes. etcd could keep a second record, but a load must work without etcd, and `gc` must free an unused version after etcd is emptied, so that would only add a third loss to the trigger; it was not built.
+
+**Narrowed.** Since [A17c](A17c-state-folder-loses-a-use.md) the uses are also kept beside the spare list of pins, so no loss or restore of the `--state-dir` alone matters. It now takes the whole machine.
 
 **Test.** `a_load_counts_though_its_node_has_lost_everything`, which is expected to fail.
 

@@ -1,5 +1,5 @@
 # A20a. A rollback to 55530738 hangs an early reader whose copy once had a part
-Status: open
+Status: fixed
 
 **Found by.** A separate test of upgrades and operators' tools, by a model.
 
@@ -7,8 +7,9 @@ Status: open
 
 **Cause.** As in [A20](A20-rollback-hides-a-part.md), the copy's record is hidden until it is whole. 55530738 loads a second copy, and nobody feeds the first one's gate.
 
-**Fix.** None was built. The record could be named `record` once a whole load is admitted. But it must be hidden again if that load is cancelled, or 0.2.0 would complete the copy at any cost in memory.
+**Fix.** The record is named `record` once a load of the whole is admitted, unless a part has a reader, which is A20.
+We had feared that 0.2.0 would complete such a copy at any cost if that load were cancelled. The real 0.2.0 left it at 4.2 of 16.8 MB, whether it was idle or pinned. It completes only what is leased, and a part's next reader hides the record again.
 
-**Test.** `a_copy_that_loads_whole_after_a_part_has_its_record_where_55530738_looks`, which is expected to fail.
+**Test.** `a_copy_that_loads_whole_after_a_part_has_its_record_where_55530738_looks`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ Status: fixed
 
 **Tried.** To skip it above a move that has a time would lose that build's confirmed move whenever an earlier head lands late. The two cases leave the same bytes, so no rule can tell them apart.
 
-**Fix.** That holds only while both series use the same numbers. A new tag or URL now begins at 1,000,001, so every move that is copied in from an earlier release lies below its head. A random beginning was rejected, since two rivals who make one tag would choose two. [B4c](B4c-second-fill-of-a-copied-store.md) is left.
+**Fix.** That holds only while both series use the same numbers. A new tag or URL then began at 1,000,001, so every move that was copied in from an earlier release lay below its head. A random beginning was rejected, since two rivals who make one tag would choose two. The fix of [B4c](B4c-second-fill-of-a-copied-store.md) has replaced that, and its cost below has gone.
 
 **Test.** `python/tests/sources/test_tag_histories.py::test_filling_a_store_with_moves_that_name_no_forerunner_moves_no_tag`, and `test_filling_a_new_store_from_one_of_55530738_moves_no_tag`, with that build's own files.
 

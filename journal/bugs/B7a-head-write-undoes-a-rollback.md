@@ -11,4 +11,7 @@ Status: open
 
 **Narrowed.** In a bucket, every write of the head now depends on its ETag, at the price of one `HEAD` each. That closes it wherever conditions are honoured: see `test_where_writes_take_a_condition_none_undoes_a_rollback_by_hand`. In a directory, or a bucket that ignores them, our write leaves the same bytes whether or not a person wrote just before it, so nothing can tell.
 
-**Test.** `python/tests/sources/test_tag_histories.py::test_the_last_write_of_a_tag_leaves_a_later_rollback_by_hand`.
+**Narrowed again.** That was wrong for a directory. There the new head is exchanged for the old one, which is then read, and put back if a person has written it since the last look.
+That leaves NFS and other mounts with no `RENAME_EXCHANGE`, buckets that ignore conditions, and a `tag` that is killed between the two exchanges. A plain overwrite destroys the only trace of the rollback, and the head must be written, since 0.2.0 and scripts read the digest there.
+
+**Test.** `test_the_last_write_of_a_tag_leaves_a_later_rollback_by_hand` passes in `python/tests/sources/test_pauses.py`, for a directory. Its namesake in `test_tag_histories.py`, for such a bucket, is expected to fail.
