@@ -1,0 +1,14 @@
+# A17d. `gc` lost the uses that were made during a rollback
+Status: fixed
+
+**Found by** a separate test of the operators' tools, by a model.
+
+**How it showed.** A node went back to 55530738, loaded a retired version, ran 130 other jobs, and was upgraded again. `gc` then deleted that checkpoint.
+
+**Cause.** The agent trusted a `uses.json` that another build had run past.
+
+**Fix.** A load in `loads.json` that `uses.json` lacks shows that. The agent then vouches for nothing before its own start. If that build served no load at all, it leaves no trace, which is [A17b](A17b-use-lost-without-trace.md).
+
+**Test.** `a_use_counts_though_55530738_ran_the_node_meanwhile`.
+
+**Cost.** After such a second upgrade, `gc` keeps every version for one more grace.
