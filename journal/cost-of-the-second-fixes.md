@@ -25,6 +25,15 @@ An outside judge ran 400 real agents on 32 idle cores, scaled down, with each bu
 
 A good night may be a second or two slower than before, and storage is read 1.04 to 1.05 times, against 1.02 to 1.05.
 
+12ddd462 then ran alone, on six more seeds. The host had other tenants, so each run has the seconds for which its 32 virtual cores waited for real ones, over about 210 s.
+
+| seed | 611 | 930101 | 930102 | 930103 | 930104 | 930105 |
+| --- | --: | --: | --: | --: | --: | --: |
+| serving | 86.0 | **90.9** | **109.8** | 89.3 | 86.9 | 88.2 |
+| cores' wait | 10 | 123 | 472 | 84 | 19 | 17 |
+
+The times follow that wait, but that does not show it to be their cause. The six small scenarios of N1's causes each kept their limit, in one run each.
+
 ## Costs that are known from reading
 
 - Python's keeper reads one file in `/proc` a second for each thread of its reader and that one's descendants, and lists the descendants' descriptors.

@@ -48,8 +48,8 @@ stage_checker() {
         echo "testing/checker (needs root)" >>"$CHAINLOAD_TEST_SKIPS"
         return
     fi
-    timeout 20m testing/checker/check "$CHAINLOAD_TEST_BINARY" --seeds 1 --seconds 40 --apart --jobs 6 --out "$target/checker" \
-        --only calms copies ranges wiretap early combinations labels staging catalog spoilt restarts following
+    timeout 20m testing/checker/check "$CHAINLOAD_TEST_BINARY" --seeds 1 --seconds 40 --apart --jobs 7 --out "$target/checker" \
+        --only storms copies ranges wiretap early combinations labels staging catalog spoilt restarts following
 }
 
 # A part of scripts/test-engines.
