@@ -9,6 +9,7 @@ Status: open
 
 **Fixed for root.** The kernel fails calls only once nobody has the gate's `/dev/fuse` open. So `run` takes a copy, as a volume's guard does, and lets go only after the kill (`supervisor/gates.rs`).
 The agent waits up to 2 s for that before it unmounts a dead gate, since late files look absent beneath it.
+At first `run` had the device among its descriptors, so a script that killed gates by that sign killed `run` too. It now leaves it in a socket's queue.
 
 **Open for the rest:** another user, a container that cannot trace the gate, and a `run` under a filter of system calls, which might kill it for trying. Promise 122 admits these errors.
 

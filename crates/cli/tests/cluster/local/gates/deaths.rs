@@ -79,6 +79,11 @@ fn where_a_server_can_have_no_successor_the_command_is_ended_before_a_call_fails
 fn does_a_call_fail_before_the_kill(rig: &Rig, around: &[&str]) -> Result<bool> {
     let mut shell = rig.shell(around, &["--early"])?;
     let waiter = shell.begin("{ true <$M/late.bin || true >absent; }")?;
+    assert_eq!(
+        shell.ask("find /proc/$PPID/fd -lname /dev/fuse 2>/dev/null | wc -l")?,
+        "0",
+        "it passes for a gate"
+    );
     signal(shell.run.0.id(), Signal::STOP)?;
     kill(&rig.gate()?)?;
     wait_until("the agent has noticed", || rig.host.log().contains("a gate has died"))?;
