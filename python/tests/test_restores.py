@@ -103,6 +103,18 @@ def test_a_lost_rollout_does_not_replace_a_briefer_one_of_55530738(cluster: Clus
     assert wanted_once_repaired(etcd, agent) == [later], "the earlier one is back"
 
 
+def test_a_cancellation_ends_a_rollout_that_etcd_has_lost(cluster: Cluster, etcd: Etcd) -> None:
+    ref, starter = cluster.publish("m", {"w": b"weights"}), etcd.add_agent()
+    etcd.back_up()
+    insist(starter, "prefetch", ref, "--detach")
+    kill_once_it_remembers(etcd, starter)
+    etcd.restore()
+    other = etcd.add_agent()
+    wait_until(lambda: other.command("prefetch", ref, "--cancel").returncode == 2)
+    starter.start()
+    assert wanted_once_repaired(etcd, starter) == []
+
+
 def freeze(process: subprocess.Popen[bytes]) -> None:
     process.send_signal(signal.SIGSTOP)
     os.waitpid(process.pid, os.WUNTRACED)

@@ -14,7 +14,7 @@ use chainload_client::{
 use chainload_model::Digest;
 use tokio::{
     sync::{Mutex, Semaphore},
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use crate::{
@@ -32,6 +32,8 @@ use crate::{
 const COMMANDS_AT_ONCE: usize = 16;
 /// For a load whose readers have gone to notice that, and let go. It looks at least twice a second.
 const PAUSES_FOR_ABANDONED_LOADS: [Duration; 8] = [Duration::from_millis(250); 8];
+/// Leaves most of the time for which a peer awaits the outcome.
+const NAME_TIMEOUT: Duration = Duration::from_secs(8);
 /// A failure, so that any build can show it. Its words are part of the protocol.
 const OVERTAKEN: &str = "a later command overtook it; run it again if it is still meant";
 /// Each further try is owed to another's command that went through.
@@ -121,6 +123,9 @@ impl Manager {
         model: &ModelRef,
         given: Instant,
     ) -> Result<Outcome, ManageError> {
+        if matches!(action, Action::Pin) {
+            self.learn_name(model).await?;
+        }
         let is_wanted = |load: &LoadState| load.model.digest == model.digest && !load.ends_with_leases;
         for pause in PAUSES_FOR_ABANDONED_LOADS {
             match self.act_once(action, model, given).await {
@@ -135,6 +140,21 @@ impl Manager {
             }
         }
         self.act_once(action, model, given).await
+    }
+
+    /// Loads trust every name that the cache has. If nobody can confirm this one, the version is pinned under those.
+    async fn learn_name(&self, model: &ModelRef) -> Result<(), ManageError> {
+        let is_new = !self.cache.models().contains(model);
+        if is_new && self.cache.manifest(model.digest).is_none() {
+            return Ok(());
+        }
+        let check = async { if is_new { self.rollouts.check_name(model).await } else { Ok(()) } };
+        match timeout(NAME_TIMEOUT, check).await {
+            Ok(Ok(())) => self.cache.note_name(model),
+            Ok(Err(Refusal { kind: RefusalKind::UnknownVersion, .. })) => return Err(ManageError::NotCached),
+            _ => {}
+        }
+        Ok(())
     }
 
     async fn act_once(
@@ -154,9 +174,6 @@ impl Manager {
         let turn = self.turns.clone().acquire_owned().await.expect("it is never closed");
         let (cache, digest) = (self.cache.clone(), model.digest);
         let (loads, rollouts) = (self.loads.clone(), self.rollouts.clone());
-        if matches!(action, Action::Pin) {
-            cache.note_name(model);
-        }
         let is_wanted = move || loads.states().iter().any(|load| load.model.digest == digest);
         let done = |what| move |()| (what, Outcome::Done);
         let act = move || match action {

@@ -48,10 +48,14 @@ impl Registry {
         }
     }
 
-    /// Returns how many there were.
-    pub async fn cancel_rollouts(&self, chosen: Choice<'_>) -> Result<usize, RegistryError> {
+    /// Returns how many there were. Those of the `version` that etcd has lost end too, uncounted.
+    pub async fn cancel_rollouts(
+        &self,
+        chosen: Choice<'_>,
+        version: Option<&Value>,
+    ) -> Result<usize, RegistryError> {
         match &self.0.service {
-            Service::Etcd(etcd) => etcd.cancel_rollouts(chosen).await,
+            Service::Etcd(etcd) => etcd.cancel_rollouts(chosen, version).await,
             Service::Directory(directory) => directory.cancel_rollouts(chosen).await,
             Service::Alone => {
                 let mut count = 0;

@@ -212,6 +212,19 @@ def test_a_pin_a_disk_copy_and_a_rollout_carry_over_under_a_reader(
     finish(reader)
 
 
+@pytest.mark.parametrize("disk_size", ["256MB", "0"])
+def test_an_unpin_during_a_rollback_outlasts_a_reboot(cluster: Cluster, disk_size: str) -> None:
+    node, versions = Node(cluster, disk_size=disk_size), [publish(cluster, it) for it in ["undone", "kept"]]
+    node.become(NEW)
+    for version in versions:
+        node.order("run", version, "--", "true")
+        node.order("pin", version)
+    node.become(OLD)
+    node.order("unpin", versions[0])
+    node.become(NEW, rebooting=True)
+    assert [node.has(it).get("pinned", False) for it in versions] == [False, True]
+
+
 def test_after_a_rollback_the_release_opens_what_this_build_stored(cluster: Cluster) -> None:
     node, first, second = Node(cluster), publish(cluster, "m"), publish(cluster, "n", NEW)
     in_store(cluster, OLD, "tag", first, "prod")

@@ -19,6 +19,8 @@ pub struct Standing<'a> {
     copy: Option<VersionStatus>,
     /// If it is of a part, where that is whole.
     part_is_in: Vec<Placement>,
+    /// No one copy has it all in the accelerator, though the bytes of several may add up to that.
+    lacks_in_accel: bool,
 }
 
 #[derive(Clone, Default)]
@@ -51,7 +53,11 @@ impl<'a> Standing<'a> {
                 part.is_some_and(|part| part.chunks().is_empty() || holds(rollout.model.digest, part, place))
             };
             let part_is_in = places.into_iter().chain([Placement::Memory]).filter(has_it).collect();
-            Self { rollout, state, copy: copy_of(rollout), part_is_in }
+            let lacks_in_accel = state
+                .part
+                .iter()
+                .any(|(_, it)| !holds(rollout.model.digest, it, Placement::Only(Tier::Accel)));
+            Self { rollout, state, copy: copy_of(rollout), part_is_in, lacks_in_accel }
         };
         states.into_iter().map(standing).collect()
     }
@@ -103,11 +109,10 @@ impl<'a> Standing<'a> {
 
     /// A pin with no copy is listed with no tiers, and no bytes.
     fn is_all_in(&self, tier: Tier) -> bool {
+        let adds_up =
+            |copy: &VersionStatus| copy.tiers.iter().any(|it| it.0 == tier && it.1 >= copy.total_bytes);
         self.part_is_in.contains(&Placement::Only(tier))
-            || self
-                .copy
-                .iter()
-                .any(|copy| copy.tiers.iter().any(|it| it.0 == tier && it.1 >= copy.total_bytes))
+            || self.copy.iter().any(adds_up) && !(tier == Tier::Accel && self.lacks_in_accel)
     }
 }
 
@@ -130,5 +135,25 @@ fn a_load_that_ends_just_after_the_listing_does_not_seem_evicted() {
     assert_eq!(
         Standing::of([(&rollout, &state)].into_iter(), list, |_, _, _| false)[0].want().attempt,
         Attempt::Unfinished
+    );
+}
+
+#[test]
+fn two_partial_copies_in_the_accelerator_are_no_staged_version() {
+    let model = format!("m@{}", "0".repeat(64));
+    let rollout = serde_json::json!({"id": "id", "model": model, "tier": "accel", "targets": {}, "expires_unix_seconds": 1});
+    let copy = serde_json::json!([{
+        "model": model, "other_names": [], "total_bytes": 10, "tiers": [["accel", 12], ["ram", 4]], "ready": true,
+        "part_bytes": 0, "loading": false, "pinned": false, "leased": true, "holders": [],
+    }]);
+    let file = chainload_model::FileEntry { path: "w".into(), size: 10 };
+    let manifest = Arc::new(Manifest::new(10, vec![file], vec![Digest::of(b"")]).unwrap());
+    let part = Some((manifest.clone(), Part::whole(&manifest).into()));
+    let state = Mutex::new(State { part, outcome: Some(Ok(())), ..State::default() });
+    let (rollout, list) =
+        (serde_json::from_value(rollout).unwrap(), || serde_json::from_value(copy).unwrap());
+    assert!(
+        !Standing::of([(&rollout, &state)].into_iter(), list, |_, _, it| it == Placement::Memory)[0]
+            .is_whole()
     );
 }

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use chainload_cache::{Capacity, Placement};
+use chainload_cache::{Capacity, Placement, Priority};
 use chainload_client::{
     ModelRef, Refusal, RefusalKind, Tier,
     status::{NodeStatus, Rollout, Targets},
@@ -22,7 +22,7 @@ use super::{
     Rollouts, decode,
     stored::{encode, key_of},
 };
-use crate::{blocking, fleet::Surveyor, refusal, report::Detail};
+use crate::{blocking, fleet::Surveyor, loads::Load, refusal, report::Detail};
 
 /// Together, these are inside the time for which a client awaits an answer.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -37,7 +37,7 @@ impl Rollouts {
         model: ModelRef,
         only: Vec<String>,
         tier: Option<Tier>,
-        targets: Targets,
+        mut targets: Targets,
         lifetime_seconds: u64,
         surveyor: &Surveyor,
     ) -> Result<Rollout, Refusal> {
@@ -55,6 +55,10 @@ impl Rollouts {
         let part =
             blocking(move || selection.map_or_else(|| Ok(Part::whole(&all)), |it| it.resolve(&all))).await;
         let part = Arc::new(part.map_err(|cause| refusal(&self.me, RefusalKind::BadRequest, &model, cause))?);
+        // Or two spellings of a site would not replace each other.
+        for name in targets.domains.iter_mut().filter(|it| it.len() > 1 && it.ends_with('/')) {
+            name.pop();
+        }
         let id = format!("{}-{:08x}", model.digest.short(), fastrand::u32(..));
         let wish = Rollout {
             id,
@@ -136,7 +140,11 @@ impl Rollouts {
             timeout(SURVEY_TIMEOUT, surveyor.survey(&new.targets, &Detail::Loads)),
         );
         if let Ok(Err(loss)) = files {
-            return Err((RefusalKind::Failed, loss.to_string()));
+            let is_lost = loss.is_not_found() || matches!(loss, StoreError::Shrunk(_));
+            return Err((
+                if is_lost { RefusalKind::BadSource } else { RefusalKind::Failed },
+                loss.to_string(),
+            ));
         }
         let fleet = fleet.map_err(|_| (RefusalKind::Failed, "too many of its targets are silent".into()))?;
         let kinds = HashSet::<_>::from_iter(fleet.nodes.iter().map(capacity));
@@ -162,9 +170,14 @@ impl Rollouts {
         }
     }
 
+    /// As any load would.
+    pub async fn check_name(&self, model: &ModelRef) -> Result<(), Refusal> {
+        Load::begin(&self.loader, model.clone(), Priority::Prefetch).manifest().await.map(drop)
+    }
+
     pub async fn cancel(&self, model: &ModelRef) -> Result<(), Refusal> {
         let meant = json!(model);
-        let cancelled = self.registry.cancel_rollouts(&|value| value["model"] == meant).await;
+        let cancelled = self.registry.cancel_rollouts(&|value| value["model"] == meant, Some(&meant)).await;
         if cancelled.map_err(|error| self.registry_refusal(model, &error))? == 0 {
             let cause = "it has no rollout; `chainload status` lists those that there are";
             return Err(refusal(&self.me, RefusalKind::BadRequest, model, cause));

@@ -28,6 +28,8 @@ use crate::{
 const IN_COPY: &str = "pinned";
 /// Left by itself, it would tell 0.2.0 of an `unpin`.
 const WITNESS: &str = "pinned.witness";
+/// With a digest, it lies beside a shown pin on disk. 0.2.0 leaves it there when it removes the pin.
+pub(super) const SHOWN: &str = "shown-pin.";
 const DRAFT: &str = "pin.draft";
 
 /// Whether this is a pin that was only [shown](show) to 0.2.0, whose own are empty. Any copy of a file keeps its size.
@@ -37,7 +39,7 @@ pub(super) fn is_shown(root: &TierPath, name: &str) -> bool {
 
 /// Leaves the pins where 0.2.0 would look after a rollback. Each is a hole, which takes no room.
 /// A failure costs this agent nothing.
-pub(super) fn show(folder: &fs::File, pins: &[ModelRef]) {
+pub(super) fn show(tier: Tier, folder: &fs::File, pins: &[ModelRef]) {
     for ModelRef { name, digest } in pins {
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         let shown = openat(folder, DRAFT, flags, Mode::RUSR | Mode::WUSR)
@@ -45,8 +47,24 @@ pub(super) fn show(folder: &fs::File, pins: &[ModelRef]) {
             .and_then(|()| {
                 renameat(folder, DRAFT, folder, format!("pin.{digest}.{}", name.replace('/', "+")))
             });
+        if shown.is_ok() && tier == Tier::Disk {
+            _ = openat(folder, format!("{SHOWN}{digest}"), flags, Mode::RUSR);
+        }
         _ = shown.or_else(|_| unlinkat(folder, DRAFT, AtFlags::empty()));
     }
+}
+
+pub(super) fn parse_pin(file: &str) -> Option<(Digest, String)> {
+    let (digest, name) = file.strip_prefix("pin.")?.split_once('.')?;
+    Some((digest.parse().ok()?, name.replace('+', "/")))
+}
+
+/// Its notes of unpins, but for those that hold no time. A restore may have given the file a later one.
+pub(super) fn dated_unpins(dir: &Path) -> impl Iterator<Item = (Digest, Time)> {
+    let notes = require_own(dir).and_then(|()| fs::read_dir(dir)).into_iter().flatten().flatten();
+    notes.filter_map(|it| {
+        Some((it.file_name().to_str()?.parse().ok()?, time_in(&it.path())?.as_millis() as Time))
+    })
 }
 
 /// Finishes its evictions from a folder, and returns the pins there: with a date and a name, unless they were undone.
@@ -65,10 +83,10 @@ pub(super) fn read(
         Some((digest, (at, Record::read(&dir.join(RECORD), tier).ok()?.name)))
     });
     let in_root = names.iter().filter_map(|file| {
-        let (digest, name) = file.strip_prefix("pin.")?.split_once('.')?;
+        let (digest, name) = parse_pin(file)?;
         // With no stamp beside it, it may be all that is left of the list. But any command is later.
         let at = if is_shown(root, file) { Duration::ZERO } else { modified(&root.join(file))? };
-        Some((digest.parse().ok()?, (at, name.replace('+', "/"))))
+        Some((digest, (at, name)))
     });
     let mut found = Vec::from_iter(in_copies.chain(in_root));
     found.sort();
@@ -102,7 +120,7 @@ pub(super) fn read(
 
 /// Beside a stamp, they would pass for pins that were made after a rollback.
 pub(super) fn clear(root: &TierPath, names: &[String]) {
-    let in_root = names.iter().filter(|it| it.starts_with("pin.") || it.starts_with("unpin."));
+    let in_root = names.iter().filter(|name| ["pin.", "unpin.", SHOWN].iter().any(|it| name.starts_with(it)));
     let in_copies =
         replica_folders(root, names).flat_map(|(_, dir)| [WITNESS, IN_COPY].map(|it| dir.join(it)));
     in_root.map(|it| root.join(it)).chain(in_copies).for_each(|it| _ = fs::remove_file(it));
@@ -115,6 +133,9 @@ fn modified(path: &Path) -> Option<Duration> {
 /// A note holds its time in nanoseconds, unless the disk was full.
 fn note_in(dir: &Path, digest: Digest) -> Option<Duration> {
     let note = require_own(dir).map(|()| dir.join(digest.to_string())).ok()?;
-    let nanos = fs::read_to_string(&note).ok().and_then(|it| it.strip_suffix('\n')?.parse().ok());
-    nanos.map(Duration::from_nanos).or_else(|| modified(&note))
+    time_in(&note).or_else(|| modified(&note))
+}
+
+fn time_in(note: &Path) -> Option<Duration> {
+    fs::read_to_string(note).ok()?.strip_suffix('\n')?.parse().ok().map(Duration::from_nanos)
 }

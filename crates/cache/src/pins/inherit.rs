@@ -11,7 +11,7 @@ use std::{
 use super::{
     file::{folder_of, read},
     list::{Here, List},
-    stamp,
+    presence, stamp,
 };
 use crate::PinFiles;
 
@@ -55,14 +55,16 @@ pub(super) fn inherit(files: &PinFiles, list: &mut List, here: &Here, is_startin
         let sign = match () {
             () if ahead.iter().any(|it| other.explains(it)) => Sign::Folder,
             () if !(is_akin || has_only_our_socket) || stamp::is_in_memory(&other) && is_new => continue,
+            () if is_akin && presence::is_running(&path) => Sign::Likeness,
             () if has_our_name || is_ours => Sign::Name,
             () if is_akin || is_local => Sign::Likeness,
             () => Sign::Socket,
         };
+        let is_successor = is_ours && sign >= Sign::Name && own.was_succeeded_by(&other, here);
         let was_ours = has_our_name && list.began_with(&other);
         match sign {
             _ if is_new => found.push((sign, path, other)),
-            _ if is_ours && own.was_succeeded_by(&other, here) => list.take_over(other),
+            _ if is_successor => list.take_over(other),
             Sign::Folder if was_ours => list.take_over(other),
             Sign::Folder => list.take_pins_of(other, &ahead),
             Sign::Name if was_ours && socket => list.take_pins_of(other, &[]),

@@ -108,7 +108,14 @@ impl List {
                 && !other.folders.contains_key(id)
                 && other.folders.values().any(|(_, it)| it.tier != Tier::Disk && it.boot == own.boot)
         });
-        other.took_over >= self.clock && !ran_beside && here.values().all(|it| it.heard == 0)
+        let stamp = |list: &Self, id| list.folders.get(&id).map(|(at, _)| *at);
+        let has_passed_on = |it: &Seen| it.heard == 0 || stamp(other, it.id) > stamp(self, it.id);
+        other.took_over >= self.clock && !ran_beside && here.values().all(has_passed_on)
+    }
+
+    /// What follows is later than this, whatever the date.
+    pub fn go_past(&mut self, time: Time) {
+        self.clock = self.clock.max(time + 1);
     }
 
     pub fn began_with(&self, other: &Self) -> bool {

@@ -7,11 +7,14 @@ mod file;
 mod import;
 mod inherit;
 pub(crate) mod list;
+mod presence;
+mod rollback;
 mod stamp;
 
 use std::{
     collections::BTreeMap,
     io,
+    os::unix::net::UnixDatagram,
     path::PathBuf,
     sync::Arc,
     thread,
@@ -40,6 +43,7 @@ pub(crate) struct Pins {
     turn: Mutex<()>,
     /// Never held for I/O.
     pub view: Mutex<View>,
+    _presence: Option<UnixDatagram>,
 }
 
 #[derive(Default)]
@@ -50,6 +54,8 @@ pub(crate) struct View {
     caught_up: BTreeMap<Tier, TierPath>,
     /// Pins that 0.2.0 made after a rollback. They are later than the list, so they wait until it has been read.
     pinned_since: Vec<ModelRef>,
+    /// So do its unpins.
+    traces: Option<rollback::Traces>,
     /// Of the copies of each version that the folders had when they were taken up.
     lowest_ids: BTreeMap<Digest, u64>,
     /// Why the last look at the file failed.
@@ -71,12 +77,14 @@ impl View {
 impl Pins {
     pub fn new(files: PinFiles, tiers: &Tiers) -> Arc<Self> {
         let memory = Tier::MEMORY.into_iter().filter_map(|it| Some((it, tiers.root(it)?.clone()))).collect();
-        Arc::new(Self { files, memory, turn: Mutex::default(), view: Mutex::default() })
+        let _presence = presence::announce(&files.list);
+        Arc::new(Self { files, memory, _presence, turn: Mutex::default(), view: Mutex::default() })
     }
 
     /// The first step in taking up a folder. Then [`Self::settle`], and [`Self::catch_up`]. Blocks, on a disk for ever.
     pub fn look(&self, tier: Tier, root: &TierPath) -> io::Result<()> {
-        let mut names = root.names()?;
+        let all_names = root.names()?;
+        let mut names = all_names.clone();
         let (seen, mut old_pins) = (stamp::read(tier, root, &names), Default::default());
         names.retain(|name| seen.heard == 0 || !import::is_shown(root, name));
         if seen.heard == 0 || names.iter().any(|name| name.starts_with("pin.") || name.starts_with("unpin."))
@@ -96,6 +104,7 @@ impl Pins {
         for (id, digest) in names.iter().filter_map(|it| owner_of(it)) {
             view.lowest_ids.entry(digest).and_modify(|it| *it = id.min(*it)).or_insert(id);
         }
+        view.traces.get_or_insert_default().add(&all_names);
         view.caught_up.remove(&tier);
         view.here.insert(tier, seen);
         Ok(())
@@ -134,7 +143,7 @@ impl Pins {
         let pins =
             Vec::from_iter(view.list.pins().map(|(digest, name)| ModelRef { name: name.clone(), digest }));
         drop(view);
-        root.renew_root().and_then(|()| stamp::write(&root, id, heard, &pins)).ok()
+        root.renew_root().and_then(|()| stamp::write(tier, &root, id, heard, &pins)).ok()
     }
 
     /// Makes a change durable, or else does not make it. Blocks, but not for long.
@@ -214,8 +223,10 @@ impl Pins {
         // After a failure, what is stored may not have been synced.
         let (mut list, here, is_sound) = (view.list.clone(), view.here.clone(), view.trouble.is_none());
         let is_starting = !std::mem::replace(&mut view.has_searched, true);
+        let traces = view.traces.take();
         drop(view);
         let passed_over = inherit::inherit(&self.files, &mut list, &here, is_starting);
+        traces.inspect(|it| it.import_unpins(&self.files, &mut list));
         let mut view = self.view.lock();
         view.list.join(list.clone());
         view.passed_over = passed_over.or(view.passed_over.take());

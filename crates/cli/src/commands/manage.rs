@@ -10,7 +10,7 @@ use chainload_client::{
 };
 use clap::builder::BoolishValueParser;
 
-use super::{Scope, Share, VersionOnNode, absent};
+use super::{Scope, Share, VersionOnNode, absent, scope::resolve_among};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -38,8 +38,9 @@ pub fn evict(EvictArgs { args, dry_run }: EvictArgs) -> anyhow::Result<()> {
 
 pub fn run(args: Args, action: Action) -> anyhow::Result<()> {
     let client = args.version.socket.client();
-    let model = client.resolve(&args.version.model)?;
-    let Some(targets) = args.scope.targets() else {
+    let targets = args.scope.targets();
+    let model = resolve_among(targets.as_ref(), &args.version.model, &client)?;
+    let Some(targets) = targets else {
         if matches!(action, Action::Evict | Action::EvictDryRun) {
             if let Some(rollout) = client.evict(&model, action == Action::EvictDryRun)? {
                 output::note(format_args!(

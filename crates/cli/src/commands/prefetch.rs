@@ -9,13 +9,13 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use chainload_client::{
-    Client, Error, Progress, Refusal, RefusalKind, Stage, Tier,
+    AnyRef, Client, Error, Progress, Refusal, RefusalKind, Stage, Tier,
     status::{FleetStatus, Rollout, Staging, Targets},
 };
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 
 use self::attendance::Attendance;
-use super::{AnyVersionOnNode, Share, TargetFlags, absent, note_choice, status};
+use super::{AnyVersionOnNode, Share, TargetFlags, absent, note_choice, scope::resolve_among, status};
 use crate::{output, progress::Meter, units::parse_duration};
 
 #[derive(clap::Args)]
@@ -64,12 +64,19 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
     }
     };
     let names_places = args.targets.domains.iter().chain(&args.targets.nodes).any(|it| !it.is_empty());
-    if args.cancel && (names_places || !args.targets.select.is_empty() || !args.only.is_empty()) {
-        let cause = "--cancel ends every rollout of the version, so it takes no --domains or --nodes, and no --select or --only";
+    if args.cancel
+        && (names_places || !args.targets.select.is_empty() || !args.only.is_empty() || args.tier.is_some())
+    {
+        let cause = "--cancel ends every rollout of the version, so it takes no --domains or --nodes, and no --select or --only, nor --tier";
         return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
     }
     super::run::part_of(&args.version.model, args.only.clone())?;
-    let model = client.resolve_any(&args.version.model).map_err(explain)?;
+    let model = match (client.resolve_any(&args.version.model), &args.version.model) {
+        (Err(Error::Refused(_)), AnyRef::Version(short)) if args.cancel => {
+            resolve_among(Some(&Targets::default()), short, &client)?
+        }
+        (found, _) => found.map_err(explain)?,
+    };
     note_choice(&args.version.model, &model);
     if args.cancel {
         client.cancel_prefetch(&model).map_err(explain)?;

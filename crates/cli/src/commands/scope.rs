@@ -1,6 +1,8 @@
 //! The nodes of a command that stays on this one unless told otherwise.
 
-use chainload_client::{labels::Condition, status::Targets};
+use chainload_client::{
+    Client, Error::Refused, ModelRef, RefusalKind, ShortRef, labels::Condition, status::Targets,
+};
 use clap::{
     ArgMatches, Args, Command, Error, FromArgMatches, builder::BoolishValueParser, error::ErrorKind,
     parser::ValueSource,
@@ -28,6 +30,32 @@ impl Scope {
     /// `None` is this node.
     pub fn targets(self) -> Option<Targets> {
         self.0
+    }
+}
+
+/// Other nodes may hold or stage a version that this one lacks, and that the store no longer lists.
+pub fn resolve_among(
+    targets: Option<&Targets>,
+    short: &ShortRef,
+    client: &Client,
+) -> anyhow::Result<ModelRef> {
+    match (client.resolve(short), targets) {
+        (Err(Refused(refusal)), Some(targets))
+            if matches!(refusal.kind, RefusalKind::UnknownVersion | RefusalKind::Unavailable) =>
+        {
+            let fleet = client.list_fleet(targets)?;
+            let copies = fleet.nodes.iter().flat_map(|it| &it.versions);
+            let held = copies.flat_map(|it| it.also.iter().chain([&it.model]));
+            let found = short.choose(held.chain(fleet.rollouts.iter().map(|it| &it.model)).cloned())?;
+            let is_whole = fleet.registry_error.is_none()
+                && [&fleet.silent, &fleet.stopped, &fleet.away].iter().all(|it| it.is_empty());
+            anyhow::ensure!(
+                found.is_some() || is_whole,
+                "{refusal}. Not every node has answered, so give the whole digest"
+            );
+            Ok(found.ok_or(Refused(refusal))?)
+        }
+        (found, _) => Ok(found?),
     }
 }
 

@@ -159,7 +159,11 @@ impl Etcd {
     }
 
     /// Ends those that were there at its turn. Page by page, so that it works however long the list is.
-    pub async fn cancel_rollouts(&self, chosen: Choice<'_>) -> Result<usize, RegistryError> {
+    pub async fn cancel_rollouts(
+        &self,
+        chosen: Choice<'_>,
+        version: Option<&Value>,
+    ) -> Result<usize, RegistryError> {
         // First, so that no start which is still on its way can follow.
         let revision = self.take_turn(&HashSet::new()).await?;
         // Outside the walk, since that may begin again on another member.
@@ -186,8 +190,9 @@ impl Etcd {
             }
         };
         let count = self.ask(walk).await?;
-        if count > 0 {
-            self.take_turn(&ended.into_inner().into_values().collect()).await?;
+        let versions = HashSet::from_iter(ended.into_inner().into_values().chain(version.cloned()));
+        if !versions.is_empty() {
+            self.take_turn(&versions).await?;
         }
         self.remember().await;
         Ok(count)

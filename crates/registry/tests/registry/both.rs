@@ -145,8 +145,8 @@ async fn rollouts_reach_members_present_and_future(backend: &Backend) {
     assert_eq!(json!(b1.roster().await.unwrap().rollouts), both);
     let late = join(backend, "c1").await;
     until("the rollouts", || has(&b1, both.clone()) && has(&late, both.clone())).await;
-    assert_eq!(b1.cancel_rollouts(&|it| it.is_object()).await.unwrap(), 1);
-    assert_eq!(b1.cancel_rollouts(&|it| it.is_object()).await.unwrap(), 0);
+    assert_eq!(b1.cancel_rollouts(&|it| it.is_object(), None).await.unwrap(), 1);
+    assert_eq!(b1.cancel_rollouts(&|it| it.is_object(), None).await.unwrap(), 0);
     until("the cancellation", || has(&late, json!({"..": 2}))).await;
 }
 
@@ -175,7 +175,7 @@ async fn an_agent_alone_is_its_own_senior_and_keeps_its_own_rollouts() {
     assert_eq!(first_view(&alone).await, view(&["a1"], &["a1"]));
     put(&alone, "m", &json!(1)).await;
     assert_eq!(json!(alone.roster().await.unwrap().rollouts), json!({"m": 1}));
-    assert_eq!(alone.cancel_rollouts(&|_| true).await.unwrap(), 1);
+    assert_eq!(alone.cancel_rollouts(&|_| true, None).await.unwrap(), 1);
 }
 
 #[tokio::test]

@@ -84,7 +84,7 @@ async fn an_etcd_that_is_past_its_quota_keeps_its_members_and_lets_rollouts_be_c
     until("its return", || a1.is_connected()).await;
     let roster = a1.roster().await.unwrap();
     assert!(roster.registered == [peer("a1")] && roster.alarm.is_some(), "{roster:?}");
-    assert_eq!(a1.cancel_rollouts(&|_| true).await.unwrap(), 1);
+    assert_eq!(a1.cancel_rollouts(&|_| true, None).await.unwrap(), 1);
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@ mod fleet;
 use chainload_client::{CachedVersion, ShortRef, Tier};
 use clap::builder::BoolishValueParser;
 
-use super::{Scope, Share, Socket, status::ensure_whole};
+use super::{Scope, Share, Socket, scope::resolve_among, status::ensure_whole};
 use crate::{output, units::size};
 
 #[derive(clap::Args)]
@@ -24,8 +24,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let client = args.socket.client();
-    let only = args.model.map(|model| client.resolve(&model)).transpose()?;
-    let Some(targets) = args.scope.targets() else {
+    let targets = args.scope.targets();
+    let only = args.model.map(|model| resolve_among(targets.as_ref(), &model, &client)).transpose()?;
+    let Some(targets) = targets else {
         let mut versions = client.list()?;
         versions.retain(|version| only.as_ref().is_none_or(|only| only.digest == version.model.digest));
         return show_local(&versions, args.json);

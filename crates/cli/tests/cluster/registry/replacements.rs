@@ -206,7 +206,7 @@ fn a_version_without_files_does_not_replace_a_rollout_that_was_started_while_it_
         turn.unlock()?;
         late.join().unwrap()
     })?;
-    assert!(code == 1 && said.contains("does not replace"), "{said}");
+    assert!(code == 65 && said.contains("does not replace"), "{said}");
     assert_eq!(wanted(&cluster, 0), [good.reference]);
     Ok(())
 }

@@ -346,7 +346,7 @@ fn old_commands_spare_what_is_newer_in_a_folder_with_no_stamp() -> Result<()> {
 }
 
 #[test]
-fn commands_work_while_only_an_old_copy_of_the_list_is_at_hand() -> Result<()> {
+fn commands_are_refused_and_change_nothing_while_only_an_old_copy_of_the_list_is_at_hand() -> Result<()> {
     let host = Host::new()?;
     let (model, agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);
     host.load(&model)?;
@@ -354,10 +354,13 @@ fn commands_work_while_only_an_old_copy_of_the_list_is_at_hand() -> Result<()> {
     host.boot(&["--disk-size", "0"]).and_then(|_agent| host.must(&["pin", &model]))?;
     fs::rename(host.path("home/socket.state"), host.path("home/away"))?;
     let _agent = host.boot(&[])?;
-    assert!(host.fails(&["evict", &model])?.contains("chainload forget"));
-    chainload_abilities::known_bug("F3a", "cannot use the list of pins", || {
-        _ = host.must(&["unpin", &model]).unwrap()
-    });
+    for command in ["pin", "unpin", "evict"] {
+        assert!(host.fails(&[command, &model])?.contains("chainload forget"));
+    }
+    _ = fs::remove_dir_all(host.path("home/socket.state"));
+    fs::rename(host.path("home/away"), host.path("home/socket.state"))?;
+    chainload_lab::wait_until("the pin is back", || is_pinned(&host, &model))?;
+    host.must(&["unpin", &model])?;
     Ok(())
 }
 
@@ -391,13 +394,63 @@ fn a_rollback_to_0_2_0_finds_the_pins_and_its_unpin_holds() -> Result<()> {
         fs::File::create(tiers[0].join(format!("unpin.{digest}")))?
             .set_modified(SystemTime::now() + Duration::from_secs(1))?;
         if reboots {
+            note_an_unpin_as_0_2_0_does(&host, "home/socket.state", digest)?;
             host.power_off(agent)?
         } else {
             drop(agent)
         }
-        let _agent = host.boot(&[])?;
-        let holds = || assert!(!is_pinned(&host, &model), "it is pinned again");
-        if reboots { chainload_abilities::known_bug("F15a", "pinned again", holds) } else { holds() }
+        let agent = host.boot(&[])?;
+        assert!(!is_pinned(&host, &model), "it is pinned again");
+        host.load(&model).and_then(|_| host.must(&["pin", &model]))?;
+        let _agent = host.power_off(agent).and_then(|()| host.boot(&["--disk-size", "0"]))?;
+        assert!(is_pinned(&host, &model), "the note ends a later pin");
     }
+    Ok(())
+}
+
+/// With a clock that is an hour fast.
+fn note_an_unpin_as_0_2_0_does(host: &Host, state: &str, digest: &str) -> Result<()> {
+    let lists =
+        fs::read_dir(host.path("home/socket.state"))?.flatten().flat_map(|it| it.file_name().into_string());
+    let socket = lists.filter_map(|it| Some(it.strip_prefix("spare-pins-")?[..12].to_owned())).max().unwrap();
+    let nanos = (SystemTime::UNIX_EPOCH.elapsed()? + Duration::from_secs(3600)).as_nanos();
+    let folder = host.folder(&format!("{state}/unpins-{socket}"), 0o700)?;
+    Ok(fs::write(folder.join(digest), format!("{nanos}\n"))?)
+}
+
+#[test]
+fn in_a_state_folder_that_may_be_shared_an_unpin_of_0_2_0_counts_only_on_its_own_node() -> Result<()> {
+    for (disk_size, is_ours) in [("9MB", true), ("9MB", false), ("0", false), ("0", true)] {
+        let (host, flags) = (Host::new()?, ["--state-dir", "home/state", "--disk-size", disk_size]);
+        let (model, agent) = (host.publish("m", &[CHUNK])?, host.boot(&flags)?);
+        host.load(&model).and_then(|_| host.must(&["pin", &model]))?;
+        host.power_off(agent)?;
+        note_an_unpin_as_0_2_0_does(&host, "home/state", &model[2..])?;
+        let shown = host.path(&format!("disk/cache/chainload-disk/pin.{}.m", &model[2..]));
+        let has_no_trace = is_ours && fs::remove_file(shown).is_err();
+        let _agent = host.boot(&flags)?;
+        let is_right = || assert_eq!(is_pinned(&host, &model), !is_ours, "with a disk of {disk_size}");
+        if has_no_trace {
+            chainload_abilities::known_bug("F15a", "a disk of 0", is_right)
+        } else {
+            is_right()
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_former_name_with_a_backup_of_the_disk_undoes_no_later_command() -> Result<()> {
+    let host = Host::new()?;
+    let (model, agent) = (host.publish("m", &[CHUNK])?, host.boot(&["--node", "one"])?);
+    host.stage(&model).and_then(|_| host.must(&["pin", &model]))?;
+    drop(agent);
+    assert!(host.program(None, "cp").args(["-a", "disk", "old"]).status()?.success());
+    let agent = host.boot(&["--node", "two"])?;
+    host.must(&["unpin", &model]).and_then(|_| host.must(&["evict", &model]))?;
+    host.power_off(agent)?;
+    fs::remove_dir_all(host.path("disk")).and_then(|()| fs::rename(host.path("old"), host.path("disk")))?;
+    let _agent = host.boot(&["--node", "one"])?;
+    assert!(host.listed(&model).is_none());
     Ok(())
 }
