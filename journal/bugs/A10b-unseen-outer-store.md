@@ -11,6 +11,8 @@ Status: open
 
 So no fix is possible in `gc`: every answer that its login can get is the same with and without the outer store. A refusal in the outer `publish` would not do either, since the inner store may be made afterwards, as it is in the test.
 
+Taking a denial above for doubt was then built, and taken out again. With the inner store on a mount of its own, nothing is denied, and the tagged file still went. Every name, inode, size and time under that mount was the same before and after the outer `publish` and `tag`.
+
 **Test.** `files_stay_that_a_store_higher_up_in_the_bucket_has`, whose second half is expected to fail.
 
 **Cost.** None.
