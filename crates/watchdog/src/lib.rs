@@ -9,8 +9,12 @@ mod lock;
 mod stuck;
 
 use std::{
+    cell::RefCell,
     path::Path,
-    sync::mpsc::{self, RecvTimeoutError},
+    sync::{
+        Arc,
+        mpsc::{self, RecvTimeoutError},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -24,6 +28,11 @@ use stuck::{Standing, StuckCalls};
 const MAX_SLACK: u32 = 32;
 /// The most that one pause of this process can count for.
 const LONGEST_STEP: Duration = Duration::from_millis(100);
+
+thread_local! {
+    /// The last sign of life from the call that this thread is making.
+    static OWN_HEADWAY: RefCell<Arc<Mutex<Option<Instant>>>> = RefCell::default();
+}
 
 /// Watches one device. The default suits one that others can stand in for: it is given up on promptly,
 /// and until every stuck call is back.
@@ -44,6 +53,8 @@ struct State {
 
 /// A thread for one caller's calls, which ends when this is dropped.
 pub struct Helper {
+    /// Another file can stand in for the one that it reads, so only its own headway extends its patience.
+    pub has_stand_in: bool,
     patience: Duration,
     jobs: Option<mpsc::Sender<Job>>,
 }
@@ -76,6 +87,7 @@ impl Watchdog {
 
     /// A long call has made headway.
     pub fn beat(&self) {
+        OWN_HEADWAY.with_borrow(|it| *it.lock() = Some(Instant::now()));
         self.state.lock().handle_life(Duration::ZERO);
     }
 
@@ -105,11 +117,18 @@ impl Watchdog {
             _ if !state.is_irreplaceable => return Err(Unheard::Unavailable),
             // Several may follow each other. One that comes back late still clears the device.
             Standing::Untried => Some(helper.patience / 32),
-            Standing::Suspect(since) if since.elapsed() < rest => return Err(Unheard::Unavailable),
+            Standing::Suspect(since)
+                if since.elapsed() < rest && !state.stuck.is_due(file, helper.patience) =>
+            {
+                return Err(Unheard::Unavailable);
+            }
             Standing::Suspect(_) => Some(helper.patience / 8),
         };
         let (began, (took, back), (answer, answered)) = (Instant::now(), mpsc::channel(), mpsc::channel());
+        let own_headway = helper.has_stand_in.then(Arc::<Mutex<_>>::default);
+        let shown = own_headway.clone();
         let job = move || {
+            shown.into_iter().for_each(|it| OWN_HEADWAY.set(it));
             _ = answer.send(call());
             _ = took.send(began.elapsed());
         };
@@ -123,7 +142,8 @@ impl Watchdog {
         }
         drop(state);
 
-        if let Some(answer) = self.wait(&answered, trial.unwrap_or(patience)) {
+        let headway = || own_headway.as_ref().map_or_else(|| self.state.lock().headway, |it| *it.lock());
+        if let Some(answer) = Self::wait(&answered, trial.unwrap_or(patience), headway) {
             let mut state = self.state.lock();
             state.stuck.clear_file(file);
             state.slowest = state.slowest * 7 / 8;
@@ -137,17 +157,21 @@ impl Watchdog {
         Err(if was_hanging { Unheard::Unavailable } else { Unheard::BeganToHang })
     }
 
-    fn wait<T>(&self, answered: &mpsc::Receiver<T>, patience: Duration) -> Option<T> {
+    fn wait<T>(
+        answered: &mpsc::Receiver<T>,
+        patience: Duration,
+        last_headway: impl Fn() -> Option<Instant>,
+    ) -> Option<T> {
         loop {
-            let headway = self.state.lock().headway;
+            let headway = last_headway();
             for step in Patience::of(patience) {
                 match answered.recv_timeout(step) {
-                    Err(RecvTimeoutError::Timeout) if self.state.lock().headway == headway => {}
+                    Err(RecvTimeoutError::Timeout) if last_headway() == headway => {}
                     Err(RecvTimeoutError::Timeout) => break,
                     outcome => return outcome.ok(),
                 }
             }
-            let latest = self.state.lock().headway?;
+            let latest = last_headway()?;
             if Some(latest) == headway && latest.elapsed() >= patience {
                 return None;
             }
@@ -204,7 +228,7 @@ impl State {
 
 impl Helper {
     pub fn with_patience(patience: Duration) -> Self {
-        Self { patience, jobs: None }
+        Self { has_stand_in: false, patience, jobs: None }
     }
 
     fn start(&mut self, job: Job) -> Option<()> {

@@ -14,6 +14,8 @@ use std::{
 const MAX_FILES_OF_FOLDER: usize = 8;
 /// The same for the device, which bounds the threads that are lost to untried files when all of it hangs.
 const MAX_FILES: usize = 256;
+/// Beyond this many stuck calls, no file gets trials of its own.
+const MAX_CALLS: usize = 1024;
 
 #[derive(Default)]
 pub struct StuckCalls(Vec<Stuck>);
@@ -59,6 +61,13 @@ impl StuckCalls {
         } else {
             Standing::Untried
         }
+    }
+
+    /// Whether a file that has hung is due a trial of its own. It rests for half as long as it has hung, and at `least` this.
+    pub fn is_due(&self, file: &Path, least: Duration) -> bool {
+        let own = self.0.iter().filter(|it| it.blames_file && it.file == file).map(|it| it.since);
+        let has_rested = |(first, last): (Instant, Instant)| last.elapsed() >= least.max((last - first) / 2);
+        self.len() < MAX_CALLS && own.clone().min().zip(own.max()).is_some_and(has_rested)
     }
 
     pub fn add(&mut self, file: &Path, back: Receiver<Duration>) {

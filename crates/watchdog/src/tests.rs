@@ -96,3 +96,21 @@ fn time_in_which_the_process_was_stopped_is_not_held_against_the_device() {
         Ok(true)
     );
 }
+
+#[test]
+fn a_mended_file_is_tried_though_others_keep_hanging() {
+    let (watchdog, mut releases) = (Watchdog::irreplaceable(), Vec::new());
+    let mut give_up_on = |file: &str| {
+        let (release, back) = mpsc::channel();
+        releases.push(release);
+        watchdog.state.lock().stuck.add(file.as_ref(), back);
+    };
+    let (patience, (tried, trials)) = (Duration::from_secs(1), mpsc::channel());
+    give_up_on("a/mended");
+    thread::sleep(patience);
+    give_up_on("b/hung");
+    _ = watchdog.attempt_on("a/mended".as_ref(), patience, &mut Helper::with_patience(patience), move || {
+        tried.send(())
+    });
+    assert_eq!(trials.recv(), Ok(()));
+}

@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import Agent, Cluster, known_bug
+from conftest import Agent, Cluster
 
 
 @pytest.mark.usefixtures("gates")
@@ -37,5 +37,4 @@ def test_a_hung_pack_is_given_up_while_the_rest_of_the_store_answers(cluster: Cl
         options = b"fd=%d,rootmode=100000,user_id=0,group_id=0" % fuse.fileno()
         assert ctypes.CDLL(None).mount(b"unserved", bytes(part), b"fuse", 0, options) == 0
         outcomes = list(pool.map(loads_in_time, agents))
-    with known_bug("N5a", "it still waits"):
-        assert all(outcomes), "it still waits"
+    assert all(outcomes), "it still waits"

@@ -86,3 +86,29 @@ fn a_store_that_keeps_a_short_digest_waiting_is_reported_until_it_is_back() -> R
     assert!(!is_failing(&cluster, 0));
     Ok(())
 }
+
+#[test]
+fn an_idle_node_stops_reporting_its_storage_once_that_is_mended_and_not_before() -> Result<()> {
+    let (mut cluster, mirrors) =
+        (Cluster::without_agents(Spec::new(BINARY, &[3]))?, [tempfile::tempdir()?, tempfile::tempdir()?]);
+    let models = [cluster.publish("a", Shape::of(1_000_000))?, cluster.publish("b", Shape::of(1_000_000))?];
+    for node in 0..2 {
+        stale_mirror(&cluster, &models[node], mirrors[node].path())?;
+        cluster.nodes[node].store_url = mirrors[node].path().display().to_string();
+    }
+    start(&cluster)?;
+    for (node, model) in models.iter().enumerate() {
+        cluster.load(node, model)?.served()?;
+        assert!(is_failing(&cluster, node));
+    }
+    let mut copy = std::process::Command::new("cp");
+    assert!(
+        copy.arg("-rfT")
+            .args([cluster.store_dir().join(&models[1].folder), mirrors[1].path().join(&models[1].folder)])
+            .status()?
+            .success()
+    );
+    wait_until("it is no longer reported", || !is_failing(&cluster, 1))?;
+    assert!(is_failing(&cluster, 0));
+    Ok(())
+}

@@ -176,7 +176,7 @@ async fn locate(model: ModelRef, id: ChunkId, shared: Arc<Shared>) -> Option<Res
             (!is_typo).then_some(Err(Reply::Unpublished))
         }
         Err(error) => {
-            let attempt = Attempt { version: model.digest, chunk: id, shared: &shared };
+            let attempt = Attempt { model: &model, chunk: id, stretch: None, shared: &shared };
             names::handle_failed(&model, attempt.failed(&error), &shared);
             None
         }
@@ -231,7 +231,7 @@ pub async fn lend(
     let allowance = shared.allowances.of(connection, Use::LentBytes)?;
     let read = pin!(async {
         turn.await;
-        let attempt = Attempt { version: model.digest, chunk: id, shared };
+        let attempt = Attempt { model: &model, chunk: id, stretch: Some((file, chunk)), shared };
         let path = place.path_of(file);
         let size = len.min(BUFFER_BYTES);
         // Frozen borrowers may hold all the room for minutes. Nothing has been read yet, so refusing costs no second read.
@@ -256,7 +256,7 @@ pub async fn lend(
         let is_down = read.as_ref().is_err_and(|error| !error.is_permanent());
         let failed = |error| {
             if is_refused {
-                session::send(shared, attempt.version, Input::Event(Event::NotLent(id)));
+                session::send(shared, model.digest, Input::Event(Event::NotLent(id)));
             }
             attempt.failed(&error)
         };

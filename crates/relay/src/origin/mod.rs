@@ -8,6 +8,7 @@ pub mod lent_manifests;
 pub mod names;
 pub mod pack;
 pub mod precheck;
+pub mod recheck;
 pub mod restorer;
 pub mod retired;
 pub mod storage;

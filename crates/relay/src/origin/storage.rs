@@ -12,7 +12,7 @@ use std::{
 
 use chainload_chain::{Failure, Outcome, Reason, Source};
 use chainload_hop::Kept;
-use chainload_model::{Chunk, ChunkId, ChunkSet, Digest, Manifest, ModelRef};
+use chainload_model::{Chunk, ChunkId, ChunkSet, Manifest, ModelRef};
 use chainload_store::{Store, StoreError, Stretch};
 use parking_lot::Mutex;
 use tokio::{
@@ -22,7 +22,13 @@ use tokio::{
 
 use crate::{
     Count, Shared, StorageFault,
-    origin::{crew::Crew, lending::Lenders, pack::Pack, whereabouts::Whereabouts},
+    origin::{
+        crew::Crew,
+        lending::Lenders,
+        pack::Pack,
+        recheck::{Recheck, Subject},
+        whereabouts::Whereabouts,
+    },
     peers::allowance::Use,
     session::job::Job,
     threads,
@@ -231,7 +237,12 @@ impl Reader {
 
     async fn read_own(&self, file: &str, job: &mut Job) -> Result<(), Option<Failure>> {
         let _room = self.shared.allowances.at(self.shared.me.ip(), Use::OwnReads).take(1).await;
-        let attempt = Attempt { version: self.load.model.digest, chunk: job.id, shared: &self.shared };
+        let attempt = Attempt {
+            model: &self.load.model,
+            chunk: job.id,
+            stretch: Some((file, job.chunk)),
+            shared: &self.shared,
+        };
         let (whereabouts, pack) = self.find(&attempt).await?;
         let packed = self.read_packed(pack.as_ref(), job).await.map_err(|error| attempt.failed(&error))?;
         if packed.is_none() {
@@ -325,8 +336,10 @@ impl Reader {
 
 /// A read of one chunk from this node's own storage. Whatever goes wrong with it is noted for the operator.
 pub struct Attempt<'a> {
-    pub version: Digest,
+    pub model: &'a ModelRef,
     pub chunk: ChunkId,
+    /// The chunk's file and place, once the manifest is known.
+    pub stretch: Option<(&'a str, Chunk)>,
     pub shared: &'a Shared,
 }
 
@@ -334,8 +347,8 @@ impl Attempt<'_> {
     /// `None` is worth another try.
     pub fn failed(&self, error: &StoreError) -> Option<Failure> {
         let (fault, text) = (StorageFault::of(error), error.to_string());
-        self.shared.troubles.note_storage_fault(Some(self.version), fault, &text);
-        self.shared.troubles.confirm(self.version);
+        self.shared.troubles.note_failed_read(self.recheck(), fault, &text);
+        self.shared.troubles.confirm(self.model.digest);
         let is_denial = fault == StorageFault::Denied;
         match error {
             StoreError::UnknownVersion(_) => Some(Failure::UnknownVersion(text)),
@@ -343,9 +356,15 @@ impl Attempt<'_> {
         }
     }
 
+    fn recheck(&self) -> Recheck {
+        let subject =
+            self.stretch.map_or(Subject::Record, |(file, chunk)| Subject::Chunk(file.into(), chunk));
+        Recheck { store: self.shared.store.clone(), model: self.model.clone(), subject }
+    }
+
     pub fn wrong_bytes(&self, path: &str, offset: u64) -> Failure {
         let cause = format!("{path} has changed since it was published (in the chunk at byte {offset})");
-        self.shared.troubles.note_storage_fault(Some(self.version), StorageFault::WrongBytes, &cause);
+        self.shared.troubles.note_failed_read(self.recheck(), StorageFault::WrongBytes, &cause);
         Failure::BadSource(self.chunk, cause.as_str().into())
     }
 }

@@ -10,6 +10,7 @@ use tokio::{io::AsyncReadExt, time::timeout};
 
 use crate::{
     Shared, StorageFault,
+    origin::recheck::{Recheck, Subject},
     peers::protocol::{Hello, step},
 };
 
@@ -57,7 +58,9 @@ pub async fn fetch_manifest(
 pub async fn manifest_from_storage(model: &ModelRef, shared: &Shared) -> Result<Manifest, Option<Failure>> {
     let manifest = shared.store.manifest(model).await.map_err(|error| {
         let (fault, why) = (StorageFault::of(&error), error.to_string());
-        shared.troubles.note_storage_fault(Some(model.digest), fault, &why);
+        let recheck =
+            Recheck { store: shared.store.clone(), model: model.clone(), subject: Subject::Manifest };
+        shared.troubles.note_failed_read(recheck, fault, &why);
         match fault {
             StorageFault::Unreachable => None,
             StorageFault::Missing => Some(Failure::UnknownVersion(why)),

@@ -4,7 +4,7 @@
 use std::{
     collections::BTreeMap,
     net::SocketAddr,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
@@ -12,11 +12,15 @@ use chainload_model::{Digest, ModelRef};
 use chainload_store::StoreError;
 use chainload_wire::WireError;
 use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
 
 use super::counters::{Count, Counters};
+use crate::origin::recheck::Recheck;
 
 /// Trouble that nothing has shown to be over is forgotten after this long.
 const STORAGE_MEMORY: Duration = Duration::from_secs(900);
+/// Twice this is under the two minutes after which the alert fires.
+const RECHECK_AFTER: Duration = Duration::from_secs(30);
 /// One is shown at a time. The others are there for when it ends.
 const MAX_STORAGE_TROUBLES: usize = 16;
 /// A peer that matters is called again within seconds.
@@ -31,7 +35,7 @@ pub struct Troubles {
     store: String,
     counters: Arc<Counters>,
     /// One for each version and fault, the latest last. So a passing one hides none that lasts.
-    storage: Mutex<Vec<StorageTrouble>>,
+    storage: Arc<Mutex<Vec<StorageTrouble>>>,
     peers: Mutex<BTreeMap<SocketAddr, (String, Instant)>>,
     lacking_lender: Mutex<Option<(String, Instant)>>,
 }
@@ -49,6 +53,7 @@ pub struct StorageTrouble {
     ends_with_good_read: bool,
     pub seen: Instant,
     logged: Instant,
+    recheck: Option<Recheck>,
 }
 
 impl StorageTrouble {
@@ -87,13 +92,9 @@ impl StorageFault {
 
 impl Troubles {
     pub fn new(store: String, counters: Arc<Counters>) -> Self {
-        Self {
-            store,
-            counters,
-            storage: Mutex::default(),
-            peers: Mutex::default(),
-            lacking_lender: Mutex::default(),
-        }
+        let storage = Arc::default();
+        tokio::spawn(drop_the_mended(Arc::downgrade(&storage)));
+        Self { store, counters, storage, peers: Mutex::default(), lacking_lender: Mutex::default() }
     }
 
     /// The latest.
@@ -146,6 +147,14 @@ impl Troubles {
     }
 
     pub fn note_storage_fault(&self, version: Option<Digest>, fault: StorageFault, cause: &str) {
+        self.note(version, fault, cause, None);
+    }
+
+    pub fn note_failed_read(&self, recheck: Recheck, fault: StorageFault, cause: &str) {
+        self.note(Some(recheck.model.digest), fault, cause, Some(recheck));
+    }
+
+    fn note(&self, version: Option<Digest>, fault: StorageFault, cause: &str, recheck: Option<Recheck>) {
         self.counters.add(Count::StorageErrors(fault.name()), 1);
         let (mut all, now) = (self.storage.lock(), Instant::now());
         let same = all.iter().position(|it| (it.version, it.fault) == (version, fault));
@@ -168,6 +177,7 @@ impl Troubles {
             ends_with_good_read: fault == StorageFault::Unreachable,
             seen: now,
             logged,
+            recheck,
         });
     }
 
@@ -205,8 +215,25 @@ impl Troubles {
     }
 }
 
-#[test]
-fn a_lasting_trouble_outlasts_any_number_of_typos_and_hiccups() {
+/// A load that still needs storage asks it sooner, so this is only for what has not failed lately.
+async fn drop_the_mended(troubles: Weak<Mutex<Vec<StorageTrouble>>>) {
+    loop {
+        sleep(RECHECK_AFTER).await;
+        let Some(troubles) = troubles.upgrade() else { return };
+        let all = troubles.lock().clone();
+        for trouble in all.iter().filter(|it| it.is_shown() && it.seen.elapsed() >= RECHECK_AFTER / 2) {
+            let Some(recheck) = &trouble.recheck else { continue };
+            if timeout(RECHECK_AFTER, recheck.is_mended(trouble.fault)).await == Ok(true) {
+                troubles.lock().retain(|it| {
+                    (it.version, it.fault, it.seen) != (trouble.version, trouble.fault, trouble.seen)
+                });
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_lasting_trouble_outlasts_any_number_of_typos_and_hiccups() {
     let troubles = Troubles::new("store".into(), Arc::default());
     troubles.note_storage_fault(Some(Digest::of(b"real")), StorageFault::WrongBytes, "stale");
     for version in (0..100).map(|it| Some(Digest::of(&[it]))) {

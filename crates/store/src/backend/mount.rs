@@ -15,7 +15,7 @@ use std::{
 use chainload_watchdog::{Helper, Watchdog};
 use tokio::sync::Semaphore;
 
-use crate::blocking;
+use crate::{backend::OWN_FOLDER, blocking};
 
 /// A call that has been given up on no longer counts.
 const MAX_CALLS: usize = 24;
@@ -60,6 +60,8 @@ impl Mount {
         blocking(move || {
             let _permit = permit;
             HELPER.with_borrow_mut(|helper| {
+                helper.has_stand_in = file.strip_prefix(OWN_FOLDER).is_ok_and(|it| it.starts_with("packs"));
+                let file = watched_as(file);
                 let opened = watchdog
                     .attempt_on(&file, open_patience, helper, move || open(&for_open))
                     .map_err(hangs)??;
@@ -70,6 +72,12 @@ impl Mount {
         })
         .await
     }
+}
+
+/// The watchdog takes a folder's files to hang together. But one folder has the manifests of all versions, and one their records.
+fn watched_as(file: PathBuf) -> PathBuf {
+    let is_of_the_catalog = file.strip_prefix(OWN_FOLDER).is_ok_and(|it| it.iter().count() == 2);
+    if is_of_the_catalog { file.join("alone") } else { file }
 }
 
 #[tokio::test]
@@ -121,15 +129,16 @@ fn a_file_that_hangs_keeps_no_other_from_being_read() {
 }
 
 #[test]
-fn many_files_that_hang_keep_no_other_of_their_folder_from_being_read() {
+fn many_manifests_that_hang_keep_no_other_from_being_read() {
     let (Mount { watchdog, .. }, mut releases) = (Mount::new(), Vec::new());
-    for file in (0..12).map(|it| PathBuf::from(format!("manifests/{it}"))) {
+    for file in (0..12).map(|it| watched_as(format!(".chainload/manifests/{it}").into())) {
         let (release, stuck) = std::sync::mpsc::channel::<()>();
         releases.push(release);
         let helper = &mut Helper::with_patience(STALL_TIMEOUT);
         watchdog.attempt_on(&file, STALL_TIMEOUT, helper, move || stuck.recv()).unwrap_err();
     }
     let patient = &mut Helper::with_patience(Duration::from_secs(3600));
-    let read = watchdog.attempt_on("manifests/sound".as_ref(), STALL_TIMEOUT, patient, || ());
-    chainload_abilities::known_bug("N5b", "a sound file", || assert_eq!(read, Ok(()), "a sound file"));
+    let read =
+        watchdog.attempt_on(&watched_as(".chainload/manifests/sound".into()), STALL_TIMEOUT, patient, || ());
+    assert_eq!(read, Ok(()));
 }
