@@ -19,4 +19,4 @@ machine, in one run. That is still more than the 10 s that the manual gives.
 
 **Cost.** A mount that hangs altogether costs up to 256 more threads, and each of those trials keeps its chunk for 0.4 s.
 
-**Still open:** [N5a](N5a-hung-pack-in-a-busy-store.md).
+**Since fixed:** [N5a](N5a-hung-pack-in-a-busy-store.md).

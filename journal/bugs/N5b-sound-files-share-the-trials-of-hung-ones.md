@@ -1,5 +1,5 @@
 # N5b. Sound files share the trials of hung ones
-Status: open
+Status: fixed
 
 **Found by** a separate test of the relay, by a model.
 
@@ -13,6 +13,9 @@ The build before N5's fix waits over 125 s in both.
 **Cause.** `StuckCalls::standing_of` suspects a file that has hung, and every file of a folder in which 8 have. All manifests lie in one folder.
 All suspects share one trial every 12 s or more, which goes to whoever asks first. The loads that still hang take most of them.
 
-**Fix.** None has been tried, for lack of time. Giving the trial to the file that has waited longest should bound the wait, though not at 12 s.
+**Fix.** Each manifest and record counts as a folder of its own. A file that has hung also gets trials of its own, after resting for half as long as it has hung, and at least 12 s.
+Giving the shared trial to each file in turn was dropped on paper: one round of 30 files would take 15 minutes.
 
-**Test.** `many_files_that_hang_keep_no_other_of_their_folder_from_being_read`, expected to fail. The mended file has none of its own.
+**Test.** `many_manifests_that_hang_keep_no_other_from_being_read` and `a_mended_file_is_tried_though_others_keep_hanging`. The two runs above were not repeated.
+
+**Cost.** A file that hangs for a day under a waiting load costs about 22 threads. Those trials stop at 1,024 stuck calls in all.
