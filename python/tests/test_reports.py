@@ -71,7 +71,10 @@ def test_a_full_disk_is_not_counted_as_a_failing_one(cluster: Cluster) -> None:
         found = re.search(rf"\nchainload_disk_{name}_total (\d+)", answers(f"http://{address}/metrics") or "")
         return int(found[1]) if found else 0
 
-    wait_until(lambda: count("full") + count("errors"))
+    for _ in range(600):
+        assert count("errors") == 0, "it counts as failing"
+        time.sleep(0.1)
+    wait_until(lambda: count("full") >= 2 or count("errors"))  # The copy is tried again after a minute.
     assert "\nchainload_disk_errors_total 0" in answers(f"http://{address}/metrics")
 
 

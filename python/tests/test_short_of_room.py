@@ -60,3 +60,18 @@ def test_an_agent_outlives_a_failed_allocation(cluster: Cluster, monkeypatch: py
             load = agent.spawn("run", large, "--", "true")
             wait_until(lambda load=load: agent.process.poll() is not None or load.poll() is not None)
             assert agent.process.poll() is None, "it has died"
+
+
+def test_a_failed_allocation_does_not_hang_an_agent_that_prints_backtraces(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("RUST_BACKTRACE", "1")
+    ref, agent = cluster.publish("m", {"w": b"weights"}), cluster.add_agent()
+    insist(agent, "run", ref, "--", "true")
+    large = cluster.publish("large", {f"{it:0200}": b"w" for it in range(5000)})
+    resource.prlimit(agent.process.pid, resource.RLIMIT_CORE, (0, 0))
+    resource.prlimit(agent.process.pid, resource.RLIMIT_DATA, (mmap.PAGESIZE, mmap.PAGESIZE))
+    load = agent.spawn("run", large, "--", "true")
+    wait_until(lambda: agent.process.poll() is not None or load.poll() is not None)
+    if load.poll() != 0:
+        wait_until(lambda: agent.process.poll() is not None)

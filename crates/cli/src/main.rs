@@ -1,5 +1,6 @@
 //! The `chainload` binary. Results go to standard output; progress and errors go to standard error.
 
+mod allocator;
 mod commands;
 mod config_file;
 mod exit;
