@@ -1,5 +1,5 @@
 # D4d. With the gate's service down, a trim loses files that it cannot free
-Status: open
+Status: fixed
 
 **Found by** a separate test of the fix of D4b, by a model.
 
@@ -7,6 +7,8 @@ Status: open
 
 **Cause.** That fix keeps only a copy that has no lease.
 
-**Tried.** Nothing. Keeping a leased copy whole too means rewriting `a_trim_waits_for_the_service_and_takes_no_leased_file`, which waits for this trim.
+**Fix.** A copy whose flag cannot be cleared is needed whole, leased or not. The load queues, and trims it once the service answers.
 
-**Test.** `a_trim_takes_no_file_that_it_cannot_free_while_the_service_is_down`, which is expected to fail.
+**Test.** `a_trim_takes_no_file_that_it_cannot_free_while_the_service_is_down`.
+
+**Cost.** None.

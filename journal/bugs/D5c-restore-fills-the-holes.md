@@ -1,5 +1,5 @@
 # D5c. After a restore by plain `tar`, the agent evicts the restored copies
-Status: open
+Status: fixed
 
 **Found by** a separate test of the operator's tools, by a model.
 
@@ -7,7 +7,9 @@ Status: open
 
 **Cause.** Parts and coded copies are sparse files, and plain `tar` fills their holes. The agent charges the blocks.
 
-**Tried.** Nothing but the manual, which now says `tar --sparse`. The agent could punch the holes again as it takes a copy up. For a coded copy
-that takes a read of every chunk's length before the start can end.
+**Fix.** The agent punches the holes again as it takes up a copy that has none, and that no agent has synced: those of unmarked chunks, and those after codings (`recovery/sparse.rs`).
+At a start, or with a new folder, it does so only if the copies would pass the cap.
 
-**Test.** `a_part_on_disk_survives_a_restore_that_fills_its_holes`, which is expected to fail.
+**Test.** `a_part_on_disk_survives_a_restore_that_fills_its_holes`, and `coded_copies_survive_a_restore_that_fills_their_holes` for all three ways of restoring.
+
+**Cost.** Such a start takes one small read for each chunk, 160,000 for 640 GB. That was not timed.

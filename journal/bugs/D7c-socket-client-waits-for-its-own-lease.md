@@ -7,8 +7,8 @@ Status: open
 
 **Cause.** D7a was fixed in our clients, which now set the flag. The agent still knows nothing without it.
 
-**Fix.** None. The agent could compare each lease's process with the asker's. But the volume plug-in sends the same requests from one process, and must be queued, since its leases are different pods'. So no rule is right for both until the protocol lets a client say that it asks for others, and an older plug-in would then be refused wrongly. Nothing was built.
+**No fix is possible.** Take two processes. Each holds two leases, and sends the same request with no flag. The first keeps its leases until it is answered, and so must be refused.
+The second holds them for others, as the volume plug-in does, and one of those is about to end, so it must be queued. When the agent answers, the requests, the locks and their owners are the same.
+Only the client knows which it is, and `has_lease` is how it says so.
 
-**Test.** `so_is_one_whose_reader_does_not_say_that_it_has_leases`, which is expected to fail.
-
-**Cost.** None.
+**Test.** `so_is_one_whose_reader_does_not_say_that_it_has_leases` is the first, and is expected to fail. `a_process_that_has_leases_for_others_is_queued_until_one_ends` is the second, from the same set-up.

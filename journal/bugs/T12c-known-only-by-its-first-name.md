@@ -1,5 +1,5 @@
 # T12c. A version was known only by the first name that it was loaded under
-Status: partly fixed
+Status: fixed
 
 **How it showed.** The same files were published as `staging` and then as `prod`, and a node had run both. With the store away, `run prod@` and twelve digits waited, though the version was in memory.
 Once `prod` was withdrawn, `evict` of it exited with 66. Once `staging` was, a file that a reader of `prod` had lost was never fetched again.
@@ -18,5 +18,6 @@ A load that fails is tried once more, under a name that is still published. The 
 
 **Review,** by a separate review. A separate review reran the first case, and both names answered with storage down after a kill and after a reboot; an upgrade and a rollback with the name files in place served the version and left nothing behind. With no disk tier, `ls` shows the second name once the version has been promoted under it and the agent restarted. Twenty made-up names, used with the whole digest, push a real second name out of the sixteen.
 
-**Still open.** A crowd of names pushes a real second one out, and the first symptoms are then back.
-`crates/cache/src/tests/names.rs::a_crowd_of_names_spares_a_second_one` is expected to fail.
+**Second fix.** A crowd of names pushed a real second one out. The sixteen are now the first eight and the latest eight, also after a restart.
+A made-up name is refused anyway while the store answers.
+The test is `crates/cache/src/tests/names.rs::a_crowd_of_names_spares_a_second_one`.

@@ -68,6 +68,7 @@ pub use leases::untie::is_leased;
 pub use leases::{Family, Offer, Signs, Tie, drop_marks, drop_own_mark, is_lease};
 pub use ledger::ranking::Prefetch;
 pub use load::fill::{Fill, SealError};
+pub use load::late_room::LateRoom;
 pub use load::slot::{CommitError, Slot, SlotError};
 pub use manage::Manager;
 pub use recovery::scrub::Scrubber;

@@ -25,7 +25,6 @@ use crate::{
     },
     recovery::remount::follow_disk,
     shared::{Entry, Ledger, SharedLedger, Version},
-    space::Space,
     tiers::{removal::Removal, replica::Replica, root::TierPath, withdrawal::withdraw_each},
 };
 
@@ -287,10 +286,6 @@ fn absent(model: &ModelRef) -> VersionStatus {
 }
 
 fn status(version: &Version) -> VersionStatus {
-    let mut bytes: Space = version.entries.iter().map(|entry| entry.replica.chunks.lock().bytes).sum();
-    if !version.on_disk().is_some_and(|entry| entry.replica.is_safely_whole()) {
-        bytes[Tier::Disk] = bytes[Tier::Disk].min(version.manifest.total_bytes().saturating_sub(1));
-    }
     let has_place_in =
         |tier: &Tier| version.entries.iter().any(|entry| entry.replica.layout.space[*tier] > 0);
     let (ready, mut in_parts) =
@@ -304,7 +299,11 @@ fn status(version: &Version) -> VersionStatus {
         model: version.model.clone(),
         other_names: version.names.iter().filter(|&it| *it != version.model.name).cloned().collect(),
         total_bytes: version.manifest.total_bytes(),
-        tiers: Tier::ALL.into_iter().filter(has_place_in).map(|tier| (tier, bytes[tier])).collect(),
+        tiers: Tier::ALL
+            .into_iter()
+            .filter(has_place_in)
+            .map(|tier| (tier, bytes_in(version, tier)))
+            .collect(),
         ready,
         part_bytes: version.manifest.bytes_of(&in_parts),
         loading: version.entries.iter().any(Entry::is_loading),
@@ -312,6 +311,30 @@ fn status(version: &Version) -> VersionStatus {
         leased: version.in_memory().any(Entry::is_leased),
         holders: Vec::new(),
     }
+}
+
+/// A chunk counts once, however many copies have it. It is all of the version only if one copy safely has all of it there.
+fn bytes_in(version: &Version, tier: Tier) -> u64 {
+    let (manifest, total_bytes) = (&version.manifest, version.manifest.total_bytes());
+    let copies = version.entries.iter().map(|it| (&it.replica, it.replica.chunks.lock().bytes[tier]));
+    let copies = Vec::from_iter(copies.filter(|&(_, bytes)| bytes > 0));
+    let bytes = if let [(_, bytes)] = copies[..] {
+        bytes
+    } else {
+        let mut chunks = ChunkSet::default();
+        for (copy, _) in &copies {
+            chunks.add_all(
+                &copy
+                    .held()
+                    .iter()
+                    .filter(|&id| copy.layout.tier_of(manifest.chunk(id).file) == tier)
+                    .collect(),
+            );
+        }
+        manifest.bytes_of(&chunks)
+    };
+    let is_whole = copies.iter().any(|&(copy, bytes)| bytes == total_bytes && copy.is_safely_whole());
+    if is_whole { bytes } else { bytes.min(total_bytes.saturating_sub(1)) }
 }
 
 fn holders(replicas: &[Arc<Replica>]) -> Vec<Holder> {

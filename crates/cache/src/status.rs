@@ -13,8 +13,8 @@ pub struct VersionStatus {
     pub other_names: Vec<String>,
     /// 0 for a pin whose version has no copy here.
     pub total_bytes: u64,
-    /// Verified bytes in each tier that has a place for this version, best first. The disk's are all of it only once
-    /// they would survive a power cut.
+    /// Verified bytes in each tier that has a place for this version, best first. They are all of it only if one
+    /// copy has them all, and on disk only once they would survive a power cut.
     pub tiers: Vec<(Tier, u64)>,
     /// All of it is in memory, so a reader would start at once.
     pub ready: bool,

@@ -116,7 +116,8 @@ impl Item {
     }
 
     pub fn is_shrinking<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
-        self.entries(ledger).any(Entry::is_shrinking)
+        self.entries(ledger)
+            .any(|it| it.is_shrinking() && (self.placement.is_disk() || !it.replica.is_on_disk()))
     }
 
     /// Its files pass from one copy to another, and back if that fails. No reader may have either meanwhile.

@@ -3,12 +3,14 @@
 //! A load takes the weakest first: files that nobody needs, then what prefetches have, and only then files that it
 //! would itself have copied from.
 
+use std::sync::Arc;
+
 use chainload_model::{ChunkSet, Part};
 
 use crate::{
     Placement, Tier,
     ledger::{
-        Ledger,
+        Found, Ledger,
         backend::TierBackend,
         contents::{Contents, ReplicaId},
         need::Asker,
@@ -35,7 +37,7 @@ pub(super) enum Cut {
     Evict(Vec<ReplicaId>),
     Trim(ReplicaId, Vec<usize>),
     Preempt(Vec<ReplicaId>),
-    Rise(ReplicaId),
+    Rise(ReplicaId, Arc<Part>),
 }
 
 impl<'a, M: TierBackend> Room<'a, M> {
@@ -70,15 +72,21 @@ impl<'a, M: TierBackend> Room<'a, M> {
         if !others.is_empty() {
             return Some(Cut::Evict(others.iter().map(|(_, it)| it.replica.id).collect()));
         }
-        let mut own = found.map(|(_, it)| &it.replica).filter(|it| self.is_source(it));
-        if self.placement == Placement::Only(Tier::Accel)
-            && let Some(spread) = own.find(|it| self.ledger.can_rise(it.id))
-        {
-            return Some(Cut::Rise(spread.id));
+        // A copy loses nothing if all of it rises, so for that it need only be free to move.
+        let rise = found.into_iter().find_map(|(_, entry)| {
+            let (id, part) = (entry.replica.id, self.wanted_in_accel(&entry.replica)?);
+            let is_free = part.is_whole() || sources.iter().any(|(_, it)| it.replica.id == id);
+            (is_free && self.ledger.can_rise(entry, part)).then(|| Cut::Rise(id, part.clone()))
+        });
+        if rise.is_some() {
+            return rise;
         }
         (sources.len() == victims.len()).then_some(())?;
         let spares = sources.iter().filter_map(|&it| self.ledger.find_spare(it, self.asker, false));
         let spares = Vec::from_iter(spares.filter_map(|it| self.of_use(it, true)));
+        if let Some(cut) = spares.iter().find_map(|it| self.cut_for_a_rise(it)) {
+            return Some(cut);
+        }
         let unspread = RoomPlan { may_spread: false, ..self.plan.clone() };
         let may_spread = self.plan.may_spread && unspread.wait_for(self.needs, self.placement).is_some();
         let trim = spares.split_first().and_then(|(first, rest)| {
@@ -96,9 +104,39 @@ impl<'a, M: TierBackend> Room<'a, M> {
         trim.filter(leaves_some).or_else(|| Some(Cut::Evict(vec![sources.first()?.1.replica.id])))
     }
 
-    fn wanted(&self, replica: &Contents) -> Option<&Part> {
+    /// Takes none of the files that the load wants: the copy's others, and other versions if those are not enough.
+    fn cut_for_a_rise(&self, spare: &Spare<M::Replica>) -> Option<Cut> {
+        let (replica, part) = (&spare.replica, self.wanted_in_accel(&spare.replica)?);
+        let unwanted = spare.files.iter().take_while(|&&file| !part.uses(&replica.manifest, file)).count();
+        let fits = |count: usize, more| {
+            self.ledger.has_room_to_rise(
+                replica,
+                part,
+                more + spare.gain(count.min(unwanted), part.chunks())[0],
+            )
+        };
+        if fits(unwanted, Space::default()) {
+            return (unwanted > 0).then(|| fewest_files(spare, |count| fits(count, Space::default())));
+        }
+        let may_go = |found @ (_, entry): Found<M::Replica>| {
+            entry.charge[Tier::Accel] > 0
+                && self.wanted(&entry.replica).is_none()
+                && self.ledger.hold(found, self.asker) == Hold::Free
+        };
+        let others = Vec::from_iter(
+            self.plan.candidates.iter().filter(|it| self.ledger.find(it.id).is_some_and(may_go)),
+        );
+        let first = others.first()?.id;
+        fits(unwanted, others.iter().map(|it| it.space).sum()).then(|| Cut::Evict(vec![first]))
+    }
+
+    fn wanted_in_accel(&self, replica: &Contents) -> Option<&Arc<Part>> {
+        self.wanted(replica).filter(|_| self.placement == Placement::Only(Tier::Accel))
+    }
+
+    fn wanted(&self, replica: &Contents) -> Option<&Arc<Part>> {
         let own = self.needs.iter().find(|it| it.sizes.manifest.digest() == replica.manifest.digest());
-        own.map(|it| &*it.sizes.part)
+        own.map(|it| &it.sizes.part)
     }
 
     fn wanted_chunks(&self, replica: &Contents) -> ChunkSet {

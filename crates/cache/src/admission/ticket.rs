@@ -6,7 +6,7 @@
 
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
-use chainload_model::DifferenceName;
+use chainload_model::{DifferenceName, Part};
 use tokio::sync::watch;
 
 use crate::{
@@ -17,13 +17,14 @@ use crate::{
     },
     ledger::{
         Demotion, Ledger,
-        backend::{StoredReplica, TierBackend},
+        backend::{PendingRemoval, StoredReplica, TierBackend},
         contents::ReplicaId,
         credit::Credit,
         entry::{Claim, Purpose},
         need::Asker,
         packing::{pack, rules_out},
         plan::{Hold, Need, RoomPlan, Spot, Step},
+        ranking::LOWEST,
         rise::Rise,
     },
     queue::{Ahead, COPYING, Delay, MAKING_ROOM, Place, WaitKind},
@@ -34,6 +35,8 @@ use crate::{
 pub const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a load waits for its victims to reach the disk. Past this, a slow disk keeps only part of them.
 const DISK_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a reader waits for `chainload gate` to clear a flag. A restart is quicker, and one that is masked never comes.
+const GATE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Time for the relay to notice that a load has ended. Its reads in flight may take longer.
 const CANCEL_GRACE: Duration = Duration::from_millis(200);
 /// The most that is demoted for a reader that would take either memory tier: well under a second. Copying 640 GB first
@@ -58,6 +61,7 @@ pub struct Ticket {
     rises: Vec<ReplicaId>,
     waits_for_disk_since: Option<Duration>,
     waits_for_load_since: Option<Duration>,
+    lacks_gate_since: Option<Duration>,
 }
 
 pub enum Decision<R: StoredReplica> {
@@ -91,7 +95,7 @@ enum Move {
     Claim(Vec<ReplicaId>),
     Refuse(AdmitError),
     Demote(ReplicaId),
-    Rise(ReplicaId),
+    Rise(ReplicaId, Arc<Part>),
     Evict(Vec<ReplicaId>),
     Trim(ReplicaId, Vec<usize>),
 }
@@ -124,6 +128,7 @@ impl Ticket {
             rises: Vec::new(),
             waits_for_disk_since: None,
             waits_for_load_since: None,
+            lacks_gate_since: None,
         }
     }
 
@@ -136,6 +141,7 @@ impl Ticket {
     ) -> Decision<M::Replica> {
         ledger.refresh();
         self.has_demoted &= is_copying(ledger);
+        self.lacks_gate_since = (!ledger.tiers.gate_answers()).then(|| self.lacks_gate_since.unwrap_or(now));
         let (mut started, asker) = (None, self.asker(ledger));
         let delay = match self.attempt(ledger, now) {
             Ok(Move::Claim(ids)) => return self.enter(ledger, &ids),
@@ -145,16 +151,16 @@ impl Ticket {
                 started = ledger.reserve_demotion(id).map(Decision::Demote);
                 if started.is_some() { COPYING } else { MAKING_ROOM }
             }
-            Ok(Move::Rise(id)) if self.rises.contains(&id) => {
+            Ok(Move::Rise(id, _)) if self.rises.contains(&id) => {
                 let cause = "the accelerator has failed to take the rest of it; see the agent's log";
                 return Decision::Refuse(AdmitError::Io(std::io::Error::other(cause)));
             }
-            Ok(Move::Rise(id)) => {
-                started = ledger.reserve_rise(id).map(Decision::Rise);
+            Ok(Move::Rise(id, part)) => {
+                started = ledger.reserve_rise(id, &part).map(Decision::Rise);
                 self.rises.extend(started.is_some().then_some(id));
                 MAKING_ROOM
             }
-            Ok(Move::Evict(_)) if !self.may_evict => MAKING_ROOM,
+            Ok(Move::Evict(_) | Move::Trim(..)) if !self.may_evict => MAKING_ROOM,
             Ok(Move::Evict(victims)) => {
                 let unsaved = victims.iter().filter(|&&id| is_on_its_way_to_disk(ledger, id)).count();
                 if unsaved == 0 || self.has_waited_for_disk(now) {
@@ -266,7 +272,7 @@ impl Ticket {
         if let Some(error) = self.check_own_room(ledger, &plan, &needs) {
             return Ok(Move::Refuse(error));
         }
-        if let Some(error) = self.check_lost_room(ledger, &plan, &needs) {
+        if let Some(error) = self.check_lost_room(ledger, &plan, &needs, now) {
             return Ok(Move::Refuse(error));
         }
         if self.items.iter().any(|it| it.is_shrinking(ledger)) {
@@ -307,6 +313,9 @@ impl Ticket {
         let wants_that_room =
             self.has_demoted || !self.is_plain_reader() || matches!(step, Step::Wait { .. });
         if wants_that_room && !self.placement.is_disk() && is_copying(ledger) {
+            return Err(COPYING);
+        }
+        if self.placement.is_disk() && ledger.is_trimming_the_disk() {
             return Err(COPYING);
         }
         self.review_drains(ledger, now);
@@ -357,16 +366,27 @@ impl Ticket {
         ledger: &Ledger<M>,
         plan: &RoomPlan,
         needs: &[Need],
+        now: Duration,
     ) -> Option<AdmitError> {
-        let lost = Vec::from_iter(ledger.entries().filter(|(version, entry)| {
-            entry.replica.is_immutable_for_good()
-                && self.items.iter().all(|it| it.model.digest != version.model.digest)
+        let is_overdue = self.priority == Priority::Reader
+            && self.lacks_gate_since.is_some_and(|it| it + GATE_TIMEOUT <= now);
+        let lost = Vec::from_iter(ledger.entries().filter(|(_, it)| {
+            it.replica.is_immutable_for_good() || is_overdue && it.replica.is_immutable() && !it.is_leased()
         }));
-        let model = lost.first()?.0.model.short();
-        let rest = RoomPlan { caps: plan.caps - lost.iter().map(|(_, it)| it.charge).sum(), ..plan.clone() };
+        let evicted = || {
+            ledger.removals.iter().filter(|it| it.is_immutable_for_good() || is_overdue && it.is_immutable())
+        };
+        let model = lost.first().map(|(version, _)| version.model.short().to_string());
+        let model = model.or_else(|| evicted().next().map(|_| "an evicted version".into()))?;
+        let space = lost.iter().map(|(_, it)| it.charge).chain(evicted().map(PendingRemoval::space)).sum();
+        // The load may use one of them, whose space must not count twice.
+        let rest = RoomPlan {
+            caps: plan.caps - space,
+            ..plan.after(lost.iter().map(|(_, it)| (it.replica.id, it.charge)))
+        };
         let cause = format!(
-            "{model} has the room, and is immutable, which this agent cannot undo; give the agent --gate-socket, or run \
-             `chattr -Rf -i` on the tier"
+            "{model} has the room, and is immutable, which this agent cannot undo; start `chainload gate` and give \
+             the agent its --gate-socket, or run `chattr -Rf -i` on the tier"
         );
         (!rest.could_ever_fit(needs, self.placement)).then(|| AdmitError::Io(std::io::Error::other(cause)))
     }
@@ -462,7 +482,10 @@ impl Ticket {
             Step::Place(spots) => Cut::None(spots),
             Step::Demote(id) => Cut::Demote(id),
             Step::Preempt(victims) => Cut::Preempt(victims),
-            Step::Evict(victims) => room.cut_victims(&victims).ok_or_else(|| wait(true))?,
+            Step::Evict(victims) => self
+                .trim_around_rollouts(ledger, &victims)
+                .or_else(|| room.cut_victims(&victims))
+                .ok_or_else(|| wait(true))?,
             Step::Wait { on_pins } => room.cut_into_kept().ok_or_else(|| wait(on_pins))?,
         };
         if ledger.make_way(self.items.iter().map(|it| &it.sizes), self.placement) {
@@ -471,7 +494,7 @@ impl Ticket {
         match cut {
             Cut::None(spots) => self.reserve(ledger, spots).map(Move::Claim).ok_or(MAKING_ROOM),
             Cut::Demote(id) => Ok(Move::Demote(id)),
-            Cut::Rise(id) => Ok(Move::Rise(id)),
+            Cut::Rise(id, part) => Ok(Move::Rise(id, part)),
             Cut::Evict(victims) => Ok(Move::Evict(victims)),
             Cut::Trim(id, files) => Ok(Move::Trim(id, files)),
             Cut::Preempt(victims) => {
@@ -481,6 +504,17 @@ impl Ticket {
                 Err(MAKING_ROOM)
             }
         }
+    }
+
+    /// A rollout takes an earlier one's part only if the idle files beside that are not enough.
+    fn trim_around_rollouts<M: TierBackend>(&self, ledger: &Ledger<M>, victims: &[ReplicaId]) -> Option<Cut> {
+        let (placement, asker) = (self.placement, Asker::Prefetch(LOWEST));
+        let is_staged =
+            |&id: &ReplicaId| ledger.find(id).is_some_and(|it| ledger.hold(it, asker) != Hold::Free);
+        (matches!(self.asker(ledger), Asker::Prefetch(_)) && victims.iter().any(is_staged)).then_some(())?;
+        let plan = &RoomPlan { may_spread: false, ..self.plan(ledger, asker) };
+        let needs = &Vec::from_iter(self.items.iter().map(|it| it.need(ledger, plan)));
+        Room { ledger, plan, needs, placement, asker }.cut_into_kept()
     }
 
     /// A plan counts on space that is still being freed. So this waits until it is free, but for the part of
@@ -578,5 +612,6 @@ impl Ticket {
 
 /// Between the memory tiers, or trimming, to make room.
 fn is_copying<M: TierBackend>(ledger: &Ledger<M>) -> bool {
-    ledger.entries().any(|(_, it)| it.is_claimed_for(Purpose::Demotion) || it.is_shrinking())
+    let mut in_memory = ledger.entries().filter(|(_, it)| !it.replica.is_on_disk());
+    in_memory.any(|(_, it)| it.is_claimed_for(Purpose::Demotion) || it.is_shrinking())
 }

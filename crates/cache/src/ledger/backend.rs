@@ -133,6 +133,16 @@ pub trait PendingRemoval {
     /// Does it wait for an operator, and not for a lease to end?
     fn is_stuck(&self) -> bool;
 
+    /// Has it met an immutable flag that it could not clear?
+    fn is_immutable(&self) -> bool {
+        false
+    }
+
+    /// The same, and this agent never will.
+    fn is_immutable_for_good(&self) -> bool {
+        false
+    }
+
     /// Is its space coming free, file by file, just now?
     fn is_under_way(&self) -> bool;
 

@@ -385,11 +385,13 @@ impl<M: TierBackend> Ledger<M> {
         let version = self.versions.entry(manifest.digest()).or_insert_with(|| Version {
             model: replica.model(),
             names: Vec::new(),
+            first_names: vec![replica.name.clone()],
             goes_once_idle: false,
             manifest: manifest.clone(),
             entries: Vec::new(),
             pinned: self.pins.contains_key(&manifest.digest()),
             backup: Backup::Idle,
+            saves_only_parts_in_use: false,
             preempt: watch::Sender::new(()),
         });
         replica.other_names.lock().iter().chain([&replica.name]).for_each(|name| version.note_name(name));

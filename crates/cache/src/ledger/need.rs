@@ -89,9 +89,7 @@ impl<M: TierBackend> Ledger<M> {
         if is_superseded {
             return keeps;
         }
-        let is_stuck =
-            replica.is_immutable_for_good() || replica.is_immutable() && !self.tiers.gate_answers();
-        if is_stuck && entry.leased_parts().next().is_none() {
+        if replica.is_immutable_for_good() || replica.is_immutable() && !self.tiers.gate_answers() {
             keep(&replica.whole, Reason::Immutable);
         }
         for other in version.in_memory().filter(|it| it.replica.id != replica.id) {

@@ -1,7 +1,7 @@
 //! What is [needed](super::need) of a replica keeps only those files. The others are *trimmed* when their room is
 //! wanted, or a reader that has one part could wait for ever for a second. No I/O.
 //!
-//! Only whole files go, and only by unlinking. A hole would read as zeros to whoever still maps it.
+//! Only whole files go, and in memory only by unlinking. A hole would read as zeros to whoever still maps it.
 
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ use crate::{
     space::Space,
 };
 
-/// What a replica in memory can do without.
+/// What a replica can do without.
 pub(crate) struct Spare<R> {
     pub replica: Arc<R>,
     pub files: Vec<usize>,
@@ -49,7 +49,8 @@ impl<M: TierBackend> Ledger<M> {
         may_preempt: bool,
     ) -> Option<Spare<M::Replica>> {
         let (replica, manifest) = (&entry.replica, &entry.replica.manifest);
-        (!replica.is_on_disk() && asker.strongest_hold(found, &[]) == Hold::Free).then_some(())?;
+        (!(replica.is_on_disk() && entry.is_claimed()) && asker.strongest_hold(found, &[]) == Hold::Free)
+            .then_some(())?;
         let mut keeps = self.keeps(found);
         keeps.retain(|it| asker.hold(found, it) != Hold::Free);
         let preempts =
@@ -75,6 +76,11 @@ impl<M: TierBackend> Ledger<M> {
             chunks: [before, left],
             charge: entry.charge,
         })
+    }
+
+    /// No room is given out there meanwhile. Loads into memory never wait for it, since a disk may hang.
+    pub(crate) fn is_trimming_the_disk(&self) -> bool {
+        self.entries().any(|(_, it)| it.replica.is_on_disk() && it.is_shrinking())
     }
 
     pub(crate) fn trim(&mut self, id: ReplicaId, files: Vec<usize>, asker: Asker) {
@@ -111,7 +117,7 @@ impl<M: TierBackend> Ledger<M> {
     }
 
     /// The files stay charged until they have gone.
-    fn unlink(&mut self, id: ReplicaId, files: Vec<usize>) {
+    pub(super) fn unlink(&mut self, id: ReplicaId, files: Vec<usize>) {
         let entry = self.entry_mut(id).expect("found under the same lock");
         let replica = entry.replica.clone();
         for &file in &files {

@@ -10,7 +10,7 @@ use crate::{
     ledger::{backend::StoredReplica, entry::Entry},
 };
 
-/// A version that is asked for under more keeps the first and the latest.
+/// A version that is asked for under more keeps the first eight and the latest eight.
 const MOST_NAMES: usize = 16;
 
 /// Always has a replica: at most one on disk, and more than one in memory only while one is copied from another, or
@@ -20,6 +20,8 @@ pub(crate) struct Version<R: StoredReplica> {
     pub model: ModelRef,
     /// All that it was asked for under, the latest last.
     pub names: Vec<String>,
+    /// Those of them that no later name pushes out.
+    pub first_names: Vec<String>,
     /// It is a difference that a load was using when its version was evicted.
     pub goes_once_idle: bool,
     pub manifest: Arc<Manifest>,
@@ -27,6 +29,8 @@ pub(crate) struct Version<R: StoredReplica> {
     /// As the ledger's pins say.
     pub pinned: bool,
     pub backup: Backup,
+    /// The disk has no room for all that memory holds, so it is to have just the parts that are in use.
+    pub saves_only_parts_in_use: bool,
     /// Tells its prefetches to let go.
     pub preempt: watch::Sender<()>,
 }
@@ -48,8 +52,11 @@ impl<R: StoredReplica> Version<R> {
     pub fn note_name(&mut self, name: &str) {
         self.names.retain(|it| it != name);
         self.names.push(name.to_owned());
+        if self.first_names.len() < MOST_NAMES / 2 && !self.first_names.iter().any(|it| it == name) {
+            self.first_names.push(name.to_owned());
+        }
         if self.names.len() > MOST_NAMES {
-            self.names.remove(usize::from(self.names[0] == self.model.name));
+            self.names.extract_if(.., |it| !self.first_names.contains(it)).next();
         }
     }
 
@@ -75,11 +82,32 @@ impl<R: StoredReplica> Version<R> {
         self.in_memory().any(|it| it.is_claimed() || it.is_leased())
     }
 
+    /// Those of the parts that are leased or claimed in memory.
+    fn chunks_in_use(&self) -> ChunkSet {
+        let mut chunks = ChunkSet::default();
+        for entry in self.in_memory() {
+            entry
+                .leased_parts()
+                .chain(entry.claims().map(|it| it.1))
+                .for_each(|it| chunks.add_all(it.chunks()));
+        }
+        chunks
+    }
+
+    /// For when the disk has no room. Returns whether less is now wanted there, of which it still lacks some.
+    pub fn want_less_on_disk(&mut self) -> bool {
+        let in_use = self.chunks_in_use();
+        let helps = in_use.len() < self.wanted_on_disk().len()
+            && !in_use.is_subset(&held_by(self.on_disk().into_iter()));
+        helps && !std::mem::replace(&mut self.saves_only_parts_in_use, true)
+    }
+
     /// What memory holds, or has room reserved for.
     pub fn wanted_on_disk(&self) -> ChunkSet {
         let mut chunks = held_by(self.in_memory());
         self.in_memory().for_each(|entry| chunks.add_all(&entry.writable));
-        chunks
+        let in_use = self.saves_only_parts_in_use.then(|| chunks.common(&self.chunks_in_use()));
+        in_use.filter(|it| !it.is_empty()).unwrap_or(chunks)
     }
 
     /// Such a copy might keep the part that is in use off the disk for ever.
@@ -97,26 +125,29 @@ impl<R: StoredReplica> Version<R> {
     /// Another copy in memory has taken its place, as after a promotion or a demotion.
     pub fn is_superseded(&self, entry: &Entry<R>) -> bool {
         let replica = &entry.replica;
-        // Of two equal copies the later stays, but a pin keeps the path, and undoes a demotion.
-        let rank =
-            |it: &R| (self.is_pinned_to(it), self.pinned.then_some(it.layout.space[Tier::Accel]), it.id);
+        // Of two equal copies the higher stays unless it was demoted, or else the later. A pin keeps the path, and
+        // undoes a demotion.
+        let rank = |it: &Entry<R>| {
+            let (copy, layout) = (&it.replica, &it.replica.layout);
+            let is_high = layout.home == Tier::Accel && !it.is_demoted;
+            (self.is_pinned_to(copy), self.pinned.then_some(layout.space[Tier::Accel]), is_high, copy.id)
+        };
         // RAM stands in for no part in the accelerator, unless that was demoted on purpose.
         let is_as_high = |other: &R| {
             let mut high =
                 replica.layout.files_in(Tier::Accel).filter(|&it| self.manifest.files()[it].size > 0);
             high.all(|it| other.layout.tier_of(it) == Tier::Accel || !replica.has_begun(it))
         };
-        let covers_it = |other: &R| {
+        let covers_it = |rival @ Entry { replica: other, .. }: &Entry<R>| {
             let (held, theirs) = (replica.held(), other.held());
             held.is_subset(&theirs)
-                && (held.len() < theirs.len() || rank(other) > rank(replica))
+                && (held.len() < theirs.len() || rank(rival) > rank(entry))
                 && (entry.is_demoted && !self.pinned
                     || entry.ready_parts().all(|it| it.is_whole())
                     || is_as_high(other))
                 && !(other.is_deleted() || other.is_unwritable())
         };
-        !replica.is_on_disk()
-            && self.in_memory().any(|it| it.replica.id != replica.id && covers_it(&it.replica))
+        !replica.is_on_disk() && self.in_memory().any(|it| it.replica.id != replica.id && covers_it(it))
     }
 }
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use crate::{
-    AdmitError, Fill, Priority, Request, View, WaitingFor,
+    AdmitError, Fill, LateRoom, Priority, Request, View, WaitingFor,
     admission::ticket::{Admitted, Cue, Decision, POLL_INTERVAL, Ticket},
     disk::{STALL_TIMEOUT, apart},
     leases::untie,
@@ -151,7 +151,15 @@ impl Admitter {
             apart(move || disk.create(replica)).await??;
         } else {
             self.backups.back_up(&mut self.ledger.lock(), replica.manifest.digest());
-            replica.create_with(&fill.folder)?;
+            let mut late_room = LateRoom::of(&fill);
+            while let Err(error) = replica.create_with(&fill.folder) {
+                if error.kind() == std::io::ErrorKind::StorageFull {
+                    replica.handle_write_error(&error);
+                }
+                if !late_room.has_come().await {
+                    return Err(error.into());
+                }
+            }
         }
         names::keep(&self.ledger.lock(), &self.copier.disk);
         Ok(Arc::new(fill))

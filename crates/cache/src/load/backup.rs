@@ -28,7 +28,7 @@ use crate::{
         plan::{Hold, Need, Spot, Step},
         version::{Backup, held_by},
     },
-    load::restore::{Copier, Pace},
+    load::restore::{Copier, Pace, shared_chunks},
     shared::{Claim, Demotion, Entry, Ledger, SharedLedger, Version},
     space::Space,
     tiers::{replica::Replica, root::TierPath},
@@ -102,6 +102,7 @@ impl Backups {
             for entry in &mut version.entries {
                 entry.staged_seconds_left = entry.staged_seconds_left.saturating_sub(1);
             }
+            version.saves_only_parts_in_use &= version.backup == Backup::Running;
             match &mut version.backup {
                 Backup::Running => {}
                 Backup::Failed { ticks_left: ticks_left @ 1.. } => *ticks_left -= 1,
@@ -110,8 +111,10 @@ impl Backups {
         }
         due.retain(|digest| !ledger.versions[digest].is_difference());
         // One a tick, since each changes what the next would find.
-        // None while a prefetch makes room, which would have to evict it again.
-        let (spare, mut has_started) = (OnceCell::new(), ledger.queue.is_making_room_on_disk());
+        // None while a prefetch or a backup makes room, which would have to evict it again.
+        let mut has_started =
+            ledger.queue.is_making_room_on_disk() || ledger.versions.values().any(is_making_room);
+        let spare = OnceCell::new();
         for digest in due {
             let version = &ledger.versions[&digest];
             let unsynced = version
@@ -122,7 +125,7 @@ impl Backups {
                 self.start(&mut ledger, digest, move |backups| backups.sync_left_over(&replica));
             } else if !lacks_disk_copy(version) {
                 set_backup(&mut ledger, digest, Backup::Idle);
-            } else if !has_room(&ledger, version, &spare) {
+            } else if !has_room(&ledger, version, &spare) && !has_room_for_less(&mut ledger, digest) {
                 handle_no_room(&mut ledger, digest);
             } else if !std::mem::replace(&mut has_started, true) {
                 self.start(&mut ledger, digest, move |backups| {
@@ -174,6 +177,9 @@ impl Backups {
 
     /// Would evicting this memory replica now lose chunks that the disk is about to have?
     pub fn is_on_its_way_to_disk(&self, ledger: &mut Ledger, id: ReplicaId) -> bool {
+        if self.copier.disk.watchdog.is_hanging() {
+            return false;
+        }
         let in_memory = ledger.find(id).filter(|(_, entry)| !entry.replica.is_on_disk());
         let Some((digest, backup)) = in_memory.map(|(version, _)| (version.model.digest, version.backup))
         else {
@@ -226,7 +232,7 @@ impl Backups {
 
     /// `None` if the version is gone, or the disk has no room that can be had.
     fn reserve_disk(&self, digest: Digest, asker: Asker) -> io::Result<Option<Arc<Claim>>> {
-        let mut probed = false;
+        let (mut probed, mut bases) = (false, Vec::new());
         loop {
             let may_evict = std::mem::take(&mut probed);
             let mut ledger = self.ledger.lock();
@@ -237,6 +243,11 @@ impl Backups {
             let partial = version.on_disk().map(|entry| (entry.replica.id, entry.growth(&sizes.part)));
             let mut plan = ledger.plan(Placement::Only(Tier::Disk), asker);
             plan.used = plan.used - ledger.spare_unread(&[digest]);
+            // A base goes after the other idle copies, and still before any that is in use.
+            let is_wanted = |id| ledger.find(id).is_some_and(|(version, _)| is_in_use(&ledger, version));
+            if !bases.is_empty() {
+                plan.candidates.sort_by_cached_key(|it| (is_wanted(it.id), bases.contains(&it.id)));
+            }
             let free = ledger.free();
             let need =
                 Need { sizes: &sizes, cached: partial, held: partial.filter(|&(id, _)| !plan.may_evict(id)) };
@@ -245,6 +256,10 @@ impl Backups {
                 continue;
             }
             match step {
+                _ if ledger.is_trimming_the_disk() => {}
+                // Or that one's next victim might be this load's base.
+                Step::Place(_)
+                    if is_restoring(&ledger.versions[&digest]) && is_an_idle_one_making_room(&ledger) => {}
                 Step::Place(mut spots) => match spots.remove(0) {
                     Spot::New(layout) if layout.space.fits_in(free) => {
                         return Ok(Some(
@@ -274,9 +289,10 @@ impl Backups {
                     let root = ledger.tiers.root(Tier::Disk).cloned();
                     drop(ledger);
                     root.iter().try_for_each(probe_removal)?;
-                    probed = true;
+                    (probed, bases) = (true, find_bases(&self.ledger));
                     continue;
                 }
+                Step::Wait { .. } if want_less(&mut ledger, digest) => continue,
                 Step::Wait { .. } | Step::Demote(_) | Step::Preempt(_) => {
                     handle_no_room(&mut ledger, digest);
                     return Ok(None);
@@ -323,6 +339,14 @@ fn has_room(ledger: &Ledger, version: &Version, spare_space: &OnceCell<Space>) -
             && needed.fits_in(ledger.free() + *spare_space.get_or_init(spare))
 }
 
+fn has_room_for_less(ledger: &mut Ledger, digest: Digest) -> bool {
+    want_less(ledger, digest) && has_room(ledger, &ledger.versions[&digest], &OnceCell::new())
+}
+
+fn want_less(ledger: &mut Ledger, digest: Digest) -> bool {
+    ledger.versions.get_mut(&digest).is_some_and(Version::want_less_on_disk)
+}
+
 fn handle_no_room(ledger: &mut Ledger, digest: Digest) {
     let (free_bytes, version) = (ledger.free()[Tier::Disk], ledger.versions.get_mut(&digest));
     if let Some(version) = version.filter(|version| version.backup != Backup::NoRoom) {
@@ -330,6 +354,29 @@ fn handle_no_room(ledger: &mut Ledger, digest: Digest) {
         tracing::warn!(model = %version.model.short(), free_bytes, "no room on the disk tier; {fate}");
         version.backup = Backup::NoRoom;
     }
+}
+
+/// Its backup has begun, and has yet to reserve all that it needs.
+fn is_making_room(version: &Version) -> bool {
+    let has_room = |it: &Entry| version.wanted_on_disk().without(&it.replica.held()).is_subset(&it.writable);
+    version.backup == Backup::Running && !version.on_disk().is_some_and(has_room)
+}
+
+fn is_an_idle_one_making_room(ledger: &Ledger) -> bool {
+    ledger.versions.values().any(|it| is_making_room(it) && !is_in_use(ledger, it))
+}
+
+/// The copies on disk that some load has yet to copy from. Manifests are compared without the ledger's lock.
+fn find_bases(ledger: &SharedLedger) -> Vec<ReplicaId> {
+    let ledger = ledger.lock();
+    let loads = ledger.versions.values().filter(|it| is_restoring(it)).flat_map(Version::in_memory);
+    let loads = Vec::from_iter(loads.map(|it| (it.replica.clone(), it.writable.without(&it.replica.held()))));
+    let copies =
+        Vec::from_iter(ledger.versions.values().filter_map(|it| Some(it.on_disk()?.replica.clone())));
+    drop(ledger);
+    let is_base =
+        |copy: &Replica| loads.iter().any(|(to, missing)| !shared_chunks(copy, to, missing).is_empty());
+    copies.iter().filter(|it| is_base(it)).map(|it| it.id).collect()
 }
 
 fn is_restoring(version: &Version) -> bool {
@@ -346,7 +393,9 @@ fn is_synced(entry: &Entry) -> bool {
 }
 
 fn is_behind(version: &Version) -> bool {
-    !held_by(version.in_memory()).is_subset(&held_by(version.on_disk().into_iter()))
+    !held_by(version.in_memory())
+        .common(&version.wanted_on_disk())
+        .is_subset(&held_by(version.on_disk().into_iter()))
 }
 
 fn set_backup(ledger: &mut Ledger, digest: Digest, backup: Backup) {

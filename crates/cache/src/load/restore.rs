@@ -37,7 +37,7 @@ pub(crate) enum Pace {
 }
 
 /// A chunk of the source, and the chunk of the target that has the same hash.
-struct Pair {
+pub(super) struct Pair {
     from: ChunkId,
     to: ChunkId,
 }
@@ -188,7 +188,7 @@ pub(super) fn threads_for(chunks: usize, manifest: &Manifest) -> usize {
     }
 }
 
-fn shared_chunks(source: &Replica, target: &Replica, missing: &ChunkSet) -> Vec<Pair> {
+pub(super) fn shared_chunks(source: &Replica, target: &Replica, missing: &ChunkSet) -> Vec<Pair> {
     let key = |replica: &Replica, id| {
         let chunk = replica.manifest.chunk(id);
         (chunk.hash, chunk.len)

@@ -1,7 +1,11 @@
 //! Carries out a [`Rise`]. Each file is in one copy or the other at every moment, and after a crash part-way the next
 //! agent moves them back.
 
-use std::{io, sync::atomic::AtomicBool, thread};
+use std::{
+    io,
+    sync::{atomic::AtomicBool, mpsc},
+    thread,
+};
 
 use crate::{
     Tier::{Accel, Ram},
@@ -14,33 +18,39 @@ use crate::{
 };
 
 impl Copier {
-    /// It goes on if its load is cancelled, so that the version ends up whole.
+    /// It goes on if its load is cancelled, so that the part ends up in one copy.
     pub fn start_rise(&self, rise: Rise<Replica>) {
-        let (copier, source, files) = (self.clone(), rise.source.clone(), rise.files.clone());
+        let (copier, (hand_over, handed)) = (self.clone(), mpsc::channel::<Rise<Replica>>());
         let work = move || {
+            let Ok(rise) = handed.recv() else { return };
             let model = rise.source.0.model().short();
-            match copier.rise(rise) {
+            match copier.rise(&rise) {
                 Ok(_) => tracing::info!(%model, "moved to the accelerator"),
                 Err(error) => tracing::warn!(%model, %error, "cannot move to the accelerator"),
             }
-            copier.ledger.lock().refresh();
+            copier.ledger.lock().end_rise(rise);
         };
-        if let Err(error) = thread::Builder::new().name("cache-rise".into()).spawn(work) {
-            tracing::warn!(%error, "cannot start a move to the accelerator");
-            self.ledger.lock().undo_rise(&source.0, &files);
+        match thread::Builder::new().name("cache-rise".into()).spawn(work) {
+            Ok(_) => _ = hand_over.send(rise),
+            Err(error) => {
+                tracing::warn!(%error, "cannot start a move to the accelerator");
+                let mut ledger = self.ledger.lock();
+                ledger.undo_rise(&rise.source.0, &rise.files);
+                ledger.end_rise(rise);
+            }
         }
     }
 
-    fn rise(&self, Rise { source, target, files }: Rise<Replica>) -> io::Result<u64> {
+    fn rise(&self, Rise { source, target, files }: &Rise<Replica>) -> io::Result<u64> {
         let (turn, mut moved) = (source.0.checking.lock(), 0);
         let outcome = target.0.create().and_then(|()| {
             files.iter().try_for_each(|&file| target.0.take_file(&source.0, file).map(|()| moved += 1))
         });
         self.ledger.lock().undo_rise(&source.0, &files[moved..]);
         drop(turn);
-        let copied = outcome.and_then(|()| self.restore(&target, Pace::Urgent, &AtomicBool::new(false)));
+        let copied = outcome.and_then(|()| self.restore(target, Pace::Urgent, &AtomicBool::new(false)));
         let copied = copied.inspect_err(|_| self.move_back(&source.0, &target.0, &files[..moved]));
-        if source.0.is_complete() || target.0.is_complete() {
+        if source.0.is_complete() || target.is_complete() || !target.part().is_whole() {
             _ = remove_in_tier(&target.0.home().join(RISING));
         }
         copied

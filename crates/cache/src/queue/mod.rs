@@ -89,7 +89,7 @@ impl Queue {
 
     /// What comes free on disk just now is meant for a load.
     pub fn is_making_room_on_disk(&self) -> bool {
-        self.waiters.values().any(|it| it.placement.is_disk() && it.kind == WaitKind::Moving)
+        self.waiters.values().any(|it| it.placement.is_disk() && it.kind.ends_by_itself())
     }
 
     pub fn handle_delay(&mut self, place: Place, delay: &Delay, now: Duration) {

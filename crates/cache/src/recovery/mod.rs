@@ -6,4 +6,5 @@ pub(crate) mod restart;
 pub(crate) mod reverify;
 pub(crate) mod scrub;
 pub(crate) mod sentinel;
+mod sparse;
 pub(crate) mod strays;

@@ -54,7 +54,9 @@ pub(crate) fn take_up_disk(disk: &Disk, pins: &Arc<Pins>) -> io::Result<()> {
     let names = root.names()?;
     let folders = replica_folders(&root, &names)
         .filter_map(|((id, digest), dir)| DiskFolder::look_at(id, digest, dir).transpose());
-    let folders = folders.collect::<io::Result<Vec<_>>>()?;
+    let mut folders = folders.collect::<io::Result<Vec<_>>>()?;
+    let cap_bytes = disk.ledger.lock().tiers.disk_config.as_ref().map_or(0, |it| it.cap_bytes);
+    super::sparse::shrink_to(cap_bytes, &mut folders, &disk.watchdog);
 
     let (mut ledger, mut found) = (disk.ledger.lock(), Found::default());
     if !ledger.tiers.root(Tier::Disk).is_some_and(TierPath::is_stale) {

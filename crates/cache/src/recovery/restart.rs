@@ -271,6 +271,7 @@ fn look_at_disk(tiers: &Tiers) -> io::Result<Vec<DiskFolder>> {
         folders.extend(tiers.watchdog.attempt(&mut helper, look).map_err(|_| hangs())??);
     }
     folders.sort_by_key(|folder| folder.id);
+    super::sparse::shrink_to(tiers.caps[Tier::Disk], &mut folders, &tiers.watchdog);
     Ok(folders)
 }
 

@@ -75,8 +75,12 @@ pub(crate) fn take_up_restored(
         let size = (folder.data_bytes, folder.occupied);
         let Some(marks) = folder.marks.as_mut().filter(|it| !it.is_empty() && size.0 > 0) else { continue };
         marks.iter_mut().for_each(|mark| *mark = (*mark).min(WRITTEN));
-        let mut ledger = disk.ledger.lock();
         let is_ready = folder.record.is_ok() && before.get(&id) == Some(&size);
+        if is_ready && !is_on_disk(&disk.ledger.lock(), digest) {
+            // Even if it fits, since more may be on their way.
+            super::sparse::shrink_to(0, std::slice::from_mut(&mut folder), &disk.watchdog);
+        }
+        let mut ledger = disk.ledger.lock();
         // It may have what that one lacks. The next start keeps the better of the two.
         let has_partial_twin = is_on_disk(&ledger, digest)
             && ledger.versions[&digest].on_disk().is_some_and(|it| !it.replica.is_safely_whole());

@@ -171,3 +171,28 @@ async fn coded_copies_that_must_be_read_through_all_stay_on_a_full_disk() {
     super::review::tidy_until(&cache, || is_whole(&cache));
     assert!(is_whole(&node.reboot(cache)), "they are read through again");
 }
+
+#[tokio::test]
+async fn coded_copies_survive_a_restore_that_fills_their_holes() {
+    for when in ["before the start", "in a new folder", "in the agent's folder"] {
+        let (node, cache, models) = tonight_and_rollback().await;
+        drop(node.reboot(cache));
+        let (root, backup) = (node.root(Tier::Disk), node.disk.path().join("backup"));
+        let mut copy = std::process::Command::new("cp");
+        copy.args(["-aT", "--sparse=never", "--reflink=never"]).args([&root, &backup]);
+        assert!(copy.status().unwrap().success());
+        let copies = node.names_in(Tier::Disk);
+        copies.iter().for_each(|name| fs::remove_dir_all(root.join(name)).unwrap());
+        let running = (when != "before the start").then(|| node.open());
+        if when == "in a new folder" {
+            fs::remove_dir_all(&root).and_then(|()| fs::rename(&backup, &root)).unwrap();
+        } else {
+            copies.iter().for_each(|name| fs::rename(backup.join(name), root.join(name)).unwrap());
+        }
+        let cache = running.unwrap_or_else(|| node.open());
+        super::review::tidy_until(&cache, || models.iter().all(|it| super::review::is_on_disk(&cache, it)));
+        for model in &models {
+            assert_eq!(model.check_served(&cache), model.manifest.chunk_count() as usize, "{when}");
+        }
+    }
+}

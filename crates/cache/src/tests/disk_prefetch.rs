@@ -192,3 +192,35 @@ async fn a_load_that_a_prefetch_has_left_keeps_no_other_version_off_the_disk() {
     let _reader = served.load(&cache).await;
     super::review::tidy_until(&cache, || super::review::is_on_disk(&cache, &served));
 }
+
+#[tokio::test]
+async fn a_backups_victim_does_not_take_back_the_room_that_it_has_left() {
+    let (node, [idle, served]) = (Node::new([2 * ONE, 0, ONE]), ["idle", "served"].map(Model::new));
+    let cache = node.open();
+    idle.load(&cache).await;
+    settle(&cache);
+    let _reader = served.load(&cache).await;
+    settle(&cache);
+    // As things are while the backup's thread sleeps, between the eviction and its next look.
+    let copy = cache.ledger().versions[&served.digest()].on_disk().unwrap().replica.id;
+    assert!(cache.ledger().evict(copy, ledger::need::Asker::Operator));
+    settle(&cache);
+    cache.ledger().versions.get_mut(&served.digest()).unwrap().backup = ledger::version::Backup::Running;
+    cache.tidy();
+    wait_until(|| cache.ledger().versions[&idle.digest()].backup != ledger::version::Backup::Running);
+    assert_eq!(idle.tiers(&cache), [Tier::Accel]);
+}
+
+#[tokio::test]
+async fn no_eviction_waits_for_a_disk_that_is_known_to_hang() {
+    let (node, [a, b]) = (Node::new([ONE, 0, ONE / 2]), ["a", "b"].map(Model::new));
+    let cache = node.open();
+    a.load(&cache).await;
+    settle(&cache);
+    let (_until, hang) = std::sync::mpsc::channel::<()>();
+    let helper = &mut disk::DiskThread::with_timeout(std::time::Duration::from_millis(10));
+    assert!(cache.manage().disk.ask_through(helper, move || hang.recv()).is_none());
+    cache.ledger().versions.get_mut(&a.digest()).unwrap().backup = ledger::version::Backup::Running;
+    let first_wait = |_: &WaitingFor| assert!(!cache.is_in_memory(a.digest()), "it waits for the disk");
+    cache.admit(b.request(Placement::Memory), first_wait).await.unwrap();
+}

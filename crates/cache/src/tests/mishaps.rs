@@ -287,10 +287,9 @@ fn a_clock_that_was_set_back_during_a_load_costs_no_other_version_its_place() {
         let marks = fs::File::options().write(true).open(reader.dir.with_file_name("marks")).unwrap();
         marks.set_modified(std::time::SystemTime::now() - std::time::Duration::from_secs(60)).unwrap();
         drop(cache);
-        // Without them the bug cannot show, and the test is still to fail.
-        let has_birth_times = marks.metadata().unwrap().created().is_ok();
-        let is_kept = idle.status(&node.open()).is_some();
-        assert!(is_kept && has_birth_times, "it is evicted");
+        for _ in 0..2 {
+            assert!(idle.status(&node.open()).is_some(), "it is evicted");
+        }
     };
-    chainload_abilities::known_bug("L6g", "it is evicted", || super::rot::block_on(test));
+    super::rot::block_on(test);
 }

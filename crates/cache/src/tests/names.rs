@@ -49,5 +49,11 @@ async fn a_crowd_of_names_spares_a_second_one() {
         Model { name, ..model.clone() }.load(&cache).await;
     }
     let is_known = names(&cache).contains(&"prod".into());
-    chainload_abilities::known_bug("T12c", "it is forgotten", || assert!(is_known, "it is forgotten"));
+    assert!(is_known, "it is forgotten");
+    drop(cache);
+    let cache = node.open();
+    for at in 20..40 {
+        Model { name: format!("n{at}"), ..model.clone() }.load(&cache).await;
+    }
+    assert!(names(&cache).contains(&"prod".into()), "the next agent forgets it");
 }

@@ -271,14 +271,20 @@ async fn an_early_reader_is_followed_to_its_own_copy_though_another_is_whole() {
 }
 
 /// One process leases two parts, beside either of which a third would fit.
-async fn ask_beside_two_own_leases(has_lease: bool) -> AdmitError {
-    let (node, a) = (Node::new([0, room(6), 0]), model("a"));
-    let (cache, mut leases) = (node.open(), Vec::new());
+async fn two_own_leases(cache: &Cache, model: &Model) -> Vec<Offer> {
+    let mut leases = Vec::new();
     for files in [0..2, 2..4] {
-        let fill = cache.admit(part(&a, files, &[]), |_| {}).await.unwrap();
-        complete(&a, &fill).await;
+        let fill = cache.admit(part(model, files, &[]), |_| {}).await.unwrap();
+        complete(model, &fill).await;
         leases.push(fill.offer_lease(Some(std::process::id())).unwrap());
     }
+    leases
+}
+
+async fn ask_beside_two_own_leases(has_lease: bool) -> AdmitError {
+    let (node, a) = (Node::new([0, room(6), 0]), model("a"));
+    let cache = node.open();
+    let _leases = two_own_leases(&cache, &a).await;
     cache.admit(Request { has_lease, no_wait: true, ..part(&a, 4..7, &[]) }, |_| {}).await.err().unwrap()
 }
 
@@ -308,4 +314,90 @@ async fn two_parts_are_prefetched_to_disk_at_once_and_each_is_staged_by_its_own_
     assert_eq!(staged(), [true, false]);
     second.seal().await.unwrap();
     assert_eq!(staged(), [true, true]);
+}
+
+#[tokio::test]
+async fn a_tier_shows_a_chunk_once_and_all_of_a_version_only_if_one_copy_has_it() {
+    let (node, a) = (Node::new([room(20), 0, 0]), model("a"));
+    let cache = node.open();
+    let shown_after = |files| {
+        let (part, mut ledger) = (part(&a, files, &[]).part.unwrap(), cache.ledger());
+        let sizes = ledger::layout::Sizes::of(&a.manifest, &part, ledger.tiers.granules);
+        let copy = ledger.reserve("a", &sizes, sizes.all_in(Tier::Accel), None);
+        let claim = copy.claim(ledger::entry::Purpose::Reader, &part);
+        part.chunks().iter().for_each(|id| _ = claim.0.set_held(id, true));
+        drop(ledger);
+        (a.status(&cache).unwrap().tiers[0].1, claim)
+    };
+    let copies = [0..4, 2..6, 6..11].map(shown_after);
+    assert_eq!(copies.map(|it| it.0 as usize), [4 * FILE, 6 * FILE, 11 * FILE - 1]);
+}
+
+/// The agent sees just what it sees in `so_is_one_whose_reader_does_not_say_that_it_has_leases`.
+#[tokio::test]
+async fn a_process_that_has_leases_for_others_is_queued_until_one_ends() {
+    let (node, a) = (Node::new([0, room(6), 0]), model("a"));
+    let cache = node.open();
+    let mut leases = two_own_leases(&cache, &a).await;
+    let (waiting, _) = queue(&cache, part(&a, 4..7, &[])).await;
+    leases.pop();
+    waiting.await.unwrap();
+}
+
+#[tokio::test]
+async fn a_copy_in_the_accelerator_that_began_as_a_part_replaces_a_later_one_in_ram() {
+    let (node, a) = (Node::new([room(14), room(14), 0]), model("a"));
+    let (cache, busy) = (node.open(), Model::sized("busy", &[6 * FILE]));
+    let lease = PartReader::load(&cache, &a, part(&a, [0], &[])).await;
+    let reader = busy.load(&cache).await;
+    load(&cache, &a, &a.request(Placement::Memory)).await;
+    drop((lease, reader));
+    assert_eq!(a.tiers(&cache), [Tier::Accel, Tier::Ram]);
+    cache.manage().evict(busy.digest()).unwrap();
+    load(&cache, &a, &prefetch(a.request(ACCEL))).await;
+    assert_eq!(a.tiers(&cache), [Tier::Accel]);
+}
+
+#[tokio::test]
+async fn idle_files_in_memory_keep_no_leased_part_off_the_disk() {
+    for (earlier, is_late) in [(0..2, false), (0..4, false), (0..2, true), (0..4, true)] {
+        let (node, [a, b]) = (Node::new([0, room(12), room(2)]), ["a", "b"].map(model));
+        let (cache, request) = (node.open(), part(&a, 2..4, &[]));
+        if is_late {
+            load(&cache, &b, &part(&b, 0..2, &[])).await;
+            cache.manage().pin(b.digest()).unwrap();
+        }
+        load(&cache, &a, &part(&a, earlier, &[])).await;
+        let _reader = PartReader::load(&cache, &a, request.clone()).await;
+        settle(&cache);
+        _ = cache.manage().unpin(b.digest());
+        for _ in 0..3 {
+            cache.tidy();
+            settle(&cache);
+            assert!(holds(&cache, &to(DISK, request.clone())));
+        }
+        node.check_ledger(&cache);
+    }
+}
+
+#[tokio::test]
+async fn a_rollout_takes_the_idle_files_beside_an_earlier_ones_part_and_leaves_that() {
+    for (placement, name) in [(DISK, "a"), (DISK, "b"), (Placement::Memory, "a"), (Placement::Memory, "b")] {
+        let caps = if placement == DISK { [0, room(12), room(6)] } else { [0, room(6), 0] };
+        let (node, [a, other]) = (Node::new(caps), ["a", name].map(model));
+        let cache = node.open();
+        load(&cache, &a, &part(&a, 1..5, &[])).await;
+        let [earlier, later] =
+            [part(&a, [0], &[]), part(&other, 5..9, &[])].map(|it| prefetch(to(placement, it)));
+        rank(&cache, [&later, &earlier]);
+        load(&cache, &a, &earlier).await;
+        load(&cache, &other, &later).await;
+        assert!(holds(&cache, &earlier) && holds(&cache, &later), "{placement:?}, {name}");
+        node.check_ledger(&cache);
+        if placement == DISK {
+            let cache = node.reboot(cache);
+            assert!(holds(&cache, &earlier) && holds(&cache, &later));
+            assert_eq!(cache.held(a.digest()).len(), a.check_served(&cache) as u64);
+        }
+    }
 }

@@ -33,6 +33,7 @@ pub struct PartReader {
     model: Model,
     part: Arc<Part>,
     dir: PathBuf,
+    is_spread: bool,
     /// Each chunk, with its file as it was handed over.
     ranges: Vec<(u32, File)>,
     fetched: ChunkSet,
@@ -55,12 +56,11 @@ impl PartReader {
         assert!(fill.show(View::Whole).unwrap());
         let open = |id| (id, fill.open(&model.manifest.files()[model.manifest.chunk(id).file].path).unwrap());
         let (ranges, lease) = (fill.part().iter().map(open).collect(), fill.offer_lease(None).unwrap());
-        // Its path leads into a gate, which this rig lacks.
-        let is_spread = fill.gated().is_some_and(|it| it.is_spread);
         let reader = Self {
             model: model.clone(),
             part: fill.asked().clone(),
-            dir: if is_spread { lease.path.with_file_name("model") } else { fill.stable_path() },
+            dir: fill.stable_path(),
+            is_spread: fill.gated().is_some_and(|it| it.is_spread),
             ranges,
             fetched,
             lease,
@@ -69,8 +69,18 @@ impl PartReader {
         reader
     }
 
+    /// Its path. That of a spread part leads to a gate, which this rig lacks, and is followed to what that would show.
+    fn folder(&self) -> PathBuf {
+        if !self.is_spread || self.dir.exists() {
+            return self.dir.clone();
+        }
+        let target = self.dir.with_file_name(fs::read_link(&self.dir).unwrap());
+        assert!(target.parent().unwrap().is_dir(), "{target:?} has no mount point");
+        target.iter().filter(|&name| name != "gates").collect()
+    }
+
     fn path(&self, file: usize) -> PathBuf {
-        self.dir.join(&self.model.manifest.files()[file].path)
+        self.folder().join(&self.model.manifest.files()[file].path)
     }
 
     fn is_told(&self) -> bool {
@@ -79,7 +89,7 @@ impl PartReader {
 
     pub fn check(&self) {
         assert!(!self.is_told());
-        assert_eq!(files_under(&self.dir).len(), self.part.files().len());
+        assert_eq!(files_under(&self.folder()).len(), self.part.files().len());
         assert!(self.part.files().iter().all(|&it| fs::read(self.path(it)).unwrap() == self.model.files[it]));
         for (id, file) in &self.ranges {
             let mut bytes = [0; CHUNK];

@@ -76,6 +76,10 @@ impl Model {
         self.manifest.digest()
     }
 
+    pub fn whole(&self) -> Arc<chainload_model::Part> {
+        chainload_model::Part::whole(&self.manifest).into()
+    }
+
     pub fn chunk(&self, id: ChunkId) -> &[u8] {
         let chunk = self.manifest.chunk(id);
         &self.files[chunk.file][chunk.offset as usize..][..chunk.len as usize]

@@ -2,7 +2,12 @@
 
 use std::{fs, path::PathBuf};
 
-use super::{rig::*, rot::block_on};
+use super::{
+    needs::complete,
+    parts::{PartReader, part},
+    rig::*,
+    rot::block_on,
+};
 use crate::{Tier::*, *};
 
 /// Two of its four files are in the accelerator, and the node holds nothing else.
@@ -51,7 +56,7 @@ async fn interrupted(files: usize, chunks: usize) -> (Node, Cache, Model) {
     let (node, cache, model, _) = spread().await;
     settle(&cache);
     let id = cache.ledger().entries().next().unwrap().1.replica.id;
-    let rise = cache.ledger().reserve_rise(id).unwrap();
+    let rise = cache.ledger().reserve_rise(id, &model.whole()).unwrap();
     let (source, target) = (&rise.source.0, &rise.target.0);
     target.create().unwrap();
     rise.files[..files].iter().for_each(|&file| target.take_file(source, file).unwrap());
@@ -87,7 +92,7 @@ async fn evict_says_that_a_rising_version_is_loading() {
     let (_node, cache, model, _) = spread().await;
     settle(&cache);
     let id = cache.ledger().entries().next().unwrap().1.replica.id;
-    let _rise = cache.ledger().reserve_rise(id).unwrap();
+    let _rise = cache.ledger().reserve_rise(id, &model.whole()).unwrap();
     assert!(matches!(cache.manage().evict(model.digest()), Err(ManageError::Loading)));
 }
 
@@ -97,7 +102,7 @@ async fn a_rise_holds_back_the_readers_of_its_own_version_and_lets_another_pass(
     settle(&cache);
     let mut ledger = cache.ledger();
     let id = ledger.entries().next().unwrap().1.replica.id;
-    let _rise = ledger.reserve_rise(id).unwrap();
+    let _rise = ledger.reserve_rise(id, &model.whole()).unwrap();
     let small = Model::sized("small", &[CHUNK]);
     let enters = [model.request(ACCEL), small.request(Placement::Memory), model.request(Placement::Memory)]
         .map(|request| {
@@ -173,7 +178,7 @@ async fn no_reader_gets_a_file_that_a_failed_rise_would_take_back() {
     let (_node, cache, model, _) = spread().await;
     settle(&cache);
     let id = cache.ledger().entries().next().unwrap().1.replica.id;
-    let rise = cache.ledger().reserve_rise(id).unwrap();
+    let rise = cache.ledger().reserve_rise(id, &model.whole()).unwrap();
     let (source, target) = (&rise.source.0, &rise.target.0);
     target.create().unwrap();
     target.take_file(source, rise.files[0]).unwrap();
@@ -183,4 +188,56 @@ async fn no_reader_gets_a_file_that_a_failed_rise_would_take_back() {
     let mut ticket = admission::ticket::Ticket::take(&mut ledger, vec![request]);
     let decision = ticket.poll(&mut ledger, Default::default(), |_, _| false);
     assert!(matches!(decision, admission::ticket::Decision::Wait(_)));
+}
+
+#[tokio::test]
+async fn any_part_of_a_spread_version_reaches_the_accelerator_without_fetching() {
+    let of_files = (1..15).map(|bits| (Vec::from_iter((0..4).filter(|file| bits >> file & 1 == 1)), vec![]));
+    let with_a_range =
+        (0..4).map(|cut| (Vec::from_iter((0..4).filter(|&it| it != cut)), vec![4 * cut as u32]));
+    for (files, chunks) in of_files.chain(with_a_range) {
+        let (node, cache, model, _) = spread().await;
+        let request = Request { placement: ACCEL, ..part(&model, files.clone(), &chunks) };
+        let fill = cache.admit(request.clone(), |_| {}).await.unwrap();
+        assert_eq!(complete(&model, &fill).await, 0, "{files:?} and {chunks:?}");
+        let reader = PartReader::load(&cache, &model, request.clone()).await;
+        drop(fill);
+        settle(&cache);
+        node.check_ledger(&cache);
+        let held = cache.held(model.digest());
+        assert_eq!(model.check_served(&cache) as u64, held.len());
+        drop(cache);
+        let cache = node.open();
+        reader.check();
+        assert_eq!(cache.held(model.digest()), held);
+        drop(reader);
+        model.load(&cache).await;
+        settle(&cache);
+        node.check_ledger(&cache);
+        node.check_nothing_leaked(&cache);
+    }
+}
+
+#[tokio::test]
+async fn the_rise_of_a_part_that_fails_or_is_cut_short_leaves_the_version_as_it_was() {
+    for is_cut_short in [false, true] {
+        let (node, cache, model, _) = spread().await;
+        let mut cache = restart_with_a_full_accelerator(&node, cache);
+        let source = cache.ledger().entries().next().unwrap().1.replica.clone();
+        let files = source.layout.files_in(Accel).chain(source.layout.files_in(Ram).take(1));
+        let (id, request) = (source.id, Request { placement: ACCEL, ..part(&model, files, &[]) });
+        drop(source);
+        if is_cut_short {
+            let rise = cache.ledger().reserve_rise(id, &request.part.unwrap()).unwrap();
+            rise.target.0.create().unwrap();
+            rise.target.0.take_file(&rise.source.0, rise.files[0]).unwrap();
+            drop((rise, cache));
+            cache = node.open();
+        } else {
+            assert!(cache.admit(request, |_| {}).await.is_err());
+        }
+        settle(&cache);
+        node.check_ledger(&cache);
+        assert_eq!(model.load(&cache).await.fetched_chunks, 0);
+    }
 }

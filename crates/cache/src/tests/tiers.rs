@@ -324,7 +324,5 @@ async fn the_backup_of_an_idle_version_leaves_the_base_of_a_fine_tune_with_a_nam
     let began = std::time::Instant::now();
     wait_until(|| idle.tiers(&cache).contains(&Disk) || began.elapsed().as_secs() >= 50);
     let fetched = tune.finish(fills.remove(0)).await.fetched_chunks;
-    chainload_abilities::known_bug("L14h", "fetched again", || {
-        assert_eq!(fetched, 1, "the base is fetched again")
-    });
+    assert_eq!(fetched, 1, "the base is fetched again");
 }

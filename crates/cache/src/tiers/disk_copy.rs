@@ -22,11 +22,11 @@ use std::{
 
 use chainload_model::{ChunkId, ChunkSet};
 use parking_lot::Mutex;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use crate::{
     Tier, crash,
-    ledger::contents::Contents,
+    ledger::{contents::Contents, layout::DISK_ALIGN_BYTES},
     tiers::{
         coded::stored_len,
         extent::OpenFiles,
@@ -176,7 +176,34 @@ impl DiskCopy {
         })
     }
 
-    /// Blocks. The same for a chunk that gave an error, and so may yet be there.
+    /// Blocks. Frees files that have been trimmed, once no power cut could bring back their marks.
+    pub fn discard(&self, files: &[usize]) -> io::Result<()> {
+        let of_files = || files.iter().map(|&file| self.contents.manifest.chunks_of_file(file));
+        self.forget(&of_files().flatten().collect());
+        // Another name may be a backup's, and opening such a file would unlink it.
+        for name in [MARKS, DATA] {
+            (self.path(name).symlink_metadata()?.nlink() == 1)
+                .then_some(())
+                .ok_or(ErrorKind::TooManyLinks)?;
+        }
+        let (_turn, marks) = (self.syncing.lock(), self.open_fresh(|| open_existing(&self.path(MARKS)))?);
+        let were_vouching = changed_at(&self.path(DATA))? == marks.metadata()?.modified()?;
+        of_files().try_for_each(|ids| marks.write_all_at(&vec![0; ids.len()], ids.start.into()))?;
+        marks.sync_all()?;
+        let data = self.open_fresh(|| open_existing(&self.path(DATA)))?;
+        let freed = of_files().try_for_each(|ids| {
+            let end = self.end_of(ids.end - 1).next_multiple_of(DISK_ALIGN_BYTES);
+            punch_hole(&data, self.start_of(ids.start)..end)
+        });
+        if were_vouching {
+            _ = changed_at(&self.path(DATA)).and_then(|time| marks.set_modified(time));
+        }
+        self.handle_write();
+        self.measure();
+        freed
+    }
+
+    /// Blocks. As [`Self::forget`], for a chunk that gave an error, and so may yet be there.
     pub fn put_off(&self, id: ChunkId) -> bool {
         self.cease_to_hold(&ChunkSet::from_iter([id]), WRITTEN, |state| _ = state.unreadable.insert(id))
     }
@@ -434,6 +461,16 @@ pub(crate) fn marks_of(folder: &TierPath) -> io::Result<Vec<u8>> {
         marks.iter_mut().for_each(|mark| *mark = (*mark).min(WRITTEN));
     }
     Ok(marks)
+}
+
+/// Blocks.
+pub(crate) fn punch_hole(file: &File, range: std::ops::Range<u64>) -> io::Result<()> {
+    Ok(fallocate(
+        file,
+        FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+        range.start,
+        range.end - range.start,
+    )?)
 }
 
 /// No copy of a file can be given this time.

@@ -49,8 +49,7 @@ impl Folders {
             dirs[tier as usize] =
                 tiers.root(tier).map(|root| root.join(format!("{}.{id}", manifest.digest())));
         }
-        let sizes = manifest.files().iter().map(|file| file.size.next_multiple_of(DISK_ALIGN_BYTES));
-        let starts = sizes.scan(0, |end, size| Some(std::mem::replace(end, *end + size))).collect();
+        let starts = starts_in_data(manifest);
         let is_in_model = RwLock::new(vec![false; layout.files().len()]);
         Self { contents, dirs, starts, is_in_model, parts: Mutex::default() }
     }
@@ -172,4 +171,10 @@ impl Folders {
 fn make_private(folder: &TierPath) -> io::Result<()> {
     make_dirs(folder)?;
     if stat(folder)?.st_mode & 0o777 == PRIVATE_MODE { Ok(()) } else { set_mode(folder, PRIVATE_MODE) }
+}
+
+/// Where each file starts in [`DATA`].
+pub(crate) fn starts_in_data(manifest: &chainload_model::Manifest) -> Vec<u64> {
+    let sizes = manifest.files().iter().map(|file| file.size.next_multiple_of(DISK_ALIGN_BYTES));
+    sizes.scan(0, |end, size| Some(std::mem::replace(end, *end + size))).collect()
 }

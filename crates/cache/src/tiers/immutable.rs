@@ -180,6 +180,13 @@ pub(crate) fn clear_all(gate: &Gate, place: &TierPath) -> io::Result<()> {
     if is_set(place) { flag(gate, place, false) } else { Ok(()) }
 }
 
+/// Of what [`clear_all`] would reach.
+pub(crate) fn is_set_on_any(place: &TierPath) -> bool {
+    let is_folder = stat(place).is_ok_and(|found| kind(&found).is_dir() && is_own(&found));
+    is_set(place)
+        || is_folder && place.names().unwrap_or_default().iter().any(|it| is_set_on_any(&place.join(it)))
+}
+
 fn is_set(place: &TierPath) -> bool {
     open_for_reading(place).is_ok_and(|it| ioctl_getflags(it).is_ok_and(|it| it.contains(IFlags::IMMUTABLE)))
 }

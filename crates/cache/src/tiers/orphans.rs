@@ -3,17 +3,23 @@
 //!
 //! The watch on its inode tells when it has really gone. Without one, it is charged until the leases of that time
 //! have ended. An empty file `orphan.FILE.INODE` in the home folder tells the next agent.
+//!
+//! Another, `given.SUM`, sums up the inodes that readers have. If the next agent finds the same, none was replaced.
 
 use std::{
     collections::{HashMap, hash_map::Entry},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
+use chainload_model::Digest;
 use parking_lot::Mutex;
 use rustix::fs::Stat;
 
 use super::{
-    files::{kind, open_for_writing, remove, stat},
+    files::{kind, open_for_writing, remove, rename, stat},
     folders::{Folders, MARKS},
     root::TierPath,
     watcher::{FileWatch, FileWatcher},
@@ -24,6 +30,7 @@ use crate::{
 };
 
 const PREFIX: &str = "orphan.";
+const GIVEN_PREFIX: &str = "given.";
 /// For the inode of one that went while no agent ran.
 const UNKNOWN: u64 = 0;
 
@@ -34,6 +41,8 @@ pub(crate) struct Orphans {
     granules: Space,
     /// What readers were last given for each file.
     given: Mutex<HashMap<usize, Given>>,
+    /// Of the [`fingerprint`]s of those. It is changed under their lock.
+    sum: AtomicU64,
     orphans: Mutex<Vec<Orphan>>,
 }
 
@@ -59,7 +68,15 @@ impl Orphans {
         watcher: Arc<FileWatcher>,
         granules: Space,
     ) -> Self {
-        Self { contents, folders, watcher, granules, given: Mutex::default(), orphans: Mutex::default() }
+        Self {
+            contents,
+            folders,
+            watcher,
+            granules,
+            given: Mutex::default(),
+            sum: 0.into(),
+            orphans: Mutex::default(),
+        }
     }
 
     /// Whatever an earlier agent had whole, it may have given to readers.
@@ -71,31 +88,49 @@ impl Orphans {
         };
         let charge =
             |file, inode| self.charge(file, Given { inode, bytes: self.size(file), watch: Arc::default() });
-        let noted: Vec<_> = home.names().unwrap_or_default().iter().filter_map(parse).collect();
+        let names = home.names().unwrap_or_default();
+        let noted: Vec<_> = names.iter().filter_map(parse).collect();
         noted.iter().for_each(|&(file, inode)| charge(file, inode));
-        // One that was made after the last mark has replaced the one that readers have.
+        let found = files.filter(|&file| self.contents.holds_file(file));
+        let found = Vec::from_iter(found.map(|file| (file, self.found_for(file).next().map(|it| it.st_ino))));
+        let sum =
+            found.iter().fold(0, |sum, &(file, inode)| sum ^ fingerprint(file, inode.unwrap_or(UNKNOWN)));
+        let is_as_given = names.contains(&name_of_sum(sum));
+        // Otherwise, one that was made after the last mark has replaced the one that readers have.
         let marked = home.join(MARKS).metadata().and_then(|it| it.modified()).ok();
         let is_newer = |file| {
             let made = self.folders.in_model(file).symlink_metadata().and_then(|it| it.created());
             made.ok().zip(marked).is_some_and(|(made, marked)| made > marked)
         };
-        for file in files.filter(|&file| self.contents.holds_file(file)) {
-            match self.found_for(file).next().filter(|_| !is_newer(file)) {
-                Some(found) => self.give(file, found.st_ino, Arc::default()),
+        let mut given = self.given.lock();
+        for (file, inode) in found {
+            match inode.filter(|_| is_as_given || !is_newer(file)) {
+                Some(inode) => {
+                    _ = given.insert(file, Given { inode, bytes: self.size(file), watch: Arc::default() })
+                }
                 None if noted.contains(&(file, UNKNOWN)) => {}
                 None => charge(file, UNKNOWN),
             }
         }
+        let sum = given.iter().fold(0, |sum, (&file, it)| sum ^ fingerprint(file, it.inode));
+        self.change_sum(sum);
+        let stale = names.iter().filter(|it| it.starts_with(GIVEN_PREFIX) && **it != name_of_sum(sum));
+        stale.for_each(|name| _ = remove(&home.join(name)));
     }
 
     pub fn give(&self, file: usize, inode: u64, watch: Arc<FileWatch>) {
-        let earlier = self.given.lock().insert(file, Given { inode, bytes: self.size(file), watch });
+        let mut given = self.given.lock();
+        let earlier = given.insert(file, Given { inode, bytes: self.size(file), watch });
+        self.change_sum(
+            fingerprint(file, inode) ^ earlier.as_ref().map_or(0, |it| fingerprint(file, it.inode)),
+        );
         earlier.filter(|it| it.inode != inode).into_iter().for_each(|it| self.charge(file, it));
     }
 
     /// No lease covers it, so it goes as an evicted file does.
     pub fn take_back(&self, file: usize) {
-        self.given.lock().remove(&file);
+        let mut given = self.given.lock();
+        self.change_sum(given.remove(&file).map_or(0, |it| fingerprint(file, it.inode)));
     }
 
     /// Due whenever the file may have lost its place, or be about to.
@@ -104,7 +139,11 @@ impl Orphans {
         let Entry::Occupied(mut given) = all.entry(file) else { return };
         match self.found_for(file).find(|it| it.st_ino == given.get().inode) {
             Some(found) => given.get_mut().bytes = found.st_size as u64,
-            None => self.charge(file, given.remove()),
+            None => {
+                let change = fingerprint(file, given.get().inode);
+                self.charge(file, given.remove());
+                self.change_sum(change);
+            }
         }
     }
 
@@ -136,6 +175,15 @@ impl Orphans {
         self.orphans.lock().push(Orphan { note, space, watch, leases: None });
     }
 
+    /// A note that is lost or stale only leaves the next agent to go by times.
+    fn change_sum(&self, change: u64) {
+        let before = self.sum.fetch_xor(change, Relaxed);
+        let [from, to] = [before, before ^ change].map(|sum| self.folders.home().join(name_of_sum(sum)));
+        if change != 0 && rename(&from, &to).is_err() {
+            _ = open_for_writing(&to);
+        }
+    }
+
     fn found_for(&self, file: usize) -> impl Iterator<Item = Stat> {
         let places = [self.folders.in_model(file), self.folders.in_filling(file)];
         places.into_iter().flat_map(|it| stat(&it)).filter(|it| kind(it).is_file())
@@ -144,4 +192,13 @@ impl Orphans {
     fn size(&self, file: usize) -> u64 {
         self.contents.manifest.files()[file].size
     }
+}
+
+fn fingerprint(file: usize, inode: u64) -> u64 {
+    let hash = Digest::of([file as u64, inode].map(u64::to_le_bytes).as_flattened());
+    u64::from_le_bytes(*hash.0.first_chunk().expect("a hash is longer"))
+}
+
+fn name_of_sum(sum: u64) -> String {
+    format!("{GIVEN_PREFIX}{sum:016x}")
 }

@@ -42,13 +42,21 @@ pub struct Removal {
     gate: Option<Gate>,
     stage: Stage,
     has_warned: bool,
+    /// As of the last try.
+    is_immutable: bool,
+}
+
+struct Failure {
+    error: io::Error,
+    left: Space,
+    is_immutable: bool,
 }
 
 enum Stage {
     /// Nobody is given this replica any more, but it may have readers.
     Waiting,
     Unlinking {
-        thread: JoinHandle<Result<(), (io::Error, Space)>>,
+        thread: JoinHandle<Result<(), Failure>>,
         /// Of its space, what still has a name.
         linked: Arc<Mutex<Space>>,
     },
@@ -68,7 +76,16 @@ impl Removal {
         open_files: Arc<OpenFiles>,
     ) -> Self {
         open_files.announce_eviction();
-        Self { dirs, links, space, open_files, gate: None, stage: Stage::Waiting, has_warned: false }
+        Self {
+            dirs,
+            links,
+            space,
+            open_files,
+            gate: None,
+            stage: Stage::Waiting,
+            has_warned: false,
+            is_immutable: false,
+        }
     }
 
     /// Lets it clear the immutable flag, which only memory has.
@@ -156,6 +173,14 @@ impl PendingRemoval for Removal {
         }
     }
 
+    fn is_immutable_for_good(&self) -> bool {
+        self.is_immutable() && self.gate.as_ref().is_some_and(|it| !it.may_change_flags())
+    }
+
+    fn is_immutable(&self) -> bool {
+        self.is_immutable && !matches!(self.stage, Stage::Lingering { .. })
+    }
+
     fn is_under_way(&self) -> bool {
         matches!(self.stage, Stage::Unlinking { .. }) && !self.has_warned
     }
@@ -167,7 +192,8 @@ impl PendingRemoval for Removal {
             Stage::Unlinking { thread, .. } if thread.is_finished() => {
                 match thread.join().expect("unlinking does not panic") {
                     Ok(()) => Stage::Lingering { since: Instant::now() },
-                    Err((error, left)) => {
+                    Err(Failure { error, left, is_immutable }) => {
+                        self.is_immutable = is_immutable;
                         if !std::mem::replace(&mut self.has_warned, true) {
                             tracing::warn!(dirs = ?self.dirs, %error, "cannot remove all of an evicted version yet");
                         }
@@ -204,12 +230,8 @@ impl Removal {
     }
 }
 
-/// An error comes with what is left.
-fn unlink(
-    dirs: &[(Tier, TierPath)],
-    gate: Option<&Gate>,
-    linked: &Mutex<Space>,
-) -> Result<(), (io::Error, Space)> {
+fn unlink(dirs: &[(Tier, TierPath)], gate: Option<&Gate>, linked: &Mutex<Space>) -> Result<(), Failure> {
+    let mut is_immutable = false;
     let remove = |(tier, dir): &(Tier, TierPath)| {
         [RECORD, MARKS].into_iter().for_each(|name| _ = fs::remove_file(dir.join(name)));
         crash::point("record unlinked");
@@ -220,6 +242,7 @@ fn unlink(
         let clear = || gate.map_or(Ok(()), |gate| immutable::clear_all(gate, &dir.join(MODEL)));
         let remove = || remove_counting(dir, &on_freed);
         let failure = remove().or_else(|_| clear().and(remove())).err();
+        is_immutable |= failure.is_some() && gate.is_some() && immutable::is_set_on_any(&dir.join(MODEL));
         super::gate::remove_mount_point(dir);
         failure
     };
@@ -232,5 +255,5 @@ fn unlink(
     let left = |(tier, dir): &(Tier, TierPath)| {
         Space::only(*tier, measure_whole(dir).unwrap_or_else(|| linked.lock()[*tier]))
     };
-    Err((error, dirs.iter().map(left).sum()))
+    Err(Failure { error, left: dirs.iter().map(left).sum(), is_immutable })
 }

@@ -73,6 +73,8 @@ pub struct Replica {
     pub(crate) last_look: Arc<tokio::sync::Mutex<Option<std::time::Instant>>>,
     /// Its memory's file system filled up, below the cap, and it has not been sealed since.
     pub(super) ran_out: AtomicBool,
+    /// The writes that have found it so.
+    pub(crate) times_full: AtomicU32,
     /// The agent has been forbidden to write or mend it, as by `chattr +i`, and has not sealed it since.
     pub(super) is_forbidden: AtomicBool,
     pub(crate) immutable: Immutable,
@@ -110,6 +112,7 @@ impl Replica {
             turn: Arc::default(),
             last_look: Arc::default(),
             ran_out: AtomicBool::new(false),
+            times_full: AtomicU32::new(0),
             is_forbidden: AtomicBool::new(false),
             immutable: Immutable::new(tiers.gate.clone()),
             open_files,
@@ -330,7 +333,10 @@ impl Replica {
         use io::ErrorKind::{OutOfMemory, PermissionDenied, QuotaExceeded, StorageFull};
         match error.kind() {
             _ if self.is_on_disk() => {}
-            StorageFull | QuotaExceeded | OutOfMemory => self.ran_out.store(true, Relaxed),
+            StorageFull | QuotaExceeded | OutOfMemory => {
+                self.ran_out.store(true, Relaxed);
+                self.times_full.fetch_add(u32::from(error.kind() == StorageFull), Relaxed);
+            }
             PermissionDenied => self.is_forbidden.store(true, Relaxed),
             _ => {}
         }

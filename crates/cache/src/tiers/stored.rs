@@ -5,7 +5,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use chainload_model::Part;
 
 use super::{
-    extent::LINGER_TIMEOUT, files::measure_whole, removal::Removal, replica::Replica,
+    extent::LINGER_TIMEOUT, files::measure_whole, gate::see_off, removal::Removal, replica::Replica,
     stable_path::remove_link_to,
 };
 use crate::{
@@ -100,13 +100,26 @@ impl StoredReplica for Replica {
 
     /// A file that withstands it stays charged, and is tried again a second later.
     fn unlink(self: Arc<Self>, files: Vec<usize>, busy: Arc<()>) {
+        if let Some(copy) = self.on_disk.clone() {
+            let punch = move || {
+                if let Err(error) = copy.discard(&files) {
+                    tracing::warn!(dir = ?self.home(), %error, "cannot evict a file");
+                }
+                // What stays is charged by its blocks, and goes with the whole copy.
+                files.into_iter().for_each(|file| self.forget_writes(file));
+                drop(busy);
+            };
+            return drop(std::thread::Builder::new().name("cache-unlink".into()).spawn(punch));
+        }
         // No path may lead to a folder whose files have gone.
-        for folder in
-            self.part_folders().filter(|it| files.iter().any(|&file| it.part.uses(&self.manifest, file)))
-        {
+        let folders =
+            self.part_folders().filter(|it| files.iter().any(|&file| it.part.uses(&self.manifest, file)));
+        let folders = Vec::from_iter(folders);
+        for folder in &folders {
             remove_link_to(&folder.dir, folder.stable_path().links);
         }
         let unlink = move || {
+            folders.iter().for_each(|folder| see_off(&self.immutable.gate, &folder.dir));
             let (_busy, turn) = (busy, self.checking.lock());
             self.name_record();
             let outcome =

@@ -133,3 +133,29 @@ fn a_version_in_ram_is_served_from_there_if_the_accelerators_file_system_is_full
     }
     Ok(())
 }
+
+#[test]
+fn a_load_waits_for_memory_that_the_kernel_gives_back_late() -> Result<()> {
+    // The second leaves no page even for the next version's record.
+    for is_brim_full in [false, true] {
+        let host = Host::new()?;
+        let (a, b) = (host.publish("a", &[2_000_000])?, host.publish("b", &[2_000_000])?);
+        let mount = "mkdir home/ram && mount -t tmpfs -o size=3000000,mode=755 ram home/ram";
+        let Some(agent) = host.agent_after(mount, &[])? else { return Ok(()) };
+        assert_eq!(host.connect()?.ask("load", &a)?["event"], "ready");
+        let tier = PathBuf::from(format!("/proc/{}/root{}", agent.0.id(), host.path("home/ram").display()));
+        // As a reader has it whose lease has ended, but not yet its process.
+        let weights = files_under(&tier).into_iter().find(|it| it.ends_with("model/0")).unwrap();
+        let mut held = vec![File::open(weights)?];
+        if is_brim_full {
+            held.push_mut(tempfile::tempfile_in(&tier)?).write_all(&[1; 1 << 20]).unwrap_err();
+        }
+        let mut line = host.connect()?;
+        let load = std::thread::spawn(move || line.ask("load", &b));
+        wait_until("it has run out", || load.is_finished() || host.log().contains("full below its cap"))?;
+        drop(held);
+        let reply = load.join().unwrap()?;
+        assert_eq!(reply["event"], "ready", "{reply}");
+    }
+    Ok(())
+}

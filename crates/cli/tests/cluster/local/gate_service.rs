@@ -32,6 +32,11 @@ fn finish(mut reader: Background) -> Result<i32> {
     reader.exit_code()
 }
 
+/// A load is queued behind version `a`, or has tried to trim it.
+fn has_asked_for_room(host: &Host) -> bool {
+    ["held by a@", "cannot evict a file"].iter().any(|it| host.log().contains(it))
+}
+
 #[test]
 fn a_trim_waits_for_the_service_and_takes_no_leased_file() -> Result<()> {
     let Some(host) = host()? else { return Ok(()) };
@@ -43,7 +48,7 @@ fn a_trim_waits_for_the_service_and_takes_no_leased_file() -> Result<()> {
     wait_until("both are immutable", || is_immutable(&file) && is_immutable(&idle))?;
     drop(gate);
     let mut waiting = Background::start(&mut host.run(&other, "true"))?;
-    wait_until("the trim has been tried", || !file.exists() || host.log().contains("cannot evict a file"))?;
+    wait_until("it has asked for room", || !file.exists() || has_asked_for_room(&host))?;
     assert!(file.exists() && idle.exists());
     let _gate = service(&host)?;
     assert_eq!(waiting.exit_code()?, 0);
@@ -186,15 +191,19 @@ fn a_load_that_only_an_unremovable_version_keeps_out_is_refused() -> Result<()> 
 fn so_is_one_after_an_evict_of_that_version_has_failed() -> Result<()> {
     let Some(host) = host()? else { return Ok(()) };
     let model = stuck_version(&host)?.1;
-    let (_agent, other) = (host.agent(&["--gate=off"])?, host.publish("b", &[2_000_000])?);
-    assert!(succeeds(host.command(&["evict", &model])).is_err());
-    let said =
-        String::from_utf8(host.command(&["run", &other, "--timeout=30", "--", "true"]).output()?.stderr)?;
-    chainload_abilities::known_bug("D4e", "it waited", || {
-        assert!(!said.contains("timed out"), "it waited: {said}")
-    });
+    let (agent, other) = (host.agent(&["--gate=off"])?, host.publish("b", &[2_000_000])?);
+    let evict = || succeeds(host.command(&["evict", &model])).unwrap_err().to_string();
+    wait_until("its lease has ended", || evict().contains("its files have not all gone"))?;
+    let assert_is_refused = || {
+        let said = succeeds(host.run(&other, "true")).unwrap_err().to_string();
+        assert!(said.contains("chattr") && !said.contains("timed out"), "it waited: {said}");
+    };
+    assert_is_refused();
+    drop(agent);
+    let _agent = host.agent(&["--gate=off"])?;
+    assert_is_refused();
     make_mutable(&host.path("home/ram"));
-    Ok(())
+    wait_until("it loads", || host.load(&other).is_ok())
 }
 
 #[test]
@@ -234,8 +243,69 @@ fn a_trim_takes_no_file_that_it_cannot_free_while_the_service_is_down() -> Resul
     let _reader = reader_of(&host, &model, "0")?;
     wait_until("it is immutable", || is_immutable(&folder.join("1")))?;
     drop(gate);
-    let _waiting = Background::start(&mut host.run(&other, "true"))?;
-    let is_lost = wait_until("it is trimmed", || host.log().contains("cannot evict a file")).is_ok();
-    chainload_abilities::known_bug("D4d", "in vain", || assert!(!is_lost, "it was trimmed in vain"));
+    let mut waiting = Background::start(&mut host.command(&["run", &other, "--timeout=300", "--", "true"]))?;
+    wait_until("it has asked for room", || has_asked_for_room(&host))?;
+    assert!(!host.log().contains("cannot evict a file"), "it was trimmed in vain");
+    succeeds(host.command(&["run", &model, "--no-wait", "--", "diff", "-r", "{}/", "store/a"]))?;
+    let _gate = service(&host)?;
+    assert_eq!(waiting.exit_code()?, 0);
     Ok(())
+}
+
+#[test]
+fn a_part_that_only_unremovable_files_of_its_own_version_keep_out_is_refused() -> Result<()> {
+    let Some(host) = host()? else { return Ok(()) };
+    let (gate, agent, model) = (service(&host)?, host.agent(&[FLAG])?, host.publish("a", &[2_000_000; 2])?);
+    let (reader, file) = reader_of(&host, &model, "0")?;
+    wait_until("it is immutable", || is_immutable(&file))?;
+    drop(gate);
+    finish(reader)?;
+    drop(agent);
+    let _agent = host.agent(&["--gate=off"])?;
+    let run = |file| succeeds(host.command(&["run", &model, "--only", file, "--", "true"]));
+    let said = run("1").unwrap_err().to_string();
+    assert!(said.contains("chattr") && !said.contains("timed out"), "it waited: {said}");
+    run("0").map(drop)
+}
+
+#[test]
+fn the_gate_of_trimmed_files_has_ended_before_their_room_is_used_again() -> Result<()> {
+    if !chainload_abilities::has_fuse() {
+        return Ok(());
+    }
+    let host = Host::new()?;
+    let tiers =
+        "for it in home/accel home/ram; do mkdir $it; mount -t tmpfs -o size=3300K,mode=755 tier $it; done";
+    let _agent = host.agent_after(tiers, &["--gate=binds", "--accel-dir=home/accel", "--accel-size=3MB"])?;
+    let (a, b) = (host.publish("a", &[2_400_000, 2_400_000, 5])?, host.publish("b", &[2_400_000; 2])?);
+    host.connect()?.ask("load", &a)?;
+    // The offer lasts as long as the line.
+    let mut small = host.connect()?;
+    small.send(json!({"protocol": 1, "op": "load", "model": a, "part": {"only": ["2"]}}))?;
+    let reply =
+        (&mut small.0).lines().map_while(Result::ok).find(|it| !it.contains(r#""progress""#)).unwrap();
+    assert!(reply.contains(r#""ready""#), "{reply}");
+    for model in [&a, &b].into_iter().cycle().take(12) {
+        let reply = host.connect()?.ask("load", model)?;
+        assert_eq!(reply["event"], "ready", "{reply}");
+    }
+    let log = host.log();
+    assert!(log.contains("evicted files") && !log.contains("full below its cap"), "{log}");
+    Ok(())
+}
+
+#[test]
+fn a_reader_is_refused_in_the_end_if_the_service_stays_away() -> Result<()> {
+    let play = |is_evicted: bool| {
+        let Some(host) = host()? else { return Ok(()) };
+        let ((_agent, model, _), other) = (stuck_version(&host)?, host.publish("b", &[2_000_000])?);
+        let evict = || succeeds(host.command(&["evict", &model])).unwrap_err().to_string();
+        wait_until("its lease has ended", || !is_evicted || evict().contains("its files have not all gone"))?;
+        let said =
+            succeeds(host.command(&["run", &other, "--timeout=120", "--", "true"])).unwrap_err().to_string();
+        ensure!(said.contains("chattr") && !said.contains("timed out"), "it waited: {said}");
+        Ok(())
+    };
+    let evicted = std::thread::spawn(move || play(true));
+    play(false).and(evicted.join().unwrap())
 }

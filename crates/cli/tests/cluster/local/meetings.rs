@@ -88,8 +88,13 @@ fn a_prefetch_that_a_job_keeps_evicting_rests_and_is_staged_once_that_has_ended(
     let evictions = || host.log().matches("evicted model=job@").count();
     let is_resting = || host.log().contains("a prefetch rests");
     let is_staged = || version(&host, &staged)["ready"] == true;
+    let has_ended = || host.log().contains(" staged model=staged@");
     for round in 1..=6 {
-        wait_until("the prefetch takes the room", || evictions() >= round || is_resting())?;
+        wait_until("the prefetch takes the room", || evictions() >= round || is_resting() || has_ended())?;
+        // It ended while the job was starting, and a rollout does not bring back what a reader has evicted.
+        if has_ended() && !is_staged() {
+            succeeds(host.command(&["prefetch", &staged]))?;
+        }
         // A busy machine may let the prefetch finish first, and then nothing is left to thrash.
         if is_resting() || is_staged() {
             break;

@@ -209,9 +209,7 @@ fn a_part_of_a_whole_spread_version_reaches_the_accelerator_without_storage() ->
         "--",
         "true",
     ]));
-    chainload_abilities::known_bug("D6a", "it needed storage", || {
-        assert!(loaded.is_ok(), "it needed storage: {loaded:?}")
-    });
+    assert!(loaded.is_ok(), "it needed storage: {loaded:?}");
     Ok(())
 }
 
@@ -227,6 +225,6 @@ fn a_part_on_disk_survives_a_restore_that_fills_its_holes() -> Result<()> {
     succeeds(restore)?;
     let _agent = host.agent(&[&flags[..], &["--store=home"]].concat())?;
     let listed = succeeds(host.command(&["ls", "--json"]))?;
-    chainload_abilities::known_bug("D5c", "it has gone", || assert!(listed.contains(&model), "it has gone"));
-    Ok(())
+    assert!(listed.contains(&model), "it has gone");
+    succeeds(host.command(&["run", &model, "--only=two", "--", "true"])).map(drop)
 }
