@@ -1,5 +1,5 @@
 # S13b. Manifests of 33 kB, and unread answers, took gigabytes
-Status: partly fixed
+Status: fixed
 
 **How it showed.** Each unpacked to 32 MiB of headers. Queued loads of 100 such versions took 3.2 GB, and 16 answers to `describe` that nobody read took 3.8 GB.
 
@@ -12,10 +12,11 @@ leave room for smaller. An answer is written in pieces, straight from the manife
 
 **Test.** The two in `crates/cli/tests/cluster/local/manifests.rs`, which fail without the fix.
 
-**Cost.** A load or a rollout fails if about fifty versions of 640 GB are already waiting on its node, and one user can bring that about.
+**Cost.** A load or a rollout is held up if about fifty versions of 640 GB are already waiting on its node, and one user can bring that about.
 The manifest of a version that has been admitted counts only against its tier, which may be a large disk.
 
 **Review,** by a separate review. Sixty versions with manifests of 30 MiB loaded in turn with no refusal. A node whose allowance was full refused at once, held up no peer's load of the same version, and had room 0.1 s after the waiting loads left. A rollout that is refused so stays failed on that node. The answers in pieces were only read.
 
-**Still open.** Such a load fails, where it should wait its turn.
-One step of `the_manifests_of_waiting_loads_share_one_allowance_and_leave_room_for_smaller` is expected to fail.
+**Second fix.** Such a load failed, where it should wait. A load or a rollout now queues, holding no manifest, and fetches its own again whenever the others shrink. `--no-wait` exits with 75.
+A load of several versions gives up after 16 tries, since its manifests might never fit together.
+The test is `the_manifests_of_waiting_loads_share_one_allowance_and_leave_room_for_smaller`.

@@ -93,6 +93,9 @@ pub enum RelayError {
     Denied(String),
     #[error("{0}")]
     Cache(String),
+    /// For its manifest. Ask again after [`Relay::until_fewer_manifests`].
+    #[error("{0}")]
+    NoRoom(String),
 }
 
 /// This agent's part in moving one version.
@@ -233,6 +236,10 @@ impl Relay {
     /// The peer that has lately given it to us, if one has.
     pub fn giver_of_manifest(&self, version: Digest) -> Option<SocketAddr> {
         self.0.givers.of(version)
+    }
+
+    pub async fn until_fewer_manifests(&self) {
+        self.0.loose.until_fewer(&self.0.cache).await;
     }
 
     /// Fetches what `fill` is missing. Drop it to cancel; fetches in flight still land.

@@ -12,6 +12,7 @@ use chainload_cache::{AdmitError, Fill, Placement, Priority, Request, SealError,
 use chainload_client::{ModelRef, Progress, Refusal, RefusalKind};
 use chainload_model::{BadSelection, Manifest, Part, Selection};
 use chainload_relay::Awaited;
+use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -24,6 +25,8 @@ const BETWEEN_SAMPLES: Duration = Duration::from_millis(200);
 /// A prefetch's rests double from the first to the longest, so a job that keeps evicting it wastes about 30 tries a day.
 const FIRST_REST: Duration = Duration::from_secs(30);
 const LONGEST_REST: Duration = Duration::from_secs(3600);
+/// At the manifests of several versions, which might not fit together even by themselves.
+const MOST_TRIES_OF_A_SET: u32 = 16;
 
 /// One reader's or one rollout's wish for a version. It shows in status until it is dropped.
 pub struct Load {
@@ -180,6 +183,24 @@ impl Load {
 
     pub fn progress(&self) -> Progress {
         self.loader.table.state(self.id).progress(&self.loader.relay.transfers())
+    }
+
+    /// Waits while other loads' manifests leave no room for these, and holds none meanwhile.
+    pub async fn manifests(loads: &[&Self], no_wait: bool) -> Result<Vec<Arc<Manifest>>, Refusal> {
+        let mut tries = 0;
+        loop {
+            tries += 1;
+            let may_wait = !no_wait && (loads.len() == 1 || tries < MOST_TRIES_OF_A_SET);
+            match try_join_all(loads.iter().map(|load| load.manifest())).await {
+                Err(refusal) if refusal.kind == RefusalKind::NoRoom && may_wait => {}
+                outcome => return outcome,
+            }
+            let waiting_for = "earlier loads, whose manifests fill their 1 GiB";
+            loads
+                .iter()
+                .for_each(|it| it.enter(Step::Queued { total_bytes: 0, waiting_for: waiting_for.into() }));
+            loads[0].loader.relay.until_fewer_manifests().await;
+        }
     }
 
     pub async fn manifest(&self) -> Result<Arc<Manifest>, Refusal> {

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_cache::{Cache, Fill};
+use chainload_cache::{Cache, Fill, LateRoom};
 use chainload_client::{ModelRef, Refusal, RefusalKind, status::Member};
 use chainload_model::{ChunkSet, Digest, Manifest};
 use chainload_relay::{Relay, RelayError};
@@ -198,6 +198,16 @@ impl Loader {
     }
 
     async fn transfer(self: Arc<Self>, model: ModelRef, fill: Arc<Fill>) -> Result<(), Refusal> {
+        let mut late_room = LateRoom::of(&fill);
+        loop {
+            match self.clone().try_to_transfer(model.clone(), fill.clone()).await {
+                Err(_) if late_room.has_come().await => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn try_to_transfer(self: Arc<Self>, model: ModelRef, fill: Arc<Fill>) -> Result<(), Refusal> {
         // The relay reads these beside its fetches.
         let raced = if self.restore_from_peers { fill.on_disk() } else { ChunkSet::default() };
         let beside_disk = !raced.is_empty();
@@ -245,6 +255,7 @@ impl Loader {
             }
             RelayError::Denied(_) => RefusalKind::Denied,
             RelayError::Cache(_) => RefusalKind::Failed,
+            RelayError::NoRoom(_) => RefusalKind::NoRoom,
         };
         self.refusal(kind, model, error)
     }

@@ -50,8 +50,8 @@ impl Reader {
         no_wait: bool,
         early: Option<&EarlyLoads>,
     ) -> Result<Vec<Offered>, Refusal> {
-        let manifests = try_join_all(self.loads.iter().map(|load| load.manifest())).await?;
         let loads = Vec::from_iter(self.loads.iter().map(Arc::as_ref));
+        let manifests = Load::manifests(&loads, no_wait).await?;
         let fills = Load::admit_together(&loads, manifests, placement, no_wait).await?;
         let offered = self.offer_all(fills, placement, early).await;
         if offered.is_err() {

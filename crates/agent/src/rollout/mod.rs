@@ -247,7 +247,7 @@ impl Rollouts {
         }
         let load = Load::begin(&self.loader, model.clone(), Priority::Prefetch)
             .of_part(Selection::files(ours.rollout.only.clone()));
-        let manifest = load.manifest().await?;
+        let manifest = Load::manifests(&[&load], false).await?.remove(0);
         ours.state.lock().part = Some((manifest, load.part().clone()));
         // The cache finds a load's rank by its part.
         self.replan();

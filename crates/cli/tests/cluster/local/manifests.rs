@@ -54,12 +54,12 @@ fn the_manifests_of_waiting_loads_share_one_allowance_and_leave_room_for_smaller
     let (sound, held) = (host.publish("a", &[10])?, host.publish("b", &[25_000_000])?);
     let _agent = host.agent(&["--ram-size=50MB"])?;
     let (_reader, mut lines) = (host.reader(&held)?, Vec::new());
-    // Whether the load is queued, and not refused.
+    // Whether the load is queued with its manifest, and not for room for that.
     let is_queued = |line: &mut Line, model: &str| loop {
         let mut reply = String::new();
         ensure!(line.0.read_line(&mut reply)? > 0, "no answer about {model}");
-        if !reply.contains(r#""progress""#) {
-            ensure!(reply.contains("fill their 1 GiB"), "{reply}");
+        ensure!(reply.contains(r#""progress""#), "the load fails: {reply}");
+        if reply.contains("fill their 1 GiB") {
             return Ok(false);
         } else if reply.contains("queued") {
             return Ok(true);
@@ -77,13 +77,16 @@ fn the_manifests_of_waiting_loads_share_one_allowance_and_leave_room_for_smaller
         let mut reports = line.0.get_ref().try_clone()?;
         std::thread::spawn(move || std::io::copy(&mut reports, &mut std::io::sink()));
     };
-    let mut again = host.connect()?;
-    again.say("load", &refused)?;
-    let waits = is_queued(&mut again, &refused)?;
-    chainload_abilities::known_bug("S13b", "the load fails", || assert!(waits, "the load fails"));
+    let mut last = lines.pop().unwrap();
+    let impatient = host.command(&["run", &refused, "--no-wait", "--timeout=300", "--", "true"]).output()?;
+    ensure!(
+        impatient.status.code() == Some(75)
+            && String::from_utf8(impatient.stderr)?.contains("fill their 1 GiB")
+    );
     let ask = |model: &str, file: &str| describe(&mut host.connect()?, model, file);
     ensure!(ask(&sound, "0")?.contains("file"));
-    let file = (lines.len() - 1).to_string();
+    let file = lines.len().to_string();
     lines.iter().for_each(|line| _ = line.0.get_ref().shutdown(std::net::Shutdown::Both));
+    wait_until("it has its manifest", || is_queued(&mut last, &refused).unwrap())?;
     wait_until("there is room again", || ask(&refused, &file).is_ok_and(|it| it.contains("file")))
 }
