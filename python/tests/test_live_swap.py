@@ -1,10 +1,14 @@
 """What a live swap refuses. `engines/test_swap.py` swaps a real engine."""
 
 import json
+import select
+import signal
 
 import numpy
 import pytest
+from conftest import Cluster
 from safetensors.numpy import load, save
+from test_leases import spoil, start
 
 import chainload
 from chainload.vllm import SwapFailed, SwapRefused, swap
@@ -136,3 +140,22 @@ def test_no_step_follows_one_that_fails(cluster, old, new, step, fault, error):
     with pytest.raises(error):
         swap(engine, old, new)
     assert (engine.steps, leased(cluster)) == (STEPS[: step + 1], [old.ref])
+
+
+def test_a_spoilt_file_ends_an_engine_that_is_older_than_two_swaps(cluster: Cluster) -> None:
+    first, *later = (cluster.publish(f"m{it}", {"w": b"weights", SHARD: shard(it)}) for it in range(3))
+    script = f"""
+import chainload.vllm, subprocess, time
+from unittest.mock import Mock
+subprocess.Popen(["cat"])
+time.sleep(0.05)  # A birth is known to a tick of 10 ms.
+for ref in {later}:
+    model = chainload.vllm.swap(Mock(collective_rpc=Mock(return_value=[])), model, ref)
+print(model.path)
+signal.pause()
+"""
+    reader = start((first, cluster.add_agent()), script)
+    spoil(reader.stdout.readline().strip())
+    assert reader.wait() == -signal.SIGTERM
+    with reader.stdin:
+        assert select.select([reader.stdout], [], [], 30)[0], "the engine still has the pipe open"

@@ -36,8 +36,15 @@ _finalised_worker = 0
 
 class Keeper:
     def __init__(
-        self, version: Version, lease: Path, end_if_spoilt: bool, to_hash: Mapping[str, memoryview]
+        self,
+        version: Version,
+        lease: Path,
+        end_if_spoilt: bool,
+        to_hash: Mapping[str, memoryview],
+        since_ticks: int | None = None,
     ) -> None:
+        self.since_ticks = _heirs.from_now_on()[1] if since_ticks is None else since_ticks
+        """What the opener has started since then counts as a reader."""
         self._ref, self._lease, self._ends_us = version.ref, lease, end_if_spoilt
         self._last_look = LastLook(version, lease, to_hash) if end_if_spoilt else None
         self._path, self._opener = str(version.path), os.getpid()
@@ -58,7 +65,8 @@ class Keeper:
             self._process = _Process(
                 self._lease,
                 self._path,
-                *_heirs.from_now_on(),
+                _heirs.from_now_on()[0],
+                self.since_ticks,
                 os.getpid() != self._opener,
                 self._ref if self._ends_us else "",
             )

@@ -114,7 +114,12 @@ class Model(Version):
                 f"{self.ref} was spoilt while in use: {cause}; open it again, and the agent mends it"
             )
 
-    def _end_if_spoilt(self) -> None:
+    def _take_readers_of(self, other: Version) -> None:
+        """What was started for `other` is about to read this version. Under `run`, that is every child."""
+        keeper = other._keeper if isinstance(other, Model) else None
+        self._end_if_spoilt(keeper.since_ticks if keeper else 0)
+
+    def _end_if_spoilt(self, since_ticks: int | None = None) -> None:
         """From now on, as if it had been opened with that."""
         if self._lock and (old := self._keeper):
             self._keeper = Keeper(
@@ -122,6 +127,7 @@ class Model(Version):
                 self._lock._path,
                 True,
                 self._to_hash,
+                since_ticks,
             )
             old.close()
 

@@ -49,6 +49,7 @@ def swap(engine: Engine, old: Version, ref: str, *, timeout: float | None = None
         # every request without settings of its own fails. An `LLMEngine` has none.
         if read_defaults := getattr(engine, "get_default_sampling_params", None):
             read_defaults()
+        new._take_readers_of(old)
         try:
             _call_workers(engine, "chainload_load", new)
             # What the engine remembers of earlier prompts was computed with the old weights.
