@@ -20,6 +20,7 @@ HOOKS = [
     "name_versions_in_configs",
     "share_between_versions",
     "teach_workers",
+    "note_origins",
     "check_plain_loads",
     "keep_log_probabilities_apart",
     "compare_versions",

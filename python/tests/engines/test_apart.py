@@ -12,7 +12,9 @@ from urllib.request import Request, urlopen
 
 import pytest
 import torch
-from cases import hybrid, small, trained
+from cases import gemma4, hybrid, small, trained
+from conftest import Cluster
+from quantised import quantised
 from safetensors.torch import load, save
 from server import RELEASES, Server
 from test_adapters import ALLOWED, adapter, adapter_of_every_layer
@@ -247,3 +249,60 @@ def test_an_adapter_of_a_layer_that_vllm_never_calls_is_refused(cluster):
         assert lone_answers(server, called) != lone_answers(server)
         assert answer(server, bypassed, QUESTIONS[0])[0] == 400
         assert "takes no adapter for model.layers.0.self_attn.kv_b_proj" in server.log()
+
+
+def llama4() -> dict[str, bytes]:
+    return small("llama4_text", "1GB", moe_layers=[], interleave_moe_layer_step=9, intermediate_size_mlp=512)
+
+
+ATTENTION = "model.layers.1.self_attn"
+# The model, the engine's flags, a layer that takes an adapter, and one that takes none.
+MERGES = {
+    "repeated": (lambda: gemma4("1GB"), [], f"{ATTENTION}.k_proj", f"{ATTENTION}.v_proj"),
+    "reordered": (llama4, [], f"{ATTENTION}.v_proj", f"{ATTENTION}.k_proj"),
+    "scaled": (
+        lambda: small("gemma2", "1GB"),
+        ["--model-impl=transformers"],
+        f"{ATTENTION}.k_proj",
+        "model.embed_tokens",
+    ),
+}
+
+
+@pytest.mark.parametrize(("ranks", "release"), [(2, "0.32"), (1, "0.36")])
+@pytest.mark.parametrize("kind", MERGES)
+def test_an_adapter_acts_as_its_merge_or_is_refused(
+    cluster: Cluster, kind: str, ranks: int, release: str
+) -> None:
+    make, flags, taken, refused = MERGES[kind]
+    model, agent = make(), cluster.add_agent()
+
+    def publish(layer: str, tensors: dict[str, torch.Tensor]) -> str:
+        weights = save({f"base_model.model.{layer}.lora_{name}": it for name, it in tensors.items()})
+        return cluster.publish(f"lora/{layer}", adapter(0) | {"adapter_model.safetensors": weights})
+
+    a, b = 0.3 * torch.randn(8, 256), 0.3 * torch.randn(128, 8)
+    of_linear = {"A.weight": a, "B.weight": b}
+    of_embedding = {"embedding_A": torch.ones(8, 1000), "embedding_B": torch.ones(256, 8)}
+    sound = publish(taken, of_linear)
+    unsound = publish(refused, of_embedding if "embed" in refused else of_linear)
+    name = f"{taken}.weight"
+    merged = cluster.publish("merged", changed(model, lambda it: it.update({name: it[name] + b @ a / 8})))
+    flags, variables = FLAGS + flags, ONE_THREAD | RELEASES[release]
+    own = ["--enable-lora", f"--tensor-parallel-size={ranks}"]
+    with (
+        Server(agent, cluster.publish("m", model), ALLOWED, flags=flags + own, variables=variables) as server,
+        Server(agent, merged, flags=flags, variables=variables) as fresh,
+    ):
+        expected = lone_answers(fresh)
+        assert not all(map(is_near, lone_answers(server), expected))
+        assert all(map(is_near, lone_answers(server, sound), expected))
+        assert answer(server, unsound, QUESTIONS[0])[0] == 400
+
+
+def test_a_quantised_model_takes_an_adapter_of_every_layer(cluster: Cluster) -> None:
+    model = small("qwen3", "1GB")
+    ref = cluster.publish("lora/whole", adapter_of_every_layer(model))
+    base, flags = cluster.publish("m", quantised(model, "awq")), [*NAMED, "--enable-lora"]
+    with Server(cluster.add_agent(), base, ALLOWED, flags=flags, variables=ONE_THREAD) as server:
+        assert lone_answers(server, ref) != lone_answers(server)

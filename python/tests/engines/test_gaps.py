@@ -11,12 +11,17 @@ from urllib.request import Request, urlopen
 import pytest
 import torch
 import transformers
-from cases import SIZES, hybrid, saved, small, tokenizer, trained, without
+from cases import SIZES, gemma4, hybrid, saved, small, tokenizer, trained, without
 from conftest import Cluster
 from PIL import Image
 from quantised import quantised
 from safetensors.torch import load, save
 from server import FIRST, OUR_MODULES, Server
+
+from chainload.vllm.audit import audited
+from chainload.vllm.missing import WeightsMissing
+from chainload.vllm.side_files import whole_state_dicts
+from chainload.vllm.untouched import Untouched
 
 pytestmark = pytest.mark.timeout(1800)
 
@@ -24,6 +29,7 @@ Maker = Callable[[str | None], dict[str, bytes]]
 
 TEXT = "/v1/completions", {"prompt": [5, 6, 7], "temperature": 0, "max_tokens": 8, "logprobs": 0}
 CONVOLUTION = "model.language_model.layers.0.linear_attn.conv1d.weight"
+TASKS_FILE, TASKS_LAYER = "adapters/retrieval/adapter_model.safetensors", "layers.0.mlp.up_proj"
 GUESSING = {"method": "draft_model", "model": "{draft}", "num_speculative_tokens": 2}
 
 
@@ -94,6 +100,8 @@ EXEMPT_IN_VLLM = {
     ),
     "convolution": (hybrid, ["--language-model-only"], CONVOLUTION),
     "convolution for pooling": (hybrid, ["--language-model-only", "--runner=pooling"], CONVOLUTION),
+    "buffer": (gemma4, [], "model.layers.0.layer_scalar"),
+    "bias of the output layer": (lambda: small("phi"), [], "lm_head.bias"),
 }
 
 
@@ -221,10 +229,29 @@ def classifier(lacking: str | None) -> dict[str, bytes]:
     return without(files, lacking) if lacking else files
 
 
-@pytest.mark.parametrize("make", [embedder, reranker, classifier])
+def tagger(lacking: str | None) -> dict[str, bytes]:
+    model = transformers.Qwen3ForTokenClassification(transformers.Qwen3Config(**SIZES))
+    files = saved(model.to(torch.bfloat16), tokenizer(1000), "1MB")
+    return without(files, lacking) if lacking else files
+
+
+def with_a_task(lacking: str | None) -> dict[str, bytes]:
+    """An embedder that merges an adapter as it loads."""
+    model = transformers.Qwen3Model(transformers.Qwen3Config(**SIZES, tie_word_embeddings=True))
+    files = saved(model.to(torch.bfloat16), tokenizer(1000), "1MB")
+    shapes = {f"{TASKS_LAYER}.lora_A.weight": (8, 256), f"{TASKS_LAYER}.lora_B.weight": (512, 8)}
+    files |= {
+        "config.json": files["config.json"].replace(b"Qwen3Model", b"JinaEmbeddingsV5Model"),
+        "adapters/retrieval/adapter_config.json": b'{"r": 8, "lora_alpha": 1}',
+        TASKS_FILE: save({name: torch.ones(it) for name, it in shapes.items() if name != lacking}),
+    }
+    return {name: it for name, it in files.items() if name != lacking}
+
+
+@pytest.mark.parametrize("make", [embedder, reranker, classifier, with_a_task])
 def test_a_whole_head_answers_as_without_the_plug_in(cluster: Cluster, make: Maker) -> None:
     ref, agent = cluster.publish("m", make(None)), cluster.add_agent()
-    question = "/v1/embeddings" if make is embedder else "/classify", {"input": "hello"}
+    question = "/v1/embeddings" if make in (embedder, with_a_task) else "/classify", {"input": "hello"}
     with (
         Server(cluster.add_agent(), ref, ["--split"]) as split,
         Server(agent, ref) as checked,
@@ -242,6 +269,9 @@ def test_a_whole_head_answers_as_without_the_plug_in(cluster: Cluster, make: Mak
         (reranker, "lm_head.weight", "lm_head.weight"),
         (classifier, "classifier.weight", "classifier.weight"),
         (classifier, "model.layers.1.mlp_norm.weight", "layers.1.mlp_norm.weight"),
+        (tagger, "score.bias", "score.bias"),
+        (with_a_task, TASKS_FILE, TASKS_FILE),
+        (with_a_task, f"{TASKS_LAYER}.lora_B.weight", "lora_B.weight"),
     ],
 )
 def test_a_pooling_model_that_lacks_what_vllm_does_not_list_is_refused(
@@ -249,6 +279,24 @@ def test_a_pooling_model_that_lacks_what_vllm_does_not_list_is_refused(
 ) -> None:
     with Server(cluster.add_agent(), cluster.publish("m", make(tensor))) as server:
         assert f"{named} without values" in server.await_failure()
+
+
+def test_a_model_that_names_nothing_as_loaded_is_judged_too() -> None:
+    untouched = Untouched(torch.nn.Sequential(torch.nn.LayerNorm(4)))
+    untouched.note()
+    assert untouched.is_filled(None, {"renamed.0.weight"}) == {"0.weight": True, "0.bias": False}
+
+
+def test_a_load_into_a_warm_model_needs_its_buffers_too() -> None:
+    model = torch.nn.BatchNorm1d(4, affine=False)
+    model.load_weights = lambda weights: set(dict(weights))
+    with pytest.raises(WeightsMissing, match="of running_var without"), audited(model):
+        model.load_weights([("running_mean", torch.ones(4))])
+
+
+def test_a_layer_that_is_filled_as_it_is_built_needs_every_tensor() -> None:
+    with pytest.raises(WeightsMissing, match="of bias without"), whole_state_dicts():
+        torch.nn.LayerNorm(4).load_state_dict({"weight": torch.ones(4), "spare": torch.ones(4)}, strict=False)
 
 
 def publish_draft(cluster):

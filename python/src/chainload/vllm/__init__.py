@@ -10,6 +10,7 @@ import os
 from .._errors import Error
 from .._version import Version, inherited
 from . import launch, split
+from .adapter_worker import note_origins
 from .cache_key import share_between_versions
 from .ending import fail_with_the_workers
 from .entrance import guard_entrance
@@ -46,6 +47,8 @@ def register() -> None:
         share_between_versions(versions[0] if versions else None)
     with or_else("live swaps and --adapters are refused"):
         teach_workers()
+    with or_else("--adapters refuses every adapter"):
+        note_origins()
     with or_else("a checkpoint that lacks a tensor may be served", is_guard=True):
         check_plain_loads()
     with or_else("a request that scores given tokens may change the others in its batch", is_guard=True):

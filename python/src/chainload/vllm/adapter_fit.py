@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 from unittest.mock import patch
 
 from .._errors import Error
+from .adapter_merge import doubt_of_merge
 from .bypassed import is_bypassed
 
 # An adapter's copy of an embedding may have been rounded to BF16 or FP16.
@@ -37,12 +38,24 @@ def check_fit(loader: Any, request: Any) -> dict[str, bool]:
     for name, tensor in build.call_args.kwargs["tensors"].items():
         if name.endswith(".base_layer.weight"):
             _check_embedding(manager.model, name.split(".")[-3], tensor)
+    words = dict(_last_words(**build.call_args.kwargs))
     build.reset_mock()
     places = dict(_places(manager))
     for name in adapter.loras.keys() & places.keys():
         _check_layer(name, adapter.loras[name], places[name])
+        if doubt := doubt_of_merge(manager, name, words[name]):
+            raise Misfit(doubt)
     idle = tuple(f"{name}." for name, it in manager.model.named_modules() if _never_runs(it))
     return {name: name in places or name.startswith(idle) for name in adapter.loras}
+
+
+def _last_words(tensors: dict[str, Any], weights_mapper: Any, **_: object) -> Iterator[tuple[str, str]]:
+    """vLLM's name for each layer, and the last word of the adapter's."""
+    from vllm.lora.utils import parse_fine_tuned_lora_name
+
+    for name in tensors:
+        if layer := name.rpartition(".lora_")[0]:
+            yield parse_fine_tuned_lora_name(name, weights_mapper)[0], layer.rpartition(".")[2]
 
 
 def _check_layer(name: str, weights: Any, place: _Place) -> None:

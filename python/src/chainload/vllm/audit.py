@@ -20,6 +20,7 @@ from vllm.model_executor.layers.quantization.kv_cache import BaseKVCacheMethod
 
 from .coverage import Coverage
 from .missing import refuse_unfilled
+from .untouched import stored_buffers
 
 Weights = Iterable[tuple[str, Any]]
 COPY, FILL = torch.ops.aten.copy_, torch.ops.aten.fill_
@@ -27,15 +28,22 @@ COPY, FILL = torch.ops.aten.copy_, torch.ops.aten.fill_
 
 @contextmanager
 def audited(model: Any) -> Iterator[None]:
-    """Raises `WeightsMissing`, unless the block calls `model.load_weights` and that fills every parameter."""
+    """Raises `WeightsMissing`, unless the block calls `model.load_weights` and that fills all its state."""
     audit, load = _Audit(model), model.load_weights
+    buffers = {name for name, _ in stored_buffers(model)}
+
+    def load_weights(weights: Weights) -> Any:
+        loaded_names = load(audit.begin(weights))
+        buffers.difference_update(loaded_names or (), audit.stored_names)
+        return loaded_names
+
     with (
-        patch.object(model, "load_weights", lambda weights: load(audit.begin(weights))),
+        patch.object(model, "load_weights", load_weights),
         register_module_parameter_registration_hook(audit.place),
         audit,
     ):
         yield
-    refuse_unfilled(audit.unfilled())
+    refuse_unfilled(audit.unfilled() + sorted(buffers))
 
 
 def stored_parameters(model: Any) -> Iterator[tuple[Any, str, Any]]:
@@ -48,6 +56,7 @@ def stored_parameters(model: Any) -> Iterator[tuple[Any, str, Any]]:
 class _Audit(TorchDispatchMode):  # type: ignore[misc]
     def __init__(self, model: Any) -> None:
         super().__init__()
+        self.stored_names: set[str] = set()
         self._model = model
         self._layers = {layer: name for name, layer in model.named_modules()}
         # Tied parameters go by one name. A reload hides that they are tied, so this is noted before it.
@@ -81,8 +90,8 @@ class _Audit(TorchDispatchMode):  # type: ignore[misc]
         result = op(*args, **kwargs or {})
         if op.overloadpacket in (COPY, FILL):
             self._note_write(*args[:2])
-        elif not op.is_view and any(it in self._sources for it in _storages(args)):
-            self._sources.update(it for it in _storages(result) if it not in self._targets)
+        elif not op.is_view and any(it in self._sources for it in storages(args)):
+            self._sources.update(it for it in storages(result) if it not in self._targets)
         return result
 
     def _note_write(self, target: Any, source: Any) -> None:
@@ -105,13 +114,14 @@ class _Audit(TorchDispatchMode):  # type: ignore[misc]
 
         for name, tensor in iter(read, None):
             self._sources.add(tensor.untyped_storage())
+            self.stored_names.add(name)
             yield name, tensor
 
     def _name(self, layer: Any, name: str) -> str:
         return self._names.get((layer, name)) or f"{self._layers[layer]}.{name}"
 
 
-def _storages(values: Any) -> Iterator[Any]:
+def storages(values: Any) -> Iterator[Any]:
     return (
         it.untyped_storage()
         for it in tree_leaves(values)

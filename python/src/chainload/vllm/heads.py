@@ -1,16 +1,22 @@
-"""Finds what a checkpoint lacks of those last layers of a pooling model that are not among its parameters."""
+"""Finds what a checkpoint lacks of those last layers of a model that vLLM makes only if they are stored."""
 
+import copy
 import json
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from .._version import read_header
+from .hooks import cannot_check
 
 OUTPUT_LAYERS = {"lm_head", "head", "embed_out", "output", "output_layer"}
 
 
-def lacking_in_heads(settings: Any, stored_names: set[str]) -> Iterator[str]:
+def lacking_in_heads(model: Any, settings: Any, stored_names: set[str]) -> Iterator[str]:
+    if settings.convert_type == "classify":
+        yield from _lacking_bias(model, settings, "score")
+    elif settings.runner_type == "generate" and settings.using_transformers_backend():
+        yield from _lacking_bias(model, settings, "lm_head")
     if settings.runner_type != "pooling":
         return
     # A reranker's classifier is made from rows of an output layer, which exists only during the load.
@@ -23,6 +29,34 @@ def lacking_in_heads(settings: Any, stored_names: set[str]) -> Iterator[str]:
         for it in modules.get("modules", []) if isinstance(modules, dict) else modules:
             if it.get("type", "").endswith(".Dense"):
                 yield from _lacking_in_dense(settings, Path(it.get("path", "")))
+
+
+def _lacking_bias(model: Any, settings: Any, head: str) -> Iterator[str]:
+    """vLLM has one such head for many architectures, so only Transformers knows whether it has a bias."""
+    layer = getattr(model, head, None)
+    if hasattr(layer, "weight") and getattr(layer, "bias", None) is None:
+        try:
+            defined = _defined_parameters(settings)
+        except Exception as cause:
+            cannot_check(f"Transformers cannot build this model ({cause!r}), so it may lack {head}.bias")
+        else:
+            yield from (it for it in defined if it.split(".")[-2:] == [head, "bias"])
+
+
+def _defined_parameters(settings: Any) -> list[str]:
+    """Empty for an architecture that only vLLM defines."""
+    import torch
+    import transformers
+
+    config = copy.deepcopy(settings.hf_config)
+    config._attn_implementation = "eager"
+    with torch.device("meta"):
+        if kind := getattr(transformers, settings.architectures[0], None):
+            return list(dict(kind(config).named_parameters()))
+        if settings.runner_type == "generate" and "AutoModelForCausalLM" in getattr(config, "auto_map", {}):
+            build = transformers.AutoModelForCausalLM.from_config
+            return list(dict(build(config, trust_remote_code=settings.trust_remote_code).named_parameters()))
+    return []
 
 
 def _lacking_in_dense(settings: Any, folder: Path) -> Iterator[str]:

@@ -1,4 +1,4 @@
-"""Holds a plain load, on any engine, to one rule: every parameter that is read comes from the checkpoint.
+"""Holds a plain load, on any engine, to one rule: all the state that is read comes from the checkpoint.
 
 `untouched.py` finds the parameters that got nothing. `marks.py` and `fused.py` find those that got only a
 part. `gaps.py` says what follows from that. `audit.py` proves more, but costs time for each tensor, and may
@@ -19,6 +19,7 @@ from .marks import ALWAYS_STORED, Marks
 from .missing import refuse_unfilled
 from .order import or_doubt
 from .revision import revision_of
+from .side_files import lacking_in_side_files, whole_state_dicts
 from .untouched import Untouched, used_layers
 
 
@@ -31,7 +32,9 @@ def check_plain_loads() -> None:
     def initialize_model(vllm_config: Any, *args: Any, **kwargs: Any) -> Any:
         from .defaults import noting_defaults
 
-        with noting_defaults() if revision_of(vllm_config.model_config.model) else nullcontext():
+        if not revision_of(vllm_config.model_config.model):
+            return build(vllm_config, *args, **kwargs)
+        with noting_defaults(), whole_state_dicts():
             return build(vllm_config, *args, **kwargs)
 
     def load_weights(loader: Any, model: Any, model_config: Any) -> None:
@@ -67,7 +70,9 @@ class _Watch:
                 self._stored_names.add(name)
                 yield name, tensor
 
-        names: set[str] | None = self._load(noted())
+        with lacking_in_side_files(self._model) as lacking:
+            names: set[str] | None = self._load(noted())
+        refuse_unfilled(lacking)
         self._loaded_names = None if names is None else set(names)  # vLLM adds those that it exempts.
         return names
 
@@ -83,7 +88,7 @@ class _Watch:
             count = min(it.moe_config.num_logical_experts for it in layers)
             numbers = [it for it in range(count) if own_experts is None or it in own_experts]
             lacking += self._matrices.lacking_experts(numbers, layers[0].moe_config.is_act_and_mul)
-        refuse_unfilled([*lacking, *lacking_in_heads(settings, self._stored_names)])
+        refuse_unfilled([*lacking, *lacking_in_heads(self._model, settings, self._stored_names)])
 
 
 def _quantised_as_they_load(model: Any) -> Iterator[tuple[str, bool]]:

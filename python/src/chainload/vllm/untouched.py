@@ -1,9 +1,9 @@
-"""Finds the parameters for which a checkpoint has nothing at all.
+"""Finds the parts of a model's state for which a checkpoint has nothing at all.
 
-vLLM looks for none in a quantised model, and in others for none of a linear layer or of experts. Here every
-parameter needs a tensor, unless the settings say that it is never read. Any of three signs shows that it has
-one: the model names it as loaded, its values change, or the checkpoint has its name. No one sign always
-shows, since models forget or change names, and a tensor may equal the parameter's first values.
+vLLM looks for few of them. Here every parameter and persistent buffer needs a tensor, unless it is known to
+be made from the settings, or never read. Any of three signs shows that it has one: the model names it as
+loaded, its values change, or the checkpoint has its name. No one sign always shows, since models forget or
+change names, and a tensor may equal the first values.
 """
 
 import re
@@ -13,6 +13,13 @@ from typing import Any
 
 SAMPLES_PER_PARAMETER = 64
 MADE_FROM_SETTINGS = re.compile(r"weight_shape|g_idx\w*|input_scale_ub")
+# The persistent buffers that no checkpoint need hold. The scales are a KV cache's.
+COMPUTED_BUFFERS = re.compile(
+    r"_\w+|[kv]_scale|position_ids|\w*inv_freq|pos_enc|summary_idxs|num_batches_tracked|zero_bias"
+    r"|layer_multipliers|ngram_heads_\w+"
+)
+# These layers fill theirs as they are built.
+COMPUTED_LAYERS = {"FusedMMInputNorm", "EuclideanCodebook"}
 # What each format calls the setting under which it reads no zero points.
 SYMMETRIC = {"is_sym": True, "sym": True, "zero_point": False, "has_zp": False}
 
@@ -28,11 +35,10 @@ class Untouched:
         self._before = {name: _sample(it) for name, it in _needed(self._model)}
 
     def is_filled(self, loaded_names: set[str] | None, stored_names: set[str]) -> dict[str, bool]:
-        if loaded_names is None:  # Of vLLM's own models, only drafts and one classifier name nothing.
-            if not type(self._model).__name__.endswith("ForSequenceClassification"):
-                return {}
-            loaded_names = _with_namesakes(list(dict(self._model.named_parameters())), stored_names)
+        if loaded_names is None:
+            loaded_names = _with_namesakes(list(self._before), stored_names)
         now = dict(self._model.named_parameters(remove_duplicate=False))
+        now |= dict(self._model.named_buffers(remove_duplicate=False))
         named = {
             id(it)
             for name, it in now.items()
@@ -45,7 +51,7 @@ class Untouched:
 
 
 def _with_namesakes(names: list[str], stored_names: set[str]) -> set[str]:
-    """The parameters whose last two words end as many names in the checkpoint as in the model."""
+    """Those whose last two words end as many names in the checkpoint as in the model."""
 
     def ending(name: str) -> tuple[str, ...]:
         return tuple(name.split(".")[-2:])
@@ -62,7 +68,17 @@ def used_layers(layer: Any, prefix: str = "") -> Iterator[tuple[str, Any]]:
             yield from used_layers(child, f"{prefix}{name}.")
 
 
+def stored_buffers(model: Any) -> Iterator[tuple[str, Any]]:
+    """vLLM loads these like parameters, but one that the checkpoint lacks keeps its first values."""
+    for prefix, layer in used_layers(model):
+        for name, it in layer.named_buffers(recurse=False):
+            is_computed = COMPUTED_BUFFERS.fullmatch(name) or type(layer).__name__ in COMPUTED_LAYERS
+            if name not in layer._non_persistent_buffers_set and not is_computed and _is_plain(it):
+                yield prefix + name, it
+
+
 def _needed(model: Any) -> Iterator[tuple[str, Any]]:
+    yield from stored_buffers(model)
     for prefix, layer in used_layers(model):
         for name, it in layer.named_parameters(recurse=False):
             if _is_plain(it) and not _is_optional(layer, name, it):
