@@ -18,7 +18,7 @@ Comparing a layer's output with the checkpoint's matrix was considered, and not 
 An adapter of each kind of layer was then compared with Transformers on the merged weights. Of 101 small architectures, 42 ran with adapters, and 40
 under `--model-impl transformers`. 309 and 293 adapters agreed. The fix changed seven verdicts, all wrong before: Gemma 4's keys now agree, and six scaled
 embeddings are refused. DeepSeek, GPT-BigCode and LFM2 differed from Transformers with no adapter, so they were compared with vLLM on the merged weights. They
-agreed, but for LFM2's tied embedding and output layer, of which a merge cannot change only one. In loads of 93 architectures, only Llama 4 and BLOOM changed a matrix.
+agreed, but for LFM2's tied embedding and output layer, of which a merge cannot change only one. In loads of 93 architectures, only Llama 4 and BLOOM changed a matrix, and on vLLM 0.36 GTE too.
 
 **Test:** `test_an_adapter_acts_as_its_merge_or_is_refused` and `test_a_quantised_model_takes_an_adapter_of_every_layer` in `python/tests/engines/test_apart.py`.
 

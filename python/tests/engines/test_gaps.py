@@ -4,6 +4,8 @@ import base64
 import io
 import json
 import re
+import subprocess
+import sys
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from urllib.request import Request, urlopen
@@ -16,7 +18,7 @@ from conftest import Cluster
 from PIL import Image
 from quantised import quantised
 from safetensors.torch import load, save
-from server import FIRST, OUR_MODULES, Server
+from server import ENVIRONMENT, FIRST, OUR_MODULES, Server
 
 from chainload.vllm.audit import audited
 from chainload.vllm.missing import WeightsMissing
@@ -279,6 +281,18 @@ def test_a_pooling_model_that_lacks_what_vllm_does_not_list_is_refused(
 ) -> None:
     with Server(cluster.add_agent(), cluster.publish("m", make(tensor))) as server:
         assert f"{named} without values" in server.await_failure()
+
+
+@pytest.mark.parametrize(
+    "words", [["preload", "--model={}"], ["serve", "{}", "--load-format=runai_streamer"]]
+)
+def test_other_ways_to_load_need_every_tensor_too(cluster: Cluster, words: list[str]) -> None:
+    ref = cluster.publish("m", without(small("llama"), "model.layers.1.self_attn.k_proj.weight"))
+    address = ["--host=127.0.0.1", "--port=0"] if "serve" in words else []
+    engine = [sys.executable, "-m", "other_loaders", "vllm", *words, *address, "--enforce-eager"]
+    variables = ENVIRONMENT | OUR_MODULES
+    process = cluster.add_agent().spawn("run", ref, "--", *engine, env=variables, stderr=subprocess.STDOUT)
+    assert "qkv_proj.weight without values" in process.communicate(timeout=600)[0]
 
 
 def test_a_model_that_names_nothing_as_loaded_is_judged_too() -> None:

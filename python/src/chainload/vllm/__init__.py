@@ -22,6 +22,7 @@ from .live_swap import Engine, SwapFailed, SwapRefused, swap
 from .one_endpoint import compare_engines
 from .one_version import compare_ranks
 from .plain_loads import check_plain_loads
+from .preload import check_preloads
 from .revision import name_versions_in_configs
 from .sampler import keep_log_probabilities_apart
 from .swap_worker import teach_workers
@@ -51,6 +52,7 @@ def register() -> None:
         note_origins()
     with or_else("a checkpoint that lacks a tensor may be served", is_guard=True):
         check_plain_loads()
+        check_preloads()
     with or_else("a request that scores given tokens may change the others in its batch", is_guard=True):
         keep_log_probabilities_apart()
     with or_else("the ranks of a replica may serve a mix of versions", is_guard=True):

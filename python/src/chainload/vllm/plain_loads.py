@@ -5,7 +5,7 @@ part. `gaps.py` says what follows from that. `audit.py` proves more, but costs t
 refuse a sound load on an untested engine.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import nullcontext
 from typing import Any
 from unittest.mock import patch
@@ -26,8 +26,9 @@ from .untouched import Untouched, used_layers
 def check_plain_loads() -> None:
     from vllm.model_executor.model_loader import base_loader
     from vllm.model_executor.model_loader.default_loader import DefaultModelLoader
+    from vllm.model_executor.model_loader.runai_streamer_loader import RunaiModelStreamerLoader
 
-    build, load = base_loader.initialize_model, DefaultModelLoader.load_weights
+    build = base_loader.initialize_model
 
     def initialize_model(vllm_config: Any, *args: Any, **kwargs: Any) -> Any:
         from .defaults import noting_defaults
@@ -37,6 +38,12 @@ def check_plain_loads() -> None:
         with noting_defaults(), whole_state_dicts():
             return build(vllm_config, *args, **kwargs)
 
+    base_loader.initialize_model = initialize_model
+    for kind in DefaultModelLoader, RunaiModelStreamerLoader:
+        kind.load_weights = _checked(kind.load_weights)
+
+
+def _checked(load: Callable[..., None]) -> Callable[..., None]:
     def load_weights(loader: Any, model: Any, model_config: Any) -> None:
         watch = _Watch(model)
         # A draft gets layers from its main model later on, and one that is broken changes no answer.
@@ -49,7 +56,7 @@ def check_plain_loads() -> None:
         if is_judged:
             watch.judge(model_config, getattr(loader, "local_expert_ids", None))
 
-    base_loader.initialize_model, DefaultModelLoader.load_weights = initialize_model, load_weights
+    return load_weights
 
 
 class _Watch:
