@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, Agent, Cluster, make_mutable, require, wait_until
+from conftest import BINARY, Agent, Cluster, known_bug, make_mutable, require, wait_until
 
 import chainload
 
@@ -158,6 +158,7 @@ def test_so_is_a_server_that_it_has_started(node):
         "subprocess.Popen(server, env={}, start_new_session=True)",
         "subprocess.run(['setsid', '-f', *server]); os._exit(0)",
         "os.wait() if os.fork() else os._exit(subprocess.run(['setsid', '-f', *server]).returncode)",
+        "import ctypes; ctypes.PyDLL(None).fork() or (os.closerange(3, 999), os.execv(server[0], server))",
     ],
 )
 @pytest.mark.parametrize("is_spoilt", [False, True])
@@ -211,14 +212,21 @@ else:
 
 @pytest.mark.parametrize(
     ("program", "given", "keeps"),
-    [("old.py", "", False), ("old.py", "--model={}", True), ("new.py", "", True)],
+    [
+        ("old.py", "", False),
+        ("old.py", "--model={}", True),
+        ("new.py", "", True),
+        ("release/old.py", "", False),
+        ("namesake/old.py", "", True),
+    ],
 )
 def test_only_a_successor_lets_go_of_its_dead_launchers_lease(
     cluster: Cluster, node: tuple[str, Agent], tmp_path: Path, program: str, given: str, keeps: bool
 ) -> None:
     (ref, agent), other = node, cluster.publish("next", {"w": b"others"})
-    for name in "old.py", "new.py":
-        (tmp_path / name).write_text(SERVER)
+    for name in "old.py", program:
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).write_text(SERVER + "pass" * ("namesake" in name))
     argv = [sys.executable, tmp_path / "old.py", agent.socket, ref, tmp_path / program, other, given]
     with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as first:
         assert (first.stdout.readline(), first.wait()) == ("up\n", 0)
@@ -237,6 +245,29 @@ def test_a_part_that_only_an_inherited_lease_keeps_out_is_refused(cluster: Clust
     )
     run = agent.command("run", ref, "--only=a", "--", sys.executable, "-c", script, stderr=subprocess.STDOUT)
     assert "TooLarge" in run.stdout
+
+
+def test_a_daemon_ends_the_lease_by_closing_the_model_that_it_has_inherited(node: tuple[str, Agent]) -> None:
+    ref, agent = node
+    reader = start(node, "os.fork() and sys.exit(); input(); model.close(); print(); sys.stdin.read()")
+    with reader.stdin:
+        assert (reader.wait(), agent.command("evict", ref).returncode) == (0, IN_USE)
+        print(file=reader.stdin, flush=True)
+        assert reader.stdout.readline()
+        wait_until(lambda: agent.command("evict", ref).returncode == 0)
+
+
+def test_a_reader_that_leaves_by_os_exit_does_not_succeed_on_changed_bytes(node: tuple[str, Agent]) -> None:
+    reader = start(
+        node, "print(model.path); sys.stdin.read(); print((model.path / 'w').read_text()); os._exit(0)"
+    )
+    folder = reader.stdout.readline().strip()
+    # This draws out the moment before an agent notices.
+    node[1].kill()
+    spoil(folder)
+    reader.stdin.close()
+    with known_bug("C5c", "it succeeded"):
+        assert (reader.stdout.readline(), reader.wait()) != ("WEIGHTS\n", 0), "it succeeded"
 
 
 def test_a_launchers_caller_does_not_wait_for_its_server(node: tuple[str, Agent]) -> None:

@@ -18,7 +18,7 @@ _tokens: dict[int, str] = {}
 def from_now_on() -> tuple[str, int]:
     """The arguments of `_keeper_main.Heirs`. What a fork starts is the fork's from now on."""
     if os.getpid() not in _tokens:
-        _tokens.setdefault(os.getpid(), f"{os.urandom(16).hex()}-{_program()}")
+        _tokens.setdefault(os.getpid(), "-".join([os.urandom(16).hex(), *_program()]))
     token, found = _tokens[os.getpid()], os.environ.get(TOKENS_VARIABLE, "").split()
     if token not in found:
         os.environ[TOKENS_VARIABLE] = " ".join([*(it for it in found if it not in _tokens.values()), token])
@@ -32,7 +32,7 @@ def renounce_if_a_successor() -> None:
     given no model's path. Any other descendant may be reading its launcher's files.
     """
     found = os.environ.get(TOKENS_VARIABLE, "").split()
-    elders = [it for it in found if it not in _tokens.values() and it.partition("-")[2] == _program() != ""]
+    elders = [it for it in found if it not in _tokens.values() and _program() & set(it.split("-"))]
     if elders and not any(re.search(MODELS_PATH, it) for it in [*sys.argv, *os.environ.values()]):
         for token in elders:
             # `/proc` goes on showing the token. It shows this too, for as long as we live.
@@ -41,14 +41,16 @@ def renounce_if_a_successor() -> None:
         os.environ[TOKENS_VARIABLE] = " ".join(it for it in found if it not in elders)
 
 
-def _program() -> str:
-    """The same in a new release's folder. Empty for a worker, and for a program that has no name."""
+def _program() -> set[str]:
+    """Signs of its file, and of its name and text. None for a worker, or for a program that has no file."""
     if (workers := sys.modules.get("multiprocessing.process")) and workers.parent_process():
-        return ""
-    main = sys.modules.get("__main__")
-    spec = getattr(main, "__spec__", None)
-    name = spec.name if spec else os.path.basename(getattr(main, "__file__", None) or "")
-    return f"{zlib.crc32(os.fsencode(name)):08x}" if name not in ("", "<stdin>", "__main__") else ""
+        return set()
+    with suppress(OSError):
+        path = os.fsencode(os.path.realpath(getattr(sys.modules.get("__main__"), "__file__", None) or "/"))
+        if os.path.isfile(path):
+            with open(path, "rb") as file:
+                return {f"{zlib.crc32(it):08x}" for it in [path, os.path.basename(path) + file.read()]}
+    return set()
 
 
 def have_children() -> bool:

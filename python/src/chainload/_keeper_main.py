@@ -43,14 +43,19 @@ class Heirs:
     A successor, as `_heirs.py` defines it, is none. Nor is anything that it starts.
     """
 
-    def __init__(self, token: str, since_ticks: int) -> None:
+    def __init__(self, token: str, since_ticks: int, closed: str = "") -> None:
         self._token, self._since_ticks = token.encode(), since_ticks
         self._known: dict[int, int] = {}
+        self._closed = closed.encode()
+        self._holders: dict[int, int] = {}
+        """Those that need the lease: all but a fork with the sign `closed`, and what it has started."""
 
     def remain(self) -> bool:
-        is_any_alive = any(_birth(pid)[1] == at and not _is_a_helper(pid) for pid, at in self._known.items())
+        is_any_alive = any(
+            _birth(pid)[1] == at and not _is_a_helper(pid) for pid, at in self._holders.items()
+        )
         # Twice, since a search misses a process that forks and exits meanwhile.
-        return is_any_alive or bool(self.search() or self.search())
+        return is_any_alive or any(self.search() and self._holders for _ in range(2))
 
     def note_births(self, readers: list[int]) -> None:
         """Takes in children while their parents still show whose they are. It looks at no stranger."""
@@ -69,6 +74,7 @@ class Heirs:
     def _choose(self, among: Iterable[int], readers: Iterable[int]) -> set[int]:
         children: dict[int, list[int]] = {}
         born, elders = {}, list(readers)
+        has_readers = bool(elders)
         for pid in among:
             parent, started = _birth(pid)
             if started >= self._since_ticks:
@@ -88,7 +94,13 @@ class Heirs:
         heirs = with_descendants(elders)
         heirs -= with_descendants([pid for pid in heirs if _has_open(pid, self._token)])
         self._known = {pid: born[pid] for pid in heirs}
+        closers = [pid for pid in heirs if self._closed and not has_readers and _has_open(pid, self._closed)]
+        self._holders = {pid: born[pid] for pid in heirs - with_descendants(closers)}
         return heirs
+
+
+def sign_of_closing(lease: os.stat_result) -> str:
+    return f"chainload-closed-{lease.st_dev}-{lease.st_ino}."
 
 
 def keep(reader: int, state: int, lease: int, path: str, heirs: Heirs, is_fork: bool, name: str) -> None:
@@ -332,6 +344,6 @@ if __name__ == "__main__":
     if keeper := os.fork():
         os.write(0, b"%d" % keeper)
     else:
-        heirs = Heirs(token, int(since_ticks))
+        heirs = Heirs(token, int(since_ticks), sign_of_closing(os.fstat(int(lease))))
         keep(int(reader), int(state), int(lease), path, heirs, is_fork == "True", name)
     os._exit(0)
