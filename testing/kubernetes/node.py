@@ -17,10 +17,12 @@ DEPLOY = HERE.parents[1] / "deploy"
 STORE = Path(os.environ["WORK"]) / "store"
 # Storage gives this many bytes a second, so a model's size sets how long its load takes.
 RATE = 4 << 20
+# The kind of gate, for the tests that name none.
+GATE = os.environ.get("GATE", "auto")
 VALUES = {
     "image": {"repository": "localhost/chainload", "tag": "test"},
     "store": "/store",
-    "extraArgs": [f"--max-storage-rate={RATE}"],
+    "extraArgs": [f"--gate={GATE}", f"--max-storage-rate={RATE}"],
     "extraVolumes": [{"name": "store", "hostPath": {"path": str(STORE)}}],
     "extraVolumeMounts": [{"name": "store", "mountPath": "/store", "readOnly": True}],
     "etcd": {"trial": True, "trialImage": "localhost/etcd:1"},
@@ -65,6 +67,22 @@ def install(*settings: str) -> None:
     await_daemons()
 
 
+def install_with(gate: str = GATE, rate: int = RATE) -> None:
+    install(f"extraArgs={{--gate={gate},--max-storage-rate={rate}}}")
+
+
+def patch_agent(change: dict[str, object]) -> None:
+    patch = json.dumps({"spec": {"template": {"spec": {"containers": [{"name": "agent"} | change]}}}})
+    kubectl("-n chainload patch daemonset chainload --patch", patch)
+    kubectl("-n chainload rollout status daemonset/chainload --timeout=120s")
+
+
+def limit_tier(seconds: int) -> None:
+    """To a model that takes so long to load."""
+    args = json.loads(kubectl("-n chainload get daemonset chainload -o jsonpath={..containers[0].args}"))
+    patch_agent({"args": [f"--ram-size={seconds * RATE}" if "--ram-size" in it else it for it in args]})
+
+
 def await_daemons() -> None:
     for name in ["chainload", "chainload-csi"]:
         kubectl(f"-n chainload rollout status daemonset/{name} --timeout=120s")
@@ -100,6 +118,7 @@ class Model:
         files = {"config.json": b"{}", "tokenizer.json": b"[]"}
         files |= {it: os.urandom(RATE // files_a_second) for it in names}
         for file, data in files.items():
+            (self.folder / file).parent.mkdir(exist_ok=True)
             (self.folder / file).write_bytes(data)
         self.version = chainload(f"publish {self.folder.name} --name={name} --store={STORE}")
         self.digits = self.version.split("@")[1][:12]
@@ -131,6 +150,34 @@ def server(model: str, propagation: str = "HostToContainer") -> Object:
     return spec
 
 
+def with_mounts(spec: Object, *mounts: Object) -> Object:
+    spec["containers"][0]["volumeMounts"] += mounts
+    return spec
+
+
+def with_volume(spec: Object, name: str, **attributes: str) -> Object:
+    """Another model, at /NAME."""
+    spec["volumes"].append(
+        {"name": name, "csi": spec["volumes"][0]["csi"] | {"volumeAttributes": attributes}}
+    )
+    return with_mounts(spec, {"name": name, "mountPath": f"/{name}"})
+
+
+def as_job(spec: Object, script: str) -> Object:
+    spec["containers"][0]["command"] = ["sh", "-c", script]
+    return spec | {"restartPolicy": "Never"}
+
+
+def claim(name: str, model: str) -> Object:
+    """Gives the namespace `tenant` a claim and its volume, both of this name. Returns a pod's way to it."""
+    volume, wish = example("claim", model)
+    volume["spec"]["claimRef"] = wish["metadata"] = {"namespace": "tenant", "name": name}
+    volume["metadata"]["name"] = volume["spec"]["csi"]["volumeHandle"] = wish["spec"]["volumeName"] = name
+    for resource in [volume, wish]:
+        kubectl("create -f -", given=resource)
+    return {"persistentVolumeClaim": {"claimName": name, "readOnly": True}}
+
+
 def under_run(model: str) -> Object:
     flags = [f"--set=example.enabled=true,example.model={model}", "-s=templates/example-vllm.yaml"]
     spec: Object = yaml.safe_load(helm("template", *flags))["spec"]["template"]["spec"]
@@ -156,6 +203,9 @@ class Pod:
 
     def is_running(self) -> bool:
         return "running" in self.status()["state"]
+
+    def exit_code(self) -> int:
+        return int(until(lambda: self.status()["state"].get("terminated"))["exitCode"])
 
     def kill(self) -> None:
         container = self.status()["containerID"].split("//")[1]

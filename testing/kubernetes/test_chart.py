@@ -5,17 +5,19 @@ import json
 import pytest
 
 from node import (
-    RATE,
     Model,
     Object,
     Pod,
     chainload,
+    claim,
     daemon,
     example,
     helm,
     install,
     kubectl,
+    limit_tier,
     on_node,
+    patch_agent,
     replace,
     server,
     under_run,
@@ -25,8 +27,7 @@ from node import (
 
 def test_the_example_changes_its_model_in_a_tier_that_holds_one_version() -> None:
     first, second = Model("llama", 4), Model("llama", 4)
-    args = json.loads(kubectl("-n chainload get daemonset chainload -o jsonpath={..containers[0].args}"))
-    patch_agent({"args": [f"--ram-size={6 * RATE}" if "--ram-size" in it else it for it in args]})
+    limit_tier(6)
     for model in [first, second]:
         kubectl("-n tenant apply -f -", given=example("deployment", model.version)[0])
         kubectl("-n tenant rollout status deployment/llama --timeout=120s")
@@ -62,12 +63,6 @@ def test_a_failed_run_leaves_its_cause_in_the_pods_status() -> None:
     assert end["exitCode"] == 66 and "llama@000000000000" in end["message"]
 
 
-def patch_agent(change: dict[str, object]) -> None:
-    patch = json.dumps({"spec": {"template": {"spec": {"containers": [{"name": "agent"} | change]}}}})
-    kubectl("-n chainload patch daemonset chainload --patch", patch)
-    kubectl("-n chainload rollout status daemonset/chainload --timeout=120s")
-
-
 @pytest.mark.parametrize(("kinds", "words"), [(["requests", "limits"], "cgroup"), (["requests"], "request")])
 def test_a_load_beyond_the_agents_limit_or_request_is_refused(kinds: list[str], words: str) -> None:
     patch_agent({"resources": {kind: {"memory": "200Mi"} for kind in kinds}})
@@ -84,6 +79,84 @@ def test_an_upgrade_that_would_remove_every_agent_is_refused() -> None:
     with pytest.raises(RuntimeError, match="remove every agent"):
         install("domainLabels={example.com/rak}")
     assert daemon("chainload").name == before
+
+
+def test_so_is_one_that_would_move_the_tier_from_under_its_volumes() -> None:
+    with pytest.raises(RuntimeError, match="would end every server"):
+        install("tiers.ram.hostPath=/var/lib/elsewhere/ram")
+
+
+@pytest.mark.parametrize(
+    "label",
+    ["leaderworkerset.sigs.k8s.io/name", "kueue.x-k8s.io/pod-group-name", "scheduling.x-k8s.io/pod-group"],
+)
+def test_a_pod_of_a_group_must_name_an_exact_version_inline_or_by_its_claim(label: str) -> None:
+    def create(volume: Object, labels: Object, size: str = "2") -> bool:
+        spec = server("none")
+        spec["volumes"][0] = {"name": "model"} | volume
+        metadata = {"name": "a", "labels": labels, "annotations": {"leaderworkerset.sigs.k8s.io/size": size}}
+        try:
+            kubectl(
+                "-n tenant create --dry-run=server -f -",
+                given={"apiVersion": "v1", "kind": "Pod", "metadata": metadata, "spec": spec},
+            )
+        except RuntimeError as error:
+            if "must agree on their version" in str(error):
+                return False
+            raise
+        return True
+
+    name, exact = label.partition(".")[0], "llama@9f2c41d07a3b"
+    for volume in [server("llama:prod")["volumes"][0], claim(f"{name}-tag", "llama:prod")]:
+        until(lambda volume=volume: not create(volume, {label: "a"}), seconds=20)
+        assert create(volume, {})
+        assert create(volume, {label: "a"}, size="1")
+    for volume in [server(exact)["volumes"][0], claim(f"{name}-exact", exact)]:
+        assert create(volume, {label: "a"})
+
+
+def test_a_gate_that_is_draining_takes_no_new_load() -> None:
+    first, second = Model("first", 10), Model("second", 15)
+    pods = {first: Pod("first", server(first.version))}
+    until(pods[first].is_running)
+    gate = daemon("chainload-gate")
+    gate.kubectl("delete --wait=false")
+    until(lambda: "gate.sock.open" not in gate.kubectl("exec", "--", "sh", "-c", "echo /run/*/*"))
+    pods[second] = Pod("second", server(second.version))
+    for model, pod in pods.items():
+        pod.await_serving(model)
+        assert pod.status()["restartCount"] == 0 and "ModelFailed" not in pod.events()
+    assert "waiting for the whole model" in pods[second].events()
+
+
+def test_once_the_gate_is_off_evict_frees_a_version_or_fails() -> None:
+    model = Model("llama", 2)
+    pod = Pod("server", server(model.version))
+    pod.await_serving(model)
+    weights = ["find", "/var/lib/chainload/ram", "-xdev", "-type", "f", "-path", f"*{model.digits}*.bin"]
+    until(lambda: "Immutable" in on_node(*weights, "-exec", "lsattr", "-l", "{}", "+"))
+    helm("upgrade", "--set=gate.enabled=false")
+    until(lambda: not daemon("chainload-gate").name)
+    kubectl("-n chainload rollout status daemonset/chainload --timeout=120s")
+    pod.await_serving(model)
+    pod.kubectl("delete")
+    until(lambda: not model.cached()["leased"])
+    try:
+        chainload(f"evict {model.version}")
+    except RuntimeError as error:
+        assert "its files have not all gone" in str(error)
+    else:
+        assert not on_node(*weights)
+
+
+def test_uninstalling_fails_while_an_agent_does_not_answer() -> None:
+    on_node("find", "/run/chainload", "-maxdepth", "1", "-type", "s", "-delete")
+    with pytest.raises(RuntimeError, match="chainload-uninstall"):
+        on_node("helm", "uninstall", "chainload", "--namespace=chainload")
+    kubectl("-n chainload delete job chainload-uninstall")
+    replace("chainload")
+    on_node("helm", "uninstall", "chainload", "--namespace=chainload", "--wait", "--cascade=foreground")
+    install()
 
 
 def asking(spec: Object, **requests: str) -> Object:

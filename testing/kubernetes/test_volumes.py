@@ -6,6 +6,7 @@ from statistics import median
 import pytest
 
 from node import (
+    GATE,
     HERE,
     RATE,
     Model,
@@ -16,6 +17,7 @@ from node import (
     daemon,
     example,
     install,
+    install_with,
     kubectl,
     on_node,
     replace,
@@ -77,10 +79,18 @@ def test_a_model_comes_inline_and_by_a_claim_and_labels_its_node() -> None:
     assert "kubernetes.io~csi" not in on_node("cat", "/proc/mounts")
 
 
+def test_each_name_of_a_version_has_a_label() -> None:
+    model = Model("first", 1)
+    second = chainload(f"publish {model.folder.name} --name=second --store={model.folder.parent}")
+    for name, version in {"first": model.version, "second": second}.items():
+        Pod(name, server(version)).await_serving(model)
+    until(lambda: {"model.chainload/first", "model.chainload/second"} <= labels().keys())
+
+
 def test_each_pod_of_a_replica_starts_early_on_its_own_part() -> None:
     model, pods = Model("llama", 12, naming="model-{:05}-of-12.bin"), {}
     group = example("replica", model.version)[0]["spec"]["leaderWorkerTemplate"]
-    install(f"extraArgs={{--max-storage-rate={RATE // 6}}}")
+    install_with(rate=RATE // 6)
     for rank, role in enumerate(["leader", "worker"]):
         spec = json.loads(json.dumps(group[f"{role}Template"]["spec"]))
         only = spec["volumes"][0]["csi"]["volumeAttributes"]["only"]
@@ -89,7 +99,8 @@ def test_each_pod_of_a_replica_starts_early_on_its_own_part() -> None:
     def kinds() -> set[str]:
         return {pod.kubectl("exec", "--", "stat", "-fc%T", "/models/llama") for pod in pods.values()}
 
-    assert until(kinds) != {"tmpfs"}
+    # With binds, a part does not start early.
+    assert (until(kinds) == {"tmpfs"}) == (GATE == "binds")
     until(lambda: kinds() == {"tmpfs"})
     replace("chainload", "chainload-csi", "chainload-gate")
     for only, pod in pods.items():
@@ -162,7 +173,7 @@ def test_replacements_and_an_upgrade_harm_no_server_in_mid_load_or_later() -> No
 
 @pytest.mark.parametrize("gate", ["auto", "binds"])
 def test_a_dozen_pods_share_hundreds_of_files_with_either_kind_of_gate(gate: str) -> None:
-    install(f"extraArgs={{--gate={gate},--max-storage-rate={RATE}}}")
+    install_with(gate)
     model, pods = Model("llama", 15, files_a_second=60), []
     for at, kind in enumerate(["None", "HostToContainer"] * 6):
         spec = server(model.version, kind)

@@ -2,6 +2,7 @@
 # First the gate's service must mount no more. Later loads wait for their whole versions instead.
 intake=${1:-${CHAINLOAD_GATE_SOCKET:-/run/chainload-gate/gate.sock}}.open
 flock "$intake" rm "$intake"
+status=$?
 is_needed() {
     for gate in $(findmnt --noheadings --list --output TARGET --types fuse.chainload); do
         # One that has died cannot be waited for.
@@ -12,3 +13,4 @@ is_needed() {
 while is_needed; do sleep 1; done
 # For the volumes' plug-in to do the same inside the containers.
 sleep 2
+exit $status
