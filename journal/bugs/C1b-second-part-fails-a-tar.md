@@ -8,11 +8,14 @@ Status: open
 **Cause.** A new hard link moves the file's ctime, and so does the immutable flag. So a lone `tar` that runs for a second can meet it too:
 the table of views did in 2 of 15 runs on a busy machine.
 
-**Tried.** Nothing was built, since a tmpfs moves the ctime at each link and each change of flags, and no call sets it back.
+**Tried.** Setting the flag before the first reader of a whole copy, which is one line in `protect_if_shared`. With `tar`'s warning on, the table of views then passed 15 of 15 runs.
+But after `run -- true` and a kill of the agent, `rm -rf` of the tier failed 5 times of 5, and 3 of 92 tests could no longer change a tier whose reader had just ended.
+It was not kept: that is worse than a `tar` that must be run again, and it spares neither an early reader nor one beside a new part.
+
+For that last one no fix is possible with hard links. A tmpfs moves the ctime at each, and no call sets it back.
 
 | option | why not |
 | --- | --- |
-| Set the flag before the first reader | It spares a lone reader, but not an early one, nor any beside a new part. |
 | Link no file that has readers | A new part would wait until every server had ended. |
 | A copy for each part | Parts would no longer share their bytes. |
 | A gate for every part, since its times never change | [A node with no gate would be wrong again](../hard-links-for-parts.md). |

@@ -10,8 +10,13 @@ Status: open
 **Fix.** None is possible once the gate is dead. The kernel aborts a FUSE connection for good when its last descriptor closes, and no process can move another's working folder.
 The test spares the reader, by pausing `run`, and shows what that buys: its next relative `open` fails, which is [C8](C8-daemon-in-a-dead-gate.md)'s wrong answer. Nobody can tell beforehand whether it will make one.
 
-Two designs would prevent the death, and neither was built. A reader's keeper could hold the connection for a successor, but could then answer other users' calls.
-Or the folder could be a real one, with links into the gate, but a copy or a bind of it would then lack its weights, as in [C1](C1-copy-of-a-part-lacks-its-weights.md).
+So the two cases look alike and need opposite answers, and promise 122 chooses: a gate's death kills every process that is still inside it.
+
+**Tried.** Making a dead gate's folder work, by binding the tier's file over the gate's once the version is whole. With real processes and a mount made by a script, a relative `open` of that file outlived the gate.
+But `ls` failed with ENOTCONN, though the folder had just been listed, and so did a name that the version lacks. To a glob that is an empty model, so such a reader must still be ended.
+
+A reader's keeper could hold the connection for a successor, but could then answer other users' calls.
+A real folder with links into the gate would lack its weights in a copy or a bind, as in [C1](C1-copy-of-a-part-lacks-its-weights.md).
 
 **Test.** `a_reader_that_works_in_its_whole_version_outlives_the_gate`, which is expected to fail.
 

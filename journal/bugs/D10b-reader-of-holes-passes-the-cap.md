@@ -8,5 +8,7 @@ Status: open
 **Cause.** A read fault on a tmpfs fills a hole, and the ledger counts only chunks.
 
 **Tried.** D10's fix, which empties the holes each second. A descriptor cannot be limited to a range, so the reader can fill them again.
+We also tried to forbid the filling, on a file of 32 MiB with 99 bytes written: by a read-only mount, by the immutable flag, and by a `memfd` with its four seals. After one private, read-only mapping, each took all 32 MiB.
+Only a charge for the whole file would keep the cap, and a part could then no longer fit where its files do not. [M8a](M8a-descriptor-shows-holes.md) has the same cause.
 
 **Test.** `test_a_reader_of_holes_does_not_take_a_tier_past_its_cap`, which is expected to fail.

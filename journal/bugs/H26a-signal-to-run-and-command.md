@@ -1,5 +1,5 @@
 # H26a. A signal that is sent to `run` and also to its command arrives twice
-Status: partly fixed
+Status: open
 
 **How it showed.** `pkill -f vllm` matches both. So does a service manager that signals every process, if the command has left `run`'s
 group, or if more than 50 ms pass between `run` and its witness. And in a static build, `killall /path/chainload` hit `run` and the witness,

@@ -7,6 +7,10 @@ Status: open
 
 **Cause.** A descriptor of a tmpfs file cannot be limited to a range.
 
-**Tried.** Nothing has been built. A sealed copy of each range would double the memory that `open` exists to save. A descriptor through a gate would be right, but not every node has one. `read` is safe.
+**Tried.** Each way to restrict such a descriptor, on a file of 32 MiB with 99 bytes written: a read-only mount, the immutable flag, and a `memfd` with its four seals. A hole read as zeros in all three.
+So a sealed copy of the ranges would double their memory, and cure nothing.
+
+`open` promises the agent's own pages, at their offsets in the file, and no descriptor of a tmpfs can give those and fail elsewhere. Nor can a gate's passthrough, which sees no read.
+What is left gives up the point of `open`: to load the whole file, or to have a gate serve each read, which caches a second copy. `read` is safe.
 
 **Test.** `test_a_client_of_the_socket_is_given_a_descriptor_by_open` in `python/tests/test_parts.py`, which is expected to fail.

@@ -1,5 +1,5 @@
 # S18. Any local user can slow loads by reading `/proc/locks`
-Status: partly fixed
+Status: open
 
 **How it showed.** At a load of 170, `exhaustion::silent_clients_do_not_use_up_the_socket` and `crowds::readers_of_a_version_with_many_files_and_listings_take_a_thread_each` timed out together.
 That run was not sampled. Beside three loops over `/proc/locks`, at a load of 70, they took 6.7 and 9.4 s instead of 1.2 and 4.2, and the agent spent half of that or more in `percpu_rwsem_wait`.

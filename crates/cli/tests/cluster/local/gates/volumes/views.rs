@@ -7,8 +7,7 @@ use super::*;
 /// Each leaves a view of the folder `$M/sub` at `$V`, which is empty at first.
 const VIEWS: [&str; 7] = [
     "cp -a $M/sub/. $V",
-    // The immutable flag moves a ctime, which is C1b.
-    "tar --warning=no-file-changed -cC $M/sub . | tar -xC $V",
+    "tar $EXCUSED -cC $M/sub . | tar -xC $V",
     "cd $M/sub && find . -type f | xargs cp --parents -t $V",
     "mount --bind $M/sub $V",
     "mount --rbind $M/sub $V",
@@ -18,16 +17,19 @@ const VIEWS: [&str; 7] = [
 /// Flags, and a part. The last part has a file in each tier.
 const VERSIONS: [(&[&str], Option<&str>); 4] =
     [(&[], None), (&[], Some("sub/*")), (&SPREAD, None), (&SPREAD, Some("sub/*,late.bin"))];
+const IS_IMMUTABLE: &str =
+    "find $M/ -type f -exec lsattr -l {} + 2>&1 | grep -qv Immutable && echo no || echo yes";
 
 /// They are begun while the weights may be late, and again once those are there. `cp` fails aloud if a mount
-/// lands on a file that it has listed, which only the first round allows.
+/// lands on a file that it has listed, and `tar` if the immutable flag moves a ctime, which is C1b. Only the first round
+/// allows those.
 fn assert_views_are_right(node: &Kubelet, shell: &mut Shell, case: &str) -> Result<()> {
-    for round in 0..2 {
+    for (round, excused) in ["--warning=no-file-changed", ""].into_iter().enumerate() {
         let folder = |at| node.rig.host.path(&format!("view-{round}-{at}")).display().to_string();
         for (at, view) in VIEWS.iter().enumerate() {
             let look = format!("mkdir $V && {view} && diff -r --no-dereference $V $TRUTH/sub && echo same");
             shell.say(&format!(
-                "V={0} unshare -m --propagation slave sh -c '{look}' >{0}.said 2>&1 &",
+                "EXCUSED={excused} V={0} unshare -m --propagation slave sh -c '{look}' >{0}.said 2>&1 &",
                 folder(at)
             ))?;
         }
@@ -42,6 +44,9 @@ fn assert_views_are_right(node: &Kubelet, shell: &mut Shell, case: &str) -> Resu
         let is_spread = node.rig.flags.iter().any(|it| it == SPREAD[0]);
         wait_until("no path leads through a gate", || {
             is_spread || shell.ask("stat -fc %T $M/").is_ok_and(|it| it == "tmpfs")
+        })?;
+        wait_until("the flag can move no more times", || {
+            is_spread || shell.ask(IS_IMMUTABLE).is_ok_and(|it| it == "yes")
         })?;
     }
     Ok(())
