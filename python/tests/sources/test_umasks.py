@@ -127,6 +127,37 @@ def test_an_upload_widens_no_files_mode(cluster: Cluster, umask: int) -> None:
     assert {name: stat.S_IMODE((copy / name).stat().st_mode) for name in modes} == expected
 
 
+@pytest.mark.parametrize("by_acl", [False, True])
+def test_an_upload_gives_a_groups_right_to_those_who_share_the_store_only_when_told_to(
+    cluster: Cluster, by_acl: bool
+) -> None:
+    require("root", os.geteuid() == 0)
+    if by_acl:
+        rights = [(0x01, 7, -1), (0x04, 5, -1), (0x08, 5, OTHER), (0x10, 5, -1), (0x20, 5, -1)]
+        acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *it) for it in rights)
+        os.setxattr(cluster.store, "system.posix_acl_default", acl)
+    else:
+        shutil.chown(cluster.store, group=OTHER)
+        cluster.store.chmod(0o2775)
+    (folder := cluster.dir / "cache").mkdir()
+    (folder / "w").write_text("weights")
+    folder.chmod(0o755)
+    (folder / "w").chmod(0o640)
+    for flags, mode in ([], 0o600), (["--uploads-guarded"], 0o640):
+        cluster.command(
+            "publish",
+            folder,
+            "--upload",
+            "--name=m",
+            *flags,
+            "--store",
+            cluster.store,
+            umask=0o022,
+            check=True,
+        )
+        assert stat.S_IMODE(max(cluster.store.glob("chainload-uploads/m/*/w")).stat().st_mode) == mode
+
+
 def test_an_upload_of_a_private_folder_is_private(cluster: Cluster) -> None:
     (folder := cluster.dir / "cache").mkdir(0o700)
     (folder / "w").write_text("weights")

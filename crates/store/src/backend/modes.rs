@@ -18,6 +18,7 @@ const OWNER: u32 = 0o600;
 const OWNER_AND_GROUP: u32 = 0o660;
 const ALL: u32 = 0o666;
 const SETS_GROUP: u32 = 0o2000;
+const DEFAULT_ACL: &str = "system.posix_acl_default";
 
 /// Who can get at a file, given the folders that lead to it.
 #[derive(Clone, Copy)]
@@ -83,13 +84,19 @@ impl Access {
         self.mode & 0o004 != 0
     }
 
-    /// The umask narrows it further. A group's right passes to another group only if the store's folder names that one.
+    /// The umask narrows it further. A group's right passes to the group or the ACL of the store's folder only if the
+    /// operator vouches for that folder.
     pub fn create(self, path: &Path) -> io::Result<File> {
         let folder = path.parent().expect("it is in the store");
         fs::create_dir_all(folder)?;
-        let keeps_group = self.is_public()
-            || folder.metadata()?.mode() & SETS_GROUP != 0
-            || rustix::process::getegid().as_raw() == self.group;
+        let of_folder = folder.metadata().map(|it| (it.mode() & SETS_GROUP != 0).then_some(it.gid()))?;
+        let is_same_group = of_folder.unwrap_or(rustix::process::getegid().as_raw()) == self.group;
+        let has_no_acl = matches!(
+            rustix::fs::getxattr(folder, DEFAULT_ACL, &mut [0u8; 0]),
+            Err(Errno::NODATA | Errno::NOTSUP)
+        );
+        let is_vouched_for = self.widest == ALL && (is_same_group || of_folder.is_some());
+        let keeps_group = self.is_public() || is_same_group && has_no_acl || is_vouched_for;
         let mode = if keeps_group { self.mode } else { self.mode & OWNER };
         // An earlier try may have left it.
         _ = fs::remove_file(path);
