@@ -78,11 +78,51 @@ fc9e41d3 lacks rule 9 and the second half of rule 1, so these runs say nothing o
 **Not shown.** The simulator's handshakes are small, so no test shows the second half of 5.
 
 **Leads.** A rack that starts 8.5 s late still gives way, and beside a node that wakes took 48.1 to 51.3 s.
-With queues that small packets do not pass, three racks of 16 and eleven of one took about 80 s with the faults of 3, before these fixes and after the first six. With no fault at all, three orders took 75.6 to 90.7 s. That was not traced.
+With queues that small packets do not pass, three racks of 16 and eleven of one took about 80 s with the faults of 3, before these fixes and after the first six. With no fault at all, three orders took 75.6 to 90.7 s. It is fixed: see below.
 With no fault, a rack that starts 7, 8.5 or 10 s late takes about 45, 48 and 48 s. Neither lead is known to be what the real runs met.
 
 **Test.** `testing/sim/tests/sim/returns.rs`. Without its rule, that of 1 fails 4 rounds of 4, those of 3 fail 4 of 4 and 1 of 16, that of the lanes of 4 fails 4 of 4, that of 5 fails 2 of 16, and that of 8 most.
-Both leads are expected to fail there: `racks_of_mixed_sizes_are_on_time_with_plain_queues`, and the end of `a_late_rack_does_not_starve_behind_a_node_that_wakes`.
+The end of `a_late_rack_does_not_starve_behind_a_node_that_wakes` is expected to fail.
 Rules 1, 2, 4, 6, 7 and 9 have tests beside their code, and each fails without its rule.
 
 With the last of those rules, 6a98dac2 served after 86.3, 87.8 and 88.5 s on seeds 612 to 614, and 55530738, in turn, after 99.0, 85.2 and 103.4 s. Seed 611 and fresh seeds have not been run on it.
+
+## Plain queues and racks of mixed sizes: fixed
+
+A rack of one takes a lane from each member of the large rack before it, and each lane had a window of its own. Its link's queue so stayed full, at 420 ms.
+The requests of the next rack waited in that queue, and one window makes up for only five chunks of it. That rack got 20 chunks a second of 65, and so did all behind it.
+
+Lanes now share one link's window, and the lowest chunk goes first (`Downloader::pump_lanes`). That holds only where round trips show a queue, and a chunk for each lane is more than the path holds.
+`racks_of_mixed_sizes_are_on_time_with_plain_queues` fails in every round without it.
+
+| racks, simulated | before: median, worst of 8 | after: of 24 |
+| --- | --- | --- |
+| three of 16 and eleven of one | 76.5, 90.7 | 41.7, 44.5 |
+| twelve, of 1 to 16 | 52.1, 65.3 | 42.7, 45.3 |
+
+| attempt that lost, on the first fleet | median, worst |
+| --- | --- |
+| Each lane makes up for only its share of the queue | 75.4, 88.8 |
+| Every window makes up for 20 chunks, or for 35 | 49.1, 58.1; 50.3, 52.0 |
+| A window grows with the number of peers that its node feeds | 75.1, 85.0 |
+| Five chunks for all lanes, taken in the order of the plan | 62.0, 64.8 |
+| Six, or eight, with the lowest chunk first | 52.5, 55.6; 51.9, 56.8 |
+| One window, sized by the quickest fetch. That had often met the queue already. | 42.6, 67.7 |
+| One window, but only for more lanes than it has chunks | 42.0, 48.9; on the second fleet 52.2, 80.4 |
+
+## A late rack: open
+
+A rack of 16 starts 8.5 s after thirteen racks of one, and one of its nodes freezes for 18 s. Its only way in is one node's link, which must carry both what the others wait for and its own first files.
+Those get about a quarter of it, or one chunk a second for each lane. So a lane that lacks four more than the rest is four seconds later. With no freeze it takes 48.3 s, and behind three racks of 16, 39.0.
+
+Giving way later only moves the miss, or makes the others pay. Median and worst of nine orders, by the share of the version that a rack must trail by:
+
+| late by, s | a fifth, as now | a quarter | a third |
+| --- | --- | --- | --- |
+| 7 | 45.9, 46.1 | 45.9, 46.1 | 45.9, 46.1 |
+| 8.5 | 51.0, **51.7** | 47.4, 47.7 | 47.4, 47.7 |
+| 10 | 48.6, **52.2** | **51.7, 54.0** | 48.5, 48.8 |
+| 12 | 47.8, 48.1 | 47.8, 48.1 | 49.8, 49.9 |
+| 8.5, among four racks of 16 | 39.0, 39.8 | 46.4, 46.8 | 46.4, 46.8 |
+
+A third keeps the limit in all of these. But it costs 7 s in the last row, which is the shape of the real restart, so it was not taken.

@@ -1,5 +1,5 @@
 # N2. A part waits for another's transfer
-Status: open
+Status: fixed
 
 **Found by** separate tests of the agents, of one node and of clients' records, by models.
 
@@ -25,8 +25,7 @@ fleet's plans in a healthy restart. Backing off by file needs one failure for ea
 **Cost.** A part whose file has been mended may wait up to a minute for its turn. While one part goes first, its node reads ahead
 without limit, as for an early reader, and other nodes' early readers share the front of the planner's queue with it.
 
-**Still open.** A planner never forgets that a chunk was to go first (`grants.first` only grows). So a small part waits for a larger one
-that was itself put ahead of a third load. The relay cannot take its word back: the planner must derive that set from its present members.
-`test_a_small_part_does_not_wait_for_one_that_went_first_before_it_came` is expected to fail. So is the simulator's
-`a_small_part_does_not_wait_for_a_large_one`, but only because the simulator does not run the relay's rule.
-By reading, a part also still waits for a load into another tier that is fetching some of it, and nobody stands aside for a file that fails only lenders.
+**A second cause.** A planner never forgot that a chunk was to go first, so a small part waited for a larger one that had itself been put ahead of a third load.
+Each plan now works that set out from the present followers (`Roster::cut`). `test_a_small_part_does_not_wait_for_one_that_went_first_before_it_came` and
+`a_chunk_goes_first_only_while_some_follower_says_so` show it. The simulator does not run the relay's rule, so its test of this bug could never pass, and is gone.
+By reading, nobody stands aside for a file that fails only lenders. Its relatives are [N2a](N2a-three-hung-parts-stop-a-sound-one.md) and those after it.

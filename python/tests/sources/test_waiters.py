@@ -5,7 +5,7 @@ import threading
 import time
 
 import pytest
-from conftest import Cluster, known_bug, wait_until
+from conftest import Cluster, wait_until
 from server import Exchange, Server, served
 
 CHUNK = 256 << 10
@@ -75,8 +75,7 @@ def test_a_small_part_does_not_wait_for_one_that_went_first_before_it_came(clust
         agent.spawn("run", ref, "--only=b.bin", "--", "true")
         wait_until(lambda: reads("b.bin"))
         assert agent.command("run", ref, "--only=z.bin", "--", "true").returncode == 0
-        with known_bug("N2", "it waited"):
-            assert reads("b.bin") < 120, "it waited"
+        assert reads("b.bin") < 120, "it waited"
 
 
 @pytest.mark.timeout(300)
@@ -98,5 +97,4 @@ def test_a_sound_part_does_not_wait_for_each_of_many_that_hang(cluster: Cluster)
         wait_until(lambda: len(asked) > 1)
         sound = agent.command("run", ref, "--only=z.bin", "--timeout=60", "--", "true")
         ended.set()
-    with known_bug("N2a", "exited with 124"):
-        assert sound.returncode == 0, f"it exited with {sound.returncode}"
+    assert sound.returncode == 0, f"it exited with {sound.returncode}"

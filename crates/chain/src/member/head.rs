@@ -349,6 +349,9 @@ impl Head {
             let use_lenders =
                 use_lenders && (!(is_untried && may_be_narrow) || self.windows().all(Window::is_empty));
             let Some(source) = self.free_channel(use_lenders, rate, needs.mean_chunk_bytes(), now) else {
+                if self.may_pass_hung_reads(chunk, needs, now) {
+                    self.read(chunk, Source::Storage, needs, lines);
+                }
                 break;
             };
             // A store that shares a low rate among our reads looks slow to answer. More of them would keep lenders out for good.
@@ -528,6 +531,19 @@ impl Head {
             (c.backoff.failures(), !c.window.has_room(1.5, now), **source != Source::Storage, c.window.len())
         })
         .map(|(&source, _)| source)
+    }
+
+    /// Reads that hang may fill the window for a minute, while this chunk lies in a sound file. So it is begun beside
+    /// late reads if we no longer want those, or if it goes first and storage has been failing.
+    fn may_pass_hung_reads(&self, chunk: ChunkId, needs: &Needs, now: Time) -> bool {
+        let own = &self.channels[&Source::Storage];
+        let is_on_trial =
+            own.backoff.failures() > 0 && needs.first.as_ref().is_some_and(|it| it.contains(chunk));
+        !self.only_borrows
+            && (is_on_trial || own.window.chunks().all(|(other, _)| !needs.part.contains(other)))
+            && own.window.chunks().map(|(_, asked)| asked).max().is_some_and(|asked| asked + LATE_READ < now)
+            && !is_full([&own.window], USUAL_MAX_READS)
+            && own.paid_until(self.cap()) <= now
     }
 
     fn is_free(&self, channel: &Channel, now: Time) -> bool {

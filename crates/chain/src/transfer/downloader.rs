@@ -10,7 +10,7 @@ use super::{
     unanswered::Unanswered,
     upstream::{Trouble, Upstream},
     urgency::Urgency,
-    window::Window,
+    window::{MAX_QUEUEING_CHUNKS, SLACK, Window},
 };
 use crate::{
     Addr, Outcome, Proof, Source, Time, Traffic, UpstreamStatus,
@@ -21,6 +21,8 @@ use crate::{
 
 /// An early reader's last so many small chunks are too few to be worth sparing anyone.
 const SMALL_CHUNKS: u64 = 16;
+/// What one link's window holds besides its path and its queue: a chunk that is being sent, and two more.
+const SPARE_CHUNKS: f64 = 3.0;
 
 #[derive(Default)]
 pub struct Downloader {
@@ -162,7 +164,8 @@ impl Downloader {
                 self.fetch(place, chunk, needs, lines);
             }
         }
-        for place in 0..self.upstreams.len() {
+        let lanes = self.pump_lanes(needs, traffic, lines);
+        for place in (0..self.upstreams.len()).filter(|place| !lanes.contains(place)) {
             while let Some(chunk) = self.next_from(&self.upstreams[place], needs, traffic, lines) {
                 self.fetch(place, chunk, needs, lines);
             }
@@ -343,6 +346,38 @@ impl Downloader {
     fn fetch(&mut self, place: usize, chunk: ChunkId, needs: &mut Needs, lines: &mut Lines) {
         self.withdraw(chunk);
         self.upstreams[place].fetch(chunk, needs, lines);
+    }
+
+    /// A small domain takes a lane from each member of a large one. With a window for each, they would keep its link's
+    /// queue full, and the requests of whoever it feeds would wait there. So where requests do wait in queues, the lanes
+    /// share one link's window, and the lowest chunk goes first. Returns their places.
+    fn pump_lanes(&mut self, needs: &mut Needs, traffic: &Traffic, lines: &mut Lines) -> Vec<usize> {
+        let is_lane = |up: &Upstream| up.is_primary() && up.feed.distance > 0 && !up.allowance.is_on_disk;
+        if lines.typical_round_trip() < SLACK || !traffic.foreign_delay.is_zero() {
+            return Vec::new();
+        }
+        let lanes =
+            Vec::from_iter((0..self.upstreams.len()).filter(|&place| is_lane(&self.upstreams[place])));
+        let distances = lanes.iter().filter_map(|&place| Some(lines.distance(self.upstreams[place].conn?)));
+        let rate = traffic.capacity.max(traffic.peaks.link as f64);
+        let path = needs.chunks_in(distances.min().unwrap_or_default() + SLACK, rate);
+        let most = path + MAX_QUEUEING_CHUNKS + SPARE_CHUNKS;
+        // On a fast link, a chunk for each lane makes no queue to speak of.
+        if lanes.len() as f64 <= path.max(SPARE_CHUNKS) {
+            return Vec::new();
+        }
+        loop {
+            // An exit that is slow or frozen takes no room from the others.
+            let fetches = lanes.iter().flat_map(|&place| self.upstreams[place].window.chunks());
+            if fetches.filter(|&(_, asked)| lines.now < asked + ANSWER).count() as f64 >= most {
+                return lanes;
+            }
+            let next = |&place: &usize| {
+                Some((self.next_from(&self.upstreams[place], needs, traffic, lines)?, place))
+            };
+            let Some((chunk, place)) = lanes.iter().filter_map(next).min() else { return lanes };
+            self.fetch(place, chunk, needs, lines);
+        }
     }
 
     fn next_from(&self, from: &Upstream, needs: &Needs, traffic: &Traffic, lines: &Lines) -> Option<ChunkId> {

@@ -15,7 +15,7 @@ use crate::{
 /// Queue that we keep beyond the path's own delay, to ride out a late wake-up at either end.
 pub const SLACK: Time = ms(30);
 /// Our own fetches add to the queues that they make up for, so that is held to this many chunks.
-const MAX_QUEUEING_CHUNKS: f64 = 5.0;
+pub const MAX_QUEUEING_CHUNKS: f64 = 5.0;
 /// A contested window holds at most this share of what a free link would carry in one delay,
 const CONTESTED_SHARE: f64 = 0.3;
 /// and at most what it has been getting through in this many.

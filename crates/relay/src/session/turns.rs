@@ -3,6 +3,7 @@
 //!
 //! Readers go before prefetches, and those who lack little before those who lack much. A waiter with a chunk that storage
 //! keeps failing stands aside for a while, or that chunk would be granted again and again in place of all others.
+//! Any of the rest may hang too, so one chunk of each is then tried side by side.
 
 use std::{collections::HashMap, mem, time::Duration};
 
@@ -37,11 +38,20 @@ pub struct Turns {
     rest: Duration,
     ends_at: Duration,
     fruitless_rounds: u32,
+    /// Nothing has landed since someone stood aside.
+    is_in_doubt: bool,
+    /// One chunk of each waiter that was served then. They are read in order.
+    trials: ChunkSet,
+    /// Those that a later one has passed, and when they count as failing.
+    passed: Option<(ChunkSet, Duration)>,
 }
 
 impl Turns {
     pub fn handle_landed(&mut self, chunk: ChunkId, now: Duration) {
         self.first_failures.remove(&chunk);
+        if mem::take(&mut self.is_in_doubt) && self.trials.contains(chunk) {
+            self.passed = Some((self.trials.iter().take_while(|&it| it < chunk).collect(), now + PATIENCE));
+        }
         (self.moved_at, self.fruitless_rounds) = (now, 0);
         self.ends_at = self.ends_at.min(now + self.rest);
     }
@@ -61,7 +71,11 @@ impl Turns {
         if now >= self.ends_at {
             self.down.clear();
         }
+        self.is_in_doubt |= lacks.iter().any(|it| self.serves(&it.chunks) && it.chunks.meets(&self.failing));
         self.down.add_all(&mem::take(&mut self.failing));
+        if let Some((passed, _)) = self.passed.take_if(|(_, at)| *at <= now) {
+            self.down.add_all(&passed);
+        }
         self.review(lacks);
         if served(self) == before {
             return false;
@@ -78,6 +92,9 @@ impl Turns {
         if !lacks.iter().any(|it| self.serves(&it.chunks)) {
             self.down.clear();
         }
+        self.is_in_doubt &= !self.down.is_empty();
+        let served = lacks.iter().filter(|it| self.is_in_doubt && self.serves(&it.chunks));
+        self.trials = served.filter_map(|it| it.chunks.min()).collect();
     }
 
     pub fn serves(&self, lacking: &ChunkSet) -> bool {
@@ -86,6 +103,9 @@ impl Turns {
 
     /// `None` if all are alike. Those within a factor of two are, since an even share would serve them little sooner.
     pub fn first(&self, lacks: &[Lack]) -> Option<ChunkSet> {
+        if self.is_in_doubt && self.trials.len() > 1 {
+            return Some(self.trials.clone());
+        }
         let served = || lacks.iter().filter(|it| self.serves(&it.chunks));
         let rank = |it: &Lack| (!it.is_for_a_reader, it.chunks.len());
         let (kind, least) = served().map(rank).min()?;

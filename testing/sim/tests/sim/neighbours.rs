@@ -2,27 +2,12 @@
 
 use std::ops::Range;
 
-use chainload_sim::{Cut, Fault, Scenario, Step, Who};
+use chainload_sim::{Cut, Fault, Step, Who};
 
-use crate::{for_good, load, orders::known_bug_in_some_round, play, racks};
+use crate::{for_good, load, play, racks};
 
 fn part(host: usize, chunks: Range<u32>) -> Step {
     Step::LoadPart(Who::Host(host), 0, chunks.collect())
-}
-
-#[track_caller]
-fn assert_some_load_ends_within(seconds: f64, scenario: Scenario) {
-    for report in play(scenario) {
-        assert!(report.waits.iter().any(|it| it.took.as_secs_f64() <= seconds), "held up: {report}");
-    }
-}
-
-#[test]
-fn a_small_part_does_not_wait_for_a_large_one() {
-    let alone = racks(&[1]).at(2.0, part(0, 396..400));
-    assert_some_load_ends_within(5.0, alone);
-    let both = racks(&[1]).at(0.0, part(0, 0..396)).at(2.0, part(0, 396..400));
-    known_bug_in_some_round("N2", "held up", || assert_some_load_ends_within(5.0, both.clone()));
 }
 
 #[test]

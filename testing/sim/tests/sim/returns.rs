@@ -81,11 +81,11 @@ fn a_planner_that_finds_itself_slow_stands_aside() {
     assert_on_time(16, slow.at(10.0, for_seconds(20.0, Who::Host(12), Fault::Freeze)));
 }
 
-/// With queues that small packets pass, the same fleet is on time.
+/// A rack of one takes sixteen lanes, and the requests of the next wait in the queue that those make.
 #[test]
 fn racks_of_mixed_sizes_are_on_time_with_plain_queues() {
     let mut scenario = restart(&[&[16; 3][..], &[1; 11]].concat()).at(0.0, load(0)).at(0.3, LOAD_ALL);
     assert_on_time(1, scenario.clone());
     scenario.fleet.set_queues(ms(250), false);
-    known_bug_in_rounds(2, "N1", "held up", || assert_round_within(51.0, &scenario));
+    assert_on_time(4, scenario);
 }

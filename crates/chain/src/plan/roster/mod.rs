@@ -234,6 +234,9 @@ impl Roster {
         self.slices = Part::slices(&Part::classes(self.classes.iter().chain(&prompt)), count);
         let of_nodes = Part::classes(self.relays().flat_map(|it| &it.state.classes).chain(&self.classes));
         self.grants.slices = Part::slices(&of_nodes, count);
+        let mut first = ChunkSet::default();
+        self.entries.values().for_each(|entry| first.add_all(&entry.state.first));
+        self.grants.first = first;
     }
 
     /// Summons those who have anything to do with the version, and so many `recruits` who have not.
@@ -462,4 +465,15 @@ impl Roster {
         roster.take_dirty();
         (roster, lines)
     }
+}
+
+#[test]
+fn a_chunk_goes_first_only_while_some_follower_says_so() {
+    let (mut roster, mut lines) = Roster::of_early_loaders(&[0]);
+    let entry = roster.entries.values().next().unwrap();
+    let (conn, first) = (entry.conn, ChunkSet::from_iter([7]));
+    let state = Some(FollowerState { first: first.clone(), ..entry.state.clone() });
+    roster.handle_report(conn, Report { state, ..Report::default() }, &mut lines);
+    roster.take_dirty();
+    assert_eq!(roster.grants.first, first);
 }
