@@ -14,7 +14,7 @@
 //! Each greeting has a fresh nonce, so the later proofs cannot be replayed, and each proof names its
 //! purpose, so none can be reflected. The first message, the *client hello*, can be replayed and admits nobody.
 //! It is there so that a stranger gets no proof to guess the secret against, and so that the listener can tell
-//! members from a flood by their first packet.
+//! members from a flood by their first packet. With certificates and no secret, a [pass](crate::pass) does that.
 //!
 //! A client hello's proof is two halves, one for each of the dialer's secrets. The listener goes on with any
 //! that it has too, so a secret is changed with no extra round trip. The proofs cover each greeting's version
@@ -38,7 +38,7 @@ use tokio::net::TcpStream;
 
 use crate::route::{Advertised, Machine, Path, Route};
 use crate::security::{Credentials, Key};
-use crate::tls::{Ends, channel_binding, shown_key};
+use crate::tls::{Ends, Heard, channel_binding, shown_key};
 use crate::{Connection, PROTOCOL_VERSION, Security, WireError, throwaway, version};
 
 const MAGIC: [u8; 6] = *b"CHAINL";
@@ -61,7 +61,9 @@ pub(crate) async fn introduce(
     };
 
     let (answer, stream) = if let Some(tls) = ours.mode.tls(&credentials)? {
-        let (mut begun, first_flight) = tls.begin(tcp)?;
+        let certified = credentials.tls.as_ref().filter(|_| credentials.secret.is_none());
+        let pass = certified.and_then(|it| it.passes.make(&opening));
+        let (mut begun, first_flight) = tls.begin(tcp, pass.unwrap_or_default())?;
         (hear(begun.tcp(), &first_flight).await?, begun.finish().await)
     } else {
         let answer = hear(&mut tcp, &[]).await?;
@@ -119,7 +121,9 @@ impl Answer {
 
 /// A dialer whose client hello was right, and who has yet to show that it was not a recording.
 pub(crate) struct Caller {
-    tcp: TcpStream,
+    socket: Socket,
+    /// Its first packet is one that only a member can have made.
+    pub is_vouched_for: bool,
     credentials: Arc<Credentials>,
     key: Key,
     protocol: u16,
@@ -127,6 +131,11 @@ pub(crate) struct Caller {
     is_indirect: bool,
     greetings: Vec<u8>,
     picked_up: Instant,
+}
+
+enum Socket {
+    Bare(TcpStream),
+    InTls(Heard),
 }
 
 impl Caller {
@@ -183,7 +192,25 @@ impl Caller {
         }
         tcp.write_all(&answer).await?;
         let (key, protocol, greetings) = verdict?;
-        Ok(Self { tcp, credentials, key, protocol, mode: ours.mode, is_indirect, greetings, picked_up })
+        let (is_vouched_for, socket) = match (&credentials.secret, &credentials.tls) {
+            (None, Some(tls)) => {
+                let heard = Box::pin(tls.ends.hear(tcp)).await.map_err(blame_tls)?;
+                let opening = &greetings[..Greeting::BYTES + Route::BYTES];
+                (tls.passes.check(&heard.pass(), opening).is_some(), Socket::InTls(heard))
+            }
+            (secret, _) => (secret.is_some(), Socket::Bare(tcp)),
+        };
+        Ok(Self {
+            socket,
+            is_vouched_for,
+            credentials,
+            key,
+            protocol,
+            mode: ours.mode,
+            is_indirect,
+            greetings,
+            picked_up,
+        })
     }
 
     /// No dialer sends the same one twice.
@@ -198,12 +225,16 @@ impl Caller {
 
     /// The listener's second step.
     pub async fn admit(self) -> Result<Connection, WireError> {
-        let Self { mut tcp, credentials, key, protocol, mode, greetings, picked_up, .. } = self;
-        let Some(tls) = mode.tls(&credentials)? else {
-            check(read_array(&mut tcp).await?, key.prove("dialer", &[&greetings]))?;
-            return Ok(Connection::plain(tcp, protocol).picked_up_at(picked_up));
+        let Self { socket, credentials, key, protocol, mode, greetings, picked_up, .. } = self;
+        let stream = match (socket, mode.tls(&credentials)?) {
+            (Socket::InTls(heard), _) => heard.finish().await,
+            (Socket::Bare(tcp), Some(tls)) => tls.accept(tcp).await,
+            (Socket::Bare(mut tcp), None) => {
+                check(read_array(&mut tcp).await?, key.prove("dialer", &[&greetings]))?;
+                return Ok(Connection::plain(tcp, protocol).picked_up_at(picked_up));
+            }
         };
-        let mut stream = tls.accept(tcp).await.map_err(blame_tls)?;
+        let mut stream = stream.map_err(blame_tls)?;
         let session = channel_binding(&stream)?;
         check(read_array(&mut stream).await?, key.prove("dialer", &[&greetings, &session]))?;
         if mode == Mode::Certificates {

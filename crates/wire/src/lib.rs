@@ -11,6 +11,7 @@ pub mod frame;
 mod halves;
 mod handshake;
 mod listener;
+mod pass;
 mod records;
 pub mod reserve;
 mod route;

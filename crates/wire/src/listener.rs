@@ -6,10 +6,9 @@
 //! recorded and replayed, so once a full house of callers has got nowhere, they displace each other as
 //! strangers do.
 //!
-//! With no secret, only a whole handshake proves anything. A connection then takes a caller's place if a member
-//! has called from its address before.
+//! With no secret, a [pass](crate::pass) makes a caller. One who has none stays a stranger to the end of its handshake.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -30,8 +29,6 @@ use crate::{Advertised, Connection, Crowd, Security, WireError};
 const BACKLOG: u32 = 16_384;
 /// For strangers, and again for callers. Each costs a descriptor and a few kilobytes.
 const MAX_HANDSHAKES: u64 = 512;
-/// As many as a fleet may have agents. Beyond that, all are forgotten.
-const MAX_KNOWN: usize = 65_536;
 /// The caps protect us, so this can be long enough for a member on a starved machine.
 const STEP_TIMEOUT: Duration = Duration::from_secs(30);
 /// If a full house of callers is not half admitted in this long, they are recordings.
@@ -61,8 +58,6 @@ pub struct Listener {
     distrusts_until: Instant,
     /// The greetings of the latest callers. One that comes again shows a replay before it has cost anything.
     heard: VecDeque<Vec<u8>>,
-    /// The addresses from which members have been admitted with no secret.
-    known: HashSet<IpAddr>,
     accepted: usize,
     paused_until: Option<Instant>,
     quiet_until: Instant,
@@ -100,7 +95,6 @@ impl Listener {
             stall: None,
             distrusts_until: Instant::now(),
             heard: VecDeque::new(),
-            known: HashSet::new(),
             accepted: 0,
             paused_until: None,
             quiet_until: Instant::now(),
@@ -186,15 +180,12 @@ impl Listener {
         let (security, machine, advertised) = (self.security.clone(), self.machine, self.advertised);
         let task = self.strangers.spawn(step(peer, async move {
             let caller = Caller::answer(tcp, &security, machine, advertised).await?;
-            match security.secret_count() {
-                // Anyone can send a client hello, so one earns nothing.
-                0 => Box::pin(caller.admit()).await.map(Progress::Admitted),
-                _ => Ok(Progress::Greeted(caller)),
+            match caller.is_vouched_for {
+                false => Box::pin(caller.admit()).await.map(Progress::Admitted),
+                true => Ok(Progress::Greeted(caller)),
             }
         }));
-        let is_known = self.security.secret_count() == 0 && self.known.contains(&peer.ip());
-        let crowd = if is_known { &mut self.caller_crowd } else { &mut self.stranger_crowd };
-        let displaced = crowd.add(peer.ip(), task);
+        let displaced = self.stranger_crowd.add(peer.ip(), task);
         self.report_displaced(displaced);
     }
 
@@ -206,13 +197,7 @@ impl Listener {
 
     fn advance(&mut self, (peer, outcome): Step<Progress>) -> Option<Connection> {
         match outcome {
-            Ok(Progress::Admitted(connection)) => {
-                if self.known.len() == MAX_KNOWN {
-                    self.known.clear();
-                }
-                self.known.insert(peer.ip());
-                return Some(connection);
-            }
+            Ok(Progress::Admitted(connection)) => return Some(connection),
             Ok(Progress::Greeted(caller)) => {
                 if caller.is_indirect() && !std::mem::replace(&mut self.has_met_proxy, true) {
                     tracing::warn!(%peer, "a peer's call came through a proxy or NAT; such connections are encrypted, which costs CPU");

@@ -10,14 +10,15 @@ use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
-use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{Acceptor, WebPkiClientVerifier};
+use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{CipherSuite, ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
 use tokio::net::TcpStream;
-use tokio_rustls::{Connect, TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{Connect, LazyConfigAcceptor, StartHandshake, TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::SecurityError;
+use crate::pass::Passes;
 use crate::records::{Cipher, Opener, Sealer};
 use crate::tls_feed::TlsFeed;
 
@@ -39,7 +40,8 @@ pub(crate) struct Tls {
     files: TlsFiles,
     chain: Vec<CertificateDer<'static>>,
     authorities: Vec<CertificateDer<'static>>,
-    verifiers: (Arc<dyn ClientCertVerifier>, Arc<WebPkiServerVerifier>),
+    server_verifier: Arc<WebPkiServerVerifier>,
+    pub passes: Passes,
     pub ends: Ends,
 }
 
@@ -51,6 +53,9 @@ pub(crate) struct Ends {
 
 /// A dialer's handshake, whose first flight has been taken out of it.
 pub(crate) struct Begun(Box<Connect<TlsFeed>>);
+
+/// A listener's handshake, which has read the dialer's first flight and not yet answered.
+pub(crate) struct Heard(Box<StartHandshake<TlsFeed>>, Arc<ServerConfig>);
 
 impl Tls {
     /// Refuses a certificate that an agent with these same files would not admit, or not call: it would cut us off.
@@ -80,6 +85,9 @@ impl Tls {
             .with_client_cert_verifier(verifier.clone())
             .with_single_cert(chain.clone(), key.clone_key())
             .map_err(|error| bad_key(&error))?;
+        let own = CertifiedKey::from_der(chain.clone(), key.clone_key(), &provider)
+            .map_err(|error| bad_key(&error))?;
+        let passes = Passes { own, verifier, algorithms: provider.signature_verification_algorithms };
         let client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has TLS 1.3")
@@ -87,8 +95,8 @@ impl Tls {
             .with_client_auth_cert(chain.clone(), key)
             .map_err(|error| bad_key(&error))?;
         let rehearsed = rehearse(client.clone(), server.clone());
-        let (verifiers, ends) = ((verifier, server_verifier), Ends::new(client, server));
-        let tls = Self { files: files.clone(), chain, authorities, verifiers, ends };
+        let ends = Ends::new(client, server);
+        let tls = Self { files: files.clone(), chain, authorities, server_verifier, passes, ends };
         tls.check_in(Duration::ZERO)?;
         let fails = |error| format!("a handshake with it fails: {error}; is it or the CA file over 64 kB?");
         rehearsed.map(|()| tls).map_err(|error| unusable("TLS certificate", &files.cert, &fails(error)))
@@ -102,8 +110,9 @@ impl Tls {
     pub fn check_in(&self, time: Duration) -> Result<(), SecurityError> {
         let then = UnixTime::since_unix_epoch(Duration::from_secs(UnixTime::now().as_secs()) + time);
         let (own, issuers) = (&self.chain[0], &self.chain[1..]);
-        let as_client = self.verifiers.0.verify_client_cert(own, issuers, then).map(drop);
-        let as_server = self.verifiers.1.verify_server_cert(own, issuers, &agent_name(), &[], then).map(drop);
+        let as_client = self.passes.verifier.verify_client_cert(own, issuers, then).map(drop);
+        let as_server =
+            self.server_verifier.verify_server_cert(own, issuers, &agent_name(), &[], then).map(drop);
         as_client.and(as_server).map_err(|error| unusable("TLS certificate", &self.files.cert, &error))
     }
 
@@ -123,10 +132,11 @@ impl Ends {
     }
 
     /// The caller sends the first flight, and may use the socket until the listener's own flight is due.
-    pub fn begin(&self, tcp: TcpStream) -> io::Result<(Begun, Vec<u8>)> {
+    pub fn begin(&self, tcp: TcpStream, pass: Vec<Vec<u8>>) -> io::Result<(Begun, Vec<u8>)> {
         let (mut flight, mut written) = (Vec::new(), Err(io::Error::other("cannot begin a TLS session")));
         let take = |session: &mut ClientConnection| written = session.write_tls(&mut flight);
-        let begun = Begun(self.connector.connect_with(agent_name(), TlsFeed::new(tcp), take).into());
+        let begun =
+            Begun(self.connector.with_alpn(pass).connect_with(agent_name(), TlsFeed::new(tcp), take).into());
         written.map(|_| (begun, flight))
     }
 
@@ -136,6 +146,21 @@ impl Ends {
 
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<Encrypted> {
         Ok(Box::new(self.acceptor.accept(TlsFeed::new(tcp)).await?.into()))
+    }
+
+    pub async fn hear(&self, tcp: TcpStream) -> io::Result<Heard> {
+        let heard = LazyConfigAcceptor::new(Acceptor::default(), TlsFeed::new(tcp)).await?;
+        Ok(Heard(heard.into(), self.acceptor.config().clone()))
+    }
+}
+
+impl Heard {
+    pub fn pass(&self) -> Vec<u8> {
+        self.0.client_hello().alpn().into_iter().flatten().flatten().copied().collect()
+    }
+
+    pub async fn finish(self) -> io::Result<Encrypted> {
+        Ok(Box::new(self.0.into_stream(self.1).await?.into()))
     }
 }
 

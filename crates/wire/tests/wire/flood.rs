@@ -116,8 +116,7 @@ async fn under_tls_alone_a_member_that_has_called_before_outlasts_a_flood_from_m
 
 #[tokio::test]
 async fn under_tls_alone_so_does_a_members_first_call() {
-    let is_in = far_member_gets_in_beside_many_addresses(false).await;
-    chainload_abilities::known_bug("S7h", "it is kept out", || assert!(is_in, "it is kept out"));
+    assert!(far_member_gets_in_beside_many_addresses(false).await, "it is kept out");
 }
 
 /// Returns the silent connections that are still open.
