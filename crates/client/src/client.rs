@@ -176,8 +176,8 @@ impl Client {
         on_progress: impl FnMut(&Progress),
     ) -> Result<Reply, Error> {
         self.persist(timeout, on_progress, |deadline, on_progress| {
-            let mut connection = Connection::open(&self.socket, deadline)?;
-            connection.send(request.clone())?;
+            let mut connection =
+                Connection::ask_unless(&self.socket, request.clone(), deadline, || self.check_wanted())?;
             self.outcome(&mut connection, deadline, on_progress)
         })
     }
@@ -402,9 +402,8 @@ impl Client {
         deadline: Option<Instant>,
         on_progress: &mut dyn FnMut(Progress),
     ) -> Result<Option<Vec<Lease>>, Error> {
-        let mut connection = Connection::open(&self.socket, deadline)?;
         let part = options.part.as_ref().map(shortened);
-        connection.send(Request::Load {
+        let request = Request::Load {
             model: model.clone(),
             tier: options.tier,
             no_wait: Some(options.no_wait),
@@ -414,7 +413,8 @@ impl Client {
             knows_gate: options.early,
             with: Some(with.into()),
             part: part.clone(),
-        })?;
+        };
+        let mut connection = Connection::ask_unless(&self.socket, request, deadline, || self.check_wanted())?;
         let mut leases: Result<Vec<_>, _> = match self.outcome(&mut connection, deadline, on_progress)? {
             Some(Reply::Ready { part: false, .. }) if part.is_some() => {
                 return Err(Error::Protocol("it is older than 0.3.0, and knows no parts".into()));
@@ -569,7 +569,7 @@ mod tests {
     use std::{
         fs::File,
         io::{BufRead, BufReader, Write},
-        os::unix::net::UnixListener,
+        os::unix::net::{UnixListener, UnixStream},
     };
 
     use chainload_model::Digest;
@@ -600,6 +600,31 @@ mod tests {
     #[test]
     fn a_load_is_cancelled_though_the_agent_is_silent() {
         assert!(matches!(load_from(String::new(), drop, |_| {}), Error::Cancelled));
+    }
+
+    #[test]
+    fn and_though_its_backlog_is_full_or_it_has_not_read_a_long_request() {
+        for is_full in [true, false] {
+            let dir = tempfile::tempdir().unwrap();
+            let socket = dir.path().join("socket");
+            let listener = UnixListener::bind(&socket).unwrap();
+            rustix::net::listen(&listener, 0).unwrap();
+            let _ahead = is_full.then(|| UnixStream::connect(&socket).unwrap());
+            let ((client, wanted), (tell, told)) =
+                (Client::new(socket).cancellable(), std::sync::mpsc::channel());
+            let model = ModelRef { name: "m".repeat(900_000), digest: Digest::of(b"") };
+            let options = LoadOptions { timeout: Some(Duration::from_secs(30)), ..LoadOptions::default() };
+            let load = thread::spawn(move || {
+                tell.send(std::fs::canonicalize("/proc/thread-self/status").unwrap()).unwrap();
+                client.load(&model, &options, |_| {}).map(drop)
+            });
+            let status = told.recv().unwrap();
+            while !std::fs::read_to_string(&status).unwrap().contains("(sleeping)") {
+                thread::yield_now();
+            }
+            drop(wanted);
+            assert!(matches!(load.join().unwrap(), Err(Error::Cancelled)), "full: {is_full}");
+        }
     }
 
     #[test]

@@ -32,6 +32,8 @@ pub(crate) struct Connection<'a> {
     socket: &'a Path,
     /// Of the socket's file, as it was when this connected.
     inode: Option<u64>,
+    /// For sending too.
+    deadline: Option<Instant>,
     stream: BufReader<Stream>,
 }
 
@@ -58,8 +60,31 @@ impl Read for Stream {
 impl<'a> Connection<'a> {
     /// Whoever answers decides which bytes the reader gets, so it must be someone with that right.
     pub fn open(socket: &'a Path, deadline: Option<Instant>) -> Result<Self, Error> {
-        let inode = inode_of(socket);
-        let (stream, user) = connect(socket, deadline).map_err(|source| match source.kind() {
+        Self::open_unless(socket, deadline, || Ok(()))
+    }
+
+    /// Connects and sends. `check` may end a wait for a place in the backlog, or for the agent to read.
+    pub fn ask_unless(
+        socket: &'a Path,
+        request: Request,
+        deadline: Option<Instant>,
+        check: impl Fn() -> Result<(), Error>,
+    ) -> Result<Self, Error> {
+        let mut connection = Self::open_unless(socket, deadline, &check)?;
+        connection.send_unless(request, check).map(|()| connection)
+    }
+
+    fn open_unless(
+        socket: &'a Path,
+        deadline: Option<Instant>,
+        check: impl Fn() -> Result<(), Error>,
+    ) -> Result<Self, Error> {
+        let mut inode = None;
+        let connected = in_steps(deadline, check, |limit| {
+            inode = inode_of(socket);
+            connect(socket, limit)
+        })?;
+        let (stream, user) = connected.map_err(|source| match source.kind() {
             ErrorKind::NotFound
             | ErrorKind::ConnectionRefused
             | ErrorKind::WouldBlock
@@ -69,13 +94,17 @@ impl<'a> Connection<'a> {
         })?;
         let is_named = std::env::var(AGENT_UID).is_ok_and(|named| named.parse() == Ok(user));
         match is_named || chainload_paths::is_entrusted_to(socket, user) {
-            true => Ok(Self { socket, inode, stream: BufReader::new(Stream(stream, None)) }),
+            true => Ok(Self { socket, inode, deadline, stream: BufReader::new(Stream(stream, None)) }),
             false if socket.exists() => Err(Error::Impostor { socket: socket.into(), user }),
             false => Err(lost(socket, ErrorKind::NotFound.into())),
         }
     }
 
     pub fn send(&mut self, request: Request) -> Result<(), Error> {
+        self.send_unless(request, || Ok(()))
+    }
+
+    fn send_unless(&mut self, request: Request, check: impl Fn() -> Result<(), Error>) -> Result<(), Error> {
         let mut line =
             serde_json::to_vec(&Envelope { protocol: PROTOCOL, request }).expect("a request is plain data");
         if line.len() > MAX_REQUEST_BYTES {
@@ -83,7 +112,13 @@ impl<'a> Connection<'a> {
             return Err(Refusal::new(RefusalKind::BadRequest, cause).into());
         }
         line.push(b'\n');
-        self.stream.get_mut().0.write_all(&line).map_err(|source| lost(self.socket, source))
+        let (mut stream, mut unsent) = (&self.stream.get_ref().0, &line[..]);
+        while !unsent.is_empty() {
+            let write = |limit| stream.set_write_timeout(Some(limit)).and_then(|()| stream.write(unsent));
+            let sent = in_steps(self.deadline, &check, write)?.map_err(|source| lost(self.socket, source))?;
+            unsent = &unsent[sent..];
+        }
+        Ok(())
     }
 
     /// The next reply, or `None` at the deadline. A refusal is an error.
@@ -138,6 +173,23 @@ impl<'a> Connection<'a> {
     }
 }
 
+/// Repeats a call that waits no longer than it is told to, until the deadline.
+fn in_steps<T>(
+    deadline: Option<Instant>,
+    check: impl Fn() -> Result<(), Error>,
+    mut call: impl FnMut(Duration) -> io::Result<T>,
+) -> Result<io::Result<T>, Error> {
+    loop {
+        check()?;
+        let left = deadline.map_or(Duration::MAX, |it| it.saturating_duration_since(Instant::now()));
+        match call(left.clamp(Duration::from_millis(1), BETWEEN_CHECKS)) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock && left > BETWEEN_CHECKS => {}
+            Err(error) if error.kind() == ErrorKind::Interrupted && !left.is_zero() => {}
+            outcome => return Ok(outcome),
+        }
+    }
+}
+
 fn inode_of(socket: &Path) -> Option<u64> {
     socket.metadata().ok().map(|found| found.ino())
 }
@@ -151,14 +203,12 @@ fn parse(line: &[u8]) -> serde_json::Result<Reply> {
 }
 
 /// Returns the user who listens, too.
-fn connect(socket: &Path, deadline: Option<Instant>) -> io::Result<(UnixStream, u32)> {
+fn connect(socket: &Path, limit: Duration) -> io::Result<(UnixStream, u32)> {
     let stream =
         rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
     let stream = UnixStream::from(stream);
     // This also bounds the wait for a place in a full backlog.
-    let left =
-        |deadline: Instant| deadline.saturating_duration_since(Instant::now()).max(Duration::from_millis(1));
-    stream.set_write_timeout(deadline.map(left))?;
+    stream.set_write_timeout(Some(limit))?;
     if let Ok(address) = SocketAddrUnix::new(socket) {
         rustix::net::connect(&stream, &address)?;
     } else {
