@@ -74,6 +74,8 @@ pub enum Use {
     Decodings,
     /// Of its connections that wait for it to have rested. They go on one at a time.
     Rests,
+    /// The same for its trunks, whose frames are paid for as its messages are.
+    TrunkRests,
     /// Read from storage, and not yet sent.
     LentBytes,
     /// Read from the disk tier, and not yet sent.
@@ -122,7 +124,7 @@ impl Use {
             Self::MessageBytes | Self::UnsentBytes | Self::UnreadBytes => 2 * MAX_MESSAGE_BYTES,
             // Thousands of honest followers of a version of 640 GB, at 25 to 75 kB each.
             Self::KeptBytes => 256 << 20,
-            Self::Decodings | Self::Rests => 1,
+            Self::Decodings | Self::Rests | Self::TrunkRests => 1,
             Self::LentBytes => lending::BUFFER_BYTES as usize,
             Self::DiskBytes => MAX_DISK_BYTES as usize,
             Self::ClaimedChunks | Self::NamedChunks => MAX_CLAIMED_CHUNKS as usize,

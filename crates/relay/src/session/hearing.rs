@@ -55,6 +55,11 @@ impl Debts {
         self.0.lock().get(&from)?.checked_sub(CREDIT).filter(|&until| until > Instant::now())
     }
 
+    #[cfg(test)]
+    pub fn has_charged(&self, from: IpAddr) -> bool {
+        self.0.lock().contains_key(&from)
+    }
+
     fn must_wait(&self, from: IpAddr, now: Instant) -> bool {
         self.0.lock().get(&from).is_some_and(|&paid_at| paid_at > now + CREDIT)
     }

@@ -18,7 +18,7 @@ use tempfile::TempDir;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     sync::mpsc,
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use super::{listener, relay};
@@ -169,10 +169,33 @@ async fn an_address_that_has_had_its_time_is_not_answered_on_a_trunk() {
     relay.debts.charge([relay.me.ip()].into_iter(), 60 * MINUTE);
     (1..=CHECKS).for_each(|number| frame::encode(&Frame::Check(number), &mut checks));
     let (mut reader, mut writer) = tokio::io::split(relay.call(relay.me, &Hello::Trunk).await.unwrap());
+    writer.write_all(&checks).await.unwrap();
+    writer.flush().await.unwrap();
     let last_answer =
         async { while !matches!(frame::read(&mut reader, 128).await.unwrap(), Frame::Checked(CHECKS)) {} };
-    let answered = timeout(MINUTE, async { tokio::join!(writer.write_all(&checks), last_answer) }).await;
-    chainload_abilities::known_bug("S10h", "every check", || {
-        assert!(answered.is_err(), "it answered every check");
-    });
+    let has_rested = async {
+        timeout(MINUTE, until_a_trunk_rests(&relay)).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+    };
+    tokio::select! {
+        () = last_answer => panic!("it answered every check"),
+        () = has_rested => {}
+    }
+}
+
+async fn until_a_trunk_rests(relay: &Shared) {
+    while relay.allowances.at(relay.me.ip(), Use::TrunkRests).try_one().is_ok() {
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
+#[tokio::test]
+async fn frames_that_reach_no_session_are_charged_to_their_sender() {
+    let dir = TempDir::new().unwrap();
+    let relay = relay(dir.path());
+    assert!(!relay.debts.has_charged(relay.me.ip()));
+    let mut trunk = relay.call(relay.me, &Hello::Trunk).await.unwrap();
+    frame::write(&mut trunk, &Frame::Check(1)).await.unwrap();
+    assert!(matches!(hear(&mut trunk).await.0, Frame::Checked(1)));
+    assert!(relay.debts.has_charged(relay.me.ip()));
 }

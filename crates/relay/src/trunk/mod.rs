@@ -8,8 +8,10 @@ mod strand;
 
 use std::{
     collections::HashMap,
+    future::poll_fn,
     io,
     net::IpAddr,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -24,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncWriteExt, BufReader},
     sync::{mpsc, watch},
-    time::sleep,
+    time::{sleep, sleep_until},
 };
 
 pub use self::{
@@ -37,6 +39,7 @@ use crate::{
     session::{
         self,
         control::{Carrier, MAX_BACKLOG, OVERHEAD_BYTES, PAUSE},
+        hearing::Stopwatch,
         input::Backlog,
     },
 };
@@ -109,14 +112,24 @@ impl Trunk {
         end: End,
         shared: Arc<Shared>,
     ) -> io::Result<()> {
-        let peer = connection.tcp().peer_addr();
+        let peer = connection.tcp().peer_addr().map(|it| it.ip());
+        let payer = peer.as_ref().ok().copied();
         let (reader, writer) = connection.split();
         // Their last words count even if ours no longer get through.
-        let outcome = tokio::select! {
-            ended = async { self.listen(reader, peer?.ip(), end, &shared).await } => ended,
-            never = async { _ = speak(writer, queued).await; std::future::pending().await } => never,
-            () = self.until_idle(end) => Ok(()),
-        };
+        let mut work = pin!(async {
+            tokio::select! {
+                    ended = async { self.listen(reader, peer?, end, &shared).await } => ended,
+                    never = async { _ = speak(writer, queued).await; std::future::pending().await } => never,
+                    () = self.until_idle(end) => Ok(()),
+            }
+        });
+        let outcome = poll_fn(|context| {
+            let mut watch = Stopwatch::start();
+            let polled = work.as_mut().poll(context);
+            shared.debts.charge(payer.into_iter(), watch.lap());
+            polled
+        })
+        .await;
         self.lines.lock().clear();
         outcome
     }
@@ -164,6 +177,7 @@ impl Trunk {
             {
                 frames = 0;
                 sleep(PAUSE).await;
+                rest(peer, shared).await;
             }
         }
     }
@@ -178,6 +192,17 @@ impl Trunk {
                 return;
             }
             unused_since = uses;
+        }
+    }
+}
+
+/// Once an address has had its half of the thread, its trunks go on one at a time, each for a whole batch of frames.
+/// None waits for debts that come later, so a quiet trunk's heartbeats are seldom held up, and only briefly.
+async fn rest(peer: IpAddr, shared: &Shared) {
+    if shared.debts.rests_until(peer).is_some() {
+        let _turn = shared.allowances.at(peer, Use::TrunkRests).take(1).await;
+        if let Some(until) = shared.debts.rests_until(peer) {
+            sleep_until(until.into()).await;
         }
     }
 }
