@@ -77,7 +77,7 @@ fn domains_that_do_not_feed_each_other_share_the_cap_on_storage() -> Result<()> 
     let (cluster, shape) = apart()?;
     let (model, since) = (cluster.publish("m", shape)?, Instant::now());
     all_served(&cluster.load_on(cluster.all(), &model)?)?;
-    known_bug("P7c", "beyond the cap", || assert!(since.elapsed().as_secs() >= 70, "beyond the cap"));
+    assert!(since.elapsed().as_secs() >= 70, "beyond the cap: {:?}", since.elapsed());
     Ok(())
 }
 

@@ -10,3 +10,4 @@ pub mod pipe;
 pub mod protocol;
 pub mod server;
 pub mod serving;
+pub mod shared_cap;

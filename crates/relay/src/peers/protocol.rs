@@ -39,6 +39,8 @@ pub enum Hello {
     Retired { version: Digest, for_seconds: u16 },
     /// Many lines like `Control`, in [frames](crate::TrunkFrame).
     Trunk,
+    /// The caller's domain is reading storage by itself. Answered by how many are, and again after each further frame.
+    Reading,
 }
 
 /// The chunk's number is in the low bits. Above it is one number for the other two fields.

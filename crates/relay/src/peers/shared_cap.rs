@@ -1,0 +1,71 @@
+//! Domains that do not feed each other have no common planner, but they share `--max-storage-rate`.
+//!
+//! While one has something to read, its planner keeps a connection to the fleet's senior, which tells it how many do.
+//! Nothing is stored, and no load waits for it: a domain that gets no answer for a while takes the whole cap.
+
+use std::{io, sync::Arc, time::Duration};
+
+use chainload_wire::{Connection, frame};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use crate::{Hello, Shared, peers::protocol::step};
+
+const BETWEEN_COUNTS: Duration = Duration::from_millis(250);
+const BETWEEN_CALLS: Duration = Duration::from_secs(1);
+/// Outlasts a dead senior's registration.
+const COUNT_LASTS: Duration = Duration::from_secs(15);
+const MAX_FRAME_BYTES: usize = 16;
+
+/// Each domain that reads holds a clone.
+#[derive(Clone, Default)]
+pub struct ReadingDomains(Arc<()>);
+
+impl ReadingDomains {
+    /// The caller counts until it hangs up or falls silent.
+    pub async fn serve(self, connection: &mut Connection) -> io::Result<()> {
+        loop {
+            step(frame::write(connection, &(Arc::strong_count(&self.0) as u16))).await?;
+            step(frame::read::<bool>(connection, MAX_FRAME_BYTES)).await?;
+        }
+    }
+}
+
+/// For as long as our domain `reads`, keeps `domains` at the number that do.
+pub async fn count(shared: Arc<Shared>, mut reads: watch::Receiver<bool>, domains: watch::Sender<u16>) {
+    let tell = |count: u16| _ = domains.send_if_modified(|it| std::mem::replace(it, count) != count);
+    while reads.wait_for(|&reads| reads).await.is_ok() {
+        let keep_count = async {
+            let mut heard = Instant::now();
+            loop {
+                let hear = |count| {
+                    heard = Instant::now();
+                    tell(count)
+                };
+                _ = follow_senior(&shared, hear).await;
+                if heard.elapsed() > COUNT_LASTS {
+                    tell(1);
+                }
+                sleep(BETWEEN_CALLS).await;
+            }
+        };
+        tokio::select! {
+            () = keep_count => {}
+            _ = async { reads.wait_for(|&reads| !reads).await.is_ok() } => tell(1),
+        }
+    }
+}
+
+async fn follow_senior(shared: &Shared, mut hear: impl FnMut(u16)) -> io::Result<()> {
+    let senior = || Some(shared.view.borrow().as_ref()?.seats.first()?.addr);
+    let peer = senior().ok_or(io::ErrorKind::NotFound)?;
+    let mut connection = shared.call(peer, &Hello::Reading).await?;
+    while senior() == Some(peer) {
+        hear(step(frame::read::<u16>(&mut connection, MAX_FRAME_BYTES)).await?.max(1));
+        sleep(BETWEEN_COUNTS).await;
+        step(frame::write(&mut connection, &true)).await?;
+    }
+    Ok(())
+}
