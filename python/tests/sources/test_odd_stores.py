@@ -2,6 +2,7 @@
 
 import os
 import re
+import signal
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -287,20 +288,39 @@ def test_an_upload_that_does_not_read_back_is_not_published(cluster, fault):
             assert not any("/versions/" in it for it in bucket.objects)
 
 
-def test_a_store_that_is_unmounted_in_mid_load_is_not_called_spoilt_or_unpublished(cluster):
-    ref, away = cluster.publish("m", {"w": os.urandom(30_000_000)}), cluster.dir / "away"
+def move_all(source, target):
+    target.mkdir(exist_ok=True)
+    for entry in list(source.iterdir()):
+        entry.rename(target / entry.name)
+
+
+def test_a_store_that_is_unmounted_in_mid_load_is_waited_for(cluster):
+    weights, away = os.urandom(10_000_000), cluster.dir / "away"
+    ref, later = cluster.publish("m", {"w": weights}), cluster.publish("later", {"w": b"later"})
     agent = cluster.add_agent(max_storage_rate="1MB")
 
     def unmount(progress):
         if progress.held_bytes and not away.exists():
-            away.mkdir()
-            for name in [".chainload", "m"]:
-                (cluster.store / name).rename(away / name)
+            # No read may find it half gone.
+            agent.process.send_signal(signal.SIGSTOP)
+            os.waitpid(agent.process.pid, os.WUNTRACED)
+            move_all(cluster.store, away)
+            agent.process.send_signal(signal.SIGCONT)
+            assert agent.command("run", later, "--timeout", "15", "--", "true").returncode == 124
+            assert "is empty" in agent.command("status").stdout
+            move_all(away, cluster.store)
 
-    for _ in range(2):
-        with pytest.raises(chainload.Error, match="is empty") as failure:
-            chainload.open(ref, socket=agent.socket, on_progress=unmount)
-        assert type(failure.value) is chainload.Error
+    with chainload.open(ref, socket=agent.socket, on_progress=unmount) as model:
+        assert away.exists() and (model.path / "w").read_bytes() == weights
+    chainload.open(later, socket=agent.socket).close()
+
+
+def test_so_is_one_that_has_not_been_mounted_since_the_agent_started(cluster):
+    ref = cluster.publish("m", {"w": b"weights"})
+    move_all(cluster.store, cluster.dir / "away")
+    code = cluster.add_agent().command("run", ref, "--timeout", "60", "--", "true").returncode
+    with known_bug("T12g", "it fails with 1."):
+        assert code == 124, f"it fails with {code}."
 
 
 @pytest.mark.parametrize("folder", ["versions", "tags"])

@@ -5,7 +5,10 @@ use std::{
     fs::{File, TryLockError},
     io::{self, Read, Seek, SeekFrom},
     path::{self, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -36,15 +39,22 @@ pub struct Directory {
     root: PathBuf,
     mount: Arc<Mount>,
     open_patience: Duration,
+    /// If it is empty after that, it has been unmounted. Before, it may be new, or stand for having no store.
+    has_been_read: Arc<AtomicBool>,
 }
 
 impl Directory {
     pub fn new(root: PathBuf) -> Self {
-        Self { root, mount: Mount::new().into(), open_patience: STALL_TIMEOUT }
+        Self { root, mount: Mount::new().into(), open_patience: STALL_TIMEOUT, has_been_read: Arc::default() }
     }
 
     pub fn with_open_patience(&self, open_patience: Duration) -> Self {
-        Self { root: self.root.clone(), mount: self.mount.clone(), open_patience }
+        Self {
+            root: self.root.clone(),
+            mount: self.mount.clone(),
+            open_patience,
+            has_been_read: self.has_been_read.clone(),
+        }
     }
 
     pub fn root(&self) -> &path::Path {
@@ -125,10 +135,16 @@ impl Directory {
             }
             Ok(open_at(&root, &place, offset)?.take(max_bytes))
         };
-        self.mount
-            .call(path.as_ref().into(), self.open_patience, open, read)
-            .await
-            .map_err(|error| StoreError::from_io(path, error))
+        let outcome = self.mount.call(path.as_ref().into(), self.open_patience, open, read).await;
+        match outcome.map_err(|error| StoreError::from_io(path, error)) {
+            Err(error)
+                if error.is_not_found() && self.has_been_read.load(Relaxed) && self.is_empty().await =>
+            {
+                let path = self.root.display().to_string();
+                Err(StoreError::Unavailable { path, cause: "it is empty; check the mount".into() })
+            }
+            outcome => outcome.inspect(|_| self.has_been_read.store(true, Relaxed)),
+        }
     }
 
     /// The hash of each chunk in `len` bytes from `offset`.
