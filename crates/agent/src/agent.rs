@@ -6,10 +6,10 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use chainload_cache::{Cache, Readers};
 use chainload_client::status::Member;
-use chainload_registry::{Backend, Peer, Registry, RegistryConfig};
+use chainload_registry::{Backend, Peer, Registry, RegistryConfig, RegistryError};
 use chainload_relay::Relay;
 use chainload_store::Store;
 use chainload_wire::Dialer;
@@ -64,9 +64,6 @@ impl Agent {
         let dialer = Dialer::new(config.security.clone(), source);
         let (node, domain) = (config.node.clone(), config.domain.clone());
 
-        if let Backend::Directory(dir) = &config.registry {
-            make_own_dir(dir).with_context(|| format!("cannot use {} (--registry-dir)", dir.display()))?;
-        }
         let (state_dir, pins) = (config.state_dir.clone(), config.tiers.pins.clone());
         let state_dir = chainload_watchdog::within(STATE_TIMEOUT, move || {
             make_own_dir(&state_dir).map(|dir| (dir.clone(), Recorder::read(&dir, &pins)))
@@ -81,7 +78,13 @@ impl Agent {
             home: crate::state_dir::home(&config.socket)?,
             backend: config.registry.clone(),
             state_dir: state_dir.as_ref().ok().map(|(dir, _)| dir.clone()),
-        })?;
+        });
+        let registry = match registry {
+            Err(RegistryError::File { path, cause }) if matches!(config.registry, Backend::Directory(_)) => {
+                bail!("cannot use {} (--registry-dir): {cause}", path.display())
+            }
+            other => other?,
+        };
         let (me, security) = (Member { node, domain, addr, labels: config.labels.clone() }, &config.security);
         let relay = Relay::start(
             addr,

@@ -72,12 +72,31 @@ struct Places {
 }
 
 impl Directory {
+    /// If the folder hangs, this returns without it. It is then used only once it has proved safe.
     pub fn open(root: PathBuf) -> Result<Self, RegistryError> {
         let (reader, mut jobs) = mpsc::unbounded_channel::<Job>();
         let directory = Self { root: root.clone(), reader };
-        let read = move || std::iter::from_fn(|| jobs.blocking_recv()).for_each(|job| job(&root));
-        fs::create_dir_all(directory.root.join("members"))
-            .and_then(|()| thread::Builder::new().name("registry".into()).spawn(read))
+        let (tell, made) = std::sync::mpsc::channel();
+        let read = move || {
+            let mut has_warned = false;
+            while let Err(error) = make(&root) {
+                if let Err(late) = tell.send(error)
+                    && !std::mem::replace(&mut has_warned, true)
+                {
+                    tracing::warn!(error = %late.0, "cannot use {} (--registry-dir)", root.display());
+                }
+                thread::sleep(POLL * 10);
+                if jobs.is_closed() {
+                    return;
+                }
+            }
+            drop(tell);
+            std::iter::from_fn(|| jobs.blocking_recv()).for_each(|job| job(&root));
+        };
+        thread::Builder::new()
+            .name("registry".into())
+            .spawn(read)
+            .and_then(|_| made.recv_timeout(HANG).map_or(Ok(()), Err))
             .map_err(|cause| directory.error(cause))?;
         Ok(directory)
     }
@@ -232,6 +251,14 @@ impl Directory {
     fn error(&self, cause: io::Error) -> RegistryError {
         RegistryError::File { path: self.root.clone(), cause }
     }
+}
+
+fn make(root: &Path) -> io::Result<()> {
+    let real = chainload_paths::make_dirs(root)?;
+    if chainload_paths::is_shared(&real.metadata()?) {
+        return Err(io::Error::other("other users can write there"));
+    }
+    fs::create_dir_all(root.join("members"))
 }
 
 impl Entry {

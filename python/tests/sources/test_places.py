@@ -230,19 +230,41 @@ def test_a_lender_rides_out_a_short_outage_though_an_older_place_hangs(cluster):
     assert borrow(cluster, fault) == "weights"
 
 
-def test_a_place_on_a_mount_that_hangs_does_not_hide_the_others(cluster):
+def restart_with_a_hung(folder, agent):
     require("root", os.geteuid() == 0)
     require("mount", subprocess.run(["unshare", "--mount", "true"]).returncode == 0)
     require("fuse", subprocess.run(["sh", "-c", ": <>/dev/fuse"]).returncode == 0)
-    ref, agent = cluster.publish("m", {"w": b"weights"}), cluster.add_agent()
-    shutil.copytree(cluster.store / "m", filer := cluster.store / "filer")
-    cluster.index("filer")
     # Nobody ever answers for this mount, which only the agent sees.
     script = (
         'exec 9<>/dev/fuse; mount -i -t fuse -o fd=9,rootmode=40000,user_id=0,group_id=0 x "$0" && exec "$@"'
     )
     agent.kill()
-    agent.argv[:0] = ["unshare", "--mount", "sh", "-c", script, filer]
+    agent.argv[:0] = ["unshare", "--mount", "sh", "-c", script, folder]
     agent.start()
+
+
+def test_an_agent_starts_and_serves_its_cache_though_its_registry_directory_hangs(cluster):
+    ref, agent = cluster.publish("m", {"w": b"weights"}), cluster.add_agent()
+    chainload.open(ref, socket=agent.socket).close()
+    restart_with_a_hung(cluster.dir / "registry", agent)
+    assert agent.command("run", ref, "--timeout", "60", "--", "cat", "{}/w").stdout == "weights"
+    assert agent.command("evict", ref, "--fleet").returncode == 1
+
+
+def test_a_copy_that_is_published_while_the_only_place_hangs_is_found(cluster):
+    ref, agent = cluster.publish("m", {"w": b"weights"}), cluster.add_agent()
+    restart_with_a_hung(cluster.store / "m", agent)
+    reader = agent.spawn("run", ref, "--timeout", "90", "--", "cat", "{}/w")
+    wait_until(lambda: "TROUBLE" in agent.command("status").stdout)
+    shutil.copytree(cluster.store / "m", cluster.store / "copy")
+    cluster.index("copy")
+    assert reader.stdout.read() == "weights", "it is not found"
+
+
+def test_a_place_on_a_mount_that_hangs_does_not_hide_the_others(cluster):
+    ref, agent = cluster.publish("m", {"w": b"weights"}), cluster.add_agent()
+    shutil.copytree(cluster.store / "m", filer := cluster.store / "filer")
+    cluster.index("filer")
+    restart_with_a_hung(filer, agent)
     with chainload.open(ref, socket=agent.socket, timeout=100) as model:
         assert (model.path / "w").read_bytes() == b"weights"
