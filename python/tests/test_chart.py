@@ -341,6 +341,9 @@ def test_each_alert_fires_on_its_fault_and_none_on_a_healthy_fleet(tmp_path):
     said = {'chainload_agent_info{version="1"}': "1x70 stale"}
     cases.append(case(said | {"up": "1x70 0x600"}, ["AgentDown"], at="10h"))
     cases.append(case(said | {"up": "1x70 0x200 1x9"}, [], at="275m"))
+    [label] = render(MOST)["PodMonitor"]["spec"]["podMetricsEndpoints"][0]["relabelings"]
+    never_seen = {'up{{{targetLabel}="{replacement}"}}'.format(**label): "0x900"}
+    cases += [case(never_seen, ["AgentDown"]), case({"up": "0x900"}, [])]
     (tmp_path / "cases.yaml").write_text(json.dumps({"rule_files": ["rules.yaml"], "tests": cases}))
     subprocess.run(["promtool", "check", "rules", ALERTS], check=True)
     subprocess.run(["promtool", "test", "rules", "cases.yaml"], cwd=tmp_path, check=True)

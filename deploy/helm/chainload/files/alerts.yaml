@@ -2,10 +2,12 @@ groups:
   - name: chainload
     rules:
       # By what it last said, so that this needs no particular job name. Once that is old, the alert keeps itself going.
+      # Give agents' targets the label below, as the chart does. Without it, only those seen in the last hour are known.
       - alert: ChainloadAgentDown
         expr: |
           up == 0 and on (job, instance) (
-            last_over_time(chainload_agent_info[1h]) or last_over_time(ALERTS{alertname="ChainloadAgentDown"}[1h])
+            up{chainload="agent"}
+            or last_over_time(chainload_agent_info[1h]) or last_over_time(ALERTS{alertname="ChainloadAgentDown"}[1h])
           )
         for: 5m
         labels: { severity: critical }

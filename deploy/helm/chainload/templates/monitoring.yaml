@@ -9,7 +9,9 @@ spec:
   selector:
     matchLabels: {{- include "chainload.selector" . | nindent 6 }}
   podMetricsEndpoints:
-    - { port: metrics, interval: 30s }
+    - port: metrics
+      interval: 30s
+      relabelings: [{ action: replace, targetLabel: chainload, replacement: agent }]
 ---
 apiVersion: monitoring.coreos.com/v1
 kind: PrometheusRule
