@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `a_full_store_is_cleared`.
 
 **Cost.** All publishers wait for that run. A file system with no room even for an empty file, or for the folder of sweeps, still fails it.
+
+**What it left.** `gc` then fails and frees nothing, as promise 106 asks.

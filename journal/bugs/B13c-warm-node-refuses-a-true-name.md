@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `test_a_warm_node_whose_mirror_lags_takes_a_peers_word_for_a_name`.
 
 **Cost.** A refusal can take 3 s longer. If all that are asked lag too, it stands until one catches up.
+
+**What it left.** A refusal although a peer that was not asked knows the name is [B13d](B13d-few-peers-are-asked-for-a-name.md).

@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `test_a_failed_load_spares_a_reader_that_waits_for_another_version`. Rust has none of its own.
 
 **Cost.** None.
+
+**What it left.** Another process's wait is [C22d](C22d-strangers-wait-ends-a-fallback.md).

@@ -14,3 +14,5 @@ Status: fixed
 **Test.** `test_only_a_successor_lets_go_of_its_dead_launchers_lease`.
 
 **Cost.** The rule is a guess at intent. A successor that is another program, or a shell that waits for one, still keeps the lease unless the launcher closes its model. A script that starts itself, passes the path in a file and opens another model must pass `model.fileno()`, as in 55530738.
+
+**What it left.** A lease that lasts while anything that its reader started runs is what promises 48 and 125 ask.

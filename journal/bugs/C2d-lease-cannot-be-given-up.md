@@ -14,3 +14,5 @@ Status: fixed
 **Test.** `a_child_can_give_up_the_lease_under_a_hard_limit_on_memory`.
 
 **Cost.** None. With `ulimit -m 0` there is no room even for that, and the lease is kept.
+
+**What it left.** A lease that is kept until the daemon ends is what promise 125 asks.

@@ -12,3 +12,5 @@ Status: fixed
 **Cost.** None.
 
 **Review.** With three tiers and limits of 1 to 14 processes, a real agent never panicked. Up to 6 it exited with 1, and from 7 it served a load.
+
+**What it left.** No run has met that instant, which is [a lead](README.md#what-is-left-to-do). A thread that starts and then gets no stack for signals is [D16b](D16b-failed-allocation-ends-the-agent.md).

@@ -13,3 +13,5 @@ Status: fixed
 
 **Review.** In 26 loads on a real agent, root deleted every filling file 300 times in a row, and none failed. A second deletion, within the second opening, would still fail the load. The changed cluster test is stricter:
 it goes on only after a deletion that succeeded.
+
+**What it left.** Root is not defended against, and two deletions within one opening are no accident. The load fails, with no wrong byte.

@@ -26,3 +26,5 @@ Two cases with a damaged copy in the accelerator have no test, and no fix was tr
 
 **Closed** with [pins in one file](../pins-in-one-file.md). `Fill::show` leaves the path on a whole copy in the accelerator, unless this reader has tried that one, and the reader follows it up. The expected failure passes unchanged. A separate review tried the two cases that need a damaged copy and a kill, and both remain.
 One is now [H20f](H20f-damaged-copy-takes-the-path-along.md). In the other, damage that nobody has noticed still displaces the sound copy (6 of 6), as if the only copy had been damaged. The next `run` mended it each time.
+
+**What it left.** The lost path was [H20f](H20f-damaged-copy-takes-the-path-along.md), which is fixed. Unnoticed damage to the copy that is kept breaks no promise: a version is promised one copy, and that is verified and mended before a reader gets it (promise 50).

@@ -14,3 +14,5 @@ Status: fixed
 **Cost.** A client that waits wakes that often. One that is still connecting, behind a full backlog, does not.
 
 **Review,** by a separate review. Dropped the guard of a Rust load while the agent was frozen. It was cancelled at once, in both of two runs.
+
+**What it left.** A load that is still connecting was [H37c](H37c-cancel-waits-to-connect.md), which is fixed.

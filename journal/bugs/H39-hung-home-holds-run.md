@@ -16,3 +16,5 @@ at `--timeout`, or when it has made no headway for `--compile-cache-wait` (2 s a
 If no thread can be started, there is no limit.
 
 **Review,** by a separate review. With a hung home, `--early` and `--compile-cache` started within 2 s. A cache of 3,000 files arrived whole in plain use, also for four runs at once. One that came after 8 s and took 4 s to copy was given up, which is [H39b](H39b-slow-copy-is-given-up.md), since fixed.
+
+**What it left.** Nothing. [H39a](H39a-fuse-server-holds-the-exec.md) is fixed, and Python's folder went with [the gate](../gate.md). If no thread can be started, `run` now warns and does without the cache.

@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** Only names that the present cache has are deleted, since the place may be another user's. So files of another cache's draft stay. What goes to a mount is copied twice.
 
 **Review,** by a separate review. A stopped run's draft was left out of the next publish, and a volume below the place got all its files. The sweep of old drafts was only read.
+
+**What it left.** Files of another cache's old draft only take space. They are never published, and promise 129 has other files in that place stay.

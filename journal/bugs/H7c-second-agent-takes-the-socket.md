@@ -12,3 +12,5 @@ Status: fixed
 **Cost.** None. A second agent with tiers of its own still takes that socket over.
 
 **Review.** Three agents at once were started beside a live one, twice, with the lock file deleted. All were refused, and the first kept its socket. But one that had been replaced removed its successor's as it ended: [H7d](H7d-first-agent-removes-the-seconds-socket.md).
+
+**What it left.** It takes the agent's own user or root, who deletes the lock and gives a second agent the same socket. Promise 57 is about other users.

@@ -19,3 +19,5 @@ Status: fixed
 `a_pin_that_was_made_again_while_the_disk_was_away_outlasts_a_restored_note`, in `remount.rs`, fails without that. It costs a sync for each such pin. The test of a clock that is set back now has notes in both formats.
 
 **Review,** by a separate review. After the second fix, a pin that was made again while the disk was away outlasted a restored note and a reboot, whether the disk came back at a start, by a mount or by its flag; the earlier build lost it in all three. A later `unpin` held in 6 of 6, and 9 power cuts under load lost no confirmed pin. On a disk that keeps whole seconds only, a pin that is dated in the future is written anew every second.
+
+**What it left.** Nothing. Notes went with [pins in one file](../pins-in-one-file.md), and are now only read, at an upgrade from 0.2.0.

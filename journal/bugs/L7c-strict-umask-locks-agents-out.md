@@ -17,3 +17,5 @@ The umask is not overridden, since a manifest tells much of a private model: a n
 The fix caused L7d, L7e and L7f, and L7g remains. NFSv4 ACLs are not copied. One more sync of the record.
 
 **Review,** by a separate review. Ran strict umasks, groups, ACLs, links, rclone and bindfs mounts, and 15 crowds of publishers with kills, beside the earlier build; the first fault is gone, no confirmed place was lost, and a trace shows the syncs in order. Found two regressions: an error at `close` was ignored, so an empty entry replaced a good one, and the old group or ACL displaced the new one and could gain write. Where `chmod` is refused, a second publish under a strict umask now exits with 77.
+
+**What it left.** [L7d](L7d-error-at-close-empties-an-entry.md), [L7e](L7e-old-group-gains-write.md), [L7f](L7f-old-group-displaces-the-new.md) and [L7g](L7g-publisher-cannot-keep-the-owner.md) are fixed. Whether an entry loses readers that only an NFSv4 ACL names has never been tried, and is [a lead](README.md#what-is-left-to-do).

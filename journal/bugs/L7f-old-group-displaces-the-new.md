@@ -10,3 +10,5 @@ Status: fixed
 **Fix.** An ACL names every reader of the old file, and of a new one, whom the owner and group leave out. Where there are no POSIX ACLs a file can have only one group, so the old one stays, with a warning.
 
 **Test.** `python/tests/sources/test_umasks.py::test_the_new_group_can_read_too`.
+
+**What it left.** With no ACLs the command warns, which is what promise 95 asks.

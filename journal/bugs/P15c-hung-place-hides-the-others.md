@@ -14,3 +14,5 @@ Status: fixed
 **Cost.** After an outage of the whole store that lasts over 10 s, a load may go on from an older place. A copy that is published during such a hang is found only by a new load.
 
 **Review,** by a separate review. With the newest place on a hung mount, the load ended in 14 s. Through 17 s of outage of a whole HTTP store, loads got right bytes with the older place sound, gone, changed or hung.
+
+**What it left.** Nothing. A load now finds a copy that is published during the hang: `test_a_copy_that_is_published_while_the_only_place_hangs_is_found` passes, and fails on 55530738.

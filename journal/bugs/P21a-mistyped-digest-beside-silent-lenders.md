@@ -12,3 +12,5 @@ The planner does not disregard such reports, since that would also cut off a lar
 On real processes, the load beside three retrying mates now fails after 15 s.
 **Cost.** Each node that joins in can still hold the others up once, for 10 to 20 s. A load that is retried at once gives lenders the shorter turns of [P8g](P8g-slow-lender-after-a-silent-one.md).
 **Review,** by a separate review. On real processes, a mistyped digest beside two silent lenders and three retrying mates failed after 22 and 32 s, where the earlier build was still waiting at 90. Loads that followed cancelled ones beside a slow lender were served about as often as before. On both builds, one that begins just as a silent lender has failed can exit with 65 after 2 to 4 s, although that lender has recovered.
+
+**What it left.** A load that fails although a silent lender has just recovered is [P8g](P8g-slow-lender-after-a-silent-one.md).

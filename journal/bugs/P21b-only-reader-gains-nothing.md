@@ -16,3 +16,5 @@ On real processes, both loads now finish through 20 and 30 s of 503s, and a miss
 A first draft waited 70 s, which broke the minute that `a_denied_host_does_not_wait_for_ever_on_one_that_cannot_reach_storage` allows.
 **Review,** by a separate review. On real processes, a refused load now finishes through 20 and 30 s of 503s on the only reader, where it failed after 11 s, and a missing file still fails it in 3 s. A missing file beside a mate that gets 503s for it fails after 45 s, against 12. Since lenders' turns stand still meanwhile, a load that only a later lender can serve takes 35 s where it took 4, in 6 of 6 runs.
 **Review,** by a separate review. Of the second form: on real agents, the load that only a later lender can serve takes 4 s again (2 of 2; 35 s with the first form). Refused loads still finish through 20 and 30 s of 503s on the only readers, and hopeless ones fail after 44 to 46 s, as with the first form, also beside retries or an absent seat.
+
+**What it left.** Failing after 45 s in which no node could read the chunk keeps promise 12, and turns that stop for 35 s keep promise 4. A helper that returns only later is [P9c](P9c-given-up-before-all-have-answered.md).

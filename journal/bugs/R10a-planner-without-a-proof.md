@@ -15,3 +15,5 @@ for 5 s has been silent to it. Either lets the roll call end after 15 s, as any 
 with and without etcd, in one domain or several. None waited for the backstop or made a false proof. A senior's restart a second before the load still costs 36 s.
 A fresh seed then showed the same stall between domains: [R10c](R10c-old-list-of-seats.md).
 By reading: a planner keeps such a proof for as long as it lives, where others lapse after 40 s. And the log then calls a follower silent that was silent only to the registry.
+
+**What it left.** A wait for the backstop is [P12](P12-a-minute-without-a-chunk.md), and its second read [P1a](P1a-backstop-reads-again.md).

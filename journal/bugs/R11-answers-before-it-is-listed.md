@@ -11,3 +11,5 @@ A second without a processor would explain that run too.
 **Review.** Its test failed with the fix reverted. Run, with a directory whose reading hangs, a lease and an early load: SIGTERM once and twice during the wait, SIGKILL, and a second agent.
 Each time the lease held and the load ended. SIGTERM took 5 s and left no socket, and the second agent was refused. With no registry, or etcd down, nothing waited.
 Only read: a directory that cannot even be looked up still holds up the start for as long as it hangs, as it did before this fix.
+
+**What it left.** The start that hung was [R11a](R11a-hung-registry-directory-holds-the-start.md), which is fixed.

@@ -19,3 +19,5 @@ One that yields twice before it has its first chunk rests too.
 **Review,** by a separate review. A job that kept evicting a rollout made it rest, and it was staged 31 s after the job, against 5 s before; a reader, a second `prefetch`, a cancel with a new `prefetch`, or a restart staged it within 4 s, and none hung. But with ample room, one small `run` before the first chunk and another much later also start a rest, though nothing was evicted: 37 s against 7 s, 3 times of 3. Rests longer than the first were not run.
 
 **Review,** by a separate review. After the second fix, a prefetch that had lost nothing took 7 s, where the earlier build rested and took 37 s. One that a job kept evicting still rested, and a reader, a second `prefetch`, a cancel with a new one, or a restart staged it within 4 s. On both builds, a job that came back so soon that the prefetch kept its chunks started no rest, and was itself fetched again each time.
+
+**What it left.** A rollout must be tried again (promise 35), and may evict what is neither leased nor pinned (38). So the rare tries break no promise, and nor does a job that fetches its idle version once for each run (8).

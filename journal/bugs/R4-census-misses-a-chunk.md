@@ -11,3 +11,5 @@ that moment. No seed has shown it.
 **Cost.** More censuses.
 
 **Review.** Only read, and its tests were run.
+
+**What it left.** A planner that changes has mostly failed, and promise 5 then allows a second read. The rest is [a lead](README.md#what-is-left-to-do).

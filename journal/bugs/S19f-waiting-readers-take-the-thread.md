@@ -19,3 +19,5 @@ Each change at the head of the line still costs a poll by all, and a load that w
 While 200 readers arrive at once, a cached `run` still takes 16 to 19 s.
 
 **Review,** by a separate review. On a real agent with 100 to 300 cached versions and 20 to 200 waiting readers, none was starved or stuck through a lease's end, an unpin, a pause of the agent or a drain (33 s on both builds). Beside a standing line of 200, a cached `run` mostly took under 0.1 s, against 15 s before. While 200 arrive at once it still takes 16 to 19 s, as before.
+
+**What it left.** The slow `run` while 200 readers arrive is [R16a](R16a-hundreds-of-versions-at-once.md). The other delays are within promise 4.

@@ -17,3 +17,5 @@ the version is not published in that directory.
 `versions` lists nothing and exits with 0, as for a new store. Once the store was mounted, the same agent loaded.
 A third tried `tag` by digest and by 12 digits, and eight more commands. The line for `tag` fails with its fix undone. `versions` was still silent, and now warns, with one more line in the test.
 A fourth saw that line fail with the warning undone. `--json` still prints only the list, and neither a directory in use nor an empty bucket draws the warning.
+
+**What it left.** That such a load fails at all is [T12g](T12g-never-mounted-store-fails-loads.md).

@@ -15,3 +15,5 @@ Status: fixed
 cannot read a version either. A mount that is back in the instant between the last read and the look still gives 65.
 
 **Review,** by a separate review. Unmounted the store in mid-load. That load and the next exited with 1 and named the empty directory.
+
+**What it left.** Such a load now waits: [T12f](T12f-unmounted-store-fails-loads.md).

@@ -11,3 +11,5 @@ and `test_hub.py::test_a_mirror_that_lists_only_the_top_folder_is_refused`, whic
 
 **Review.** A separate review tried honest answers from imitated servers: five forms of paged listing, one with an empty first page; six errors for the `HEAD`, with and without leave to list the folder above; and nested and excluded folders on the hub.
 None was refused. The tests fail with the fix undone. GCS and Azure were only read, and no real service was reached.
+
+**What it left.** A listing that lies without a sign is the same as a true one of fewer files. A missing shard is still refused (promise 90).

@@ -8,3 +8,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/storage_trouble.rs::a_mistyped_name_is_not_blamed_on_the_storage_of_lenders`, which fails without the fix. The next test there shows that a mirror which lacks the version is still reported.
 **Cost.** A read of one byte for each errand whose record is missing. A mirror that has the manifest and not the record is reported only once its own node loads. The node on which the name was typed still reports missing files.
 **Review,** by a separate review. With six real agents, a mistyped name set `storage_failing` only on the node where it was typed, and a load under the right name cleared it. Before the fix all six reported it, and five still did after that load.
+
+**What it left.** Promise 34 holds: a mirror that lacks a record is reported once its node has met that. Until then it looks just like a mistyped name. The node that was given such a name truly lacks that record.

@@ -16,3 +16,5 @@ An older process of any other kind is part of [W2a](W2a-native-engines-take-late
 
 **Review.** Each test failed with its half of the fix reverted. Run against a real agent: an executor that was idle or had worked, a manager's pool, a forked child, a second version, opening twice or again,
 and a timeout during the wait. All held, but an empty variable broke the import: [W2m](W2m-emptied-variable-breaks-import.md). An older `subprocess` that is sent the `Model`, and the parent of a worker that opens one, still miss late files, as W2a says.
+
+**What it left.** Nothing. [The gate](../gate.md) shows a late file to every process.

@@ -14,3 +14,5 @@ By hand, PyInstaller built a program that ran, and nine Pythons from 2.7 to 3.13
 
 **Review.** Both tests failed with the fix reverted. Run: ten Pythons from 2.7 to 3.13, with four spellings of the path, with and without `-S`. All 80 started, and saw a late file. PyInstaller built a program that ran.
 A search of `sys.path` still finds our file if the program has cleared `sys.path_importer_cache`, or has respelt the folder: as a relative path or, before 3.11, with a last slash. That was left, since no late file is missed.
+
+**What it left.** Nothing. That file went with [the gate](../gate.md).

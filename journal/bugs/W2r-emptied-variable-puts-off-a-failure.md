@@ -12,3 +12,5 @@ Status: fixed
 **Cost.** None.
 
 **Review.** Its test failed with the fix reverted. Run: a load that fails, with the variable empty or unset, in the process and in a worker. None was put off. With `[]`, which `run` never sets, the failure still comes 30 s late.
+
+**What it left.** Nothing. That code went with [the gate](../gate.md).
