@@ -13,4 +13,4 @@ Status: fixed
 
 **Review.** Its test failed with the fix reverted. Run: a load that fails, with the variable empty or unset, in the process and in a worker. None was put off. With `[]`, which `run` never sets, the failure still comes 30 s late.
 
-**What it left.** Nothing. That code went with [the gate](../gate.md).
+**What it left.** No promise covers a value of that variable which `run` never sets.

@@ -76,6 +76,8 @@ pub enum Use {
     Rests,
     /// The same for its trunks, whose frames are paid for as its messages are.
     TrunkRests,
+    /// Ours, for all the domains that say that they are reading storage by themselves. One more is closed.
+    ReadingDomains,
     /// Read from storage, and not yet sent.
     LentBytes,
     /// Read from the disk tier, and not yet sent.
@@ -119,6 +121,7 @@ impl Use {
             Self::Threads => one_in(32, 256),
             Self::Questions => one_in(256, 64),
             Self::Manifests => 64,
+            Self::ReadingDomains => u16::MAX.into(),
             Self::LentManifests | Self::BorrowersManifests => 8,
             Self::ManifestBytes => MAX_MANIFEST_BYTES as usize,
             Self::MessageBytes | Self::UnsentBytes | Self::UnreadBytes => 2 * MAX_MESSAGE_BYTES,
@@ -146,6 +149,10 @@ impl Allowances {
         let allowance = entry.upgrade().unwrap_or_else(|| Semaphore::new(what.limit()).into());
         *entry = Arc::downgrade(&allowance);
         Allowance(allowance)
+    }
+
+    pub fn used(&self, peer: IpAddr, what: Use) -> usize {
+        what.limit().saturating_sub(self.at(peer, what).0.available_permits())
     }
 
     pub fn is_half_used(&self, peer: IpAddr, what: Use) -> bool {

@@ -18,6 +18,7 @@ use crate::{
         manifests::manifest_from_storage,
         protocol::{Hello, Request, step},
         serving::Payer,
+        shared_cap,
     },
     session::{self, control::Carrier, input::Input},
     trunk,
@@ -45,7 +46,7 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
         Hello::Control(version) => session::accept(&shared, version, peer, Carrier::Own(connection), open)?,
         Hello::Trunk => Box::pin(trunk::serve(connection, shared)).await?,
         Hello::Index => _ = shared.index.send(Input::Accepted(peer, Carrier::Own(connection), open)),
-        Hello::Reading => shared.reading_domains.clone().serve(&mut connection).await?,
+        Hello::Reading => shared_cap::serve(&mut connection, &shared).await?,
         Hello::Chunks { version, by, is_bulk } => {
             let thread = shared.allowances.of(&connection, Use::Threads)?.try_one();
             let Some(thread) = thread.ok().filter(|_| is_bulk && check_room(connection.tcp()).is_ok()) else {

@@ -11,7 +11,10 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{Hello, Shared, peers::protocol::step};
+use crate::{
+    Hello, Shared,
+    peers::{allowance::Use, protocol::step},
+};
 
 const BETWEEN_COUNTS: Duration = Duration::from_millis(250);
 const BETWEEN_CALLS: Duration = Duration::from_secs(1);
@@ -19,17 +22,13 @@ const BETWEEN_CALLS: Duration = Duration::from_secs(1);
 const COUNT_LASTS: Duration = Duration::from_secs(15);
 const MAX_FRAME_BYTES: usize = 16;
 
-/// Each domain that reads holds a clone.
-#[derive(Clone, Default)]
-pub struct ReadingDomains(Arc<()>);
-
-impl ReadingDomains {
-    /// The caller counts until it hangs up or falls silent.
-    pub async fn serve(self, connection: &mut Connection) -> io::Result<()> {
-        loop {
-            step(frame::write(connection, &(Arc::strong_count(&self.0) as u16))).await?;
-            step(frame::read::<bool>(connection, MAX_FRAME_BYTES)).await?;
-        }
+/// The caller counts until it hangs up or falls silent.
+pub async fn serve(connection: &mut Connection, shared: &Shared) -> io::Result<()> {
+    let (all, me) = (&shared.allowances, shared.me.ip());
+    let _counted = all.at(me, Use::ReadingDomains).try_one()?;
+    loop {
+        step(frame::write(connection, &(all.used(me, Use::ReadingDomains) as u16))).await?;
+        step(frame::read::<bool>(connection, MAX_FRAME_BYTES)).await?;
     }
 }
 
