@@ -7,6 +7,8 @@ Status: partly fixed
 **Fix.** A domain that for 5 s follows a fleet planner with no seat has been silent to the registry, too (`plan/roster/mod.rs`). The slowest load of that seed now takes 41 s.
 An agent that is alone in its domain gets a seat back, though not the senior one. Whoever still follows it is now [passed on](../rifts.md) to the true planner.
 **Still open.** If etcd is emptied and then goes out of reach, two mates may each take itself for the senior. Their roll call never ends either, and a load took 322 s (`crowded` 21007013).
+That is 2 of 16 orders of its messages. In the first, one mate still has the order from before the loss, and follows an agent that is now third. That one summons its two seniors, which answer and never join.
+All four are listed and heard, so `explain_split` finds no failure. A follower that for 5 s has passed over a senior which answers might count as one. That has not been tried.
 **Test.** `testing/sim/tests/sim/stalls.rs::a_domain_that_follows_one_who_has_lost_its_seat_does_not_wait_for_the_backstop`, which fails without the fix. So does the one after it. That seed is expected to fail.
 **Cost.** None seen.
 

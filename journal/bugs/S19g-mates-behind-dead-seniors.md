@@ -9,6 +9,7 @@ Beside an older mate that held the version, 4 of 4 read a second copy from stora
 **Fix.** An agent that is not among the 1,024 oldest takes a junior's summons as a reason to plan, and so summons that junior in turn (`is_hidden`).
 **Still open.** Seniors that are silent, and do not refuse, delay each cold load for as long as they are listed. Promise 5 demands 5 s of silence before any read, since one of them may hold the version.
 Behind 1,000 the first read comes after 7 s, and behind 1,100 after 8.5. A mate that holds the version is found after 3.5 s. Seats that are hidden in this way were not tried.
+Those 5 s cannot be saved. A dead senior, and a far one that holds the version and answers after 4.9 s, have until then sent the same: nothing. Promise 5 forbids a read in the second case.
 **Test.** `crates/chain/tests/dead_seniors.rs::mates_find_each_other_behind_over_a_thousand_who_are_gone`, which fails without the fix. It plays two whole nodes, and replaces a test of two calls
 that could pass only with the fixes first proposed. `silent_seniors_do_not_delay_a_cold_load` is expected to fail.
 On real processes, the loads of 16 s now take under 2 s, and read one copy.

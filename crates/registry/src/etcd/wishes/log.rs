@@ -23,9 +23,8 @@ pub struct Log {
     /// In milliseconds since 1970, where they differ from the places.
     #[serde(default)]
     dates: BTreeMap<String, u64>,
-    /// The ended rollouts before this place have been dropped.
+    /// An ended rollout is dropped just if it lies before this place, and is dated no later than [`Self::horizon`].
     from: u64,
-    /// The date at which that was done.
     dropped_at: Option<u64>,
 }
 
@@ -57,12 +56,14 @@ impl Log {
 
     /// Whether it has heard of a rollout, which the other may have logged.
     pub(super) fn covers(&self, id: &str, other: &Self) -> bool {
-        let was_dropped = |it: Entry| it.place < self.from && self.dropped_at.is_none_or(|at| it.date <= at);
+        let was_dropped = |it: Entry| it.place < self.from && it.date <= self.horizon();
         self.starts.contains_key(id) || other.get(id).is_some_and(was_dropped)
     }
 
     pub(super) fn is_ahead_of(&self, other: &Self) -> bool {
-        self.from > other.from || self.ids().any(|id| other.get(id).is_none())
+        self.from > other.from
+            || self.horizon() > other.horizon()
+            || self.ids().any(|id| other.get(id).is_none())
     }
 
     /// Unless it is there.
@@ -81,15 +82,25 @@ impl Log {
         for id in other.ids() {
             self.put(id.clone(), self.get(id).max(other.get(id)).expect("the other has it"));
         }
-        (self.from, self.dropped_at) = (self.from, self.dropped_at).max((other.from, other.dropped_at));
+        if other.from > 0 {
+            (self.from, self.dropped_at) =
+                (self.from.max(other.from), Some(self.horizon().max(other.horizon())));
+        }
         self.drop_old(live);
     }
 
-    pub(super) fn shorten(&mut self, live: &BTreeSet<String>, date: u64) {
-        let mut ended = Vec::from_iter(self.starts.iter().filter(|it| !live.contains(it.0)).map(|it| *it.1));
-        ended.sort();
-        if let Some(last) = ended.iter().rev().nth(MOST_ENDED).filter(|it| **it >= self.from) {
-            (self.from, self.dropped_at) = (last.saturating_add(1), Some(date));
+    /// Entries that are dated in the future stay, up to as many again. Or every later start would seem to have been dropped.
+    pub(super) fn shorten(&mut self, live: &BTreeSet<String>, now: u64) {
+        let mut ended =
+            Vec::from_iter(self.ids().filter(|id| !live.contains(*id)).filter_map(|id| self.get(id)));
+        ended.sort_by_key(|it| it.place);
+        ended.truncate(ended.len().saturating_sub(MOST_ENDED));
+        if let Some(last) = ended.last().map(|it| it.place) {
+            ended.sort();
+            let count =
+                ended.partition_point(|it| it.date <= now).max(ended.len().saturating_sub(MOST_ENDED));
+            self.dropped_at = Some(ended[..count].last().map_or(0, |it| it.date).max(self.horizon()));
+            self.from = last.saturating_add(1).max(self.from);
         }
         self.drop_old(live);
     }
@@ -101,8 +112,15 @@ impl Log {
         log
     }
 
+    fn horizon(&self) -> u64 {
+        self.dropped_at.unwrap_or(self.from)
+    }
+
     fn drop_old(&mut self, live: &BTreeSet<String>) {
-        self.starts.retain(|id, place| *place >= self.from || live.contains(id));
+        let horizon = self.horizon();
+        self.starts.retain(|id, place| {
+            *place >= self.from || *self.dates.get(id).unwrap_or(place) > horizon || live.contains(id)
+        });
         self.dates.retain(|id, _| self.starts.contains_key(id));
     }
 

@@ -205,3 +205,21 @@ fn one_fast_clock_spoils_no_later_start_or_cancellation_that_follows_a_loss() {
         assert_eq!(etcd.rollouts.remove("0"), (!cancels).then(|| of("new", 0)));
     }
 }
+
+#[test]
+fn a_long_absent_agent_revives_nothing_whichever_clocks_were_wrong() {
+    for dates in [[9000, 1000, 1000], [1000, 1000, 1], [1000, 1, 1], [1, 9000, 1000]] {
+        let (mut etcd, [first, most, last]) = (Wishes::default(), dates.map(Duration::from_secs));
+        etcd.start("0", rollout(0), first);
+        let old = etcd.clone();
+        etcd.rollouts.clear();
+        (1..3 * MOST_ENDED).for_each(|number| etcd.start("1", rollout(number), most));
+        etcd.start("2", rollout(0), last);
+        assert!(etcd.log.ids().count() <= 2 * MOST_ENDED + 3);
+        for (mut agent, mut found) in [(old.clone(), etcd.clone()), (etcd.clone(), old)] {
+            look(&mut agent, &mut found, usize::MAX, most);
+            assert_eq!(found.rollouts, etcd.rollouts, "{dates:?}");
+            assert!(!agent.join(&found, most));
+        }
+    }
+}
