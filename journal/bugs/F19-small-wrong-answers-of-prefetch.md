@@ -7,8 +7,9 @@ Status: fixed
 
 **Cause.** The key was of the names as typed. The check of `--cancel` left `--tier` out. The refusal had the wrong kind.
 
-**Fix.** The slash is dropped before a rollout is recorded, `--tier` is refused, and the code is 65.
+**Fix.** The key leaves the slash out, the flag `--tier` is refused, and the code is 65.
+A separate test found two faults in the first try. It dropped the slash only from new rollouts, which then did not replace an earlier build's. And it refused an exported `CHAINLOAD_TIER` too.
 
 **Test.** The last two in `python/tests/test_fleet_commands.py`.
 
-**Cost.** A rollout that an earlier build recorded with the slash is not replaced. Cancel it.
+**Cost.** None.

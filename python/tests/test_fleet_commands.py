@@ -1,9 +1,11 @@
 """A command for the fleet does just what its words say."""
 
 import json
+import os
 from typing import Any
 
 from conftest import Agent, Cluster, wait_until
+from held_store import HeldStore
 
 
 def rollouts(agent: Agent) -> list[Any]:
@@ -48,3 +50,16 @@ def test_a_cancellation_for_one_tier_and_a_replacement_with_no_files_are_refused
     (cluster.store / "m/w").unlink()
     assert agent.command("prefetch", bad).returncode == 65
     assert rollouts(agent) == [good]
+    agent.command("prefetch", good, "--cancel", env=os.environ | {"CHAINLOAD_TIER": "ram"}, check=True)
+
+
+def test_a_reader_that_storage_has_stalled_stops_no_rollout(cluster: Cluster, held: HeldStore) -> None:
+    stalled, other = (
+        cluster.publish("stalled", {"w.bin": b"weights"}),
+        cluster.publish("other", {"config.json": b"{}"}),
+    )
+    agent = cluster.add_agent(store=held.url)
+    reader = agent.spawn("run", stalled, "--", "true")
+    wait_until(lambda: stalled in agent.command("ls", "--json").stdout)
+    agent.command("prefetch", other, "--timeout=60", check=True)
+    assert reader.poll() is None

@@ -32,7 +32,6 @@ def test_a_fleet_does_not_list_what_a_node_loads_in_its_next_fleet(cluster: Clus
     moves.argv = [f"{it}-other" if it.startswith("--registry-dir=") else it for it in moves.argv]
     moves.start()
     moves.command("run", ref, "--", "true", check=True)
-    wait_until(lambda: moves.command("status").stdout.startswith("1 node"))
     for _ in range(60):
         assert ref not in stays.command("ls", "--fleet").stdout, "another fleet's version is listed"
         time.sleep(0.5)

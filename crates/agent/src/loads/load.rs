@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     loader::Loader,
+    rivals::Rivals,
     table::{LoadState, Step},
 };
 use crate::history::Recording;
@@ -130,23 +131,22 @@ impl Load {
     /// Stands aside whenever a reader needs the node's link or the space, and then carries on.
     pub async fn ahead_of_readers(&self, placement: Placement) -> Result<(), Refusal> {
         let manifest = self.manifest().await?;
-        let mut states = self.loader.table.watch();
-        let is_rival = |other: &LoadState| {
-            let needs_link = matches!(&other.step, Step::Manifest | Step::Filling(_));
-            needs_link && other.priority == Priority::Reader && other.model.digest != self.model.digest
-        };
+        let mut rivals = Rivals::of(self.model.digest, &self.loader.table);
         let (mut has_yielded, mut had_bytes, mut rest) = (false, false, FIRST_REST);
         loop {
             let waiting_for = "the loads that readers wait for".into();
             self.enter(Step::Queued { total_bytes: self.part().bytes(), waiting_for });
-            let _ = states.wait_for(|all| !all.values().any(is_rival)).await;
+            let needs_link =
+                has_yielded || !self.loader.cache.holds(self.model.digest, self.part(), placement);
+            if needs_link {
+                rivals.until(false).await;
+            }
             let fill = self.admit(manifest.clone(), placement, false).await?;
             let has_begun_again = has_yielded && fill.held_bytes() == 0;
-            let rival_appears = async { drop(states.wait_for(|all| all.values().any(is_rival)).await) };
             tokio::select! {
                 // A reader may have come during admission, and fetches cannot be called back.
                 biased;
-                () = rival_appears => {}
+                () = rivals.until(true), if needs_link || !fill.is_complete() => {}
                 () = fill.preempted() => {}
                 outcome = self.complete(&fill) => {
                     if fill.has_lost_its_disk().await {

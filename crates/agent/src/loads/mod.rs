@@ -11,6 +11,7 @@ pub mod metrics;
 mod names;
 mod reader;
 mod rebuild;
+mod rivals;
 mod shared;
 mod slow_disk;
 mod table;

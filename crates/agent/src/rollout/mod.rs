@@ -134,7 +134,9 @@ impl Rollouts {
             let mut earlier = std::mem::take(&mut tasks);
             for ours in self.replan() {
                 let begin = || AbortOnDropHandle::new(tokio::spawn(self.clone().stage(ours.clone())));
-                tasks.insert(ours.rollout.id.clone(), earlier.remove(&ours.rollout.id).unwrap_or_else(begin));
+                let running =
+                    earlier.remove(&ours.rollout.id).filter(|it: &AbortOnDropHandle<()>| !it.is_finished());
+                tasks.insert(ours.rollout.id.clone(), running.unwrap_or_else(begin));
             }
         }
     }
@@ -153,6 +155,10 @@ impl Rollouts {
     /// Tells the cache the plan's order, and returns the rollouts to stage or to keep.
     fn replan(&self) -> Vec<Arc<Ours>> {
         let ours = self.ours.lock().clone();
+        if self.cache.manage().disk_trouble().is_none() {
+            let states = ours.iter().map(|it| it.state.lock());
+            states.filter(|it| it.awaits_the_disk).for_each(|mut it| *it = State::default());
+        }
         let steps = Vec::from_iter(ours.iter().zip(self.steps(&ours)));
         for &(it, step) in &steps {
             let newer = if let Step::Yield(place) = step { Some(&ours[place].rollout.model) } else { None };
@@ -210,6 +216,12 @@ impl Rollouts {
 
     async fn stage(self: Arc<Self>, ours: Arc<Ours>) {
         let Rollout { id, model, tier, .. } = &ours.rollout;
+        if let Some(cause) = self.cache.manage().disk_trouble().filter(|_| *tier == Some(Tier::Disk)) {
+            let cause = format!("the disk tier is off ({cause}); it is staged once that is mended");
+            let outcome = Some(Err(crate::refusal(&self.me, RefusalKind::Failed, model, cause)));
+            *ours.state.lock() = State { outcome, awaits_the_disk: true, ..State::default() };
+            return;
+        }
         if ours.state.lock().outcome.is_none() {
             let outcome = self.load(&ours).await;
             match &outcome {

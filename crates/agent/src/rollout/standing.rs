@@ -28,6 +28,8 @@ pub struct State {
     /// Once its manifest has come.
     pub part: Option<(Arc<Manifest>, Arc<Part>)>,
     pub outcome: Option<Result<(), Refusal>>,
+    /// It has failed only because the disk tier is off, and is tried again once that is on.
+    pub awaits_the_disk: bool,
     /// The version of a newer rollout, if the last plan had no room for both.
     pub yields_to: Option<ModelRef>,
 }

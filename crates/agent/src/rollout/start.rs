@@ -37,7 +37,7 @@ impl Rollouts {
         model: ModelRef,
         only: Vec<String>,
         tier: Option<Tier>,
-        mut targets: Targets,
+        targets: Targets,
         lifetime_seconds: u64,
         surveyor: &Surveyor,
     ) -> Result<Rollout, Refusal> {
@@ -55,10 +55,6 @@ impl Rollouts {
         let part =
             blocking(move || selection.map_or_else(|| Ok(Part::whole(&all)), |it| it.resolve(&all))).await;
         let part = Arc::new(part.map_err(|cause| refusal(&self.me, RefusalKind::BadRequest, &model, cause))?);
-        // Or two spellings of a site would not replace each other.
-        for name in targets.domains.iter_mut().filter(|it| it.len() > 1 && it.ends_with('/')) {
-            name.pop();
-        }
         let id = format!("{}-{:08x}", model.digest.short(), fastrand::u32(..));
         let wish = Rollout {
             id,

@@ -16,6 +16,8 @@ const NEEDS: [&str; 2] = ["select", "only"];
 /// Rollouts with one key replace each other. Stored rollouts rest on it, so it must never change.
 pub fn key_of(rollout: &Rollout) -> String {
     let Targets { domains, nodes, select } = &rollout.targets;
+    // One that an earlier build stored with the slash is replaced under its own key, as those of 0.2.0 are.
+    let domains = domains.iter().map(|it| it.strip_suffix('/').unwrap_or(it));
     let mut place =
         json!([rollout.model.name, rollout.tier, BTreeSet::from_iter(domains), BTreeSet::from_iter(nodes)]);
     if !select.is_empty() {
@@ -67,4 +69,11 @@ fn unknown_fields_are_ignored_unless_they_are_needed_and_keys_never_change() {
     assert_eq!(Vec::from_iter(rollouts.iter().map(|it| &it.id)), ["bb", "a"]);
     let key = Digest::of(br#"["m","ram",[],["x","y"]]"#).to_string();
     assert!(rollouts.iter().all(|it| key_of(it) == key));
+}
+
+#[test]
+fn a_stored_rollout_to_a_site_with_a_slash_has_the_key_of_one_without() {
+    let to = |site| json!({"id": "a", "model": format!("m@{}", Digest::of(b"")), "targets": {"domains": [site]}, "expires_unix_seconds": 1});
+    let [with, without] = ["z/", "z"].map(|it| key_of(&Rollout::deserialize(to(it)).unwrap()));
+    assert_eq!(with, without);
 }

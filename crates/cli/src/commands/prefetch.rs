@@ -63,9 +63,11 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
         error => error.into(),
     }
     };
+    // Not its variable, which may be exported for `run`.
+    let names_a_tier = std::env::args_os().any(|it| it.as_encoded_bytes().starts_with(b"--tier"));
     let names_places = args.targets.domains.iter().chain(&args.targets.nodes).any(|it| !it.is_empty());
     if args.cancel
-        && (names_places || !args.targets.select.is_empty() || !args.only.is_empty() || args.tier.is_some())
+        && (names_places || !args.targets.select.is_empty() || !args.only.is_empty() || names_a_tier)
     {
         let cause = "--cancel ends every rollout of the version, so it takes no --domains or --nodes, and no --select or --only, nor --tier";
         return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());

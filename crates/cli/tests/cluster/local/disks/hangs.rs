@@ -185,3 +185,18 @@ fn a_hang_that_only_a_backup_has_met_is_reported() -> Result<()> {
     host.load(&model)?;
     wait_until("it says so", || host.log().contains("the disk tier hangs"))
 }
+
+#[test]
+fn a_rollout_is_staged_once_a_disk_that_hung_at_the_start_is_back() -> Result<()> {
+    let host = Host::new()?;
+    let Some(volume) = Volume::on(&host)? else { return Ok(()) };
+    let model = host.publish("m", &[CHUNK])?;
+    // Dropped after the thaw, since it cannot end before that.
+    let _agent;
+    let frozen = volume.freeze()?;
+    _agent = host.boot(&["--state-dir", "home/state"])?;
+    let said = host.fails(&["prefetch", &model, "--tier", "disk"])?;
+    assert!(said.contains("the disk tier is off"), "{said}");
+    drop(frozen);
+    wait_until("it is staged", || host.must(&["status", "--json"]).is_ok_and(|it| it.contains(r#""staged""#)))
+}
