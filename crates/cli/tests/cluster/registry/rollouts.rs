@@ -107,7 +107,7 @@ fn a_version_whose_files_are_gone_replaces_no_rollout() -> Result<()> {
     let gone = cluster.publish("llama", Shape::of(1000))?;
     fs::remove_dir_all(cluster.store_dir().join(&gone.folder))?;
     let (code, said) = outcome(&cluster, 0, &["prefetch", &gone.reference, "--detach"])?;
-    assert!(code == 1 && said.contains("missing from the store"), "{said}");
+    assert!(code == 65 && said.contains("missing from the store"), "{said}");
     assert_eq!(wanted(&cluster, 0), [good.reference]);
     let next = cluster.publish("llama", Shape::of(1000))?;
     printed(&cluster, 0, &["prefetch", &next.reference])?;
