@@ -11,7 +11,8 @@ Status: fixed
 
 **Fix.** That argument missed a third answer, which is to wait. A name that is new to a node is used only once its store has that record, or a peer holds the version under that name or finds the record (`crates/agent/src/loads/names.rs`).
 The peer that gave the manifest is asked first, so a fleet still feeds its nodes while the store is down. With no word from anyone, the load waits out an outage, and fails on a refusal, as a cold one does.
-An agent of 55530738 cannot be asked. A manifest from one counts as its word, or a fleet in mid-upgrade could not load from its peers.
+An agent of 55530738 cannot be asked. A manifest from one counts as its word if our own store cannot tell, or a fleet in mid-upgrade could not load from its peers.
+A separate test of this fix, by a model, found two faults in its first form. That word overruled a store that said no. And a lender that needed over 3 s for a record failed a denied node, so it now has 20 s.
 
 **Test.** In `python/tests/sources/test_refusals.py`: `test_a_node_with_no_store_waits_to_learn_whether_a_new_name_is_true` and `test_peers_give_a_version_only_under_a_name_that_it_has`.
 

@@ -2,6 +2,7 @@
 
 import shutil
 import tarfile
+import time
 from subprocess import PIPE
 
 import pytest
@@ -190,3 +191,16 @@ def test_a_version_whose_files_change_before_it_is_packed_is_not_printed(cluster
     with Bucket(files := {"a/w": b"1" * 9999}, save) as bucket:
         published = cluster.try_index("a", "--pack", "--packs-guarded", store=bucket.store)
     assert (published.returncode, published.stdout) == (BAD_DATA, "")
+
+
+def test_a_denied_node_waits_for_a_slow_lenders_word_on_a_name(cluster: Cluster) -> None:
+    def slowly(exchange: Exchange) -> tuple[int, dict[str, str], bytes]:
+        time.sleep(3.5 * ("/versions/" in exchange.path))
+        return served(exchange, cluster.store)
+
+    ref = cluster.publish("m", FILES)
+    with Server(slowly) as slow, Server(lambda _: (403, {}, b"")) as denying:
+        cluster.add_agent(store=slow.url)
+        denied = cluster.add_agent(store=denying.url)
+        wait_until(lambda: denied.command("status").stdout.startswith("2 nodes"))
+        assert load(denied, ref) == FILES

@@ -17,6 +17,8 @@ const NOT_KNOWN: &[u8] = b"not known";
 /// Of our own domain, and as many of others, since a domain may share its mirror.
 const MOST_ASKED: usize = 8;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Twice what a lender may take for a manifest.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct Witnesses {
     pub me: SocketAddr,
@@ -25,48 +27,54 @@ pub struct Witnesses {
 }
 
 impl Witnesses {
-    /// Whether the peer that gave us the manifest knows the name. 55530738 cannot say, and its peers must still load from it.
-    pub async fn giver_confirms(&self, model: &ModelRef, giver: Option<SocketAddr>) -> bool {
-        self.any_says(Vec::from_iter(giver), model, |_, answer| answer != NOT_KNOWN).await
+    /// What the peer that gave us the manifest says of the name. Its store may be slow, and be the only one that can tell.
+    pub async fn ask_giver(&self, model: &ModelRef, giver: Option<SocketAddr>) -> Word {
+        let Some(giver) = giver else { return Word::NotKnown };
+        timeout(LOOKUP_TIMEOUT, self.ask(giver, model)).await.unwrap_or(Word::NotKnown)
     }
 
-    /// The same, or whether any of a few others does.
+    /// Whether that peer, or any of a few others, soon confirms the name.
     pub async fn confirm(&self, model: &ModelRef, giver: Option<SocketAddr>) -> bool {
         let view = self.registry.view().borrow().clone().unwrap_or_default();
-        let peers = BTreeSet::from_iter(
-            [view.members, view.seats]
-                .into_iter()
-                .flat_map(|peers| {
-                    fastrand::choose_multiple(
-                        peers.iter().map(|it| it.addr).filter(|&it| it != self.me),
-                        MOST_ASKED,
-                    )
-                })
-                .chain(giver),
-        );
-        let is_yes = |peer, answer: &[u8]| answer == PUBLISHED || Some(peer) == giver && answer != NOT_KNOWN;
-        self.any_says(Vec::from_iter(peers), model, is_yes).await
+        let others = [view.members, view.seats].into_iter().flat_map(|peers| {
+            fastrand::choose_multiple(peers.iter().map(|it| it.addr).filter(|&it| it != self.me), MOST_ASKED)
+        });
+        let peers = BTreeSet::from_iter(others.chain(giver));
+        let words = FuturesUnordered::from_iter(peers.into_iter().map(|peer| self.ask(peer, model)));
+        let is_confirmed = words.any(|it| std::future::ready(it == Word::Published));
+        timeout(ANSWER_TIMEOUT, is_confirmed).await.unwrap_or(false)
     }
 
-    async fn any_says(
-        &self,
-        peers: Vec<SocketAddr>,
-        model: &ModelRef,
-        is_yes: impl Fn(SocketAddr, &[u8]) -> bool,
-    ) -> bool {
-        let ask = |peer| async move {
-            let answer = self.relay.ask(peer, Question::Published(model.clone()).encode()).await?.await;
-            answer.map(|it| (peer, it))
-        };
-        let answers = FuturesUnordered::from_iter(peers.into_iter().map(ask));
-        let is_confirmed =
-            answers.any(|answer| std::future::ready(answer.is_ok_and(|it| is_yes(it.0, &it.1))));
-        timeout(ANSWER_TIMEOUT, is_confirmed).await.unwrap_or(false)
+    async fn ask(&self, peer: SocketAddr, model: &ModelRef) -> Word {
+        let answer = async { self.relay.ask(peer, Question::Published(model.clone()).encode()).await?.await };
+        match answer.await.as_deref() {
+            Ok(PUBLISHED) => Word::Published,
+            Ok([]) => Word::CannotSay,
+            _ => Word::NotKnown,
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Word {
+    Published,
+    NotKnown,
+    /// 55530738 does not know the question.
+    CannotSay,
+}
+
+impl Word {
+    pub fn is_yes(self) -> bool {
+        self == Self::Published
+    }
+
+    pub fn is_of_an_old_build(self) -> bool {
+        self == Self::CannotSay
     }
 }
 
 pub(super) async fn answer_peer(cache: &Cache, store: &Store, model: &ModelRef) -> Vec<u8> {
     let is_known = cache.models().contains(model)
-        || matches!(timeout(ANSWER_TIMEOUT, store.locate(model)).await, Ok(Ok(_)));
+        || matches!(timeout(LOOKUP_TIMEOUT, store.locate(model)).await, Ok(Ok(_)));
     if is_known { PUBLISHED } else { NOT_KNOWN }.into()
 }

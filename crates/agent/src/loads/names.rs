@@ -23,7 +23,8 @@ impl Loader {
     /// Waits out an outage, as a cold load does.
     pub(super) async fn check_name(&self, model: &ModelRef) -> Result<(), Refusal> {
         let giver = self.relay.giver_of_manifest(model.digest);
-        let by_giver = self.witnesses.giver_confirms(model, giver).shared();
+        let word = self.witnesses.ask_giver(model, giver).shared();
+        let by_giver = word.clone().map(|it| it.is_yes()).shared();
         if timeout(HEAD_START, by_giver.clone()).await == Ok(true) {
             return Ok(());
         }
@@ -37,9 +38,9 @@ impl Loader {
         };
         pin_mut!(by_peers);
         let lack = tokio::select! {
-            true = by_giver => return Ok(()),
+            true = by_giver.clone() => return Ok(()),
             () = &mut by_peers => return Ok(()),
-            found = self.find_record(model) => match found {
+            found = self.find_record(model, word.clone().map(|it| it.is_of_an_old_build())) => match found {
                 Ok(()) => return Ok(()),
                 Err(lack) => lack,
             },
@@ -51,14 +52,29 @@ impl Loader {
         let has_version = timeout(EVIDENCE_TIMEOUT, self.store.has_version(model.digest));
         if giver.is_some()
             && has_version.await != Ok(true)
-            && timeout(PATIENCE_WITH_A_GIVER, by_peers).await.is_ok()
+            && (by_giver.await
+                || word.await.is_of_an_old_build()
+                || timeout(PATIENCE_WITH_A_GIVER, by_peers).await.is_ok())
         {
             return Ok(());
         }
         self.unless_unmounted(model, Err(self.refuse_name(model, &lack).await)).await
     }
 
-    async fn find_record(&self, model: &ModelRef) -> Result<(), StoreError> {
+    /// A fleet in mid-upgrade must still load from its peers while the store is down.
+    async fn find_record(
+        &self,
+        model: &ModelRef,
+        is_giver_old: impl Future<Output = bool>,
+    ) -> Result<(), StoreError> {
+        tokio::select! {
+            biased;
+            found = self.await_record(model) => found,
+            true = sleep(EVIDENCE_TIMEOUT).then(|()| is_giver_old) => Ok(()),
+        }
+    }
+
+    async fn await_record(&self, model: &ModelRef) -> Result<(), StoreError> {
         for pause in pauses() {
             match self.store.locate(model).await {
                 Err(outage) if !outage.is_permanent() => self.relay.note_failed_listing(&outage.to_string()),
