@@ -75,7 +75,12 @@ pub fn supervise(
         if !is_arriving {
             held.release_if_told();
         }
-        let is_success = !is_arriving && child.has_succeeded();
+        // What the command has left is watched until its weights are there, or else it is stopped now.
+        // No keeper could take over a lease that is ours alone.
+        let needs_us = is_arriving || held.release.is_some() && child.is_done();
+        let has_left_others = child.has_ended() && needs_us && descendants.remain().unwrap_or(false);
+        let is_leaving = child.has_ended() && !(has_left_others && child.is_done());
+        let is_success = child.has_succeeded() && (is_leaving || !is_arriving);
         if is_success {
             gates.release();
         }
@@ -99,18 +104,12 @@ pub fn supervise(
             process::exit(reported.or_else(report).unwrap_or_else(|| exit::code(&error)).into());
         }
         drop(dead_gates);
-        if child.has_ended() {
-            // What the command has left is watched until its weights are there, or else it is stopped now.
-            // No keeper could take over a lease that is ours alone.
-            let needs_us = is_arriving || held.release.is_some() && child.is_done();
-            let has_left_others = needs_us && descendants.remain().unwrap_or(false);
-            if !(has_left_others && child.is_done()) {
-                drop(gates);
-                if has_left_others {
-                    stop(&mut child, &descendants);
-                }
-                child.exit_alike(&held, has_left_others);
+        if is_leaving {
+            drop(gates);
+            if has_left_others {
+                stop(&mut child, &descendants);
             }
+            child.exit_alike(&held, has_left_others);
         }
         child.wait(Instant::now() + BETWEEN_CHECKS);
     }

@@ -187,3 +187,15 @@ fn give_away(file: &Path) -> Result<()> {
         std::os::unix::fs::chown(file, Some(12345), None).is_ok()
     })
 }
+
+#[test]
+fn a_command_that_ends_while_its_weights_are_late_does_not_succeed_on_a_changed_file() -> Result<()> {
+    for has_agent in [false, true] {
+        let Some(mut rig) = Rig::new(&[])? else { return Ok(()) };
+        let mut shell = rig.early()?;
+        rig.agent.take_if(|_| !has_agent);
+        shell.say("printf 123456789 1<>$(realpath $M | sed s,/gates/,/,)/config.json; exit 0")?;
+        assert_eq!(shell.run.exit_code()?, 65, "{}", rig.notes());
+    }
+    Ok(())
+}
