@@ -9,6 +9,7 @@ mod liveness;
 mod login;
 mod messages;
 mod mirror;
+mod once;
 mod recollection;
 mod repair;
 mod requests;

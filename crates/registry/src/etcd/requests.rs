@@ -19,6 +19,7 @@ use super::{
     keys,
     messages::*,
     mirror::{List, too_long},
+    once::Once,
     recollection::date,
     wishes::Wishes,
 };
@@ -56,7 +57,7 @@ impl Etcd {
     pub async fn start_rollout(&self, new: &NewRollout<'_>) -> Result<Option<Value>, RegistryError> {
         let ttl_seconds = new.lifetime.as_secs().clamp(1, MAX_LEASE_SECONDS) as i64;
         let lease: Lease = self.send(GRANT, Grant { ttl_seconds }).await?;
-        let mut may_have_landed = false;
+        let mut once = Once::default();
         for race in 1..=MOST_RACES {
             let look = async |client: Client| {
                 Ok(Some(self.look(&client).await?).filter(|it| it.joined.rollouts == it.found.rollouts))
@@ -67,7 +68,7 @@ impl Etcd {
                 self.remember_wishes(&joined).await;
                 return Ok(keys::live_rollout(entry).map(|(_, value)| value));
             }
-            if may_have_landed {
+            if !once.may_plan_again() {
                 return Err(RegistryError::Overtaken);
             }
             if entries.is_cut() {
@@ -89,7 +90,7 @@ impl Etcd {
                 self.remember_wishes(&joined).await;
                 return Ok(Some(value));
             }
-            may_have_landed = copies.into_inner() > 1;
+            once.handle_refusal(copies.into_inner());
             after_losing(race).await;
         }
         Err(too_many_at_once())
