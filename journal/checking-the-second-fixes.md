@@ -15,7 +15,7 @@ Neither was run again after a4ffbd30, so the fixes of the gate's service, the ch
 | `tag-history` lacks a move. | 149 | The checker counts a repeated `tag` as a move, and since B12 we do not. |
 | `--no-wait` exits with 73, and not 75. | 3 or more | D7's refusal of a load that its own pin keeps out |
 | A part waits for another's transfer. | 3 or more | N2 |
-| A node that had the whole version took in 488 kB for a part. | 1 | Unknown |
+| A node that had the whole version took in 488 kB for a part. | 1 | The checker's own, as below |
 | `evict` is refused with nothing in the way. | 2 | D4c, which a later run traced |
 | A rollout is not staged after etcd was emptied. | 1 | F12a |
 | A cached digest loads under an unknown name. | 1 | B13a |
@@ -39,8 +39,8 @@ Two fail their own controls, and were not traced: V9a's, and that of a write thr
 | --- | --: | --- |
 | 4 | 1 | D5d |
 | 41 | 1 | A load that its own pin keeps out exits with 73, as the manual says. |
-| 71 | 2 | `ls` showed 2.2 MB in a tier for a part of 2.0. It seems to add up two copies. Not traced. |
-| 75 | 2 | A node with the whole version took in 472 kB, and a part timed out after 10 s. Not traced. |
+| 71 | 2 | `ls` showed 2.2 MB in a tier for a part of 2.0. It added up two copies: D23. |
+| 75 | 2 | A node with the whole version took in 472 kB. That is the checker's fault: in a repeat, all that the node read was for another case's load. A part timed out after 10 s, in a stretch that has D6a's trigger. That did not repeat. |
 | 84 | 1 | The checker rebooted the node during the load. |
 | 102 | 145 | A repeated `tag` is no move: see B12. |
 | 106 | 6 | `gc` exits with 69 beside a dead agent, and frees nothing. |
@@ -50,7 +50,6 @@ At a load of 165, our own checker once had four loads that never ended, in `comb
 
 Leads that nobody has followed:
 
-- `Standing::is_all_in` may take two partial copies for a staged version.
 - `storage_failing` stays at 1 for 15 minutes after storage has recovered.
 - A short digest in a store that denies the agent exits with 2, and not 77.
 - vLLM died under `--adapters` with Qwen3-MoE, n-gram speculation and seeded sampling. Plain vLLM was not compared.

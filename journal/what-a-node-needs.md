@@ -23,4 +23,4 @@ The rule now goes by files, and by whether a demotion was meant. We looked there
 **Not measured:** the time of a poll, and the policy's hit rates now that a rollback replaces a version.
 
 **Left.** That test also met [D20](bugs/D20-two-parts-on-disk-trip-an-assertion.md) and [M3](bugs/M3-staged-part-is-called-evicted.md). With both fixed, 384 of 384 histories passed at a load of about 40 on 32 cores.
-It races real threads and has not been tried at a higher load, so it runs only when asked for.
+After 512 more had passed on a busier machine, it joined the suite.

@@ -11,4 +11,7 @@ and an unpinned one that would fit to the last page is still evicted for itself.
 **Fix.** None. A move takes files from the version's path for a while, which a pin is there to prevent. `unpin` it first.
 Since [D7](D7-load-waits-for-its-own-version.md) the load is refused at once, and says so.
 
+**Tried, and not kept.** We let a pinned version rise like any other. It fetched nothing in 10 runs of 10. But in each, two or all four of its files had left their places before the path was moved,
+so a server that uses the pin with no lease would have lost them. Hard links would keep both copies whole, but the ledger cannot charge one file to two copies. That was not built.
+
 **Test.** `crates/cache/src/tests/rising.rs::a_pinned_version_rises_too` is expected to fail.

@@ -1,5 +1,5 @@
 # T18a. A set that would only just fit over both memory tiers may be refused
-Status: partly fixed
+Status: open
 
 **How it showed.** Twenty files of 110 pages and twenty of 100, with caps that leave no page to spare. It proved far more common than that: see the table.
 

@@ -71,7 +71,7 @@ def test_a_failed_allocation_does_not_hang_an_agent_that_prints_backtraces(
     large = cluster.publish("large", {f"{it:0200}": b"w" for it in range(5000)})
     resource.prlimit(agent.process.pid, resource.RLIMIT_CORE, (0, 0))
     resource.prlimit(agent.process.pid, resource.RLIMIT_DATA, (mmap.PAGESIZE, mmap.PAGESIZE))
-    load = agent.spawn("run", large, "--", "true")
-    wait_until(lambda: agent.process.poll() is not None or load.poll() is not None)
-    if load.poll() != 0:
-        wait_until(lambda: agent.process.poll() is not None)
+    load, deadline = agent.spawn("run", large, "--", "true"), time.monotonic() + 45
+    while agent.process.poll() is None and load.poll() is None:
+        assert time.monotonic() < deadline, "it hangs"
+        time.sleep(0.1)

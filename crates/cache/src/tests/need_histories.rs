@@ -58,7 +58,6 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 8, max_shrink_time: 20_000, ..ProptestConfig::default() })]
 
     #[test]
-    #[ignore = "not yet shown to be steady: see journal/what-a-node-needs.md"]
     fn any_history_keeps_what_is_needed_and_admits_what_fits(files in [2..8usize, 3..9, 3..10], steps in vec(step(), 10..60)) {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
         runtime.block_on(play(&Node::new(files.map(room)), steps));
