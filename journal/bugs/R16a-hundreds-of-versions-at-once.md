@@ -12,3 +12,14 @@ They read 95 to 129 MB for 60, mostly on a busy machine. All loads ended well. I
 
 **Test.** `crates/cache/src/tests/polling.rs::a_load_costs_the_thread_no_more_beside_many_versions` is expected to fail. It shows the cost of an admission, and not the second reads, which depend on the machine.
 [The index](../one-control-plane.md) has ended the cost of planning on agents that have nothing to do with a version.
+
+**Tried, and not kept:** the most that a short cut for loads that fit could gain. The test's admission was timed in a debug build with whole steps left out.
+
+| left out | beside 50 versions | beside 1,600 |
+| --- | --: | --: |
+| nothing | 1.46 ms | 43.7 ms |
+| ranking the victims | 0.42 ms | 5.4 ms |
+| that, and the ledger's refresh | 0.14 ms | 3.0 ms |
+
+Ranking only when room is short would gain a factor of eight at best, and nothing on a full node. Even with both gone the cost grows twentyfold, since the ledger sums its charges and finds copies by going through them all.
+So the fix needs totals and indexes that every change keeps right, in the code that guards the caps.

@@ -31,17 +31,26 @@ Bugs that were found in or since 55530738 are grouped by the part that they are 
 
 ## What is left to do
 
-- **Each round of [separate reviews](../reviews-on-real-processes.md) has found new bugs,** in the fixes too. The last made 40 finds, after 44.
-- **No fix has been tried** for H20f, H39a, P24a, R1e and R16a, nor for what is left of P8d, P8g, P9c, R13, S7h and S19g. Their files say what might work.
-- **Some cases have no test of their own,** though the known issues name them: parts of P6f, P7f, P8g, R16a and S19g, and remainders of H20e, H37a, L5r, L7c, P21b, R14, R15 and S19f, whose files say "fixed".
-  The files of H39, H41, P15c, T12d, T23a and T23d admit slight remainders that are not listed at all.
-- **Promise 5:** [the fresh seeds](../fresh-seeds.md) are not yet a million on one build, and the latest that failed are not traced.
-- **`scripts/test` runs only five of the checker's stretches.** The others [last found](../checking-the-fixes.md) a bug in `rollouts` ([L8s](L8s-waiting-rollout-is-blamed.md), fixed), and `crawl`, which times real links, fails on about one seed in five.
-- **An agent panics if a new thread cannot get its stack,** as when its address space is capped. Promise 14 makes no exception for that, though the checker does. A failed allocation is D16b.
-- **Two first reproductions did not say fixed on da872ac,** on an overloaded machine, and copies of them then did: H3's, probably for a starved etcd, and L10's, for no known cause.
-- **Two checks are looser than at first:** [the window after a slow first chunk](../changed-checks.md#the-deleted-tests), by one chunk, and [the simulator's rule of keeping quiet](../changed-checks.md#checks-that-changed-after-3ff2a59), for several versions.
-- **Each attack on the security table has found something,** most lately [S21](S21-errands-for-unpublished-files.md) and [S7h](S7h-flood-under-tls-alone.md). A planner's steps still have no time limit, and `scripts/fuzz fleet` can find one that is too slow.
-- **The external judge's `swap` has not been timed.**
-- **Some fixes were only read by a separate review.** Each file's review says which. Many of the older files do not say who found their bug.
-- **One test failed once for no known cause:** `supervisor::it_does_the_same_as_process_1`, at a load of 83. It then passed some 3,000 times. 600 runs with pauses and timeouts of 10 to 400 ms all gave 124,
-  and reading found no race. It had exited with 1 within 0.2 s. `unshare` itself does that if `/` has mode 000, or its child gets SIGKILL: both were shown.
+The known issues are all the open bugs that a run has shown. Where a fixed bug's file admits a remainder, it says whether that is gone, which open bug has it, or why it breaks no promise.
+Each round of [separate reviews](../reviews-on-real-processes.md) has found new bugs, in the fixes too.
+
+**Leads,** from reading. No run has shown them.
+
+- A chunk may be read twice after a late join by a member that has left again ([R14](R14-late-join.md)), or if the fleet's planner changes during a census ([R4](R4-census-misses-a-chunk.md)).
+- An entry that is replaced may lose readers whom only an NFSv4 ACL names ([L7c](L7c-strict-umask-locks-agents-out.md)).
+- An agent may panic at its start, where it should exit with 1, if another process takes the last thread in that instant ([H12a](H12a-no-thread-at-start.md)).
+- An idle copy may be evicted in vain if the gate's service dies in the second before ([D4b](D4b-load-waits-for-a-flag.md)), and a frozen gate may keep an evicted one's memory ([D5](D5-gate-keeps-evicted-files.md)).
+
+**Gaps in the checks.**
+
+- [The fresh seeds](../fresh-seeds.md) are not yet a million on one build. Those that fail are [N10](N10-fresh-seeds-fail.md).
+- `scripts/test` runs only some of the checker's stretches. It leaves out `crawl`, which [failed on about one seed in five](../checking-the-fixes.md) by [P5](P5-collapsed-holder.md) and [P6](P6-collapsed-loader.md).
+- Two checks are looser than at first: [the window after a slow first chunk](../changed-checks.md#the-deleted-tests), and [the simulator's rule of keeping quiet](../changed-checks.md#checks-that-changed-after-3ff2a59).
+- A planner's steps have no time limit, and `scripts/fuzz fleet` can find one that is too slow. The external judge's `swap` has not been timed.
+- Some fixes were only read by a separate review, and many older files do not say who found their bug.
+
+**Failures with no known cause,** each on an overloaded machine, and not seen again.
+
+- The first reproductions of H3 and L10 did not say fixed on da872ac. Copies of them then did.
+- `supervisor::it_does_the_same_as_process_1` once exited with 1 within 0.2 s, and then passed some 3,000 times. 600 runs with pauses and timeouts of 10 to 400 ms all gave 124, and reading found no race.
+  `unshare` itself does that if `/` has mode 000, or its child gets SIGKILL: both were shown.

@@ -9,3 +9,8 @@ With 256 descriptors it dropped every `unpin`. That takes no attacker, so it is 
 S10f's reserve keeps the agent serving its readers. Smaller allowances would help only against one address, since the secret does not tell members apart.
 **Test.** `crates/relay/src/peers/allowance.rs::all_of_one_peers_allowances_fit_in_few_descriptors`, which is expected to fail.
 **Cost.** None.
+
+**Tried, and not kept:** halving each allowance of descriptors, and quartering that of questions, so that one address can take 1,664 of 2,048. Eight honest agents with 256 descriptors then each loaded 13 versions
+in 9.1, 9.4 and 10.8 s, against 1.1, 4.3 and 6.3 s, in turn, on a busy machine. That again harms fleets with no attacker.
+
+**What no fix can avoid.** A member with 66 addresses shows the same secret and makes the same calls as an honest rack of 66. One must be turned away, and the other served.
