@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `crates/cli/tests/cluster/local/gate_service.rs::a_victims_gate_has_ended_before_its_room_is_used_again`. It was not seen to fail without the fix.
 
 **Cost.** Up to 5 s for each frozen gate, which may then still keep memory.
+
+**What it left.** The frozen gate is [D5g](D5g-frozen-gate-keeps-evicted-files.md).

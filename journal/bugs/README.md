@@ -39,7 +39,7 @@ Each round of [separate reviews](../reviews-on-real-processes.md) has found new 
 - A chunk may be read twice after a late join by a member that has left again ([R14](R14-late-join.md)), or if the fleet's planner changes during a census ([R4](R4-census-misses-a-chunk.md)).
 - An entry that is replaced may lose readers whom only an NFSv4 ACL names ([L7c](L7c-strict-umask-locks-agents-out.md)).
 - An agent may panic at its start, where it should exit with 1, if another process takes the last thread in that instant ([H12a](H12a-no-thread-at-start.md)).
-- An idle copy may be evicted in vain if the gate's service dies in the second before ([D4b](D4b-load-waits-for-a-flag.md)), and a frozen gate may keep an evicted one's memory ([D5](D5-gate-keeps-evicted-files.md)).
+- An idle copy may be evicted in vain if the gate's service dies in the second before ([D4b](D4b-load-waits-for-a-flag.md)).
 
 **Gaps in the checks.**
 
