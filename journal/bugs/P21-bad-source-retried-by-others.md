@@ -15,3 +15,7 @@ A refused load still fails if the only other reader gains nothing for long becau
 A load whose manifest is missing also hung beside lenders that have no route to storage: [P21a](P21a-mistyped-digest-beside-silent-lenders.md).
 **Review,** by a separate review. On three racks of real agents, loads of a bad source beside one or two retrying nodes exited with 65 after 4 to 19 s in 6 of 6 runs (the earlier build hung in 3 of 3), and all 24 runs in which some node could read each file loaded. But as first made, the fix failed a load that storage refused while a neighbour in its rack was reading steadily, with 503s for one file for 22 s: 5 of 5 runs, and none before. By reading, the moments after each 503 add up to the inquiry's ten seconds. A gained chunk now sets them back.
 **Review,** by a separate review. A second review reran the refused load beside a reader with 503s, which now loads (4 of 4 runs, and 8 of 8 with random 503s), and 26 loads of a bad source beside retrying nodes exited with 65 after 2 to 28 s. The refused load still fails, as it did before the fix, if the reader has only a failing file left for 16 s, or is very slow and gets 503s for one file (1 of 2 runs; 2 of 2 before).
+
+**Tried.** A node that storage has lately refused counts as failing in its next load too, until it gets the manifest or reads a chunk. Its tries then stop no clock.
+In the simulator, tries with no gap held a load for 40 s in 18 of 18 runs before, and in none with that. But such a node set back the quick way to give up, and a load beside tries that do leave gaps passed its 20 s.
+Ending the doubt only with the refused chunk did not help, and doubting only for manifests left 12 of the 18. With that clock stopped for such a node, and not set back, all the simulator's tests passed.
