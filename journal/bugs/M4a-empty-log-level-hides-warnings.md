@@ -7,6 +7,6 @@ Status: fixed
 
 **Cause.** The library reads an empty level as `error`.
 
-**Fix.** It is refused, as any other word that is no level.
+**Fix.** It is the default, `info`. We first refused it, and a separate test of that fix pointed out that an upgrade would then stop such agents.
 
-**Test.** `test_an_unknown_log_level_is_refused` in `python/tests/test_history.py`.
+**Test.** `an_empty_log_level_is_the_default` in `crates/cli/src/commands/agent.rs`.

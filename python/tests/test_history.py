@@ -86,7 +86,7 @@ def test_history_shows_a_server_that_waits_for_its_tag(waiting_for_a_tag):
     assert servers(waiting_for_a_tag), "it is left out"
 
 
-@pytest.mark.parametrize("level", ["warning", "inf", "info,degub", "", "info,"])
+@pytest.mark.parametrize("level", ["warning", "inf", "info,degub", "info,,warn"])
 def test_an_unknown_log_level_is_refused(cluster, level):
     refused = cluster.command("agent", f"--log-level={level}", "--ram-size=wrong")
     assert refused.returncode == 2 and "a level is" in refused.stderr

@@ -2,6 +2,7 @@
 
 import subprocess
 
+import pytest
 from checks import free_port
 from conftest import Cluster, require, wait_until
 from test_chart import answers
@@ -11,11 +12,22 @@ def has_series(address: str, line: str) -> bool:
     return f"\nchainload_{line}" in (answers(f"http://{address}/metrics") or "")
 
 
-def test_a_reader_whose_tag_is_gone_counts_as_refused(cluster: Cluster) -> None:
+@pytest.mark.parametrize("name", ["m:gone", "m@0123456789ab"])
+def test_a_reader_whose_tag_is_gone_counts_as_refused(cluster: Cluster, name: str) -> None:
     cluster.publish("m", {"w": b"weights"})
     agent = cluster.add_agent(metrics_listen=(address := f"127.0.0.1:{free_port()}"))
-    assert agent.command("run", "m:gone", "--", "true").returncode == 66
+    assert agent.command("run", name, "--", "true").returncode == 66
     assert has_series(address, 'loads_total{outcome="refused"} 1')
+
+
+def test_a_compile_cache_with_no_tag_is_no_refusal(cluster: Cluster) -> None:
+    ref = cluster.publish("m", {"w": b"weights"})
+    agent = cluster.add_agent(metrics_listen=(address := f"127.0.0.1:{free_port()}"))
+    said = agent.command(
+        "run", ref, f"--compile-cache=c:none={cluster.dir}/c", "--", "true", stderr=subprocess.PIPE
+    )
+    assert said.returncode == 0 and "compile cache" in said.stderr
+    assert has_series(address, 'loads_total{outcome="refused"} 0')
 
 
 def test_a_reader_that_waits_for_its_tag_is_counted_until_it_goes(cluster: Cluster) -> None:

@@ -231,7 +231,7 @@ impl Client {
 
     /// The one version that `short` can mean. A whole digest needs no agent.
     pub fn resolve(&self, short: &ShortRef) -> Result<ModelRef, Error> {
-        resolve_by(short, |request| self.ask(request))
+        resolve_by(short, false, |request| self.ask(request))
     }
 
     /// The same, through any absence of the agent, as a load is.
@@ -241,12 +241,12 @@ impl Client {
         timeout: Option<Duration>,
         on_progress: impl FnMut(&Progress),
     ) -> Result<ModelRef, Error> {
-        resolve_by(short, |request| self.ask_retrying(&request, timeout, on_progress))
+        resolve_by(short, false, |request| self.ask_retrying(&request, timeout, on_progress))
     }
 
     /// What `name` stands for now. A tag may move at any moment, so servers that must agree are given the result.
     pub fn resolve_any(&self, name: &AnyRef) -> Result<ModelRef, Error> {
-        resolve_any_by(name, false, |request| self.ask(request))
+        resolve_any_by(name, Asker::Hasty, |request| self.ask(request))
     }
 
     /// The same, through any absence of the agent or of the store.
@@ -256,7 +256,17 @@ impl Client {
         timeout: Option<Duration>,
         on_progress: impl FnMut(&Progress),
     ) -> Result<ModelRef, Error> {
-        resolve_any_by(name, true, |request| self.ask_retrying(&request, timeout, on_progress))
+        resolve_any_by(name, Asker::Patient, |request| self.ask_retrying(&request, timeout, on_progress))
+    }
+
+    /// The same, for a reader that cannot start without it. The agent's metrics show its wait, or its refusal.
+    pub fn resolve_for_reader(
+        &self,
+        name: &AnyRef,
+        timeout: Option<Duration>,
+        on_progress: impl FnMut(&Progress),
+    ) -> Result<ModelRef, Error> {
+        resolve_any_by(name, Asker::Reader, |request| self.ask_retrying(&request, timeout, on_progress))
     }
 
     /// They are read from the store, and are empty if it has none.
@@ -533,14 +543,22 @@ impl Client {
     }
 }
 
+#[derive(PartialEq)]
+enum Asker {
+    Hasty,
+    Patient,
+    Reader,
+}
+
 fn resolve_any_by(
     name: &AnyRef,
-    patient: bool,
+    asker: Asker,
     ask: impl FnOnce(Request) -> Result<Reply, Error>,
 ) -> Result<ModelRef, Error> {
+    let (patient, for_reader) = (asker != Asker::Hasty, asker == Asker::Reader);
     match name {
-        AnyRef::Version(short) => resolve_by(short, ask),
-        AnyRef::Movable(tag) => match ask(Request::ResolveTag { tag: tag.clone(), patient })? {
+        AnyRef::Version(short) => resolve_by(short, for_reader, ask),
+        AnyRef::Movable(tag) => match ask(Request::ResolveTag { tag: tag.clone(), patient, for_reader })? {
             Reply::Resolved { model } => Ok(model),
             other => Err(unexpected(&other)),
         },
@@ -549,12 +567,13 @@ fn resolve_any_by(
 
 fn resolve_by(
     short: &ShortRef,
+    for_reader: bool,
     ask: impl FnOnce(Request) -> Result<Reply, Error>,
 ) -> Result<ModelRef, Error> {
     if let Some(model) = short.exact() {
         return Ok(model);
     }
-    match ask(Request::Resolve { model: short.clone() })? {
+    match ask(Request::Resolve { model: short.clone(), for_reader })? {
         Reply::Resolved { model } if short.matches(&model) => Ok(model),
         other => Err(unexpected(&other)),
     }

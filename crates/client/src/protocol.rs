@@ -91,6 +91,9 @@ pub enum Request {
     /// Asks which exact version a short digest means.
     Resolve {
         model: ShortRef,
+        /// A reader cannot start without the answer, so the metrics count this as part of its load.
+        #[serde(default)]
+        for_reader: bool,
     },
     /// Asks which exact version `NAME:TAG`, or a published `hf://` or `oci://` URL, stands for now.
     ResolveTag {
@@ -98,6 +101,8 @@ pub enum Request {
         /// The client will ask again if the store is down.
         #[serde(default)]
         patient: bool,
+        #[serde(default)]
+        for_reader: bool,
     },
     /// Asks whether a version was published under this name. A load takes a cached digest under any name.
     Published {

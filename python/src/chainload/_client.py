@@ -132,15 +132,20 @@ def _exact(
     if "@" not in ref:
         advice = f"use NAME@DIGEST, as chainload.resolve({ref if ':' in ref else 'NAME:TAG'!r}) returns it"
         raise BadRequest(f"{ref!r} names no exact version; {advice}")
-    return _resolve(ref, socket, timeout, on_progress) if re.fullmatch(r".+@[0-9a-fA-F]{12,63}", ref) else ref
+    is_short = re.fullmatch(r".+@[0-9a-fA-F]{12,63}", ref)
+    return _resolve(ref, socket, timeout, on_progress, for_reader=True) if is_short else ref
 
 
 def _resolve(
-    ref: str, socket: str, timeout: float | None, on_progress: Callable[[Progress], object] | None
+    ref: str,
+    socket: str,
+    timeout: float | None,
+    on_progress: Callable[[Progress], object] | None,
+    for_reader: bool = False,
 ) -> str:
     return ask(
         socket,
-        {"op": "resolve", "model": ref}
+        {"op": "resolve", "model": ref, "for_reader": for_reader}
         if "@" in ref and "://" not in ref
         else {"op": "resolve_tag", "tag": ref},
         "resolved",

@@ -63,14 +63,15 @@ impl LoadMetrics {
         recent.map_or(Duration::ZERO, |(wait, _)| wait)
     }
 
-    /// A reader's load begins with the lookup of its tag, and may wait or end there.
+    /// A reader's load begins with the lookup of its tag or short digest, and may wait or end there. Others give no name.
     pub async fn watch_lookup<T>(
         &self,
-        tag: &str,
+        name: Option<&str>,
         lookup: impl Future<Output = Result<T, Refusal>>,
     ) -> Result<T, Refusal> {
+        let Some(name) = name else { return lookup.await };
         // A URL may hold a login, and anyone may scrape.
-        let name = Arc::from(tag.chars().take_while(|it| *it != ':').take(128).collect::<String>());
+        let name = Arc::from(name.chars().take_while(|it| *it != ':').take(128).collect::<String>());
         self.awaited_tags.lock().retain(|it| it.strong_count() > 0);
         self.awaited_tags.lock().push(Arc::downgrade(&name));
         lookup.await.inspect_err(|refusal| {

@@ -153,16 +153,17 @@ impl Session<'_> {
                 let sentinel = agent.loader.cache.sentinel();
                 self.attend(sentinel.look_at(model.digest), Progress::default).await.context("it hung up")?;
             }
-            Request::Resolve { model } => {
-                return Ok(Some(Reply::Resolved { model: agent.resolver.resolve(&model).await? }));
+            Request::Resolve { model, for_reader } => {
+                let (name, lookup) = (for_reader.then(|| model.name()), agent.resolver.resolve(&model));
+                return Ok(Some(Reply::Resolved {
+                    model: agent.loader.metrics.watch_lookup(name, lookup).await?,
+                }));
             }
-            Request::ResolveTag { tag, patient } => {
-                let lookup = agent.resolver.resolve_tag(&tag, patient);
-                let model = match patient {
-                    true => agent.loader.metrics.watch_lookup(&tag, lookup).await?,
-                    false => lookup.await?,
-                };
-                return Ok(Some(Reply::Resolved { model }));
+            Request::ResolveTag { tag, patient, for_reader } => {
+                let (name, lookup) = (for_reader.then_some(&*tag), agent.resolver.resolve_tag(&tag, patient));
+                return Ok(Some(Reply::Resolved {
+                    model: agent.loader.metrics.watch_lookup(name, lookup).await?,
+                }));
             }
             Request::Published { model } => agent.resolver.check_published(&model).await?,
             Request::Serving(server) => self.server = Some(agent.reporter.servers.enter(server)),

@@ -234,6 +234,8 @@ struct Monitoring {
 
 /// The library takes any other bare word for a module's name, and then logs nothing else.
 fn parse_log_level(text: &str) -> Result<Targets, &'static str> {
+    // A template's unset value, which the library would take for `error`.
+    let text = Some(text.trim_matches(',')).filter(|it| !it.is_empty()).unwrap_or("info");
     let is_clear = |it: &str| {
         it.contains('=')
             || it.starts_with("chainload")
@@ -422,4 +424,11 @@ fn parse_rate(text: &str) -> Result<u64, &'static str> {
 fn parse_mode(text: &str) -> Result<u32, &'static str> {
     let mode = u32::from_str_radix(text, 8).ok().filter(|mode| (0o600..=0o777).contains(mode));
     mode.ok_or("a mode is octal, from 600 to 777; in a config file, put it in quotes, as in \"660\"")
+}
+
+#[test]
+fn an_empty_log_level_is_the_default() {
+    for text in ["", "info,"] {
+        assert_eq!(parse_log_level(text), parse_log_level("info"));
+    }
 }

@@ -116,7 +116,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let models = versions.iter().map(|version| {
         let on_progress = |progress: &Progress| meter.show(0, 0, &detail(progress));
         client
-            .resolve_any_retrying(&version.model, time_left(), on_progress)
+            .resolve_for_reader(&version.model, time_left(), on_progress)
             .inspect(|it| note_choice(&version.model, it))
     });
     let models = models.collect::<Result<Vec<_>, _>>().map_err(|error| explain(error, &label))?;
