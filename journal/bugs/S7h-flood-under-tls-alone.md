@@ -18,3 +18,8 @@ A good one makes it a caller, as the secret does, with the same defence against 
 The pass travels as TLS's protocol names, which earlier builds ignore. With ECDSA and with RSA keys, real agents of this build and of 55530738 called each other and loaded from each other.
 The expected failure now passes. The flood on real processes was not run again.
 Only with no secret, a call costs one more signature and two more checks, and shows the dialer's certificate to the network. A dialer of an earlier build, or with over 32 KiB of certificates, counts as a stranger.
+
+**Third change.** TLS 1.3 had kept that certificate from whoever only reads the network, and the manual says that such a one cannot read what agents send each other.
+So the pass is now masked with keyed BLAKE3 of the greeting, under the public key of the dialer's authority. The listener tries each authority that it trusts.
+`a_pass_shows_nothing_of_the_certificate_or_of_another_pass` holds that. One who has that public key can still read the certificate.
+That admits nobody, and with no secret every agent has always shown its own to any caller.

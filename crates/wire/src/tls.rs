@@ -87,7 +87,7 @@ impl Tls {
             .map_err(|error| bad_key(&error))?;
         let own = CertifiedKey::from_der(chain.clone(), key.clone_key(), &provider)
             .map_err(|error| bad_key(&error))?;
-        let passes = Passes { own, verifier, algorithms: provider.signature_verification_algorithms };
+        let passes = Passes::new(own, verifier, &roots, provider.signature_verification_algorithms);
         let client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has TLS 1.3")
