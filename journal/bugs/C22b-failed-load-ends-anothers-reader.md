@@ -13,4 +13,4 @@ Status: fixed
 
 **Cost.** None.
 
-**What it left.** Another process's wait is [C22d](C22d-strangers-wait-ends-a-fallback.md).
+**What it left.** Another process's wait was [C22d](C22d-strangers-wait-ends-a-fallback.md).

@@ -2,10 +2,9 @@
 
 import subprocess
 import sys
-from contextlib import suppress
 
 import pytest
-from conftest import Cluster, known_bug
+from conftest import Cluster
 from held_store import HeldStore
 
 SHARD = "w.safetensors"
@@ -18,6 +17,12 @@ with contextlib.suppress(chainload.BadSource):
 sound = chainload.open(sys.argv[2], socket=sys.argv[3], early=True)
 print()
 subprocess.run(["cat", sound.path / "w.bin"])
+"""
+WAITER = f"""
+import subprocess, sys, chainload
+failing = chainload.open(sys.argv[1], socket=sys.argv[2], early=True)
+print()
+subprocess.run(["cat", failing.path / "{SHARD}"])
 """
 
 
@@ -38,8 +43,23 @@ def test_it_is_spared_though_another_process_waits_for_the_failed_one(
     (cluster.store / "late" / SHARD).write_bytes(b"LATE")
     held.release(SHARD)
     assert engine.stdout.readline() == "\n"
-    with suppress(subprocess.TimeoutExpired):
-        engine.wait(90)
+    with pytest.raises(subprocess.TimeoutExpired):
+        engine.wait(20)
     held.release_all()
-    with known_bug("C22d", "it ended with -9"):
-        assert engine.wait() == 0, f"it ended with {engine.returncode}"
+    assert (engine.stdout.read(), engine.wait()) == ("sound", 0)
+
+
+@pytest.mark.usefixtures("gates")
+def test_the_gate_knows_a_waiter_that_has_another_id_in_its_container(
+    cluster: Cluster, held: HeldStore
+) -> None:
+    agent = cluster.add_agent(store=held.url)
+    ref = cluster.publish("late", {"config.json": b"{}", SHARD: b"late"})
+    container = ["unshare", "--pid", "--kill-child", "--mount-proc", "--propagation=slave"]
+    argv = [*container, sys.executable, "-uc", WAITER, ref, agent.socket]
+    engine = subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    agent.children.append(engine)
+    assert engine.stdout.readline() == "\n"
+    (cluster.store / "late" / SHARD).write_bytes(b"LATE")
+    held.release(SHARD)
+    assert "that will not come" in engine.communicate(timeout=90)[1] and engine.returncode

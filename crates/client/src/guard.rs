@@ -40,7 +40,7 @@ pub(crate) fn start(check: Check, lease: File, load: &LastLook) -> io::Result<mp
         (Client::new(&load.socket).cancellable(), load.model.clone(), load.part.clone());
     // A program may handle a failure, and begin another attempt. So one counts only if we asked while it was stuck.
     let gate = check.gate.clone();
-    let waits_here = move || has_a_waiter() && gate.as_ref().is_some_and(|it| it.may_be_awaited());
+    let waits_here = move || gate.as_ref().is_some_and(|it| it.may_be_awaited());
     let still_waits = waits_here.clone();
     let ask = move || {
         if waits_here()

@@ -14,8 +14,8 @@ pub const GATED: &str = "ok";
 pub const BINDS_ATTRIBUTE: &str = "user.chainload.binds";
 /// An extended attribute that only a file which has not arrived has.
 pub const LATE_ATTRIBUTE: &str = "user.chainload.late";
-/// An extended attribute of a gated directory: `1` while somebody waits for one of the version's files, and else `0`.
-pub const AWAITED_ATTRIBUTE: &str = "user.chainload.awaited";
+/// With a [`thread_name`] after it, an extended attribute of a gated directory: `1` while that thread may be waiting there, and else `0`.
+pub const AWAITED_ATTRIBUTE: &str = "user.chainload.awaited.";
 /// In the mode of a gate's FIFO, while the version is whole and no path leads through the gate.
 pub const BYPASSED: u32 = 0o100;
 /// In the same mode, once nothing is open in the gate either.
@@ -30,6 +30,15 @@ pub fn device_of_folder(path: &Path) -> Option<Device> {
     FileType::from_raw_mode(found.stx_mode.into())
         .is_dir()
         .then_some((found.stx_dev_major, found.stx_dev_minor))
+}
+
+/// For the thread with this folder in `/proc`: its id in its own pid namespace, and that of its first mount, which
+/// sets containers apart. Whoever can see the thread gets the same.
+pub fn thread_name(thread: &Path) -> Option<String> {
+    let read = |file| Some(String::from_utf8_lossy(&fs::read(thread.join(file)).ok()?).into_owned());
+    let (status, mounts) = (read("status")?, read("mountinfo")?);
+    let ids = status.lines().rfind(|it| it.starts_with("Pid:") || it.starts_with("NSpid:"))?;
+    Some(format!("{}.{}", ids.rsplit('\t').next()?, mounts.split(' ').next()?))
 }
 
 /// Whether the process with this folder in `/proc` works in a folder of the device, or has one open.

@@ -17,7 +17,7 @@ from ._progress import Progress
 
 VERDICT_ATTRIBUTE = "user.chainload.gate"
 LATE_ATTRIBUTE = "user.chainload.late"
-AWAITED_ATTRIBUTE = "user.chainload.awaited"
+AWAITED_ATTRIBUTE = "user.chainload.awaited."
 GATED = "ok"
 NO_ATTRIBUTE = (errno.ENODATA, errno.ENOTSUP)
 SILENT = "the gate does not answer"
@@ -77,10 +77,16 @@ def opens_at_once(file: Path) -> bool:
     return False
 
 
-def may_be_awaited(folder: Path) -> bool:
-    """Whether anybody waits in this gate. One that is older does not say."""
+def may_wait_in(folder: Path, thread: Path) -> bool:
+    """Whether the thread with this folder in `/proc` waits in this gate. One that is older does not say."""
+    try:
+        status, mounts = (thread / "status").read_bytes(), (thread / "mountinfo").read_bytes()
+    except OSError:
+        return False
+    ids = [it for it in status.split(b"\n") if it.startswith((b"Pid:", b"NSpid:"))][-1]
+    name = (ids.split()[-1] + b"." + mounts.partition(b" ")[0]).decode()
     with suppress(OSError):
-        return os.getxattr(folder, AWAITED_ATTRIBUTE) != b"0"
+        return os.getxattr(folder, AWAITED_ATTRIBUTE + name) != b"0"
     return True
 
 

@@ -11,7 +11,7 @@ use std::{
 
 use chainload_paths::gate::{
     AWAITED_ATTRIBUTE, BYPASSED, GATED, GATES, LATE_ATTRIBUTE, UNUSED, VERDICT_ATTRIBUTE, device_of_folder,
-    was_given, works_in,
+    thread_name, was_given, works_in,
 };
 use chainload_paths::without_name;
 use nix::sys::signal::SigSet;
@@ -118,10 +118,14 @@ impl Watch {
         (self.is_lost.get() != Some(&false)).then(|| self.place.clone())
     }
 
-    /// Whether anybody waits in this gate. One that is older, or stopped, does not say.
+    /// Whether this process, or one that it has started, waits in this gate. One that is older, or stopped, does not say.
     pub fn may_be_awaited(&self) -> bool {
-        let (mount_point, mut value) = (mount_point_beside(&self.place.fifo), [0]);
-        ask(move || getxattr(&mount_point, AWAITED_ATTRIBUTE, &mut value).map(|_| value)) != Some(Ok(*b"0"))
+        let may_wait = |name: String| {
+            let (mount_point, mut value) = (mount_point_beside(&self.place.fifo), [0]);
+            let attribute = format!("{AWAITED_ATTRIBUTE}{name}");
+            ask(move || getxattr(&mount_point, attribute, &mut value).map(|_| value)) != Some(Ok(*b"0"))
+        };
+        any_waiter(|thread| thread_name(thread).is_some_and(may_wait))
     }
 
     pub fn is_bypassed(&self) -> bool {
@@ -223,21 +227,25 @@ fn ask_within<T: Send + 'static>(limit: Duration, call: impl FnOnce() -> T + Sen
 
 /// Whether a thread of this process, or of one that it has started, waits in a file system such as the gate.
 pub(crate) fn has_a_waiter() -> bool {
+    any_waiter(|_| true)
+}
+
+fn any_waiter(holds: impl Fn(&Path) -> bool) -> bool {
     let is_in_fuse = |place: String| {
         place == "request_wait_answer" || place.contains("fuse") && !place.contains("fuse_dev")
     };
-    any_from(Path::new("/proc/self"), &|process| of_threads(process, "wchan").any(is_in_fuse))
+    let waits = |thread: &Path| fs::read_to_string(thread.join("wchan")).is_ok_and(is_in_fuse);
+    any_from(Path::new("/proc/self"), &|process| threads(process).any(|it| waits(&it) && holds(&it)))
 }
 
 /// Whether it holds for a process, or for one that it has started.
 fn any_from(process: &Path, holds: &dyn Fn(&Path) -> bool) -> bool {
     holds(process)
-        || String::from_iter(of_threads(process, "children"))
+        || String::from_iter(threads(process).filter_map(|it| fs::read_to_string(it.join("children")).ok()))
             .split_whitespace()
             .any(|child| any_from(&Path::new("/proc").join(child), holds))
 }
 
-fn of_threads(process: &Path, file: &str) -> impl Iterator<Item = String> {
-    let threads = fs::read_dir(process.join("task")).into_iter().flatten().flatten();
-    threads.filter_map(move |thread| fs::read_to_string(thread.path().join(file)).ok())
+fn threads(process: &Path) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(process.join("task")).into_iter().flatten().flatten().map(|it| it.path())
 }

@@ -185,10 +185,11 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        let waiter = name.to_str().and_then(|it| it.strip_prefix(AWAITED_ATTRIBUTE));
         let value = match self.file(inode) {
             None if name == VERDICT_ATTRIBUTE => self.server.verdict(request.pid()),
-            None if name == AWAITED_ATTRIBUTE && self.server.is_awaited() => "1",
-            None if name == AWAITED_ATTRIBUTE => "0",
+            None if waiter.is_some_and(|it| self.server.may_be_awaited_by(it)) => "1",
+            None if waiter.is_some() => "0",
             None if name == BINDS_ATTRIBUTE && self.server.binds() => "1",
             Some((file, _)) if name == LATE_ATTRIBUTE && self.server.gate.copy.find(file).is_none() => "1",
             _ => return reply.error(Errno::ENODATA),

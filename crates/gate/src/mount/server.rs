@@ -18,7 +18,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_paths::gate::{BYPASSED, GATED, UNUSED};
+use chainload_paths::gate::{BYPASSED, GATED, UNUSED, thread_name};
 use fuser::{Config, InitFlags, RequestId, Session, SessionACL};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
@@ -165,8 +165,10 @@ impl Server {
         }
     }
 
-    pub fn is_awaited(&self) -> bool {
-        self.waiting.has_any()
+    /// A waiter that we cannot see may be any thread.
+    pub fn may_be_awaited_by(&self, name: &str) -> bool {
+        let name_of = |thread| thread_name(format!("/proc/{thread}").as_ref());
+        self.waiting.threads().into_iter().any(|thread| name_of(thread).is_none_or(|it| it == name))
     }
 
     pub fn binds(&self) -> bool {

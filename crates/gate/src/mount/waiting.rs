@@ -4,7 +4,6 @@
 
 use std::{
     fs, mem,
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
     time::{Duration, Instant},
 };
 
@@ -30,8 +29,8 @@ pub(super) struct Open {
 pub(super) struct Waiting {
     opens: Mutex<Vec<Open>>,
     added: Condvar,
-    /// Some are out of `opens` for a moment.
-    is_reviewing: AtomicBool,
+    /// The threads of those that are out of `opens` for a moment.
+    under_review: Mutex<Vec<u32>>,
     /// The kernel tells only of a call's first signal, so these are looked at again and again.
     signalled: Mutex<Vec<(RequestId, Instant)>>,
 }
@@ -55,9 +54,9 @@ impl Waiting {
     }
 
     /// Counts those under review too.
-    pub fn has_any(&self) -> bool {
+    pub fn threads(&self) -> Vec<u32> {
         let opens = self.opens.lock();
-        !opens.is_empty() || self.is_reviewing.load(SeqCst)
+        opens.iter().map(|it| it.thread).chain(self.under_review.lock().clone()).collect()
     }
 
     pub fn has_signals(&self) -> bool {
@@ -70,7 +69,7 @@ impl Waiting {
         let signalled = mem::take(&mut *self.signalled.lock());
         let opens = {
             let mut opens = self.opens.lock();
-            self.is_reviewing.store(!opens.is_empty(), SeqCst);
+            self.under_review.lock().extend(opens.iter().map(|it| it.thread));
             mem::take(&mut *opens)
         };
         for open in opens.into_iter().filter_map(answer) {
@@ -87,6 +86,6 @@ impl Waiting {
             }
             self.add(open);
         }
-        self.is_reviewing.store(false, SeqCst);
+        self.under_review.lock().clear();
     }
 }

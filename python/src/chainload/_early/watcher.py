@@ -20,7 +20,7 @@ from pathlib import Path
 from .. import _heirs
 from .._errors import Error
 from .._first_process import become_killable
-from .._gate import is_bypassed, may_be_awaited
+from .._gate import is_bypassed, may_wait_in
 from .._keeper_main import Heirs, kill
 from .._version import Version
 from .badge import CLOSED, Badge
@@ -161,9 +161,9 @@ def _await_failure(readers: _Readers, version: Version, failures: list[Error]) -
 
     def is_waiting() -> bool:
         time.sleep(LOOK_SECONDS)
-        # Some kernels do not tell where a process waits.
-        waits = not os.path.exists("/proc/self/wchan") or any(map(_waits_in_fuse, readers.all()))
-        return waits and may_be_awaited(version._folder)
+        # Some kernels do not tell where a thread waits.
+        suspects = _threads_in_fuse if os.path.exists("/proc/self/wchan") else _threads
+        return any(may_wait_in(version._folder, it) for pid in readers.all() for it in suspects(pid))
 
     was_stuck = False
     while True:
@@ -178,18 +178,22 @@ def _await_failure(readers: _Readers, version: Version, failures: list[Error]) -
 
 
 def _family(pid: int) -> list[int]:
-    children = (int(child) for text in _of_threads(pid, "children") for child in text.split())
+    children = (int(child) for it in _threads(pid) for child in _read(it / "children").split())
     return [pid, *(it for child in children if child != os.getpid() for it in _family(child))]
 
 
-def _waits_in_fuse(pid: int) -> bool:
-    return any(place == "request_wait_answer" or "fuse" in place for place in _of_threads(pid, "wchan"))
+def _threads_in_fuse(pid: int) -> list[Path]:
+    places = ((it, _read(it / "wchan")) for it in _threads(pid))
+    return [it for it, place in places if place == "request_wait_answer" or "fuse" in place]
 
 
-def _of_threads(pid: int, name: str) -> list[str]:
-    texts = []
+def _threads(pid: int) -> list[Path]:
     with suppress(OSError):
-        for thread in os.listdir(f"/proc/{pid}/task"):
-            with suppress(OSError):
-                texts.append(Path(f"/proc/{pid}/task/{thread}/{name}").read_text())
-    return texts
+        return list(Path(f"/proc/{pid}/task").iterdir())
+    return []
+
+
+def _read(file: Path) -> str:
+    with suppress(OSError):
+        return file.read_text()
+    return ""
