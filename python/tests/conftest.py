@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import socket
 import subprocess
 import tempfile
 import time
@@ -73,7 +74,16 @@ class Agent:
         self.start()
 
     def start(self):
+        """Most commands fail without an agent, so this waits for it, unless it is one that cannot start."""
         self.process = subprocess.Popen(self.argv)
+        deadline = time.monotonic() + 20
+        while self.process.poll() is None and not self.is_listening() and time.monotonic() < deadline:
+            time.sleep(0.01)
+
+    def is_listening(self) -> bool:
+        with socket.socket(socket.AF_UNIX) as probe:
+            probe.setblocking(False)
+            return probe.connect_ex(str(self.socket)) == 0
 
     def kill(self):
         self.process.kill()
