@@ -11,4 +11,18 @@ Status: open
 T12f does that once the agent has read something there. Before that, the two cases give the same answer to every call, and need opposite outcomes.
 A store in a folder below the mount point is absent, not empty, and is waited for.
 
+**Tried again,** on top of T12f, by dropping its condition. The load then waited: it had not ended after 75 s, and its log named the empty directory. A lone loader was now served through an idle node.
+But it harmed fleets in which one node has an empty store and the others are sound. One run each of the cluster's `storage_views` tests, on a busy machine:
+
+| test | without it | with it |
+| --- | --: | --: |
+| `a_lone_loader_with_no_storage_gets_everything_through_an_idle_node` | 0.9 s | 3.0 s |
+| `a_name_whose_files_are_gone_does_not_fail_another_node_that_must_borrow` | 11.8 s | 53.9 s |
+| `a_mistyped_name_on_one_node_does_not_fail_another_that_must_borrow` | 6.9 s | stopped at 78 s |
+| `a_load_that_begins_just_before_a_mistyped_one_is_given_up_can_still_borrow` | 8.8 s | stopped at 78 s |
+| `one_sound_node_feeds_those_with_an_empty_mount_and_a_stale_mirror` | passed | failed |
+
+So it was dropped. Retrying the failed load in the agent would leave the relay as it is, and was not built.
+Like any wait, it would make a wrong digest on a new store hang, where 55530738's manual says that the load fails with 1.
+
 **Test.** `test_so_is_one_that_has_not_been_mounted_since_the_agent_started`, which is expected to fail.
