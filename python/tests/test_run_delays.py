@@ -69,6 +69,19 @@ def test_so_is_one_whose_server_has_taken_the_request(cluster):
     assert run_with_a_hung_home(cluster, "--compile-cache={}", takes_requests="yes") == "0"
 
 
+def test_a_cache_is_copied_to_a_folder_that_is_named_by_a_descriptor(cluster, tmp_path):
+    ref, cache = cluster.publish("m", {"w": b"weights"}), cluster.publish("c", {"k": b"kernel"})
+    folder = os.open(tmp_path, os.O_RDONLY)
+    try:
+        flag = f"--compile-cache={cache}=/dev/fd/{folder}/cache"
+        cluster.add_agent().command(
+            "run", ref, flag, "--compile-cache-wait=60", "--", "true", pass_fds=[folder], check=True
+        )
+    finally:
+        os.close(folder)
+    assert (tmp_path / "cache/k").read_bytes() == b"kernel"
+
+
 @pytest.mark.parametrize(("flags", "code"), [([], 0), (["--timeout=2"], 124)])
 def test_a_log_that_nobody_reads_holds_up_neither_the_command_nor_the_exit(cluster, held, flags, code):
     ref, (reader, writer) = cluster.publish("m", {"w.safetensors": b"w"}), os.pipe()

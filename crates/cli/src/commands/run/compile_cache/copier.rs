@@ -1,8 +1,8 @@
 //! The process that copies a compile cache. A thread would not do: no signal ends a call that a FUSE server has taken
 //! and never answers, and `run` could then not exit.
 //!
-//! It has no lease and none of our caller's descriptors. It asks `run` before each step, in lines of JSON, so it discards
-//! its draft once that has gone, or has given it up.
+//! It has no lease and, of our caller's descriptors, only folders. It asks `run` before each step, in lines of JSON, so it
+//! discards its draft once that has gone, or has given it up.
 
 use std::{
     ffi::OsString,
@@ -79,7 +79,8 @@ fn start() -> io::Result<UnixStream> {
 }
 
 pub fn serve(line: Line) -> io::Result<()> {
-    drop(inherited::close_all_but_leases());
+    // The place may be named through one, as `/dev/fd/7/cache` is.
+    let _folders = inherited::close_all_but_folders();
     chainload_cache::drop_marks();
     obey(line.into())
 }
