@@ -27,6 +27,8 @@ use crate::{
 const MOST_BUFFERED_BYTES: usize = Manifest::MAX_CHUNK_BYTES as usize;
 /// Python has no BLAKE3, so its client starts our binary with this variable set.
 const AS_A_HASHER: &str = "_CHAINLOAD_HASHER";
+/// Ends a request whose sender has chunks to give, and so keeps our input open.
+const MORE_FOLLOWS: char = '+';
 
 /// The files that a lease gives.
 #[derive(Debug, Deserialize)]
@@ -60,7 +62,8 @@ pub fn serve_if_started_as_a_hasher() -> bool {
 fn serve(mut input: impl BufRead, mut output: impl Write) -> io::Result<()> {
     let mut line = String::new();
     input.read_line(&mut line)?;
-    let verdict = serde_json::from_str::<Leased>(&line)?.hash(|file, start, bytes| {
+    let request = line.trim_end().trim_end_matches(MORE_FOLLOWS);
+    let verdict = serde_json::from_str::<Leased>(request)?.hash(|file, start, bytes| {
         writeln!(output, "{}", json!({"file": file, "start": start, "end": start + bytes.len() as u64}))?;
         input.read_exact(bytes)
     });

@@ -12,12 +12,15 @@ from pathlib import Path
 from ._binary import find_binary
 from ._connection import AgentGone, Connection
 from ._errors import Error, Spoilt
+from ._ranges import open_chunk
 from ._version import Version
 
 # The modification time of every finished file.
 FINISHED_TIME = 946_684_800
 # For the agent to hash what was written, or to come back from a restart.
 PATIENCE_SECONDS = 10
+# Ends a request that chunks will follow. A hasher that would wait for its input to end exits on this.
+MORE_FOLLOWS = b"+"
 
 
 class LastLook:
@@ -62,7 +65,7 @@ class LastLook:
         return None
 
     def _hash(self) -> dict[str, str]:
-        """By the binary, since Python has no BLAKE3. The answer is empty if that is missing, or older."""
+        """By the binary, since Python has no BLAKE3. The answer is empty if that is missing, or too old."""
         version = self._version
         leased = {"model": version.ref, "part": version._part, "path": version.path, "lease": self._lease}
         excused = (
@@ -84,7 +87,11 @@ class LastLook:
             ) as hasher:
                 theirs.close()
                 try:
-                    ours.sendall(json.dumps(leased, default=str).encode() + b"\n", socket.MSG_NOSIGNAL)
+                    ours.sendall(json.dumps(leased, default=str).encode(), socket.MSG_NOSIGNAL)
+                    if self._to_hash:
+                        ours.sendall(MORE_FOLLOWS + b"\n", socket.MSG_NOSIGNAL)
+                    else:
+                        ours.shutdown(socket.SHUT_WR)
                     return self._answer(ours)
                 finally:
                     hasher.kill()
@@ -98,13 +105,15 @@ class LastLook:
                     return dict(said)
                 if said["file"] not in self._to_hash:
                     break
-                chunk = self._to_hash[said["file"]][said["start"] : said["end"]]
+                file = self._to_hash[said["file"]]
                 cut_off = {"verdict": "wrong", "file": said["file"]}
-                if len(chunk) < said["end"] - said["start"]:
+                if len(file) < said["end"]:
                     return cut_off
                 try:
-                    hasher.sendall(chunk, socket.MSG_NOSIGNAL)
+                    hasher.sendall(open_chunk(file, said["start"], said["end"]), socket.MSG_NOSIGNAL)
                 except OSError as cause:
+                    if cause.errno == errno.ENOMEM:
+                        break
                     if cause.errno != errno.EFAULT:
                         raise
                     return cut_off

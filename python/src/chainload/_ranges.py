@@ -59,10 +59,16 @@ class Sparse:
 
 
 def map_for_hashing(descriptor: int) -> memoryview:
-    """All of a file, as the tier has it. Only the kernel may read it, and only its loaded chunks."""
+    """All of a file, as the tier has it. It is unreadable, or `mlockall` would fill its holes."""
     addresses = unreadable(os.fstat(descriptor).st_size)
-    _call("mmap", addresses, mmap.PROT_READ, mmap.MAP_SHARED | MAP_FIXED, descriptor, 0)
+    _call("mmap", addresses, PROT_NONE, mmap.MAP_SHARED | MAP_FIXED, descriptor, 0)
     return addresses
+
+
+def open_chunk(file: memoryview, start: int, end: int) -> memoryview:
+    """A loaded chunk of what `map_for_hashing` gave. It may be cut off, so only the kernel may read it."""
+    _call("mprotect", file[start - start % mmap.PAGESIZE : end], mmap.PROT_READ)
+    return file[start:end]
 
 
 def not_loaded(name: str, start: int, end: int) -> NotLoaded:

@@ -47,3 +47,25 @@ fn a_changed_range_fails_its_reader_with_no_agent() -> Result<()> {
     assert!(lease.look_last().is_err(), "it passed");
     Ok(())
 }
+
+/// `mlockall` reads every page that can be read, and on a tmpfs that fills a hole.
+#[test]
+fn a_reader_of_ranges_that_locks_its_mappings_fills_no_holes() -> Result<()> {
+    use chainload_client::{Client, LoadOptions, Selection};
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[3 * CHUNK])?, host.agent(&[])?);
+    let part = Some(Selection { ranges: [("0".into(), vec![(0, 9)])].into(), ..Default::default() });
+    let client = Client::new(host.path("home/socket")).checking_itself();
+    let lease = client.load(&model.parse()?, &LoadOptions { part, ..Default::default() }, |_| {})?;
+    let hole = lease.read("0", 0..9)?.as_ptr().addr() + 2 * CHUNK;
+    let can_read_it = |line: &str| {
+        let (start, end) = line.split_once(" r")?.0.split_once('-')?;
+        Some((usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?).contains(&hole))
+    };
+    let is_readable =
+        std::fs::read_to_string("/proc/self/maps")?.lines().any(|it| can_read_it(it) == Some(true));
+    chainload_abilities::known_bug("D10d", "a hole is readable", || {
+        assert!(!is_readable, "a hole is readable")
+    });
+    Ok(())
+}

@@ -1,0 +1,13 @@
+# C5e. Python's `close` hangs beside an older binary
+Status: fixed
+
+**Found by.** A separate test of a node's fixes, by a model.
+
+**How it showed.** With 12ddd462's binary on the PATH, a reader closed its model while the agent was away. It still hung once the agent was back.
+
+**Cause.** The fix of [C5b](C5b-changed-range-with-no-agent.md) bred it. That hasher reads its input to the end, and Python now kept the input open, to send chunks.
+
+**Fix.** A reader with no ranges ends the input, so either hasher answers. One with ranges ends its request with `+`. The older hasher exits on that, and the files' times decide, as with no binary.
+A new name for the variable was not chosen, since no reader could then hash with a binary of the other age.
+
+**Test.** `test_a_reader_does_not_hang_beside_an_older_hasher`.

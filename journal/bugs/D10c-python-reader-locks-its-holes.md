@@ -1,0 +1,13 @@
+# D10c. A Python reader of ranges that locks its memory takes the tier past its cap
+Status: fixed
+
+**Found by.** A separate test of a node's fixes, by a model.
+
+**How it showed.** A server opened 1 kB of a file of 100 MiB, and called `mlockall`. A tier with a cap of 20 MB held all of the file for up to 2 s.
+
+**Cause.** The fix of [C5b](C5b-changed-range-with-no-agent.md) bred it. Its mapping of the whole file was readable, so the kernel filled the holes.
+
+**Fix.** That mapping is unreadable. The last look opens only the chunks that it hashes, which are loaded. If the kernel has no mapping to spare for that, the files' times decide, as with no binary.
+The Rust client has had the same mistake for longer: [D10d](D10d-rust-reader-locks-its-holes.md).
+
+**Test.** `test_a_reader_of_ranges_that_locks_its_mappings_fills_no_holes`. It counts the readable pages, since locking needs a privilege.
