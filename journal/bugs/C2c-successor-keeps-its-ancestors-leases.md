@@ -1,5 +1,5 @@
 # C2c. A Python server's successor keeps its dead ancestors' leases
-Status: fixed
+Status: open
 
 **Found by.** A separate test of the readers' fixes, by a model.
 
@@ -7,12 +7,13 @@ Status: fixed
 
 **Cause.** The fix of [C2](C2-live-server-loses-its-lease.md) bred it: a keeper stays for every descendant.
 
-**Fix.** A successor lets go, before it asks for room. That is a descendant which runs the same script or module, opens a model itself, and has no model's path in its arguments or environment. A token now names its reader's program. The successor drops the token, and holds an empty `memfd` of that name, by which the keeper leaves it and its descendants out.
+**Tried.** A successor let go before it asked for room. That was a descendant which ran the same program, opened a model itself, and had no model's path in its arguments or environment.
+A token named its reader's program. The successor dropped the token, and held an empty `memfd` of that name, by which the keeper left it and its descendants out.
+This cured the symptom, but twice had a live server's model evicted, and was undone: when a program was known by its name ([C2f](C2f-namesake-is-taken-for-a-successor.md)), and then by its file, or its name and text ([C2h](C2h-same-stub-is-taken-for-a-successor.md)).
 
-**Attempts.** Two wider rules were not built, since each would evict a live server's files. To count only those that have a file open misses a server that reads late. To let go for any descendant that opens a model misses an engine that is given one path and opens a draft model itself.
+Two wider rules were not built, since each would do the same. To count only those that have a file open misses a server that reads late. To let go for any descendant that opens a model misses an engine that is given one path and opens a draft model itself.
 
-**Test.** `test_only_a_successor_lets_go_of_its_dead_launchers_lease`.
+**Why no sign will do.** Take a script that starts itself and exits, and whose second process opens another model. That may be the next version, and the first is then not needed. Or it is a draft model, and the process will later read the first one's path from a file.
+Until that read both have made the same calls, and they need opposite answers. Only the launcher knows, and it can say so by closing its model.
 
-**Cost.** The rule is a guess at intent. A successor that is another program, or a shell that waits for one, still keeps the lease unless the launcher closes its model. A script that starts itself, passes the path in a file and opens another model must pass `model.fileno()`, as in 55530738.
-
-**What it left.** A lease that lasts while anything that its reader started runs is what promises 48 and 125 ask.
+**Test.** `test_a_successor_lets_go_of_its_dead_launchers_lease`, which is expected to fail.

@@ -5,10 +5,12 @@ Status: fixed
 
 **How it showed.** `launcher/main.py` opened a model, started `server/main.py` with the path in a file, and exited. The server opened a draft model, and `evict` then removed the main one.
 
-**Cause.** The fix of [C2c](C2c-successor-keeps-its-ancestors-leases.md) bred it: it knew a program by its file's name alone.
+**Cause.** An attempt at [C2c](C2c-successor-keeps-its-ancestors-leases.md) bred it: it knew a program by its file's name alone.
 
-**Fix.** In doubt the lease stays. A successor must run the same file, or one with the same name and text. To drop the rule would bring C2c back.
+**Attempts.** At first a successor had to run the same file, or one with the same name and text. That bred [C2h](C2h-same-stub-is-taken-for-a-successor.md).
 
-**Test.** `test_only_a_successor_lets_go_of_its_dead_launchers_lease`, with a namesake.
+**Fix.** No descendant is taken for a successor.
 
-**Cost.** A successor whose script has both moved and changed keeps its launcher's lease, unless that closes its model.
+**Test.** `test_a_server_that_opens_another_model_keeps_its_dead_launchers_lease`, with a namesake.
+
+**Cost.** C2c is open again.

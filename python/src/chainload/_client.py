@@ -11,7 +11,6 @@ from ._connection import Connection
 from ._contents import Contents
 from ._early.guard import Guard
 from ._errors import BadRequest, Error, ProtocolError
-from ._heirs import renounce_if_a_successor
 from ._keeper import has_a_part_of
 from ._model import Model
 from ._part import Part, part_of
@@ -91,7 +90,6 @@ def open(
             model._tensors.setdefault(place.name, []).append(place)
         return model
 
-    renounce_if_a_successor()
     model = load(early, wait_for_room)
     if not (early and model._guard and model._guard.is_barred):
         return model

@@ -38,10 +38,7 @@ _roots: dict[str, str] = {}
 
 
 class Heirs:
-    """What a reader has started since it opened a model, known by its parent or by an inherited token.
-
-    A successor, as `_heirs.py` defines it, is none. Nor is anything that it starts.
-    """
+    """What a reader has started since it opened a model, known by its parent or by an inherited token."""
 
     def __init__(self, token: str, since_ticks: int, closed: str = "") -> None:
         self._token, self._since_ticks = token.encode(), since_ticks
@@ -92,7 +89,6 @@ class Heirs:
             return born.keys() & found
 
         heirs = with_descendants(elders)
-        heirs -= with_descendants([pid for pid in heirs if _has_open(pid, self._token)])
         self._known = {pid: born[pid] for pid in heirs}
         closers = [pid for pid in heirs if self._closed and not has_readers and _has_open(pid, self._closed)]
         self._holders = {pid: born[pid] for pid in heirs - with_descendants(closers)}
