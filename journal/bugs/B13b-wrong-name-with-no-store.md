@@ -1,5 +1,5 @@
 # B13b. A digest loads under a wrong name where the store is not heard
-Status: fixed
+Status: open
 
 **Found by** a model, while fixing B13a.
 
@@ -9,11 +9,15 @@ Status: fixed
 
 **Tried.** Without the store, a true second name and a wrong one look the same, and an agent must serve what it has cached. The test loads one of each. A node that is fed by peers could ask, but it must also load while its own store is wrong, and has no name of its own by which to test that.
 
-**Fix.** That argument missed a third answer, which is to wait. A name that is new to a node is used only once its store has that record, or a peer holds the version under that name or finds the record (`crates/agent/src/loads/names.rs`).
-The peer that gave the manifest is asked first, so a fleet still feeds its nodes while the store is down. With no word from anyone, the load waits out an outage, and fails on a refusal, as a cold one does.
-An agent of 55530738 cannot be asked. A manifest from one counts as its word if our own store cannot tell, or a fleet in mid-upgrade could not load from its peers.
-A separate test of this fix, by a model, found two faults in its first form. That word overruled a store that said no. And a lender that needed over 3 s for a record failed a denied node, so it now has 20 s.
+**Tried again, and undone.** A third answer is to wait. A name that was new to a node was used only once its store had that record, or a peer held the version under that name or found the record. That refused or held back every wrong name in its own tests. A separate test of it, by a model, found three faults:
 
-**Test.** In `python/tests/sources/test_refusals.py`: `test_a_node_with_no_store_waits_to_learn_whether_a_new_name_is_true` and `test_peers_give_a_version_only_under_a_name_that_it_has`.
+- With the store away, a cached version waited out the whole outage under a true second name, or under one that 17 later names had pushed out. That breaks promise 9, and is the design itself.
+- A node that storage denied exited with 77 after 13 s if its lender needed 3.5 s for a record, against promise 12. A limit of 20 s only moved that.
+- 55530738 cannot be asked, so a manifest from it counted for any name. Peers then vouched for that name to each other, against a store that said no.
 
-**Cost.** A cold load is admitted one round trip later: to a peer or, if that has no answer within 50 ms, to the store. While the store is down, a cached version does not start under a name that no node has used.
+No fix is possible for the cached case. Publish `a` and `b` in one store, and only `a` in another, load `a`, and take the store away. The node holds the same bytes in both, and promise 9 demands that it serve `b` in the first.
+To forget an unconfirmed name afterwards was not built: the cache would need a second kind of name in its records. A peer's word comes from its store alone, so such a name is vouched for to nobody.
+
+**Test.** In `python/tests/sources/test_refusals.py`, `test_a_node_with_no_store_refuses_a_wrong_name` and `test_peers_give_a_version_only_under_a_name_that_it_has` are expected to fail. `test_a_name_that_nobody_confirmed_is_not_vouched_for_to_a_peer` and `test_a_denied_node_waits_for_a_slow_lenders_word_on_a_name` guard the next attempt.
+
+**Cost.** None.

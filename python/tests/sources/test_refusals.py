@@ -9,7 +9,7 @@ import pytest
 import test_copying
 from bucket import Bucket
 from checks import BAD_DATA, DENIED, NO_SUCH_VERSION, assert_fails, load
-from conftest import BINARY, Cluster, wait_until
+from conftest import BINARY, Cluster, known_bug, wait_until
 from hub import Hub
 from server import Exchange, Server, served
 
@@ -17,7 +17,6 @@ from chainload.vllm import prove
 
 hub, registry = test_copying.hub, test_copying.registry
 FILES = {"w": b"weights"}
-TIMED_OUT = 124
 
 
 def run_with_answer(cluster, answer, *flags):
@@ -56,28 +55,36 @@ def test_a_cached_digest_loads_only_under_a_name_that_it_has(cluster):
     assert load(agent, cluster.index("m", name="otherm")) == FILES
 
 
-def test_a_node_with_no_store_waits_to_learn_whether_a_new_name_is_true(cluster: Cluster) -> None:
+def test_a_node_with_no_store_refuses_a_wrong_name(cluster: Cluster) -> None:
     ref, agent = cluster.publish("m", FILES), cluster.add_agent()
     assert load(agent, ref) == FILES
     second = cluster.index("m", name="second")
-    away = cluster.store.rename(cluster.dir / "away")
-    loads = [agent.spawn("run", it, "--", "true") for it in (second, "other" + ref)]
-    assert agent.command("run", "other" + ref, "--timeout=5", "--", "true").returncode == TIMED_OUT
-    assert load(agent, ref) == FILES
-    away.rename(cluster.store)
-    assert [it.wait(60) for it in loads] == [0, NO_SUCH_VERSION]
+    cluster.store.rename(cluster.dir / "away")
+    assert load(agent, second) == FILES
+    with known_bug("B13b", "it loaded"):
+        assert agent.command("run", "other" + ref, "--", "true").returncode, "it loaded"
 
 
-@pytest.mark.parametrize("is_store_down", [False, True])
-def test_peers_give_a_version_only_under_a_name_that_it_has(cluster: Cluster, is_store_down: bool) -> None:
-    ref, holder, others = cluster.publish("m", FILES), cluster.add_agent(), [*map(cluster.add_agent, "aab")]
+def test_peers_give_a_version_only_under_a_name_that_it_has(cluster: Cluster) -> None:
+    ref, holder, other = cluster.publish("m", FILES), cluster.add_agent(), cluster.add_agent()
     assert load(holder, ref) == FILES
-    wait_until(lambda: all(it.command("status").stdout.startswith("4 nodes") for it in others))
-    if is_store_down:
-        cluster.store.rename(cluster.dir / "away")
-    loads = [it.spawn("run", "other" + ref, *["--timeout=5"] * is_store_down, "--", "true") for it in others]
-    assert {it.wait(60) for it in loads} == {TIMED_OUT if is_store_down else NO_SUCH_VERSION}
-    assert [load(it, ref) for it in others] == [FILES] * 3
+    wait_until(lambda: other.command("status").stdout.startswith("2 nodes"))
+    cluster.store.rename(cluster.dir / "away")
+    code = other.command("run", "other" + ref, "--timeout=30", "--", "true").returncode
+    assert load(other, ref) == FILES
+    with known_bug("B13b", "it loaded"):
+        assert code, "it loaded"
+
+
+def test_a_name_that_nobody_confirmed_is_not_vouched_for_to_a_peer(cluster: Cluster) -> None:
+    ref, misled, other = cluster.publish("m", FILES), cluster.add_agent(), cluster.add_agent()
+    assert load(misled, ref) == load(other, ref) == FILES
+    wait_until(lambda: other.command("status").stdout.startswith("2 nodes"))
+    away = cluster.store.rename(cluster.dir / "away")
+    misled.command("run", "other" + ref, "--timeout=30", "--", "true")
+    away.rename(cluster.store)
+    wait_until(lambda: other.command("run", "absent:tag", "--", "true").returncode == NO_SUCH_VERSION)
+    assert other.command("run", "other" + ref, "--", "true").returncode == NO_SUCH_VERSION
 
 
 def test_a_short_digest_in_a_store_that_denies_the_agent_is_called_denied(cluster: Cluster) -> None:

@@ -57,9 +57,7 @@ pub fn answer_peers(relay: &Relay, store: Store, surveyor: Surveyor, commander: 
                     enroller.answer_peer(Peer { node, domain, addr }).await
                 }
                 Question::Enrol { .. } => Vec::new(),
-                Question::Published(model) => {
-                    witnesses::answer_peer(&surveyor.reporter.cache, &store, &model).await
-                }
+                Question::Published(model) => witnesses::answer_peer(&store, &model).await,
             }
         }
         .boxed()

@@ -26,7 +26,7 @@ pub enum Question {
     Identity,
     /// Its sender cannot register. Answered with `ENROLLED` once it is on the roster, or else with nothing.
     Enrol { node: String, domain: String, addr: SocketAddr },
-    /// Answered with `PUBLISHED` if the asked agent holds it under that name, or its store has its record.
+    /// Answered with `PUBLISHED` if the asked agent's store has its record, or else with nothing.
     Published(ModelRef),
 }
 

@@ -209,18 +209,14 @@ impl Load {
             return Err(self.loader.refusal(RefusalKind::UnknownVersion, &self.model, cause));
         }
         let manifest = match self.loader.cache.manifest(self.model.digest) {
-            Some(manifest) => manifest,
+            // These go on with what was admitted before.
+            Some(manifest) if self.is_follower || self.part.get().is_some() => manifest,
+            Some(manifest) => self.loader.check_name(&self.model).await.map(|()| manifest)?,
             None => {
                 self.enter(Step::Manifest);
                 self.loader.look_up(&self.model, self.asked).await?
             }
         };
-        // A follower goes on with what was admitted before.
-        if self.part.get().is_none() && !self.is_follower && !self.loader.cache.models().contains(&self.model)
-        {
-            self.enter(Step::Manifest);
-            self.loader.check_name(&self.model).await?;
-        }
         if self.part.get().is_none() {
             _ = self.part.set(self.resolve(manifest.clone()).await?.into());
         }
