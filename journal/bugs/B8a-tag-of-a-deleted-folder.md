@@ -1,5 +1,5 @@
 # B8a. `tag` passes a wholly deleted version where absence is answered with 403
-Status: fixed
+Status: open
 
 **Found by** a separate test of what the documents admit, by a model.
 
@@ -9,12 +9,14 @@ Status: fixed
 
 **Tried.** No request tells the two apart. A listing would, but is what the login lacks.
 
-**Narrowed.** Where AWS explains a denial, it names `s3:ListBucket` for an absent file, and that now counts as 404. The wording is from users' public reports, and only a mock was run: `test_tag_sees_a_lost_folder_where_the_denial_is_for_not_listing`. With a bare 403, both logins get the same answer to every request, and we wrongly concluded that no fix was possible.
+**Narrowed.** Where AWS explains a denial, it names `s3:ListBucket` for an absent file, and that now counts as 404. The wording is from users' public reports, and only a mock was run: `test_tag_sees_a_lost_folder_where_the_denial_is_for_not_listing`. With a bare 403, both logins get the same answer to every request.
 
-**Fix.** Both are refused, with 77. A denial only warns where it cannot stand for absence: the store answers 404 beside that file, or a listing shows it. A login that may neither read nor list its version's folder must give `--allow-incomplete`.
-That breaks with 55530738's manual, which promises such a login both a warning and a refusal of lost files. We kept the half that guards `prod`.
-The same excuse had let three more through: a denied manifest, one that cannot be loaded, and an archived file. Those fail too.
+**Tried again, and undone.** Both were refused, with 77. That broke promise 99 for a login that has rights only on tags and records, as the manual allows.
 
-**Test.** In `python/tests/sources/test_vouching.py`: `test_tag_sees_a_lost_folder_where_absence_is_denied` and the three after it.
+No fix is possible. Take a whole version and that login, and a deleted version and a login that may read but not list. Both get the record, and a bare 403 for every file, for a name that never existed, and for every listing. Promise 99 demands 0 for the first and 65 for the second. A lost manifest is the same case.
 
-**Cost.** Two requests for each folder with a denied file. `gc --restore` makes the same check.
+**Narrowed again.** Of that attempt, what is certain stays. `tag` fails for a denied file that the listings of all its places lack, an archived file, and a manifest that cannot be loaded.
+
+**Test.** In `python/tests/sources/test_vouching.py`, `test_tag_sees_a_lost_folder_though_it_may_not_list` and `test_tag_sees_a_lost_manifest_where_absence_is_denied` are expected to fail. Their twin is `test_a_login_that_can_see_no_sign_of_the_files_only_warns`.
+
+**Cost.** One listing for each folder with a denied file.

@@ -7,8 +7,8 @@ from contextlib import contextmanager
 
 import pytest
 from bucket import Bucket
-from checks import BAD_DATA, DENIED, NO_SUCH_VERSION, assert_fails
-from conftest import BINARY, Cluster
+from checks import BAD_DATA, NO_SUCH_VERSION, assert_fails
+from conftest import BINARY, Cluster, known_bug
 from server import Server
 
 
@@ -47,20 +47,32 @@ def test_tag_sees_a_lost_file_where_absence_is_denied(cluster):
 def test_tag_sees_a_lost_folder_where_absence_is_denied(cluster):
     with tagging(cluster, lambda path, status: status == 404) as (objects, tag):
         del objects["m/a"], objects["m/b"], objects["m/c"], objects["m/d.json"]
-        assert_fails(tag(), DENIED, "may be gone")
+        assert_fails(tag(), BAD_DATA, "is missing")
         assert not [it for it in objects if "/tags/" in it]
 
 
+def test_tag_sees_a_lost_folder_though_it_may_not_list(cluster: Cluster) -> None:
+    with tagging(cluster, lambda path, status: status == 404 or "list-type" in path) as (objects, tag):
+        del objects["m/a"], objects["m/b"], objects["m/c"], objects["m/d.json"]
+        with known_bug("B8a", "it was tagged"):
+            assert tag().returncode != 0, "it was tagged"
+
+
 def test_tag_sees_a_lost_manifest_where_absence_is_denied(cluster: Cluster) -> None:
-    with tagging(cluster, lambda path, status: status == 404) as (objects, tag):
+    with tagging(cluster, lambda path, status: status == 404 or "list-type" in path) as (objects, tag):
         del objects[next(it for it in objects if "/manifests/" in it)]
-        assert_fails(tag(), DENIED, "may be gone")
+        with known_bug("B8a", "it was tagged"):
+            assert tag().returncode != 0, "it was tagged"
 
 
-def test_a_login_that_can_see_no_sign_of_the_files_tags_only_when_told_to(cluster: Cluster) -> None:
-    with tagging(cluster, lambda path, status: status == 404 or "/.chainload/" not in path) as (_, tag):
-        assert_fails(tag(), DENIED, "--allow-incomplete")
-        assert_fails(tag("--allow-incomplete"), 0)
+@pytest.mark.parametrize("rights", [["/.chainload/"], ["/.chainload/tags/", "/.chainload/versions/"]])
+def test_a_login_that_can_see_no_sign_of_the_files_only_warns(cluster: Cluster, rights: list[str]) -> None:
+    def is_denied(path: str, status: int) -> bool:
+        return status == 404 or not any(it in path for it in rights)
+
+    with tagging(cluster, is_denied) as (objects, tag):
+        assert_fails(tag(), 0, "cannot check")
+        assert [it for it in objects if "/tags/" in it]
 
 
 @pytest.mark.parametrize(("status", "code"), [(409, b"BlobArchived"), (403, b"InvalidObjectState")])
@@ -132,4 +144,4 @@ def test_a_login_that_may_read_only_the_configuration_can_tag(cluster):
     with tagging(cluster, lambda path, status: status == 404 or path[:-1].endswith("/m/")) as (objects, tag):
         assert_fails(tag(), 0, "cannot check")
         del objects["m/b"]
-        assert_fails(tag(), DENIED, "m/b")
+        assert_fails(tag(), BAD_DATA, "m/b")

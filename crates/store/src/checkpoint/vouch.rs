@@ -53,56 +53,46 @@ impl Store {
             return Ok(());
         }
         let manifest = match retrying(|| self.manifest(model)).await {
-            Err(error) => return self.excuse(vec![error]).await,
+            Err(error) => return excuse(vec![error]),
             Ok(manifest) => manifest,
         };
         let (found, refusals) = self.find_files(&manifest, record).await?;
         if !refusals.is_empty() {
-            return self.excuse(refusals).await;
+            self.check_are_listed(&manifest, record, &found).await?;
+            return excuse(refusals);
         }
         // A version does not say what its publisher left out.
         let faults = judge(&self.claims(found.into_iter()).await?, &[], |_| false).faults;
         self.pronounce(Verdict { faults, warnings: Vec::new() })
     }
 
-    /// Whoever moves tags need not be allowed to read weights. But a refusal that may stand for a loss is no excuse.
-    async fn excuse(&self, refusals: Vec<StoreError>) -> Result<(), StoreError> {
-        let (warning, mut folders) = (refusals[0].to_string(), HashMap::new());
-        for refusal in refusals {
-            let (path, cause) = match refusal {
-                // S3 denies an archived object to everyone.
-                StoreError::Denied { path, cause } if !cause.contains("InvalidObjectState") => (path, cause),
-                other => return Err(other),
-            };
-            let (folder, name) = path.rsplit_once('/').unwrap_or(("", &path));
-            if !folders.contains_key(folder) {
-                folders.insert(folder.to_owned(), self.names_behind_denials(folder, &path).await?);
-            }
-            if folders[folder].as_ref().is_some_and(|names| !names.contains(name)) {
-                let cause = format!(
-                    "{cause}\nThis store answers just so for what it lacks, so the file may be gone. \
-                     Let this login read it or list its folder, or give --allow-incomplete."
-                );
-                return Err(StoreError::Denied { path, cause });
-            }
-        }
-        tracing::warn!("cannot check that the version's files are as published: {warning}");
-        Ok(())
-    }
-
-    /// Those that are known to be in the folder, or `None` if a denial there never stands for absence.
-    async fn names_behind_denials(
+    /// A bucket may deny what it lacks. If its listings then lack a file that was not `found`, in every place, it is gone.
+    async fn check_are_listed(
         &self,
-        folder: &str,
-        denied: &str,
-    ) -> Result<Option<HashSet<String>>, StoreError> {
-        if !self.denies_what_it_lacks(denied).await {
-            return Ok(None);
+        manifest: &Manifest,
+        record: &VersionRecord,
+        found: &[(&FileEntry, String)],
+    ) -> Result<(), StoreError> {
+        let found: HashSet<_> = found.iter().map(|it| &it.0.path).collect();
+        let mut folders = HashMap::<String, Option<HashSet<String>>>::new();
+        'files: for file in manifest.files().iter().filter(|it| !found.contains(&it.path)) {
+            let paths = Vec::from_iter(record.places().map(|place| place.path_of(&file.path)));
+            for path in &paths {
+                if is_source(path) || matches!(&*self.backend, Backend::Directory(_)) {
+                    continue 'files;
+                }
+                let (folder, name) = path.rsplit_once('/').unwrap_or(("", path));
+                if !folders.contains_key(folder) {
+                    let names = retrying(|| self.names_in(folder)).await;
+                    folders.insert(folder.to_owned(), names.ok().map(HashSet::from_iter));
+                }
+                if folders[folder].as_ref().is_none_or(|names| names.contains(name)) {
+                    continue 'files;
+                }
+            }
+            return Err(StoreError::Incomplete(vec![format!("{} is missing", paths[0])]));
         }
-        match retrying(|| self.names_in(folder)).await {
-            Err(error) if !error.is_permanent() => Err(error),
-            names => Ok(Some(names.into_iter().flatten().collect())),
-        }
+        Ok(())
     }
 
     fn pronounce(&self, Verdict { faults, warnings }: Verdict) -> Result<(), StoreError> {
@@ -212,4 +202,16 @@ impl Store {
         // A place that we could not read may have it.
         Err(doubt.or(loss).expect("a record names a place"))
     }
+}
+
+/// Whoever moves tags need not be allowed to read weights. But S3 denies an archived object to everyone.
+fn excuse(refusals: Vec<StoreError>) -> Result<(), StoreError> {
+    let warning = refusals[0].to_string();
+    for refusal in refusals {
+        if !matches!(&refusal, StoreError::Denied { cause, .. } if !cause.contains("InvalidObjectState")) {
+            return Err(refusal);
+        }
+    }
+    tracing::warn!("cannot check that the version's files are still there: {warning}");
+    Ok(())
 }
