@@ -58,7 +58,7 @@ use object_store::ObjectStore;
 pub use pack::{PackIndex, Unpacker, pack_chunk};
 pub use publish::{DEFAULT_CHUNK_BYTES, Guarded};
 pub use record::{Location, VersionRecord};
-pub use retry::retrying;
+pub use retry::{Job, retrying};
 pub use selection::{DRAFT_PREFIX, Selection, is_draft};
 pub use sink::{Sink, Stretch};
 pub use source::is_source;
@@ -93,7 +93,11 @@ impl Store {
                 let root = url.to_file_path().map_err(|()| invalid(format!("{url} is not on this host")))?;
                 Backend::Directory(Directory::new(root))
             } else {
-                Backend::Remote(Remote::open(url).map_err(invalid)?)
+                Backend::Remote(
+                    Remote::open(url).map_err(|error| {
+                        error.downcast().map_or_else(|it| invalid(it.to_string()), |it| *it)
+                    })?,
+                )
             }
         } else if location.is_empty() {
             return Err(invalid("its location is empty; give a directory or a URL".to_owned()));

@@ -20,7 +20,8 @@ END = "2200-01-01T00:00:00Z"
 FILES = {
     "keys": "[default]\naws_access_key_id=DEFAULT\naws_secret_access_key=s\n",
     ".aws/credentials": "[work]\naws_access_key_id=WORK\naws_secret_access_key=s\n"
-    "[half]\naws_access_key_id=H\n",
+    "[half]\naws_access_key_id=H\n[blank]\naws_access_key_id=\naws_secret_access_key=\n"
+    "[misnamed]\naws_access_key=K\naws_secret_key=hunter2\n",
     ".aws/config": """
 [profile bare]
 region = eu-west-1
@@ -145,6 +146,15 @@ def test_the_login_that_is_given_is_used_and_a_denial_names_it(
     ("store", "settings"),
     [
         (S3, "AWS_PROFILE=mistyped"),
+        (S3, "AWS_PROFILE=blank"),
+        (S3, "AWS_PROFILE=misnamed"),
+        (S3, "AWS_PROFILE=default"),
+        (S3, "AWS_WEB_IDENTITY_TOKEN_FILE={home}/absent AWS_ROLE_ARN=role AWS_ENDPOINT_URL_STS={url}"),
+        (
+            AZURE,
+            "AZURE_FEDERATED_TOKEN_FILE={home}/absent AZURE_CLIENT_ID=id AZURE_TENANT_ID=tenant "
+            "AZURE_AUTHORITY_HOST={url}",
+        ),
         (S3, "AWS_SHARED_CREDENTIALS_FILE={home}/absent"),
         (S3, "AWS_ACCESS_KEY_ID=KEY"),
         (S3, "AWS_ACCESS_KEY_ID=K\nEY AWS_SECRET_ACCESS_KEY=hunter2"),
@@ -211,3 +221,15 @@ def test_an_agent_logs_in_once_and_doctor_says_as_whom(
             assert load(agent, ref) == {"w": bucket.objects[f"{folder}/w"]}
         assert "'s role" in agent.command("doctor").stdout
         assert sum(it.path.endswith(role) for it in cloud.log) == 1
+
+
+def test_a_profile_with_half_a_key_stops_an_agent(cloud: Cloud, cluster: Cluster) -> None:
+    flags = [f"--{it}={cluster.dir / it}" for it in ("socket", "ram-dir", "state-dir")]
+    flags += ["--listen=127.0.0.1:0", "--ram-size=9MB", "--gate=off", "--store", cloud.fill(S3)]
+    ended = cluster.command("agent", *flags, env=cloud.env | {"AWS_PROFILE": "half"}, timeout=30)
+    assert_fails(ended, DENIED, "aws_secret_access_key")
+
+
+def test_a_key_in_the_url_does_not_take_the_token_of_the_one_that_it_replaces(cloud: Cloud) -> None:
+    cloud.resolve(S3 + "?access_key_id=URL&secret_access_key=s", KEY + " AWS_SESSION_TOKEN=hunter2")
+    assert cloud.logins() == {"URL"} and not any("hunter2" in str(it.headers) for it in cloud.log)

@@ -40,7 +40,7 @@ pub struct Remote {
 }
 
 impl Remote {
-    pub fn open(url: Url) -> Result<Self, String> {
+    pub fn open(url: Url) -> Result<Self, Box<dyn std::error::Error>> {
         let credential = Credential::find(Some(&url))?;
         credential.iter().try_for_each(Credential::check).map_err(|error| error.to_string())?;
         let name =
@@ -51,7 +51,10 @@ impl Remote {
             let identity = credential.as_ref().map(|it| it.origin().to_owned());
             (Arc::new(move || open_http(&url, credential.clone())), identity)
         } else {
-            bucket::open(&url).map(|(connect, identity)| (connect, Some(identity))).map_err(failed)?
+            match bucket::open(&url) {
+                Err(denial) if denial.is::<StoreError>() => return Err(denial),
+                opened => opened.map(|(connect, identity)| (connect, Some(identity))).map_err(failed)?,
+            }
         };
         let client = connect().map_err(failed)?;
         Ok(Self { connect, identity, name, client, read_only, stall_timeout: StallTimeout::new().into() })

@@ -33,7 +33,11 @@ pub const FIXED_KEY: &str = "the key in";
 const IPV6_METADATA: &str = "http://[fd00:ec2::254]";
 
 pub fn configure(settings: &Settings) -> Outcome<(AmazonS3Builder, String)> {
-    let keyed = settings.keyed("AWS_", &ALIASES)?;
+    let mut keyed = settings.keyed("AWS_", &ALIASES)?;
+    if settings.variable("AWS_ACCESS_KEY_ID").is_some_and(|it| Some(it) != keyed.get(Key::AccessKeyId)) {
+        // It belongs to the key that the URL's has replaced.
+        keyed.ignore_variable(Key::Token, settings);
+    }
     let (identity, session, profile) = choose(settings, &keyed)?;
     let of_profile = |name| profile.as_ref()?.get(name);
 
@@ -75,8 +79,9 @@ pub fn configure(settings: &Settings) -> Outcome<(AmazonS3Builder, String)> {
 fn choose(settings: &Settings, keyed: &Keyed<Key>) -> Outcome<(String, Option<SdkSession>, Option<Profile>)> {
     let name = settings.variable("AWS_PROFILE").or(settings.variable("AWS_DEFAULT_PROFILE"));
     let named = name.map(|name| Profile::load(settings, name)).transpose()?;
-    let by_profile =
-        |profile: Profile| Ok((profile.identity(), Some(profile.session(region(keyed))), Some(profile)));
+    let by_profile = |profile: Profile| {
+        profile.if_whole().map(|it| (it.identity(), Some(it.session(region(keyed))), Some(it)))
+    };
     if keyed.is_on(Key::SkipSignature) {
         return Ok((NO_LOGIN.into(), None, named));
     }
@@ -87,12 +92,13 @@ fn choose(settings: &Settings, keyed: &Keyed<Key>) -> Outcome<(String, Option<Sd
     }
     let named = match named {
         Some(profile) if profile.has_login() => return by_profile(profile),
-        Some(profile) => Some(profile.if_found()?),
+        Some(profile) => Some(profile.if_meant_for_settings()?),
         None => None,
     };
     keyed.with(Key::WebIdentityTokenFile, &[Key::RoleArn])?;
     keyed.with(Key::RoleArn, &[Key::WebIdentityTokenFile])?;
     if let Some(role) = keyed.get(Key::RoleArn) {
+        keyed.check_file(Key::WebIdentityTokenFile)?;
         return Ok((format!("a web identity for the role {role}"), None, named));
     }
     if named.is_none() {

@@ -18,6 +18,7 @@ use super::{
     aws_sdk::{SdkSession, session},
     settings::{Outcome, Settings, check, read_logins},
 };
+use crate::StoreError;
 
 pub const DEFAULT: &str = "default";
 const FILES: [(Kind, &str, &str); 2] = [
@@ -38,6 +39,9 @@ const LOGIN_KEYS: [&str; 12] = [
     "sso_start_url",
     "web_identity_token_file",
 ];
+/// What other tools call the two keys. The SDK takes these for settings that it does not know.
+const MISNAMED_KEYS: [&str; 6] =
+    ["aws_access_key", "aws_secret_key", "access_key", "secret_key", "access_key_id", "secret_access_key"];
 
 pub struct Profile {
     all: ProfileSet,
@@ -75,12 +79,32 @@ impl Profile {
 
     /// Due before going on to another login, since what is absent may have held the one that was meant.
     pub fn if_found(self) -> Outcome<Self> {
-        match (self.dangling, self.all.selected_profile()) {
-            (Some(variable), _) => Err(format!("{variable} names no file; for none, name /dev/null").into()),
-            (_, name) if name != DEFAULT && self.all.get_profile(name).is_none() => Err(format!(
-                "AWS_PROFILE or AWS_DEFAULT_PROFILE names `{name}`, and there is no such profile"
-            )
-            .into()),
+        match self.dangling {
+            Some(variable) => Err(format!("{variable} names no file; for none, name /dev/null").into()),
+            None => Ok(self),
+        }
+    }
+
+    /// The same for one that was named, and has no login. It may be meant only for its region, but not if it has keys.
+    pub fn if_meant_for_settings(self) -> Outcome<Self> {
+        let profile = self.if_found()?;
+        let name = profile.all.selected_profile();
+        let fault = match LOGIN_KEYS.iter().chain(&MISNAMED_KEYS).find(|key| profile.all.get(key).is_some()) {
+            Some(key) => format!("whose {key} is blank or misnamed"),
+            None if profile.all.get_profile(name).is_none() => "and there is no such profile".into(),
+            None => return Ok(profile),
+        };
+        Err(format!("AWS_PROFILE or AWS_DEFAULT_PROFILE names `{name}`, {fault}").into())
+    }
+
+    /// The SDK would find half a key only at the first request.
+    pub fn if_whole(self) -> Outcome<Self> {
+        let [id, secret, _token, others @ ..] = LOGIN_KEYS;
+        match [id, secret].into_iter().find(|key| self.get(key).is_none()) {
+            Some(key) if others.iter().all(|it| self.get(it).is_none()) => {
+                let cause = format!("{} has no {key}", self.identity());
+                Err(StoreError::Denied { path: "the bucket".into(), cause }.into())
+            }
             _ => Ok(self),
         }
     }

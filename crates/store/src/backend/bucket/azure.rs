@@ -51,6 +51,9 @@ fn identity(settings: &Settings, keyed: &Keyed<Key>) -> Outcome<String> {
     }
     for (key, others) in LOGINS {
         if let Some(name) = keyed.with(key, others)? {
+            if key == Key::FederatedTokenFile {
+                keyed.check_file(key)?;
+            }
             return Ok(format!("the login in {name}"));
         }
     }

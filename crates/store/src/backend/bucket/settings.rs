@@ -3,7 +3,7 @@
 //! White space around a value is dropped, since a secret made with `echo` ends in a newline. An empty value counts as
 //! unset, since templates leave those behind.
 
-use std::{collections::BTreeMap, ffi::OsString, fs, io, path::PathBuf, str::FromStr};
+use std::{collections::BTreeMap, ffi::OsString, fs, io, path::PathBuf, str::FromStr, time::Duration};
 
 use chainload_watchdog::{Helper, Watchdog};
 use url::Url;
@@ -13,6 +13,8 @@ use crate::backend::mount::STALL_TIMEOUT;
 pub type Outcome<T> = Result<T, Box<dyn std::error::Error>>;
 
 pub const NO_LOGIN: &str = "no login, since skip_signature is set";
+/// A token's file that hangs is an outage, which must not hold up a start.
+const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Settings {
     variables: BTreeMap<String, String>,
@@ -92,6 +94,21 @@ impl<K: AsRef<str> + Copy + PartialEq> Keyed<K> {
 
     pub fn is_on(&self, key: K) -> bool {
         self.get(key).is_some_and(is_true)
+    }
+
+    pub fn ignore_variable(&mut self, key: K, settings: &Settings) {
+        self.0.retain(|it| it.0 != key || settings.variable(&it.1).is_none());
+    }
+
+    /// Fails if `key` names a file that is not there.
+    pub fn check_file(&self, key: K) -> Outcome<()> {
+        let Some((name, path)) = self.name_of(key).zip(self.get(key).map(PathBuf::from)) else {
+            return Ok(());
+        };
+        match chainload_watchdog::within(LOOK_TIMEOUT, move || path.try_exists()) {
+            Some(Ok(false)) => Err(format!("{name} names no file").into()),
+            _ => Ok(()),
+        }
     }
 
     /// The name of `key`, if it is set. Half a login is an error, so all of `others` must then be set too.
