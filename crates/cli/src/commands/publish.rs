@@ -3,7 +3,7 @@ use std::time::Instant;
 use anyhow::Context;
 use chainload_client::Speedometer;
 use chainload_model::{Manifest, ModelRef};
-use chainload_store::{DEFAULT_CHUNK_BYTES, Guarded, Selection, Store, StoreError, is_source, retrying};
+use chainload_store::{DEFAULT_CHUNK_BYTES, Guarded, Job, Selection, Store, StoreError, is_source, retrying};
 use clap::builder::BoolishValueParser;
 
 use super::StoreLocation;
@@ -77,16 +77,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         args.with_store(async |store| store.check_can_keep_packs())?;
     }
     let base = args.base.as_deref().map(|base| find_base(&args.store, base)).transpose()?;
-    let model = match (&args.name, args.path.parse()) {
+    let (model, job) = match (&args.name, args.path.parse()) {
         (Some(name), _) => publish(&args, name)?,
-        (None, Ok(short)) if args.pack || base.is_some() => args.store.lengthen(&short)?,
+        (None, Ok(short)) if args.pack || base.is_some() => (args.store.lengthen(&short)?, Job::of(0)),
         (None, _) => {
             let advice = "give --name to publish files, or NAME@DIGEST to give a published version a pack or a difference";
             return Err(StoreError::Invalid(advice.into()).into());
         }
     };
-    let compared = base.map_or(Ok(()), |base| keep_difference(&args, &model, &base));
-    let packed = if args.pack { pack(&args, &model) } else { Ok(()) };
+    let compared = base.map_or(Ok(()), |base| keep_difference(&args, &model, &base, &job));
+    let packed = if args.pack { pack(&args, &model, &job) } else { Ok(()) };
     let is_spoilt = matches!(
         packed.as_ref().map_err(anyhow::Error::downcast_ref),
         Err(Some(StoreError::Changed(_) | StoreError::Shrunk(_) | StoreError::Missing(_)))
@@ -103,7 +103,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     outcome
 }
 
-fn publish(args: &Args, name: &str) -> anyhow::Result<ModelRef> {
+/// The steps that follow are part of its job, even before they know their own size.
+fn publish(args: &Args, name: &str) -> anyhow::Result<(ModelRef, Job)> {
     let selection = Selection::new(&args.include, &args.exclude)?;
     let chunk_bytes = args.chunk_size.unwrap_or(DEFAULT_CHUNK_BYTES);
     let upload = async |store: Store| {
@@ -117,7 +118,12 @@ fn publish(args: &Args, name: &str) -> anyhow::Result<ModelRef> {
     };
     let upload = args.upload.then(|| args.with_store(upload)).transpose()?;
     let mut meter = Meter::new(name);
-    let progress = paced(&mut meter, "hashing");
+    let mut bytes = 0;
+    let (mut show, size) = (paced(&mut meter, "hashing"), &mut bytes);
+    let progress = move |done, total| {
+        *size = total;
+        show(done, total);
+    };
     let model = args.with_store(async |store| match &upload {
         Some(upload) => store.publish_upload(upload, name, &selection, progress).await,
         None => store.publish(&args.path, name, &selection, chunk_bytes, progress).await,
@@ -142,7 +148,7 @@ fn publish(args: &Args, name: &str) -> anyhow::Result<ModelRef> {
             super::status::some_of(empty)
         ));
     }
-    Ok(model)
+    Ok((model, Job::of(bytes)))
 }
 
 /// Due before the hashing, so that a wrong base fails at once.
@@ -157,10 +163,11 @@ fn find_base(store: &StoreLocation, text: &str) -> anyhow::Result<ModelRef> {
     find().context("cannot use --base")
 }
 
-fn keep_difference(args: &Args, model: &ModelRef, base: &ModelRef) -> anyhow::Result<()> {
+fn keep_difference(args: &Args, model: &ModelRef, base: &ModelRef, job: &Job) -> anyhow::Result<()> {
     let mut meter = Meter::new(&model.name);
-    let (fetched, total) = args
-        .with_store(async |store| store.keep_difference(model, base, paced(&mut meter, "comparing")).await)?;
+    let (fetched, total) = args.with_store(async |store| {
+        job.run(store.keep_difference(model, base, paced(&mut meter, "comparing"))).await
+    })?;
     meter.finish("compared");
     if fetched < total {
         output::note(format_args!(
@@ -175,10 +182,10 @@ fn keep_difference(args: &Args, model: &ModelRef, base: &ModelRef) -> anyhow::Re
     Ok(())
 }
 
-fn pack(args: &Args, model: &ModelRef) -> anyhow::Result<()> {
+fn pack(args: &Args, model: &ModelRef, job: &Job) -> anyhow::Result<()> {
     let mut meter = Meter::new(&model.name);
     let (packed, raw) =
-        args.with_store(async |store| store.pack(model, paced(&mut meter, "packing")).await)?;
+        args.with_store(async |store| job.run(store.pack(model, paced(&mut meter, "packing"))).await)?;
     meter.finish("packed");
     if packed < raw {
         output::note(format_args!("with its pack, a load reads {} instead of {}", size(packed), size(raw)));

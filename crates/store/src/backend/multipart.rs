@@ -2,7 +2,10 @@
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStoreExt, PutPayload, path::Path};
-use tokio::io::{AsyncReadExt, DuplexStream};
+use tokio::{
+    io::{AsyncReadExt, DuplexStream},
+    sync::Semaphore,
+};
 
 use super::remote::Remote;
 use crate::{StoreError, retry::retrying};
@@ -12,6 +15,9 @@ const MOST_PARTS: u64 = 10_000;
 const LEAST_PART_BYTES: u64 = 10 << 20;
 const PARTS_IN_FLIGHT: usize = 8;
 const PIPE_BYTES: usize = 1 << 20;
+
+/// Of all files together: 320 MiB. Each file may hold one while it waits for bytes, so these must outnumber the files.
+static ALL_PARTS: Semaphore = Semaphore::const_new(32);
 
 impl Remote {
     /// A pipe for `size` bytes, and the work of storing them. That gives false, and stores nothing, if the pipe gets
@@ -39,8 +45,10 @@ impl Remote {
         let id = &retrying(|| async move { bucket.create_multipart(path).await.map_err(failed) }).await?;
         let puts = stream::try_unfold((bytes, 0), |(mut bytes, number)| async move {
             let left @ 1.. = size.saturating_sub(number as u64 * part_bytes) else { return Ok(None) };
+            let room = ALL_PARTS.acquire().await;
             let part = next_part(&mut bytes, part_bytes, left).await?;
             let put = async move {
+                let _room = room;
                 let put = || async { bucket.put_part(path, id, number, part.clone()).await.map_err(failed) };
                 retrying(put).await.map_err(Some)
             };

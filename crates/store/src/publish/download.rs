@@ -34,8 +34,9 @@ use crate::{
 
 /// Each has a thread, which checks about 1 GB/s, and less if it must also inflate.
 const BLOBS_IN_FLIGHT: usize = 8;
-/// In all. A CDN gives about 90 MB/s to each, and together they hold 256 MiB.
+/// Blobs share them by size, and round up. A CDN gives about 90 MB/s to each, and together they hold 256 MiB.
 const SPANS_IN_FLIGHT: usize = 32;
+const LEAST_SPANS: usize = 2;
 const PIECE_BYTES: usize = 256 << 10;
 const BETWEEN_REPORTS: Duration = Duration::from_millis(200);
 
@@ -115,9 +116,9 @@ impl Store {
 impl Copy {
     /// Returns what each blob does to the tree, by its position. After a failure it still waits for every writer to end.
     async fn fill(self: &Arc<Self>, blobs: Vec<Download>) -> Result<BTreeMap<usize, Changes>, StoreError> {
-        let largest = blobs.iter().map(|blob| blob.size).max().unwrap_or_default();
-        let width = SPANS_IN_FLIGHT
-            / blobs.iter().filter(|it| it.size > largest / 8).count().clamp(1, BLOBS_IN_FLIGHT);
+        let mut sizes = Vec::from_iter(blobs.iter().map(|blob| u128::from(blob.size)));
+        sizes.sort_unstable();
+        let most_bytes = sizes.iter().rev().take(BLOBS_IN_FLIGHT).sum::<u128>().max(1);
         let (outcome, failure) = (&RefCell::new(Ok(BTreeMap::new())), &CancellationToken::new());
         let take = async |(position, blob): (usize, Download)| {
             let (blob, (pieces, arriving)) = (Arc::new(blob), mpsc::channel(2));
@@ -127,6 +128,8 @@ impl Copy {
                     copy.keep(&runtime, name, size, bytes)
                 })
             });
+            let width = LEAST_SPANS
+                .max((SPANS_IN_FLIGHT as u128 * u128::from(blob.size)).div_ceil(most_bytes) as usize);
             let fetching = failure.run_until_cancelled(self.store.sources.fetch(&blob, width, pieces));
             let (fetched, unpacked) = tokio::join!(fetching, unpacking);
             match (&mut *outcome.borrow_mut(), fetched.transpose().and(unpacked)) {

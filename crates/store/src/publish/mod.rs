@@ -72,9 +72,10 @@ impl Store {
     ) -> Result<ModelRef, StoreError> {
         let original = &upload.manifest;
         let index = self.index(&upload.path, name, selection, original.chunk_bytes(), progress, Some(upload));
-        let model = Job::of(original.total_bytes()).run(index).await?;
+        let job = Job::of(original.total_bytes());
+        let model = job.run(index).await?;
         for url in &upload.origins {
-            self.note_origin(url, &model).await?;
+            job.run(self.note_origin(url, &model)).await?;
         }
         Ok(model)
     }

@@ -12,7 +12,7 @@ use crate::{
     Store, StoreError, VersionRecord,
     backend::{Backend, modes::Access, parse_path},
     blocking, is_source,
-    retry::retrying,
+    retry::{Job, retrying},
 };
 
 /// Anything shorter is read at once, which bounds the open files.
@@ -27,7 +27,8 @@ pub struct Published<'a> {
 impl<'a> Published<'a> {
     pub async fn open(store: &'a Store, model: &ModelRef) -> Result<Self, StoreError> {
         let record = retrying(|| store.record(model)).await?;
-        Ok(Self { store, record, manifest: retrying(|| store.manifest(model)).await?.into() })
+        let manifest = Job::of(record.bytes).run(retrying(|| store.manifest(model))).await?.into();
+        Ok(Self { store, record, manifest })
     }
 
     /// Neighbouring chunks of one file, from the first place whose bytes `take` accepts. That may block.

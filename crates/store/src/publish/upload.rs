@@ -29,7 +29,6 @@ use crate::{
 };
 
 const UPLOADS: &str = "chainload-uploads";
-/// Each may buffer 80 MiB for a bucket.
 const FILES_IN_FLIGHT: usize = 16;
 const PIECE_BYTES: usize = 256 << 10;
 
