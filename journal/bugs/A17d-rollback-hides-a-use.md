@@ -7,7 +7,7 @@ Status: fixed
 
 **Cause.** The agent trusted a `uses.json` that another build had run past.
 
-**Fix.** A load in `loads.json` that `uses.json` lacks shows that. The agent then vouches for nothing before its own start. If that build served no load at all, it leaves no trace, which is [A17b](A17b-use-lost-without-trace.md).
+**Fix.** A load in `loads.json` that `uses.json` lacks shows that. The agent then vouches for nothing before its own start. A build that recorded no load is [A17e](A17e-gap-in-the-record-of-uses.md).
 
 **Test.** `a_use_counts_though_55530738_ran_the_node_meanwhile`.
 

@@ -14,3 +14,5 @@ Status: fixed
 **Test.** `python/tests/sources/test_tag_histories.py::test_a_new_tags_moves_begin_where_55530738_looks_for_them`. With the real 55530738, its `tag-history` now ends, an earlier head undoes nothing, and none of 15 races loses a move.
 
 **Cost.** As for B4c. 55530738's own readers are again misled by a fill, as they were in its own stores.
+
+**Unreleased builds** up to 12ddd462 began a tag at 1,000,001. Such a tag still resolves, moves and lists its history. After a rollback by hand it still resolves and moves, but in a second series: its history had 2 moves of 4, and an earlier copy of its head undid the later ones. No release made such a tag, so there is no code for that.

@@ -351,8 +351,12 @@ impl Client {
     }
 
     /// See [`Request::Uses`].
-    pub fn uses(&self, versions: &[(chainload_model::Digest, f64)]) -> Result<FleetStatus, Error> {
-        match self.ask(Request::Uses { versions: versions.into() })? {
+    pub fn uses(
+        &self,
+        versions: &[(chainload_model::Digest, f64)],
+        except: &[std::net::SocketAddr],
+    ) -> Result<FleetStatus, Error> {
+        match self.ask(Request::Uses { versions: versions.into(), except: except.into() })? {
             Reply::Status(status) => Ok(status),
             other => Err(unexpected(&other)),
         }

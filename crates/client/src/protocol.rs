@@ -161,6 +161,9 @@ pub enum Request {
     Uses {
         /// At most [`MAX_USES`], each with how many seconds to look back.
         versions: Vec<(chainload_model::Digest, f64)>,
+        /// These agents are not asked, and count as silent.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        except: Vec<std::net::SocketAddr>,
     },
     /// Says that [`Request::EngineReady`] is to follow.
     EngineStarting {

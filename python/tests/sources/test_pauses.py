@@ -2,11 +2,14 @@
 
 import json
 import os
+import shutil
+import signal
 import subprocess
 from pathlib import Path
 
+import pytest
 from checks import assert_fails, load, read_folder
-from conftest import BINARY, Cluster
+from conftest import BINARY, Cluster, wait_until
 from test_tags import resolve, tag
 
 FILES = {"config": b"small", "weights": b"the largest"}
@@ -23,6 +26,11 @@ PAUSE = r"""
 #include <time.h>
 #include <unistd.h>
 static _Atomic int is_over;
+__attribute__((constructor)) static void name_process(void) {
+    char pid[16];
+    snprintf(pid, sizeof pid, "%d", getpid());
+    setenv("PAUSED", pid, 0);
+}
 static void pause_at(const char *path) {
     if (!is_over && strstr(path, getenv("PAUSED_AT")))
         is_over = !system("LD_PRELOAD= sh -ec \"$MEANWHILE\" >&2");
@@ -97,3 +105,28 @@ def test_the_last_write_of_a_tag_leaves_a_later_rollback_by_hand(cluster: Cluste
     assert_fails(run_paused(cluster, "tag", new, "prod", at="m@prod#", meanwhile=meanwhile), 0)
     assert resolve(cluster, cluster.store) == old
     assert not list(cluster.store.rglob("*#*"))
+
+
+@pytest.mark.parametrize("by_hand", [False, True])
+def test_a_restore_puts_back_what_an_ended_gc_had_moved_aside(cluster: Cluster, by_hand: bool) -> None:
+    ref, agent = cluster.publish("m", FILES), cluster.add_agent(registry_dir=None)
+    gc = [*retire(cluster, ref), "--socket", agent.socket, "--store", cluster.store]
+    # The frozen agent holds `gc` at its last question.
+    meanwhile = f"""$CL run {ref} --socket={agent.socket} -- true; kill -STOP {agent.process.pid}
+        (while [ -e $CHAINLOAD_STORE/m/config ] && kill -0 $PAUSED; do sleep 0.05; done; kill $PAUSED) & :"""
+    assert run_paused(cluster, *gc, at="/m/config", meanwhile=meanwhile).returncode == -signal.SIGTERM
+    agent.process.send_signal(signal.SIGCONT)
+    # As half an hour later, when nobody waits for that run.
+    shutil.rmtree(cluster.store / ".chainload/sweeps")
+    assert_fails(cluster.command(*gc, *["--restore", ref] * by_hand), 0)
+    assert read_folder(cluster.store / "m") == FILES
+
+
+def test_gc_does_not_wait_at_each_folder_for_a_node_that_is_excused(cluster: Cluster) -> None:
+    agent, frozen = cluster.add_agent(), cluster.add_agent()
+    wait_until(lambda: agent.command("status").stdout.startswith("2 nodes"))
+    for step in range(20):
+        gc = retire(cluster, cluster.publish(f"m{step}", {"weights": bytes([step])}))
+    frozen.process.send_signal(signal.SIGSTOP)
+    assert agent.command(*gc, "--at-least=50%", "--store", cluster.store, timeout=100).returncode == 0
+    assert not list(cluster.store.glob("m*"))

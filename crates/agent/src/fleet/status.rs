@@ -62,6 +62,15 @@ impl Default for SpareCalls {
 
 impl Surveyor {
     pub async fn survey(&self, targets: &Targets, detail: &Detail) -> FleetStatus {
+        self.survey_except(targets, detail, &[]).await
+    }
+
+    pub async fn survey_except(
+        &self,
+        targets: &Targets,
+        detail: &Detail,
+        except: &[SocketAddr],
+    ) -> FleetStatus {
         let Fleet { members, lapsed, ended, away, rollouts, doubt, lacks_only_labels } =
             Fleet::find(&self.me, &self.registry, &self.relay, targets, false).await;
         let mut status = FleetStatus {
@@ -74,7 +83,7 @@ impl Surveyor {
         };
         let asked: HashSet<_> = members.iter().map(|member| member.addr).collect();
         let mut domains = BTreeMap::<_, Vec<_>>::new();
-        for member in &members {
+        for member in members.iter().filter(|it| !except.contains(&it.addr)) {
             domains.entry(&member.domain).or_default().push(member.addr);
         }
         let groups = domains.values().flat_map(|addrs| addrs.chunks(MAX_NODES_PER_DELEGATE));

@@ -129,6 +129,16 @@ impl LastUses {
         self.boot = Some(now);
     }
 
+    /// Whether any of it has come from a file. Due before the first [`Self::handle_clock`].
+    pub fn was_stored(&self) -> bool {
+        self.boot.is_some()
+    }
+
+    /// Anything may have been used until then.
+    pub fn handle_gap(&mut self, until: f64) {
+        self.others = self.others.max(until);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.known.is_empty()
     }

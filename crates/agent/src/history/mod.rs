@@ -8,6 +8,7 @@ mod file;
 mod last_uses;
 mod lookups;
 mod open;
+pub mod seal;
 mod uses;
 
 use std::{

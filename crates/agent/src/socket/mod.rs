@@ -31,6 +31,7 @@ use rustix::{
 use tokio::net::{UnixListener, UnixSocket};
 
 use self::{clients::Clients, fairness::Users};
+use crate::history::seal::Seal;
 use crate::{ACCEPT_RETRY, access::find_group, agent::Agent};
 
 const BACKLOG: u32 = 4096;
@@ -44,6 +45,8 @@ pub struct Socket {
     draft: PathBuf,
     /// An agent that was killed still has its sockets and ports, as when a thread of it is stuck on a disk.
     pub has_dead_holder: bool,
+    /// The last agent here may have served what the record of uses lacks. See [`Seal`].
+    pub lacks_seal: bool,
     /// The socket's, once it listens. If the lock's file is deleted, another agent may put its own at the path.
     /// While this is open, that one cannot get the same number.
     inode: Option<OwnedFd>,
@@ -61,6 +64,7 @@ impl Socket {
             tracing::warn!(dir = %dir.display(), "{advice}");
         }
         let (lock_path, flags) = (path.with_added_extension("lock"), OFlags::NOFOLLOW | OFlags::NONBLOCK);
+        let is_first = !lock_path.exists();
         let lock = File::options()
             .create(true)
             .append(true)
@@ -82,14 +86,25 @@ impl Socket {
         };
         let has_dead_holder = !is_closed_soon(path);
         let draft = path.with_added_extension("new");
+        let seal = Seal(draft.clone());
+        let is_sealed = seal.is_set();
         // If the lock's file was deleted, that holder may be alive. So it keeps the path until this agent listens.
-        for path in [path, &draft].into_iter().skip(has_dead_holder.into()) {
+        for path in [(!has_dead_holder).then_some(path), (!is_sealed).then_some(&draft)].into_iter().flatten()
+        {
             let Ok(stale) = fs::symlink_metadata(path) else { continue };
             let is_disposable = stale.file_type().is_socket() || (stale.is_file() && stale.len() == 0);
             ensure!(is_disposable, "{} exists and is not a socket; choose another --socket", path.display());
             fs::remove_file(path).with_context(unusable)?;
         }
-        Ok(Self { path: path.into(), draft, has_dead_holder, inode: None, _lock: lock })
+        if is_first {
+            seal.set();
+        }
+        let lacks_seal = !is_first && !is_sealed;
+        Ok(Self { path: path.into(), draft, has_dead_holder, lacks_seal, inode: None, _lock: lock })
+    }
+
+    pub fn seal(&self) -> Seal {
+        Seal(self.draft.clone())
     }
 
     /// The socket reaches its path with its permissions in place, since a client that is denied gives up.
@@ -100,6 +115,7 @@ impl Socket {
             let dir = File::open(self.draft.with_file_name("."))?;
             let name = self.draft.file_name().unwrap_or_default();
             let socket = UnixSocket::new_stream()?;
+            self.seal().clear();
             socket.bind(Path::new(&format!("/proc/self/fd/{}", dir.as_raw_fd())).join(name))?;
             chown(&self.draft, None, group)?;
             fs::set_permissions(&self.draft, Permissions::from_mode(mode))?;
@@ -109,6 +125,7 @@ impl Socket {
         };
         let (listener, inode) =
             open().with_context(|| format!("cannot listen on {}", self.path.display()))?;
+        self.seal().set();
         self.inode = Some(inode);
         Ok(listener)
     }
@@ -153,7 +170,9 @@ impl Drop for Socket {
         if fs::symlink_metadata(&self.path).is_ok_and(|it| Some(it.ino()) == ours) {
             let _ = fs::remove_file(&self.path);
         }
-        let _ = fs::remove_file(&self.draft);
+        if !self.seal().is_set() {
+            let _ = fs::remove_file(&self.draft);
+        }
     }
 }
 

@@ -208,12 +208,12 @@ impl Session<'_> {
                     agent.surveyor.survey(&targets, &Detail::History(name)).await,
                 )));
             }
-            Request::Uses { versions } if versions.len() > chainload_client::protocol::MAX_USES => {
+            Request::Uses { versions, .. } if versions.len() > chainload_client::protocol::MAX_USES => {
                 return Err(bad_request("ask about fewer versions at once").into());
             }
-            Request::Uses { versions } => {
+            Request::Uses { versions, except } => {
                 return Ok(Some(Reply::Status(
-                    agent.surveyor.survey(&Default::default(), &Detail::Uses(versions)).await,
+                    agent.surveyor.survey_except(&Default::default(), &Detail::Uses(versions), &except).await,
                 )));
             }
             Request::EngineStarting { model } => agent.loader.recorder.note_engine_starting(model.digest),

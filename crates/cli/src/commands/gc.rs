@@ -7,7 +7,7 @@ use chainload_client::ShortRef;
 use chainload_store::{Fate, Policy, Reason, Verdict};
 use clap::builder::BoolishValueParser;
 
-use self::uses::Uses;
+use self::uses::Asker;
 use super::{Share, Socket, StoreLocation};
 use crate::{
     output,
@@ -67,12 +67,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     let mut is_known = Ok(());
     let mut is_reached = Ok(());
+    let mut asker = Asker::default();
     let mut ask_fleet = |plan: &[Verdict], policy: &mut Policy| {
         // One doubt lasts for the run.
         if args.without_fleet || policy.grace.is_none() {
             return;
         }
-        match Uses::find(&args.socket.client(), plan, args.grace) {
+        match asker.ask(&args.socket.client(), plan, args.grace) {
             Ok(uses) => {
                 is_known = uses.ensure_whole(args.share);
                 policy.in_use.extend(uses.versions);

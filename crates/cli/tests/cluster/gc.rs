@@ -246,6 +246,41 @@ fn the_last_sound_copy_of_a_tagged_version_stays() -> Result<()> {
 }
 
 #[test]
+fn the_last_sound_copy_stays_though_a_save_has_left_the_other_ones_end_as_it_was() -> Result<()> {
+    script(
+        "echo 1 frozen > store/a/weights; V=$(cl publish a --name=m --chunk-size=4); cp -r store/a store/latest
+         cl tag $(cl publish latest --name=served --chunk-size=4) prod; gc --without-fleet
+         echo 2 frozen > store/latest/weights; gc --without-fleet | grep freed; [ -e store/a/weights ]",
+    )
+}
+
+/// It records nothing, but clears the socket's draft as it starts.
+#[test]
+fn a_use_counts_though_0_2_0_ran_the_node_meanwhile() -> Result<()> {
+    script(
+        "echo 2 > store/b; B=$(cl publish b --name=b); retire; up; cl run $B -- true; down
+         up; kill -9 $agent; wait $agent || true; up; gc m --dry-run | grep 'would be freed'; down
+         rm -f s.new; up; down; up; gc m | grep 'restored: in use'",
+    )
+}
+
+#[test]
+fn a_use_counts_though_some_or_all_of_its_records_hung() -> Result<()> {
+    let (one, all) = ("state/uses.json", "state/uses*.json s.state/spare-uses*.json");
+    let cases =
+        [(one, "[ $(grep -oE '[0-9]\":' s.state/spare-uses*.json | wc -l) = 2 ]"), (all, "[ ! -e s.new ]")];
+    cases.into_iter().try_for_each(|(hung, is_noted)| {
+        script(&format!(
+            "echo 2 > store/b; B=$(cl publish b --name=b); retire; up; cl run $B -- true; cl evict $B; down
+             up; for it in {hung}; do rm -f ${{it%json}}draft; mkfifo ${{it%json}}draft; done
+             cl run $B -- true; cl run $V -- true; cl evict $V
+             until {is_noted}; do [ $SECONDS -lt 60 ]; sleep 0.05; done
+             kill -9 $agent; wait $agent || true; rm -f *state/*uses*.draft; up; gc m | grep 'restored: in use'"
+        ))
+    })
+}
+
+#[test]
 fn a_full_store_is_cleared() -> Result<()> {
     if !chainload_abilities::can_mount() {
         return Ok(());

@@ -122,6 +122,15 @@ pub fn remove_if(place: &path::Path, meant: &str) -> io::Result<Removal> {
 
 /// Ends each [`remove_if`] of these files that was killed. Blocks.
 pub fn finish_removals(places: &[PathBuf]) -> io::Result<()> {
+    for_each_aside(places, settle)
+}
+
+/// The same, for files that are needed after all.
+pub fn undo_removals(places: &[PathBuf]) -> io::Result<()> {
+    for_each_aside(places, put_back)
+}
+
+fn for_each_aside(places: &[PathBuf], end: fn(&path::Path, &path::Path) -> io::Result<()>) -> io::Result<()> {
     let is_gone =
         |it: &io::Error| matches!(it.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory);
     let mut folders = BTreeMap::<_, BTreeMap<_, _>>::new();
@@ -136,7 +145,7 @@ pub fn finish_removals(places: &[PathBuf]) -> io::Result<()> {
         for entry in entries {
             let name = entry.file_name();
             let place = name.to_str().and_then(|it| places.get(it.get(..DRAFT_PREFIX.len() + HASH_DIGITS)?));
-            if let Some(Err(error)) = place.map(|it| settle(it, &entry.path()))
+            if let Some(Err(error)) = place.map(|it| end(it, &entry.path()))
                 && !is_gone(&error)
             {
                 return Err(error);
@@ -147,9 +156,9 @@ pub fn finish_removals(places: &[PathBuf]) -> io::Result<()> {
 }
 
 /// Deletes the file that was `moved` if its name says that it was meant, or else puts it back.
-fn settle(place: &path::Path, moved: &path::Path) -> io::Result<bool> {
+fn settle(place: &path::Path, moved: &path::Path) -> io::Result<()> {
     let is_meant = moved == aside(place, &content(&moved.symlink_metadata()?));
-    if is_meant { fs::remove_file(moved) } else { put_back(place, moved) }.map(|()| is_meant)
+    if is_meant { fs::remove_file(moved) } else { put_back(place, moved) }
 }
 
 /// A file that has been saved since stays.

@@ -49,6 +49,7 @@ impl Store {
         model: &ModelRef,
         record: &VersionRecord,
     ) -> Result<(), StoreError> {
+        self.undo_deletions(model, record).await;
         if self.allows_incomplete {
             return Ok(());
         }

@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::sight::Identity;
 use crate::{
     Location, PublishedVersion, Store, StoreError,
-    backend::{Backend, OWN_FOLDER},
+    backend::{Backend, ListedFile, OWN_FOLDER},
     inventory::Entries,
     is_source,
     retry::retrying,
@@ -29,6 +29,8 @@ pub struct Claims<'a> {
     contents: HashMap<Digest, Arc<[File]>>,
     /// Whether a twin's copy ends as it should, by its path, its content and its last chunk's hash.
     soundness: HashMap<(String, String, Digest), bool>,
+    /// The same for all of its bytes, and the hash of all its chunks.
+    wholeness: HashMap<(String, String, Digest), bool>,
 }
 
 /// Why each of these going versions cannot be shown to have its files to itself.
@@ -49,13 +51,14 @@ struct Twin<'a> {
     model: &'a ModelRef,
     is_retired: bool,
     paths: BTreeSet<String>,
+    file: File,
     last_chunk: Chunk,
     going: Vec<&'a String>,
 }
 
 impl<'a> Claims<'a> {
     pub fn new(store: &'a Store) -> Self {
-        Self { store, contents: HashMap::new(), soundness: HashMap::new() }
+        Self { store, contents: HashMap::new(), soundness: HashMap::new(), wholeness: HashMap::new() }
     }
 
     /// The versions that are not `going` stay, and those that are not `kept` either stay retired.
@@ -110,6 +113,7 @@ impl<'a> Claims<'a> {
                     model,
                     is_retired,
                     paths: own,
+                    file: file.clone(),
                     last_chunk,
                     going,
                 }));
@@ -136,12 +140,24 @@ impl<'a> Claims<'a> {
         let looks = stream::iter(all).map(async |path| self.store.identify(path).await.map(|it| (path, it)));
         let seen: HashMap<_, _> = looks.buffer_unordered(LOOKS_AT_ONCE).try_collect().await?;
         let mut doubts = BTreeMap::new();
-        for Twin { model, is_retired, paths: theirs, last_chunk, going } in &twins {
+        // A save may leave a file's end as it was. So of the kept copies of the same bytes, one must be whole.
+        let mut safe = BTreeSet::new();
+        for Twin { paths: theirs, file, last_chunk, .. } in twins.iter().filter(|it| !it.is_retired) {
+            for path in theirs {
+                if !safe.contains(&file.hash)
+                    && self.is_sound(path, &seen[path], *last_chunk).await?
+                    && (last_chunk.offset == 0 || self.is_whole(path, &seen[path], file).await?)
+                {
+                    safe.insert(file.hash);
+                }
+            }
+        }
+        for Twin { model, is_retired, paths: theirs, file, last_chunk, going } in &twins {
             let unknown = theirs.iter().find(|it| matches!(seen[it], Identity::Unknown));
             let is_found = theirs.iter().any(|it| seen[it].is_found());
             // If theirs is gone or has been saved over, ours is the last copy of those bytes.
             let mut is_last = !is_retired;
-            for path in theirs {
+            for path in theirs.iter().filter(|_| safe.contains(&file.hash)) {
                 is_last = is_last && !self.is_sound(path, &seen[path], *last_chunk).await?;
             }
             for &ours in going.iter().filter(|it| !matches!(seen[*it], Identity::Absent)) {
@@ -176,6 +192,21 @@ impl<'a> Claims<'a> {
         };
         self.soundness.insert(key, is_sound);
         Ok(is_sound)
+    }
+
+    async fn is_whole(&mut self, path: &str, seen: &Identity, file: &File) -> Result<bool, StoreError> {
+        let key = (path.to_owned(), seen.content().unwrap_or_default(), file.hash);
+        if let Some(known) = is_source(path).then_some(true).or(self.wholeness.get(&key).copied()) {
+            return Ok(known);
+        }
+        let listed =
+            ListedFile { path: path.into(), target: None, size: file.size, stamp: String::new(), inode: 0 };
+        let is_whole = match self.store.hash_files(&[listed], file.chunk_bytes, |_, _| {}).await {
+            Err(error) if !error.is_permanent() => return Err(error),
+            hashes => hashes.is_ok_and(|it| hash_of_all(it.into_iter()) == file.hash),
+        };
+        self.wholeness.insert(key, is_whole);
+        Ok(is_whole)
     }
 
     /// Another store's records and fleet are beyond a survey, and its publishers read no sweep of ours.
@@ -235,11 +266,10 @@ impl<'a> Claims<'a> {
             && let Some(manifest) = self.store.manifest_unless_lost(model).await?
         {
             let files = manifest.files().iter().enumerate().map(|(at, file)| {
-                let hashes =
-                    Vec::from_iter(manifest.chunks_of_file(at).flat_map(|id| manifest.chunk(id).hash.0));
+                let hash = hash_of_all(manifest.chunks_of_file(at).map(|id| manifest.chunk(id).hash));
                 let (name, chunk_bytes) = (file.path.clone(), manifest.chunk_bytes());
                 let last_chunk = manifest.chunks_of_file(at).next_back().map(|id| manifest.chunk(id));
-                File { name, size: file.size, chunk_bytes, hash: Digest::of(&hashes), last_chunk }
+                File { name, size: file.size, chunk_bytes, hash, last_chunk }
             });
             self.contents.insert(model.digest, files.collect());
         }
@@ -262,6 +292,10 @@ impl Store {
 /// `None` for a file that is only borrowed: from a source, or by a link, perhaps from an unpublished checkpoint.
 pub fn own_path(place: &Location, file: &str) -> Option<String> {
     Some(place.path_of(file)).filter(|path| !place.targets.contains_key(file) && !is_source(path))
+}
+
+fn hash_of_all(chunks: impl Iterator<Item = Digest>) -> Digest {
+    Digest::of(&Vec::from_iter(chunks.flat_map(|it| it.0)))
 }
 
 fn outer_store(root: &Path) -> Option<String> {

@@ -89,6 +89,7 @@ impl Store {
         }
         // Another run may be freeing it, or have been killed at that.
         let lookout = Lookout::post(self).await?;
+        self.undo_deletions(model, record).await;
         retrying(|| async { self.check_files(model, &self.manifest(model).await?).await }).await?;
         self.unretire(model, &lookout).await?;
         record.retired_unix_seconds = None;

@@ -7,10 +7,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use chainload_model::ModelRef;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
+use super::claims::own_path;
 use crate::{
-    Store, StoreError,
+    Store, StoreError, VersionRecord,
     backend::{
         Backend,
         deletion::{self, Aside, Removal},
@@ -108,6 +110,21 @@ impl Store {
         blocking(move || deletion::finish_removals(&places))
             .await
             .map_err(|it| StoreError::from_io(folder, it))
+    }
+
+    /// Puts back what such a run had moved aside. Due before a retired version's files are checked, which shows a failure.
+    pub(crate) async fn undo_deletions(&self, model: &ModelRef, record: &VersionRecord) {
+        if let Backend::Directory(directory) = &*self.backend
+            && record.retired_unix_seconds.is_some()
+            && let Ok(manifest) = retrying(|| self.manifest(model)).await
+        {
+            let paths = record
+                .places()
+                .flat_map(|place| manifest.files().iter().filter_map(|it| own_path(place, &it.path)));
+            let places =
+                Vec::from_iter(paths.filter(|it| parse_path(it).is_ok()).map(|it| directory.root().join(it)));
+            _ = blocking(move || deletion::undo_removals(&places)).await;
+        }
     }
 
     pub(super) async fn identify(&self, path: &str) -> Result<Identity, StoreError> {

@@ -2,7 +2,8 @@
 
 use std::{
     collections::{BTreeSet, HashSet},
-    time::Duration,
+    net::SocketAddr,
+    time::{Duration, Instant},
 };
 
 use anyhow::Context;
@@ -20,6 +21,37 @@ use crate::{
     output,
 };
 
+/// So that silent nodes take at most a quarter of a run.
+const REST_IN_ASKS: u32 = 3;
+/// A request must hold their addresses.
+const MOST_PASSED_OVER: usize = 256;
+
+/// A silent node holds up every question for seconds. So once some have missed two rounds, the others are for a while
+/// asked alone, and only for their uses, among which is every new lease and pin.
+#[derive(Default)]
+pub struct Asker {
+    silent: Vec<SocketAddr>,
+    passes_over_until: Option<Instant>,
+}
+
+impl Asker {
+    pub fn ask(&mut self, client: &Client, plan: &[Verdict], grace: Duration) -> Result<Uses, Error> {
+        let began = Instant::now();
+        if self.passes_over_until.is_some_and(|it| began < it) && plan.iter().any(|it| !it.fate.is_kept()) {
+            return Uses::recorded(client, plan, grace, &self.silent);
+        }
+        let uses = Uses::find(client, plan, grace)?;
+        let silent = BTreeSet::from_iter(uses.attendance.silent.iter().map(|it| it.addr));
+        // A node that has gone may have left its address to another.
+        let heard = BTreeSet::from_iter(uses.attendance.nodes.iter().map(|it| it.member.addr));
+        let silent = Vec::from_iter(silent.difference(&heard).copied().take(MOST_PASSED_OVER));
+        let is_repeat = !silent.is_empty() && silent == self.silent;
+        self.passes_over_until = is_repeat.then(|| Instant::now() + began.elapsed() * REST_IN_ASKS);
+        self.silent = silent;
+        Ok(uses)
+    }
+}
+
 #[derive(Default)]
 pub struct Uses {
     pub versions: BTreeSet<Digest>,
@@ -30,18 +62,28 @@ pub struct Uses {
 impl Uses {
     /// A batch job, an adapter or a compile cache has its lease too briefly to be seen. So a version that the `plan` would
     /// not keep also counts if it was asked for within the `grace`, or since it was retired.
-    pub fn find(client: &Client, plan: &[Verdict], grace: Duration) -> Result<Self, Error> {
-        let (everyone, mut uses) = (Targets::default(), Self::default());
+    fn recorded(
+        client: &Client,
+        plan: &[Verdict],
+        grace: Duration,
+        except: &[SocketAddr],
+    ) -> Result<Self, Error> {
+        let mut uses = Self::default();
         let doubted = Vec::from_iter(plan.iter().filter(|it| !it.fate.is_kept()).map(|it| &it.version));
         for versions in doubted.chunks(MAX_USES) {
             // A record has only the second in which it was retired.
             let since = |retired: u64| unix_seconds() - retired as f64 - 1.0;
             let seconds = |retired: Option<u64>| retired.map_or(0.0, since).max(grace.as_secs_f64());
             let asked = versions.iter().map(|it| (it.model.digest, seconds(it.record.retired_unix_seconds)));
-            let fleet = client.uses(&Vec::from_iter(asked))?;
+            let fleet = client.uses(&Vec::from_iter(asked), except)?;
             uses.versions.extend(fleet.nodes.iter().flat_map(|it| &it.history).flat_map(|it| &it.used));
             uses.add(fleet);
         }
+        Ok(uses)
+    }
+
+    fn find(client: &Client, plan: &[Verdict], grace: Duration) -> Result<Self, Error> {
+        let (everyone, mut uses) = (Targets::default(), Self::recorded(client, plan, grace, &[])?);
         // In this order, since a load ends in a lease.
         uses.add(client.status(&everyone)?);
         let mut fleet = client.list_fleet(&everyone)?;
