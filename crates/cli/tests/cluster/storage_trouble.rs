@@ -20,11 +20,10 @@ fn start(cluster: &Cluster) -> Result<()> {
 
 #[test]
 fn a_mistyped_name_is_not_blamed_on_the_storage_of_lenders() -> Result<()> {
-    let (mut cluster, own) = (Cluster::without_agents(Spec::new(BINARY, &[3]))?, tempfile::tempdir()?);
-    cluster.nodes[0].store_url = own.path().display().to_string();
+    let cluster = Cluster::without_agents(Spec::new(BINARY, &[3]))?;
     start(&cluster)?;
     let model = cluster.publish("m", Shape::of(1_000_000))?;
-    let typo = crate::storage_views::mistyped(&cluster, &model, own.path())?;
+    let typo = Model { reference: format!("typo{}", &model.reference[1..]), ..model.clone() };
     assert!(cluster.load(0, &typo)?.served().is_err());
     assert!(cluster.nodes[1..].iter().any(|node| node.log().contains(&typo.reference)), "nobody was asked");
     assert!(!is_failing(&cluster, 1) && !is_failing(&cluster, 2));

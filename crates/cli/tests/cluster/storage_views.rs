@@ -56,28 +56,15 @@ fn a_lone_loader_with_no_storage_gets_everything_through_an_idle_node() -> Resul
     cluster.load(0, &cluster.publish("m", Shape::of(1_000_000))?)?.served().map(drop)
 }
 
-/// Gives the version under the name `typo`, which only this `store` confirms. A name that nobody does reaches no lender.
-pub fn mistyped(cluster: &Cluster, model: &Model, store: &Path) -> Result<Model> {
-    let (_, digest) = model.reference.split_once('@').expect("it has a digest");
-    let (reference, records) = (format!("typo@{digest}"), ".chainload/versions");
-    fs::create_dir_all(store.join(records))?;
-    fs::copy(cluster.store_dir().join(records).join(&model.reference), store.join(records).join(&reference))?;
-    Ok(Model { reference, ..model.clone() })
-}
-
 /// Node 0 has no storage, and node 1 knows the version as `name`. It may be at work first, or come second.
 fn assert_loads_beside(name: &str, racks: &[usize]) -> Result<()> {
     let (mut cluster, empty) = (Cluster::without_agents(Spec::new(BINARY, racks))?, tempfile::tempdir()?);
     cluster.nodes[0].store_url = empty.path().display().to_string();
-    let own = tempfile::tempdir()?;
-    if name == "typo" {
-        cluster.nodes[1].store_url = own.path().display().to_string();
-    }
     cluster.start_agents(cluster.all())?;
     for round in 0..4 {
         let model = cluster.publish(&format!("m{round}"), Shape::of(1_000_000 + round * 1000))?;
         let (_, digest) = model.reference.split_once('@').expect("it has a digest");
-        let mut wrong = mistyped(&cluster, &model, own.path())?;
+        let mut wrong = Model { reference: format!("{name}@{digest}"), ..model.clone() };
         if name == "gone" {
             let copy = cluster.store_dir().join(name);
             Command::new("cp").arg("-rT").arg(&model.source).arg(&copy).status()?;
@@ -110,13 +97,11 @@ fn a_name_whose_files_are_gone_does_not_fail_another_node_that_must_borrow() -> 
 fn a_load_that_begins_just_before_a_mistyped_one_is_given_up_can_still_borrow() -> Result<()> {
     let (mut cluster, empty) = (Cluster::without_agents(Spec::new(BINARY, &[3]))?, tempfile::tempdir()?);
     cluster.nodes[0].store_url = empty.path().display().to_string();
-    let own = tempfile::tempdir()?;
-    cluster.nodes[1].store_url = own.path().display().to_string();
     cluster.start_agents(cluster.all())?;
     for late_ms in [1100, 1200, 1300, 1400] {
         let model = cluster.publish(&format!("m{late_ms}"), Shape::of(1_000_000 + late_ms))?;
         let (_, digest) = model.reference.split_once('@').expect("it has a digest");
-        let _other = cluster.load(1, &mistyped(&cluster, &model, own.path())?)?;
+        let _other = cluster.load(1, &Model { reference: format!("typo@{digest}"), ..model.clone() })?;
         wait_until("a lender has failed it", || cluster.nodes[2].log().contains(&format!("typo@{digest}")))?;
         // The other is given up 1.5 s from now, and nothing shows how near that is.
         std::thread::sleep(std::time::Duration::from_millis(late_ms));

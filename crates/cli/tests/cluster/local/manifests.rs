@@ -1,6 +1,5 @@
 //! Manifests of a few kB that unpack to 32 MiB.
 
-use anyhow::Context;
 use chainload_model::{Digest, FileEntry, Manifest};
 
 use super::*;
@@ -11,10 +10,7 @@ fn forge(host: &Host, file: &str, filler: &str) -> Result<String> {
     let header = filler.repeat(Manifest::MAX_HEADER_BYTES);
     let manifest = Manifest::new(1024, files, vec![Digest::of(b"x")])?.with_headers(vec![Some(header)])?;
     fs::write(host.path(&format!("store/.chainload/manifests/{}", manifest.digest())), manifest.encode())?;
-    let (model, records) = (format!("a@{}", manifest.digest()), host.path("store/.chainload/versions"));
-    let any = fs::read_dir(&records)?.flatten().map(|it| it.path()).find(|it| it.extension().is_none());
-    fs::write(records.join(&model), fs::read(any.context("nothing is published")?)?)?;
-    Ok(model)
+    Ok(format!("a@{}", manifest.digest()))
 }
 
 /// Returns the start of the answer, and leaves the rest unread.
