@@ -397,10 +397,8 @@ Separate reviews, by models, read the changes to the tests of the store, the fle
 | check | change | why it is as strict |
 | --- | --- | --- |
 | `a_file_that_root_has_given_away_and_written_…` | The next reader asks before the first drops its lease | In between, the gate could rightly end for want of readers. No assertion changed |
-(`knows` was reviewed by one who did not write it, and is as strict)
 | `Rig::shell`, for `a_frozen_gate_holds_up_only_those_inside_it` | Each shell has its own file for standard error | The first wrote over the second's words. No assertion, limit or timing changed |
 | `test_a_server_that_outlives_its_launcher_…` | For a spoilt version, `evict` may give 66 as well as 0 | The agent removes such a version by itself. A sound one needs 0, and both must now lose their path |
-(drop the row for `so_is_one_whose_reader_does_not_say_that_it_has_leases`: it is back unchanged, as D7c's expected failure)
 | `wipe` in `floods.rs` | It deletes 5,000 keys at a time. | It only clears up. etcd timed out on 66,000 at once, twice, on a starved machine. |
 | `a_file_that_hangs_keeps_no_other_from_being_read` | Its calls name their files, and it is no longer expected to fail. | It also demands that the hung file is still refused. |
 | The snapshot of protocol 10 | It gains the question `Published` | That protocol is unreleased, and an agent that lacks the question answers with nothing. |
@@ -421,7 +419,6 @@ Separate reviews, by models, read the changes to the tests of the store, the fle
 | The tests of a pack's modes, in `test_packs.py` and `pack.rs` | They give `--packs-guarded` | Without it every pack is private, which has its own test. |
 | `test_hub.py`, `test_oci.py`, `test_layers.py` | Agents get `CHAINLOAD_SOURCES` for every source | That is the old default. No assertion changed. |
 | `a_daemon_in_a_dead_gate_is_ended_while_there_is_no_agent`, `a_reader_that_waits_in_the_gate_does_not_outlive_a_failed_load` | No longer expected to fail; they wait for the end instead of sleeping 2 s | Without the fixes the process never ends |
-| `so_is_one_whose_reader_does_not_say_that_it_has_leases` | An expected failure in the cache, replaced by `a_part_that_only_the_readers_own_lease_keeps_out_is_refused` | The fix is in the client, and the new test demands the same refusal of a real agent, from Rust and from a nested `run` |
 | `a_load_that_only_an_unremovable_version_keeps_out_is_refused` | Its timeout is 30 s, and not 5. | It must still not time out, and must now name the remedy and load after it. |
 | `test_a_draining_gate_leaves_no_load_behind` | The agent uses `chainload gate`, as in the chart. | The late load must have no gate, and must then succeed. |
 | `volumes::views` | `tar` no longer warns of a moved ctime, which failed 2 of 15 runs. | Its archive is still compared with the source, and the ctime has its own expected failure (C1b). |
@@ -433,12 +430,10 @@ Separate reviews, by models, read the changes to the tests of the store, the fle
 | `test_a_fleet_does_not_list_what_a_node_loads_in_its_next_fleet` | No longer expected to fail, and first waits until the node has joined its next fleet | It makes the same 60 looks |
 | the property test in `registry/src/etcd/turn.rs` | Replaced by the one in `wishes/tests.rs`, with the code that it tested | It has the same events, adds wrong dates and repairs that are cut short, and no longer excuses lists that went separate ways |
 
-A separate review, by a model, read most of those changes, and found these weaker. They have not been restored:
+A separate review, by a model, read most of those changes, and found these weaker. So were the check of a kept group in `test_umasks.py`, the full disk's test and the protocol's snapshot. All but the last below have been restored since:
 
 - M3a's wait leaves out a moved node that has not yet joined its next fleet.
 - The property test of wishes no longer says which of two rival rollouts wins.
 - `knows` no longer starts from a cancelled load.
 - The two tests of a dead gate have lost their bound of 2 s.
 - `volumes::views` no longer sees `tar`'s warning, which is the open bug C1b.
-
-The row for `so_is_one_whose_reader_does_not_say_that_it_has_leases` is out of date: that test is back, as D7c's expected failure.

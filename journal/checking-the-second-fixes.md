@@ -54,3 +54,29 @@ Leads that nobody has followed:
 - A short digest in a store that denies the agent exits with 2, and not 77.
 - vLLM died under `--adapters` with Qwen3-MoE, n-gram speculation and seeded sampling. Plain vLLM was not compared.
 - A file that is spoilt after `swap` ends the program, but not vLLM's workers.
+
+## After 12ddd462
+
+Those leads became D23, F20 and E10a, and the exit code was mended. vLLM dies on that model without the plug-in too.
+
+| build | check | result |
+| --- | --- | --- |
+| 12ddd462 | A separate test of the core, by a model: seeds 880301 to 880308, 118,273 calls and 6,818 faults | 124 promises held, 23 broke and 44 were not exercised. |
+| 12ddd462 and later | Another, of those 44 | 15 held, 5 broke and 24 were not exercised. |
+| 12ddd462 | `scripts/test-engines` | All 146 checks of answers passed. One timed test passed, and we then deleted the binary under the other nine. |
+| about 66bcc9e3 | `scripts/test-kubernetes` | 38 of 38 passed, with each kind of gate. |
+| 7abe2b0b | The first reproductions, less 19 that need vLLM | 331 of 338 passed. |
+| 7abe2b0b | The outside checker, seed 930201: 54,123 calls | Five promises broke. |
+
+Of the seven reproductions, two show open bugs, N8 and C9a, and two lack the `--sources` that B10 asks for. Two are wrong: one rejects a right exit code of 65, and V9a's mock has no pods. Corrected copies pass.
+In the last, a waiting `run` as process 1 ignored SIGTERM once, and not in four more runs. The script can take the previous round's output for this one's, and so signal too soon, but we did not show that it had.
+
+The five promises are 41, 84, 102 and 106, as above, and 75, where two of the checker's cases share a node.
+
+Leads that nobody has followed:
+
+- A serving node that had only read storage did not pace a rollout, and a one-way cut held loads for 22 s. Each was seen once.
+- `gc` frees nothing in a store that is out of inodes, and keeps every version from a hub, since its commit's URL names it.
+- `doctor` passes a read-only login to etcd. `publish` misses an absent shard if the index has `NaN`.
+- A set under `--with` may exit with 75 after 16 tries, without `--no-wait`.
+- Our `revision` may reach the lookup of a chat template, for a `--tokenizer` at a hub.

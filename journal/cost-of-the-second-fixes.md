@@ -10,7 +10,15 @@ Release builds ran in turn on 32 idle cores of AMD EPYC, three times each after 
 | `tag` | 150, 155, 156 | 487, 518, 519 |
 
 Only `tag` differs by more than the noise. It now [hashes every file's last chunk](bugs/B8-tag-vouches-for-lost-weights.md), which here is everything.
-These have not been timed after fabf4159, and the encrypted hop not at all.
+
+A later build ran in the same way, with no warm-up. The hop is `testing/machines/hop.py BINARY mb=8000,cores=32`, twice in each run.
+
+| | 55530738 | a588bff3 |
+| --- | --- | --- |
+| 200 cached `run`s, milliseconds | 3,550, 3,722, 3,669 | 5,288, 4,706, 4,646 |
+| an encrypted hop, GB/s | 9.7, 11.3; 11.0, 10.8; 11.1, 11.5 | 9.8, 9.4; 13.1, 13.2; 11.7, 11.9 |
+
+So a cached `run` takes 23 ms, where it took 18. The likely cause is its last look (C5), a further request that checks every file, but we did not time that alone. The hop's ranges overlap.
 
 ## The restart with faults
 
@@ -33,6 +41,17 @@ A good night may be a second or two slower than before, and storage is read 1.04
 | cores' wait | 10 | 123 | 472 | 84 | 19 | 17 |
 
 The times follow that wait, but that does not show it to be their cause. The six small scenarios of N1's causes each kept their limit, in one run each.
+
+a588bff3 ran each of these once:
+
+| scenario | seconds | cores' wait | verdict |
+| --- | --- | --: | --- |
+| the restart with no fault | 88.0 | 28 | **missed** the judge's 86 |
+| with faults, seed 930102 | 91.6 | 31 | **missed** 90 |
+| tiers | 8.3 cold | 86 | kept |
+| split replicas | 37.4, and 39.2 with faults | 19 | kept |
+| twenty models | 56.3 | 1 | kept |
+| a storm of adapters | 28.5 | 6 | kept |
 
 ## Costs that are known from reading
 
