@@ -8,6 +8,6 @@ Status: fixed
 **Cause:** The check hooked only vLLM's default loader, and the daemons of `vllm preload` load no plug-ins.
 
 **Fix:** Run:ai's loader has the same hook. `preload.py` starts each daemon through a function that installs it. By reading, `sharded_state` checks its own keys.
-`tensorizer`, `modelexpress` and `model_share` were not looked at.
+Other loaders are refused ([E8l](E8l-load-that-no-check-has-seen.md)).
 
 **Test:** `test_other_ways_to_load_need_every_tensor_too` in `python/tests/engines/test_gaps.py`, on vLLM 0.32. It stands in for Run:ai's reader, and for the daemon's GPU.

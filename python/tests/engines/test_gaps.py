@@ -8,6 +8,8 @@ import subprocess
 import sys
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from types import SimpleNamespace
+from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
 import pytest
@@ -18,9 +20,11 @@ from conftest import Cluster
 from PIL import Image
 from quantised import quantised
 from safetensors.torch import load, save
-from server import ENVIRONMENT, FIRST, OUR_MODULES, Server
+from server import ENVIRONMENT, FIRST, OUR_MODULES, RELEASES, Server
 
 from chainload.vllm.audit import audited
+from chainload.vllm.gaps import refuse_gaps
+from chainload.vllm.hooks import WAIVER
 from chainload.vllm.missing import WeightsMissing
 from chainload.vllm.side_files import whole_state_dicts
 from chainload.vllm.untouched import Untouched
@@ -32,6 +36,7 @@ Maker = Callable[[str | None], dict[str, bytes]]
 TEXT = "/v1/completions", {"prompt": [5, 6, 7], "temperature": 0, "max_tokens": 8, "logprobs": 0}
 CONVOLUTION = "model.language_model.layers.0.linear_attn.conv1d.weight"
 TASKS_FILE, TASKS_LAYER = "adapters/retrieval/adapter_model.safetensors", "layers.0.mlp.up_proj"
+OWN_LOADERS, UNSEEN = "--worker-extension-cls=own_loader.Worker", "cannot check a load by --load-format"
 GUESSING = {"method": "draft_model", "model": "{draft}", "num_speculative_tokens": 2}
 
 
@@ -147,14 +152,43 @@ def test_one_that_lacks_a_tensor_gives_no_answer(cluster, kind):
         assert "the checkpoint leaves all or part of" in server.log()
 
 
-def test_one_that_was_saved_without_its_tower_still_serves_text(cluster):
+def without_its_tower() -> dict[str, bytes]:
     files = with_eyes()
     # vLLM misses the norms by itself, unless the model is quantised.
     for name in json.loads(files["model.safetensors.index.json"])["weight_map"]:
         if re.match(r"visual\..*(attn|mlp)", name):
             files = without(files, name)
-    with Server(cluster.add_agent(), cluster.publish("m", files), flags=KINDS["multimodal"][1]) as server:
-        assert answer_of(server, *TEXT) and "has none of visual" in server.log()
+    return files
+
+
+@pytest.mark.parametrize("flag", ["--language-model-only", '--limit-mm-per-prompt={"image": 0, "video": 0}'])
+def test_one_that_was_saved_without_its_tower_still_serves_text(cluster: Cluster, flag: str) -> None:
+    with Server(cluster.add_agent(), cluster.publish("m", without_its_tower()), flags=[flag]) as server:
+        assert answer_of(server, *TEXT)
+        path, question = about_a_picture()
+        url, headers = f"http://127.0.0.1:{server.port}{path}", {"Content-Type": "application/json"}
+        with pytest.raises(HTTPError, match="400") as refusal:
+            urlopen(Request(url, json.dumps(question).encode(), headers))
+        refusal.value.close()
+
+
+def test_one_that_was_saved_without_its_tower_does_not_start_for_pictures(cluster: Cluster) -> None:
+    ref = cluster.publish("m", without_its_tower())
+    with Server(cluster.add_agent(), ref, flags=KINDS["multimodal"][1]) as server:
+        assert answer_of(server, *about_a_picture()) is None
+        assert re.search("has none of visual.*--language-model-only", server.await_failure())
+
+
+def test_what_lies_in_no_layer_is_needed_only_for_pictures() -> None:
+    model, gap = torch.nn.Module(), {"image_newline": False}
+    model._tower_model_names, model._language_model_names = ["tower"], ["language_model"]
+    settings = SimpleNamespace(
+        runner_type="generate", multimodal_config=True, supports_multimodal_inputs=False
+    )
+    refuse_gaps(model, settings, {}, gap)
+    settings.supports_multimodal_inputs = True
+    with pytest.raises(WeightsMissing, match="image_newline"):
+        refuse_gaps(model, settings, {}, gap)
 
 
 @pytest.mark.parametrize(
@@ -293,6 +327,31 @@ def test_other_ways_to_load_need_every_tensor_too(cluster: Cluster, words: list[
     variables = ENVIRONMENT | OUR_MODULES
     process = cluster.add_agent().spawn("run", ref, "--", *engine, env=variables, stderr=subprocess.STDOUT)
     assert "qkv_proj.weight without values" in process.communicate(timeout=600)[0]
+
+
+@pytest.mark.parametrize(("release", "form"), [("0.32", "own"), ("0.36", "own"), ("0.32", "sharded_state")])
+def test_a_load_that_no_check_has_seen_is_refused(cluster: Cluster, release: str, form: str) -> None:
+    ref = cluster.publish("m", without(small("llama"), "model.layers.1.self_attn.k_proj.weight"))
+    path = ":".join(it["PYTHONPATH"] for it in (RELEASES[release], OUR_MODULES) if it)
+    flags, variables = [OWN_LOADERS, f"--load-format={form}"], RELEASES[release] | {"PYTHONPATH": path}
+    with Server(cluster.add_agent(), ref, flags=flags, variables=variables) as server:
+        assert f"{UNSEEN} {form}" in server.await_failure()
+
+
+@pytest.mark.parametrize(("form", "waiver"), [("own", "1"), ("safetensors", ""), ("dummy", "")])
+def test_a_loader_that_is_waived_checked_or_dummy_starts(cluster: Cluster, form: str, waiver: str) -> None:
+    ref, flags = cluster.publish("m", small("llama")), [OWN_LOADERS, f"--load-format={form}"]
+    with Server(cluster.add_agent(), ref, flags=flags, variables=OUR_MODULES | {WAIVER: waiver}) as server:
+        assert answer_of(server, *TEXT)
+        assert (UNSEEN in server.log()) == bool(waiver)
+
+
+def test_a_preload_that_no_check_has_seen_is_refused(cluster: Cluster) -> None:
+    ref, variables = cluster.publish("m", small("llama")), ENVIRONMENT | OUR_MODULES
+    words = ["preload", "--model={}", "--load-format=dummy", "--enforce-eager"]
+    engine = [sys.executable, "-m", "other_loaders", "vllm", *words]
+    process = cluster.add_agent().spawn("run", ref, "--", *engine, env=variables, stderr=subprocess.STDOUT)
+    assert f"{UNSEEN} dummy" in process.communicate(timeout=600)[0]
 
 
 def test_a_model_that_names_nothing_as_loaded_is_judged_too() -> None:

@@ -10,7 +10,7 @@ from functools import partial
 from typing import Any
 
 from .bypassed import is_bypassed
-from .missing import refuse_unfilled, some_of
+from .missing import WeightsMissing, refuse_unfilled, some_of
 
 log = logging.getLogger("vllm.chainload")
 
@@ -24,7 +24,12 @@ def refuse_gaps(model: Any, settings: Any, marked: dict[str, bool], touched: dic
         return
     language = _language_model(model, settings)
     if absent := _absent_towers(model, settings, marked, touched):
-        log.warning("Chainload: the checkpoint has none of %s, so give it only text", some_of(absent))
+        if settings.supports_multimodal_inputs:
+            raise WeightsMissing(
+                f"the checkpoint has none of {some_of(absent)}; to serve text, give --language-model-only"
+            )
+        log.warning("Chainload: the checkpoint has none of %s, which text does not need", some_of(absent))
+    if absent or _has_skipped_its_towers(model, settings):
         # What lies in no layer, such as the embedding of a picture's line break, goes with the towers.
         gaps = [it for it in gaps if "." in it and not it.startswith(tuple(f"{tower}." for tower in absent))]
     refuse_unfilled([it for it in gaps if it.startswith(language) or not _can_be_trapped(model, it)])
@@ -48,6 +53,11 @@ def _language_model(model: Any, settings: Any) -> tuple[str, ...]:
     return tuple(it for it in prefixes if not any(tower.startswith(it) for tower in towers))
 
 
+def _has_skipped_its_towers(model: Any, settings: Any) -> bool:
+    is_divided = all(getattr(model, it, None) for it in ("_tower_model_names", "_language_model_names"))
+    return is_divided and settings.runner_type == "generate" and not settings.supports_multimodal_inputs
+
+
 def _can_be_trapped(model: Any, name: str) -> bool:
     from vllm.model_executor.layers.linear import LinearBase
     from vllm.model_executor.layers.vocab_parallel_embedding import VocabParallelEmbedding
@@ -57,7 +67,7 @@ def _can_be_trapped(model: Any, name: str) -> bool:
 
 
 def _absent_towers(model: Any, settings: Any, marked: dict[str, bool], touched: dict[str, bool]) -> list[str]:
-    """A checkpoint that was saved without them serves text rightly, though vLLM's warm-up runs them."""
+    """A checkpoint that was saved without them serves text rightly. vLLM may build them all the same."""
     towers = set(getattr(model, "_tower_model_names", []))
     # That has only those of the last kind of input. A pooling model's other parts may be its head.
     language = {it.partition(".")[0] for it in getattr(model, "_language_model_names", [])}

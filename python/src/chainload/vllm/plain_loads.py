@@ -20,6 +20,7 @@ from .missing import refuse_unfilled
 from .order import or_doubt
 from .revision import revision_of
 from .side_files import lacking_in_side_files, whole_state_dicts
+from .unseen import refuse_unseen_loads, vouch_for
 from .untouched import Untouched, used_layers
 
 
@@ -41,6 +42,7 @@ def check_plain_loads() -> None:
     base_loader.initialize_model = initialize_model
     for kind in DefaultModelLoader, RunaiModelStreamerLoader:
         kind.load_weights = _checked(kind.load_weights)
+    refuse_unseen_loads()
 
 
 def _checked(load: Callable[..., None]) -> Callable[..., None]:
@@ -55,6 +57,7 @@ def _checked(load: Callable[..., None]) -> Callable[..., None]:
             load(loader, model, model_config)
         if is_judged:
             watch.judge(model_config, getattr(loader, "local_expert_ids", None))
+            vouch_for(model)
 
     return load_weights
 

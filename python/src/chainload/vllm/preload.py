@@ -7,6 +7,8 @@ from typing import Any
 
 from .hooks import replace_everywhere
 from .plain_loads import check_plain_loads
+from .revision import revision_of
+from .unseen import require_seen
 
 
 def check_preloads() -> None:
@@ -17,6 +19,15 @@ def check_preloads() -> None:
 def _run_checked(*args: Any, **kwargs: Any) -> None:
     """In a new interpreter, where nothing has been replaced."""
     check_plain_loads()
+    load = _daemons().WeightCacheDaemon.get_model
+
+    def get_model(daemon: Any) -> Any:
+        model, settings = load(daemon), daemon.model_config
+        if revision_of(settings.model) and settings.runner_type != "draft":
+            require_seen(model, daemon.vllm_config.load_config)
+        return model
+
+    _daemons().WeightCacheDaemon.get_model = get_model
     _daemons()._run_daemon(*args, **kwargs)
 
 

@@ -16,6 +16,7 @@ from .._version import Version
 from . import front_end, order
 from .loading import expert_layers, is_padded, load_into, prepare_for_loads
 from .traits import unprovable
+from .unseen import vouch_for
 
 log = logging.getLogger("vllm.chainload")
 
@@ -69,6 +70,7 @@ def _load_or_defer(wrapper: Any, version: Version, model: Any, load_plainly: Cal
     _fill_with_placeholders(model)
     prepare_for_loads(wrapper.vllm_config)
     _load_after_warm_up(wrapper, version)
+    vouch_for(model)
 
 
 def _fill_with_placeholders(model: Any) -> None:
