@@ -59,7 +59,8 @@ def with_eyes():
     return saved(transformers.Qwen2VLForConditionalGeneration(config).to(torch.bfloat16), processor, "1MB")
 
 
-def about_a_picture():
+def about_a_picture(is_scored=True):
+    """Scores of NaN get 400, which would hide a wrong answer."""
     Image.new("RGB", (56, 56), "red").save(picture := io.BytesIO(), "PNG")
     url = "data:image/png;base64," + base64.b64encode(picture.getvalue()).decode()
     message = {"role": "user", "content": [{"type": "image_url", "image_url": {"url": url}}]}
@@ -67,7 +68,7 @@ def about_a_picture():
         "messages": [message],
         "temperature": 0,
         "max_tokens": 4,
-        "logprobs": True,
+        "logprobs": is_scored,
     }
 
 
@@ -165,7 +166,7 @@ def without_its_tower() -> dict[str, bytes]:
 def test_one_that_was_saved_without_its_tower_still_serves_text(cluster: Cluster, flag: str) -> None:
     with Server(cluster.add_agent(), cluster.publish("m", without_its_tower()), flags=[flag]) as server:
         assert answer_of(server, *TEXT)
-        path, question = about_a_picture()
+        path, question = about_a_picture(is_scored=False)
         url, headers = f"http://127.0.0.1:{server.port}{path}", {"Content-Type": "application/json"}
         with pytest.raises(HTTPError, match="400") as refusal:
             urlopen(Request(url, json.dumps(question).encode(), headers))
@@ -175,7 +176,7 @@ def test_one_that_was_saved_without_its_tower_still_serves_text(cluster: Cluster
 def test_one_that_was_saved_without_its_tower_does_not_start_for_pictures(cluster: Cluster) -> None:
     ref = cluster.publish("m", without_its_tower())
     with Server(cluster.add_agent(), ref, flags=KINDS["multimodal"][1]) as server:
-        assert answer_of(server, *about_a_picture()) is None
+        assert answer_of(server, *about_a_picture(is_scored=False)) is None
         assert re.search("has none of visual.*--language-model-only", server.await_failure())
 
 
