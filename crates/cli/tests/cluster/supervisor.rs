@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::{self, Write},
-    os::unix::process::ExitStatusExt,
+    os::unix::{fs::FileExt, process::ExitStatusExt},
     process::Command,
     time::{Duration, Instant},
 };
@@ -46,8 +46,23 @@ fn early(
 
 const PLAINLY: &str = r#"exec "$@""#;
 
-fn is_alive(pid: &str) -> bool {
-    fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+/// An open file of /proc stays with its process, whose number a busy machine gives to another within seconds.
+struct Process {
+    pid: Pid,
+    stat: Option<fs::File>,
+}
+
+impl Process {
+    fn numbered(pid: &str) -> Self {
+        let stat = fs::File::open(format!("/proc/{pid}/stat")).ok();
+        Self { pid: pid.parse().ok().and_then(Pid::from_raw).expect(pid), stat }
+    }
+
+    fn is_alive(&self) -> bool {
+        let mut stat = [0; 128];
+        self.stat.as_ref().is_some_and(|file| file.read_at(&mut stat, 0).is_ok())
+            && !String::from_utf8_lossy(&stat).contains(") Z ")
+    }
 }
 
 #[test]
@@ -62,12 +77,12 @@ fn a_failed_load_ends_all_that_the_command_started_and_nothing_else() -> Result<
     let began = Instant::now();
     let mut run = early(&cluster, &model, r#"sleep 100 >/dev/null & echo $!; exec "$@""#, "5", script)?;
     let mut lines = run.lines();
-    let [bystander, one, other] = [(); 3].map(|()| lines.next().unwrap());
+    let [bystander, one, other] = [(); 3].map(|()| Process::numbered(&lines.next().unwrap()));
     assert_eq!(run.exit_code()?, 124);
     assert!(began.elapsed() >= Duration::from_secs(15), "SIGKILL came before its time");
-    assert!(!is_alive(&one) && !is_alive(&other) && is_alive(&bystander));
+    assert_eq!([&one, &other, &bystander].map(Process::is_alive), [false, false, true]);
     assert_eq!(lines.collect::<Vec<_>>(), ["worker told"]);
-    Ok(kill_process(Pid::from_raw(bystander.parse()?).unwrap(), Signal::KILL)?)
+    Ok(kill_process(bystander.pid, Signal::KILL)?)
 }
 
 #[test]
@@ -78,19 +93,20 @@ fn a_daemon_is_watched_until_its_weights_are_there_or_run_is_told_to_end() -> Re
         let mut run = early(&cluster, &model, PLAINLY, timeout, "sleep 100 & echo $! $$")?;
         let line = run.lines().next().unwrap();
         let (daemon, command) = line.split_once(' ').unwrap();
-        wait_until("the command has ended", || !is_alive(command))?;
-        anyhow::Ok((run, daemon.to_owned()))
+        let [daemon, command] = [daemon, command].map(Process::numbered);
+        wait_until("the command has ended", || !command.is_alive())?;
+        anyhow::Ok((run, daemon))
     };
     let (mut run, daemon) = start("5")?;
-    assert_eq!((run.exit_code()?, is_alive(&daemon)), (124, false));
+    assert_eq!((run.exit_code()?, daemon.is_alive()), (124, false));
 
     let (mut told, mut served) = (start("600")?, start("600")?);
     kill_process(Pid::from_child(&told.0.0), Signal::TERM)?;
     wait_until("it ends", || told.0.0.try_wait().unwrap().is_some())?;
-    assert_eq!((told.0.0.wait()?.signal(), is_alive(&told.1)), (Some(Signal::TERM.as_raw()), false));
+    assert_eq!((told.0.0.wait()?.signal(), told.1.is_alive()), (Some(Signal::TERM.as_raw()), false));
     outage.heal()?;
-    assert_eq!((served.0.exit_code()?, is_alive(&served.1)), (0, true));
-    Ok(kill_process(Pid::from_raw(served.1.parse()?).unwrap(), Signal::KILL)?)
+    assert_eq!((served.0.exit_code()?, served.1.is_alive()), (0, true));
+    Ok(kill_process(served.1.pid, Signal::KILL)?)
 }
 
 #[test]
@@ -98,8 +114,8 @@ fn a_command_that_fails_before_its_weights_leaves_nothing_behind() -> Result<()>
     let (cluster, model) = started()?;
     let _outage = cluster.strike(Fault::NoStorage, &[])?;
     let mut run = early(&cluster, &model, PLAINLY, "600", "setsid sleep 100 & echo $!; exit 3")?;
-    let daemon = run.lines().next().unwrap();
-    assert_eq!((run.exit_code()?, is_alive(&daemon)), (3, false));
+    let daemon = Process::numbered(&run.lines().next().unwrap());
+    assert_eq!((run.exit_code()?, daemon.is_alive()), (3, false));
     Ok(())
 }
 
@@ -109,8 +125,8 @@ fn a_signal_that_the_caller_ignores_does_not_end_the_watch_on_a_daemon() -> Resu
     let _outage = cluster.strike(Fault::NoStorage, &[])?;
     let launcher = r#"exec env --ignore-signal=HUP "$@""#;
     let mut run = early(&cluster, &model, launcher, "5", "sleep 100 & echo $!; kill -HUP $PPID")?;
-    let daemon = run.lines().next().unwrap();
-    assert_eq!((run.exit_code()?, is_alive(&daemon)), (124, false));
+    let daemon = Process::numbered(&run.lines().next().unwrap());
+    assert_eq!((run.exit_code()?, daemon.is_alive()), (124, false));
     Ok(())
 }
 
