@@ -105,7 +105,7 @@ fn is_connected(cluster: &Cluster, node: NodeId) -> bool {
 fn outcome(cluster: &Cluster, node: NodeId, args: &[&str]) -> Result<(i32, String)> {
     let output = cluster.cli(node, args)?;
     let said = String::from_utf8([output.stdout, output.stderr].concat())?;
-    Ok((output.status.code().context("a signal ended it")?, said))
+    Ok((output.status.code().with_context(|| format!("it ended with {}: {said}", output.status))?, said))
 }
 
 /// Runs a `prefetch` whose targets have yet to join.

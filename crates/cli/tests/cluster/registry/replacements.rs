@@ -267,15 +267,23 @@ fn one_targets_bad_view_of_a_sound_version_does_not_bring_the_earlier_one_back()
     stale_mirror(&cluster, &next, mirror.path())?;
     cluster.nodes[0].store_url = mirror.path().display().to_string();
     cluster.start_agents([0])?;
-    printed(&cluster, 0, &["prefetch", &old.reference, "--domains=rack-0"])?;
+    let prefetch = |model: &Model| {
+        let (code, said) =
+            outcome(&cluster, 0, &["prefetch", &model.reference, "--domains=rack-0", "--timeout=200"])?;
+        cluster.check_agents()?;
+        ensure!(code != 124, "{said}\n{}", cluster.nodes[0].log());
+        Ok((code, said))
+    };
+    let (code, said) = prefetch(&old)?;
+    assert_eq!(code, 0, "{said}");
     let secret = tempfile::NamedTempFile::new()?;
     fs::write(&secret, "another secret, of this test alone")?;
     let _senior = start_with(&cluster, 1, &[("--secret-file", &secret.path().to_string_lossy())])?;
     await_keys(&cluster, "members", 2)?;
     cluster.start_agents([2])?;
     await_keys(&cluster, "members", 3)?;
-    outcome(&cluster, 0, &["prefetch", &next.reference, "--domains=rack-0"])?;
+    let (_, said) = prefetch(&next)?;
     let is_back = wanted(&cluster, 0).contains(&old.reference);
-    assert!(!is_back, "it is back");
+    assert!(!is_back, "it is back: {said}");
     Ok(())
 }
