@@ -49,7 +49,7 @@ use crate::{
         precheck::{self, Precheck},
         retired::Retired,
     },
-    peers::{allowance::Allowances, loose::LooseManifests, manifests::Givers, server, serving::Serving},
+    peers::{allowance::Allowances, loose::LooseManifests, server, serving::Serving},
     session::{
         Handle,
         departure::Departure,
@@ -130,7 +130,6 @@ struct Shared {
     trunks: Trunks,
     older: peers::older::OlderPeers,
     loose: LooseManifests,
-    givers: Givers,
     /// One entry for each [`InOrder`].
     in_order: Mutex<Vec<Digest>>,
     sender: Sender,
@@ -190,7 +189,6 @@ impl Relay {
             trunks: Trunks::default(),
             older: Default::default(),
             loose: LooseManifests::default(),
-            givers: Givers::default(),
             in_order: Mutex::default(),
             allowances: Allowances::default(),
             debts: Debts::default(),
@@ -231,11 +229,6 @@ impl Relay {
         let (reply, answer) = oneshot::channel();
         session::send(&self.0, model.digest, Input::Seek(model.clone(), reply));
         answer.await.expect("a session outlives its waiters")
-    }
-
-    /// The peer that has lately given it to us, if one has.
-    pub fn giver_of_manifest(&self, version: Digest) -> Option<SocketAddr> {
-        self.0.givers.of(version)
     }
 
     pub async fn until_fewer_manifests(&self) {

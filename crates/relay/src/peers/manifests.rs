@@ -1,11 +1,10 @@
 //! One attempt to get a version's manifest, from a peer or from storage.
 
-use std::{collections::VecDeque, io, net::SocketAddr, time::Duration};
+use std::{io, net::SocketAddr, time::Duration};
 
 use chainload_chain::{Failure, Node, Reason, Source};
 use chainload_model::{Digest, Manifest, ModelRef};
 use chainload_store::ManifestBuffer;
-use parking_lot::Mutex;
 use tokio::{io::AsyncReadExt, time::timeout};
 
 use crate::{
@@ -18,27 +17,6 @@ const PIECE_BYTES: usize = 256 << 10;
 /// A lender is silent while it reads a manifest. So is one with no route to storage, which holds up the next for this long.
 const LENDER_PATIENCE: Duration = Duration::from_secs(10);
 
-/// More than can be loading at once.
-const MAX_GIVERS: usize = 4096;
-
-/// The peers that the latest manifests came from, the oldest first.
-#[derive(Default)]
-pub struct Givers(Mutex<VecDeque<(Digest, SocketAddr)>>);
-
-impl Givers {
-    pub fn of(&self, version: Digest) -> Option<SocketAddr> {
-        self.0.lock().iter().rfind(|it| it.0 == version).map(|it| it.1)
-    }
-
-    fn note(&self, version: Digest, peer: SocketAddr) {
-        let mut givers = self.0.lock();
-        if givers.len() == MAX_GIVERS {
-            givers.pop_front();
-        }
-        givers.push_back((version, peer));
-    }
-}
-
 /// A failure of `None` is worth another try.
 pub async fn fetch_manifest(
     source: Source,
@@ -50,9 +28,7 @@ pub async fn fetch_manifest(
         Source::Lender(lender) => (lender, Hello::LendManifest(model.clone())),
         Source::Storage => return manifest_from_storage(model, shared).await,
     };
-    let manifest = manifest_from_peer(peer, &hello, model.digest, shared).await.map_err(|_| None)?;
-    shared.givers.note(model.digest, peer);
-    Ok(manifest)
+    manifest_from_peer(peer, &hello, model.digest, shared).await.map_err(|_| None)
 }
 
 pub async fn manifest_from_storage(model: &ModelRef, shared: &Shared) -> Result<Manifest, Option<Failure>> {
