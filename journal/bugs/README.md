@@ -51,6 +51,7 @@ Each round of [separate reviews](../reviews-on-real-processes.md) has found new 
 
 **Failures with no known cause,** each on an overloaded machine, and not seen again.
 
+- `one_targets_bad_view_…` once hung for 300 s, and [could not be made to again](../the-suite-under-load.md#before-030).
 - The first reproductions of H3 and L10 did not say fixed on da872ac. Copies of them then did.
 - `supervisor::it_does_the_same_as_process_1` once exited with 1 within 0.2 s, and then passed some 3,000 times. 600 runs with pauses and timeouts of 10 to 400 ms all gave 124, and reading found no race.
   `unshare` itself does that if `/` has mode 000, or its child gets SIGKILL: both were shown.
