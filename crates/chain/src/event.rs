@@ -49,6 +49,8 @@ pub enum Event {
     /// Due every [`Node::TICK`](crate::Node::TICK).
     Tick,
     Directory(Arc<Directory>),
+    /// See [`Mates`](crate::Mates). Due with each directory.
+    FormerMates(Vec<Addr>),
     Budget(Budget),
     Roll(Roll),
     /// Due before every tick.
@@ -68,11 +70,14 @@ pub enum Event {
     Restored(ChunkId),
     /// With a failure if our own storage gave one. Success arrives as [`Event::Inventory`].
     ManifestFailed(Source, Option<Failure>),
+    /// Answers [`Action::Inquire`]: whether that agent can read it. A manifest arrives as [`Event::Inventory`] instead.
+    Inquired(Addr, Option<ChunkId>, bool),
     /// Our own storage gave this when we read it for another node.
     LendingFailed(Failure),
     /// Another node knows the version by a name that we have not tried.
     NewName,
-    /// We are about to read this chunk from storage for another node. One that wants the version must refuse instead.
+    /// We are about to read this chunk from storage for another node. One that wants the version must refuse instead,
+    /// unless storage has failed that node.
     Lent(ChunkId),
     /// Storage has refused that read, and sent none of it.
     NotLent(ChunkId),
@@ -192,6 +197,8 @@ pub enum Action {
     FetchManifest(Source),
     /// Tell this lender by what name we know the version. Nothing comes back.
     TellName(Addr),
+    /// Ask this agent whether its storage gives it this chunk, or for the manifest. It has [`Node::INQUIRY`](crate::Node::INQUIRY).
+    Inquire(Addr, Option<ChunkId>),
     /// Our own storage gave this, and no other node can help. Answer with an [`Inventory`] without the loads that it ends.
     Fail(Failure),
     Note(Note),

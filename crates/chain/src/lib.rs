@@ -11,6 +11,7 @@ mod event;
 mod health;
 mod index;
 mod lanes;
+mod mates;
 mod member;
 mod node;
 mod part;
@@ -27,6 +28,7 @@ pub use event::{
 };
 pub use health::{Health, Meter, PeakRates, Traffic};
 pub use index::Index;
+pub use mates::Mates;
 pub use node::Node;
 pub use part::Part;
 pub use proof::{Cause, Proof};

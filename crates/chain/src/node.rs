@@ -62,6 +62,8 @@ impl Node {
     pub const BUSY: Time = timing::BUSY;
     /// Less silence than this is no reason to read a chunk again.
     pub const PROOF: Time = timing::PROOF;
+    /// An agent that has read nothing for us in this long cannot help. A hopeless load still fails within a minute.
+    pub const INQUIRY: Time = ms(30_000);
 
     pub fn new(config: Config, now: Time) -> Self {
         let lines = Lines::new(config.me, now);
@@ -435,6 +437,11 @@ impl Node {
             Event::Restored(chunk) => self.member.handle_restored(chunk, lines),
             Event::ManifestFailed(source, failure) => {
                 self.member.handle_manifest_failed(source, failure, lines)
+            }
+            Event::Inquired(by, chunk, can_read) => self.member.canvass.handle_answer(by, chunk, can_read),
+            Event::FormerMates(former) => {
+                self.member.former_mates = former;
+                return;
             }
             Event::Abandon => self.member.abandon(lines),
             Event::NewName => self.member.handle_new_name(),

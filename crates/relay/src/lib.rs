@@ -144,6 +144,7 @@ struct Shared {
     lent_manifests: LentManifests,
     lent_packs: LentPacks,
     precheck: Precheck,
+    mates: Mutex<chainload_chain::Mates>,
     retired: Retired,
     counters: Arc<Counters>,
     departure: Departure,
@@ -198,12 +199,14 @@ impl Relay {
             lent_manifests: LentManifests::default(),
             lent_packs: LentPacks::default(),
             precheck: Precheck::new(),
+            mates: Mutex::default(),
             counters,
             departure: Departure::default(),
             link,
             answerer: OnceLock::new(),
         });
         tokio::spawn(session::index::run(shared.clone(), inputs));
+        tokio::spawn(session::watch_mates(shared.clone()));
         let served = shared.clone();
         tokio::spawn(async move { server::serve(listener.await, served).await });
         Self(shared)

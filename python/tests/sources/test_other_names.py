@@ -1,6 +1,6 @@
 """One version, which two nodes call by different names."""
 
-from conftest import known_bug, wait_until
+from conftest import wait_until
 from server import Server, served
 
 
@@ -18,5 +18,4 @@ def test_a_node_that_waits_for_another_name_still_lends(cluster):
         lender.spawn("run", other, "--", "true")
         wait_until(lambda: any(it.status == 503 for it in store.log))
         code = borrower.command("run", ref, "--timeout=30", "--", "true").returncode
-    with known_bug("P8c", "it exited with"):
-        assert code == 0, f"it exited with {code}"
+    assert code == 0, f"it exited with {code}"

@@ -55,7 +55,8 @@ def test_a_sound_part_does_not_wait_for_anothers_file_that_is_down(cluster, faul
         assert (sound.returncode, other.wait(60)) == (0, 0)
 
 
-def test_a_small_part_does_not_wait_for_one_that_went_first_before_it_came(cluster):
+@pytest.mark.parametrize("is_prefetched", [False, True], ids=["alone", "prefetched"])
+def test_a_small_part_does_not_wait_for_one_that_went_first_before_it_came(cluster, is_prefetched):
     sizes, turn = {"a.bin": 200, "b.bin": 200, "z.bin": 20}, threading.Lock()
     ref = cluster.publish("m", {name: os.urandom(chunks * CHUNK) for name, chunks in sizes.items()})
 
@@ -74,6 +75,10 @@ def test_a_small_part_does_not_wait_for_one_that_went_first_before_it_came(clust
         wait_until(lambda: reads("a.bin"))
         agent.spawn("run", ref, "--only=b.bin", "--", "true")
         wait_until(lambda: reads("b.bin"))
+        if is_prefetched:
+            assert agent.command("prefetch", ref, "--tier=ram", "--only=z.bin", "--detach").returncode == 0
+            before = reads("b.bin")
+            wait_until(lambda: reads("b.bin") > before + 20)
         assert agent.command("run", ref, "--only=z.bin", "--", "true").returncode == 0
         assert reads("b.bin") < 120, "it waited"
 

@@ -123,7 +123,8 @@ impl Loader {
         asked: Instant,
         fill: Arc<Fill>,
     ) -> Result<(), Refusal> {
-        let part = fill.asked().key();
+        // The relay serves readers' parts first, so a reader must not join a prefetch's.
+        let part = fill.asked().key().map(|key| format!("{key} {}", fill.is_for_a_reader()));
         let transfer = |loader: Arc<Self>, model: ModelRef| async move {
             let (table, digest, part, is_for_a_reader) =
                 (loader.table.clone(), model.digest, fill.asked().clone(), fill.is_for_a_reader());

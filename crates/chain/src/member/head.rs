@@ -386,6 +386,21 @@ impl Head {
         !self.only_borrows && !is_full([&own.window], MAX_READS) && self.is_free(own, now)
     }
 
+    /// By its last read.
+    pub fn lender_quicker_than(&self, time: Time) -> Option<Addr> {
+        self.channels.iter().find_map(|(source, it)| match *source {
+            Source::Lender(lender) if it.backoff.failures() == 0 && it.window.latest()? < time => {
+                Some(lender)
+            }
+            _ => None,
+        })
+    }
+
+    pub fn can_borrow(&self, lender: Addr, now: Time) -> bool {
+        !is_full(self.windows(), USUAL_MAX_READS)
+            && self.channels.get(&Source::Lender(lender)).is_none_or(|channel| self.is_free(channel, now))
+    }
+
     pub fn read(&mut self, chunk: ChunkId, source: Source, needs: &mut Needs, lines: &mut Lines) {
         let (cap, channel) = (self.cap(), self.channels.entry(source).or_default());
         self.granted.remove(chunk);

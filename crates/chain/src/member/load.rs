@@ -6,12 +6,12 @@ use chainload_model::{ChunkId, ChunkSet, Manifest};
 
 use super::{backstop::Backstop, head::Head};
 use crate::{
-    Budget, Failure, Note, Outcome, Part, Proof, Source, Time, Traffic,
+    Addr, Budget, Failure, Note, Outcome, Part, Proof, Source, Time, Traffic,
     health::{Crawl, SLOW, StallDetector, TRICKLE},
     lot, ms,
     talk::{Lines, LinkStats, Plan},
     timing::{BEAT, DEAD, IDLE_BEAT, PROOF, STALL, STUCK},
-    transfer::{Downloader, Needs, Upstream, Window},
+    transfer::{Downloader, Needs, QUICKER, Upstream, Window},
 };
 
 /// A head reads storage only while its chain has less than this waiting for it. So a slow node
@@ -32,6 +32,9 @@ pub struct Load {
     pub backstop: Backstop,
     /// Bytes a second that we received while two sources both had more for us. That is our own link's limit.
     ceiling: Option<f64>,
+    /// One reader's share of the cap on storage, in bytes a second, and when that next covers an unbidden borrowing.
+    share: u64,
+    paid_until: Time,
 }
 
 impl Load {
@@ -46,6 +49,8 @@ impl Load {
             stall_detector,
             backstop: Backstop::new(now),
             ceiling: None,
+            share: u64::MAX,
+            paid_until: Time::ZERO,
         }
     }
 
@@ -75,7 +80,7 @@ impl Load {
             // If our own link has fallen too, nothing would come any sooner.
             let fallen = if plan.fallen.contains(&lines.me) { &[] } else { &plan.fallen[..] };
             self.is_condemned = plan.fallen == [lines.me];
-            self.downloader.set_fallen(fallen);
+            self.downloader.set_fallen(fallen, lines.now);
             self.head.abort_borrowing(|lender| fallen.contains(&lender), lines);
         }
     }
@@ -99,6 +104,26 @@ impl Load {
 
     pub fn check_own(&mut self, chunk: ChunkId, lines: &mut Lines) {
         if self.head.check_own(chunk, &mut self.needs, lines) {
+            self.downloader.withdraw(chunk);
+        }
+    }
+
+    /// A lender beside which every upstream has always been slow. No verdict finds a link that was never any better.
+    pub fn better_lender(&self) -> Option<Addr> {
+        let peers =
+            self.downloader.windows().filter_map(Window::fastest).min().filter(|&it| it > BEAT * 2)?;
+        self.head.lender_quicker_than(peers / QUICKER)
+    }
+
+    /// With no grant. Chunks are drawn by lot, as the backstop's are.
+    pub fn borrow_unbidden(&mut self, helper: Addr, only: Option<ChunkId>, lines: &mut Lines) {
+        while self.is_running && self.paid_until <= lines.now && self.head.can_borrow(helper, lines.now) {
+            let free = self.needs.wanted.without(&self.needs.restoring);
+            let drawn = free.select((lot(lines.me, free.len()) % free.len().max(1)) as u32);
+            let Some(chunk) = only.or(drawn).filter(|&it| free.contains(it)) else { return };
+            let len = f64::from(self.needs.manifest.chunk(chunk).len);
+            self.paid_until = lines.now + Time::from_secs_f64(len / self.share.max(1) as f64);
+            self.head.read(chunk, Source::Lender(helper), &mut self.needs, lines);
             self.downloader.withdraw(chunk);
         }
     }
@@ -209,6 +234,7 @@ impl Load {
         let share =
             budget.bytes_per_second.map_or(u64::MAX, |total| total / u64::from(budget.readers.max(1)));
         self.head.least_rate = if self.backstop.has_run_out(lines) { share } else { 0 };
+        self.share = share;
         // Whoever we are fetching the last chunks from might never finish.
         let has_only_fetches = self.is_running && self.needs.wanted.is_subset(&self.needs.restoring);
         if has_only_fetches

@@ -2,6 +2,7 @@
 
 mod backstop;
 mod blame;
+mod canvass;
 mod depth;
 mod gauge;
 mod head;
@@ -15,14 +16,15 @@ use std::mem;
 use chainload_model::{ChunkId, ChunkSet};
 
 use self::{
-    blame::OwnBlame, gauge::Gauge, load::Load, manifest_fetcher::ManifestFetcher, self_test::SelfTest,
+    blame::OwnBlame, canvass::Canvass, gauge::Gauge, load::Load, manifest_fetcher::ManifestFetcher,
+    self_test::SelfTest,
 };
 use crate::{
-    Action, Addr, Budget, Directory, Failure, Inventory, Note, Outcome, Proof, Source, Status, Time, Traffic,
-    Want,
+    Action, Addr, Budget, Directory, Failure, Inventory, Note, Outcome, Part, Proof, Source, Status, Time,
+    Traffic, Want,
     health::{Complaints, Crawl, FALLEN},
     talk::{Blame, Command, ConnId, Follower, FollowerState, Level, Lines, LinkStats, Message, Plan, Report},
-    timing::{BEAT, DEAD, IDLE_BEAT, PENALTY, STALL},
+    timing::{BEAT, DEAD, IDLE_BEAT, PENALTY, STALL, STUCK},
     transfer::Uploader,
 };
 
@@ -68,6 +70,8 @@ pub struct Member {
     complaints: Complaints,
     self_test: SelfTest,
     pub gauge: Gauge,
+    pub canvass: Canvass,
+    pub former_mates: Vec<Addr>,
 }
 
 impl Member {
@@ -159,7 +163,7 @@ impl Member {
     pub fn handle_inventory(&mut self, inventory: Inventory, lines: &mut Lines) {
         let Inventory { is_on_disk, manifest, have, restoring, want, part, first, wall_ms } = inventory;
         if want > self.want {
-            self.blame = None;
+            (self.blame, self.canvass) = (None, Canvass::new(lines.now));
         }
         match (self.want == Want::Manifest, want == Want::Manifest) {
             (false, true) => self.manifest_fetcher.begin_again(lines.now),
@@ -190,7 +194,7 @@ impl Member {
         news.lost.add_all(&lost);
         (load.needs.restoring, load.needs.first) = (restoring, first);
         if want == Want::Chunks && load.needs.part != part {
-            (load.needs.part, self.blame) = (part, None);
+            (load.needs.part, self.blame, self.canvass) = (part, None, Canvass::new(lines.now));
         }
         load.restock(have, want == Want::Chunks, lines);
         load.follow(&self.plan, lines);
@@ -202,6 +206,7 @@ impl Member {
         let is_spent =
             source == Source::Storage && (outcome == Outcome::Landed || load.head.has_abandoned(chunk));
         let was_checking = load.head.is_checking();
+        self.canvass.handle_fetched(source, chunk, outcome == Outcome::Landed, lines.now);
         if let Some(failure) = load.handle_fetched((source, chunk, &outcome), &self.traffic, lines) {
             // Unless a planner says that nobody can help, others are waited for as long as any load waits for them.
             let lapsed = self.blame.take_if(|blame| blame.has_lapsed(lines.now));
@@ -366,6 +371,7 @@ impl Member {
         if self.blame.as_ref().is_some_and(|blame| blame.has_lapsed(lines.now)) {
             self.handle_lapse(lines);
         }
+
         self.cut_off_until.take_if(|(until, _)| *until < lines.now);
         let Traffic { speed, receiving, peaks, is_trickling, may_be_sending, has_fallen, .. } = self.traffic;
         let stats = LinkStats {
@@ -405,6 +411,9 @@ impl Member {
 
     /// Does whatever the last events have made possible.
     pub fn poll(&mut self, directory: Option<&Directory>, lines: &mut Lines) {
+        if self.poll_canvass(directory.unwrap_or(&Directory::default()), lines) {
+            self.obey(Command::GiveUp, lines);
+        }
         if let Some(directory) = directory.filter(|_| self.is_active()) {
             self.is_sought |= mem::take(&mut self.follower.has_lost_planner);
             if self.follower.poll_election(directory, lines) {
@@ -433,6 +442,11 @@ impl Member {
                 load.head.stop();
             }
             let wanted = load.pump(&self.traffic, lines);
+            if self.blame.is_some()
+                && let Some(helper) = self.canvass.helper(lines.now).or_else(|| load.better_lender())
+            {
+                load.borrow_unbidden(helper, self.canvass.question(), lines);
+            }
             self.follower.ask(if has_lapsed { 0 } else { wanted }, &load.needs.part);
             self.follower.news.returned.add_all(&mem::take(&mut load.head.returned));
             self.follower.news.late.add_all(&mem::take(&mut load.head.newly_late));
@@ -519,6 +533,9 @@ impl Member {
             }
             (Command::GiveUp, load) => {
                 let Some(blame) = self.blame.as_mut().filter(|_| self.want != Want::Nothing) else { return };
+                if !self.canvass.allows_failure() {
+                    return;
+                }
                 let verdict = blame.give_up(lines.now);
                 // With the blame gone, a manifest is read again.
                 if verdict.is_some() || self.want == Want::Manifest {
@@ -536,6 +553,25 @@ impl Member {
             (Command::Covered { chunks, replace }, Some(load)) => load.cover(chunks, replace),
             _ => {}
         }
+    }
+
+    /// Returns whether the load is to fail now.
+    fn poll_canvass(&mut self, known: &Directory, lines: &mut Lines) -> bool {
+        let Some(blame) = self.blame.as_ref().filter(|_| self.want != Want::Nothing) else { return false };
+        let hunger = self.canvass.hunger(lines.now);
+        // It runs beside the planner's inquiry, so that the silent are not waited for twice.
+        let is_stuck = hunger > STUCK && self.waits_until < lines.now;
+        // A part is also told to wait for others' loads, which may take any time.
+        let is_left_out =
+            hunger > PENALTY && self.load.as_ref().is_some_and(|it| it.needs.part != Part::WHOLE);
+        let is_due = (is_stuck || is_left_out) && !self.load.as_ref().is_some_and(Load::is_fetching);
+        let chunk = || {
+            let needs = &self.load.as_ref()?.needs;
+            let failed = if let Failure::BadSource(chunk, _) = blame.failure() { Some(*chunk) } else { None };
+            let all = 0..needs.manifest.chunk_count();
+            self.checked.into_iter().chain(failed).chain(all).find(|&it| needs.lacks(it))
+        };
+        self.canvass.poll(chunk, is_due, [&known.members, &known.seats, &self.former_mates], lines)
     }
 
     /// Our storage is blamed, and nobody else has supplied anything for a long while. We ask it once more, and wait for no planner.

@@ -17,6 +17,7 @@ mod window;
 
 pub use downloader::Downloader;
 pub use needs::Needs;
+pub use overdue::QUICKER;
 pub use spare::Allowance;
 pub use uploader::Uploader;
 pub use upstream::{Fetches, Trouble, Upstream};

@@ -57,8 +57,8 @@ pub struct Upstream {
     pub is_retired: bool,
     pub conn: Option<ConnId>,
     pub has_answered: bool,
-    /// The planner has found that its link has fallen.
-    pub is_condemned: bool,
+    /// Since when the planner has said that its link has fallen.
+    pub condemned: Option<Time>,
     /// We have found that for ourselves, and ask it for nothing until then.
     pub shunned_until: Time,
 
@@ -103,7 +103,7 @@ impl Upstream {
             is_retired: false,
             conn: None,
             has_answered: false,
-            is_condemned: false,
+            condemned: None,
             shunned_until: Time::ZERO,
             offered: ChunkSet::default(),
             ready: ChunkSet::default(),

@@ -12,8 +12,8 @@ use tokio::time::{sleep, timeout};
 
 /// Nearly all first bytes come within this. The usual place has it twice: for its read, and then for its one byte.
 const HEAD_START: Duration = Duration::from_secs(1);
-/// With both head starts, under the 5 s that a borrower has left after a failure.
-const ANSWER: Duration = Duration::from_millis(2500);
+/// The read follows, and the borrower must have heard of both before it gives up.
+const ANSWER: Duration = chainload_chain::Node::INQUIRY.checked_div(3).unwrap();
 
 /// Changes `usual` if another place gave the chunk. Only the usual place's errors and wrong bytes are passed on.
 pub async fn read(

@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_chain::{Event, Failure, Node};
+use chainload_chain::{Event, Failure, Node, Source};
 use chainload_hop::{Content, Decoder, Effort};
 use chainload_model::{Chunk, ChunkId, Digest, MAX_CHUNKS, Manifest, ModelRef, VerifiedChunk};
 use chainload_store::{Location, Store, StoreError, VersionRecord};
@@ -26,6 +26,7 @@ use crate::{
     origin::{elsewhere, names, pack::Pack, precheck::PATIENCE, storage::Attempt},
     peers::{
         allowance::{Share, Use},
+        manifests::fetch_manifest,
         protocol::{Hello, patience, step},
     },
     session::{self, input::Input, job::Job},
@@ -39,6 +40,9 @@ const STILL_READING: Duration = Duration::from_secs(1);
 const MAX_STALLS: u32 = 4;
 /// Twice the reads that a load has in flight.
 const MAX_IDLE: usize = 128;
+/// An errand's number, to ask only whether the lender [would refuse](session::Handle::refusals) the manifest. Those after it
+/// ask that of each chunk. Earlier builds hang up on them.
+const INQUIRY: ChunkId = MAX_CHUNKS + 1;
 
 #[derive(Serialize, Deserialize)]
 struct Errand {
@@ -165,6 +169,37 @@ pub async fn tell_name(lender: SocketAddr, model: ModelRef, shared: Arc<Shared>)
     step(frame::write(&mut connection, &errand)).await
 }
 
+/// `None` unless the peer gives the manifest, or has read the chunk.
+pub async fn inquire(
+    peer: SocketAddr,
+    model: ModelRef,
+    chunk: Option<ChunkId>,
+    shared: &Shared,
+) -> Option<Input> {
+    let (_room, mut connection) =
+        (shared.room_for_stream(1).ok()?, shared.call(peer, &Hello::Lend).await.ok()?);
+    for id in [INQUIRY + chunk.map_or(0, |it| it + 1)].into_iter().chain(chunk) {
+        let (model, by) = (model.clone(), shared.me);
+        let errand = Errand { model, id, takes_coding: false, is_background: false, is_patient: true, by };
+        frame::write(&mut connection, &errand).await.ok()?;
+        loop {
+            match timeout(Node::PROOF, frame::read(&mut connection, MAX_FRAME_BYTES)).await.ok()?.ok()? {
+                Reply::StillReading => {}
+                Reply::Read => break,
+                _ => return None,
+            }
+        }
+    }
+    if chunk.is_some() {
+        return Some(Input::Event(Event::Inquired(peer, chunk, true)));
+    }
+    let manifest = match fetch_manifest(Source::Peer(peer), &model, shared).await {
+        Ok(held) => held,
+        Err(_) => fetch_manifest(Source::Lender(peer), &model, shared).await.ok()?,
+    };
+    Some(shared.loose.admit(manifest, &shared.cache).map_or_else(Input::Fail, Input::Manifest))
+}
+
 /// Reads nothing of the chunk. It reports its own failure, as it may outlast the errand.
 async fn locate(model: ModelRef, id: ChunkId, shared: Arc<Shared>) -> Option<Result<VersionRecord, Reply>> {
     match shared.store.record(&model).await {
@@ -193,9 +228,34 @@ pub async fn lend(
 ) -> io::Result<()> {
     let Errand { model, id, takes_coding, is_background, is_patient, by } =
         frame::read(connection, MAX_FRAME_BYTES).await?;
+    if let Some(number) = id.checked_sub(INQUIRY) {
+        let refuses = |it: &session::Handle| it.refusals.refuses(&model, number.checked_sub(1));
+        let refuses = shared.sessions.lock().get(&model.digest).is_some_and(refuses);
+        return frame::write(connection, if refuses { &Reply::Failed } else { &Reply::Read }).await;
+    }
     let model = names::choose(model, shared);
     if id >= MAX_CHUNKS {
         return Err(io::ErrorKind::InvalidData.into());
+    }
+    // No planner may know that we hold it.
+    if is_patient && let Some(extent) = shared.cache.chunk_in_memory(model.digest, id) {
+        let send = async {
+            super::retired::pass_on(model.digest, by, shared).await;
+            let turn = pacer.admit(
+                connection,
+                (model.digest, extent.len, (!is_background).then_some(0)),
+                &shared.background,
+            )?;
+            keep_waiting(connection, pin!(turn)).await?;
+            shared.link.serve(model.digest, by, extent.len);
+            frame::write(connection, &Reply::Read).await?;
+            shared.sender.send_chunk(connection, Content::Cached(&extent), None).await
+        };
+        return tokio::select! {
+            biased;
+            sent = send => sent,
+            () = extent.overdue() => Err(io::ErrorKind::TimedOut.into()),
+        };
     }
     let from = connection.tcp().peer_addr()?.ip();
     let get_ready = async {
@@ -238,7 +298,7 @@ pub async fn lend(
         // At the borrower's own address it is usually held by its own errands, which are worth a longer wait.
         let own = timeout(Node::PROOF, allowance.take(size)).await.map_err(|_| None)?;
         let room = (own, timeout(PATIENCE, shared.lending_bytes.acquire_many(size)).await.map_err(|_| None)?);
-        if session::is_loading(shared, model.digest) {
+        if !is_patient && session::is_loading(shared, model.digest) {
             return Err(None);
         }
         session::send(shared, model.digest, Input::Event(Event::Lent(id)));

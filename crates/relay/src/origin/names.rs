@@ -43,6 +43,7 @@ pub fn handle_failed(model: &ModelRef, failure: Option<Failure>, shared: &Shared
     let Some(failure) = failure else { return };
     let mut sessions = shared.sessions.lock();
     let Some(handle) = sessions.get_mut(&model.digest) else { return };
+    handle.refusals.note(model, &failure);
     handle.names.0.iter_mut().for_each(|(known, has_failed)| *has_failed |= known == model);
     if handle.names.sound().is_none() {
         handle.tell(Event::LendingFailed(failure));

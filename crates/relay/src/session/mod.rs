@@ -9,6 +9,7 @@ pub mod job;
 mod lines;
 pub mod order;
 mod preemption;
+mod refusals;
 mod turns;
 mod waiters;
 
@@ -66,6 +67,7 @@ pub struct Handle {
     pub manifest: Option<Arc<Manifest>>,
     pub status: Option<TransferStatus>,
     pub names: Names,
+    pub refusals: refusals::Refusals,
     /// From the allowance of the peer that started it.
     _share: Option<Share>,
     /// The largest claim of any connection that has ended. A planner's own sets may have grown as large.
@@ -103,9 +105,28 @@ fn deliver(shared: &Arc<Shared>, version: Digest, input: Input, _share: Option<S
     let handle = sessions.entry(version).or_insert_with(|| {
         let (inbox, inputs) = mpsc::unbounded_channel();
         tokio::spawn(Session::new(shared.clone(), version, inbox.clone()).run(inputs));
-        Handle { inbox, manifest: None, status: None, names: Names::default(), _share, claim: None }
+        Handle {
+            inbox,
+            manifest: None,
+            status: None,
+            names: Names::default(),
+            refusals: Default::default(),
+            _share,
+            claim: None,
+        }
     });
     _ = handle.inbox.send(input);
+}
+
+/// Mates leave while no session runs, too.
+pub async fn watch_mates(shared: Arc<Shared>) {
+    let mut view = shared.view.clone();
+    view.mark_changed();
+    while view.changed().await.is_ok() {
+        if let Some(view) = &*view.borrow_and_update() {
+            shared.mates.lock().handle_members(view.members.iter().map(|it| it.addr));
+        }
+    }
 }
 
 pub fn is_loading(shared: &Shared, version: Digest) -> bool {
@@ -146,6 +167,7 @@ struct Session {
     manifest_fetches: [VecDeque<AbortHandle>; 2],
     /// The latest calls that tell a lender our name for the version.
     name_calls: VecDeque<AbortHandle>,
+    inquiries: tokio::task::JoinSet<()>,
     lines: Lines,
     /// The index has been told that we are involved.
     is_listed: bool,
@@ -198,6 +220,7 @@ impl Session {
             restorers: Vec::new(),
             manifest_fetches: Default::default(),
             name_calls: VecDeque::new(),
+            inquiries: Default::default(),
             is_listed: false,
             has_share: false,
             caller: None,
@@ -325,6 +348,13 @@ impl Session {
                 {
                     *outcome = Outcome::Failed;
                 }
+                if let Event::Fetched(.., Outcome::BadSource(failure))
+                | Event::ManifestFailed(_, Some(failure)) = &event
+                    && let Some(model) = &self.model
+                    && let Some(handle) = self.shared.sessions.lock().get_mut(&self.status.version)
+                {
+                    handle.refusals.note(model, failure);
+                }
                 if let Event::Fetched(_, chunk, outcome) = &event
                     && let Some((len, is_far)) = self.metered.remove(chunk)
                 {
@@ -332,7 +362,7 @@ impl Session {
                 }
                 match event {
                     Event::Fetched(source, chunk, Outcome::Landed) => self.count(source, chunk),
-                    Event::Fetched(Source::Peer(peer), chunk, Outcome::Corrupt) => {
+                    Event::Fetched(Source::Peer(peer) | Source::Lender(peer), chunk, Outcome::Corrupt) => {
                         self.shared.tell_of_rot(peer, self.status.version, chunk);
                     }
                     _ => {}
@@ -365,6 +395,7 @@ impl Session {
             }
             Input::Manifest(manifest) => {
                 self.manifest_fetches.iter().flatten().for_each(AbortHandle::abort);
+                self.inquiries.abort_all();
                 self.manifest.get_or_insert(manifest);
             }
             Input::Restored(chunk) => return self.handle_restored(chunk),
@@ -388,6 +419,9 @@ impl Session {
         let Some(view) = view else { return };
         self.directory = index::directory_of(view, &self.shared);
         self.tell(Event::Directory(self.directory.clone()));
+        self.shared.mates.lock().handle_members(self.directory.members.iter().copied());
+        let former = self.shared.mates.lock().former();
+        self.tell(Event::FormerMates(former));
     }
 
     /// Tells the node what the cache holds and what local loads want.
@@ -431,6 +465,14 @@ impl Session {
         }
         let want = self.waiters.want();
         self.status.loading = want != Want::Nothing;
+        if !self.status.loading {
+            self.inquiries.abort_all();
+        }
+        let parts = self.waiters.fills.iter().map(|(fill, name, _)| (name.clone(), fill.part().clone()));
+        let sought =
+            self.model.clone().filter(|_| want == Want::Manifest).map(|it| (it, ChunkSet::default()));
+        let wanted = parts.chain(sought).collect();
+        self.shared.sessions.lock().entry(version).and_modify(|it| it.refusals.set_wanted(wanted));
         let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let is_on_disk = want != Want::Chunks && !self.have.is_empty() && !cache.is_in_memory(version);
         let first = self.choose_first(lacks);
@@ -495,6 +537,17 @@ impl Session {
                 fetches.push_back(fetch.abort_handle());
                 let surplus = fetches.len().saturating_sub(source.manifest_fetches());
                 fetches.drain(..surplus).for_each(|earlier| earlier.abort());
+            }
+            Action::Inquire(peer, chunk) => {
+                let name = chunk.and_then(|it| self.waiters.names_for(it).first().copied());
+                let Some(model) = name.or(self.model.as_ref()).cloned() else { return };
+                while self.inquiries.try_join_next().is_some() {}
+                self.inquiries.spawn(async move {
+                    let answer =
+                        tokio::time::timeout(Node::INQUIRY, lending::inquire(peer, model, chunk, &shared));
+                    let refusal = Input::Event(Event::Inquired(peer, chunk, false));
+                    _ = inbox.send(answer.await.ok().flatten().unwrap_or(refusal));
+                });
             }
             Action::TellName(lender) => {
                 let Some(model) = self.model.clone() else { return };

@@ -39,6 +39,7 @@ pub struct Host {
     /// Remembered across restarts.
     pub view: Option<Arc<Directory>>,
     pub has_view: bool,
+    pub mates: chainload_chain::Mates,
     pub view_revision: u64,
     pub copies: Vec<Copy>,
     /// If memory is limited. The copies then only show what it holds and wants.
@@ -71,6 +72,8 @@ pub struct Copy {
     pub must_evict: bool,
     /// How its own storage has failed it since the load began, and when.
     pub failures_seen: Vec<(Failure, Time)>,
+    /// When its storage last refused each chunk, or the whole version.
+    pub refused: FxHashMap<Option<ChunkId>, Time>,
     pub progressed: Time,
     /// The soonest that an early engine can finish, given when each chunk landed.
     pub ingested: Time,
@@ -94,8 +97,8 @@ pub struct Transfer {
     /// The number of each connection, and which side of it this is.
     pub connections: FxHashMap<ConnId, (u64, usize)>,
     pub streams: FxHashMap<SourceKey, u64>,
-    /// From other hosts, and from its own storage.
-    pub manifest_streams: [Vec<u64>; 2],
+    /// From other hosts, from its own storage, and the inquiries.
+    pub manifest_streams: [Vec<u64>; 3],
     /// On their way from the index.
     pub answers: Vec<Event>,
 }
@@ -256,6 +259,7 @@ impl World<'_> {
             node.handle(now, Event::Inventory(inventory));
             if let Some(view) = self.hosts[host].view.clone().filter(|_| self.hosts[host].has_view) {
                 node.handle(now, Event::Directory(view));
+                node.handle(now, Event::FormerMates(self.hosts[host].mates.former()));
             }
             let (connections, streams, answers) = Default::default();
             self.hosts[host].copies[model].transfer = Some(Transfer {
@@ -360,6 +364,7 @@ impl World<'_> {
                 Action::FetchManifest(source) => self.fetch_manifest(host, model, source),
                 // Every host knows a model by the same name.
                 Action::TellName(_) => {}
+                Action::Inquire(lender, chunk) => self.inquire(host, model, Source::Lender(lender), chunk),
                 Action::Fail(failure) => {
                     self.check_failure(host, model, &failure);
                     self.report.failed_loads += 1;

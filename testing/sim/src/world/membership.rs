@@ -32,7 +32,7 @@ impl World<'_> {
 
     pub(super) fn start(&mut self, id: HostId) {
         let host = &mut self.hosts[id];
-        host.well_since = self.agenda.now;
+        (host.well_since, host.mates) = (self.agenda.now, Default::default());
         (host.is_running, host.started, host.has_view, host.view_revision) =
             (true, self.agenda.now, false, 0);
         (0..self.manifests.len()).for_each(|model| self.perform(id, Task::Restock(model)));
@@ -89,12 +89,14 @@ impl World<'_> {
 
     fn publish(&mut self, host: HostId, view: Arc<Directory>) {
         (self.hosts[host].view, self.hosts[host].has_view) = (Some(view.clone()), true);
+        self.hosts[host].mates.handle_members(view.members.iter().copied());
         if self.hosts[host].indexer.is_some() {
             self.tell(host, INDEX, Event::Directory(view.clone()));
         }
         for model in 0..self.manifests.len() {
             if self.hosts[host].copies[model].transfer.is_some() {
                 self.tell(host, model, Event::Directory(view.clone()));
+                self.tell(host, model, Event::FormerMates(self.hosts[host].mates.former()));
             }
         }
     }

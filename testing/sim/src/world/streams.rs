@@ -34,6 +34,8 @@ pub struct Stream {
     flying: VecDeque<Flight>,
     stalled_since: Option<Time>,
     is_scheduled: bool,
+    /// A chunk is only read, and not passed on.
+    is_inquiry: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -135,6 +137,14 @@ impl<'a> World<'a> {
         self.launch(number);
     }
 
+    pub(super) fn inquire(&mut self, host: HostId, model: ModelId, lender: Source, chunk: Option<ChunkId>) {
+        let number = self.add_stream(host, model, lender);
+        self.transfer(host, model).manifest_streams[2].push(number);
+        self.stream(number).is_inquiry = true;
+        self.stream(number).waiting.push_back(chunk.map_or(Cargo::Manifest, Cargo::Chunk));
+        self.launch(number);
+    }
+
     pub(super) fn abort(&mut self, host: HostId, model: ModelId, source: Source) {
         if let Some(&number) = self.transfer(host, model).streams.get(&key_of(source)) {
             self.break_stream(number);
@@ -151,7 +161,7 @@ impl<'a> World<'a> {
             return self.schedule_poll(number);
         }
         let arrived = stream.flying.pop_front_if(|flight| is_open || flight.outcome == Outcome::Failed);
-        let (to, model, source) = (stream.to, stream.model, stream.source);
+        let Stream { to, model, source, is_inquiry, .. } = *stream;
         if arrived.is_some() || stream.flying.len() + stream.waiting.len() == 0 {
             stream.stalled_since = None;
         } else if *stream.stalled_since.get_or_insert(now) + Node::STALL < now {
@@ -161,6 +171,13 @@ impl<'a> World<'a> {
         self.hosts[to].arrived_bytes += arrived.as_ref().map_or(0, |it| it.bytes - it.arrived) as u64;
         if let Some(Outcome::BadSource(failure)) = arrived.as_ref().map(|flight| &flight.outcome) {
             self.hosts[to].copies[model].failures_seen.push((failure.clone(), now));
+        }
+        if let (Some(flight), Source::Lender(by), true) = (&arrived, source, is_inquiry) {
+            let chunk = if let Cargo::Chunk(chunk) = flight.cargo { Some(chunk) } else { None };
+            let can_read = flight.outcome == Outcome::Landed;
+            if chunk.is_some() || !can_read {
+                return self.tell(to, model, Event::Inquired(by, chunk, can_read));
+            }
         }
         match arrived.map(|flight| (flight.cargo, flight.outcome)) {
             Some((Cargo::Chunk(chunk), outcome)) => {
@@ -232,6 +249,7 @@ impl<'a> World<'a> {
             flying: VecDeque::new(),
             stalled_since: None,
             is_scheduled: false,
+            is_inquiry: false,
         };
         self.streams.insert(number, stream);
         number
@@ -268,7 +286,7 @@ impl<'a> World<'a> {
     fn break_stream(&mut self, number: u64) {
         let Some(old) = self.drop_stream(number) else { return };
         let new = self.add_stream(old.to, old.model, old.source);
-        self.stream(new).flying = old.flying;
+        (self.stream(new).flying, self.stream(new).is_inquiry) = (old.flying, old.is_inquiry);
         let transfer = self.transfer(old.to, old.model);
         let names = transfer.streams.values_mut().chain(transfer.manifest_streams.iter_mut().flatten());
         names.filter(|name| **name == number).for_each(|name| *name = new);
@@ -329,7 +347,7 @@ impl<'a> World<'a> {
     }
 
     fn serve(&mut self, number: u64, cargo: Cargo) -> Flight {
-        let Stream { to, model, from, reads_storage, .. } = self.streams[&number];
+        let Stream { to, model, from, reads_storage, is_inquiry, .. } = self.streams[&number];
         let (fleet, now, manifest) = (&self.scenario.fleet, self.agenda.now, &self.manifests[model]);
         let (bytes, chunk) = match cargo {
             Cargo::Manifest => (manifest.chunk_count() as usize * 32 + manifest.files().len() * 24, None),
@@ -337,10 +355,20 @@ impl<'a> World<'a> {
         };
         let reader = from.unwrap_or(to);
         let copy = &self.hosts[reader].copies[model];
+        let is_patient = !self.hosts[to].copies[model].failures_seen.is_empty();
         let refuses = from.is_some()
             && chunk.is_some()
             && copy.asked.is_some()
-            && (copy.is_admitted || !copy.has_manifest);
+            && (copy.is_admitted || !copy.has_manifest)
+            && !is_patient;
+        let has_failed =
+            [None, chunk].iter().filter_map(|it| copy.refused.get(it)).any(|&at| now < at + Node::PROOF);
+        let wants_it =
+            || copy.asked.is_some() && chunk.is_none_or(|it| copy.parts.iter().any(|part| part.contains(it)));
+        let refuses = refuses || (is_inquiry && (has_failed || wants_it()));
+        let holds_it =
+            chunk.map_or(is_inquiry && copy.has_manifest, |it| is_patient && copy.have.contains(it));
+        let reads_storage = reads_storage && !(from.is_some() && holds_it);
         let is_there = if reads_storage {
             !refuses
         } else {
@@ -362,6 +390,10 @@ impl<'a> World<'a> {
         }
 
         let failure = self.storage_failure(reader, chunk).filter(|_| reads_storage);
+        if let Some(failure) = &failure {
+            let what = chunk.filter(|_| matches!(failure, Failure::BadSource(..)));
+            self.hosts[reader].copies[model].refused.insert(what, now);
+        }
         let mut outcome = match (&failure, from) {
             (None, _) => Outcome::Landed,
             (Some(failure), None) => Outcome::BadSource(failure.clone()),
@@ -378,7 +410,8 @@ impl<'a> World<'a> {
 
         let payload = if chunk.is_some() { Payload::Chunk(bytes) } else { Payload::Message(bytes) };
         let (mut read, mut hop) = (None, None);
-        if let Some(from) = from.filter(|_| chunk.is_some() && failure.is_none()) {
+        let is_sent = failure.is_none() && !(is_inquiry && chunk.is_some());
+        if let Some(from) = from.filter(|_| chunk.is_some() && is_sent) {
             self.hosts[from].meter.serve(manifest.digest(), addr_of(to), bytes as u32, now);
         }
         if let Some((lender, chunk)) = from.zip(chunk).filter(|_| reads_storage) {
@@ -395,7 +428,7 @@ impl<'a> World<'a> {
                 self.uplink_bytes[rack] += bytes as u64 * u64::from(self.network.rack_of[reader] == rack);
             }
         }
-        if let Some(from) = from.filter(|_| failure.is_none()) {
+        if let Some(from) = from.filter(|_| is_sent) {
             let coded =
                 chunk.map(|_| Payload::Chunk((bytes as f64 * self.scenario.coded_size).ceil() as usize));
             hop = Some(self.network.carry(from, to, coded.unwrap_or(payload), now));

@@ -1,6 +1,5 @@
 //! Storage refuses a load, and those who could feed it have yet to answer the planner.
 
-use chainload_abilities::known_bug;
 use chainload_sim::Cut;
 
 use super::*;
@@ -86,14 +85,16 @@ fn a_load_that_nobody_can_supply_waits_only_for_the_absent_and_not_for_long() {
 fn a_refused_load_is_fed_from_behind_a_dead_senior_while_etcd_is_down() {
     let scenario = refused(&[1, 2], &[0], 1.0).at(0.5, for_seconds(100.0, Who::All, Fault::NoEtcd));
     assert_served(scenario.clone());
-    known_bug("P9d", "not served", || assert_served(scenario.at(0.9, strike(1, Fault::Crash))));
+    chainload_abilities::known_bug("P9d", "not served", || {
+        assert_served(scenario.at(0.9, strike(1, Fault::Crash)))
+    });
 }
 
 #[test]
 fn a_refused_load_is_fed_by_a_mate_that_has_lost_etcd() {
     let scenario = refused(&[3], &[0, 1], 13.0);
     assert_served(scenario.clone());
-    known_bug("P9d", "not served", || assert_served(scenario.at(0.0, strike(2, Fault::NoEtcd))));
+    assert_served(scenario.at(0.0, strike(2, Fault::NoEtcd)));
 }
 
 #[test]
@@ -101,5 +102,5 @@ fn a_refused_load_is_fed_by_a_mate_that_its_planner_cannot_reach() {
     let scenario = refused(&[3], &[0, 1], 1.0);
     assert_served(scenario.clone());
     let cut = strike(2, Fault::Cut(Cut::From(1)));
-    known_bug("P9d", "not served", || assert_served(scenario.at(0.0, cut)));
+    assert_served(scenario.at(0.0, cut));
 }

@@ -2,11 +2,7 @@
 
 use chainload_sim::{Fault, Scenario, Step, Who};
 
-use crate::{
-    for_good, for_seconds, load,
-    orders::{in_every_round, known_bug_in_rounds},
-    play, racks,
-};
+use crate::{for_good, for_seconds, load, orders::in_every_round, play, racks};
 
 fn part(host: usize, chunks: std::ops::Range<u32>) -> Step {
     Step::LoadPart(Who::Host(host), 0, chunks.collect())
@@ -44,7 +40,7 @@ fn a_part_does_not_fail_while_those_who_could_read_it_load_another() {
     let mut scenario = racks(&[1, 2]).at(0.0, part(1, 0..396)).at(0.0, part(2, 0..396));
     scenario.fleet.node_speeds = vec![1.0, 0.03, 0.03];
     let scenario = scenario.at(0.0, part(0, 396..400));
-    known_bug_in_rounds(2, "N8", "promise 4 broken", || assert_served(&scenario));
+    in_every_round(2, || assert_served(&scenario));
 }
 
 #[test]
@@ -60,7 +56,7 @@ fn a_rack_that_has_dropped_a_version_does_not_wait_for_a_slow_one_to_read_it() {
         }
     };
     assert_prompt(scenario.clone());
-    known_bug_in_rounds(2, "N16", "held up", || assert_prompt(scenario.clone().at(25.0, load(3))));
+    in_every_round(2, || assert_prompt(scenario.clone().at(25.0, load(3))));
 }
 
 #[test]

@@ -1,7 +1,5 @@
 //! No loader can read storage, and some idle host can.
 
-use chainload_abilities::known_bug;
-
 use super::*;
 
 const DOWN: [Fault; 2] = [Fault::StorageErrors(1.0), Fault::NoStorage];
@@ -85,7 +83,7 @@ fn the_last_lender_is_waited_for_as_long_as_the_first() {
     scenario.models[0].bytes /= 10;
     let alone = scenario.at(0.1, load(0));
     assert_served(1, alone.clone());
-    known_bug("P8g", "not served", || assert_served(1, alone.at(0.0, lasting([1], Fault::NoStorage))));
+    assert_served(1, alone.at(0.0, lasting([1], Fault::NoStorage)));
 }
 
 #[test]
@@ -119,7 +117,11 @@ fn the_last_idle_host_of_a_large_rack_gets_a_turn() {
         scenario.at(0.0, lasting(1..size - 1, Fault::StorageErrors(1.0))).at(0.1, load(0))
     };
     assert_served(1, rack(24));
-    known_bug("P8d", "not served", || assert_served(1, rack(40)));
+    assert_served(1, rack(40));
+    assert_served(1, rack(80));
+    let mut apart = rack(60);
+    apart.fleet.racks = vec![1, 59];
+    chainload_abilities::known_bug("P8d", "not served", || assert_served(1, apart));
 }
 
 #[test]

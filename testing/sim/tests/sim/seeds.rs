@@ -205,25 +205,19 @@ mod no_fresh_seed {
     }
 
     #[test]
-    fn breaks_a_promise_for_a_cause_that_is_not_traced() {
-        for (reason, family, seed) in [
-            ("crossing once broken", Delayed, 91_000_016),
-            ("no stampede broken", Delayed, 91_000_155),
-            ("going idle broken", Delayed, 91_000_226),
-            ("going idle broken", Delayed, 91_000_624),
-            ("going idle broken", Delayed, 91_001_321),
-            ("promise 4 broken", Delayed, 91_001_346),
-            ("no stampede broken", Delayed, 91_001_748),
-            ("promise 5 broken", Tenth, 91_000_032),
-            ("promise 4 broken", Family::Region, 91_001_351),
-        ] {
-            expect_failure("N10", reason, family, seed);
-        }
+    fn stays_busy_among_far_nodes() {
+        expect_failure("N10", "going idle broken", Delayed, 91_000_624);
+        expect_failure("N10", "going idle broken", Delayed, 91_001_321);
+    }
+
+    #[test]
+    fn reads_a_chunk_twice_for_a_cause_that_is_not_traced() {
+        expect_failure("N10", "promise 5 broken", Tenth, 91_000_032);
     }
 
     #[test]
     fn wastes_work() {
-        expect_failure("R9", "no stampede broken", Delayed, 20_003_667);
+        expect_failure("R9", "crossing once broken", Delayed, 91_000_016);
         expect_failure("R9", "crossing once broken", Held, 20_003_959);
     }
 }
@@ -317,4 +311,19 @@ fn crowded_seeds_reach_every_turn_of_the_cache() {
         unseen.retain(|&kind| !report.notes.contains_key(kind));
     }
     assert_eq!(unseen, [""; 0]);
+}
+
+#[test]
+fn a_planner_that_has_yet_to_hear_its_far_fleet_does_not_read_what_that_holds() {
+    in_every_round(4, || assert_pass(&[91_000_155, 91_001_748, 20_003_667].map(|it| (Family::Delayed, it))));
+}
+
+#[test]
+fn an_incumbent_waits_for_its_far_members() {
+    in_every_round(12, || assert_pass(&[91_001_346, 91_000_226].map(|it| (Family::Delayed, it))));
+}
+
+#[test]
+fn a_planner_that_cannot_call_ends_its_roll_call_although_it_hears_the_absent() {
+    in_every_round(4, || assert_pass(&[(Family::Region, 91_001_351)]));
 }

@@ -55,6 +55,8 @@ pub struct Inquiry {
     awaited: Time,
     /// The first chunk that they were waited for. Only its arrival renews the wait, since retries of a bad source gain others.
     awaited_for: Option<ChunkId>,
+    /// A chunk has come, which gave back the time that the manifest took.
+    has_begun: bool,
     polled: Time,
     /// How many chunks the fleet held when last asked.
     held: u64,
@@ -69,6 +71,10 @@ impl Inquiry {
 
     /// A node that gains the fleet a chunk can read, though it fails in between. Retries of a bad source soon gain none.
     pub fn note_held(&mut self, held: &ChunkSet) {
+        // Once only, since each retry of a bad source may have to wait for the manifest again.
+        if self.awaited_for.is_none() && !held.is_empty() && !mem::replace(&mut self.has_begun, true) {
+            self.awaited = Time::ZERO;
+        }
         if mem::replace(&mut self.held, held.len()) < held.len() {
             self.put_off();
         }
@@ -194,7 +200,7 @@ mod tests {
         inquiry.note_held(&ChunkSet::all(7));
         let mut poll = |at| inquiry.poll(Some(Missing::Chunk(7)), Hope::Nobody, true, ms(at));
         let end = (11_000..22_000).step_by(50).find(|&at| matches!(poll(at), Some(Command::GiveUp)));
-        chainload_abilities::known_bug("P9c", "given up", || assert!(end.is_none(), "given up at {end:?}"));
+        assert!(end.is_none(), "given up at {end:?}");
     }
 
     #[test]

@@ -150,7 +150,14 @@ impl RollCall {
             self.keeps_away(addr, since, lines).then_some(())?;
             let mut others = self.absent.iter().take(MAX_SEARCHED);
             let other = others.find_map(|(&addr, call)| lines.failure(addr, call.first_at, call.round_trip));
-            other.or_else(|| lines.any_failure()).or(self.split)
+            // It may be heard on lines that it has opened for other versions, while no call of ours reaches even its kernel.
+            let is_unreached = self
+                .replies
+                .get(&addr)
+                .is_some_and(|it| it.answer == Answer::Silent && it.round_trip.is_zero());
+            let cut = (is_unreached && !lines.is_congested(addr))
+                .then(|| Proof::new(Lapse(()), Cause::Silent(addr)));
+            other.or_else(|| lines.any_failure()).or(self.split).or(cut)
         })
     }
 
@@ -176,7 +183,12 @@ impl RollCall {
 
     /// Whether one of them has had time to join, and so probably cannot.
     pub fn is_shunned(&self, lines: &Lines) -> bool {
-        self.missing(lines).any(|addr| lines.waited(self.absent[&addr].first_at) > PROOF * 2)
+        self.missing(lines).any(|addr| {
+            let Call { first_at, round_trip, .. } = self.absent[&addr];
+            lines.waited(first_at)
+                > PROOF * 2
+                    + if lines.was_always_far(addr) { lines.allowance(addr, round_trip) } else { Time::ZERO }
+        })
     }
 
     /// Why one of the absent is not waited for.
@@ -193,11 +205,22 @@ impl RollCall {
     /// Whether the call was over too soon for one who has turned out to be far, and is still on its way.
     pub fn was_hasty(&self, lines: &Lines) -> bool {
         let is_coming = |call: &Call| {
-            call.round_trip > FAR
+            // One that has yet to be reached is probably as far as all the others.
+            let round_trip = if call.round_trip.is_zero() && lines.are_all_far() {
+                lines.typical_round_trip()
+            } else {
+                call.round_trip
+            };
+            round_trip > FAR
                 && call.is_present != Some(false)
-                && lines.waited(call.first_at) < DEAD + call.round_trip * 8
+                && lines.waited(call.first_at) < DEAD + round_trip * 8
         };
-        !self.is_complete && self.absent.values().any(is_coming)
+        // With no round trip measured yet, everyone may be far.
+        let is_unmeasured = |call: &Call| {
+            call.round_trip.is_zero() && call.is_present.is_none() && lines.waited(call.first_at) < DEAD
+        };
+        let may_all_be_far = lines.typical_round_trip().is_zero() && self.absent.values().all(is_unmeasured);
+        !self.is_complete && (may_all_be_far || self.absent.values().any(is_coming))
     }
 
     /// Whether anyone has answered, and is yet to join.

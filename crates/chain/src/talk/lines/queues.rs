@@ -111,6 +111,12 @@ impl Lines {
         self.conns.get(&id).is_some_and(|conn| conn.liveness.is_near() == Some(false))
     }
 
+    /// Of those whose distance we know.
+    pub fn are_all_far(&self) -> bool {
+        let others = self.conns.values().filter(|conn| conn.twin.is_none());
+        others.filter_map(|conn| conn.liveness.least()).min() > Some(FAR)
+    }
+
     pub fn was_always_far(&self, addr: Addr) -> bool {
         let lines = self.conns.values().filter(|conn| conn.peer == Some(addr));
         let known = self.distances.get(&addr).copied().filter(|&it| it != Time::MAX);
