@@ -1,5 +1,7 @@
 # P21. A load of a bad source hung for as long as other nodes kept retrying it
-Status: partly fixed
+Status: fixed
+
+The last section has the fix. The rest is from before it.
 
 **How it showed.** With one file changed after publishing, a plain `run` had not ended after 100 s while one other node repeated `run --timeout 1`.
 Nodes that arrived a second apart all waited for the last. It now exits with 65 after 3 or 4 s.
@@ -19,3 +21,6 @@ A load whose manifest is missing also hung beside lenders that have no route to 
 **Tried.** A node that storage has lately refused counts as failing in its next load too, until it gets the manifest or reads a chunk. Its tries then stop no clock.
 In the simulator, tries with no gap held a load for 40 s in 18 of 18 runs before, and in none with that. But such a node set back the quick way to give up, and a load beside tries that do leave gaps passed its 20 s.
 Ending the doubt only with the refused chunk did not help, and doubting only for manifests left 12 of the 18. With that clock stopped for such a node, and not set back, all the simulator's tests passed.
+
+**Second fix.** That last attempt, in `member/mod.rs` and `plan/grants/inquiry.rs`. The expected failure passes, and now covers bad and missing chunks too. It was not run on real processes.
+A retry whose read has lasted 2 s counts as hope again, since its storage may have been mended and be slow. That has no test.

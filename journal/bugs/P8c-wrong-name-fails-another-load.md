@@ -1,5 +1,5 @@
 # P8c. A wrong name on one node failed a right load on another
-Status: partly fixed
+Status: fixed
 
 **How it showed.** A denied node asked for `name@DIGEST`, and another node for `typo@DIGEST`, or by a name whose folder was gone. The first exited with 65 after 2 s.
 **Found by.** A separate review of the fleet, on real processes.
@@ -12,6 +12,5 @@ four of them every half second, until loads are given up ([P8h](P8h-right-name-g
 **Cost.** A lender may read a manifest once for each member of a domain, where it was once. By reading, the right name can still go unheard if the wrong one came first,
 and none of the lenders that are told it can help.
 **Review,** by a separate review. On real processes, a denied node loaded in all eight trials beside a mistyped name or one whose files were gone. Hopeless loads under several names still ended, though twenty names of one missing digest took 31 s where they took 10.
-**Still open.** A node that is itself loading the version under another name does not lend under the right one. With two real agents, one waiting on 503s for its name, the other exited with 66 after 10 s.
-By reading, the right name can also go unheard if the fleet's planner changes after the lenders have stood down.
-`python/tests/sources/test_other_names.py::test_a_node_that_waits_for_another_name_still_lends` is expected to fail.
+**A second cause.** A node that was itself loading the version under another name did not lend under the right one. With two real agents, one waiting on 503s for its name, the other exited with 66 after 10 s.
+Each load now asks under its own name, in [the canvass](../canvass.md). `python/tests/sources/test_other_names.py::test_a_node_that_waits_for_another_name_still_lends` shows it. A junior of another domain is not asked: see [P9d](P9d-helper-out-of-the-planners-reach.md).

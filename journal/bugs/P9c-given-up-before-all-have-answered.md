@@ -1,5 +1,5 @@
 # P9c. A load that storage refused was given up before those who could feed it had answered
-Status: partly fixed
+Status: fixed
 
 **How it showed.** It exited with 65 or 66 after about 2 s, though a healthy idle node held the version or could read it. That node's senior had just been killed, paused or unplugged (6 of 6 runs);
 or it was 250 ms away in another rack, or 700 ms in the same (7 of 7); or any one of its mates had been unplugged (6 of 6).
@@ -9,8 +9,8 @@ or it was 250 ms away in another rack, or 700 ms in the same (7 of 7); or any on
 The 15 s begin again once the chunk that was waited for has come. In the first form they never did, so a long load beside an absent seat had used them up before it needed them.
 In the second any new chunk renewed them, so retries kept a bad source from failing for minutes: `retries_that_gain_other_chunks_do_not_renew_the_wait_for_the_absent`, in `inquiry.rs`, fails on that.
 The nodes that no roll call reaches are [P9d](P9d-helper-out-of-the-planners-reach.md).
-**Still open.** Time that was spent waiting for the manifest is not given back, so a second outage can fail the load. Renewing it once any chunk is held was not tried: each of the first two forms had a fault that only real processes showed.
-`a_wait_for_the_manifest_leaves_as_long_for_a_later_chunk`, in `inquiry.rs`, is expected to fail.
+**Later.** Time that was spent waiting for the manifest was not given back, so a second outage could fail the load. The first chunk now gives it back, once for each planner, so retries cannot renew it.
+`a_wait_for_the_manifest_leaves_as_long_for_a_later_chunk`, in `inquiry.rs`, shows that. It was not run on real processes. A node that is away for over 15 s cannot be told from a dead one, beside which a bad source must fail.
 **Test.** The four `a_refused_load_waits_for_...` in `testing/sim/tests/sim/absent_helpers.rs`, which fail without the fix. `a_load_that_nobody_can_supply_waits_only_for_the_absent_and_not_for_long` bounds the cost.
 **Cost.** A bad source or a mistyped digest fails up to 15 s later while a domain's senior is listed and does not answer, and about 5 s later beside a silent junior. A far fleet takes as long as its roll call.
 A first draft gave each inquiry its own 15 s, and a bad source then took 38 s to fail in 2 of 13 runs beside nodes that kept retrying it.

@@ -10,8 +10,10 @@ In a rollout, such a failure marks the version spoilt: [L8r](L8r-one-bad-view-ma
 
 **Found by.** A separate review of the core, on real processes.
 **Cause.** An idle node calls nobody, and only planners summon it. A domain's planner summons the members that etcd lists now, and the fleet's planner only seats. A loader obeys `GiveUp` without asking anyone itself.
-**Fix.** None. Waiting for the absent ([P9c](P9c-given-up-before-all-have-answered.md)) was tried on all three, and only delays the first and the last. These were thought through, and not built:
+**Fix,** for a mate or a seat. The loader asks those itself, in [the canvass](../canvass.md), even if they have left the registry. Only the simulator has shown that.
+**Still open.** A junior of another domain is known only to its own. If its senior is silent, the loader has no address to ask. Nor is such a junior asked while it loads under another name.
+**Earlier.** Waiting for the absent ([P9c](P9c-given-up-before-all-have-answered.md)) was tried on all three, and only delays the first and the last. These were thought through, and not built:
 keeping lapsed members in the roll call would cost every cold load 5 s after any machine's death, and having loaders ask around, or planners summon another domain's juniors, makes second planners, on whose absence promise 5 rests.
-**Test.** The three `a_refused_load_is_fed_...` in `testing/sim/tests/sim/absent_helpers.rs` are expected to fail.
+**Test.** Of the three `a_refused_load_is_fed_...` in `testing/sim/tests/sim/absent_helpers.rs`, that of the dead senior is expected to fail.
 **Cost.** None.
 **Review,** by a separate review. On real agents, a target that failed in this way marked a sound rollout spoilt: it staged the replaced version again, and that rollout outlived a cancel of the new one (3 of 3; with the helper in reach, 0 of 2). A healthy second target whose storage hung for a minute then gave the new version up after 30 s (2 of 2). The earlier build did the same.

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from bucket import Bucket
 from checks import checkpoint, load, load_on_a_fleet
-from conftest import BINARY, Cluster, known_bug, require, wait_until
+from conftest import BINARY, Cluster, require, wait_until
 from server import Server, served
 
 import chainload
@@ -214,8 +214,7 @@ def test_a_lender_turns_to_another_place_if_the_newest_is_down(cluster, fault):
 
 def test_a_lender_turns_to_an_older_place_that_is_slow_to_answer(cluster: Cluster) -> None:
     outcome = borrow(cluster, lambda path: time.sleep(3) if path == "/m/w" else {"/new/w": 503}.get(path))
-    with known_bug("P15d", "exit code 77"):
-        assert outcome == "weights", outcome
+    assert outcome == "weights", outcome
 
 
 def test_a_lender_rides_out_a_short_outage_though_an_older_place_hangs(cluster):

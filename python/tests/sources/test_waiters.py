@@ -5,7 +5,7 @@ import threading
 import time
 
 import pytest
-from conftest import Cluster, wait_until
+from conftest import Cluster, known_bug, wait_until
 from server import Exchange, Server, served
 
 CHUNK = 256 << 10
@@ -103,3 +103,24 @@ def test_a_sound_part_does_not_wait_for_each_of_many_that_hang(cluster: Cluster)
         sound = agent.command("run", ref, "--only=z.bin", "--timeout=60", "--", "true")
         ended.set()
     assert sound.returncode == 0, f"it exited with {sound.returncode}"
+
+
+def test_a_small_part_does_not_wait_for_a_whole_load_into_another_tier(cluster: Cluster) -> None:
+    chunks, turn = 200, threading.Lock()
+    ref = cluster.publish("m", {"a.bin": os.urandom(chunks * CHUNK), "z.bin": os.urandom(4 * CHUNK)})
+
+    def answer(exchange: Exchange) -> object:
+        with turn:
+            time.sleep(0.08)
+        return served(exchange, cluster.store)
+
+    def reads() -> int:
+        return sum(it.path == "/m/a.bin" for it in store.log)
+
+    with Server(answer) as store:
+        agent = cluster.add_agent(store=store.url, accel_dir=cluster.dir / "accel", accel_size="10MB")
+        agent.spawn("run", ref, "--tier=ram", "--", "true")
+        wait_until(reads)
+        assert agent.command("run", ref, "--only=z.bin", "--tier=accel", "--", "true").returncode == 0
+        with known_bug("N2c", "it waited"):
+            assert reads() < chunks * 0.9, "it waited"

@@ -18,6 +18,7 @@ const IN_VAIN: Time = ms(10_000);
 #[derive(Default)]
 pub struct ManifestFetcher {
     is_reading: bool,
+    read_at: Time,
     /// The peer or lender that it is being fetched from.
     other: Option<Source>,
     asked: Time,
@@ -59,7 +60,7 @@ impl ManifestFetcher {
         };
         if is_new {
             self.fallback = lines.now + PATIENCE;
-            self.asked = if source == Source::Storage { self.asked } else { lines.now };
+            *(if source == Source::Storage { &mut self.read_at } else { &mut self.asked }) = lines.now;
             lines.act(Action::FetchManifest(source));
         }
     }
@@ -72,8 +73,10 @@ impl ManifestFetcher {
     }
 
     /// Whether our own storage is taking its time over it, and has not failed us.
-    pub fn is_unanswered(&self, now: Time) -> bool {
-        self.is_reading && self.failures == 0 && self.began + PATIENCE * 2 < now
+    pub fn is_unanswered(&self, is_doubted: bool, now: Time) -> bool {
+        self.is_reading
+            && self.failures == 0
+            && now > if is_doubted { self.read_at + crate::timing::DEAD } else { self.began + PATIENCE * 2 }
     }
 
     /// Whether a node whose storage fails it has waited long enough for a planner that neither helps nor gives up.

@@ -56,6 +56,8 @@ pub struct Member {
     manifest_took: Time,
     /// Why we do not read our own storage, for ourselves or for others. Each new load tries it again.
     blame: Option<OwnBlame>,
+    /// Until then, a new load's try of our storage gives others no hope, since storage has lately refused one.
+    doubted_until: Time,
     /// The last chunk that we were asked to check. A lender takes turns until it has failed on that one.
     checked: Option<ChunkId>,
     checked_at: Time,
@@ -179,6 +181,9 @@ impl Member {
         self.is_enlisted |= want != Want::Nothing;
         self.is_sought |= want != Want::Nothing;
         (self.want, self.uploader.is_on_disk) = (want, is_on_disk);
+        if self.load.is_none() && manifest.is_some() {
+            self.doubted_until = Time::ZERO;
+        }
         if self.load.is_none() {
             self.load = manifest.map(|manifest| Load::new(manifest, lines.now));
         }
@@ -226,6 +231,7 @@ impl Member {
             self.announce(chunk);
         }
         if is_spent {
+            self.doubted_until = Time::ZERO;
             self.spend(chunk, lines);
         }
     }
@@ -611,6 +617,9 @@ impl Member {
     }
 
     fn blame_storage(&mut self, failure: Failure, lines: &mut Lines) {
+        if self.want != Want::Nothing {
+            self.doubted_until = lines.now + PENALTY;
+        }
         match &mut self.blame {
             Some(blame) => blame.handle_failed(&failure, lines.now),
             None => {
@@ -637,18 +646,21 @@ impl Member {
             is_busy || self.traffic.is_jammed || (self.traffic.is_trickling && self.traffic.in_flight > 0);
         // Once a load is about to fail for want of a reader, a slow lender is better than none.
         let is_fit = !is_behind || self.checked.is_some();
+        // A refusal comes at once, so a read that lasts is hope after all.
+        let is_doubted = self.blame.is_none() && self.want != Want::Nothing && lines.now < self.doubted_until;
         let is_reading = match (running, is_blaming) {
             (Some(load), true) => load.head.is_borrowing(lines.now) || load.head.is_lender_capped(lines.now),
             (Some(load), false) if load.head.own_failures() > 0 => {
                 load.head.is_lender_capped(lines.now) || load.head.may_pass_check(&load.needs, lines.now)
             }
+            (Some(load), false) if is_doubted => load.head.is_unanswered_for(DEAD, lines.now),
             // Well before any load's clock runs out. Each change of state costs a new plan.
             (Some(load), false) => load.head.is_unanswered_for(PENALTY * 3 / 4, lines.now),
             (None, true) => self.manifest_fetcher.is_borrowing(lines.now),
             (None, false) => {
                 let fetcher = &self.manifest_fetcher;
                 self.want == Want::Manifest
-                    && (fetcher.is_unanswered(lines.now) || fetcher.is_borrowing(lines.now))
+                    && (fetcher.is_unanswered(is_doubted, lines.now) || fetcher.is_borrowing(lines.now))
             }
         };
         let can_lend =
@@ -672,7 +684,8 @@ impl Member {
             storage_failures: match self.want {
                 Want::Manifest => self.manifest_fetcher.failures(),
                 _ => running.map_or(0, |load| load.head.own_failures()),
-            },
+            }
+            .max(u32::from(is_doubted)),
             blame: Blame { by_any: is_blaming, by_all: has_no_hope, is_reading, chunk },
             accused: running.iter().flat_map(|l| l.downloader.accused(lines)).map(|feed| feed.from).collect(),
             cut_off: self.cut_off_until.map(|(_, proof)| proof),

@@ -237,17 +237,19 @@ fn a_load_of_a_bad_source_fails_although_others_keep_arriving() {
 
 #[test]
 fn a_load_of_a_bad_source_fails_although_the_tries_of_others_leave_no_gap() {
-    let mut alone = racks(&[3, 2, 1]).at(0.0, for_seconds(20.0, Who::All, Fault::Denied)).at(0.1, load(1));
-    alone.models[0].bytes /= 20;
-    alone.fleet.storage_latency = Time::from_millis(500);
-    let retried = (0..100).fold(alone.clone(), |scenario, turn| {
-        let (at, host) = (turn as f64 * 0.24, [0, 2, 3, 4, 5][turn % 5]);
-        scenario.at(at, load(host)).at(at + 1.0, Step::Cancel(Who::Host(host), 0))
-    });
-    let hangs = |scenario| play(scenario).iter().any(|it| it.waits.iter().any(|wait| wait.host == 1));
-    assert!(!hangs(alone));
-    let hangs = hangs(retried);
-    chainload_abilities::known_bug("P21", "it hung", || assert!(!hangs, "it hung"));
+    for (view, seconds) in [(Fault::Denied, 20), (Fault::BadSource(20), 40), (Fault::Lacks(1), 40)] {
+        let mut alone =
+            racks(&[3, 2, 1]).at(0.0, for_seconds(seconds as f64, Who::All, view)).at(0.1, load(1));
+        alone.models[0].bytes /= 20;
+        alone.fleet.storage_latency = Time::from_millis(500);
+        let retried = (0..seconds * 5).fold(alone.clone(), |scenario, turn| {
+            let (at, host) = (turn as f64 * 0.24, [0, 2, 3, 4, 5][turn % 5]);
+            scenario.at(at, load(host)).at(at + 1.0, Step::Cancel(Who::Host(host), 0))
+        });
+        let hangs = |scenario| play(scenario).iter().any(|it| it.waits.iter().any(|wait| wait.host == 1));
+        assert!(!hangs(alone));
+        assert!(!hangs(retried), "it hung under {view:?}");
+    }
 }
 
 #[test]

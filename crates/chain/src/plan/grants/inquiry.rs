@@ -47,7 +47,7 @@ pub enum Hope {
 pub struct Inquiry {
     /// And since when.
     missing: Option<(Missing, Time)>,
-    /// How long ago everyone was first told to try it, since the last loader or lender failed.
+    /// How long ago everyone was first told to try it, since the last lender failed. It runs only while there is no hope.
     checked: Option<Time>,
     /// How long it has been missing. Neither counts the time in which the clocks stood still.
     waited: Time,
@@ -96,7 +96,7 @@ impl Inquiry {
         now: Time,
     ) -> Option<Command> {
         let known = self.missing.filter(|&(known, _)| Some(known) == missing);
-        self.checked.take_if(|_| known.is_none() || matches!(hope, Hope::Loaders | Hope::Lenders));
+        self.checked.take_if(|_| known.is_none() || hope == Hope::Lenders);
         self.missing = known.or(missing.map(|missing| (missing, now)));
         let elapsed = now - mem::replace(&mut self.polled, now);
         let awaits_absent = is_anyone_absent && known.is_some() && self.awaited < ABSENCE;
@@ -110,7 +110,7 @@ impl Inquiry {
             self.waited = Time::ZERO;
         } else if hope != Hope::Readers && !awaits_absent {
             self.waited += elapsed;
-            self.checked = self.checked.map(|ago| ago + elapsed);
+            self.checked = self.checked.map(|ago| if hope == Hope::Nobody { ago + elapsed } else { ago });
         }
         let (missing, since) = self.missing.filter(|_| self.quiet_until <= now)?;
         let command = match (missing, hope, self.waited) {
