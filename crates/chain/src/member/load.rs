@@ -80,7 +80,7 @@ impl Load {
             // If our own link has fallen too, nothing would come any sooner.
             let fallen = if plan.fallen.contains(&lines.me) { &[] } else { &plan.fallen[..] };
             self.is_condemned = plan.fallen == [lines.me];
-            self.downloader.set_fallen(fallen, lines.now);
+            self.downloader.set_fallen(fallen);
             self.head.abort_borrowing(|lender| fallen.contains(&lender), lines);
         }
     }

@@ -70,10 +70,8 @@ impl Downloader {
         self.upstreams[0].conn.unwrap()
     }
 
-    pub fn set_fallen(&mut self, fallen: &[Addr], now: Time) {
-        for up in &mut self.upstreams {
-            up.condemned = fallen.contains(&up.feed.from).then(|| up.condemned.unwrap_or(now));
-        }
+    pub fn set_fallen(&mut self, fallen: &[Addr]) {
+        self.upstreams.iter_mut().for_each(|up| up.is_condemned = fallen.contains(&up.feed.from));
     }
 
     /// `None` is the end of the connection.
@@ -225,7 +223,7 @@ impl Downloader {
             up.is_primary()
                 && up.is_usable(lines)
                 && up.fault.is_none()
-                && up.condemned.is_none()
+                && !up.is_condemned
                 && !up.has_lately_fallen(lines.now)
         };
         let relays = self.upstreams.iter().filter(is_flowing).filter(|upstream| upstream.left.is_some());
@@ -434,8 +432,7 @@ impl Downloader {
             other.feed.from != from.feed.from && other.is_usable(lines) && other.can_serve(chunk, needs)
         };
         let storage = storage.1.contains(chunk).then_some(storage.0);
-        // A later fetch would be given up and begun again without end, and what each had sent would fill our link.
-        if from.condemned.is_some_and(|since| asked <= since) && storage.is_some() {
+        if from.is_condemned && storage.is_some() {
             return true;
         }
         // Every other domain is behind the same uplink of ours, and each would be tried in turn.

@@ -57,8 +57,8 @@ pub struct Upstream {
     pub is_retired: bool,
     pub conn: Option<ConnId>,
     pub has_answered: bool,
-    /// Since when the planner has said that its link has fallen.
-    pub condemned: Option<Time>,
+    /// The planner has found that its link has fallen.
+    pub is_condemned: bool,
     /// We have found that for ourselves, and ask it for nothing until then.
     pub shunned_until: Time,
 
@@ -103,7 +103,7 @@ impl Upstream {
             is_retired: false,
             conn: None,
             has_answered: false,
-            condemned: None,
+            is_condemned: false,
             shunned_until: Time::ZERO,
             offered: ChunkSet::default(),
             ready: ChunkSet::default(),
