@@ -83,12 +83,12 @@ def hybrid():
     )
 
 
-def gemma4(shard_size: str = "1MB") -> dict[str, bytes]:
+def gemma4(shard_size: str = "1MB", **settings: object) -> dict[str, bytes]:
     """Each layer has a buffer that is stored. In the second, one matrix gives both keys and values."""
     layers = {"layer_types": ["sliding_attention", "full_attention"], "attention_k_eq_v": True}
     heads = {"global_head_dim": 64, "num_global_key_value_heads": 2}
     inputs = {"vocab_size_per_layer_input": 1000, "hidden_size_per_layer_input": 32}
-    return small("gemma4_text", shard_size, **layers | heads | inputs)
+    return small("gemma4_text", shard_size, **layers | heads | inputs | settings)
 
 
 def saved(model, processor, shard_size):

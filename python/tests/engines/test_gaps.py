@@ -109,6 +109,11 @@ EXEMPT_IN_VLLM = {
     "convolution": (hybrid, ["--language-model-only"], CONVOLUTION),
     "convolution for pooling": (hybrid, ["--language-model-only", "--runner=pooling"], CONVOLUTION),
     "buffer": (gemma4, [], "model.layers.0.layer_scalar"),
+    "layer that shares keys": (
+        lambda: gemma4(layer_types=["full_attention"] * 2, attention_k_eq_v=False, num_kv_shared_layers=1),
+        [],
+        "model.layers.1.self_attn.o_proj.weight",
+    ),
     "bias of the output layer": (lambda: small("phi"), [], "lm_head.bias"),
 }
 
@@ -366,6 +371,22 @@ def test_a_load_into_a_warm_model_needs_its_buffers_too() -> None:
     model.load_weights = lambda weights: set(dict(weights))
     with pytest.raises(WeightsMissing, match="of running_var without"), audited(model):
         model.load_weights([("running_mean", torch.ones(4))])
+
+
+def test_a_load_into_a_warm_model_fills_a_buffer_under_any_of_its_names() -> None:
+    layer = torch.nn.BatchNorm1d(4, affine=False)
+    model = torch.nn.Sequential(layer, torch.nn.Sequential(layer))
+    model.load_weights = lambda weights: set(dict(weights))
+    with audited(model):
+        model.load_weights(layer.state_dict(prefix="0.").items())
+
+
+def test_a_layer_that_shares_keys_and_values_needs_all_else() -> None:
+    layer = torch.nn.ModuleDict({it: torch.nn.RMSNorm(4) for it in ("q_norm", "k_norm")})
+    layer.is_kv_shared_layer = True
+    untouched = Untouched(layer)
+    untouched.note()
+    assert untouched.is_filled(set(), set()) == {"q_norm.weight": False}
 
 
 def test_a_layer_that_is_filled_as_it_is_built_needs_every_tensor() -> None:

@@ -30,11 +30,13 @@ COPY, FILL = torch.ops.aten.copy_, torch.ops.aten.fill_
 def audited(model: Any) -> Iterator[None]:
     """Raises `WeightsMissing`, unless the block calls `model.load_weights` and that fills all its state."""
     audit, load = _Audit(model), model.load_weights
-    buffers = {name for name, _ in stored_buffers(model)}
+    # A layer may have several names, and a load uses only one.
+    buffers = {name: id(it) for name, it in stored_buffers(model)}
+    filled: set[int] = set()
 
     def load_weights(weights: Weights) -> Any:
         loaded_names = load(audit.begin(weights))
-        buffers.difference_update(loaded_names or (), audit.stored_names)
+        filled.update(buffers[it] for it in audit.stored_names.union(loaded_names or ()) if it in buffers)
         return loaded_names
 
     with (
@@ -43,7 +45,7 @@ def audited(model: Any) -> Iterator[None]:
         audit,
     ):
         yield
-    refuse_unfilled(audit.unfilled() + sorted(buffers))
+    refuse_unfilled(audit.unfilled() + sorted(name for name, it in buffers.items() if it not in filled))
 
 
 def stored_parameters(model: Any) -> Iterator[tuple[Any, str, Any]]:

@@ -62,9 +62,9 @@ def _with_namesakes(names: list[str], stored_names: set[str]) -> set[str]:
 
 def used_layers(layer: Any, prefix: str = "") -> Iterator[tuple[str, Any]]:
     yield prefix, layer
-    # Such a layer uses another's keys and values, but may have room for its own.
-    if not getattr(layer, "is_kv_shared_layer", False):
-        for name, child in layer.named_children():
+    for name, child in layer.named_children():
+        # Such a layer uses another's keys and values, but may have room for its own.
+        if not (getattr(layer, "is_kv_shared_layer", False) and name.startswith(("k_", "v_"))):
             yield from used_layers(child, f"{prefix}{name}.")
 
 
