@@ -437,3 +437,52 @@ A separate review, by a model, read most of those changes, and found these weake
 - `knows` no longer starts from a cancelled load.
 - The two tests of a dead gate have lost their bound of 2 s.
 - `volumes::views` no longer sees `tar`'s warning, which is the open bug C1b.
+
+## Checks that changed after 12ddd462
+
+| check | change | why it is as strict |
+| --- | --- | --- |
+| The simulator's lender | It now lends while it loads, and from its own copy, to a host that storage has refused. | The relay does the same. |
+| `no_fresh_seed::breaks_a_promise_for_a_cause_that_is_not_traced`, `wastes_work` | Split by cause. | Every seed is kept. Six must now pass in every round, and the rest are still expected to fail. |
+| `one_targets_bad_view_…` | Each `prefetch` has 200 s, and the test shows the agent's log if that runs out. | It also fails on that timeout, or if an agent has died. |
+| four tests in `supervisor.rs` | They follow a process by its open file in `/proc`, not by its number. | The same processes must be dead or alive. Another that has taken the number no longer counts. |
+| `test_tag_sees_a_lost_folder_where_absence_is_denied` | It was B8a's expected failure, and now demands 65 | Its gateway allows a listing, which `tag` now uses. `..._though_it_may_not_list` is the expected failure. |
+| `test_umasks.py`, `what_is_tagged_leased_...` | Restored: the warning of a kept group is checked where there are no ACLs, and a leased, a pinned and a rolled-out version must each be restored | They demand what the lost lines did. |
+| A17b's test, and `a_load_counts_if_only_...` | They delete the new files of uses too | Otherwise the node would not have lost them. |
+| A20a's test | The part's reader ends before the whole is loaded | That is how the bug showed. With that reader still there, it is A20. |
+| B4d's expected failure, and the second of B4c | They play 55530738's writes in order, with its `@turn` | Their files were numbered from 1,000,001, which no build makes now. The real build was run too. |
+| `test_a_node_that_waits_for_another_name_still_lends` | The other name has a record in the store, and its file gets the 503 | Made for an attempt at B13b. Every wait and assertion is as it was. |
+| `any_history_keeps_what_is_needed_and_admits_what_fits` | It is no longer ignored | It now runs with the suite |
+| `cache/src/tests/parts.rs` | A spread part is read by its reader's path again, which must lead to a mount point, and is followed beneath that | The rig still has no gate |
+| `test_a_full_disk_is_not_counted_as_a_failing_one` | It watches for 60 s again, and then for the second try | Restored, and stricter |
+| `the_manifests_of_waiting_loads_share_one_allowance_…` | The load that finds no room must queue, where it had to fail | That is S13b's fix. The bound is the same, `--no-wait` must give 75, and the load must get its manifest later |
+| `a_trim_waits_for_the_service_and_takes_no_leased_file` | It waits until the load has asked for room, and not for a failed trim | That trim was D4d. Its assertions are the same |
+| `a_prefetch_that_a_job_keeps_evicting_…` | If the prefetch had ended before the job evicted it, it is asked for again | In that order the test waited for what no promise gives (Q9). Its limits and workload are the same. Not yet reviewed by another |
+| `test_it_is_spared_though_another_process_waits_for_the_failed_one` | No longer expected to fail. It watches the server for 20 s, where it gave the kill 90 s. | The watcher decides within 2 s of a wait and one more attempt. It now demands the right bytes too. |
+| The snapshot of protocol 10 | `Hello` gains a last variant, `Reading`. | No other encoding changes. An earlier build hangs up on it, and a load beside a senior of 55530738 was run. |
+| `an_address_that_has_had_its_time_is_not_answered_on_a_trunk` | It waited a minute for no answer. It now waits until the trunk is seen to rest, and a second more. | It fails on any last answer, as before, and also if the trunk never rests. |
+| `test_a_store_that_is_unmounted_in_mid_load_...` | It demanded exit code 1, and now that the load waits and then finishes. | It still forbids 65 and 66, and demands the cause in `status`, and the right bytes too. |
+| `test_only_a_successor_lets_go_of_its_dead_launchers_lease` | It is split (this replaces its row). All five cases must keep the lease in `test_a_server_that_opens_another_model_keeps_its_dead_launchers_lease`. Letting go is C2c's expected failure, `test_a_successor_lets_go_of_its_dead_launchers_lease` | Stricter about loss, and NOT as strict about letting go: that fix was undone |
+| `test_only_a_successor_lets_go_of_its_dead_launchers_lease` | Two more cases | The old three are unchanged |
+| `test_each_pod_of_a_replica_starts_early_on_its_own_part` | The suite now also runs with `--gate binds`, where the part must be whole at the start | With passthrough, it must start early as before |
+| `volumes::views` | `tar`'s warning fails the second round again, which now waits until the files are immutable. The first round still excuses it (this replaces its row) | It is NOT as strict as at d54fbcec: that needs a fix of C1b |
+| `a_changed_range_fails_its_reader_with_no_agent` | No longer expected to fail. Its range is in a file with holes, and its agent has no privileges | It also needs success before the change, and failure after a truncation |
+| `a_reader_that_works_in_its_whole_version_outlives_the_gate` | Its `run` lacks `CAP_SYS_PTRACE` | The assertion is the same. With it, the paused `run` would make the call wait instead of fail |
+| `so_is_one_whose_reader_does_not_say_that_it_has_leases` | Nothing: it is back, as D7c's expected failure. Drop its row and both notes on it | `a_part_that_only_the_readers_own_lease_keeps_out_is_refused` is an addition |
+| `a_daemon_in_a_dead_gate_is_ended_while_there_is_no_agent`, `a_reader_that_waits_in_the_gate_does_not_outlive_a_failed_load` | No longer expected to fail. They have their bound of 2 s again (this replaces their row, and their line among the weaker ones) | The second failed that bound, at 2.06 s, until the product was fixed |
+| the property test in `witness.rs` | A ghost's life is read beside its registration, as agents now do | It also restores etcd right after each visit. An unread ghost now counts, which is F10d's stated cost |
+| `a_version_whose_files_are_gone_replaces_no_rollout` | It needs 65, and not 1 | That is the manual's code for a missing file |
+| `test_a_fleet_does_not_list_what_a_node_loads_in_its_next_fleet` | Strict again: its wait is gone | The product was fixed |
+| N5b's expected failure | Its manifests have their real paths, under `.chainload/` | The same 12 hang. A model's own folder still counts as hung after 8 files |
+| `a_version_without_files_does_not_replace_a_rollout_...` | It needs 65, and not 1 | That is the manual's code for a missing file |
+| `a_rollback_to_0_2_0_finds_the_pins_and_its_unpin_holds` | Before the reboot it also writes the note that 0.2.0 writes | Its imitation was wrong. A test with the real 0.2.0 fails without the fix |
+| F3a's expected failure | It now needs `pin`, `unpin` and `evict` to be refused, and the pin to be there once the list is back | It had demanded the opposite of promise 137. The product is unchanged |
+| the listing beside hundreds of silent nodes | Five listings must all have the junior | As an expected failure it looked until one did not |
+| `an_earlier_builds_start_that_never_met_ours_...` | The later start must hold, where it was the later end | The old rule was F12i. It has eight cases, and had two |
+| `test_a_lost_rollout_does_not_replace_a_briefer_one_of_55530738` | Its rollout has a lease, as that build's do | The assertion is the same, and fails on the last build |
+| the protocol's snapshot | It covers types that are only read, so `SentReport` is in it | Nothing left it |
+| `knows` | It starts from a cancelled load again | If half of the model had arrived by then, it evicts that and begins anew |
+| the property test of wishes | Strict again: the last start under a key must hold against each rival that it saw or that has an earlier date | It found a case of F12j at once |
+| `test_one_that_was_saved_without_its_tower_still_serves_text` | It turns pictures off, and no longer expects a warning. | Text must still be served, a picture must get 400, and a new test requires the former start to fail. |
+| `test_a_hook_that_no_longer_fits_fails_alone` | It lists one more hook. | Every hook is still broken in turn. |
+| `neighbours::a_small_part_does_not_wait_for_a_large_one` (simulator) | Removed. | It was an expected failure that could never pass, as the simulator lacks the relay's rule. The Python test of that name checks real agents. |

@@ -53,8 +53,33 @@ a588bff3 ran each of these once:
 | twenty models | 56.3 | 1 | kept |
 | a storm of adapters | 28.5 | 6 | kept |
 
+The restart with no fault then ran in turn with 55530738. The cores' wait is in brackets.
+
+| build | seconds until serving |
+| --- | --- |
+| 55530738 | 86.5 (10), 85.6 (15), 85.8 (21) |
+| 7d08f663 | 88.3 (23), 89.0 (19), 90.0 (64) |
+
+**So the fixes have cost it about 3 s,** and 6% more CPU. We have not found which did. Nights with faults took 86.0 and 86.9 s at 12ddd462, so later commits are the first suspects:
+the shared window of N1, the charging of trunks (S10h), the extra `rename` of each file (L6g), and a root `run`'s search of every process for its gate (C8b), which 400 servers on one kernel make 400 times.
+
 ## Costs that are known from reading
 
+- A load that fails first calls each agent that it knows, and can take up to 30 s longer beside one whose read hangs. A node that reaches no peer begins to read storage up to 1.6 s later.
+- `gc --delete-files`, also in a dry run, hashes one kept copy of each file that a going version may share. An upload has at most 32 parts on their way, where it had 64 or 128. Neither was timed.
+- `gc --delete-files` asks the fleet once or twice more for each folder. `tag` lists a folder whose files it may not read. None of this was timed.
+- `run --tier accel --only` may evict an idle version to save a fetch (D6a).
+- A start whose restored disk copies pass the cap first makes one small read for each chunk (D5c). Not timed.
+- One more `rename` for each file of a load (L6g). Not timed.
+- A load on a memory file system that others have filled fails 10 s later (D5d).
+- Under TLS with no secret, each call costs one more signature and two checks, and shows the caller's certificate to an observer who has the CA's public key. Each wake of a trunk reads the thread's clock twice, and its time now counts against the peer's half of the thread (not measured on a region).
+- A compile cache's copier that hangs keeps the folders that `run`'s caller had open (H39d).
+- `scripts/test-kubernetes` has 38 tests where it had 22, and runs once for each kind of gate.
+- A compile cache is copied by a helper process, with a round trip for each step (not timed).
+- Root's `run --early` reads one file of each process to find the gate. While such a `run` is stopped, a killed gate holds up its other readers, as a stopped gate does.
+- After a failed read, an agent asks storage again every 30 s, for up to 15 minutes. A file that hangs for a day under a waiting load costs about 22 threads.
+- A listing takes 2 s for every 256 silent nodes. Each agent makes one small read of etcd when peers arrive, at most every 4 s with 40 peers in view.
+- With `--enable-lora`, each operation of a load passes through Python. A classifier, or a model on vLLM's Transformers backend, builds its outline once more at the start. Neither is timed.
 - Python's keeper reads one file in `/proc` a second for each thread of its reader and that one's descendants, and lists the descendants' descriptors.
 - With several places, a lender's errand for a node whose storage fails makes one more request if its read takes over a second, and fails up to 2.5 s later.
 - A store directory that hangs altogether costs up to 256 more threads.

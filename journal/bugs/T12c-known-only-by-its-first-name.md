@@ -1,5 +1,5 @@
 # T12c. A version was known only by the first name that it was loaded under
-Status: fixed
+Status: open
 
 **How it showed.** The same files were published as `staging` and then as `prod`, and a node had run both. With the store away, `run prod@` and twelve digits waited, though the version was in memory.
 Once `prod` was withdrawn, `evict` of it exited with 66. Once `staging` was, a file that a reader of `prod` had lost was never fetched again.
@@ -21,3 +21,5 @@ A load that fails is tried once more, under a name that is still published. The 
 **Second fix.** A crowd of names pushed a real second one out. The sixteen are now the first eight and the latest eight, also after a restart.
 A made-up name is refused anyway while the store answers.
 The test is `crates/cache/src/tests/names.rs::a_crowd_of_names_spares_a_second_one`.
+
+**Still open.** A separate test of that fix, by a model, found that the symptom had only moved from the second name to the ninth, since 16 are still kept. Its expected failure is in `python/tests/test_kept_parts.py`.

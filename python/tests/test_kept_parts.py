@@ -1,0 +1,114 @@
+"""What a node holds, and has room for, should never need storage again."""
+
+import json
+import os
+import shutil
+import subprocess
+import time
+from collections.abc import Callable
+
+from conftest import Agent, Cluster, known_bug, make_mutable, require, wait_until
+
+import chainload
+
+
+def publish(cluster: Cluster, name: str, *mebibytes: int) -> str:
+    return cluster.publish(name, {f"f{at}": os.urandom(size << 20) for at, size in enumerate(mebibytes)})
+
+
+def with_a_disk(cluster: Cluster, ram_size: str = "50MB") -> Agent:
+    return cluster.add_agent(ram_size=ram_size, disk_dir=cluster.dir / "disk", disk_size="25MB")
+
+
+def is_on_disk(agent: Agent, ref: str, least_bytes: int = 1) -> bool:
+    listed = json.loads(agent.command("ls", "--json", check=True).stdout)
+    return any(it["model"] == ref and it["tiers"].get("disk", 0) >= least_bytes for it in listed)
+
+
+def ever(is_so: Callable[[], bool], seconds: float) -> bool:
+    deadline = time.monotonic() + seconds
+    while not (seen := is_so()) and time.monotonic() < deadline:
+        time.sleep(0.1)
+    return seen
+
+
+def starts(agent: Agent, *words: str) -> bool:
+    return agent.command("run", *words, "--timeout=10", "--", "true").returncode == 0
+
+
+def save(agent: Agent, ref: str, mebibytes: int, *flags: str) -> None:
+    agent.command("run", ref, *flags, "--", "true", check=True)
+    wait_until(lambda: is_on_disk(agent, ref, mebibytes << 20))
+
+
+def test_an_idle_file_beside_a_staged_part_gives_way_on_disk(cluster: Cluster) -> None:
+    mixed, served, agent = publish(cluster, "v", 10, 4, 15), publish(cluster, "x", 10), with_a_disk(cluster)
+    save(agent, mixed, 15, "--only=f2")
+    agent.command("prefetch", mixed, "--only=f1", "--tier=disk", check=True)
+    with chainload.open(served, socket=agent.socket), known_bug("D21a", "kept off"):
+        assert ever(lambda: is_on_disk(agent, served), 15), "it is kept off the disk"
+
+
+def test_a_brief_read_of_a_part_takes_no_other_versions_only_copy(cluster: Cluster) -> None:
+    large, other, agent = (
+        publish(cluster, "v", 10, 20),
+        publish(cluster, "x", 20),
+        with_a_disk(cluster, "35MB"),
+    )
+    save(agent, other, 20)
+    agent.command("run", large, "--", "true", check=True)
+    assert is_on_disk(agent, other)
+    with known_bug("D21b", "only copy"):
+        for tenths in range(20):
+            agent.command("run", large, "--only=f0", "--", "sleep", str(tenths / 10), check=True)
+            assert not ever(lambda: not is_on_disk(agent, other), 1), "its only copy has gone"
+
+
+def test_a_part_whose_holes_were_filled_outlasts_a_load_that_fits_beside_it(cluster: Cluster) -> None:
+    restored, other, agent = publish(cluster, "v", 16, 4), publish(cluster, "x", 10), with_a_disk(cluster)
+    save(agent, restored, 4, "--only=f1")
+    agent.kill()
+    make_mutable(agent.dir)
+    shutil.rmtree(agent.dir / "ram")
+    subprocess.run(
+        "tar -cf b.tar disk && rm -r disk && tar -xf b.tar", shell=True, cwd=cluster.dir, check=True
+    )
+    agent.start()
+    wait_until(lambda: is_on_disk(agent, restored))
+    save(agent, other, 10)
+    with known_bug("D5h", "evicted"):
+        assert not ever(lambda: not is_on_disk(agent, restored), 10), "it was evicted"
+
+
+def test_a_load_that_runs_out_fails_no_reader_of_a_cached_version(cluster: Cluster) -> None:
+    require("mount", subprocess.run(["unshare", "--mount", "true"]).returncode == 0)
+    (ram := cluster.dir / "ram").mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m,mode=755", "none", ram], check=True)
+    cached, other = publish(cluster, "a", *[1] * 20), publish(cluster, "b", 20)
+    agent = cluster.add_agent(ram_dir=ram, ram_size="100MB")
+    with chainload.open(cached, socket=agent.socket), known_bug("D5i", "does not start"):
+        for file in range(20):
+            load = agent.spawn("run", other, "--no-wait", "--", "true")
+            ever(lambda: shutil.disk_usage(ram).free == 0, 5)
+            assert starts(agent, cached, f"--only=f{file}"), "a cached part does not start"
+            load.wait()
+
+
+def test_a_spread_version_needs_no_storage_after_a_part_has_risen(cluster: Cluster, gates: None) -> None:
+    spread, other = publish(cluster, "v", 4, 4, 4, 4), publish(cluster, "i", 4)
+    agent = cluster.add_agent(ram_size="13MB", accel_dir=cluster.dir / "accel", accel_size="13MB")
+    with chainload.open(other, socket=agent.socket):
+        agent.command("run", spread, "--", "true", check=True)
+    agent.command("run", spread, "--only=f[012]", "--tier=accel", "--", "true", check=True)
+    cluster.store.rename(cluster.dir / "away")
+    with known_bug("D6c", "needs storage"):
+        assert starts(agent, spread), "it needs storage"
+
+
+def test_a_short_digest_needs_no_storage_under_any_of_seventeen_names(cluster: Cluster) -> None:
+    refs, agent = [cluster.publish(f"n{it}", {"w": b"weights"}) for it in range(17)], cluster.add_agent()
+    for ref in refs:
+        agent.command("run", ref, "--", "true", check=True)
+    cluster.store.rename(cluster.dir / "away")
+    with known_bug("T12c", "needs storage"):
+        assert all(starts(agent, ref[:-52]) for ref in refs), "it needs storage"
