@@ -486,3 +486,4 @@ A separate review, by a model, read most of those changes, and found these weake
 | `test_one_that_was_saved_without_its_tower_still_serves_text` | It turns pictures off, and no longer expects a warning. | Text must still be served, a picture must get 400, and a new test requires the former start to fail. |
 | `test_a_hook_that_no_longer_fits_fails_alone` | It lists one more hook. | Every hook is still broken in turn. |
 | `neighbours::a_small_part_does_not_wait_for_a_large_one` (simulator) | Removed. | It was an expected failure that could never pass, as the simulator lacks the relay's rule. The Python test of that name checks real agents. |
+| `a_leased_version_is_mended_under_its_second_name_…` | It waits until its reader's command has started, before it crashes the agent | Every other wait and assertion is the same. It timed out once, probably since it crashed the agent too soon. That cause was not shown, and nobody else has reviewed the change |

@@ -42,3 +42,5 @@ Seven tests that had failed at loads of 150 to 220 were run 14 times each at 90 
 | `one_targets_bad_view_…`, later | Not found. It hung for 300 s once, and left no logs. It did not in 227 runs, 8 or 24 at once on two cores, or in 312 with its processes stopped at random for up to 16 s. No load hung in 9,088 simulated fleets of its shape. Its `prefetch` waits without end, as documented, if the agent or etcd has died. Of the stopped runs, 12 failed because etcd was stopped when a rollout was to start, and probably one more. In 4, `prefetch` got a SIGHUP whose sender was not found. | `prefetch` has 200 s. The test then shows what it waited for and the agent's log, and fails if an agent has died. |
 
 Optimising `chainload-hostile` cut `no_input_panics_…` from 46 CPU-s to 39, but that build took 320, so it was dropped.
+
+At a load of about 140, on efd7e975, four tests in `relay.rs` and `rotation.rs` read chunks twice, and the upgrade's test listed too few nodes. They passed in the next two runs, and were not traced.

@@ -169,8 +169,11 @@ fn a_leased_version_is_mended_under_its_second_name_once_the_first_is_withdrawn(
     let prod = cluster.publish_folder("staging", "prod", Shape::of(MODEL_BYTES).chunk_bytes)?;
     let path = path_of(&cluster, &staging)?;
     let mut reader = cluster.command();
-    reader.args(["run", &prod.reference, "--socket"]).arg(&cluster.nodes[0].socket).args(["--", "cat"]);
-    let mut reader = reader.stdin(Stdio::piped()).spawn()?;
+    reader.args(["run", &prod.reference, "--socket"]).arg(&cluster.nodes[0].socket);
+    reader.args(["--", "sh", "-c", "echo; exec cat"]);
+    let mut reader = reader.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+    // A listed holder does not show that this command has started.
+    std::io::Read::read_exact(reader.stdout.as_mut().unwrap(), &mut [0])?;
     wait_until("it is leased", || {
         Client::new(&cluster.nodes[0].socket).list().unwrap()[0].holders.len() == 1
     })?;
