@@ -117,6 +117,7 @@ The code and its reviews were written by language models. A *separate review* is
 - [cost-of-the-fixes](cost-of-the-fixes.md): The restart of 400 servers, before and after them.
 - [cost-of-the-gate-and-encryption](cost-of-the-gate-and-encryption.md): What they cost 400 and 1,008 nodes on one machine.
 - [limits-of-0.2.0](limits-of-0.2.0.md): The runs behind the manual's known limits.
+- [fixes-in-0.2.0](fixes-in-0.2.0.md): All that the first release fixed.
 - [seen-once](seen-once.md): What became of each fault that was seen once, and each hang that only this journal admitted.
 - [own-checker-after-the-fixes](own-checker-after-the-fixes.md): Every stretch of that checker after 130 fixes, and where it had lost its reach.
 - [fuzzing](fuzzing.md): Fuzzing the decoders, and what lies behind them.
