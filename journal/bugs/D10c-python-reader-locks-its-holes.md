@@ -7,7 +7,7 @@ Status: fixed
 
 **Cause.** The fix of [C5b](C5b-changed-range-with-no-agent.md) bred it. Its mapping of the whole file was readable, so the kernel filled the holes.
 
-**Fix.** That mapping is unreadable. The last look opens only the chunks that it hashes, which are loaded. If the kernel has no mapping to spare for that, the files' times decide, as with no binary.
+**Fix.** That mapping is unreadable. The last look opens only the chunks that it hashes, which are loaded. That bred [C5g](C5g-many-ranges-are-not-hashed.md).
 The Rust client has had the same mistake for longer: [D10d](D10d-rust-reader-locks-its-holes.md).
 
 **Test.** `test_a_reader_of_ranges_that_locks_its_mappings_fills_no_holes`. It counts the readable pages, since locking needs a privilege.

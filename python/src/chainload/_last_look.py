@@ -106,17 +106,16 @@ class LastLook:
                 if said["file"] not in self._to_hash:
                     break
                 file = self._to_hash[said["file"]]
-                cut_off = {"verdict": "wrong", "file": said["file"]}
+                unreadable = {"verdict": "wrong", "file": said["file"]}
                 if len(file) < said["end"]:
-                    return cut_off
+                    return unreadable
                 try:
-                    hasher.sendall(open_chunk(file, said["start"], said["end"]), socket.MSG_NOSIGNAL)
+                    with open_chunk(file, said["start"], said["end"]) as chunk:
+                        hasher.sendall(chunk, socket.MSG_NOSIGNAL)
                 except OSError as cause:
-                    if cause.errno == errno.ENOMEM:
-                        break
-                    if cause.errno != errno.EFAULT:
+                    if cause.errno not in (errno.EFAULT, errno.ENOMEM):
                         raise
-                    return cut_off
+                    return unreadable
         return {}
 
     def _ask_a_running_agent(self, is_spoilt: Callable[[], bool]) -> bool:

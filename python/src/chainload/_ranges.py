@@ -5,7 +5,8 @@ import errno
 import mmap
 import os
 from bisect import bisect_right
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 
 from ._errors import BadRequest, NotLoaded
 
@@ -65,10 +66,15 @@ def map_for_hashing(descriptor: int) -> memoryview:
     return addresses
 
 
-def open_chunk(file: memoryview, start: int, end: int) -> memoryview:
+@contextmanager
+def open_chunk(file: memoryview, start: int, end: int) -> Iterator[memoryview]:
     """A loaded chunk of what `map_for_hashing` gave. It may be cut off, so only the kernel may read it."""
-    _call("mprotect", file[start - start % mmap.PAGESIZE : end], mmap.PROT_READ)
-    return file[start:end]
+    pages = file[start - start % mmap.PAGESIZE : end]
+    _call("mprotect", pages, mmap.PROT_READ)
+    try:
+        yield file[start:end]
+    finally:
+        make_unreadable(pages)  # Each open chunk takes two of the process's limited mappings.
 
 
 def not_loaded(name: str, start: int, end: int) -> NotLoaded:

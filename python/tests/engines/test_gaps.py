@@ -303,6 +303,21 @@ def test_a_whole_head_answers_as_without_the_plug_in(cluster: Cluster, make: Mak
         assert plain.is_healthy()
 
 
+def test_an_encoder_needs_no_pooler_whose_result_is_dropped(cluster: Cluster) -> None:
+    config = transformers.XLMRobertaConfig(**SIZES | {"max_position_embeddings": 4096})
+    model = transformers.XLMRobertaModel(config, add_pooling_layer=False)
+    del config.num_key_value_heads
+    ref = cluster.publish("m", saved(model.to(torch.bfloat16), tokenizer(1000), "1MB"))
+    agent, flags = cluster.add_agent(), ["--model-impl=transformers", "--runner=pooling"]
+    question = KINDS["pooling"][2]
+    with (
+        Server(agent, ref, flags=flags) as checked,
+        Server(agent, ref, flags=flags, variables={"VLLM_PLUGINS": ""}) as plain,
+    ):
+        assert answer_of(checked, *question) == answer_of(plain, *question)
+        assert plain.is_healthy()
+
+
 @pytest.mark.parametrize(
     ("make", "tensor", "named"),
     [

@@ -22,6 +22,9 @@ def refuse_gaps(model: Any, settings: Any, marked: dict[str, bool], touched: dic
     """Both say whether a parameter is filled. The first has only matrices, and knows those better."""
     if not (gaps := [name for name, it in (touched | marked).items() if not it]):
         return
+    # Transformers calls an encoder's own pooler, but vLLM's embedder drops the result and pools by itself.
+    if any(it.__name__ == "EmbeddingMixin" for it in type(model).__mro__):
+        gaps = [it for it in gaps if not it.startswith("model.pooler.")]
     language = _language_model(model, settings)
     if absent := _absent_towers(model, settings, marked, touched):
         if settings.supports_multimodal_inputs:
