@@ -25,6 +25,11 @@ def refuse_gaps(model: Any, settings: Any, marked: dict[str, bool], touched: dic
     # Transformers calls an encoder's own pooler, but vLLM's embedder drops the result and pools by itself.
     if any(it.__name__ == "EmbeddingMixin" for it in type(model).__mro__):
         gaps = [it for it in gaps if not it.startswith("model.pooler.")]
+    if "score.weight" in gaps and _may_get_a_head(settings):
+        # vLLM computes with it, and then replaces the rows of those adapters that bring their own.
+        log.warning("Chainload: score.weight got no values, so only adapters that bring one get scores")
+        model.score.weight.data.fill_(float("nan"))
+        gaps.remove("score.weight")
     language = _language_model(model, settings)
     if absent := _absent_towers(model, settings, marked, touched):
         if settings.supports_multimodal_inputs:
@@ -43,6 +48,12 @@ def refuse_gaps(model: Any, settings: Any, marked: dict[str, bool], touched: dic
         layer.quant_method = copy.copy(layer.quant_method)  # Layers may share one.
         for use in USES:
             setattr(layer.quant_method, use, partial(_refuse, name))
+
+
+def _may_get_a_head(settings: Any) -> bool:
+    from vllm.config import get_current_vllm_config
+
+    return settings.convert_type == "classify" and get_current_vllm_config().lora_config is not None
 
 
 def _language_model(model: Any, settings: Any) -> tuple[str, ...]:
