@@ -185,6 +185,17 @@ def test_one_that_was_saved_without_its_tower_does_not_start_for_pictures(cluste
         assert re.search("has none of visual.*--language-model-only", server.await_failure())
 
 
+def test_an_empty_router_that_no_trap_would_see_fails_the_start() -> None:
+    from vllm.model_executor.layers.fused_moe.router.gate_linear import GateLinear
+
+    # Its own constructor needs an engine.
+    torch.nn.Module.__init__(router := object.__new__(GateLinear))
+    router.quant_method = SimpleNamespace()
+    model, settings = torch.nn.ModuleDict({"gate": router}), SimpleNamespace(runner_type="pooling")
+    with pytest.raises(WeightsMissing, match=r"gate\.weight"):
+        refuse_gaps(model, settings, {}, {"gate.weight": False})
+
+
 def test_what_lies_in_no_layer_is_needed_only_for_pictures() -> None:
     model, gap = torch.nn.Module(), {"image_newline": False}
     model._tower_model_names, model._language_model_names = ["tower"], ["language_model"]
@@ -277,6 +288,17 @@ def tagger(lacking: str | None) -> dict[str, bytes]:
     return without(files, lacking) if lacking else files
 
 
+def colbert(lacking: str | None) -> dict[str, bytes]:
+    config = transformers.BertConfig(**SIZES | {"max_position_embeddings": 4096})
+    files = saved(transformers.BertModel(config).to(torch.bfloat16), tokenizer(1000), "1GB")
+    tensors = {f"bert.{name}": it for name, it in load(files["model.safetensors"]).items()}
+    tensors["linear.weight"] = torch.randn(32, 256)
+    return files | {
+        "config.json": files["config.json"].replace(b"BertModel", b"HF_ColBERT"),
+        "model.safetensors": save({name: it for name, it in tensors.items() if name != lacking}),
+    }
+
+
 def with_a_task(lacking: str | None) -> dict[str, bytes]:
     """An embedder that merges an adapter as it loads."""
     model = transformers.Qwen3Model(transformers.Qwen3Config(**SIZES, tie_word_embeddings=True))
@@ -303,6 +325,12 @@ def test_a_whole_head_answers_as_without_the_plug_in(cluster: Cluster, make: Mak
         assert plain.is_healthy()
 
 
+def test_a_whole_colbert_is_served(cluster: Cluster) -> None:
+    with Server(cluster.add_agent(), cluster.publish("m", colbert(None))) as server:
+        (answer,) = answer_of(server, "/pooling", {"input": "hello"})
+        assert len(answer["data"][0]) == 32
+
+
 def test_an_encoder_needs_no_pooler_whose_result_is_dropped(cluster: Cluster) -> None:
     config = transformers.XLMRobertaConfig(**SIZES | {"max_position_embeddings": 4096})
     model = transformers.XLMRobertaModel(config, add_pooling_layer=False)
@@ -326,6 +354,7 @@ def test_an_encoder_needs_no_pooler_whose_result_is_dropped(cluster: Cluster) ->
         (reranker, "lm_head.weight", "lm_head.weight"),
         (classifier, "classifier.weight", "classifier.weight"),
         (classifier, "model.layers.1.mlp_norm.weight", "layers.1.mlp_norm.weight"),
+        (colbert, "linear.weight", "colbert_linear.weight"),
         (tagger, "score.bias", "score.bias"),
         (with_a_task, TASKS_FILE, TASKS_FILE),
         (with_a_task, f"{TASKS_LAYER}.lora_B.weight", "lora_B.weight"),

@@ -23,7 +23,7 @@ def refuse_gaps(model: Any, settings: Any, marked: dict[str, bool], touched: dic
     if not (gaps := [name for name, it in (touched | marked).items() if not it]):
         return
     # Transformers calls an encoder's own pooler, but vLLM's embedder drops the result and pools by itself.
-    if any(it.__name__ == "EmbeddingMixin" for it in type(model).__mro__):
+    if _is_a(model, "EmbeddingMixin"):
         gaps = [it for it in gaps if not it.startswith("model.pooler.")]
     if "score.weight" in gaps and _may_get_a_head(settings):
         # vLLM computes with it, and then replaces the rows of those adapters that bring their own.
@@ -77,7 +77,13 @@ def _can_be_trapped(model: Any, name: str) -> bool:
     from vllm.model_executor.layers.vocab_parallel_embedding import VocabParallelEmbedding
 
     layer = model.get_submodule(path := name.rpartition(".")[0])
-    return isinstance(layer, LinearBase | VocabParallelEmbedding) and not is_bypassed(model, path)
+    # On a GPU, such a router gives its weight straight to a kernel.
+    is_unseen = _is_a(layer, "GateLinear") or is_bypassed(model, path)
+    return isinstance(layer, LinearBase | VocabParallelEmbedding) and not is_unseen
+
+
+def _is_a(thing: object, kind: str) -> bool:
+    return any(it.__name__ == kind for it in type(thing).__mro__)
 
 
 def _absent_towers(model: Any, settings: Any, marked: dict[str, bool], touched: dict[str, bool]) -> list[str]:

@@ -10,6 +10,8 @@ from .._version import read_header
 from .hooks import cannot_check
 
 OUTPUT_LAYERS = {"lm_head", "head", "embed_out", "output", "output_layer"}
+# Of each token, in ColBERT and its kin.
+PROJECTIONS = "colbert_linear", "custom_text_proj"
 
 
 def lacking_in_heads(model: Any, settings: Any, stored_names: set[str]) -> Iterator[str]:
@@ -19,6 +21,9 @@ def lacking_in_heads(model: Any, settings: Any, stored_names: set[str]) -> Itera
         yield from _lacking_bias(model, settings, "lm_head")
     if settings.runner_type != "pooling":
         return
+    for name in PROJECTIONS:
+        if getattr(model, name, True) is None and model.pooler.head.projector is None:
+            yield f"{name}.weight"
     # A reranker's classifier is made from rows of an output layer, which exists only during the load.
     text = settings.hf_text_config
     if any(getattr(it, "classifier_from_token", None) for it in (settings.hf_config, text)):
