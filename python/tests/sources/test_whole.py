@@ -127,3 +127,17 @@ def test_a_login_that_may_not_read_weights_can_tag_a_version_that_has_moved(clus
         with Server(lambda it: (403, {}, b"") if "/new/" in it.path else bucket.answer(it)) as gateway:
             store = bucket.store.replace(bucket.url, gateway.url)
             assert_fails(cluster.command("tag", ref, "prod", "--store", store), 0, "cannot check")
+
+
+@pytest.mark.parametrize("number", ["nan", "inf", "-inf"])
+def test_an_index_counts_though_it_has_a_number_that_only_python_writes(
+    cluster: Cluster, number: str
+) -> None:
+    last = "NaN-Infinity.safetensors"
+    index = json.dumps({"metadata": {'"\\': float(number)}, "weight_map": {FIRST: FIRST, SECOND: last}})
+    write(cluster.store / "m", {INDEX: index.encode(), FIRST: WHOLE[FIRST]})
+    assert_fails(cluster.try_index("m"), BAD_DATA, last, "missing")
+    write(cluster.store / "m", {last: WHOLE[SECOND]})
+    assert "WARN" not in cluster.try_index("m").stderr
+    write(cluster.store / "m", {INDEX: index[: index.index("}") - 1].encode()})
+    assert_fails(cluster.try_index("m"), BAD_DATA, f"{INDEX} is cut short")

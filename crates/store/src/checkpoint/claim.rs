@@ -113,7 +113,7 @@ impl<'a> Ends<'a> {
         if self.size > MAX_HEAD_BYTES {
             return Ok(Claim::Silent);
         }
-        Ok(match serde_json::from_slice(without_mark(self.head(self.size)?)) {
+        Ok(match serde_json::from_slice(&as_strict_json(without_mark(self.head(self.size)?))) {
             Ok(Index { weight_map }) => Claim::Index(weight_map),
             Err(error) if error.is_eof() => Claim::Cut { needs: None },
             Err(_) => Claim::Foreign,
@@ -165,4 +165,18 @@ impl<'a> Ends<'a> {
 
 fn without_mark(text: &[u8]) -> &[u8] {
     text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text)
+}
+
+/// Python writes and reads `NaN` and `Infinity` as numbers. Each becomes a zero, even if the text ends within it.
+fn as_strict_json(mut text: &[u8]) -> Vec<u8> {
+    let (mut strict, mut is_in_string) = (Vec::with_capacity(text.len()), false);
+    while let Some(&byte) = text.first() {
+        let is_next = |word: &&[u8]| !is_in_string && (text.starts_with(word) || word.starts_with(text));
+        let number = [&b"NaN"[..], b"Infinity"].into_iter().find(is_next);
+        let len = number.map_or(if byte == b'\\' { 2 } else { 1 }, <[u8]>::len).min(text.len());
+        strict.extend(if number.is_some() { b"0" } else { &text[..len] });
+        is_in_string ^= byte == b'"';
+        text = &text[len..];
+    }
+    strict
 }
