@@ -4,11 +4,11 @@
 //! first writes its record, and only then looks at the sweeps. So one of the two sees the other, and gives way.
 //!
 //! `sweeps/SECONDS-RANDOM` has eight bytes of each path's hash, and `sweeps/SECONDS-RANDOM.done` ends it. An empty sweep, which is all
-//! that a full store has room for, names every path.
+//! that a full store has room for, names every path. One that is out of inodes has room for none, so an empty file is kept ready.
 
 use std::{
     collections::{BTreeSet, HashSet},
-    io::ErrorKind,
+    io::{self, ErrorKind},
     time::{Duration, SystemTime},
 };
 
@@ -29,6 +29,8 @@ const BETWEEN_RENEWALS: Duration = Duration::from_secs(600);
 const KEPT_SECONDS: u64 = 7 * 24 * 3600;
 const MAX_BYTES: usize = 1 << 30;
 const DELETIONS_AT_ONCE: usize = 32;
+/// No release takes this name for that of a sweep.
+const SPARE: &str = ".spare";
 
 /// `gc`'s side.
 pub struct Sweep<'a> {
@@ -76,6 +78,13 @@ impl<'a> Sweep<'a> {
             _ = store.delete_once(&path(old)).await;
         }
         outcome
+    }
+
+    /// For a later run. Without it, that only fails if it finds no inode.
+    pub async fn keep_spare(store: &Store) {
+        let Backend::Directory(directory) = &*store.backend else { return };
+        let spare = directory.root().join(path(SPARE));
+        blocking(move || spare.exists() || replace::announce(&spare, &Vec::new().into()).is_ok()).await;
     }
 
     pub fn has(&self, path: &str) -> bool {
@@ -150,12 +159,11 @@ impl<'a> Sweep<'a> {
         let Backend::Directory(directory) = &*self.store.backend else {
             return self.store.write(&path, bytes).await;
         };
-        let place = directory.root().join(&path);
-        let written = blocking(move || match replace::announce(&place, &bytes.into()) {
-            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
-                replace::announce(&place, &Vec::new().into())
-            }
-            outcome => outcome,
+        let (place, spare) = (directory.root().join(&path), directory.root().join(self::path(SPARE)));
+        let written = blocking(move || {
+            let whole = replace::announce(&place, &bytes.into());
+            let empty = if_full(whole, |_| replace::announce(&place, &Vec::new().into()));
+            if_full(empty, |full| std::fs::rename(spare, &place).or(Err(full)))
         });
         written.await.map_err(|it| StoreError::from_io(&path, it))?;
         self.store.sync(&path).await
@@ -198,6 +206,15 @@ impl<'a> Lookout<'a> {
             }
         }
         Ok(())
+    }
+}
+
+fn if_full(outcome: io::Result<()>, then: impl FnOnce(io::Error) -> io::Result<()>) -> io::Result<()> {
+    match outcome {
+        Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+            then(error)
+        }
+        outcome => outcome,
     }
 }
 

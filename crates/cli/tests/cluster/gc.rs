@@ -139,7 +139,7 @@ fn a_private_umask_shuts_no_publisher_out_and_a_grace_needs_its_unit() -> Result
     assert!(output.status.success(), "{output:?}");
     let sweeps = store.path().join(".chainload/sweeps");
     let modes = sweeps.read_dir()?.flatten().map(|it| it.path()).chain([sweeps]).flat_map(|it| it.metadata());
-    assert_eq!(Vec::from_iter(modes.map(|it| it.mode() & 0o7)), [4, 4, 5]);
+    assert_eq!(Vec::from_iter(modes.map(|it| it.mode() & 0o7)), [4, 4, 4, 5]);
     Ok(())
 }
 
@@ -289,6 +289,21 @@ fn a_full_store_is_cleared() -> Result<()> {
         r#"retire; mv store was; mkdir store; export -f cl gc
            unshare -m bash -exc 'mount -t tmpfs -o size=1m none store; cp -r was/. store
              cat /dev/zero > store/next || gc --without-fleet; [ ! -e store/a ]' "$0""#,
+    )
+}
+
+#[test]
+fn a_store_that_is_out_of_inodes_is_cleared_each_time() -> Result<()> {
+    if !chainload_abilities::can_mount() {
+        return Ok(());
+    }
+    script(
+        r#"mkdir store/b; echo 2 > store/b/weights; cl publish b --name=n; gc --without-fleet
+           mv store was; mkdir store; export -f cl gc
+           unshare -m bash -exc 'mount -t tmpfs -o nr_inodes=99 none store; cp -r was/. store
+             touch store/m{1..99} || gc m --without-fleet; [ ! -e store/a ]
+             touch store/n{1..99} || gc n --without-fleet; [ ! -e store/b ]
+             rm store/m*; cp -r was/a store; cl publish a --name=m' "$0""#,
     )
 }
 

@@ -70,6 +70,9 @@ impl Store {
             verdict.error = self.mark(&mut verdict, &surveyor).await.err().map(|it| it.to_string());
             done.insert(model, verdict);
         }
+        if done.values().any(|it| !it.fate.is_kept() && it.error.is_none()) {
+            Sweep::keep_spare(self).await;
+        }
         let rest = surveyor.verdicts().iter().filter(|it| !done.contains_key(&it.version.model));
         let mut all = Vec::from_iter(rest.chain(done.values()).cloned());
         all.sort_by_key(|Verdict { version: PublishedVersion { model, record, .. }, .. }| {
