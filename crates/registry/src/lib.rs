@@ -213,6 +213,14 @@ impl Registry {
         }
     }
 
+    /// An agent whose login loses that right stays registered, since to renew a lease takes none.
+    pub async fn check_may_write(&self) -> Result<(), RegistryError> {
+        match &self.0.service {
+            Service::Etcd(etcd) => etcd.check_may_write().await,
+            Service::Directory(_) | Service::Alone => Ok(()),
+        }
+    }
+
     /// Whether an agent can be missing from it while it lives.
     pub fn has_roster(&self) -> bool {
         matches!(self.0.service, Service::Etcd(_))

@@ -28,11 +28,16 @@ pub async fn examine(doctor: &Doctor) -> Report {
     };
     // An agent that has just started is still registering.
     _ = timeout(CHECK_TIMEOUT / 2, doctor.registry.view().wait_for(Option::is_some)).await;
-    let (finding, members) = match timeout(CHECK_TIMEOUT, doctor.registry.roster()).await {
+    let (roster, write) = tokio::join!(
+        timeout(CHECK_TIMEOUT, doctor.registry.roster()),
+        timeout(CHECK_TIMEOUT, doctor.registry.check_may_write()),
+    );
+    let refusal = write.map_or(Some("it does not answer".into()), |it| it.err().map(|it| it.to_string()));
+    let (finding, members) = match roster {
         _ if matches!(doctor.config.registry, Backend::Alone) => {
             (Finding::warn(check, "this agent works alone", "give --etcd, to share loads with a fleet"), None)
         }
-        Ok(Ok(roster)) => (judge_roster(check, &roster, doctor), Some(roster.registered)),
+        Ok(Ok(roster)) => (judge_roster(check, &roster, refusal, doctor), Some(roster.registered)),
         Ok(Err(error)) => (lost(error.to_string()), None),
         Err(_) => (lost("it does not answer".to_owned()), None),
     };
@@ -64,12 +69,16 @@ pub async fn examine(doctor: &Doctor) -> Report {
     Report { findings, nodes: peers.len() as u64 + 1 }
 }
 
-fn judge_roster(check: &str, roster: &Roster, doctor: &Doctor) -> Finding {
+/// `refusal` is why a write failed.
+fn judge_roster(check: &str, roster: &Roster, refusal: Option<String>, doctor: &Doctor) -> Finding {
     let (me, listed) = (&doctor.me, format!("the registry lists {} agents", roster.registered.len()));
     let mut named_so =
         roster.registered.iter().filter(|peer| (&peer.node, &peer.domain) == (&me.node, &me.domain));
     if let Some(alarm) = &roster.alarm {
         Finding::fail(check, alarm.clone(), "compact and defragment etcd, then disarm the alarm")
+    } else if let Some(cause) = refusal {
+        let advice = "check etcd's health, and let this agent's login write under /chainload/";
+        Finding::fail(check, format!("{listed}, but takes no write from this one ({cause})"), advice)
     } else if let Some((a, b)) = roster.shared_addresses().first() {
         let found = format!("{} and {} have both registered {}", a.node, b.node, a.addr);
         Finding::fail(check, found, "give each agent its own --listen or --advertise")

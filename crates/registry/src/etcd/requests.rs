@@ -96,6 +96,11 @@ impl Etcd {
         Err(too_many_at_once())
     }
 
+    /// Deletes a key that is never there. That takes the right to write, and changes nothing.
+    pub async fn check_may_write(&self) -> Result<(), RegistryError> {
+        self.send(DELETE, Delete { key: keys::NOTHING.into() }).await
+    }
+
     async fn remember_wishes(&self, written: &Wishes) {
         self.recollection.send_modify(|it| _ = it.wishes.join(written, date()));
         self.remember().await;
