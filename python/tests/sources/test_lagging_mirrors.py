@@ -5,15 +5,24 @@ import shutil
 from conftest import Cluster, known_bug, wait_until
 
 
-def test_a_warm_node_finds_the_one_peer_whose_mirror_does_not_lag(cluster: Cluster) -> None:
+def try_new_names(cluster: Cluster, lagging: list[str], sound: str) -> None:
+    """The arguments are agents' domains. Only the last agent's store gets the names."""
     ref = cluster.publish("m", {"w": b"weights"})
     mirror = shutil.copytree(cluster.store, cluster.dir / "mirror")
-    warm, *_ = [cluster.add_agent(store=mirror) for _ in range(12)]
-    cluster.add_agent()
-    wait_until(lambda: warm.command("status").stdout.startswith("13 nodes"))
+    warm = cluster.add_agent(store=mirror)
+    for domain, store in [*((it, mirror) for it in lagging), (sound, cluster.store)]:
+        cluster.add_agent(domain, store=store)
+        wait_until(lambda: warm.command("status").stdout.startswith(f"{len(cluster.agents)} nodes"))
     assert warm.command("run", ref, "--", "true").returncode == 0
-    # Eight of twelve are asked, at random. So forty names all succeed once in ten million runs.
-    names = (cluster.index("m", name=f"name{number}") for number in range(40))
-    code = next(filter(None, (warm.command("run", it, "--", "true").returncode for it in names)), 0)
-    with known_bug("B13d", "it exited with 66"):
+    for number in range(40):
+        code = warm.command("run", cluster.index("m", name=f"name{number}"), "--", "true").returncode
         assert code == 0, f"it exited with {code}"
+
+
+def test_a_warm_node_finds_the_one_peer_whose_mirror_does_not_lag(cluster: Cluster) -> None:
+    try_new_names(cluster, ["rack"] * 11, "rack")
+
+
+def test_a_warm_node_finds_it_among_the_juniors_of_another_domain(cluster: Cluster) -> None:
+    with known_bug("B13d", "it exited with 66"):
+        try_new_names(cluster, ["other"], "other")

@@ -6,14 +6,16 @@ use chainload_client::ModelRef;
 use chainload_registry::Registry;
 use chainload_relay::Relay;
 use chainload_store::Store;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
 use super::question::Question;
 
 const PUBLISHED: &[u8] = b"published";
-/// Of our own domain, and as many of others, since a domain may share its mirror.
-const MOST_ASKED: usize = 8;
+/// Of our own domain, and as many of others, since a domain may share its mirror. Each reads storage once.
+const MOST_ASKED: usize = 64;
+/// Of each of the two. Where few mirrors lag, the first to be asked are enough.
+const ASKED_AT_ONCE: usize = 8;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Witnesses {
@@ -23,16 +25,18 @@ pub struct Witnesses {
 }
 
 impl Witnesses {
-    /// Whether any of a few peers finds this name's record in its store.
+    /// Whether any of some peers finds this name's record in its store.
     pub async fn confirm(&self, model: &ModelRef) -> bool {
         let view = self.registry.view().borrow().clone().unwrap_or_default();
-        let peers = BTreeSet::from_iter([view.members, view.seats].into_iter().flat_map(|peers| {
-            fastrand::choose_multiple(peers.iter().map(|it| it.addr).filter(|&it| it != self.me), MOST_ASKED)
-        }));
         let ask = |peer| async move {
             self.relay.ask(peer, Question::Published(model.clone()).encode()).await?.await
         };
-        let answers = FuturesUnordered::from_iter(peers.into_iter().map(ask));
+        let mut listed = BTreeSet::from([self.me]);
+        let answers = stream::select_all([view.members, view.seats].map(|peers| {
+            let mut peers = Vec::from_iter(peers.iter().map(|it| it.addr).filter(|&it| listed.insert(it)));
+            fastrand::shuffle(&mut peers);
+            stream::iter(peers).take(MOST_ASKED).map(ask).buffer_unordered(ASKED_AT_ONCE)
+        }));
         let is_confirmed = answers.any(|answer| std::future::ready(answer.is_ok_and(|it| it == PUBLISHED)));
         timeout(ANSWER_TIMEOUT, is_confirmed).await.unwrap_or(false)
     }
