@@ -57,6 +57,7 @@ impl Agent {
     pub fn assemble(config: &Config, has_dead_holder: bool) -> anyhow::Result<Self> {
         let access = Access::new(config.admin_group.as_deref())?;
         let store = Store::open(&config.store)?.with_only_sources(config.sources.as_deref());
+        store.take_first_look();
         let cache = Cache::open(tiers_that_fit(config))?;
         cache.admit_readers(readers(config)?).context("cannot open the tiers to the --socket-group")?;
         let (addr, listener) = ports::listen(config, has_dead_holder)?;

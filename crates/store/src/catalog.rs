@@ -32,6 +32,13 @@ impl Store {
         self.read(&manifest_path(version), 0, 1).await.is_ok()
     }
 
+    /// For a process that may read nothing for days. If a directory is a store now and is later empty, that is an outage.
+    pub fn take_first_look(&self) {
+        if let Backend::Directory(directory) = &*self.backend {
+            directory.take_first_look();
+        }
+    }
+
     /// Due before saying that something is not published: a mount point with nothing on it lacks everything.
     pub async fn check_is_mounted(&self) -> Result<(), StoreError> {
         match &*self.backend {

@@ -295,7 +295,7 @@ def move_all(source, target):
 
 
 def test_a_store_that_is_unmounted_in_mid_load_is_waited_for(cluster):
-    weights, away = os.urandom(10_000_000), cluster.dir / "away"
+    weights, away = os.urandom(30_000_000), cluster.dir / "away"
     ref, later = cluster.publish("m", {"w": weights}), cluster.publish("later", {"w": b"later"})
     agent = cluster.add_agent(max_storage_rate="1MB")
 
@@ -313,6 +313,19 @@ def test_a_store_that_is_unmounted_in_mid_load_is_waited_for(cluster):
     with chainload.open(ref, socket=agent.socket, on_progress=unmount) as model:
         assert away.exists() and (model.path / "w").read_bytes() == weights
     chainload.open(later, socket=agent.socket).close()
+
+
+def test_so_is_one_that_is_unmounted_before_the_agent_has_read_it(cluster):
+    ref, agent = cluster.publish("m", {"w": b"weights"}), cluster.add_agent()
+    move_all(cluster.store, cluster.dir / "away")
+    load = agent.spawn("run", ref, "--", "true")
+    while "is empty" not in agent.command("status").stdout:
+        assert load.poll() is None, "the load has failed"
+    agent.process.send_signal(signal.SIGSTOP)
+    os.waitpid(agent.process.pid, os.WUNTRACED)
+    move_all(cluster.dir / "away", cluster.store)
+    agent.process.send_signal(signal.SIGCONT)
+    assert load.wait() == 0
 
 
 def test_so_is_one_that_has_not_been_mounted_since_the_agent_started(cluster):

@@ -30,6 +30,8 @@ const HASH_BUFFER_BYTES: usize = 256 << 10;
 /// Each piece shows that the mount is alive.
 const PIECE_BYTES: u64 = 1 << 20;
 const LONGEST_TURN: Duration = Duration::from_secs(30);
+/// An agent must start though its store hangs. A later answer still counts.
+const FIRST_LOOK: Duration = Duration::from_millis(250);
 
 thread_local! {
     static PIECE: RefCell<ReadBuffer> = RefCell::default();
@@ -40,12 +42,12 @@ pub struct Directory {
     mount: Arc<Mount>,
     open_patience: Duration,
     /// If it is empty after that, it has been unmounted. Before, it may be new, or stand for having no store.
-    has_been_read: Arc<AtomicBool>,
+    has_been_seen: Arc<AtomicBool>,
 }
 
 impl Directory {
     pub fn new(root: PathBuf) -> Self {
-        Self { root, mount: Mount::new().into(), open_patience: STALL_TIMEOUT, has_been_read: Arc::default() }
+        Self { root, mount: Mount::new().into(), open_patience: STALL_TIMEOUT, has_been_seen: Arc::default() }
     }
 
     pub fn with_open_patience(&self, open_patience: Duration) -> Self {
@@ -53,8 +55,14 @@ impl Directory {
             root: self.root.clone(),
             mount: self.mount.clone(),
             open_patience,
-            has_been_read: self.has_been_read.clone(),
+            has_been_seen: self.has_been_seen.clone(),
         }
+    }
+
+    /// Apart from the mount's watchdog, so that a late answer counts against no read.
+    pub fn take_first_look(&self) {
+        let (own, has_been_seen) = (self.root.join(OWN_FOLDER), self.has_been_seen.clone());
+        chainload_watchdog::within(FIRST_LOOK, move || has_been_seen.fetch_or(own.exists(), Relaxed));
     }
 
     pub fn root(&self) -> &path::Path {
@@ -138,12 +146,12 @@ impl Directory {
         let outcome = self.mount.call(path.as_ref().into(), self.open_patience, open, read).await;
         match outcome.map_err(|error| StoreError::from_io(path, error)) {
             Err(error)
-                if error.is_not_found() && self.has_been_read.load(Relaxed) && self.is_empty().await =>
+                if error.is_not_found() && self.has_been_seen.load(Relaxed) && self.is_empty().await =>
             {
                 let path = self.root.display().to_string();
                 Err(StoreError::Unavailable { path, cause: "it is empty; check the mount".into() })
             }
-            outcome => outcome.inspect(|_| self.has_been_read.store(true, Relaxed)),
+            outcome => outcome.inspect(|_| self.has_been_seen.store(true, Relaxed)),
         }
     }
 
