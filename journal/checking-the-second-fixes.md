@@ -73,10 +73,9 @@ In the last, a waiting `run` as process 1 ignored SIGTERM once, and not in four 
 
 The five promises are 41, 84, 102 and 106, as above, and 75, where two of the checker's cases share a node.
 
+Four leads became A22, B24, M11 and S13c. A fifth is as the manual says: `gc` kept each of three commits from a hub, named its URL, and freed one once that was untagged.
+
 Leads that nobody has followed:
 
 - A serving node that had only read storage did not pace a rollout, and a one-way cut held loads for 22 s. Each was seen once.
-- `gc` frees nothing in a store that is out of inodes, and keeps every version from a hub, since its commit's URL names it.
-- `doctor` passes a read-only login to etcd. `publish` misses an absent shard if the index has `NaN`.
-- A set under `--with` may exit with 75 after 16 tries, without `--no-wait`.
 - Our `revision` may reach the lookup of a chat template, for a `--tokenizer` at a hub.

@@ -10,4 +10,10 @@ Conversely, if 55530738 was the last to set a tag in a store, a fill with higher
 
 **Tried.** The backup leaves, byte for byte, what B4c's fill leaves, and the two need opposite answers. So no rule mends both. Both choices have been built: numbers from 1,000,001 passed this case, and failed B4c and B4d, which take no restore.
 
+**Tried again.** That holds only for what we write now. So each of our moves was made to take two numbers, and to leave the lower with no move ([the patch](../empty-number.patch)).
+A fill from a store of 55530738 puts a move there, and a restore does not, so `@turn` was believed only once that had happened. This bug's test passed, as did B4a's and the first of B4c's.
+But a store whose tag this release began has no move under that number either. B4c's second test failed, and so did 2 of 12 seeds of `test_a_tag_is_always_what_was_last_confirmed`, after a writer with a stale view. It was dropped.
+
+To undo B4c's fix would be worse. There a fill that overwrites nothing moves the tag to another store's version. Here a backup overwrites the tag's file, and the tag is then what that file says.
+
 **Test.** `python/tests/sources/test_tag_histories.py::test_an_earlier_copy_of_all_of_a_tags_files_undoes_no_move`, whose second half is expected to fail.

@@ -16,6 +16,8 @@ All suspects share one trial every 12 s or more, which goes to whoever asks firs
 **Fix.** Each manifest and record counts as a folder of its own. A file that has hung also gets trials of its own, after resting for half as long as it has hung, and at least 12 s.
 Giving the shared trial to each file in turn was dropped on paper: one round of 30 files would take 15 minutes.
 
+A model's own folder is left: see [N5c](N5c-hung-files-hold-up-their-version.md).
+
 **Test.** `many_manifests_that_hang_keep_no_other_from_being_read` and `a_mended_file_is_tried_though_others_keep_hanging`. The two runs above were not repeated.
 
 **Cost.** A file that hangs for a day under a waiting load costs about 22 threads. Those trials stop at 1,024 stuck calls in all.

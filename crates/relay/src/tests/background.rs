@@ -97,3 +97,14 @@ async fn a_reader_ends_the_wait_of_every_fetch_that_is_held_back() {
     let _ended = tokio::join!(fetches, reader);
     assert!((2500..2700).contains(&began.elapsed().as_millis()), "{:?}", began.elapsed());
 }
+
+#[tokio::test]
+async fn a_serving_node_keeps_half_its_link_before_it_has_seen_it_busy() {
+    let dir = TempDir::new().unwrap();
+    let (relay, fill) = holder(&dir).await;
+    fill.tie_to_process(std::process::id()).unwrap();
+    let restarted = crate::background::Background::new(relay.cache.clone(), Arc::default());
+    chainload_abilities::known_bug("P4b", "takes the whole link", || {
+        assert!(restarted.fetch_limit(Digest::of(b"next")).is_some(), "a prefetch takes the whole link")
+    });
+}

@@ -142,3 +142,17 @@ fn many_manifests_that_hang_keep_no_other_from_being_read() {
         watchdog.attempt_on(&watched_as(".chainload/manifests/sound".into()), STALL_TIMEOUT, patient, || ());
     assert_eq!(read, Ok(()));
 }
+
+#[test]
+fn many_files_of_a_model_that_hang_keep_no_other_from_being_read() {
+    let (Mount { watchdog, .. }, mut releases) = (Mount::new(), Vec::new());
+    for file in (0..12).map(|it| watched_as(format!("model/{it}").into())) {
+        let (release, stuck) = std::sync::mpsc::channel::<()>();
+        releases.push(release);
+        let helper = &mut Helper::with_patience(STALL_TIMEOUT);
+        watchdog.attempt_on(&file, STALL_TIMEOUT, helper, move || stuck.recv()).unwrap_err();
+    }
+    let patient = &mut Helper::with_patience(Duration::from_secs(3600));
+    let read = watchdog.attempt_on(&watched_as("model/sound".into()), STALL_TIMEOUT, patient, || ());
+    chainload_abilities::known_bug("N5c", "Unavailable", || assert_eq!(read, Ok(())));
+}
