@@ -8,7 +8,7 @@ Status: fixed
 **Cause.** Only a later load could show that storage worked again.
 
 **Fix.** Every 30 s the agent asks again for what last failed (`origin/recheck.rs`): the manifest, or one byte of the chunk, or all of it if its bytes were wrong.
-A failed lookup of a tag, a name or 12 digits is not repeated. It ends with the next good lookup or read, or after the 15 minutes.
+A failed lookup was left for [F20a](F20a-failed-lookup-is-still-reported.md).
 
 **Test.** `an_idle_node_stops_reporting_its_storage_once_that_is_mended_and_not_before`.
 

@@ -18,5 +18,5 @@ The manifest of a version that has been admitted counts only against its tier, w
 **Review,** by a separate review. Sixty versions with manifests of 30 MiB loaded in turn with no refusal. A node whose allowance was full refused at once, held up no peer's load of the same version, and had room 0.1 s after the waiting loads left. A rollout that is refused so stays failed on that node. The answers in pieces were only read.
 
 **Second fix.** Such a load failed, where it should wait. A load or a rollout now queues, holding no manifest, and fetches its own again whenever the others shrink. `--no-wait` exits with 75.
-A load of several versions gives up after 16 tries, since its manifests might never fit together.
+A load of several versions gave up after 16 tries: see [S13c](S13c-set-gives-up-waiting.md).
 The test is `the_manifests_of_waiting_loads_share_one_allowance_and_leave_room_for_smaller`.

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use chainload_cache::Cache;
 use chainload_client::{ModelRef, Refusal, RefusalKind};
 use chainload_model::{Attributes, ShortRef};
-use chainload_relay::Relay;
+use chainload_relay::{Lookup, Relay};
 use chainload_store::{Store, StoreError, retrying};
 use tokio::{
     sync::Mutex,
@@ -60,7 +60,7 @@ impl Resolver {
             Err(_) => (outage, "the store does not answer; name an exact version instead".into()),
         };
         if kind == RefusalKind::Unavailable {
-            self.relay.note_failed_listing(&cause);
+            self.relay.note_failed_listing(Lookup::Movable(text.into()), &cause);
         }
         Err(Refusal::new(kind, format_args!("{text} on {}: {cause}", self.node)))
     }
@@ -123,7 +123,7 @@ impl Resolver {
                 "no version begins so; `chainload versions` lists what is published".to_owned(),
             )),
             (Ok(None), Some(cause)) if !cause.is_permanent() => {
-                self.relay.note_failed_listing(&cause.to_string());
+                self.relay.note_failed_listing(Lookup::Short(short.clone()), &cause.to_string());
                 Err(refuse(RefusalKind::Unavailable, cause.to_string()))
             }
             (Ok(None), Some(cause)) => Err(refuse(

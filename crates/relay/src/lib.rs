@@ -30,7 +30,7 @@ use chainload_registry::{Refresher, View};
 use chainload_store::Store;
 use chainload_wire::{Dialer, Listener};
 use futures::future::BoxFuture;
-pub use origin::lending::Reply as LenderReply;
+pub use origin::{lending::Reply as LenderReply, recheck::Lookup};
 use parking_lot::Mutex;
 pub use peers::protocol::Hello;
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,7 @@ use crate::{
         lent_manifests::LentManifests,
         pack::LentPacks,
         precheck::{self, Precheck},
+        recheck::{Recheck, Subject},
         retired::Retired,
     },
     peers::{allowance::Allowances, loose::LooseManifests, server, serving::Serving},
@@ -238,6 +239,11 @@ impl Relay {
         self.0.loose.until_fewer(&self.0.cache).await;
     }
 
+    /// Whether these leave room for any one more, were no other load to hold one.
+    pub fn manifests_leave_room(&self, manifests: &[Arc<Manifest>]) -> bool {
+        peers::loose::leave_room(manifests, &self.0.cache)
+    }
+
     /// Fetches what `fill` is missing. Drop it to cancel; fetches in flight still land.
     pub async fn fill(&self, model: &ModelRef, fill: Arc<Fill>) -> Result<(), RelayError> {
         let (reply, answer) = oneshot::channel();
@@ -262,8 +268,9 @@ impl Relay {
     }
 
     /// Somebody has to wait, since storage cannot be listed for now.
-    pub fn note_failed_listing(&self, cause: &str) {
-        self.0.troubles.note_storage_fault(None, StorageFault::Unreachable, cause);
+    pub fn note_failed_listing(&self, lookup: Lookup, cause: &str) {
+        let recheck = Recheck { store: self.0.store.clone(), subject: Subject::Lookup(lookup) };
+        self.0.troubles.note_failed_read(recheck, StorageFault::Unreachable, cause);
     }
 
     pub fn note_good_listing(&self) {

@@ -12,7 +12,8 @@ use chainload_cache::{AdmitError, Fill, Placement, Priority, Request, SealError,
 use chainload_client::{ModelRef, Progress, Refusal, RefusalKind};
 use chainload_model::{BadSelection, Manifest, Part, Selection};
 use chainload_relay::Awaited;
-use futures::future::try_join_all;
+use futures::{TryFutureExt, future::try_join_all};
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -26,8 +27,10 @@ const BETWEEN_SAMPLES: Duration = Duration::from_millis(200);
 /// A prefetch's rests double from the first to the longest, so a job that keeps evicting it wastes about 30 tries a day.
 const FIRST_REST: Duration = Duration::from_secs(30);
 const LONGEST_REST: Duration = Duration::from_secs(3600);
-/// At the manifests of several versions, which might not fit together even by themselves.
+/// At manifests that are so large that they might not fit together even by themselves.
 const MOST_TRIES_OF_A_SET: u32 = 16;
+/// Between a set's later tries, since each fetches all its manifests again.
+const SET_REST: Duration = Duration::from_secs(10);
 
 /// One reader's or one rollout's wish for a version. It shows in status until it is dropped.
 pub struct Load {
@@ -187,19 +190,29 @@ impl Load {
 
     /// Waits while other loads' manifests leave no room for these, and holds none meanwhile.
     pub async fn manifests(loads: &[&Self], no_wait: bool) -> Result<Vec<Arc<Manifest>>, Refusal> {
-        let mut tries = 0;
+        let (Self { loader, model, .. }, mut tries, mut own_faults) = (loads[0], 0, 0);
         loop {
-            tries += 1;
-            let may_wait = !no_wait && (loads.len() == 1 || tries < MOST_TRIES_OF_A_SET);
-            match try_join_all(loads.iter().map(|load| load.manifest())).await {
-                Err(refusal) if refusal.kind == RefusalKind::NoRoom && may_wait => {}
+            let fetched = Mutex::new(Vec::new());
+            let fetches =
+                loads.iter().map(|it| it.manifest().inspect_ok(|it| fetched.lock().push(it.clone())));
+            match try_join_all(fetches).await {
+                Err(refusal) if refusal.kind == RefusalKind::NoRoom && !no_wait => tries += 1,
                 outcome => return outcome,
+            }
+            own_faults += u32::from(!loader.relay.manifests_leave_room(&fetched.into_inner()));
+            if own_faults == MOST_TRIES_OF_A_SET {
+                let cause = "with the versions that go with it, its manifests take over half of the 1 GiB \
+                             that waiting loads share, and find no room; load fewer versions together";
+                return Err(loader.refusal(RefusalKind::Failed, model, cause));
             }
             let waiting_for = "earlier loads, whose manifests fill their 1 GiB";
             loads
                 .iter()
                 .for_each(|it| it.enter(Step::Queued { total_bytes: 0, waiting_for: waiting_for.into() }));
-            loads[0].loader.relay.until_fewer_manifests().await;
+            loader.relay.until_fewer_manifests().await;
+            if loads.len() > 1 && tries >= MOST_TRIES_OF_A_SET {
+                sleep(SET_REST).await;
+            }
         }
     }
 

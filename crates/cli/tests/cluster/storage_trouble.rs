@@ -111,3 +111,22 @@ fn an_idle_node_stops_reporting_its_storage_once_that_is_mended_and_not_before()
     assert!(is_failing(&cluster, 0));
     Ok(())
 }
+
+#[test]
+fn an_idle_node_stops_reporting_a_failed_lookup_once_the_store_answers_and_not_before() -> Result<()> {
+    let (mut cluster, mounts) = (Cluster::without_agents(Spec::new(BINARY, &[3]))?, tempfile::tempdir()?);
+    let model = cluster.publish("m", Shape::of(1_000))?;
+    let mount = |node: NodeId| mounts.path().join(node.to_string());
+    (0..3).for_each(|node| cluster.nodes[node].store_url = mount(node).display().to_string());
+    start(&cluster)?;
+    for (node, text) in ["m:prod", "m:prod", &model.reference[..14]].into_iter().enumerate() {
+        wait_until("the lookup has failed", || {
+            _ = cluster.cli(node, &["run", text, "--timeout=1", "--", "true"]);
+            is_failing(&cluster, node)
+        })?;
+    }
+    (1..3).try_for_each(|node| std::os::unix::fs::symlink(cluster.store_dir(), mount(node)))?;
+    wait_until("it is no longer reported", || !is_failing(&cluster, 1) && !is_failing(&cluster, 2))?;
+    assert!(is_failing(&cluster, 0));
+    Ok(())
+}

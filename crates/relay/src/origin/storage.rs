@@ -357,9 +357,11 @@ impl Attempt<'_> {
     }
 
     fn recheck(&self) -> Recheck {
-        let subject =
-            self.stretch.map_or(Subject::Record, |(file, chunk)| Subject::Chunk(file.into(), chunk));
-        Recheck { store: self.shared.store.clone(), model: self.model.clone(), subject }
+        let subject = match self.stretch {
+            Some((file, chunk)) => Subject::Chunk(self.model.clone(), file.into(), chunk),
+            None => Subject::Record(self.model.clone()),
+        };
+        Recheck { store: self.shared.store.clone(), subject }
     }
 
     pub fn wrong_bytes(&self, path: &str, offset: u64) -> Failure {

@@ -53,6 +53,11 @@ impl LooseManifests {
     }
 }
 
+pub fn leave_room(manifests: &[Arc<Manifest>], cache: &Cache) -> bool {
+    let loose = manifests.iter().filter(|it| cache.manifest(it.digest()).is_none());
+    loose.map(|it| memory_of(it)).sum::<usize>() <= MAX_BYTES / 2
+}
+
 fn bytes_of(all: &mut Vec<(Weak<Manifest>, usize)>, cache: &Cache) -> usize {
     all.retain(|(other, _)| other.strong_count() > 0);
     let is_loose = |other: Arc<Manifest>| cache.manifest(other.digest()).is_none();

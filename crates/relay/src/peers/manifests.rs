@@ -34,8 +34,7 @@ pub async fn fetch_manifest(
 pub async fn manifest_from_storage(model: &ModelRef, shared: &Shared) -> Result<Manifest, Option<Failure>> {
     let manifest = shared.store.manifest(model).await.map_err(|error| {
         let (fault, why) = (StorageFault::of(&error), error.to_string());
-        let recheck =
-            Recheck { store: shared.store.clone(), model: model.clone(), subject: Subject::Manifest };
+        let recheck = Recheck { store: shared.store.clone(), subject: Subject::Manifest(model.clone()) };
         shared.troubles.note_failed_read(recheck, fault, &why);
         match fault {
             StorageFault::Unreachable => None,

@@ -146,12 +146,13 @@ impl Troubles {
         self.peers.lock().remove(&peer);
     }
 
-    pub fn note_storage_fault(&self, version: Option<Digest>, fault: StorageFault, cause: &str) {
+    #[cfg(test)]
+    fn note_storage_fault(&self, version: Option<Digest>, fault: StorageFault, cause: &str) {
         self.note(version, fault, cause, None);
     }
 
     pub fn note_failed_read(&self, recheck: Recheck, fault: StorageFault, cause: &str) {
-        self.note(Some(recheck.model.digest), fault, cause, Some(recheck));
+        self.note(recheck.version(), fault, cause, Some(recheck));
     }
 
     fn note(&self, version: Option<Digest>, fault: StorageFault, cause: &str, recheck: Option<Recheck>) {

@@ -8,7 +8,10 @@ use super::*;
 fn forge(host: &Host, file: &str, filler: &str) -> Result<String> {
     let files = vec![FileEntry { path: file.into(), size: 1 }];
     let header = filler.repeat(Manifest::MAX_HEADER_BYTES);
-    let manifest = Manifest::new(1024, files, vec![Digest::of(b"x")])?.with_headers(vec![Some(header)])?;
+    store(host, Manifest::new(1024, files, vec![Digest::of(b"x")])?.with_headers(vec![Some(header)])?)
+}
+
+fn store(host: &Host, manifest: Manifest) -> Result<String> {
     fs::write(host.path(&format!("store/.chainload/manifests/{}", manifest.digest())), manifest.encode())?;
     Ok(format!("a@{}", manifest.digest()))
 }
@@ -79,10 +82,28 @@ fn the_manifests_of_waiting_loads_share_one_allowance_and_leave_room_for_smaller
         impatient.status.code() == Some(75)
             && String::from_utf8(impatient.stderr)?.contains("fill their 1 GiB")
     );
+    a_set_waits_while_small_loads_leave(&host, &refused, &sound)?;
     let ask = |model: &str, file: &str| describe(&mut host.connect()?, model, file);
     ensure!(ask(&sound, "0")?.contains("file"));
     let file = lines.len().to_string();
     lines.iter().for_each(|line| _ = line.0.get_ref().shutdown(std::net::Shutdown::Both));
     wait_until("it has its manifest", || is_queued(&mut last, &refused).unwrap())?;
     wait_until("there is room again", || ask(&refused, &file).is_ok_and(|it| it.contains("file")))
+}
+
+/// A set tries again whenever it sees that another load has left, and looks once a second.
+fn a_set_waits_while_small_loads_leave(host: &Host, first: &str, second: &str) -> Result<()> {
+    let mut small = Vec::new();
+    for number in 0..20 {
+        let files = vec![FileEntry { path: number.to_string(), size: 30_000_000 }];
+        let model = store(host, Manifest::new(32 << 20, files, vec![Digest::of(b"x")])?)?;
+        small.push_mut(host.connect()?).say("load", &model)?;
+    }
+    let with = format!("--with=other={second}");
+    let mut set = Background(host.command(&["run", first, &with, "--timeout=300", "--", "true"]).spawn()?);
+    for _leaves in small {
+        std::thread::sleep(std::time::Duration::from_millis(1500));
+        ensure!(set.0.try_wait()?.is_none(), "the set has given up");
+    }
+    Ok(())
 }
