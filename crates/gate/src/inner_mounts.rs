@@ -23,10 +23,19 @@ use crate::{Mount, Mounts};
 
 /// `cover` mounts the real folder over the gate of this name.
 pub fn sparing_inner_mounts<T>(gate: &str, cover: impl FnOnce() -> T) -> T {
-    spare_all(gate);
+    let ours = fs::read("/proc/thread-self/mountinfo").unwrap_or_default();
+    between_searches(&String::from_utf8_lossy(&ours), gate, spare_all, cover)
+}
+
+/// A search visits every process of the machine, so none is made for a cover that can reach no other namespace.
+fn between_searches<T>(ours: &str, gate: &str, mut search: impl FnMut(&str), cover: impl FnOnce() -> T) -> T {
+    if Mounts::parse(ours, gate).keep_to_themselves(gate) {
+        return cover();
+    }
+    search(gate);
     let outcome = cover();
     // For a container that was being made meanwhile.
-    spare_all(gate);
+    search(gate);
     outcome
 }
 
@@ -79,4 +88,21 @@ fn spare(process: &Path, gate: &str) -> io::Result<()> {
         in_namespace_of(process, mount, move |it| Ok(fchdir(it).and_then(|()| mount_change(".", private))?))?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn containers_are_searched_for_unless_the_cover_is_known_to_reach_none() {
+        let searches = |tags: &[&str]| {
+            let line = |tags| format!("30 20 0:50 / /t/gates/a.1 ro{tags} - fuse.chainload a.1 ro\n");
+            let mut count = 0;
+            between_searches(&String::from_iter(tags.iter().map(line)), "a.1", |_| count += 1, || ());
+            count
+        };
+        assert_eq!([searches(&[""]), searches(&[" master:4"])], [0; 2]);
+        assert_eq!([searches(&[" shared:4 master:3"]), searches(&["", " shared:4"]), searches(&[])], [2; 3]);
+    }
 }

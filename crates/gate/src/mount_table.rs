@@ -12,6 +12,7 @@ pub struct Mount {
     pub device: Device,
     /// It gets the later mounts of its source, and passes none on.
     pub(crate) is_a_slave: bool,
+    is_shared: bool,
     /// What it shows of its file system.
     root: PathBuf,
     pub point: PathBuf,
@@ -42,6 +43,7 @@ impl Mounts {
                 parent: parent.parse().ok()?,
                 device: (major.parse().ok()?, minor.parse().ok()?),
                 is_a_slave: own.contains(" master:") && !own.contains(" shared:"),
+                is_shared: own.contains(" shared:"),
                 root: unescape(root),
                 point: unescape(point),
                 is_the_versions: gate.is_some() && root != "/" || root.split('/').any(is_ours),
@@ -62,6 +64,12 @@ impl Mounts {
 
     pub fn lead_into_a_gate(&self) -> bool {
         self.gated().next().is_some()
+    }
+
+    /// Whether this gate is mounted here, and passes nothing that is mounted on it to any other place.
+    pub(crate) fn keep_to_themselves(&self, gate: &str) -> bool {
+        let mut mounts = self.0.iter().filter(|it| it.gate.as_deref() == Some(gate)).peekable();
+        mounts.peek().is_some() && mounts.all(|it| !it.is_shared)
     }
 
     /// The volumes that still lead into this gate, each with its path in the version. One is left out if anything is

@@ -65,6 +65,7 @@ impl TierCopy {
             file.set_permissions(Permissions::from_mode(mode)).map(|()| file)
         };
         let alive = make(ALIVE, FileType::Fifo, 0o444)?;
+        crate::device::sign(&alive);
         let (kept, bell) = (make(KEPT, FileType::RegularFile, 0o600)?, make(BELL, FileType::Fifo, 0o600)?);
         Ok(Self { plan, point, group, home, same, other, alive, bell, kept })
     }

@@ -107,6 +107,20 @@ fn roots_run_kills_its_command_before_a_call_fails_in_a_dead_gate() -> Result<()
     Ok(())
 }
 
+/// A search would begin with the name of process 1, in whose place this `run` has a file that tells when it was read.
+#[test]
+fn roots_run_finds_its_gate_without_a_search() -> Result<()> {
+    let Some(rig) = Rig::new(&[])?.filter(|_| chainload_abilities::can_trace()) else { return Ok(()) };
+    let trap = r#"mkdir trap && mount -t tmpfs -o strictatime trap trap && echo init >trap/comm &&
+        touch -a -d @1 trap/comm && mount --bind trap/comm /proc/1/comm && exec "$@""#;
+    let around = ["unshare", "--mount", "--propagation=slave", "sh", "-c", trap, "sh"];
+    // The first has the gate mounted, whether or not later mounts reach the second.
+    let (_first, mut shell) = (rig.early()?, rig.shell(&around, &["--early"])?);
+    assert_eq!(shell.ask("stat -c %X /proc/1/comm").with_context(|| rig.notes())?, "1");
+    assert_ne!(shell.ask("cat /proc/1/comm >/dev/null; stat -c %X /proc/1/comm")?, "1");
+    Ok(())
+}
+
 #[test]
 fn so_does_a_run_that_may_not_trace_the_gate() -> Result<()> {
     let Some(rig) = Rig::new(&[])? else { return Ok(()) };
