@@ -3,11 +3,12 @@
 import os
 import signal
 import subprocess
-from contextlib import nullcontext, suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
-from conftest import Cluster, known_bug, wait_until
+from conftest import Cluster, wait_until
 
 
 def gates_of(cluster: Cluster) -> list[int]:
@@ -27,30 +28,42 @@ def has_stopped(pid: int) -> bool:
     return False
 
 
-@pytest.mark.usefixtures("gates")
-def test_it_is_not_used_before_it_is_free(cluster: Cluster) -> None:
-    tiers = {name: cluster.dir / name for name in ("ram_dir", "accel_dir")}
-    for folder in tiers.values():
-        folder.mkdir()
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=3300K,mode=755", "tier", folder], check=True)
-    agent = cluster.add_agent(ram_size="3MB", accel_size="3MB", **tiers)
-    old, new = (cluster.publish(name, {it: os.urandom(2_400_000) for it in "01"}) for name in "ab")
-    reader = agent.spawn("run", old, "--", "sh", "-c", 'exec 7<"$0/0" 8<"$0/1"; echo; read _', "{}")
-    assert reader.stdout.readline() == "\n"
-    mounts = Path("/proc/self/mounts").read_text().splitlines()
-    binds = any(f"{cluster.dir}/" in it and "/model/0 " in it for it in mounts)
+@contextmanager
+def frozen_gates(cluster: Cluster) -> Iterator[None]:
     frozen = gates_of(cluster)
     assert frozen
     try:
         for pid in frozen:
             os.kill(pid, signal.SIGSTOP)
         wait_until(lambda: all(map(has_stopped, frozen)))
-        reader.stdin.close()
-        done = agent.command("run", new, "--timeout=90", "--", "true", stderr=subprocess.PIPE)
+        yield
     finally:
         for pid in frozen:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGCONT)
-    # A gate that binds its files, as before Linux 6.9, keeps none open.
-    with nullcontext() if binds else known_bug("D5g", "No space left on device"):
-        assert done.returncode in (0, 124), done.stderr
+
+
+@pytest.mark.usefixtures("gates", "capfd")
+@pytest.mark.parametrize("loss", ["eviction", "trim"])
+def test_it_is_not_used_before_it_is_free(cluster: Cluster, loss: str) -> None:
+    tiers = {name: cluster.dir / name for name in ("ram_dir", "accel_dir")}
+    for folder in tiers.values():
+        folder.mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=3300K,mode=755", "tier", folder], check=True)
+    agent = cluster.add_agent(ram_size="3MB", accel_size="3MB", **tiers)
+    old, new = (
+        cluster.publish(name, {it: os.urandom(2_400_000) for it in "01"} | {"2": b"2"}) for name in "ab"
+    )
+    reader = agent.spawn("run", old, "--", "sh", "-c", 'exec 7<"$0/0" 8<"$0/1"; echo; read _', "{}")
+    assert reader.stdout.readline() == "\n"
+    if loss == "trim":
+        assert agent.spawn("run", old, "--only=2", "--", "sh", "-c", "echo; read _").stdout.readline() == "\n"
+    # Unlike `readouterr`, this loses no line that comes meanwhile.
+    log = Path(f"/proc/{agent.process.pid}/fd/2").read_text
+    with frozen_gates(cluster):
+        reader.stdin.close()
+        load = agent.spawn("run", new, "--timeout=90", "--", "true")
+        # A gate that binds its files, as before Linux 6.9, keeps none open.
+        wait_until(lambda: load.poll() is not None or "a stopped gate keeps" in log())
+    assert load.wait() == 0, log()
+    assert "full below its cap" not in log()

@@ -25,9 +25,10 @@ use chainload_paths::gate::{GATES, device_of_folder};
 use parking_lot::Mutex;
 
 use super::{
-    files::{make_dirs, make_link, remove_in_tier, set_mode},
+    files::{kind, make_dirs, make_link, open_for_reading, remove_in_tier, set_mode, stat},
     folders::Folders,
     root::TierPath,
+    watcher::is_only_opener,
 };
 use crate::{
     leases::{FOLDER_MODE, Leases},
@@ -323,8 +324,40 @@ pub(crate) fn left_behind(root: &TierPath) -> Vec<TierPath> {
 }
 
 /// Blocks, but not for long. Due before a folder's files are unlinked and counted as free, since a gate's binds and
-/// descriptors would keep their memory.
-pub(crate) fn see_off(gate: &Gate, folder: &TierPath) {
+/// descriptors would keep their memory. Fails while a stopped gate may keep any that is one of `doomed`, or beneath one.
+pub(crate) fn see_off<'a>(
+    gate: &Gate,
+    folders: impl Iterator<Item = &'a TierPath>,
+    mut doomed: impl Iterator<Item = TierPath>,
+) -> io::Result<()> {
+    let stopped = Vec::from_iter(folders.filter(|folder| !has_left(gate, folder)));
+    match !stopped.is_empty() && (stopped.into_iter().any(has_binds) || doomed.any(|it| may_be_open(&it))) {
+        true => Err(io::Error::other(
+            "a stopped gate keeps its files; continue or kill the `model-gate` processes",
+        )),
+        false => Ok(()),
+    }
+}
+
+fn has_binds(folder: &TierPath) -> bool {
+    let inside = format!("/{GATES}/{}/{MODEL}/", place_of(folder).name);
+    fs::read("/proc/self/mountinfo").is_ok_and(|mounts| String::from_utf8_lossy(&mounts).contains(&inside))
+}
+
+fn may_be_open(place: &TierPath) -> bool {
+    match stat(place) {
+        Ok(found) if kind(&found).is_dir() => {
+            !place.names().is_ok_and(|names| names.iter().all(|it| !may_be_open(&place.join(it))))
+        }
+        Ok(found) if kind(&found).is_file() && found.st_size > 0 => {
+            !open_for_reading(place).is_ok_and(|it| is_only_opener(&it))
+        }
+        _ => false,
+    }
+}
+
+/// Ends the folder's gate, if it can. One that has only unmounted itself has left too, and ends when its folder goes.
+fn has_left(gate: &Gate, folder: &TierPath) -> bool {
     let place = place_of(folder);
     match Hold::has_a_trace(&place) {
         true if Hold::lives(&place) => _ = gate.clear(place.clone()),
@@ -336,6 +369,7 @@ pub(crate) fn see_off(gate: &Gate, folder: &TierPath) {
         false => {}
     }
     _ = patiently(|| if Hold::hasten_end(&place) { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) });
+    !(Hold::has_a_trace(&place) && Hold::lives(&place))
 }
 
 /// Blocks.

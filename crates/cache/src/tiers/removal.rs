@@ -142,9 +142,9 @@ impl Removal {
         let thread = thread::Builder::new().name("cache-unlink".into()).spawn(move || {
             open_files.await_visitors();
             if let Some(gate) = &gate {
-                dirs.iter()
-                    .filter(|it| it.0 != Tier::Disk)
-                    .for_each(|(_, dir)| super::gate::see_off(gate, dir));
+                let folders = || dirs.iter().filter(|it| it.0 != Tier::Disk).map(|it| &it.1);
+                super::gate::see_off(gate, folders(), folders().map(|it| it.join(MODEL)))
+                    .map_err(|error| Failure { error, left: *left.lock(), is_immutable: false })?;
             }
             unlink(&dirs, gate.as_ref(), &left)
         });

@@ -119,11 +119,13 @@ impl StoredReplica for Replica {
             remove_link_to(&folder.dir, folder.stable_path().links);
         }
         let unlink = move || {
-            folders.iter().for_each(|folder| see_off(&self.immutable.gate, &folder.dir));
+            let doomed = files.iter().map(|&file| self.folders.in_model(file));
+            let seen_off = see_off(&self.immutable.gate, folders.iter().map(|it| &it.dir), doomed);
             let (_busy, turn) = (busy, self.checking.lock());
             self.name_record();
-            let outcome =
-                self.allow_changes().and_then(|()| files.into_iter().try_for_each(|file| self.discard(file)));
+            let outcome = seen_off
+                .and_then(|()| self.allow_changes())
+                .and_then(|()| files.into_iter().try_for_each(|file| self.discard(file)));
             drop(turn);
             self.open_files.evict_unlinked();
             if let Err(error) = outcome {
