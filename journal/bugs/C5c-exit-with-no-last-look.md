@@ -1,4 +1,4 @@
-# C5c. A reader that leaves by `os._exit` can succeed on changed bytes
+# C5c. A reader that ends with no last look can succeed on changed bytes
 Status: open
 
 **Found by.** A reading of the documented limits, by a model.
@@ -7,7 +7,16 @@ Status: open
 
 **Cause.** The look runs in the reader, and that call runs no more of its code.
 
-**No fix is possible in a library.** Only a parent can change an exit code, and the keeper is none. It could only be quicker, but the write, the read and the exit can all fall between two of its looks.
-The immutable flag prevents the write, where it can be set and root does not lift it. `run` is a parent, and fails such a command.
+**Fixed for both of those calls.** We had written that no fix was possible for them, which was wrong.
+- `process::exit` runs the C library's exit handlers, so the Rust client has one (`at_exit.rs`). It also covers a lease that is leaked, or lies in a static or another thread when `main` returns.
+- Python's `open` puts a function in place of `os._exit`. With a code of 0, it looks at the models which that process has opened.
 
-**Test.** `test_a_reader_that_leaves_by_os_exit_does_not_succeed_on_changed_bytes`, which is expected to fail.
+**Open for the rest:** the C library's own `_exit`, an `exec`, and an `os._exit` that was imported by name before `open`, or that another library replaced after our import.
+A bare fork that ends by `os._exit` or `process::exit` does not look at what it has inherited either. A server may fork for each request, and with no agent each would hash the whole version.
+
+**No fix is possible for `_exit` itself.** Only a parent can change an exit code, and the keeper is none. It could only be quicker, but the write, the read and the exit can all fall between two of its looks.
+The immutable flag prevents the write, [once it is set](C5f-change-that-is-undone.md), unless root lifts it. `run` is a parent, and fails such a command.
+
+**Test.** `a_reader_that_never_drops_its_lease_succeeds_only_on_unchanged_bytes` and `test_a_reader_that_leaves_by_os_exit_does_not_succeed_on_changed_bytes[os]` fail without the fixes. The latter's `[libc]` is expected to fail.
+
+**Cost.** Such an exit makes one request for each lease, waits 2 s for a frozen agent, and with none hashes the files. A handler is not told the code, so in Rust a failing exit pays that too.

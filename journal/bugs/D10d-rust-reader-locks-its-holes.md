@@ -1,16 +1,23 @@
-# D10d. A Rust reader of ranges that locks its memory takes the tier past its cap
+# D10d. A Rust reader of very many ranges that locks its memory takes the tier past its cap
 Status: open
 
 **Found by.** A search for the mistake of [D10c](D10c-python-reader-locks-its-holes.md) elsewhere, by a model.
 
 **How it showed.** A Rust lease's holes are readable in its process. What `mlockall` does then was measured on a mapping of the same kind, and not with a Rust reader: a file of 400 MiB with one page written took all 400 MiB.
 
-**Cause.** `Ranges` maps all of a file, as it did in 55530738.
+**Cause.** `Ranges` mapped all of a file readably, as it did in 55530738.
 
 **Tried**, on that mapping:
 - With the gaps made unreadable, one range stayed at 4 KiB. But with 40,000 ranges the process ran out of mappings after 32,678, which would bring [C28](C28-python-cannot-map-many-ranges.md)'s refusal to Rust.
 - With `MADV_GUARD_INSTALL` on the gaps, 40,000 ranges stayed at their own 156 MiB, for 0.8 MB of page tables. Only recent kernels have that for files.
 
-Neither is in the client, whose last look would also have to open each chunk's edges. Guards, with unreadable gaps for older kernels, are the next thing to build.
+**Fixed for up to 8,192 gaps in a process** (`client/src/mapping.rs`). A file is mapped unreadably, and only its ranges' pages are opened. The last look opens the chunks that it hashes.
+After `mlockall(MCL_CURRENT | MCL_FUTURE)` and a second lease, a real reader's file still had only its one chunk.
 
-**Test.** `a_reader_of_ranges_that_locks_its_mappings_fills_no_holes`, which is expected to fail.
+**Open beyond that,** or if the process has no mappings left. A file's narrowest gaps then stay readable, and those of later files.
+To refuse such a lease would fail readers that work today, and lock nothing. Guards have no such limit, but at the rate above their page tables take 2 GB for 1 TB of gaps, in every reader.
+
+**Test.** `a_reader_of_ranges_that_locks_its_mappings_fills_no_holes`, which failed before, and the property `just_the_pages_of_the_ranges_are_readable`.
+`more_ranges_than_the_kernel_can_keep_apart_are_readable_and_their_gaps_are_not` is expected to fail.
+
+**Cost.** One call for each range as the lease is taken, and up to a quarter of a process's mappings.

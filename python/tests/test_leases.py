@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 import time
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -271,17 +272,25 @@ def test_a_daemon_ends_the_lease_by_closing_the_model_that_it_has_inherited(node
         wait_until(lambda: agent.command("evict", ref).returncode == 0)
 
 
-def test_a_reader_that_leaves_by_os_exit_does_not_succeed_on_changed_bytes(node: tuple[str, Agent]) -> None:
+@pytest.mark.parametrize("owner", ["os", "__import__('ctypes').CDLL(None)"], ids=["os", "libc"])
+def test_a_reader_that_leaves_by_os_exit_does_not_succeed_on_changed_bytes(
+    node: tuple[str, Agent], owner: str
+) -> None:
     reader = start(
-        node, "print(model.path); sys.stdin.read(); print((model.path / 'w').read_text()); os._exit(0)"
+        node, f"print(model.path); sys.stdin.read(); print((model.path / 'w').read_text()); {owner}._exit(0)"
     )
     folder = reader.stdout.readline().strip()
     # This draws out the moment before an agent notices.
     node[1].kill()
     spoil(folder)
     reader.stdin.close()
-    with known_bug("C5c", "it succeeded"):
+    with nullcontext() if owner == "os" else known_bug("C5c", "it succeeded"):
         assert (reader.stdout.readline(), reader.wait()) != ("WEIGHTS\n", 0), "it succeeded"
+
+
+@pytest.mark.parametrize("code", [0, 7])
+def test_os_exit_keeps_its_code_if_nothing_has_changed(node: tuple[str, Agent], code: int) -> None:
+    assert start(node, f"os._exit({code})").wait() == code
 
 
 def test_a_launchers_caller_does_not_wait_for_its_server(node: tuple[str, Agent]) -> None:

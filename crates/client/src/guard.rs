@@ -5,7 +5,10 @@ use std::{
     io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::mpsc::{self, RecvTimeoutError},
+    sync::{
+        Arc,
+        mpsc::{self, RecvTimeoutError},
+    },
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -34,7 +37,7 @@ const EARLIER_CHECKS: u32 = 3;
 const TO_CONNECT: Duration = Duration::from_secs(1);
 
 /// Starts a thread, which lasts until the result is dropped. `lease` must have no share in the lock.
-pub(crate) fn start(check: Check, lease: File, load: &LastLook) -> io::Result<mpsc::Sender<()>> {
+pub(crate) fn start(check: Check, lease: Arc<File>, load: &LastLook) -> io::Result<mpsc::Sender<()>> {
     let (guarded, dropped) = mpsc::channel();
     let ((client, wanted), model, part) =
         (Client::new(&load.socket).cancellable(), load.model.clone(), load.part.clone());

@@ -3,12 +3,13 @@ use std::{
     ops::Range,
     os::fd::{AsFd, BorrowedFd},
     path::{Path, PathBuf},
-    sync::{Mutex, PoisonError, mpsc},
+    sync::{Arc, Mutex, PoisonError, mpsc},
     time::Duration,
 };
 
 use crate::{
     Check, CheckOrder, Client, Error, Mapped, ModelRef, Selection,
+    at_exit::AtExit,
     early::gate::{Sight, is_late},
     guard,
     last_look::LastLook,
@@ -25,7 +26,8 @@ pub const BETWEEN_CHECKS: Duration = Duration::from_millis(100);
 /// It is a shared `flock`, held by the kernel, so it outlives the agent and needs no renewing.
 ///
 /// If the version's files prove spoilt meanwhile, the process says why on standard error, and exits with 65.
-/// Dropping it takes [a last look](Self::look_last) for that. If its gate is lost, it exits with 1.
+/// Dropping it takes [a last look](Self::look_last) for that, and so does an exit while it is held.
+/// If its gate is lost, it exits with 1.
 /// It also exits if it waits in the gate for a load that has failed.
 /// A program that would rather [check](Self::check) for that itself uses [`Client::checking_itself`](crate::Client::checking_itself).
 #[derive(Debug)]
@@ -34,9 +36,9 @@ pub struct Lease {
     lock: File,
     pub(crate) lock_path: PathBuf,
     is_tied: bool,
-    /// Its end is that of the thread that checks.
-    guarded: Option<mpsc::Sender<()>>,
-    pub(crate) last_look: LastLook,
+    /// The sender's end is that of the thread that checks.
+    guarded: Option<(mpsc::Sender<()>, AtExit)>,
+    pub(crate) last_look: Arc<LastLook>,
     pub(crate) ranges: Mutex<Ranges>,
     pub(crate) sight: Sight,
     pub(crate) is_spread: bool,
@@ -55,7 +57,7 @@ impl Lease {
         let lock = File::open(&lock_path).and_then(|lock| Ok(lock.try_lock_shared().map(|()| lock)?));
         let lock = lock.map_err(|source| Error::Lease { path: lock_path.clone(), source })?;
         let sight = Sight::of(&path, &showing)?;
-        let last_look = LastLook::prepare(socket, model, part, &path, showing.spread);
+        let last_look = LastLook::prepare(socket, model, part, &path, showing.spread).into();
         Ok(Self {
             path,
             lock,
@@ -72,10 +74,19 @@ impl Lease {
 
     /// Has a thread end the process if [`Self::check`] ever fails.
     pub(crate) fn guarded(mut self) -> Result<Self, Error> {
+        let failed = |source| Error::Lease { path: self.lock_path.clone(), source };
         // Opened afresh, so that the thread has no share in the lock.
-        let started =
-            File::open(&self.lock_path).and_then(|it| guard::start(self.as_check(), it, &self.last_look));
-        self.guarded = Some(started.map_err(|source| Error::Lease { path: self.lock_path.clone(), source })?);
+        let file = Arc::new(File::open(&self.lock_path).map_err(failed)?);
+        let checking = guard::start(self.as_check(), file.clone(), &self.last_look).map_err(failed)?;
+        let (check, last_look, leased, ranges) =
+            (self.as_check(), self.last_look.clone(), self.leased(), self.mapped());
+        let look = move || {
+            guard::end_unless_sound(&check, &file);
+            let verdict = last_look.take(&leased, &ranges, || why_spoilt(&file).is_some());
+            verdict.unwrap_or_else(|error| guard::end(&error));
+            guard::end_unless_sound(&check, &file);
+        };
+        self.guarded = Some((checking, AtExit::new(Arc::new(look))));
         Ok(self)
     }
 
@@ -119,7 +130,7 @@ impl Lease {
             let path = self.path.join(file);
             if is_late(&path) {
                 // Only the agent tells of a failure. The gate would wait for ever.
-                let LastLook { socket, model, .. } = &self.last_look;
+                let LastLook { socket, model, .. } = &*self.last_look;
                 Client::new(socket).arriving(model, self).wait_for(file, None)?;
             }
             File::open(&path)
@@ -145,8 +156,11 @@ impl Lease {
     }
 
     fn await_verdict(&self) -> Result<(), Error> {
-        let ranges = self.ranges.lock().unwrap_or_else(PoisonError::into_inner).clone();
-        self.last_look.take(&self.leased(), &ranges, || why_spoilt(&self.lock).is_some())
+        self.last_look.take(&self.leased(), &self.mapped(), || why_spoilt(&self.lock).is_some())
+    }
+
+    fn mapped(&self) -> Ranges {
+        self.ranges.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     /// Whether it lasts as long as this process, even without its descriptor. That must have been asked for,
@@ -158,10 +172,9 @@ impl Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        if self.guarded.take().is_some() {
-            guard::end_unless_sound(&self.as_check(), &self.lock);
-            self.await_verdict().unwrap_or_else(|error| guard::end(&error));
-            guard::end_unless_sound(&self.as_check(), &self.lock);
+        if let Some((checking, at_exit)) = self.guarded.take() {
+            drop(checking);
+            at_exit.look_now();
         }
     }
 }

@@ -10,6 +10,7 @@
 //! # Ok(()) }
 //! ```
 
+mod at_exit;
 mod cached;
 mod check;
 mod client;
@@ -24,6 +25,7 @@ pub mod history;
 pub mod labels;
 mod last_look;
 mod lease;
+mod mapping;
 mod named;
 mod own_leases;
 mod progress;

@@ -9,13 +9,16 @@ use std::{
 };
 
 use chainload_model::Selection;
-use memmap2::{Advice, Mmap};
+
+use crate::mapping::Mapping;
+
+const ALL: &[(u64, u64)] = &[(0, u64::MAX)];
 
 /// Verified bytes of a file, in the agent's own memory. They stay right even after the lease has ended.
 #[derive(Clone, Debug, Default)]
 pub struct Mapped {
     /// An empty range needs none.
-    file: Option<Arc<Mmap>>,
+    file: Option<Arc<Mapping>>,
     range: Range<usize>,
 }
 
@@ -23,15 +26,18 @@ pub struct Mapped {
 pub(crate) struct Ranges(BTreeMap<String, (Mapped, Vec<(u64, u64)>)>);
 
 impl Mapped {
-    #[expect(unsafe_code, reason = "mapping a file")]
     pub(crate) fn all_of(file: &File) -> io::Result<Self> {
-        // SAFETY: bytes that a reader is given are never written or cut off again; eviction only unlinks their file.
-        let file = Arc::new(unsafe { Mmap::map(file) }?);
+        Self::with_readable(file, ALL)
+    }
+
+    fn with_readable(file: &File, ranges: &[(u64, u64)]) -> io::Result<Self> {
+        let file = Arc::new(Mapping::new(file, ranges)?);
         Ok(Self { range: 0..file.len(), file: Some(file) })
     }
 
     pub(crate) fn slice(&self, range: Range<usize>) -> Option<Self> {
-        self.file.as_ref()?.get(range.clone()).map(|_| Self { file: self.file.clone(), range })
+        (range.start <= range.end && range.end <= self.file.as_ref()?.len())
+            .then(|| Self { file: self.file.clone(), range })
     }
 }
 
@@ -39,15 +45,16 @@ impl Deref for Mapped {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        self.file.as_ref().map_or(&[], |file| &file[self.range.clone()])
+        self.file.as_ref().map_or(&[], |file| file.bytes(self.range.clone()))
     }
 }
 
 impl Ranges {
     /// With no `ranges`, all of the file is there.
     pub fn insert(&mut self, path: &str, file: &File, ranges: Option<&[(u64, u64)]>) -> io::Result<()> {
-        let all = Mapped::all_of(file)?;
-        let ranges = ranges.map_or_else(|| vec![(0, all.len() as u64)], merged);
+        let ranges = ranges.map(merged);
+        let all = Mapped::with_readable(file, ranges.as_deref().unwrap_or(ALL))?;
+        let ranges = ranges.unwrap_or_else(|| vec![(0, all.range.end as u64)]);
         self.0.insert(path.into(), (all, ranges));
         Ok(())
     }
@@ -55,12 +62,11 @@ impl Ranges {
     /// For hashing. The agent loads whole chunks, so one that a range touches has no holes.
     pub fn copy_chunk(&self, path: &str, start: u64, bytes: &mut [u8]) -> io::Result<()> {
         let file = self.0.get(path).and_then(|it| it.0.file.as_ref()).ok_or(io::ErrorKind::NotFound)?;
-        let (start, len) = (start as usize, bytes.len());
-        // To touch a page that has been cut off is SIGBUS.
-        let touched = || file.advise_range(Advice::PopulateRead, start, len);
-        let is_cut_off = || touched().is_err_and(|it| it.raw_os_error() == Some(nix::libc::EFAULT));
-        let chunk = file.get(start..start + len).filter(|_| !is_cut_off());
-        bytes.copy_from_slice(chunk.ok_or(io::ErrorKind::UnexpectedEof)?);
+        let chunk = start as usize..start as usize + bytes.len();
+        if chunk.end > file.len() || file.open(chunk.clone()).map(|()| file.is_cut_off(chunk.clone()))? {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        bytes.copy_from_slice(file.bytes(chunk));
         Ok(())
     }
 

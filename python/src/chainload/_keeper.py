@@ -16,7 +16,7 @@ import time
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 from . import _heirs, _keeper_main
 from ._first_process import become_killable
@@ -25,6 +25,7 @@ from ._last_look import LastLook
 from ._version import Version
 
 SPOILT_CODE = 65
+DOOMED = "error: a model was spoilt while this process used it"
 # A keeper answers at once, unless the machine is starved.
 PATIENCE_SECONDS = 5
 
@@ -32,6 +33,8 @@ _open: set["Keeper"] = set()
 _is_doomed = False
 _hears_of_exec = False
 _finalised_worker = 0
+_has_looked_last = 0
+_plain_exit = os._exit
 
 
 class Keeper:
@@ -52,6 +55,8 @@ class Keeper:
         if end_if_spoilt:
             become_killable()
             _look_before_a_worker_exits()
+            if os._exit is _plain_exit:
+                os._exit = _look_and_exit
         self._process: _Process | None = None
         self.start()
         self.part_of = (version.ref, version._socket) if version._part else None
@@ -219,6 +224,7 @@ def has_a_part_of(ref: str, socket_path: str) -> bool:
 @atexit.register
 def _fail_if_spoilt() -> None:
     """The process may have handled SIGTERM, or have ended before its keeper looked."""
+    global _has_looked_last
     for keeper in list(_open):
         # While its children still show whose they are.
         if keeper._process and keeper._process.reader == os.getpid() and _heirs.have_children():
@@ -229,11 +235,30 @@ def _fail_if_spoilt() -> None:
         with suppress(SystemExit):
             keeper._look_last()
         keeper._is_spoilt()
+    _has_looked_last = os.getpid()
     if _is_doomed:
         with suppress(Exception):
             sys.stdout.flush()
-            print("error: a model was spoilt while this process used it", file=sys.stderr, flush=True)
+            print(DOOMED, file=sys.stderr, flush=True)
         os._exit(SPOILT_CODE)
+
+
+def _look_and_exit(status: int) -> NoReturn:
+    """Stands in for `os._exit`, which runs no handler. It never raises.
+
+    A fork does not look at what it has inherited, since a server may fork for each request.
+    """
+    try:
+        if status == 0 and _has_looked_last != os.getpid():
+            for keeper in [it for it in list(_open) if it._ends_us and it._opener == os.getpid()]:
+                # A signal's handler may raise meanwhile.
+                with suppress(BaseException):
+                    keeper._look_last()
+                keeper._is_spoilt()
+            if _is_doomed:
+                print(DOOMED, file=sys.stderr, flush=True)
+    finally:
+        _plain_exit(SPOILT_CODE if status == 0 and _is_doomed else status)
 
 
 def _look_before_a_worker_exits(_: object = None) -> None:

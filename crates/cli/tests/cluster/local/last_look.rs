@@ -48,6 +48,72 @@ fn a_changed_range_fails_its_reader_with_no_agent() -> Result<()> {
     Ok(())
 }
 
+#[test]
+#[ignore = "the child of the test below"]
+fn reader_that_never_drops_its_lease() -> Result<()> {
+    let [Ok(socket), Ok(model), Ok(habit)] = ["CHAINLOAD_SOCKET", "MODEL", "HABIT"].map(std::env::var) else {
+        return Ok(());
+    };
+    let lease = chainload_client::Client::new(socket).load(&model.parse()?, &Default::default(), |_| {})?;
+    println!("\nleased {}", lease.path().display());
+    std::io::stdin().read_line(&mut String::new())?;
+    if habit == "exits" {
+        std::process::exit(0);
+    }
+    std::mem::forget(lease);
+    Ok(())
+}
+
+#[test]
+fn a_reader_that_never_drops_its_lease_succeeds_only_on_unchanged_bytes() -> Result<()> {
+    for (habit, code) in [("exits", 0), ("exits", 65), ("returns", 0), ("returns", 65)] {
+        let host = Host::new()?;
+        let (model, agent) = (host.publish("a", &[CHUNK])?, host.agent(&[])?);
+        let mut reader = host.program(None, &std::env::current_exe()?.to_string_lossy());
+        reader.args(["--exact", "local::last_look::reader_that_never_drops_its_lease"]);
+        reader.args(["--ignored", "--nocapture"]).env("MODEL", &model).env("HABIT", habit);
+        let mut reader = Background::start(&mut reader)?;
+        let mut lines = reader.lines();
+        let folder =
+            lines.find_map(|it| it.strip_prefix("leased ").map(PathBuf::from)).expect("it has a lease");
+        // This draws out the moment before an agent notices.
+        drop(agent);
+        if code != 0 {
+            rot::flip(&folder.join("0"), 5)?;
+        }
+        reader.0.stdin.take();
+        assert_eq!(reader.exit_code()?, code, "it {habit}");
+    }
+    Ok(())
+}
+
+/// The agent is killed to draw out the moment before the immutable flag.
+#[test]
+fn a_lone_reader_does_not_succeed_on_a_change_that_is_undone_at_once() -> Result<()> {
+    let Some(host) = Host::for_root()?.filter(|_| chainload_abilities::can_mount()) else { return Ok(()) };
+    let model = host.publish("a", &[CHUNK; 2])?;
+    let swap = "mv $0/0 $0/2 && mv $0/1 $0/0 && mv $0/2 $0/1";
+    let script = format!(
+        "echo $0; read _; a=$(cksum <$0/0); {swap} && b=$(cksum <$0/0) && {swap} && [ \"$a\" != \"$b\" ]"
+    );
+    let mut has_succeeded = false;
+    // A starved test may let the flag come before the agent has gone.
+    for _ in 0..10 {
+        let agent = host.agent(&[])?;
+        _ = host.command(&["evict", &model]).output()?;
+        let mut run = Background::start(&mut host.run(&model, &script))?;
+        run.lines().next();
+        drop(agent);
+        run.0.stdin.take();
+        has_succeeded = run.exit_code()? == 0;
+        if has_succeeded {
+            break;
+        }
+    }
+    chainload_abilities::known_bug("C5f", "it succeeded", || assert!(!has_succeeded, "it succeeded"));
+    Ok(())
+}
+
 /// `mlockall` reads every page that can be read, and on a tmpfs that fills a hole.
 #[test]
 fn a_reader_of_ranges_that_locks_its_mappings_fills_no_holes() -> Result<()> {
@@ -64,8 +130,6 @@ fn a_reader_of_ranges_that_locks_its_mappings_fills_no_holes() -> Result<()> {
     };
     let is_readable =
         std::fs::read_to_string("/proc/self/maps")?.lines().any(|it| can_read_it(it) == Some(true));
-    chainload_abilities::known_bug("D10d", "a hole is readable", || {
-        assert!(!is_readable, "a hole is readable")
-    });
+    assert!(!is_readable, "a hole is readable");
     Ok(())
 }
