@@ -39,7 +39,9 @@ Seven tests that had failed at loads of 150 to 220 were run 14 times each at 90 
 | `a_frozen_gate_holds_up_…`, later | Two shells wrote to one file, each at its own offset. The first one's progress line, at 5.3 s, overwrote the words that the second had written at 5.1 s. Stopping the test from 3 s to 8 s showed it at the first try. | Each shell has its own file. |
 | `a_file_that_root_has_given_away_…`, later | Between its two readers nobody wanted the version, so the gate ended under an `open` that had no lease. With a gap of 3 s put in, 7 of 8 runs failed. A pin did not help: 7 of 7 failed. | The next reader asks before the first goes. With the gap, 0 of 8 failed. |
 | `a_failed_load_ends_all_…`, later | Probably a reused pid: the test looked for a worker by its number, ten seconds after its end. The machine has 32,768, and gave out 1,100 a second on average. The failure did not say which process was wrong. With reuse forced in a PID namespace, 6 of 6 runs failed alike. | It keeps each process's file in `/proc` open. With reuse forced, 0 of 3 failed. |
-| `one_targets_bad_view_…`, later | Not found. It hung for 300 s once, and left no logs. It did not in 227 runs, 8 or 24 at once on two cores, or in 312 with its processes stopped at random for up to 16 s. No load hung in 9,088 simulated fleets of its shape. Its `prefetch` waits without end, as documented, if the agent or etcd has died. Of the stopped runs, 12 failed because etcd was stopped when a rollout was to start, and probably one more. In 4, `prefetch` got a SIGHUP whose sender was not found. | `prefetch` has 200 s. The test then shows what it waited for and the agent's log, and fails if an agent has died. |
+| `one_targets_bad_view_…`, later | Not found. It hung for 300 s once, and left no logs. It did not in 227 runs, 8 or 24 at once on two cores, or in 312 with its processes stopped at random for up to 16 s. No load hung in 9,088 simulated fleets of its shape. Its `prefetch` waits without end, as documented, if the agent or etcd has died. Of the stopped runs, 12 failed because etcd was stopped when a rollout was to start, and probably one more. In 4, `prefetch` got a SIGHUP whose sender was not found. | `prefetch` has 200 s. The test then shows what it waited for and the agent's log, and fails if an agent has died. Its own questions to etcd, which had no limit either, have 100 s. It did not hang in 120 more runs, at a load of 80 to 120. |
+| `a_dead_gates_files_are_free_…`, later | Probably a gate that had not finished dying; the one failure left no log. The test took a zombie for dead, but a process shows so once its first thread has ended. With another thread held in its exit for a second, 3 of 3 runs got the same ENOSPC, and 0 of 3 without. The agent then sees a living gate, and rightly spares the visitor, which has no lease. A cap [cannot count what that keeps open](../docs/concepts/tiers.md), and a gate that was never killed gives the same. | It waits for every thread. |
+| `a_leased_version_is_mended_under_its_second_name_…`, later | A holder is listed before the agent's answer has reached it. If the agent dies then, `run` drops its lock and asks again, so the test stopped a `run` that had no lease, and an idle copy is not mended. With that answer withheld, 3 of 3 copies were not mended in 15 s; with it, 3 of 3 were. Each such `run`, once continued, got the right files under the second name, which is written before any offer. | It waits for the command to start. That hides no bug. |
 
 Optimising `chainload-hostile` cut `no_input_panics_…` from 46 CPU-s to 39, but that build took 320, so it was dropped.
 

@@ -15,6 +15,16 @@ Nor can `run` look: `/proc` shows a signal only until it is handled. The two cou
 [cannot end process 1, and may exit with 0](../ending-a-failed-start.md), which is worse. Two signals were sent, and no answer is wrong.
 Signal only `run`, as `KillMode=mixed` does, or only its group.
 
+**Tried.** `run` did not pass on a signal that `/proc` showed as pending for its command ([the patch](../four-trials-for-readers.patch)). This is how often SIGRTMIN arrived, alike in 10 of 10 runs of each:
+
+| sent to | the command | right | as it is | in the trial |
+| --- | --- | --: | --: | --: |
+| both | takes it at once | 1 | 2 | 2 |
+| both | blocks it for a while | 1 | 2 | 1 |
+| `run` alone, twice | blocks it for a while | 2 | 2 | 1 |
+
+So it missed the usual case, and lost a signal. In the last two rows `run` sees the same, a signal of its own and one pending, and they need opposite answers.
+
 **Test.** `crates/cli/tests/cluster/local/signals.rs::a_signal_that_is_sent_by_the_commands_words_arrives_once` fails without the fix.
 `a_signal_that_is_sent_to_run_and_to_its_command_arrives_once` is expected to fail.
 

@@ -12,6 +12,10 @@ copy. Hashing for each reader would only narrow the window. At [the rate that we
 55 s for 640 GB on 8 cores, at every start of every server, where a restart is promised to take seconds. The scrub bounds how long a flip
 lasts (`--scrub-every`), and ECC memory corrects it.
 
+**Tried.** Every look at a finished file hashed it ([the patch](../four-trials-for-readers.patch)). The test below then passed, since its bit flips before the load.
+A cached start of 500 MB took 422 to 662 ms instead of 43 to 231 (five of each in turn, in a debug build at a load of 90). That is 0.8 s for each GB, or nine minutes for 640 GB until it is spread over cores.
+It was not kept: a server reads those pages for hours afterwards, so the bug would stay.
+
 **Test.** `crates/cache/src/tests/rot.rs::a_bit_that_flips_in_memory_reaches_no_reader`, which is expected to fail.
 
 **Review.** Only read, by two people. The argument holds: no check can come after the reader's own last read. While a file with such a bit is fetched again, a running reader finds it missing (W1a).

@@ -68,6 +68,7 @@ fn start_with(cluster: &Cluster, node: NodeId, flags: &[(&str, &str)]) -> Result
 /// The body of the answer, which must be a success.
 fn http(addr: SocketAddr, request: &str, body: &str) -> Result<String> {
     let (mut stream, mut answer) = (TcpStream::connect(addr)?, String::new());
+    stream.set_read_timeout(Some(std::time::Duration::from_secs(100)))?;
     write!(stream, "{request} HTTP/1.0\r\nContent-Length: {}\r\n\r\n{body}", body.len())?;
     stream.read_to_string(&mut answer)?;
     ensure!(answer.split(' ').nth(1) == Some("200"), "{request}: {answer}");

@@ -216,5 +216,10 @@ fn kill(pids: &[u32]) -> Result<()> {
 }
 
 fn end(pids: &[u32]) -> Result<()> {
-    wait_until("the gate's processes end", || !pids.iter().copied().any(is_a_gate))
+    // A process shows as a zombie once its first thread has ended, but its last one closes its files.
+    let has_threads = |pid| {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        status.starts_with("Name:\tmodel-gate\n") && !status.contains("\nThreads:\t1\n")
+    };
+    wait_until("the gate's processes end", || !pids.iter().any(|&pid| is_a_gate(pid) || has_threads(pid)))
 }
