@@ -28,8 +28,11 @@ fn it_does_with_no_agent_too() -> Result<()> {
 
 #[test]
 fn a_changed_range_fails_its_reader_with_no_agent() -> Result<()> {
+    [Host::new()?, Host::new()?.unprivileged()?].into_iter().try_for_each(change_a_range)
+}
+
+fn change_a_range(host: Host) -> Result<()> {
     use chainload_client::{Client, LoadOptions, Selection};
-    let host = Host::new()?.unprivileged()?;
     let (model, agent) = (host.publish("a", &[3 * CHUNK])?, host.agent(&[])?);
     let (start, end) = (CHUNK as u64, CHUNK as u64 + 9);
     let part = Some(Selection { ranges: [("0".into(), vec![(start, end)])].into(), ..Default::default() });
