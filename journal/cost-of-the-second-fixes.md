@@ -60,8 +60,8 @@ The restart with no fault then ran in turn with 55530738. The cores' wait is in 
 | 55530738 | 86.5 (10), 85.6 (15), 85.8 (21) |
 | 7d08f663 | 88.3 (23), 89.0 (19), 90.0 (64) |
 
-**So the fixes have cost it about 3 s,** and 6% more CPU. We have not found which did. Nights with faults took 86.0 and 86.9 s at 12ddd462, so later commits are the first suspects:
-the shared window of N1, the charging of trunks (S10h), the extra `rename` of each file (L6g), and a root `run`'s search of every process for its gate (C8b), which 400 servers on one kernel make 400 times.
+**So the fixes have cost it about 3 s,** and 6% more CPU. Two causes were traced: [searches of every process](bugs/N17-early-start-searches-every-process.md), which are gone,
+and [a rule that makes the first racks wait longer for later ones](bugs/N18-first-racks-wait-for-later-starts.md), which stays.
 
 ## Costs that are known from reading
 
@@ -76,7 +76,7 @@ the shared window of N1, the charging of trunks (S10h), the extra `rename` of ea
 - A compile cache's copier that hangs keeps the folders that `run`'s caller had open (H39d).
 - `scripts/test-kubernetes` has 38 tests where it had 22, and runs once for each kind of gate.
 - A compile cache is copied by a helper process, with a round trip for each step (not timed).
-- Root's `run --early` reads one file of each process to find the gate. While such a `run` is stopped, a killed gate holds up its other readers, as a stopped gate does.
+- While root's `run --early` is stopped, a killed gate holds up its other readers, as a stopped gate does.
 - After a failed read, an agent asks storage again every 30 s, for up to 15 minutes. A file that hangs for a day under a waiting load costs about 22 threads.
 - A listing takes 2 s for every 256 silent nodes. Each agent makes one small read of etcd when peers arrive, at most every 4 s with 40 peers in view.
 - With `--enable-lora`, each operation of a load passes through Python. A classifier, or a model on vLLM's Transformers backend, builds its outline once more at the start. Neither is timed.

@@ -21,4 +21,4 @@ At first `run` had the device among its descriptors, so a script that killed gat
 
 **Test.** `roots_run_kills_its_command_before_a_call_fails_in_a_dead_gate`. Its twin, `so_does_a_run_that_may_not_trace_the_gate`, is expected to fail.
 
-**Cost.** Root's early start reads one file of each process, to find the gate. While such a `run` is stopped, a dead gate holds up its other readers as a stopped gate does, and one that waited for a file cannot finish dying.
+**Cost.** At first it [searched every process](N17-early-start-searches-every-process.md) for the gate. While root's `run` is stopped, a dead gate holds up its other readers as a stopped gate does, and one that waited for a file cannot finish dying.

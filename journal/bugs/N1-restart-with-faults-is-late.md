@@ -126,3 +126,10 @@ Giving way later only moves the miss, or makes the others pay. Median and worst 
 | 8.5, among four racks of 16 | 39.0, 39.8 | 46.4, 46.8 | 46.4, 46.8 |
 
 A third keeps the limit in all of these. But it costs 7 s in the last row, which is the shape of the real restart, so it was not taken.
+
+We also let a load that gives way fill its windows with chunks that can wait. At 8.5 s, eight orders took 48.4 and **52.4** s, against 51.3 and 51.7. The worst was no better, so it was not kept.
+
+## The real misses
+
+Those were not traced, but the restart with no fault was: see [N17](N17-early-start-searches-every-process.md) and [N18](N18-first-racks-wait-for-later-starts.md). Both bear on nights with faults too.
+N18 would explain why the times follow the host's load. It also has what rule 9 costs, and what undoing it would.

@@ -89,3 +89,11 @@ fn racks_of_mixed_sizes_are_on_time_with_plain_queues() {
     scenario.fleet.set_queues(ms(250), false);
     assert_on_time(4, scenario);
 }
+
+/// Each newcomer stalls those who began earlier, so none ever seems far enough behind them to give way.
+#[test]
+fn the_first_racks_are_on_time_however_long_others_keep_starting() {
+    let start = |host: usize| 19.0 * (host as f64 / 50.0).powi(2);
+    let scenario = (0..50).fold(restart(&[2; 25]), |scenario, host| scenario.at(start(host), load(host)));
+    known_bug_in_rounds(2, "N18", "held up", || assert_round_within(51.0, &scenario));
+}
