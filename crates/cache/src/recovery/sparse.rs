@@ -1,7 +1,8 @@
 //! Gives back the holes of copies on disk that a restore has filled, as plain `tar` does.
 //!
 //! A part has holes for the chunks that it lacks, and a coded chunk has one after it. Nothing ever reads those bytes.
-//! It takes a small read for each chunk, so a start waits for it only if copies would otherwise be evicted.
+//! Finding the second kind takes a small read for each chunk. A start is spared that if the copies fit, and a sample
+//! of a copy's chunks has no coded one.
 
 use std::{io, ops::Range, os::unix::fs::MetadataExt, sync::Arc};
 
@@ -31,19 +32,26 @@ struct FilledCopy {
     starts: Vec<u64>,
 }
 
-/// Does nothing if the copies fit in `room_bytes`. Blocks, but not on a disk that hangs.
+/// Blocks, but not on a disk that hangs.
 pub(super) fn shrink_to(room_bytes: u64, folders: &mut [DiskFolder], watchdog: &Watchdog) {
-    if folders.iter().map(|it| it.occupied).sum::<u64>() <= room_bytes {
-        return;
-    }
+    let lacks_room = folders.iter().map(|it| it.occupied).sum::<u64>() > room_bytes;
     let helper = &mut DiskThread::with_timeout(SYNC_TIMEOUT).thread;
     for folder in folders {
         let Some(copy) = FilledCopy::of(folder).map(Arc::new) else { continue };
+        let sampled = copy.clone();
+        let may_be_coded =
+            lacks_room || matches!(watchdog.attempt(helper, move || sampled.seems_coded()), Ok(Ok(true)));
+        if !may_be_coded && !copy.marks.contains(&0) {
+            continue;
+        }
         tracing::info!(dir = ?folder.dir, "making a restored copy sparse again");
         let (count, mut hole_start) = (copy.manifest.chunk_count(), 0);
         for first in (0..count).step_by(CHUNKS_AT_ONCE as usize) {
             let (copy, ids) = (copy.clone(), first..count.min(first + CHUNKS_AT_ONCE));
-            let Ok(Ok(next)) = watchdog.attempt(helper, move || copy.punch(ids, hole_start)) else { break };
+            let Ok(Ok(next)) = watchdog.attempt(helper, move || copy.punch(ids, hole_start, may_be_coded))
+            else {
+                break;
+            };
             hole_start = next;
         }
         let dir = folder.dir.clone();
@@ -62,8 +70,20 @@ impl FilledCopy {
         Some(Self { data: folder.dir.join(DATA), starts: starts_in_data(&manifest), manifest, marks })
     }
 
+    fn seems_coded(&self) -> io::Result<bool> {
+        let reading = open_for_reading(&self.data)?;
+        let held = Vec::from_iter((0..self.manifest.chunk_count()).zip(&self.marks).filter(|it| *it.1 != 0));
+        for &(id, _) in held.iter().step_by(1 + held.len() / CHUNKS_AT_ONCE as usize) {
+            let chunk = self.manifest.chunk(id);
+            if stored_len(&reading, self.starts[chunk.file] + chunk.offset, chunk)? < chunk.len.into() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Frees all from `hole_start` to the end of these chunks that is not theirs. Returns where to go on.
-    fn punch(&self, ids: Range<ChunkId>, mut hole_start: u64) -> io::Result<u64> {
+    fn punch(&self, ids: Range<ChunkId>, mut hole_start: u64, may_be_coded: bool) -> io::Result<u64> {
         let reading = open_for_reading(&self.data)?;
         // Its other name may be the backup's.
         (reading.metadata()?.nlink() == 1).then_some(()).ok_or(io::ErrorKind::TooManyLinks)?;
@@ -80,7 +100,8 @@ impl FilledCopy {
             end = start + u64::from(chunk.len);
             if self.marks.get(id as usize) != Some(&0) {
                 punch(hole_start, start)?;
-                hole_start = end.min(start + stored_len(&reading, start, chunk)?);
+                hole_start =
+                    if may_be_coded { end.min(start + stored_len(&reading, start, chunk)?) } else { end };
             }
         }
         punch(hole_start, end)
