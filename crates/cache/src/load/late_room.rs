@@ -52,7 +52,7 @@ impl<'a> LateRoom<'a> {
         false
     }
 
-    /// The least that must still come free. Fails if even an empty file system would not do.
+    /// The least that must still come free. Fails if the file system is too small for the load beside what is cached.
     fn lacking_bytes(&self) -> io::Result<u64> {
         let replica = self.fill.replica();
         let ([mut all, mut needed], held, written) =
@@ -65,6 +65,10 @@ impl<'a> LateRoom<'a> {
             let begun = space.least(Space([u64::from(!held.contains(id)); 3]));
             needed = needed + if written.contains(id) { begun } else { space };
         }
+        let all = all + self.cached_beside();
+        // A part that is all there still needs its folder.
+        let home = Space::only(replica.layout.home, 1);
+        let needed = needed + (home - needed);
         let lacking_in = |tier| {
             let found = rustix::fs::statvfs(&*replica.folders.of(tier).root())?;
             match found.f_blocks * found.f_frsize {
@@ -74,5 +78,28 @@ impl<'a> LateRoom<'a> {
             }
         };
         replica.layout.tiers().map(lacking_in).sum()
+    }
+
+    /// No wait brings this back, since nothing is evicted below the cap. What other loads have written may yet go.
+    fn cached_beside(&self) -> Space {
+        let (ledger, mut copies) = (self.fill.copier.ledger.lock(), Vec::new());
+        for (version, entry) in ledger.entries().filter(|(_, it)| !it.replica.is_on_disk()) {
+            let mut chunks = entry.replica.held();
+            if entry.is_being_filled() || entry.replica.has_run_out() {
+                chunks = chunks.common(&entry.held_before);
+            }
+            if entry.replica.id == self.fill.replica().id {
+                chunks.remove_all(self.fill.part());
+            }
+            copies.extend((!version.is_superseded(entry)).then(|| (entry.replica.clone(), chunks)));
+        }
+        drop(ledger);
+        let mut space = Space::default();
+        for (replica, chunks) in copies {
+            for chunk in chunks.iter().map(|id| replica.manifest.chunk(id)) {
+                space = space + Space::only(replica.layout.tier_of(chunk.file), chunk.len.into());
+            }
+        }
+        space
     }
 }
