@@ -23,3 +23,8 @@ A made-up name is refused anyway while the store answers.
 The test is `crates/cache/src/tests/names.rs::a_crowd_of_names_spares_a_second_one`.
 
 **Still open.** A separate test of that fix, by a model, found that the symptom had only moved from the second name to the ninth, since 16 are still kept. Its expected failure is in `python/tests/test_kept_parts.py`.
+
+**Tried, and not kept.** With no bound on names that test passes, and `a_crowd_of_names_is_bounded_and_spares_the_first_and_the_latest` fails. While the store is away a whole digest is served under any name.
+So one client left 800 uncharged files in the tier in 51 s, `ls --json` grew by 72 bytes a name, and a cached load went from about 4 ms to about 35 ms in a debug build.
+Any bound only moves the symptom. Matching a short digest under every name would serve a cached version in place of another model's that starts with the same digits.
+Keeping all names that the store has confirmed, and 16 others, should do. That was not built.

@@ -2,5 +2,5 @@
 
 pub(crate) mod item;
 pub(crate) mod outlook;
-mod room;
+pub(crate) mod room;
 pub(crate) mod ticket;

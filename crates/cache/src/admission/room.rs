@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// One load's view of the ledger.
-pub(super) struct Room<'a, M: TierBackend> {
+pub(crate) struct Room<'a, M: TierBackend> {
     pub ledger: &'a Ledger<M>,
     pub plan: &'a RoomPlan,
     pub needs: &'a [Need<'a>],
@@ -30,7 +30,7 @@ pub(super) struct Room<'a, M: TierBackend> {
 }
 
 /// A [`Step`], once it is known file by file.
-pub(super) enum Cut {
+pub(crate) enum Cut {
     /// It fits as things are.
     None(Vec<Spot>),
     Demote(ReplicaId),
@@ -102,6 +102,25 @@ impl<'a, M: TierBackend> Room<'a, M> {
         let leaves_some =
             |cut: &Cut| matches!(cut, Cut::Trim(_, files) if has_others(&spares[0].replica, files));
         trim.filter(leaves_some).or_else(|| Some(Cut::Evict(vec![sources.first()?.1.replica.id])))
+    }
+
+    /// Where these victims have chunks that the load wants: two copies to join instead, from and to, and the part.
+    pub fn find_return(&self, victims: &[ReplicaId]) -> Option<([ReplicaId; 2], Arc<Part>)> {
+        (self.placement == Placement::Memory && self.plan.may_spread).then_some(())?;
+        victims.iter().find_map(|&id| {
+            let (version, victim) = self.ledger.find(id)?;
+            let part = self.wanted(&victim.replica)?;
+            let mut sources = version.in_memory().filter(|&it| {
+                self.ledger.hold((version, it), self.asker) == Hold::Free
+                    && (victims.contains(&it.replica.id) || !self.ledger.is_staged_in_accel((version, it)))
+            });
+            sources.find_map(|source| {
+                let mut targets = version.in_memory().filter(|it| it.replica.serves(part, self.placement));
+                let target =
+                    targets.find(|it| self.ledger.plan_return(&source.replica, it, part).is_some())?;
+                Some(([source.replica.id, target.replica.id], part.clone()))
+            })
+        })
     }
 
     /// Takes none of the files that the load wants: the copy's others, and other versions if those are not enough.

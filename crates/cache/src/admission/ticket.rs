@@ -56,6 +56,9 @@ pub struct Ticket {
     place: Place,
     /// While this is false, it waits where it would have evicted.
     pub(crate) may_evict: bool,
+    /// While this is false, it also waits where it would have taken an immutable copy's files, and says so below.
+    pub(crate) has_called_gate: bool,
+    pub(crate) must_call_gate: bool,
     has_demoted: bool,
     /// Each is tried once.
     rises: Vec<ReplicaId>,
@@ -96,6 +99,7 @@ enum Move {
     Refuse(AdmitError),
     Demote(ReplicaId),
     Rise(ReplicaId, Arc<Part>),
+    Return([ReplicaId; 2], Arc<Part>),
     Evict(Vec<ReplicaId>),
     Trim(ReplicaId, Vec<usize>),
 }
@@ -124,6 +128,8 @@ impl Ticket {
             has_lease,
             place: ledger.queue.join(&requests),
             may_evict: true,
+            has_called_gate: true,
+            must_call_gate: false,
             has_demoted: false,
             rises: Vec::new(),
             waits_for_disk_since: None,
@@ -160,16 +166,23 @@ impl Ticket {
                 self.rises.extend(started.is_some().then_some(id));
                 MAKING_ROOM
             }
+            Ok(Move::Return(ids, part)) => {
+                started = ledger.reserve_return(ids, &part).map(Decision::Rise);
+                self.rises.push(ids[0]);
+                MAKING_ROOM
+            }
             Ok(Move::Evict(_) | Move::Trim(..)) if !self.may_evict => MAKING_ROOM,
             Ok(Move::Evict(victims)) => {
                 let unsaved = victims.iter().filter(|&&id| is_on_its_way_to_disk(ledger, id)).count();
-                if unsaved == 0 || self.has_waited_for_disk(now) {
+                if (unsaved == 0 || self.has_waited_for_disk(now)) && self.can_free(ledger, &victims) {
                     victims.into_iter().for_each(|id| _ = ledger.evict(id, asker));
                 }
                 MAKING_ROOM
             }
             Ok(Move::Trim(id, files)) => {
-                if !is_on_its_way_to_disk(ledger, id) || self.has_waited_for_disk(now) {
+                if (!is_on_its_way_to_disk(ledger, id) || self.has_waited_for_disk(now))
+                    && self.can_free(ledger, &[id])
+                {
                     ledger.trim(id, files, asker);
                 }
                 MAKING_ROOM
@@ -210,6 +223,13 @@ impl Ticket {
 
     pub fn leave<M: TierBackend>(&self, ledger: &mut Ledger<M>) {
         ledger.queue.leave(self.place);
+    }
+
+    /// The ledger's verdict on `chainload gate` may be a second old. Without the service a copy is lost for nothing.
+    fn can_free<M: TierBackend>(&mut self, ledger: &Ledger<M>, victims: &[ReplicaId]) -> bool {
+        let is_immutable = |&id| ledger.find(id).is_some_and(|(_, it)| it.replica.is_immutable());
+        self.must_call_gate = !self.has_called_gate && victims.iter().any(is_immutable);
+        !self.must_call_gate
     }
 
     fn has_waited_for_disk(&mut self, now: Duration) -> bool {
@@ -482,6 +502,12 @@ impl Ticket {
             Step::Place(spots) => Cut::None(spots),
             Step::Demote(id) => Cut::Demote(id),
             Step::Preempt(victims) => Cut::Preempt(victims),
+            Step::Evict(victims)
+                if let Some((ids, part)) = room.find_return(&victims)
+                    && !self.rises.contains(&ids[0]) =>
+            {
+                return Ok(Move::Return(ids, part));
+            }
             Step::Evict(victims) => self
                 .trim_around_rollouts(ledger, &victims)
                 .or_else(|| room.cut_victims(&victims))

@@ -12,7 +12,7 @@ use std::{
     fs, io,
     sync::{Arc, atomic::Ordering::Relaxed},
     thread,
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use chainload_model::{ChunkId, VerifiedChunk};
@@ -28,9 +28,7 @@ pub(crate) use self::{
 use crate::{
     Tier,
     shared::SharedLedger,
-    tiers::{
-        files::open_for_writing, folders::PREFETCHED, open::probe_granule, replica::Replica, root::TierPath,
-    },
+    tiers::{open::probe_granule, replica::Replica, root::TierPath, staged::Staged},
 };
 
 /// Of chunks that async code reads for peers, or writes for a prefetch. More would only queue, and look like a hang.
@@ -163,7 +161,8 @@ impl Disk {
     pub fn create(&self, replica: Arc<Replica>) -> io::Result<()> {
         let (ledger, made) = (self.ledger.clone(), replica.clone());
         let create = move || {
-            let note = || open_for_writing(&made.home().join(PREFETCHED))?.set_modified(SystemTime::now());
+            let staged = ledger.lock().find(made.id).map(|(_, entry)| entry.staged_part.clone());
+            let note = || Staged::write(made.home(), &made.manifest, staged.as_ref().unwrap_or(&made.whole));
             let created = made.create().inspect(|()| _ = note());
             // It was given up on, and removed before it was made.
             let is_removed = ledger.lock().find(made.id).is_none();

@@ -38,6 +38,8 @@ pub(crate) struct Entry<R: StoredReplica> {
     pub is_demoted: bool,
     /// Counted down from [`STAGED_SECONDS`], if it is on disk.
     pub staged_seconds_left: u64,
+    /// All that prefetches have asked for since that count last stood at zero.
+    pub staged_part: Arc<Part>,
     /// Those that have ended stay until the charge has been reviewed.
     claims: Vec<(Purpose, Arc<Part>, Weak<Claim<R>>)>,
     opened: Weak<Opened<R>>,
@@ -98,6 +100,7 @@ impl<R: StoredReplica> Entry<R> {
             demoted_bytes: (replica.layout.space[Tier::Accel] > 0).then_some(u64::MAX),
             is_demoted: false,
             staged_seconds_left: 0,
+            staged_part: replica.whole.clone(),
             claims: Vec::new(),
             opened: Weak::new(),
             trimming: None,
@@ -133,8 +136,8 @@ impl<R: StoredReplica> Entry<R> {
         if !self.replica.is_on_disk() {
             self.widen(part, self.new_folder(part));
         }
-        if purpose == Purpose::Prefetch {
-            self.staged_seconds_left = STAGED_SECONDS;
+        if purpose == Purpose::Prefetch && self.replica.is_on_disk() {
+            self.stage(part, STAGED_SECONDS);
         }
         let is_same = |it: &(Purpose, Arc<Part>, _)| (it.0, &it.1) == (purpose, part);
         self.claims.iter().find(|it| is_same(it)).and_then(|(.., claim)| claim.upgrade()).unwrap_or_else(
@@ -147,6 +150,18 @@ impl<R: StoredReplica> Entry<R> {
                 claim
             },
         )
+    }
+
+    /// What is staged already stays so for as long.
+    pub fn stage(&mut self, part: &Part, seconds: u64) {
+        let mut chunks = part.chunks().clone();
+        if self.staged_seconds_left > 0 {
+            chunks.add_all(self.staged_part.chunks());
+        }
+        if !chunks.is_empty() {
+            self.staged_part = Part::of_chunks(&self.replica.manifest, chunks).into();
+        }
+        self.staged_seconds_left = self.staged_seconds_left.max(seconds);
     }
 
     pub fn claims(&self) -> impl Iterator<Item = (Purpose, &Arc<Part>)> {

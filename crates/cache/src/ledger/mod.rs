@@ -391,7 +391,7 @@ impl<M: TierBackend> Ledger<M> {
             entries: Vec::new(),
             pinned: self.pins.contains_key(&manifest.digest()),
             backup: Backup::Idle,
-            saves_only_parts_in_use: false,
+            chosen_for_disk: None,
             preempt: watch::Sender::new(()),
         });
         replica.other_names.lock().iter().chain([&replica.name]).for_each(|name| version.note_name(name));

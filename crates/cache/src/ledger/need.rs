@@ -103,8 +103,10 @@ impl<M: TierBackend> Ledger<M> {
             keep(it.part.as_ref().unwrap_or(&replica.whole), Reason::Staged(rank, it.placement));
         }
         if replica.is_on_disk() && !version.is_difference() {
+            if entry.staged_seconds_left > 0 {
+                keep(&entry.staged_part, Reason::Staged(LOWEST, Placement::Only(Tier::Disk)));
+            }
             let reasons = [
-                (entry.staged_seconds_left > 0, Reason::Staged(LOWEST, Placement::Only(Tier::Disk))),
                 (self.queue.wants(digest), Reason::Queued),
                 (version.is_in_use() && !version.has_another_part_on_disk(), Reason::Backing),
             ];

@@ -1,9 +1,10 @@
 //! How a version that lies in both memory tiers, or a part of it, gets into the accelerator if that has no room for a
-//! second copy: the files that are there already pass to the new copy, with their charge. No I/O.
+//! second copy: the files that are there already pass to the new copy, with their charge. They return in the
+//! same way, if the old copy is wanted again and there is no room to copy them. No I/O.
 
 use std::sync::Arc;
 
-use chainload_model::Part;
+use chainload_model::{ChunkSet, Manifest, Part};
 
 use crate::{
     Tier::{Accel, Ram},
@@ -56,6 +57,49 @@ impl<M: TierBackend> Ledger<M> {
         Some(Rise { source, target: target.claim(Purpose::Rise, &sizes.part), files })
     }
 
+    /// For `target`, which has lost files to `source` by a rise. If those are all that it lacks of the part: the part that
+    /// it would then hold, the files, and their space.
+    pub(crate) fn plan_return(
+        &self,
+        source: &M::Replica,
+        target: &Entry<M::Replica>,
+        part: &Arc<Part>,
+    ) -> Option<(Arc<Part>, Vec<usize>, Space)> {
+        let (replica, manifest) = (&target.replica, &source.manifest);
+        ([source.layout.home, replica.layout.home] == [Accel, Ram] && !target.is_claimed()).then_some(())?;
+        let (mut taken, mut returning) = (replica.written(), ChunkSet::default());
+        taken.add_all(&target.writable);
+        let has_some = |chunks: &ChunkSet, file| chunks.range_cardinality(manifest.chunks_of_file(file)) > 0;
+        let returns =
+            |&it: &usize| source.holds_file(it) && has_some(part.chunks(), it) && !has_some(&taken, it);
+        let files = Vec::from_iter(replica.layout.files_in(Accel).filter(returns));
+        files.iter().for_each(|&file| _ = returning.insert_range(manifest.chunks_of_file(file)));
+        (!files.is_empty() && part.chunks().without(&replica.held()).is_subset(&returning)).then_some(())?;
+        let part = with_whole_files(manifest, part, &files);
+        let moved = space_of(&Sizes::new(manifest, self.tiers.granules()), &files);
+        target
+            .growth(&part)
+            .fits_in(self.tiers.caps() - (self.charged() - moved))
+            .then_some((part, files, moved))
+    }
+
+    /// For a source that nothing holds.
+    pub(crate) fn reserve_return(
+        &mut self,
+        [from, to]: [ReplicaId; 2],
+        part: &Arc<Part>,
+    ) -> Option<Rise<M::Replica>> {
+        let replica = self.find(from)?.1.replica.clone();
+        let (part, files, moved) = self.plan_return(&replica, self.find(to)?.1, part)?;
+        let entry = self.entry_mut(from)?;
+        entry.charge = entry.charge - moved;
+        let source = entry.claim(Purpose::Rise, &replica.whole);
+        files.iter().for_each(|&file| replica.set_file_held(file, false));
+        let target = self.entry_mut(to)?;
+        target.widen(&part, target.growth(&part));
+        Some(Rise { source, target: target.claim(Purpose::Rise, &part), files })
+    }
+
     /// The source has these files. If that makes it whole, it may move another time.
     pub(crate) fn undo_rise(&mut self, source: &M::Replica, files: &[usize]) {
         let sizes = Sizes::new(&source.manifest, self.tiers.granules());
@@ -80,19 +124,24 @@ impl<M: TierBackend> Ledger<M> {
     /// The new copy's sizes, and the files that move to it, with their space. A file moves whole, though the part may
     /// have only a range of it. Every copy makes the empty ones for itself.
     fn part_in_accel(&self, replica: &M::Replica, part: &Arc<Part>) -> (Sizes, Vec<usize>, Space) {
-        let (manifest, mut chunks) = (&replica.manifest, part.chunks().clone());
+        let (manifest, chunks) = (&replica.manifest, part.chunks());
         let moves = |&file: &usize| {
             replica.holds_file(file) && chunks.range_cardinality(manifest.chunks_of_file(file)) > 0
         };
         let files = Vec::from_iter(replica.layout.files_in(Accel).filter(moves));
-        files.iter().for_each(|&file| _ = chunks.insert_range(manifest.chunks_of_file(file)));
-        let part = match chunks == *part.chunks() {
-            true => part.clone(),
-            false => Part::new(manifest, part.files().iter().copied(), chunks).into(),
-        };
+        let part = with_whole_files(manifest, part, &files);
         let sizes = Sizes::of(manifest, &part, self.tiers.granules());
         let space = space_of(&sizes, &files);
         (sizes, files, space)
+    }
+}
+
+fn with_whole_files(manifest: &Manifest, part: &Arc<Part>, files: &[usize]) -> Arc<Part> {
+    let mut chunks = part.chunks().clone();
+    files.iter().for_each(|&file| _ = chunks.insert_range(manifest.chunks_of_file(file)));
+    match chunks == *part.chunks() {
+        true => part.clone(),
+        false => Part::new(manifest, part.files().iter().copied(), chunks).into(),
     }
 }
 

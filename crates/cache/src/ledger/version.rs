@@ -30,7 +30,8 @@ pub(crate) struct Version<R: StoredReplica> {
     pub pinned: bool,
     pub backup: Backup,
     /// The disk has no room for all that memory holds, so it is to have just the parts that are in use.
-    pub saves_only_parts_in_use: bool,
+    /// These were when its backup began. They stay wanted until that ends, since it may have evicted for them.
+    pub chosen_for_disk: Option<ChunkSet>,
     /// Tells its prefetches to let go.
     pub preempt: watch::Sender<()>,
 }
@@ -99,14 +100,17 @@ impl<R: StoredReplica> Version<R> {
         let in_use = self.chunks_in_use();
         let helps = in_use.len() < self.wanted_on_disk().len()
             && !in_use.is_subset(&held_by(self.on_disk().into_iter()));
-        helps && !std::mem::replace(&mut self.saves_only_parts_in_use, true)
+        helps && self.chosen_for_disk.replace(in_use.clone()) != Some(in_use)
     }
 
     /// What memory holds, or has room reserved for.
     pub fn wanted_on_disk(&self) -> ChunkSet {
         let mut chunks = held_by(self.in_memory());
         self.in_memory().for_each(|entry| chunks.add_all(&entry.writable));
-        let in_use = self.saves_only_parts_in_use.then(|| chunks.common(&self.chunks_in_use()));
+        let in_use = self.chosen_for_disk.clone().map(|mut chosen| {
+            chosen.add_all(&self.chunks_in_use());
+            chunks.common(&chosen)
+        });
         in_use.filter(|it| !it.is_empty()).unwrap_or(chunks)
     }
 

@@ -56,8 +56,13 @@ impl Admitter {
                 .await;
         }
         queued.1.may_evict = !placement.is_disk();
-        let mut last_poll = Duration::ZERO;
+        let (mut last_poll, has_a_service) = (Duration::ZERO, self.ledger.lock().tiers.gate.is_a_service());
         let admitted = loop {
+            queued.1.has_called_gate = std::mem::take(&mut queued.1.must_call_gate);
+            if queued.1.has_called_gate {
+                _ = tokio::time::timeout(FOR_THE_GATE, call_the_service(&self.ledger)).await;
+            }
+            queued.1.has_called_gate |= !has_a_service;
             let polled = Instant::now();
             let is_unsaved = |ledger: &mut _, id| self.backups.is_on_its_way_to_disk(ledger, id);
             let (decision, cue) = {

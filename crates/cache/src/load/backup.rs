@@ -18,14 +18,17 @@ use chainload_model::{Digest, Part};
 
 use crate::{
     Placement, Tier,
-    admission::ticket::POLL_INTERVAL,
+    admission::{
+        room::{Cut, Room},
+        ticket::POLL_INTERVAL,
+    },
     disk::probe_removal,
     ledger::{
         contents::ReplicaId,
         entry::Purpose,
         layout::Sizes,
         need::Asker,
-        plan::{Hold, Need, Spot, Step},
+        plan::{Hold, Need, RoomPlan, Spot, Step},
         version::{Backup, held_by},
     },
     load::restore::{Copier, Pace, shared_chunks},
@@ -102,7 +105,7 @@ impl Backups {
             for entry in &mut version.entries {
                 entry.staged_seconds_left = entry.staged_seconds_left.saturating_sub(1);
             }
-            version.saves_only_parts_in_use &= version.backup == Backup::Running;
+            version.chosen_for_disk.take_if(|_| version.backup != Backup::Running);
             match &mut version.backup {
                 Backup::Running => {}
                 Backup::Failed { ticks_left: ticks_left @ 1.. } => *ticks_left -= 1,
@@ -240,21 +243,25 @@ impl Backups {
             ledger.refresh();
             let Some(version) = ledger.versions.get(&digest) else { return Ok(None) };
             let (name, sizes) = (version.model.name.clone(), sizes_on_disk(&ledger, version));
-            let partial = version.on_disk().map(|entry| (entry.replica.id, entry.growth(&sizes.part)));
-            let mut plan = ledger.plan(Placement::Only(Tier::Disk), asker);
-            plan.used = plan.used - ledger.spare_unread(&[digest]);
+            let (mut plan, need) = plan_for(&ledger, &sizes, asker);
             // A base goes after the other idle copies, and still before any that is in use.
             let is_wanted = |id| ledger.find(id).is_some_and(|(version, _)| is_in_use(&ledger, version));
             if !bases.is_empty() {
                 plan.candidates.sort_by_cached_key(|it| (is_wanted(it.id), bases.contains(&it.id)));
             }
             let free = ledger.free();
-            let need =
-                Need { sizes: &sizes, cached: partial, held: partial.filter(|&(id, _)| !plan.may_evict(id)) };
             let step = plan.admit(&[need], Placement::Only(Tier::Disk));
             if !matches!(step, Step::Wait { .. }) && ledger.make_way([&sizes], Placement::Only(Tier::Disk)) {
                 continue;
             }
+            if matches!(step, Step::Wait { .. })
+                && !ledger.is_trimming_the_disk()
+                && want_less(&mut ledger, digest)
+            {
+                continue;
+            }
+            let idle =
+                matches!(step, Step::Wait { .. }).then(|| find_idle_files(&ledger, &sizes, asker)).flatten();
             match step {
                 _ if ledger.is_trimming_the_disk() => {}
                 // Or that one's next victim might be this load's base.
@@ -266,7 +273,9 @@ impl Backups {
                             ledger.reserve(&name, &sizes, layout, None).claim(Purpose::Backup, &sizes.part),
                         ));
                     }
-                    Spot::Cached(id) if let Some((_, growth)) = partial.filter(|it| it.1.fits_in(free)) => {
+                    Spot::Cached(id)
+                        if let Some((_, growth)) = need.cached.filter(|it| it.1.fits_in(free)) =>
+                    {
                         let entry = ledger.entry_mut(id).expect("found under the same lock");
                         // What it holds may lie coded, so that gives it no right to write.
                         if !entry.replica.holds_part(&sizes.part) {
@@ -285,15 +294,17 @@ impl Backups {
                 Step::Evict(victims) if may_evict => {
                     victims.into_iter().for_each(|id| _ = ledger.evict(id, asker))
                 }
-                Step::Evict(_) => {
+                Step::Wait { .. } if may_evict && let Some((id, files)) = &idle => {
+                    ledger.trim(*id, files.clone(), asker)
+                }
+                _ if matches!(step, Step::Evict(_)) || idle.is_some() => {
                     let root = ledger.tiers.root(Tier::Disk).cloned();
                     drop(ledger);
                     root.iter().try_for_each(probe_removal)?;
                     (probed, bases) = (true, find_bases(&self.ledger));
                     continue;
                 }
-                Step::Wait { .. } if want_less(&mut ledger, digest) => continue,
-                Step::Wait { .. } | Step::Demote(_) | Step::Preempt(_) => {
+                _ => {
                     handle_no_room(&mut ledger, digest);
                     return Ok(None);
                 }
@@ -318,25 +329,44 @@ fn sizes_on_disk(ledger: &Ledger, version: &Version) -> Sizes {
     Sizes::of(&version.manifest, &part.into(), ledger.tiers.granules)
 }
 
+fn plan_for<'a>(ledger: &Ledger, sizes: &'a Sizes, asker: Asker) -> (RoomPlan, Need<'a>) {
+    let (digest, mut plan) = (sizes.manifest.digest(), ledger.plan(Placement::Only(Tier::Disk), asker));
+    plan.used = plan.used - ledger.spare_unread(&[digest]);
+    let cached =
+        ledger.versions[&digest].on_disk().map(|entry| (entry.replica.id, entry.growth(&sizes.part)));
+    let held = cached.filter(|&(id, _)| !plan.may_evict(id));
+    (plan, Need { sizes, cached, held })
+}
+
+/// The next files to trim beside a staged part, where whole copies cannot make room. `None` unless it fits in the end.
+fn find_idle_files(ledger: &Ledger, sizes: &Sizes, asker: Asker) -> Option<(ReplicaId, Vec<usize>)> {
+    let (plan, need) = plan_for(ledger, sizes, asker);
+    let room = Room { ledger, plan: &plan, needs: &[need], placement: Placement::Only(Tier::Disk), asker };
+    let Cut::Trim(id, files) = room.cut_into_kept()? else { return None };
+    Some((id, files))
+}
+
 fn is_in_use(ledger: &Ledger, version: &Version) -> bool {
     version.pinned || version.is_in_use() || ledger.queue.wants(version.model.digest)
 }
 
 /// Only a version that is in use displaces others, and only those that are not, so no two take turns.
-fn has_room(ledger: &Ledger, version: &Version, spare_space: &OnceCell<Space>) -> bool {
+fn has_room(ledger: &Ledger, version: &Version, spare_room: &OnceCell<(Space, bool)>) -> bool {
     let sizes = sizes_on_disk(ledger, version);
     let needed = version.on_disk().map_or(sizes.whole(Tier::Disk), |entry| entry.growth(&sizes.part));
-    let spare = || {
-        let on_disk = ledger.entries().filter(|(_, entry)| entry.replica.is_on_disk());
-        on_disk
-            .filter(|&it| ledger.hold(it, Asker::LaterBackup) == Hold::Free)
-            .map(|(_, entry)| entry.charge)
-            .sum()
+    let on_disk = || ledger.entries().filter(|(_, entry)| entry.replica.is_on_disk());
+    let is_free = |it| ledger.hold(it, Asker::LaterBackup) == Hold::Free;
+    let spare = || on_disk().filter(|&it| is_free(it)).map(|(_, entry)| entry.charge).sum();
+    let is_trimmable = |it| {
+        !is_free(it)
+            && ledger.find_spare(it, Asker::LaterBackup, false).is_some_and(|it| !it.files.is_empty())
     };
     needed.fits_in(ledger.free())
-        || is_in_use(ledger, version)
-            && sizes.whole(Tier::Disk).fits_in(ledger.tiers.caps)
-            && needed.fits_in(ledger.free() + *spare_space.get_or_init(spare))
+        || is_in_use(ledger, version) && sizes.whole(Tier::Disk).fits_in(ledger.tiers.caps) && {
+            let &(space, has_idle_files) = spare_room.get_or_init(|| (spare(), on_disk().any(is_trimmable)));
+            needed.fits_in(ledger.free() + space)
+                || has_idle_files && find_idle_files(ledger, &sizes, Asker::LaterBackup).is_some()
+        }
 }
 
 fn has_room_for_less(ledger: &mut Ledger, digest: Digest) -> bool {

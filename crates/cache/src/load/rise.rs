@@ -25,6 +25,7 @@ impl Copier {
             let Ok(rise) = handed.recv() else { return };
             let model = rise.source.0.model().short();
             match copier.rise(&rise) {
+                Ok(_) if rise.target.0.layout.home == Ram => tracing::info!(%model, "joined two copies"),
                 Ok(_) => tracing::info!(%model, "moved to the accelerator"),
                 Err(error) => tracing::warn!(%model, %error, "cannot move to the accelerator"),
             }

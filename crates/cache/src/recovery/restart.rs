@@ -6,7 +6,6 @@ use std::{
     collections::BTreeMap,
     io::{self, ErrorKind},
     sync::Arc,
-    time::SystemTime,
 };
 
 use chainload_model::{Digest, Manifest};
@@ -18,7 +17,6 @@ use crate::{
     ledger::{
         backend::StoredReplica,
         contents::{Contents, ReplicaId},
-        entry::STAGED_SECONDS,
         layout::Sizes,
     },
     load::rise::resume_rises,
@@ -28,7 +26,7 @@ use crate::{
     tiers::{
         disk_copy::{data_bytes, marks_of},
         files::{self, is_shortage, measure, unless_shortage},
-        folders::{MARKS, PREFETCHED},
+        folders::MARKS,
         names,
         open::Tiers,
         part_folder::owner_of,
@@ -37,6 +35,7 @@ use crate::{
         replica::Replica,
         root::{TierPath, replica_folders},
         stable_path::remove_dead_links,
+        staged::Staged,
     },
 };
 
@@ -47,7 +46,7 @@ const PART_IS_OFF: &str = "a part is in a tier that is off";
 pub(super) struct Found {
     replicas: Vec<Replica>,
     removals: Vec<Removal>,
-    staged: Vec<(ReplicaId, u64)>,
+    staged: Vec<(ReplicaId, Staged)>,
 }
 
 /// All that is needed of a replica's folder on disk.
@@ -60,7 +59,7 @@ pub(super) struct DiskFolder {
     pub data_bytes: u64,
     pub occupied: u64,
     other_names: Vec<String>,
-    staged_seconds_left: u64,
+    staged: Staged,
 }
 
 /// Fails if it is short of descriptors or memory, since what it cannot see it cannot charge.
@@ -124,15 +123,17 @@ impl Found {
     pub fn hand_over(mut self, ledger: &mut Ledger) {
         self.replicas.sort_by_key(|replica| replica.id);
         ledger.take_up(self.replicas, self.removals, Vec::new());
-        for (id, seconds_left) in self.staged {
-            ledger.entry_mut(id).into_iter().for_each(|entry| entry.staged_seconds_left = seconds_left);
+        for (id, staged) in self.staged.into_iter().filter(|it| it.1.seconds_left > 0) {
+            if let Some(entry) = ledger.entry_mut(id) {
+                entry.stage(&staged.part(&entry.replica.manifest), staged.seconds_left);
+            }
         }
     }
 
     pub fn take_from_disk(&mut self, ledger: &mut Ledger, folder: DiskFolder) {
         let (removal, is_kept) = (folder.removal(), folder.lacks_only_its_record());
         let DiskFolder { id, digest, dir, record, .. } = folder;
-        self.staged.push((id, folder.staged_seconds_left));
+        self.staged.push((id, folder.staged));
         ledger.next_id = ledger.next_id.max(id.saturating_add(1));
         match record.and_then(|record| self.rebuild(&ledger.tiers, id, Tier::Disk, &dir, record)) {
             Ok(replica) => {
@@ -297,14 +298,12 @@ impl DiskFolder {
             Err(error) if is_shortage(&error) => return Err(error),
             record => record,
         };
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         Ok(Some(Self {
             marks: unless_shortage(twice(|| marks_of(&dir)))?,
             data_bytes: unless_shortage(data_bytes(&dir))?.unwrap_or(u64::MAX),
             occupied: measure(&dir)?,
             other_names: names::read(&dir),
-            staged_seconds_left: files::stat(&dir.join(PREFETCHED))
-                .map_or(0, |note| STAGED_SECONDS.saturating_sub(now.saturating_sub(note.st_mtime as u64))),
+            staged: Staged::read(&dir),
             id,
             digest,
             dir,

@@ -381,6 +381,65 @@ async fn idle_files_in_memory_keep_no_leased_part_off_the_disk() {
 }
 
 #[tokio::test]
+#[expect(clippy::await_holding_lock, reason = "only a removal waits for it, on its own thread")]
+async fn a_part_that_has_evicted_reaches_the_disk_though_its_lease_has_ended() {
+    let (node, [a, b]) = (Node::new([0, room(12), room(3)]), ["a", "b"].map(model));
+    let (cache, request, other) = (node.open(), part(&a, 0..2, &[]), to(DISK, part(&b, 0..2, &[])));
+    load(&cache, &b, &part(&b, 0..2, &[])).await;
+    load(&cache, &a, &part(&a, 0..6, &[])).await;
+    let victim = cache.ledger().versions[&b.digest()].on_disk().unwrap().replica.clone();
+    let slow_removal = victim.open_files.visit().unwrap();
+    let reader = PartReader::load(&cache, &a, request.clone()).await;
+    wait_until(|| !holds(&cache, &other));
+    drop(reader);
+    wait_until(|| !cache.has_readers());
+    drop(slow_removal);
+    settle(&cache);
+    assert!(holds(&cache, &to(DISK, request)));
+}
+
+#[tokio::test]
+async fn a_backup_takes_the_idle_files_beside_staged_parts_and_leaves_those() {
+    for (restarts, is_late) in [(false, false), (true, false), (false, true)] {
+        let (node, [a, b]) = (Node::new([0, room(12), room(6)]), ["a", "b"].map(model));
+        let (mut cache, served) = (node.open(), part(&b, 0..3, &[]));
+        load(&cache, &a, &part(&a, 2..6, &[])).await;
+        let staged = [0, 1].map(|file| prefetch(to(DISK, part(&a, [file], &[]))));
+        for request in &staged {
+            load(&cache, &a, request).await;
+            cache = if restarts { node.reboot(cache) } else { cache };
+        }
+        if is_late {
+            cache.manage().pin(a.digest()).unwrap();
+        }
+        let _reader = PartReader::load(&cache, &b, served.clone()).await;
+        settle(&cache);
+        _ = cache.manage().unpin(a.digest());
+        cache.tidy();
+        settle(&cache);
+        assert!(holds(&cache, &to(DISK, served)), "{restarts}, {is_late}");
+        let _greedy = PartReader::load(&cache, &b, part(&b, 0..5, &[])).await;
+        settle(&cache);
+        assert!(staged.iter().all(|it| holds(&cache, it)));
+        node.check_ledger(&cache);
+    }
+}
+
+#[tokio::test]
+async fn all_of_a_copy_is_staged_if_its_latest_prefetch_has_not_said_which_files() {
+    let (node, [a, b]) = (Node::new([0, room(12), room(6)]), ["a", "b"].map(model));
+    let (cache, rest) = (node.open(), part(&a, 1..6, &[]));
+    load(&cache, &a, &rest).await;
+    load(&cache, &a, &prefetch(to(DISK, part(&a, [0], &[])))).await;
+    let note = files_under(&node.root(Tier::Disk)).into_iter().find(|it| it.ends_with("prefetched")).unwrap();
+    std::fs::File::open(note).unwrap().set_modified(std::time::SystemTime::now()).unwrap();
+    let cache = node.reboot(cache);
+    let _reader = PartReader::load(&cache, &b, part(&b, 0..3, &[])).await;
+    settle(&cache);
+    assert!(holds(&cache, &to(DISK, rest)));
+}
+
+#[tokio::test]
 async fn a_rollout_takes_the_idle_files_beside_an_earlier_ones_part_and_leaves_that() {
     for (placement, name) in [(DISK, "a"), (DISK, "b"), (Placement::Memory, "a"), (Placement::Memory, "b")] {
         let caps = if placement == DISK { [0, room(12), room(6)] } else { [0, room(6), 0] };

@@ -219,6 +219,37 @@ async fn any_part_of_a_spread_version_reaches_the_accelerator_without_fetching()
 }
 
 #[tokio::test]
+async fn what_two_copies_hold_after_a_rise_is_loaded_without_fetching() {
+    for (in_accel, has_reader, restarts) in (0..8).map(|it| (1 + it % 2, it & 2 > 0, it & 4 > 0)) {
+        let (node, model) = (Node::new([15 * CHUNK as u64, 15 * CHUNK as u64, 0]), Model::new("a"));
+        let (mut cache, filler) = (node.open(), Model::sized("filler", &[(12 - 4 * in_accel) * CHUNK]));
+        let reader = filler.load(&cache).await;
+        model.load(&cache).await;
+        drop(reader);
+        cache.manage().evict(filler.digest()).unwrap();
+        let layout = cache.ledger().entries().next().unwrap().1.replica.layout.clone();
+        let files = Vec::from_iter(layout.files_in(Accel).chain(layout.files_in(Ram)));
+        let reader = PartReader::load(&cache, &model, part(&model, [files[3]], &[])).await;
+        let reader = has_reader.then_some(reader);
+        for _ in 0..2 {
+            let request = Request { placement: ACCEL, ..part(&model, files[..3].to_vec(), &[]) };
+            drop(PartReader::load(&cache, &model, request).await);
+            settle(&cache);
+            if restarts {
+                drop(cache);
+                cache = node.open();
+            }
+            assert_eq!(model.load(&cache).await.fetched_chunks, 0, "{in_accel}, {has_reader}, {restarts}");
+            settle(&cache);
+            reader.iter().for_each(PartReader::check);
+            node.check_ledger(&cache);
+        }
+        drop(reader);
+        node.check_nothing_leaked(&cache);
+    }
+}
+
+#[tokio::test]
 async fn the_rise_of_a_part_that_fails_or_is_cut_short_leaves_the_version_as_it_was() {
     for is_cut_short in [false, true] {
         let (node, cache, model, _) = spread().await;

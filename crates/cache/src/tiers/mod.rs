@@ -29,6 +29,7 @@ pub(crate) mod replica;
 pub(crate) mod root;
 mod spoiling;
 pub(crate) mod stable_path;
+pub(crate) mod staged;
 mod stored;
 pub(crate) mod tracking;
 pub(crate) mod unsynced;

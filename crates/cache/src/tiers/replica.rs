@@ -189,6 +189,7 @@ impl Replica {
         // First, since the next agent forgets the marks of a file that is not there.
         self.open_marks()?.write_all_at(&vec![1; chunks.len()], chunks.start.into())?;
         source.allow_changes()?;
+        self.immutable.allow_another_file(&self.model_dir)?;
         self.model_dir.take(&source.model_dir, file)?;
         _ = source.open_marks().and_then(|it| it.write_all_at(&vec![0; chunks.len()], chunks.start.into()));
         self.set_file_held(file, true);

@@ -217,6 +217,25 @@ fn a_version_that_cannot_be_removed_while_the_service_is_down_is_not_evicted() -
 }
 
 #[test]
+fn nor_is_it_by_a_load_that_was_queued_when_the_service_died() -> Result<()> {
+    let Some(host) = host()? else { return Ok(()) };
+    let (gate, _agent) = (service(&host)?, host.agent(&[FLAG])?);
+    let (model, other) = (host.publish("a", &[2_000_000])?, host.publish("b", &[2_000_000])?);
+    let (reader, file) = reader_of(&host, &model, "0")?;
+    wait_until("it is immutable", || is_immutable(&file))?;
+    let waiting = Background::start(&mut host.command(&["run", &other, "--timeout=300", "--", "true"]))?;
+    wait_until("it has asked for room", || has_asked_for_room(&host))?;
+    let before = host.log().len();
+    drop(gate);
+    assert_eq!(finish(reader)?, 0);
+    let has_said = |words| host.log()[before..].contains(words);
+    wait_until("it has seen the lease end", || has_said("evicted model=a") || has_said("(immutable"))?;
+    assert!(!has_said("evicted model=a"), "{}", host.log());
+    drop(waiting);
+    succeeds(host.run(&model, "true")).map(drop)
+}
+
+#[test]
 fn a_new_part_of_an_immutable_version_waits_for_the_service() -> Result<()> {
     let Some(host) = host()? else { return Ok(()) };
     let (gate, _agent, model) = (service(&host)?, host.agent(&[FLAG])?, host.publish("a", &[5, 5])?);
