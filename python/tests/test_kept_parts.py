@@ -132,3 +132,14 @@ def test_a_short_digest_needs_no_storage_under_any_of_seventeen_names(cluster: C
     cluster.store.rename(cluster.dir / "away")
     with known_bug("T12c", "needs storage"):
         assert all(starts(agent, ref[:-52]) for ref in refs), "it needs storage"
+
+
+def test_a_listing_says_that_a_disk_is_away(cluster: Cluster) -> None:
+    ref, agent = publish(cluster, "v", 1), with_a_disk(cluster)
+    save(agent, ref, 1)
+    agent.kill()
+    agent.argv[agent.argv.index("--disk-size=25MB")] = "--disk-size=0"
+    agent.start()
+    local, named = (agent.command("ls", *it, stderr=subprocess.PIPE) for it in ([], ["--nodes=node0"]))
+    assert all("may have more than it lists" in it.stderr for it in (local, named)), (local, named)
+    assert (local.returncode, named.returncode) == (0, 1)

@@ -223,8 +223,13 @@ impl Client {
     }
 
     pub fn list(&self) -> Result<Vec<CachedVersion>, Error> {
+        self.list_with_doubt().map(|(versions, _)| versions)
+    }
+
+    /// The same, and why the node may have more, as when its disk tier is off.
+    pub fn list_with_doubt(&self) -> Result<(Vec<CachedVersion>, Option<String>), Error> {
         match self.ask(Request::List)? {
-            Reply::Versions { versions } => Ok(versions),
+            Reply::Versions { versions, cannot_vouch } => Ok((versions, cannot_vouch)),
             other => Err(unexpected(&other)),
         }
     }

@@ -230,6 +230,9 @@ pub enum Reply {
     },
     Versions {
         versions: Vec<CachedVersion>,
+        /// Why the node may have pins, leases or copies that are not listed.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        cannot_vouch: Option<String>,
     },
     Resolved {
         model: ModelRef,

@@ -147,7 +147,11 @@ impl Session<'_> {
                 return Err(bad_request("`read` and `open` only follow `ready`").into());
             }
             Request::Leased { .. } => return Err(bad_request("`leased` only follows `ready`").into()),
-            Request::List => return Ok(Some(Reply::Versions { versions: agent.manager.list().await })),
+            Request::List => {
+                // First, or a disk that came back in between would be vouched for and not shown.
+                let cannot_vouch = agent.loader.cache.manage().cannot_vouch();
+                return Ok(Some(Reply::Versions { versions: agent.manager.list().await, cannot_vouch }));
+            }
             Request::CanSelect => {}
             Request::Look { model } => {
                 let sentinel = agent.loader.cache.sentinel();

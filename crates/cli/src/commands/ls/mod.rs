@@ -27,14 +27,27 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let targets = args.scope.targets();
     let only = args.model.map(|model| resolve_among(targets.as_ref(), &model, &client)).transpose()?;
     let Some(targets) = targets else {
-        let mut versions = client.list()?;
+        let (mut versions, doubt) = client.list_with_doubt()?;
+        if let Some(why) = doubt {
+            output::note(format_args!("this node may have more than it lists: {why}"));
+        }
         versions.retain(|version| only.as_ref().is_none_or(|only| only.digest == version.model.digest));
         return show_local(&versions, args.json);
     };
     let fleet = client.list_fleet(&targets)?;
     let listing = fleet::Listing::of(&fleet, only.as_ref());
     if args.json { output::json(&listing) } else { output::line(&listing) }?;
-    ensure_whole(&fleet, &targets, args.share)
+    let doubts = fleet.nodes.iter().filter_map(|it| Some((&it.member.node, it.cannot_vouch.as_ref()?)));
+    for (node, why) in doubts.clone() {
+        output::note(format_args!("{node} may have more than it lists: {why}"));
+    }
+    ensure_whole(&fleet, &targets, args.share)?;
+    let (answered, in_doubt) = (fleet.nodes.len(), doubts.count());
+    anyhow::ensure!(
+        in_doubt == 0 || args.share.excuses_the_rest(answered - in_doubt, answered + fleet.silent.len()),
+        "this listing is not known to be whole: not every node can vouch for what it holds"
+    );
+    Ok(())
 }
 
 fn show_local(versions: &[CachedVersion], json: bool) -> anyhow::Result<()> {
