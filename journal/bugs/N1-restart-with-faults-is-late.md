@@ -133,3 +133,6 @@ We also let a load that gives way fill its windows with chunks that can wait. At
 
 Those were not traced, but the restart with no fault was: see [N17](N17-early-start-searches-every-process.md) and [N18](N18-first-racks-wait-for-later-starts.md). Both bear on nights with faults too.
 N18 would explain why the times follow the host's load. It also has what rule 9 costs, and what undoing it would.
+
+The late rack's miss needs no racks of one. Eight simulated racks of 16 started over 10 s, and one order of eight took 54.5 s. Five of its ten faults struck the last rack, which began 8 to 10 s late.
+That rack's healthy nodes fetched at full speed, but in the others' order. One lacked chunk 522 of 2,400 from 25 s until after 40 s, while it got a thousand others.

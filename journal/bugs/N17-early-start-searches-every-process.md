@@ -22,6 +22,14 @@ Core-seconds of all 400 nodes, by the end of their loads. Each is one run, on 32
 | gates | 38 | 49 | 34 |
 | agents | 810 | 877 | 909 |
 
+These then ran in turn on 32 idle cores. The builds' times now overlap, but the fixed one still takes 6 to 10% more CPU, and missed the judge's 86 s once.
+
+| build | seconds until serving | core-seconds | the nodes started over, s |
+| --- | --: | --: | --: |
+| 9c564494, with the fix | 85.8 | 1,848 | 7.4 |
+| 55530738 | **87.5** | 1,685 | 7.0 |
+| 9c564494 | **86.7** | 1,781 | 8.6 |
+
 **Suspects that were cleared.** One agent of 48 was sampled 1,500 times a second, with both builds running at once. It had 4,270 samples at 55530738, and 4,507 at d18d6889.
 
 | suspect | finding |
