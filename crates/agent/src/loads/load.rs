@@ -222,14 +222,16 @@ impl Load {
             return Err(self.loader.refusal(RefusalKind::UnknownVersion, &self.model, cause));
         }
         let manifest = match self.loader.cache.manifest(self.model.digest) {
-            // These go on with what was admitted before.
-            Some(manifest) if self.is_follower || self.part.get().is_some() => manifest,
-            Some(manifest) => self.loader.check_name(&self.model).await.map(|()| manifest)?,
+            Some(manifest) => manifest,
             None => {
                 self.enter(Step::Manifest);
                 self.loader.look_up(&self.model, self.asked).await?
             }
         };
+        // The others go on with what was admitted before.
+        if !self.is_follower && self.part.get().is_none() {
+            self.loader.check_name(&self.model).await?;
+        }
         if self.part.get().is_none() {
             _ = self.part.set(self.resolve(manifest.clone()).await?.into());
         }
