@@ -4,7 +4,7 @@
 //! first writes its record, and only then looks at the sweeps. So one of the two sees the other, and gives way.
 //!
 //! `sweeps/SECONDS-RANDOM` has eight bytes of each path's hash, and `sweeps/SECONDS-RANDOM.done` ends it. An empty sweep, which is all
-//! that a full store has room for, names every path. One that is out of inodes has room for none, so an empty file is kept ready.
+//! that a full store has room for, names every path. One that is out of inodes has room for none, so two empty files are kept ready.
 
 use std::{
     collections::{BTreeSet, HashSet},
@@ -29,8 +29,8 @@ const BETWEEN_RENEWALS: Duration = Duration::from_secs(600);
 const KEPT_SECONDS: u64 = 7 * 24 * 3600;
 const MAX_BYTES: usize = 1 << 30;
 const DELETIONS_AT_ONCE: usize = 32;
-/// No release takes this name for that of a sweep.
-const SPARE: &str = ".spare";
+/// For a sweep's end, and for its beginning. No release takes these names for those of sweeps.
+const SPARES: [&str; 2] = [".spare-end", ".spare"];
 
 /// `gc`'s side.
 pub struct Sweep<'a> {
@@ -83,8 +83,9 @@ impl<'a> Sweep<'a> {
     /// For a later run. Without it, that only fails if it finds no inode.
     pub async fn keep_spare(store: &Store) {
         let Backend::Directory(directory) = &*store.backend else { return };
-        let spare = directory.root().join(path(SPARE));
-        blocking(move || spare.exists() || replace::announce(&spare, &Vec::new().into()).is_ok()).await;
+        for spare in SPARES.map(|it| directory.root().join(path(it))) {
+            blocking(move || spare.exists() || replace::announce(&spare, &Vec::new().into()).is_ok()).await;
+        }
     }
 
     pub fn has(&self, path: &str) -> bool {
@@ -159,11 +160,16 @@ impl<'a> Sweep<'a> {
         let Backend::Directory(directory) = &*self.store.backend else {
             return self.store.write(&path, bytes).await;
         };
-        let (place, spare) = (directory.root().join(&path), directory.root().join(self::path(SPARE)));
+        let (place, is_end) = (directory.root().join(&path), name.ends_with(".done"));
+        let [for_end, for_start] = SPARES.map(|it| directory.root().join(self::path(it)));
         let written = blocking(move || {
             let whole = replace::announce(&place, &bytes.into());
             let empty = if_full(whole, |_| replace::announce(&place, &Vec::new().into()));
-            if_full(empty, |full| std::fs::rename(spare, &place).or(Err(full)))
+            if_full(empty, |full| {
+                // A sweep that cannot be ended would hold up every publisher for an hour.
+                let spare = if is_end { &for_end } else { &for_start };
+                for_end.metadata().and_then(|_| std::fs::rename(spare, &place)).or(Err(full))
+            })
         });
         written.await.map_err(|it| StoreError::from_io(&path, it))?;
         self.store.sync(&path).await

@@ -139,7 +139,7 @@ fn a_private_umask_shuts_no_publisher_out_and_a_grace_needs_its_unit() -> Result
     assert!(output.status.success(), "{output:?}");
     let sweeps = store.path().join(".chainload/sweeps");
     let modes = sweeps.read_dir()?.flatten().map(|it| it.path()).chain([sweeps]).flat_map(|it| it.metadata());
-    assert_eq!(Vec::from_iter(modes.map(|it| it.mode() & 0o7)), [4, 4, 4, 5]);
+    assert_eq!(Vec::from_iter(modes.map(|it| it.mode() & 0o7)), [4, 4, 4, 4, 5]);
     Ok(())
 }
 
@@ -289,6 +289,22 @@ fn a_full_store_is_cleared() -> Result<()> {
         r#"retire; mv store was; mkdir store; export -f cl gc
            unshare -m bash -exc 'mount -t tmpfs -o size=1m none store; cp -r was/. store
              cat /dev/zero > store/next || gc --without-fleet; [ ! -e store/a ]' "$0""#,
+    )
+}
+
+#[test]
+fn a_gc_that_is_out_of_inodes_and_frees_none_holds_up_no_publisher() -> Result<()> {
+    if !chainload_abilities::can_mount() {
+        return Ok(());
+    }
+    // A file that is open keeps its inode.
+    script(
+        r#"gc --without-fleet; mv store was; mkdir store; export -f cl
+           unshare -m bash -exc 'mount -t tmpfs -o nr_inodes=99 none store; cp -r was/. store
+             for it in $(find store); do exec {held}<$it; done
+             touch store/m{1..99} || cl gc --keep=0 --grace=0 --without-fleet || true
+             rm store/m*; [ -z "$(ls store/.chainload/manifests)" ]
+             echo 2 > store/b; cl publish b --name=n' "$0""#,
     )
 }
 
