@@ -1,15 +1,18 @@
 """One version, which two nodes call by different names."""
 
+import pytest
 from conftest import wait_until
 from server import Server, served
 
 
-def test_a_node_that_waits_for_another_name_still_lends(cluster):
+@pytest.mark.parametrize("is_published", [False, True])
+def test_a_node_that_waits_for_another_name_still_lends(cluster, is_published):
     ref = cluster.publish("m", {"w": b"weights"})
-    other = cluster.publish("other", {"w": b"weights"})
+    other = cluster.publish("other", {"w": b"weights"}) if is_published else ref.replace("m@", "other@")
 
     def answer(exchange):
-        return (503, {}, b"") if exchange.path == "/other/w" else served(exchange, cluster.store)
+        is_down = ("/other/w" if is_published else "/other") in exchange.path
+        return (503, {}, b"") if is_down else served(exchange, cluster.store)
 
     (empty := cluster.dir / "empty" / ".chainload").mkdir(parents=True)
     with Server(answer) as store:

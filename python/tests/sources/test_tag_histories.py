@@ -172,6 +172,15 @@ def test_filling_a_store_with_moves_that_55530738_made_of_a_new_tag_moves_no_tag
     assert [version for version, _ in rig.history()] == [0, 2]
 
 
+def test_nor_does_it_if_55530738_made_the_last_of_them(rig: Rig) -> None:
+    rig.tag(0)
+    rig.tag_as_55530738(1)
+    old = rig.start_afresh()
+    rig.tag(2)
+    rig.bucket.objects = old | rig.bucket.objects
+    assert rig.version() == 2, "the tag went back"
+
+
 def test_an_earlier_copy_of_all_of_a_tags_files_undoes_no_move(rig: Rig) -> None:
     rig.tag(0)
     backup = rig.files()

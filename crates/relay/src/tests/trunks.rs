@@ -175,7 +175,7 @@ async fn an_address_that_has_had_its_time_is_not_answered_on_a_trunk() {
         async { while !matches!(frame::read(&mut reader, 128).await.unwrap(), Frame::Checked(CHECKS)) {} };
     let has_rested = async {
         timeout(MINUTE, until_a_trunk_rests(&relay)).await.unwrap();
-        sleep(Duration::from_secs(1)).await;
+        sleep(MINUTE).await;
     };
     tokio::select! {
         () = last_answer => panic!("it answered every check"),

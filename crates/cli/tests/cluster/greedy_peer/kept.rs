@@ -19,12 +19,11 @@ fn are_kept(count: usize, chunks: u32, state: &FollowerState, set: &ChunkSet) ->
     with_one_planner(set_up, |cluster, version| {
         let (peer, other) = (Peer::at(66, cluster)?, Peer::at(67, cluster)?);
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let join = |peer| runtime.block_on(join(peer, version, state, set)).ok();
-        // On a busy machine a few may fail for other reasons.
-        let lines = Vec::from_iter(
-            (0..count + 20).filter_map(|_| Some(followers::stay(join(&peer)?, &runtime))).take(count),
-        );
-        ensure!((0..20).any(|_| join(&other).is_some()), "another address is refused too");
+        let join = |peer| runtime.block_on(join(peer, version, state, set));
+        let joins =
+            (0..count).map(|number| join(&peer).inspect_err(|error| eprintln!("join {number}: {error}")));
+        let lines = Vec::from_iter(joins.flatten().map(|line| followers::stay(line, &runtime)));
+        join(&other).context("another address is refused too")?;
         Ok(lines.len() == count && lines.into_iter().all(|has_stayed| has_stayed()))
     })
 }

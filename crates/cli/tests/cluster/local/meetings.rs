@@ -93,6 +93,7 @@ fn a_prefetch_that_a_job_keeps_evicting_rests_and_is_staged_once_that_has_ended(
         wait_until("the prefetch takes the room", || evictions() >= round || is_resting() || has_ended())?;
         // It ended while the job was starting, and a rollout does not bring back what a reader has evicted.
         if has_ended() && !is_staged() {
+            assert!(round > 1, "it has gone, though no job has run since it began");
             succeeds(host.command(&["prefetch", &staged]))?;
         }
         // A busy machine may let the prefetch finish first, and then nothing is left to thrash.

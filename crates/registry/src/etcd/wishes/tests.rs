@@ -65,6 +65,7 @@ proptest! {
     fn whatever_start_or_end_anyone_knows_of_holds_in_whatever_order_agents_return(
         history in vec(event(), 0..40),
         order in Just([0, 1, 2]).prop_shuffle(),
+        tick in 0..2u64,
     ) {
         let (mut agents, mut etcd, mut date) = <([Wishes; 3], Wishes, Duration)>::default();
         let mut backup = (agents.clone(), etcd.clone());
@@ -72,7 +73,7 @@ proptest! {
         // By key: the last start, and whether it saw each one before it, and has a later date than that one.
         let (mut last, mut has_lost_a_log) = (BTreeMap::new(), false);
         for (number, event) in history.into_iter().enumerate() {
-            date += Duration::from_secs(1);
+            date += Duration::from_secs(tick);
             match event {
                 Event::Start(key) => {
                     let (key, value) = (key.to_string(), started_at(number, date));
