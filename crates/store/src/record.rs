@@ -13,7 +13,7 @@ use crate::{
     Confirmation, Store, StoreError,
     backend::{Backend, OWN_FOLDER, parse_path},
     catalog::unknown,
-    is_source,
+    is_source, retrying,
 };
 
 /// About 200 bytes for each link, and for each file of an OCI artifact.
@@ -25,6 +25,8 @@ const MAX_FALLBACKS: usize = 31;
 const MAX_NOTES: usize = 32;
 const NOTE_DIGITS: usize = 16;
 const FILES_AT_ONCE: usize = 8;
+/// Somebody waits for these.
+const CONFIRMATIONS_AT_ONCE: usize = 32;
 
 /// Writing this is what publishes a version.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +66,10 @@ pub struct Location {
     pub targets: BTreeMap<String, String>,
 }
 
+fn is_loss(error: &StoreError) -> bool {
+    matches!(error, StoreError::Missing(_) | StoreError::Shrunk(_))
+}
+
 impl Store {
     /// The place to read first. One attempt, like [`Self::read`].
     pub async fn locate(&self, model: &ModelRef) -> Result<Location, StoreError> {
@@ -79,7 +85,7 @@ impl Store {
                 let mut losses = Vec::new();
                 for path in paths {
                     match self.look_for(&path, file.size).await {
-                        Err(loss @ (StoreError::Missing(_) | StoreError::Shrunk(_))) => losses.push(loss),
+                        Err(loss) if is_loss(&loss) => losses.push(loss),
                         _ => return Ok(()),
                     }
                 }
@@ -88,6 +94,35 @@ impl Store {
         };
         let files = manifest.files().iter().filter(|file| file.size > 0).cloned();
         stream::iter(Vec::from_iter(files)).map(check).buffer_unordered(FILES_AT_ONCE).try_collect().await
+    }
+
+    /// Like [`Self::check_files`], but it also fails if a file is in doubt.
+    pub async fn confirm_files(&self, model: &ModelRef, manifest: &Manifest) -> Result<(), StoreError> {
+        let record = retrying(|| self.record(model)).await?;
+        let confirm = |file: FileEntry| {
+            let paths = Vec::from_iter(record.places().map(|place| place.path_of(&file.path)));
+            async move {
+                let mut errors = Vec::new();
+                for path in paths {
+                    match self.confirm_file(&path, file.size).await {
+                        Ok(()) => return Ok(()),
+                        Err(error) => errors.push(error),
+                    }
+                }
+                // It is lost only if no place is in doubt.
+                errors.into_iter().min_by_key(is_loss).map_or(Ok(()), Err)
+            }
+        };
+        let files = Vec::from_iter(manifest.files().iter().filter(|file| file.size > 0).cloned());
+        stream::iter(files).map(confirm).buffer_unordered(CONFIRMATIONS_AT_ONCE).try_collect().await
+    }
+
+    async fn confirm_file(&self, path: &str, size: u64) -> Result<(), StoreError> {
+        match self.look_for(path, size).await {
+            // A server may answer a look oddly, and still serve reads.
+            Err(error) if !is_loss(&error) => retrying(|| self.read(path, size - 1, 1)).await.map(drop),
+            outcome => outcome,
+        }
     }
 
     /// A server is asked for no bytes, since a domain is to read each only once.

@@ -111,7 +111,9 @@ impl Rollouts {
         {
             let cause = "it was evicted before it was staged; prefetch it again";
             let evicted = crate::refusal(&self.me, RefusalKind::Failed, &ours.rollout.model, cause);
-            ours.state.lock().outcome.get_or_insert(Err(evicted));
+            let mut state = ours.state.lock();
+            state.outcome.get_or_insert(Err(evicted));
+            state.retry = None;
         }
         self.news.notify_one();
     }
@@ -159,6 +161,7 @@ impl Rollouts {
             let states = ours.iter().map(|it| it.state.lock());
             states.filter(|it| it.awaits_the_disk).for_each(|mut it| *it = State::default());
         }
+        self.retry_one(&ours);
         let steps = Vec::from_iter(ours.iter().zip(self.steps(&ours)));
         for &(it, step) in &steps {
             let newer = if let Step::Yield(place) = step { Some(&ours[place].rollout.model) } else { None };
@@ -175,6 +178,25 @@ impl Rollouts {
         }));
         let active = steps.into_iter().filter(|(_, step)| matches!(step, Step::Stage | Step::Keep));
         active.map(|(it, _)| it.clone()).collect()
+    }
+
+    /// A retry may well fail again, so it must not cost an older rollout the room that the failure left it.
+    fn retry_one(&self, ours: &[Arc<Ours>]) {
+        if !ours.iter().any(|it| it.state.lock().is_due_again()) {
+            return;
+        }
+        let (standings, steps, usage) = (self.standings(ours), self.steps(ours), self.cache.manage().usage());
+        let is_for_disk = |place: usize| ours[place].rollout.tier == Some(Tier::Disk);
+        for (place, standing) in standings.iter().enumerate() {
+            let is_at_risk =
+                |older: usize| steps[older].is_in_plan() && is_for_disk(older) == is_for_disk(place);
+            let mut state = ours[place].state.lock();
+            if state.is_due_again() && (standing.has_room(&usage) || !(place + 1..ours.len()).any(is_at_risk))
+            {
+                state.outcome = None;
+                return;
+            }
+        }
     }
 
     fn steps(&self, ours: &[Arc<Ours>]) -> Vec<Step> {
@@ -228,7 +250,8 @@ impl Rollouts {
                 Ok(()) => info!(model = %model.short(), rollout = %id, "staged"),
                 Err(refusal) => warn!(rollout = %id, cause = %refusal, "cannot stage"),
             }
-            let has_failed = ours.state.lock().outcome.insert(outcome).is_err();
+            let has_failed = outcome.is_err();
+            ours.state.lock().end_attempt(outcome);
             self.news.notify_one();
             if has_failed {
                 return;

@@ -32,7 +32,7 @@ pub struct Want<'a> {
     pub attempt: Attempt,
 }
 
-/// An agent makes one for each rollout, so it never fights a reader's eviction, or an operator's.
+/// An agent stages each rollout only once, so it never fights a reader's eviction, or an operator's.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Attempt {
     Unfinished,

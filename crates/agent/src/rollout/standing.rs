@@ -1,8 +1,12 @@
 //! How each rollout stands on this node: what came of the attempt to stage it, and what the cache holds of it now.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use chainload_cache::{Placement, VersionStatus};
+use chainload_cache::{Placement, TierUsage, VersionStatus};
 use chainload_client::{
     ModelRef, Refusal, RefusalKind, Tier,
     status::{Member, Rollout, Staging},
@@ -12,6 +16,10 @@ use parking_lot::Mutex;
 
 use super::plan::{Attempt, Want};
 use crate::refusal;
+
+/// After a failure that may pass. It doubles with each.
+const FIRST_PAUSE: Duration = Duration::from_secs(15);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1800);
 
 pub struct Standing<'a> {
     pub rollout: &'a Rollout,
@@ -32,6 +40,34 @@ pub struct State {
     pub awaits_the_disk: bool,
     /// The version of a newer rollout, if the last plan had no room for both.
     pub yields_to: Option<ModelRef>,
+    /// Its last attempt failed for a cause that may pass.
+    pub retry: Option<Retry>,
+}
+
+#[derive(Clone)]
+pub struct Retry {
+    /// Shown until another attempt has ended, so that nobody waits for that.
+    failure: Refusal,
+    pause: Duration,
+    due: Instant,
+}
+
+impl State {
+    pub fn end_attempt(&mut self, outcome: Result<(), Refusal>) {
+        use RefusalKind::{Denied, Failed, NoRoom, Unavailable};
+        // An eviction may have ended it already.
+        let may_pass = |it: &Refusal| {
+            self.outcome.is_none() && matches!(it.kind, Denied | Failed | NoRoom | Unavailable)
+        };
+        let pause = self.retry.as_ref().map_or(FIRST_PAUSE, |it| LONGEST_PAUSE.min(it.pause * 2));
+        let failure = outcome.clone().err().filter(may_pass);
+        self.retry = failure.map(|failure| Retry { failure, pause, due: Instant::now() + pause });
+        self.outcome = Some(outcome);
+    }
+
+    pub fn is_due_again(&self) -> bool {
+        self.outcome.is_some() && self.retry.as_ref().is_some_and(|it| it.due <= Instant::now())
+    }
 }
 
 impl<'a> Standing<'a> {
@@ -74,7 +110,9 @@ impl<'a> Standing<'a> {
             ),
             (Some(Err(refusal)), _) => Staging::Failed(refusal.clone()),
             (None, Some(newer)) => failed(&no_room_beside(newer)),
-            (None, None) => Staging::Running,
+            (None, None) => {
+                self.state.retry.as_ref().map_or(Staging::Running, |it| Staging::Failed(it.failure.clone()))
+            }
         }
     }
 
@@ -96,6 +134,19 @@ impl<'a> Standing<'a> {
             is_loading: self.copy.as_ref().is_some_and(is_loading),
             attempt,
         }
+    }
+
+    /// Whether the rest of it fits with nothing evicted.
+    pub fn has_room(&self, usage: &[TierUsage]) -> bool {
+        let is_its = |tier| self.rollout.tier.map_or(tier != Tier::Disk, |it| it == tier);
+        let free =
+            usage.iter().filter(|it| is_its(it.tier)).map(|it| it.cap_bytes.saturating_sub(it.used_bytes));
+        self.state.part.as_ref().is_none_or(|(_, part)| {
+            // What the copy holds may be of another part.
+            let tiers = self.copy.iter().filter(|_| part.is_whole()).flat_map(|it| &it.tiers);
+            let held = tiers.filter(|it| is_its(it.0)).map(|it| it.1);
+            part.bytes() <= free.chain(held).fold(0, u64::saturating_add)
+        })
     }
 
     /// A version that has moved up from RAM to the accelerator is as good.

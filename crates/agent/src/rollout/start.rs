@@ -28,8 +28,8 @@ use crate::{blocking, fleet::Surveyor, loads::Load, refusal, report::Detail};
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);
 const RECORD_TIMEOUT: Duration = Duration::from_secs(30);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(25);
-/// It runs beside the survey.
-const FILES_TIMEOUT: Duration = Duration::from_secs(10);
+/// From the request. The files are looked for beside the survey, and for at least as long.
+const FILES_DEADLINE: Duration = Duration::from_secs(90);
 
 impl Rollouts {
     pub async fn start(
@@ -42,7 +42,8 @@ impl Rollouts {
         surveyor: &Surveyor,
     ) -> Result<Rollout, Refusal> {
         // A typing mistake must not replace a good rollout, or send the whole fleet looking for it.
-        let lookup = self.loader.look_up(&model, Instant::now());
+        let asked = Instant::now();
+        let lookup = self.loader.look_up(&model, asked);
         let manifest = timeout(LOOKUP_TIMEOUT, lookup).await.map_err(|_| {
             refusal(
                 &self.me,
@@ -74,7 +75,7 @@ impl Rollouts {
             return Ok(started);
         }
         if let Err((kind, why)) =
-            self.check_can_work(&wish, &manifest, part, &storage_trouble, surveyor).await
+            self.check_can_work(&wish, &manifest, part, &storage_trouble, surveyor, asked).await
         {
             let cause = format!(
                 "{why}, so it does not replace the rollout that `chainload status` lists; cancel that to insist"
@@ -124,6 +125,7 @@ impl Rollouts {
         part: Arc<Part>,
         storage_trouble: &Option<String>,
         surveyor: &Surveyor,
+        asked: Instant,
     ) -> Result<(), (RefusalKind, String)> {
         if let Some(trouble) = storage_trouble {
             return Err((
@@ -131,11 +133,14 @@ impl Rollouts {
                 format!("storage cannot confirm that it is published ({trouble})"),
             ));
         }
+        let time_left = FILES_DEADLINE.saturating_sub(asked.elapsed()).max(SURVEY_TIMEOUT);
         let (files, fleet) = tokio::join!(
-            timeout(FILES_TIMEOUT, self.store.check_files(&new.model, manifest)),
+            timeout(time_left, self.store.confirm_files(&new.model, manifest)),
             timeout(SURVEY_TIMEOUT, surveyor.survey(&new.targets, &Detail::Loads)),
         );
-        if let Ok(Err(loss)) = files {
+        let too_slow =
+            |_| (RefusalKind::Failed, "storage has not confirmed in time that it has every file".into());
+        if let Err(loss) = files.map_err(too_slow)? {
             let is_lost = loss.is_not_found() || matches!(loss, StoreError::Shrunk(_));
             return Err((
                 if is_lost { RefusalKind::BadSource } else { RefusalKind::Failed },

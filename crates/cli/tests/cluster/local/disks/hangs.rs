@@ -200,3 +200,20 @@ fn a_rollout_is_staged_once_a_disk_that_hung_at_the_start_is_back() -> Result<()
     drop(frozen);
     wait_until("it is staged", || host.must(&["status", "--json"]).is_ok_and(|it| it.contains(r#""staged""#)))
 }
+
+#[test]
+fn so_is_one_whose_disk_hung_later() -> Result<()> {
+    let host = Host::new()?;
+    let Some(volume) = Volume::on(&host)? else { return Ok(()) };
+    let (first, model) = (host.publish("first", &[CHUNK])?, host.publish("m", &[10 * CHUNK])?);
+    let _agent = host.boot(&["--state-dir", "home/state"])?;
+    host.stage(&first)?;
+    let frozen = volume.freeze()?;
+    let said = host.fails(&["prefetch", &model, "--tier", "disk"])?;
+    assert!(said.contains("the disk hangs"), "{said}");
+    drop(frozen);
+    wait_until("it is staged", || {
+        host.must(&["status", "--json"])
+            .is_ok_and(|it| it.contains(r#""staged""#) && !it.contains(r#""failed""#))
+    })
+}
