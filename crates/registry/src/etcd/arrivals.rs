@@ -3,7 +3,10 @@
 //! A backup brings back registrations, so that of a forgotten peer need not be a return. Its life says which it is, but
 //! only if it is read beside that very registration: etcd may have been restored in between. In doubt, the peer counts.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
 use tokio::time::Instant;
 
@@ -16,12 +19,32 @@ use super::{
     recollection::date,
     roster::{Entries, MAX_STEPS},
 };
-use crate::{Peer, witness::Life};
+use crate::{MAX_PEERS, Peer, witness::Life};
 
 /// Of more than this that come at once, each agent reads a sample, and all that it knows to be forgotten.
 const PER_READ: usize = MAX_STEPS / 2;
 /// Between reads, for each peer in view. 2,400 agents that see 40 each then make 600 reads a second while they start.
 const REST_PER_PEER: Duration = Duration::from_millis(100);
+
+/// For each key, the last write of it that had a life read beside it. That outlasts the session.
+#[derive(Default)]
+pub struct Dated(HashMap<String, (Write, Life)>);
+
+#[derive(Clone, Copy, PartialEq)]
+struct Write {
+    lease: i64,
+    revision: i64,
+}
+
+impl Dated {
+    /// The life that has just been read, or else the one that the same write once had.
+    fn life_of(&mut self, Arrival { key, write, .. }: &Arrival, read: Option<Life>) -> Option<Life> {
+        if let Some(life) = read.clone().filter(|_| self.0.len() < MAX_PEERS || self.0.contains_key(key)) {
+            self.0.insert(key.clone(), (*write, life));
+        }
+        read.or_else(|| self.0.get(key).filter(|it| it.0 == *write).map(|it| it.1.clone()))
+    }
+}
 
 pub struct Arrivals<'a> {
     etcd: &'a Etcd,
@@ -34,7 +57,7 @@ pub struct Arrivals<'a> {
 struct Arrival {
     peer: Peer,
     key: String,
-    lease: i64,
+    write: Write,
     /// The witness has yet to hear of it.
     was_forgotten: bool,
 }
@@ -58,7 +81,8 @@ impl<'a> Arrivals<'a> {
                     false => meet(self.etcd, &peer, None),
                 }
                 let key = String::from_utf8_lossy(&entry.key).into();
-                self.undated.push(Arrival { peer, key, lease: entry.lease, was_forgotten });
+                let write = Write { lease: entry.lease, revision: entry.mod_revision };
+                self.undated.push(Arrival { peer, key, write, was_forgotten });
             }
             self.seen.insert(id);
         }
@@ -79,11 +103,9 @@ impl<'a> Arrivals<'a> {
                 self.undated[..count].iter().flat_map(|it| [it.key.clone(), keys::on(keys::LIVES, &it.peer)]);
             let looks = Txn::always(keys.map(|key| Range::only(&key).into()).collect());
             let Ok(entries) = client.call::<_, TxnDone>(TXN, looks).await.map(Entries::from) else { break };
-            for Arrival { peer, key, lease, was_forgotten } in self.undated.drain(..count) {
-                let life = entries.life_beside(&peer, &key, lease);
-                if life.is_some() || was_forgotten {
-                    meet(self.etcd, &peer, life);
-                }
+            for arrival in self.undated.drain(..count) {
+                arrival
+                    .settle(self.etcd, entries.life_beside(&arrival.peer, &arrival.key, arrival.write.lease));
             }
         }
         self.rests_until = Instant::now() + PROBE_EVERY.min(REST_PER_PEER * self.seen.len().max(1) as u32);
@@ -92,7 +114,16 @@ impl<'a> Arrivals<'a> {
 
 impl Drop for Arrivals<'_> {
     fn drop(&mut self) {
-        self.undated.iter().filter(|it| it.was_forgotten).for_each(|it| meet(self.etcd, &it.peer, None));
+        self.undated.iter().filter(|it| it.was_forgotten).for_each(|it| it.settle(self.etcd, None));
+    }
+}
+
+impl Arrival {
+    fn settle(&self, etcd: &Etcd, read: Option<Life>) {
+        let life = etcd.dated.lock().life_of(self, read);
+        if life.is_some() || self.was_forgotten {
+            meet(etcd, &self.peer, life);
+        }
     }
 }
 

@@ -95,6 +95,7 @@ pub struct Etcd {
     revision: AtomicI64,
     /// The peers that have come in this session, and have not been looked after since.
     met: Mutex<HashSet<Peer>>,
+    dated: Mutex<arrivals::Dated>,
     recollection: watch::Sender<Recollection>,
     hurry: mpsc::UnboundedSender<oneshot::Sender<()>>,
     /// What we remember of an etcd at other URLs, until this one has shown whether it was restored from that.
@@ -124,6 +125,7 @@ impl Etcd {
             hurry,
             former: former.into(),
             met: Mutex::default(),
+            dated: Mutex::default(),
             present: watch::Sender::default(),
             is_behind: watch::Sender::default(),
             config,
