@@ -438,42 +438,54 @@ A separate review, by a model, read most of those changes, and found these weake
 - The two tests of a dead gate have lost their bound of 2 s.
 - `volumes::views` no longer sees `tar`'s warning, which is the open bug C1b.
 
+## Tests that set a trial aside
+
+The review below searched the whole tree for tests that allow a rate of failures. None passes on a share of seeds or rounds, and the runner retries nothing. Two allowances were tightened, and these remain.
+
+| where | what it allows | what it could hide |
+| --- | --- | --- |
+| `with_one_planner` in `greedy_peer/followers.rs` | Up to 7 trials of 8 in which the planner hangs up on an onlooker too, as it must once it has been held up for 1.4 s. The first other trial is final. | A planner that often drops everybody for no cause. |
+| `one_that_is_overtaken_while_its_client_waits_is_given_again` | Nine `no_answer` in ten tries, since the test itself holds the command back, and the peer waits only 3 s. The first real answer is final. | A command that often goes unanswered. |
+| `test_a_prefetch_that_has_lost_nothing_does_not_rest` | Three trials of four in which it rests before it has any bytes. | A prefetch that often rests too soon. |
+| `features/copies.py` in the checker | It loads until one load saves bytes. | A pack or a difference that is seldom used. |
+| `expect_failure` in the simulator's `seeds.rs` | Any breach other than the named one, in those seeds. | Another bug that only they show. |
+
 ## Checks that changed after 12ddd462
+
+A separate review, by a model that wrote none of them, read every check that changed up to d18d6889. The rows have its corrections.
 
 | check | change | why it is as strict |
 | --- | --- | --- |
-| The simulator's lender | It now lends while it loads, and from its own copy, to a host that storage has refused. | The relay does the same. |
+| The simulator's lender | It now lends while it loads, and from its own copy, to a host that storage has refused. | **It is a little kinder than the relay,** which lends its own copy only from memory, and whose borrower is not patient after a first "missing". No rule of the judge changed. |
 | `no_fresh_seed::breaks_a_promise_for_a_cause_that_is_not_traced`, `wastes_work` | Split by cause. | Every seed is kept. Six must now pass in every round, and the rest are still expected to fail. |
 | `one_targets_bad_view_…` | Each `prefetch` has 200 s, and the test shows the agent's log if that runs out. | It also fails on that timeout, or if an agent has died. |
 | four tests in `supervisor.rs` | They follow a process by its open file in `/proc`, not by its number. | The same processes must be dead or alive. Another that has taken the number no longer counts. |
 | `test_tag_sees_a_lost_folder_where_absence_is_denied` | It was B8a's expected failure, and now demands 65 | Its gateway allows a listing, which `tag` now uses. `..._though_it_may_not_list` is the expected failure. |
 | `test_umasks.py`, `what_is_tagged_leased_...` | Restored: the warning of a kept group is checked where there are no ACLs, and a leased, a pinned and a rolled-out version must each be restored | They demand what the lost lines did. |
 | A17b's test, and `a_load_counts_if_only_...` | They delete the new files of uses too | Otherwise the node would not have lost them. |
-| A20a's test | The part's reader ends before the whole is loaded | That is how the bug showed. With that reader still there, it is A20. |
+| A20a's test | The part's reader ends before the whole is loaded | **That was weaker.** The old order still fails, and is back as the expected failure of [A20b](bugs/A20b-rollback-hangs-an-early-reader-beside-a-part.md). |
 | B4d's expected failure, and the second of B4c | They play 55530738's writes in order, with its `@turn` | Their files were numbered from 1,000,001, which no build makes now. The real build was run too. |
-| `test_a_node_that_waits_for_another_name_still_lends` | The other name has a record in the store, and its file gets the 503 | Made for an attempt at B13b. Every wait and assertion is as it was. |
+| `test_a_node_that_waits_for_another_name_still_lends` | The other name has a record in the store, and its file gets the 503. Only then was its mark removed | **That was weaker:** an unpublished name whose record gets the 503 had no test. It now runs both, and both pass. |
 | `any_history_keeps_what_is_needed_and_admits_what_fits` | It is no longer ignored | It now runs with the suite |
 | `cache/src/tests/parts.rs` | A spread part is read by its reader's path again, which must lead to a mount point, and is followed beneath that | The rig still has no gate |
 | `test_a_full_disk_is_not_counted_as_a_failing_one` | It watches for 60 s again, and then for the second try | Restored, and stricter |
 | `the_manifests_of_waiting_loads_share_one_allowance_…` | The load that finds no room must queue, where it had to fail | That is S13b's fix. The bound is the same, `--no-wait` must give 75, and the load must get its manifest later |
 | `a_trim_waits_for_the_service_and_takes_no_leased_file` | It waits until the load has asked for room, and not for a failed trim | That trim was D4d. Its assertions are the same |
-| `a_prefetch_that_a_job_keeps_evicting_…` | If the prefetch had ended before the job evicted it, it is asked for again | In that order the test waited for what no promise gives (Q9). Its limits and workload are the same. Not yet reviewed by another |
+| `a_prefetch_that_a_job_keeps_evicting_…` | If the prefetch had ended before the job evicted it, it is asked for again | In that order the test waited for what no promise gives (Q9). Its limits and workload are the same. The review accepted that, but the excuse also covered the first round, when no job can have evicted it. It no longer does. |
 | `test_it_is_spared_though_another_process_waits_for_the_failed_one` | No longer expected to fail. It watches the server for 20 s, where it gave the kill 90 s. | The watcher decides within 2 s of a wait and one more attempt. It now demands the right bytes too. |
 | The snapshot of protocol 10 | `Hello` gains a last variant, `Reading`. | No other encoding changes. An earlier build hangs up on it, and a load beside a senior of 55530738 was run. |
-| `an_address_that_has_had_its_time_is_not_answered_on_a_trunk` | It waited a minute for no answer. It now waits until the trunk is seen to rest, and a second more. | It fails on any last answer, as before, and also if the trunk never rests. |
-| `test_a_store_that_is_unmounted_in_mid_load_...` | It demanded exit code 1, and now that the load waits and then finishes. | It still forbids 65 and 66, and demands the cause in `status`, and the right bytes too. |
-| `test_only_a_successor_lets_go_of_its_dead_launchers_lease` | It is split (this replaces its row). All five cases must keep the lease in `test_a_server_that_opens_another_model_keeps_its_dead_launchers_lease`. Letting go is C2c's expected failure, `test_a_successor_lets_go_of_its_dead_launchers_lease` | Stricter about loss, and NOT as strict about letting go: that fix was undone |
-| `test_only_a_successor_lets_go_of_its_dead_launchers_lease` | Two more cases | The old three are unchanged |
+| `an_address_that_has_had_its_time_is_not_answered_on_a_trunk` | It waited a minute for no answer, and came to wait only a second after the trunk was seen to rest. | **That was weaker:** a trunk that rested for 1.1 s would have passed. It waits the minute again, and also fails if the trunk never rests. |
+| `test_a_store_that_is_unmounted_in_mid_load_...` | It demanded exit code 1, and now that the load waits and then finishes. | It still forbids 65 and 66, and demands the cause in `status`, and the right bytes too. The agent is also stopped while the store is moved, since an unmount is atomic. Its model had gone from 30 to 10 MB, and is back at 30. |
+| `test_only_a_successor_lets_go_of_its_dead_launchers_lease` | It is split. All five cases must keep the lease in `test_a_server_that_opens_another_model_keeps_its_dead_launchers_lease`. Letting go is C2c's expected failure, `test_a_successor_lets_go_of_its_dead_launchers_lease` | Stricter about loss, and NOT as strict about letting go: that fix was undone |
 | `test_each_pod_of_a_replica_starts_early_on_its_own_part` | The suite now also runs with `--gate binds`, where the part must be whole at the start | With passthrough, it must start early as before |
-| `volumes::views` | `tar`'s warning fails the second round again, which now waits until the files are immutable. The first round still excuses it (this replaces its row) | It is NOT as strict as at d54fbcec: that needs a fix of C1b |
-| `a_changed_range_fails_its_reader_with_no_agent` | No longer expected to fail. Its range is in a file with holes, and its agent has no privileges | It also needs success before the change, and failure after a truncation |
+| `volumes::views` | `tar`'s warning fails the second round again, which now waits until the files are immutable. The first round still excuses it | It is NOT as strict as at d54fbcec: that needs a fix of C1b |
+| `a_changed_range_fails_its_reader_with_no_agent` | No longer expected to fail. Its range is in a file with holes, and its agent has no privileges | It also needs success before the change, and failure after a truncation. It had lost its run with root's agent, which is back. |
 | `a_reader_that_works_in_its_whole_version_outlives_the_gate` | Its `run` lacks `CAP_SYS_PTRACE` | The assertion is the same. With it, the paused `run` would make the call wait instead of fail |
-| `so_is_one_whose_reader_does_not_say_that_it_has_leases` | Nothing: it is back, as D7c's expected failure. Drop its row and both notes on it | `a_part_that_only_the_readers_own_lease_keeps_out_is_refused` is an addition |
 | `a_daemon_in_a_dead_gate_is_ended_while_there_is_no_agent`, `a_reader_that_waits_in_the_gate_does_not_outlive_a_failed_load` | No longer expected to fail. They have their bound of 2 s again (this replaces their row, and their line among the weaker ones) | The second failed that bound, at 2.06 s, until the product was fixed |
-| the property test in `witness.rs` | A ghost's life is read beside its registration, as agents now do | It also restores etcd right after each visit. An unread ghost now counts, which is F10d's stated cost |
+| the property test in `witness.rs` | A ghost's life is read beside its registration, as agents now do | Stricter about visits, after each of which it restores etcd. **Weaker about ghosts:** an unread one is never drawn. That case still fails, and is the expected failure of [F10e](bugs/F10e-unread-registration-undoes-forget.md), on real agents. |
 | `a_version_whose_files_are_gone_replaces_no_rollout` | It needs 65, and not 1 | That is the manual's code for a missing file |
 | `test_a_fleet_does_not_list_what_a_node_loads_in_its_next_fleet` | Strict again: its wait is gone | The product was fixed |
-| N5b's expected failure | Its manifests have their real paths, under `.chainload/` | The same 12 hang. A model's own folder still counts as hung after 8 files |
+| N5b's expected failure | Its manifests have their real paths, under `.chainload/` | **That was weaker:** the fix exempted those folders, and a model's own still counted as hung after 8 files. [N5b](bugs/N5b-sound-files-share-the-trials-of-hung-ones.md) has what became of that case. |
 | `a_version_without_files_does_not_replace_a_rollout_...` | It needs 65, and not 1 | That is the manual's code for a missing file |
 | `a_rollback_to_0_2_0_finds_the_pins_and_its_unpin_holds` | Before the reboot it also writes the note that 0.2.0 writes | Its imitation was wrong. A test with the real 0.2.0 fails without the fix |
 | F3a's expected failure | It now needs `pin`, `unpin` and `evict` to be refused, and the pin to be there once the list is back | It had demanded the opposite of promise 137. The product is unchanged |
@@ -482,8 +494,30 @@ A separate review, by a model, read most of those changes, and found these weake
 | `test_a_lost_rollout_does_not_replace_a_briefer_one_of_55530738` | Its rollout has a lease, as that build's do | The assertion is the same, and fails on the last build |
 | the protocol's snapshot | It covers types that are only read, so `SentReport` is in it | Nothing left it |
 | `knows` | It starts from a cancelled load again | If half of the model had arrived by then, it evicts that and begins anew |
-| the property test of wishes | Strict again: the last start under a key must hold against each rival that it saw or that has an earlier date | It found a case of F12j at once |
+| the property test of wishes | Strict again: the last start under a key must hold against each rival that it saw or that has an earlier date | It found a case of F12j at once. But its date had come to advance at every event, so equal dates were rare. Half of its cases have them again. Its rollouts all have `lifetime_seconds`, where none had. |
 | `test_one_that_was_saved_without_its_tower_still_serves_text` | It turns pictures off, and no longer expects a warning. | Text must still be served, a picture must get 400, and a new test requires the former start to fail. |
 | `test_a_hook_that_no_longer_fits_fails_alone` | It lists one more hook. | Every hook is still broken in turn. |
 | `neighbours::a_small_part_does_not_wait_for_a_large_one` (simulator) | Removed. | It was an expected failure that could never pass, as the simulator lacks the relay's rule. The Python test of that name checks real agents. |
-| `a_leased_version_is_mended_under_its_second_name_…` | It waits until its reader's command has started, before it crashes the agent | Every other wait and assertion is the same. It timed out once, probably since it crashed the agent too soon. That cause was not shown, and nobody else has reviewed the change |
+| `a_leased_version_is_mended_under_its_second_name_…` | It waits until its reader's command has started, before it crashes the agent | Every other wait and assertion is the same. It timed out once, probably since it crashed the agent too soon. That cause was not shown. The review found it as strict, though it no longer meets a crash between the lease and the command's start |
+| `test_filling_a_store_with_moves_that_55530738_made_of_a_new_tag_moves_no_tag` | This release makes the old store's last move, where 55530738 did. | **That lost a case,** which is back as `test_nor_does_it_if_55530738_made_the_last_of_them`, and passes. |
+| `Agent.start` in `conftest.py` | It waits up to 20 s for the agent to listen or end. | No assertion changed, and no test signals an agent on the line after `start()`. It is a little easier: a first command's timeout no longer includes the agent's start, and no client meets a missing socket by chance. |
+| `a_load_of_a_bad_source_fails_although_the_tries_of_others_leave_no_gap` | No longer expected to fail, and it has two more faults. | Stricter. `Denied` keeps its 20 s and 100 tries. Only the new faults have 40 s. |
+| `test_a_neighbours_unpin_leaves_the_pin_…` | The tier is moved aside, where it was deleted. | The agent still starts with no tier. The steps and assertions are the same, and F3e is still expected to fail. |
+| `test_a_forgotten_node_that_returns_just_before_a_restore_counts` | No longer expected to fail. Its loop is in a helper. | It still looks every 0.2 s for 50 s. |
+| `so_is_one_after_an_evict_of_that_version_has_failed` | No longer expected to fail. It repeats `evict` until that fails for the files, and not for a lease. | Stricter. It has the same 30 s, from the rig, and also demands the remedy, the same after a restart, and a load afterwards. |
+| `a_trim_takes_no_file_that_it_cannot_free_…` | No longer expected to fail. It looks for a failed trim once the load has queued, and not for 120 s. That load has 300 s, and not 30. | It watches for less time, so it would miss a late trim. But the version must now be whole, and the load, whose end was never checked, must succeed. |
+| `test_an_earlier_head_undoes_no_move_of_either_release` | It replaces `…_of_a_series_that_55530738_began_anew`. | Stricter: it checks after each release's move, and the history too. |
+| `test_what_is_left_of_a_deleted_tag_undoes_no_new_move` | It deletes moves 1 and 2, and not 1,000,001 and 1,000,002. | They are the same first two moves. |
+| `a_clock_that_was_set_back_during_a_load_…` | No longer expected to fail, and it no longer needs birth times. | That term only forced the expected failure. It now restarts twice. |
+| `racks_of_mixed_sizes_are_on_time_with_plain_queues` | No longer expected to fail. | Stricter: 48 s in four rounds, where it was 51 s in two. |
+| `the_last_idle_host_of_a_large_rack_gets_a_turn` | Racks of 40 and 80 must pass. P8d's expected failure has two domains. | Stricter: the old case must now pass. |
+| `links_that_were_swapped_for_slower_ones_…` | A second expected failure of N11, for time. | The first is unchanged, and the README names both. |
+| `a_file_that_is_not_the_one_meant_stays_…` | A removal now has two steps. | The same files must stay or go. One that is dropped halfway must also leave its file. |
+| `a_lasting_trouble_outlasts_…`, `rising.rs`, the registry's `both.rs` and `outages.rs`, `await_the_gate` | They follow a changed interface. | No input or assertion changed. |
+| `registry/lost_members.rs` | Split into seven files. | Every line is kept, and one assertion is added. |
+| `scripts/known-issues` | It no longer excuses an open bug with no test. | Stricter. |
+| `stage_checker` | `storms` for `calms`, and 7 jobs for 6. | Stricter: storms bring the calms along. The seed and times are the same. |
+| `scripts/test-kubernetes` | It runs with both kinds of gate. | Stricter. |
+| The tests of L14h, P7c, D6a, D5c, T12c, S7h, N5a, P15d, N2, N2a, H39a, N8, N16, P8g and P9c, two of P9d's, and the first of B4c's | No longer expected to fail. | Their limits and workloads are the same. Those of D5c, T12c and N2 demand more. |
+| `an_honest_fleet_at_one_address_is_kept` | Up to 20 honest joins could fail, and another address had 20 tries. | Stricter: none may fail. |
+| `test_a_prefetch_that_has_lost_nothing_does_not_rest` | An early rest waived its last assertion. Now that trial is made again, four times at most. | Stricter: an agent that always rested at once used to pass. |

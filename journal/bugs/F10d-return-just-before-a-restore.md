@@ -18,4 +18,4 @@ Two ways that need no read were dropped on paper. The life cannot go into the me
 
 **Test.** `test_a_forgotten_node_that_returns_just_before_a_restore_counts`, and the one after it. The property test in `witness.rs` now restores etcd right after each visit.
 
-**Cost.** Each agent makes a small read when peers arrive: at most one every 4 s with 40 peers in view. If etcd fails again between an agent's listing of a backup and that read, a `forget` must be repeated.
+**Cost.** Each agent makes a small read when peers arrive: at most one every 4 s with 40 peers in view. If etcd fails again between an agent's listing of a backup and that read, a `forget` must be repeated ([F10e](F10e-unread-registration-undoes-forget.md)).

@@ -1,5 +1,6 @@
 """A backup of etcd brings back the registrations of nodes that have been forgotten since."""
 
+import json
 import socket
 import threading
 from contextlib import suppress

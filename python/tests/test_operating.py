@@ -56,8 +56,16 @@ def test_a_rollout_cannot_be_cancelled_for_some_nodes(cluster, flag):
 
 
 def test_a_prefetch_that_has_lost_nothing_does_not_rest(cluster, held, capfd):
-    ref, log = cluster.publish("m", {"a.safetensors": b"a" * 1000, "b.safetensors": b"b" * 1000}), []
     agent = cluster.add_agent(store=held.url)
+    assert any(yields_twice(cluster, agent, held, capfd, trial) for trial in range(4)), "it always rests"
+
+
+def yields_twice(cluster, agent, held, capfd, trial: int) -> bool:
+    """Says whether the trial counts."""
+    files = {f"{it}.safetensors": f"{it}{trial}".encode() * 500 for it in "ab"}
+    ref, log = cluster.publish(f"m{trial}", files), []
+    held.hold_again()
+    capfd.readouterr()
 
     def yield_to(name, held_bytes):
         def is_filling():
@@ -75,12 +83,13 @@ def test_a_prefetch_that_has_lost_nothing_does_not_rest(cluster, held, capfd):
 
     wait_until(lambda: agent.command("status").stdout.startswith("1 node"))
     agent.command("prefetch", ref, "--detach", check=True)
-    yield_to("first", 0)
+    yield_to(f"first{trial}", 0)
     time.sleep(1)
     # On a busy machine one run may make it yield twice with nothing, and then it rests rightly.
     is_excused = is_resting()
     held.release("a.safetensors")
-    yield_to("second", 1000)
+    yield_to(f"second{trial}", 1000)
     held.release_all()
     agent.command("prefetch", ref, "--timeout=100", check=True)
     assert is_excused or not is_resting()
+    return not is_excused
