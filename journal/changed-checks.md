@@ -474,7 +474,7 @@ A separate review, by a model that wrote none of them, read every check that cha
 | `a_prefetch_that_a_job_keeps_evicting_…` | If the prefetch had ended before the job evicted it, it is asked for again | In that order the test waited for what no promise gives (Q9). Its limits and workload are the same. The review accepted that, but the excuse also covered the first round, when no job can have evicted it. It no longer does. |
 | `test_it_is_spared_though_another_process_waits_for_the_failed_one` | No longer expected to fail. It watches the server for 20 s, where it gave the kill 90 s. | The watcher decides within 2 s of a wait and one more attempt. It now demands the right bytes too. |
 | The snapshot of protocol 10 | `Hello` gains a last variant, `Reading`. | No other encoding changes. An earlier build hangs up on it, and a load beside a senior of 55530738 was run. |
-| `an_address_that_has_had_its_time_is_not_answered_on_a_trunk` | It waited a minute for no answer, and came to wait only a second after the trunk was seen to rest. | **That was weaker:** a trunk that rested for 1.1 s would have passed. It waits the minute again, and also fails if the trunk never rests. |
+| `an_address_that_has_had_its_time_is_not_answered_on_a_trunk` | It waited a minute for no answer, and came to wait only a second after the trunk was seen to rest. | **That was weaker:** a trunk that rested for 1.1 s would have passed. It waits the minute again, and also fails if the trunk never rests. As first restored it failed 13 times in 15, since the relay rightly closes a trunk with no line after a minute. Only an earlier close fails it now. |
 | `test_a_store_that_is_unmounted_in_mid_load_...` | It demanded exit code 1, and now that the load waits and then finishes. | It still forbids 65 and 66, and demands the cause in `status`, and the right bytes too. The agent is also stopped while the store is moved, since an unmount is atomic. Its model had gone from 30 to 10 MB, and is back at 30. |
 | `test_only_a_successor_lets_go_of_its_dead_launchers_lease` | It is split. All five cases must keep the lease in `test_a_server_that_opens_another_model_keeps_its_dead_launchers_lease`. Letting go is C2c's expected failure, `test_a_successor_lets_go_of_its_dead_launchers_lease` | Stricter about loss, and NOT as strict about letting go: that fix was undone |
 | `test_each_pod_of_a_replica_starts_early_on_its_own_part` | The suite now also runs with `--gate binds`, where the part must be whole at the start | With passthrough, it must start early as before |

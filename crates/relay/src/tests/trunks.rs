@@ -168,11 +168,20 @@ async fn an_address_that_has_had_its_time_is_not_answered_on_a_trunk() {
     let (relay, mut checks) = (relay(dir.path()), Vec::new());
     relay.debts.charge([relay.me.ip()].into_iter(), 60 * MINUTE);
     (1..=CHECKS).for_each(|number| frame::encode(&Frame::Check(number), &mut checks));
+    let began = std::time::Instant::now();
     let (mut reader, mut writer) = tokio::io::split(relay.call(relay.me, &Hello::Trunk).await.unwrap());
     writer.write_all(&checks).await.unwrap();
     writer.flush().await.unwrap();
-    let last_answer =
-        async { while !matches!(frame::read(&mut reader, 128).await.unwrap(), Frame::Checked(CHECKS)) {} };
+    let last_answer = async {
+        while let Ok(heard) = frame::read(&mut reader, 128).await {
+            if matches!(heard, Frame::Checked(CHECKS)) {
+                return;
+            }
+        }
+        // A trunk with no line is closed after a minute.
+        assert!(began.elapsed() >= MINUTE, "it hung up");
+        std::future::pending().await
+    };
     let has_rested = async {
         timeout(MINUTE, until_a_trunk_rests(&relay)).await.unwrap();
         sleep(MINUTE).await;
