@@ -16,6 +16,9 @@ Charging each file until the kernel ends its watch, as [W14a](W14a-deleted-but-o
 On real processes, one run each: the load waited and then succeeded, also across a restart, for a trim, and with binds and a stopped `chainload gate`. The last two got ENOSPC before.
 `evict` failed, `--no-wait` gave 75, and a load that had another victim took 5.1 s.
 
+**What it bred,** found by a separate test of the newest fixes, by a model. A load began on credit during those 5 s, and then stalled its chain, even with `--no-wait`.
+A removal now gives no credit until its gates have gone. The test below checks that too.
+
 **Test.** `test_it_is_not_used_before_it_is_free` in `python/tests/test_frozen_gates.py`, for an eviction and a trim. Both fail without the fix.
 
 **Cost.** A load that needs that room waits until the gate is continued or killed, and so do those queued behind it. On a tmpfs larger than the cap it used to pass the cap instead.

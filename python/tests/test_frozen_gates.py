@@ -65,5 +65,6 @@ def test_it_is_not_used_before_it_is_free(cluster: Cluster, loss: str) -> None:
         load = agent.spawn("run", new, "--timeout=90", "--", "true")
         # A gate that binds its files, as before Linux 6.9, keeps none open.
         wait_until(lambda: load.poll() is not None or "a stopped gate keeps" in log())
+        assert load.poll() is not None or "fetching model=b@" not in log(), "it would stall its chain"
     assert load.wait() == 0, log()
     assert "full below its cap" not in log()

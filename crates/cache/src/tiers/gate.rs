@@ -339,6 +339,10 @@ pub(crate) fn see_off<'a>(
     }
 }
 
+pub(crate) fn may_have_a_gate(folder: &TierPath) -> bool {
+    Hold::has_a_trace(&place_of(folder))
+}
+
 fn has_binds(folder: &TierPath) -> bool {
     let inside = format!("/{GATES}/{}/{MODEL}/", place_of(folder).name);
     fs::read("/proc/self/mountinfo").is_ok_and(|mounts| String::from_utf8_lossy(&mounts).contains(&inside))

@@ -5,7 +5,10 @@
 
 use std::{
     fs, io,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -40,6 +43,8 @@ pub struct Removal {
     open_files: Arc<OpenFiles>,
     /// For what may be immutable.
     gate: Option<Gate>,
+    /// A gate may never go, so no load begins on credit until it has.
+    awaits_a_gate: Arc<AtomicBool>,
     stage: Stage,
     has_warned: bool,
     /// As of the last try.
@@ -82,6 +87,7 @@ impl Removal {
             space,
             open_files,
             gate: None,
+            awaits_a_gate: Arc::default(),
             stage: Stage::Waiting,
             has_warned: false,
             is_immutable: false,
@@ -138,7 +144,11 @@ impl Removal {
         }
         let linked = Arc::new(Mutex::new(self.space));
         let (dirs, left, open_files) = (self.dirs.clone(), linked.clone(), self.open_files.clone());
-        let gate = self.gate.clone();
+        let (gate, awaits_a_gate) = (self.gate.clone(), self.awaits_a_gate.clone());
+        awaits_a_gate.store(
+            dirs.iter().any(|(tier, dir)| *tier != Tier::Disk && super::gate::may_have_a_gate(dir)),
+            SeqCst,
+        );
         let thread = thread::Builder::new().name("cache-unlink".into()).spawn(move || {
             open_files.await_visitors();
             if let Some(gate) = &gate {
@@ -146,6 +156,7 @@ impl Removal {
                 super::gate::see_off(gate, folders(), folders().map(|it| it.join(MODEL)))
                     .map_err(|error| Failure { error, left: *left.lock(), is_immutable: false })?;
             }
+            awaits_a_gate.store(false, SeqCst);
             unlink(&dirs, gate.as_ref(), &left)
         });
         thread.map_or(Stage::Waiting, |thread| Stage::Unlinking { thread, linked })
@@ -182,7 +193,7 @@ impl PendingRemoval for Removal {
     }
 
     fn is_under_way(&self) -> bool {
-        matches!(self.stage, Stage::Unlinking { .. }) && !self.has_warned
+        matches!(self.stage, Stage::Unlinking { .. }) && !self.has_warned && !self.awaits_a_gate.load(SeqCst)
     }
 
     fn poll(&mut self) -> bool {
