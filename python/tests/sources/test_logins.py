@@ -21,10 +21,17 @@ FILES = {
     "keys": "[default]\naws_access_key_id=DEFAULT\naws_secret_access_key=s\n",
     ".aws/credentials": "[work]\naws_access_key_id=WORK\naws_secret_access_key=s\n"
     "[half]\naws_access_key_id=H\n[blank]\naws_access_key_id=\naws_secret_access_key=\n"
-    "[misnamed]\naws_access_key=K\naws_secret_key=hunter2\n",
+    "[misnamed]\naws_access_key=K\naws_secret_key=hunter2\n"
+    "[profile headed]\naws_access_key_id=K\n[pasted]\nexport AWS_SECRET_ACCESS_KEY=hunter2\n"
+    "[indented]\noutput=json\n aws_access_key_id=K\n",
     ".aws/config": """
 [profile bare]
 region = eu-west-1
+[profile headed]
+region = eu-west-1
+[profile web]
+role_arn = role
+web_identity_token_file = {home}/absent
 [profile chained]
 role_arn = arn:aws:iam::123456789012:role/models
 source_profile = work
@@ -148,6 +155,10 @@ def test_the_login_that_is_given_is_used_and_a_denial_names_it(
         (S3, "AWS_PROFILE=mistyped"),
         (S3, "AWS_PROFILE=blank"),
         (S3, "AWS_PROFILE=misnamed"),
+        (S3, "AWS_PROFILE=headed"),
+        (S3, "AWS_PROFILE=pasted"),
+        (S3, "AWS_PROFILE=indented"),
+        (S3, "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE={home}/absent AWS_CONTAINER_CREDENTIALS_FULL_URI={url}"),
         (S3, "AWS_PROFILE=default"),
         (S3, "AWS_WEB_IDENTITY_TOKEN_FILE={home}/absent AWS_ROLE_ARN=role AWS_ENDPOINT_URL_STS={url}"),
         (
@@ -190,6 +201,7 @@ def test_a_setting_that_cannot_be_used_is_named_before_any_request(
     ("store", "settings", "code", "phrase"),
     [
         (S3, "AWS_PROFILE=half", DENIED, "profile `half`"),
+        (S3, "AWS_PROFILE=web", BAD_REQUEST, "names no file"),
         (S3, "AWS_CONFIG_FILE={home}/proof", BAD_REQUEST, "cannot parse"),
         (S3, "AWS_CONTAINER_CREDENTIALS_FULL_URI={url}/closed", DENIED, "the container's role"),
         (GCS, "GOOGLE_APPLICATION_CREDENTIALS={home}/novel", BAD_REQUEST, "novel_account"),

@@ -112,6 +112,7 @@ fn choose(settings: &Settings, keyed: &Keyed<Key>) -> Outcome<(String, Option<Sd
         .or(keyed.name_of(Key::ContainerCredentialsFullUri));
     if let Some(name) = container {
         let identity = format!("the container's role, from {name}");
+        keyed.check_file(Key::ContainerAuthorizationTokenFile)?;
         // The SDK reads only variables.
         if settings.variable(name).is_none() {
             keyed.with(Key::ContainerCredentialsFullUri, &[Key::ContainerAuthorizationTokenFile])?;

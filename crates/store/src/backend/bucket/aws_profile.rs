@@ -16,7 +16,7 @@ use futures::FutureExt;
 
 use super::{
     aws_sdk::{SdkSession, session},
-    settings::{Outcome, Settings, check, read_logins},
+    settings::{Outcome, Settings, check, check_file, read_logins},
 };
 use crate::StoreError;
 
@@ -48,11 +48,14 @@ pub struct Profile {
     files: Vec<(Kind, PathBuf)>,
     /// A variable that names a file which is not there.
     dangling: Option<&'static str>,
+    /// A key of a login that its section has, even if the SDK passes over that line.
+    written_key: Option<&'static str>,
 }
 
 impl Profile {
     pub fn load(settings: &Settings, name: &str) -> Outcome<Self> {
         let (mut files, mut texts, mut dangling) = (Vec::new(), EnvConfigFiles::builder(), None);
+        let mut written_key = None;
         for (kind, variable, usual) in FILES {
             let given = settings.variable(variable);
             let path = match given.map_or(Some(usual), |given| given.strip_prefix("~/")) {
@@ -62,6 +65,7 @@ impl Profile {
             let text = path.as_deref().map(read_logins).transpose()?.flatten();
             dangling = dangling.or((given.is_some() && text.is_none()).then_some(variable));
             files.extend(path.filter(|_| text.is_some()).map(|path| (kind, path)));
+            written_key = written_key.or(text.as_deref().and_then(|it| login_key_in(it, name)));
             texts = texts.with_contents(kind, text.unwrap_or_default());
         }
         let all = aws_config::profile::load(
@@ -74,7 +78,12 @@ impl Profile {
         // The parser's own error might quote a secret.
         let malformed =
             |_| format!("cannot parse AWS's profiles in {:?}", Vec::from_iter(files.iter().map(|it| &it.1)));
-        Ok(Self { all: all.expect("it was given the texts").map_err(malformed)?, files, dangling })
+        Ok(Self {
+            all: all.expect("it was given the texts").map_err(malformed)?,
+            files,
+            dangling,
+            written_key,
+        })
     }
 
     /// Due before going on to another login, since what is absent may have held the one that was meant.
@@ -92,13 +101,19 @@ impl Profile {
         let fault = match LOGIN_KEYS.iter().chain(&MISNAMED_KEYS).find(|key| profile.all.get(key).is_some()) {
             Some(key) => format!("whose {key} is blank or misnamed"),
             None if profile.all.get_profile(name).is_none() => "and there is no such profile".into(),
-            None => return Ok(profile),
+            None => match profile.written_key {
+                Some(key) => format!("whose {key} is on a malformed line, or under a wrong heading"),
+                None => return Ok(profile),
+            },
         };
         Err(format!("AWS_PROFILE or AWS_DEFAULT_PROFILE names `{name}`, {fault}").into())
     }
 
-    /// The SDK would find half a key only at the first request.
+    /// The SDK would find half a key, or miss a file, only at the first request.
     pub fn if_whole(self) -> Outcome<Self> {
+        if let Some(path) = self.get("web_identity_token_file") {
+            check_file(&format!("the web_identity_token_file of {}", self.identity()), path)?;
+        }
         let [id, secret, _token, others @ ..] = LOGIN_KEYS;
         match [id, secret].into_iter().find(|key| self.get(key).is_none()) {
             Some(key) if others.iter().all(|it| self.get(it).is_none()) => {
@@ -144,4 +159,15 @@ impl Profile {
                 .build()
         })
     }
+}
+
+fn login_key_in(text: &str, profile: &str) -> Option<&'static str> {
+    let mut is_inside = false;
+    text.lines().map(str::trim).filter(|line| !line.starts_with(['#', ';'])).find_map(|line| {
+        if let Some((heading, _)) = line.strip_prefix('[').and_then(|it| it.split_once(']')) {
+            is_inside = heading.trim() == profile || heading.split_whitespace().eq(["profile", profile]);
+        }
+        let word = line.split_once('=').filter(|_| is_inside)?.0.split_whitespace().next_back()?;
+        LOGIN_KEYS.into_iter().find(|key| key.eq_ignore_ascii_case(word))
+    })
 }

@@ -102,13 +102,7 @@ impl<K: AsRef<str> + Copy + PartialEq> Keyed<K> {
 
     /// Fails if `key` names a file that is not there.
     pub fn check_file(&self, key: K) -> Outcome<()> {
-        let Some((name, path)) = self.name_of(key).zip(self.get(key).map(PathBuf::from)) else {
-            return Ok(());
-        };
-        match chainload_watchdog::within(LOOK_TIMEOUT, move || path.try_exists()) {
-            Some(Ok(false)) => Err(format!("{name} names no file").into()),
-            _ => Ok(()),
-        }
+        self.name_of(key).zip(self.get(key)).map_or(Ok(()), |(name, path)| check_file(name, path))
     }
 
     /// The name of `key`, if it is set. Half a login is an error, so all of `others` must then be set too.
@@ -119,6 +113,15 @@ impl<K: AsRef<str> + Copy + PartialEq> Keyed<K> {
             }
             (name, _) => Ok(name),
         }
+    }
+}
+
+/// Fails if the file that the setting `name` gives is not there.
+pub fn check_file(name: &str, path: &str) -> Outcome<()> {
+    let path = PathBuf::from(path);
+    match chainload_watchdog::within(LOOK_TIMEOUT, move || path.try_exists()) {
+        Some(Ok(false)) => Err(format!("{name} names no file").into()),
+        _ => Ok(()),
     }
 }
 
