@@ -12,7 +12,8 @@ Status: open
 So no fix is possible from the nodes. etcd could keep a second record, but a load must work without etcd, and `gc` must free an unused version after etcd is emptied, so that would only add a third loss to the trigger; it was not built.
 
 **Narrowed.** Since [A17c](A17c-state-folder-loses-a-use.md) the uses are also kept beside the spare list of pins, so no loss or restore of the `--state-dir` alone matters. It now takes the whole machine.
-[A17e](A17e-gap-in-the-record-of-uses.md) notices a rollback, or a time when every record hung. But its trace lies beside the socket, so a reboot after either is the same case. So is a version that an earlier build used and evicted before this one first recorded a use.
+[A17e](A17e-gap-in-the-record-of-uses.md) notices a rollback, and with [A17f](A17f-use-that-no-file-took.md) any use that no file took. But its trace lies beside the socket, so a reboot after either is the same case. So is a version that an earlier build used and evicted before this one first recorded a use.
+Since A17f a power cut loses only a use that is still being synced, and a disk that is mended under a running agent loses none. If no disk takes a write, and the socket's folder takes none or is emptied, the node is left just as an idle one after a power cut.
 
 **Test.** `a_load_counts_though_its_node_has_lost_everything`, which is expected to fail.
 

@@ -76,9 +76,7 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
     let mut socket = Socket::claim(&config.socket)?;
     let agent = Arc::new(Agent::assemble(&config, socket.has_dead_holder)?);
     let uses = agent.loader.recorder.uses.clone();
-    if socket.lacks_seal {
-        uses.note_gap();
-    }
+    uses.note_seal(socket.found_seal);
     *tier_locks = Some(agent.cache.tier_locks());
     agent.relay.refresh_view_with(agent.registry.refresher());
     if let Some(addr) = config.metrics_listen {
@@ -107,7 +105,7 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
     // Whoever waited for this agent may start a load at once, whose roll call must not miss it.
     agent.registry.refresher().refresh().await;
     let listener = socket.listen(config.socket_mode, config.socket_group.as_deref())?;
-    tokio::spawn(uses.keep_sealed(socket.seal()));
+    uses.keep_sealed(socket.seal());
     tokio::spawn(crate::doctor::warn_of_setup(config.clone()));
     early::resume(&agent.loader);
     tokio::spawn(crate::loads::mend_leased(agent.loader.clone()));

@@ -1,4 +1,4 @@
-//! The records on disk. They only explain, so they are never synced, and no load waits for them or fails with them.
+//! The records on disk. No load waits for them or fails with them.
 
 use std::{
     fs::{self, File},
@@ -28,4 +28,9 @@ pub fn replace(file: &Path, content: &impl serde::Serialize) -> io::Result<()> {
     let mut private = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
     private.write_all(&serde_json::to_vec(content)?)?;
     fs::rename(draft, file)
+}
+
+/// With its name.
+pub fn sync(file: &Path) -> io::Result<()> {
+    file.ancestors().take(2).try_for_each(|it| File::open(it)?.sync_all())
 }

@@ -6,7 +6,7 @@ use std::{
     io,
     os::unix::fs::OpenOptionsExt,
     path::Path,
-    time::SystemTime,
+    time::{Duration, Instant, SystemTime},
 };
 
 use chainload_client::history::{LoadRecord, unix_seconds};
@@ -20,6 +20,8 @@ const NAME: &str = "uses.json";
 const MOST_KEPT: usize = 1 << 15;
 /// Less may be only the time between the readings of two clocks.
 const LEAST_STEP_SECONDS: f64 = 2.0;
+/// Thousands of machines may share a folder, and an agent has 5 s to read two.
+const FOR_STRANGERS: Duration = Duration::from_millis(500);
 
 /// Its times are Unix seconds.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -49,12 +51,7 @@ impl LastUses {
                 Self::unknown_until(times.filter(|_| loads.len() >= choice::MOST_KEPT).fold(0.0, f64::max))
             }
             // If we cannot write it, perhaps the last agent could not either.
-            Ok(bytes) if File::options().append(true).open(&path).is_ok() => serde_json::from_slice(&bytes)
-                .unwrap_or_else(|_| {
-                    let written = path.metadata().and_then(|it| it.modified()).ok();
-                    let written = written.and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok());
-                    Self::unknown_until(written.map_or_else(unix_seconds, |it| it.as_secs_f64()))
-                }),
+            Ok(bytes) if File::options().append(true).open(&path).is_ok() => Self::parse(&bytes, &path),
             _ => Self::unknown_until(unix_seconds()),
         };
         let is_news = |it: &LoadRecord| it.asked_unix_seconds > uses.of(it.model.digest) + LEAST_STEP_SECONDS;
@@ -66,11 +63,38 @@ impl LastUses {
         uses
     }
 
-    /// Adds what another file says, if it can be read. Blocks.
-    pub fn add(&mut self, file: &Path) {
-        let Some(mut other) = fs::read(file).ok().and_then(|it| serde_json::from_slice::<Self>(&it).ok())
-        else {
-            return;
+    /// A file that makes no sense may have had any use until it was written. Blocks.
+    fn parse(bytes: &[u8], file: &Path) -> Self {
+        serde_json::from_slice(bytes).unwrap_or_else(|_| {
+            let written = file.metadata().and_then(|it| it.modified()).ok();
+            let written = written.and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok());
+            Self::unknown_until(written.map_or_else(unix_seconds, |it| it.as_secs_f64()))
+        })
+    }
+
+    /// Adds every agent's record in the folder of our `own`, since any may be ours under an earlier name. Blocks.
+    pub fn add_all_beside(&mut self, own: &Path) {
+        let list = |it: fs::ReadDir| it.map(|it| Ok(it?.file_name())).collect::<io::Result<Vec<_>>>();
+        let Ok(names) = fs::read_dir(own.with_file_name(".")).and_then(list) else {
+            return self.handle_gap(unix_seconds());
+        };
+        let ours = own.file_name().unwrap_or_default().to_string_lossy();
+        let other_parts = |name: &str| name.rsplit('-').zip(ours.rsplit('-')).filter(|(a, b)| a != b).count();
+        let is_record =
+            |it: &&str| it.trim_start_matches("spare-").starts_with("uses-") && it.ends_with(".json");
+        let mut names = Vec::from_iter(names.iter().filter_map(|it| it.to_str()).filter(is_record));
+        names.sort_by_cached_key(|it| other_parts(it));
+        let began = Instant::now();
+        for name in names.into_iter().take_while(|it| other_parts(it) <= 1 || began.elapsed() < FOR_STRANGERS)
+        {
+            self.add(&own.with_file_name(name));
+        }
+    }
+
+    fn add(&mut self, file: &Path) {
+        let mut other = match fs::read(file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return,
+            bytes => Self::parse(&bytes.unwrap_or_default(), file),
         };
         self.handle_clock(Boot::now());
         other.handle_clock(Boot::now());

@@ -96,7 +96,7 @@ impl Recorder {
         let unfinished = records.iter_mut().filter(|it| it.course.last_byte_at.is_none());
         unfinished.for_each(|it| _ = it.course.failure.get_or_insert(CUT_SHORT.into()));
         let (mut uses, own_files) = (LastUses::read(folder, &records), Uses::own_files(pins));
-        own_files.iter().for_each(|it| uses.add(it));
+        own_files.iter().for_each(|it| uses.add_all_beside(it));
         Stored(records, uses, own_files)
     }
 
@@ -227,6 +227,7 @@ impl Recorder {
             }
         };
         _ = timeout(FOR_THE_LAST_WRITE, saves).await;
+        _ = timeout(FOR_THE_LAST_WRITE, self.uses.until_seal_is_true()).await;
     }
 
     async fn keep_saved(self: Arc<Self>) {

@@ -1,8 +1,11 @@
 //! Keeps the node's [`LastUses`], and writes them as soon as they change.
+//!
+//! A node vouches for its uses only for the time in which it can show that it lost none. So the [`Seal`] is whole only
+//! while a file of this agent's own has every use, whatever keeps one from being written. Any other record that an agent
+//! finds can only keep more.
 
 use std::{
     path::PathBuf,
-    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -15,19 +18,18 @@ use futures::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
     sync::{Notify, watch},
-    time::{sleep, timeout},
+    time::sleep,
 };
 
 use super::{
     file,
     last_uses::{Boot, LastUses},
-    seal::Seal,
+    seal::{Found, Seal},
 };
 
 /// So that hundreds of adapters share a few writes.
 const BETWEEN_WRITES: Duration = Duration::from_millis(100);
-/// A write that takes longer may hang.
-const LATE: Duration = Duration::from_millis(500);
+const AFTER_A_FAILURE: Duration = Duration::from_secs(1);
 
 pub struct Uses {
     last: Mutex<LastUses>,
@@ -35,14 +37,31 @@ pub struct Uses {
     cache: Cache,
     /// One for each file, so that one that hangs holds up no other.
     writers: Vec<Writer>,
-    late_writers: watch::Sender<usize>,
+    progress: watch::Sender<Progress>,
     started: Instant,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    changes: u64,
+    /// How many of them an own file has.
+    saved: u64,
+    /// What the seal says.
+    is_sealed: bool,
+}
+
+impl Progress {
+    fn is_whole(&self) -> bool {
+        self.saved == self.changes
+    }
 }
 
 struct Writer {
     place: Place,
     news: Notify,
-    errand: Errand<()>,
+    unsynced: Notify,
+    /// Gives how many changes it wrote.
+    errand: Errand<Result<u64, String>>,
 }
 
 #[derive(Clone)]
@@ -72,39 +91,64 @@ impl Uses {
             last: last.into(),
             cache,
             writers: places
-                .map(|place| Writer { place, news: Notify::new(), errand: Errand::default() })
+                .map(|place| Writer {
+                    place,
+                    news: Notify::new(),
+                    unsynced: Notify::new(),
+                    errand: Errand::default(),
+                })
                 .collect(),
-            late_writers: watch::Sender::new(0),
+            progress: watch::Sender::default(),
             started: Instant::now(),
         });
         uses.note_copies();
-        (0..uses.writers.len()).for_each(|at| _ = tokio::spawn(uses.clone().keep_saved(at)));
+        if uses.writers.is_empty() {
+            // It cannot pass on a gap that it may have inherited.
+            uses.note_change();
+        }
+        for (at, writer) in uses.writers.iter().enumerate() {
+            tokio::spawn(uses.clone().keep_saved(at));
+            if let Place::OwnFile(path) = &writer.place {
+                tokio::spawn(uses.clone().keep_synced(at, path.clone()));
+            }
+        }
         uses
     }
 
     pub fn note(&self, version: Digest) {
         self.last().handle_use(version, unix_seconds());
-        self.wake_writers();
+        self.note_change();
     }
 
-    /// The record that we have found, if any, may lack uses.
-    pub fn note_gap(&self) {
-        if self.was_stored {
+    /// Takes what the last agent left. Before this build's first record, the record of loads stands in.
+    pub fn note_seal(&self, found: Found) {
+        if found == Found::Broken || (found == Found::Missing && self.was_stored) {
             tracing::warn!(
                 "the last agent may not have recorded every use, so gc keeps all versions for one more grace"
             );
             self.last().handle_gap(unix_seconds());
-            self.wake_writers();
+            self.note_change();
         }
     }
 
-    pub async fn keep_sealed(self: Arc<Self>, seal: Seal) {
-        let (mut late, errand) = (self.late_writers.subscribe(), Errand::default());
-        for is_whole in [false, true].into_iter().cycle() {
-            _ = late.wait_for(|&late| is_whole == (late < self.writers.len())).await;
-            let seal = seal.clone();
-            errand.run(move || if is_whole { seal.set() } else { seal.clear() }).await;
-        }
+    /// Blocks for the first mark, which is due before anybody is served.
+    pub fn keep_sealed(self: Arc<Self>, seal: Seal) {
+        let mut is_sealed = self.progress.borrow().is_whole();
+        seal.mark(is_sealed);
+        tokio::spawn(async move {
+            let (mut progress, errand) = (self.progress.subscribe(), Errand::default());
+            loop {
+                self.progress.send_modify(|it| it.is_sealed = is_sealed);
+                _ = progress.wait_for(|it| it.is_whole() != is_sealed).await;
+                is_sealed = !is_sealed;
+                let sent = seal.clone();
+                errand.run(move || sent.mark(is_sealed)).await.unwrap_or_else(|| seal.mark(is_sealed));
+            }
+        });
+    }
+
+    pub async fn until_seal_is_true(&self) {
+        _ = self.progress.subscribe().wait_for(|it| it.is_sealed == it.is_whole()).await;
     }
 
     /// Takes versions, each with how many seconds to look back, and gives those that were used.
@@ -118,40 +162,56 @@ impl Uses {
         join_all(self.writers.iter().map(|it| self.write(it))).await;
     }
 
-    async fn write(&self, writer: &Writer) {
+    async fn write(&self, writer: &Writer) -> Result<(), String> {
+        // Counted first, so that the copy has at least these.
+        let changes = self.progress.borrow().changes;
         let (last, place) = (self.last().clone(), writer.place.clone());
-        if last.is_empty() {
-            return;
+        if last.is_empty() && changes == 0 {
+            return Ok(());
         }
         let write = move || {
-            let outcome = match place {
-                Place::StateFolder(folder) => last.write(&folder),
-                Place::OwnFile(path) => file::replace(&path, &last),
+            let (outcome, path) = match &place {
+                Place::StateFolder(folder) => (last.write(folder), folder),
+                Place::OwnFile(path) => (file::replace(path, &last), path),
             };
-            if let Err(error) = outcome {
-                tracing::debug!(%error, "cannot write a copy of the record of uses");
-            }
+            outcome.map(|()| changes).map_err(|error| format!("{}: {error}", path.display()))
         };
-        writer.errand.run(write).await;
+        let written = writer.errand.run(write).await.ok_or("no thread is free")??;
+        if matches!(writer.place, Place::OwnFile(_)) {
+            self.progress.send_modify(|it| it.saved = it.saved.max(written));
+        }
+        Ok(())
     }
 
     async fn keep_saved(self: Arc<Self>, at: usize) {
-        let writer = &self.writers[at];
+        let (writer, mut has_warned) = (&self.writers[at], false);
         loop {
             writer.news.notified().await;
-            let mut write = pin!(self.write(writer));
-            if timeout(LATE, &mut write).await.is_err() {
-                self.late_writers.send_modify(|it| *it += 1);
-                write.await;
-                // With the uses that have come meanwhile.
-                self.write(writer).await;
-                self.late_writers.send_modify(|it| *it -= 1);
+            while let Err(error) = self.write(writer).await {
+                tracing::debug!(%error, "cannot write a copy of the record of uses");
+                let changes = self.progress.borrow().changes;
+                sleep(AFTER_A_FAILURE).await;
+                if self.progress.borrow().saved < changes && !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(%error, "cannot record the uses that gc goes by; mend that before a reboot");
+                }
             }
+            writer.unsynced.notify_one();
             sleep(BETWEEN_WRITES).await;
         }
     }
 
-    fn wake_writers(&self) {
+    /// Apart from the writes, which a busy disk would otherwise hold up. Only a power cut needs it.
+    async fn keep_synced(self: Arc<Self>, at: usize, path: PathBuf) {
+        let errand = Errand::default();
+        loop {
+            self.writers[at].unsynced.notified().await;
+            let path = path.clone();
+            errand.run(move || _ = file::sync(&path)).await;
+        }
+    }
+
+    fn note_change(&self) {
+        self.progress.send_modify(|it| it.changes += 1);
         self.writers.iter().for_each(|it| it.news.notify_one());
     }
 
@@ -159,7 +219,7 @@ impl Uses {
         let (models, mut last) = (self.cache.models(), self.last());
         let started = unix_seconds() - self.started.elapsed().as_secs_f64();
         if models.iter().filter(|it| last.handle_copy(it.digest, started)).count() > 0 {
-            self.wake_writers();
+            self.note_change();
         }
     }
 

@@ -31,7 +31,7 @@ use rustix::{
 use tokio::net::{UnixListener, UnixSocket};
 
 use self::{clients::Clients, fairness::Users};
-use crate::history::seal::Seal;
+use crate::history::seal::{Found, Seal};
 use crate::{ACCEPT_RETRY, access::find_group, agent::Agent};
 
 const BACKLOG: u32 = 4096;
@@ -45,8 +45,8 @@ pub struct Socket {
     draft: PathBuf,
     /// An agent that was killed still has its sockets and ports, as when a thread of it is stuck on a disk.
     pub has_dead_holder: bool,
-    /// The last agent here may have served what the record of uses lacks. See [`Seal`].
-    pub lacks_seal: bool,
+    /// Whether the last agent here may have served what the record of uses lacks. See [`Seal`].
+    pub found_seal: Found,
     /// The socket's, once it listens. If the lock's file is deleted, another agent may put its own at the path.
     /// While this is open, that one cannot get the same number.
     inode: Option<OwnedFd>,
@@ -99,8 +99,8 @@ impl Socket {
         if is_first {
             seal.set();
         }
-        let lacks_seal = !is_first && !is_sealed;
-        Ok(Self { path: path.into(), draft, has_dead_holder, lacks_seal, inode: None, _lock: lock })
+        let found_seal = seal.find();
+        Ok(Self { path: path.into(), draft, has_dead_holder, found_seal, inode: None, _lock: lock })
     }
 
     pub fn seal(&self) -> Seal {
@@ -125,7 +125,6 @@ impl Socket {
         };
         let (listener, inode) =
             open().with_context(|| format!("cannot listen on {}", self.path.display()))?;
-        self.seal().set();
         self.inode = Some(inode);
         Ok(listener)
     }

@@ -130,7 +130,20 @@ pub fn undo_removals(places: &[PathBuf]) -> io::Result<()> {
     for_each_aside(places, put_back)
 }
 
-fn for_each_aside(places: &[PathBuf], end: fn(&path::Path, &path::Path) -> io::Result<()>) -> io::Result<()> {
+/// Those of these files that such a removal has left aside. Blocks.
+pub fn left_aside(places: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
+    let mut found = Vec::new();
+    for_each_aside(places, |place, _| {
+        found.push(place.into());
+        Ok(())
+    })?;
+    Ok(found)
+}
+
+fn for_each_aside(
+    places: &[PathBuf],
+    mut end: impl FnMut(&path::Path, &path::Path) -> io::Result<()>,
+) -> io::Result<()> {
     let is_gone =
         |it: &io::Error| matches!(it.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory);
     let mut folders = BTreeMap::<_, BTreeMap<_, _>>::new();

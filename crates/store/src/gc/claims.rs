@@ -31,6 +31,8 @@ pub struct Claims<'a> {
     soundness: HashMap<(String, String, Digest), bool>,
     /// The same for all of its bytes, and the hash of all its chunks.
     wholeness: HashMap<(String, String, Digest), bool>,
+    /// Why each of these versions' source does not say whether it still has their files. It is asked once in a run.
+    unheard: HashMap<ModelRef, String>,
 }
 
 /// Why each of these going versions cannot be shown to have its files to itself.
@@ -58,7 +60,13 @@ struct Twin<'a> {
 
 impl<'a> Claims<'a> {
     pub fn new(store: &'a Store) -> Self {
-        Self { store, contents: HashMap::new(), soundness: HashMap::new(), wholeness: HashMap::new() }
+        Self {
+            store,
+            contents: HashMap::new(),
+            soundness: HashMap::new(),
+            wholeness: HashMap::new(),
+            unheard: HashMap::new(),
+        }
     }
 
     /// The versions that are not `going` stay, and those that are not `kept` either stay retired.
@@ -142,10 +150,10 @@ impl<'a> Claims<'a> {
         let mut doubts = BTreeMap::new();
         // A save may leave a file's end as it was. So of the kept copies of the same bytes, one must be whole.
         let mut safe = BTreeSet::new();
-        for Twin { paths: theirs, file, last_chunk, .. } in twins.iter().filter(|it| !it.is_retired) {
+        for Twin { model, paths: theirs, file, last_chunk, .. } in twins.iter().filter(|it| !it.is_retired) {
             for path in theirs {
                 if !safe.contains(&file.hash)
-                    && self.is_sound(path, &seen[path], *last_chunk).await?
+                    && self.is_sound(model, path, &seen[path], *last_chunk).await?
                     && (last_chunk.offset == 0 || self.is_whole(path, &seen[path], file).await?)
                 {
                     safe.insert(file.hash);
@@ -158,7 +166,7 @@ impl<'a> Claims<'a> {
             // If theirs is gone or has been saved over, ours is the last copy of those bytes.
             let mut is_last = !is_retired;
             for path in theirs.iter().filter(|_| safe.contains(&file.hash)) {
-                is_last = is_last && !self.is_sound(path, &seen[path], *last_chunk).await?;
+                is_last = is_last && !self.is_sound(model, path, &seen[path], *last_chunk).await?;
             }
             for &ours in going.iter().filter(|it| !matches!(seen[*it], Identity::Absent)) {
                 let may_be_ours =
@@ -172,6 +180,14 @@ impl<'a> Claims<'a> {
                         doubts.insert(ours.clone(), cause);
                     }
                     None if !is_last && !theirs.iter().any(may_be_ours) => {}
+                    None if self.unheard.contains_key(model) && !theirs.iter().any(may_be_ours) => {
+                        let cause = format!(
+                            "{ours} may be the last copy of a file of {}, whose source cannot be read: {}",
+                            model.short(),
+                            self.unheard[model]
+                        );
+                        doubts.insert(ours.clone(), cause);
+                    }
                     _ => _ = paths.remove(ours),
                 }
             }
@@ -179,14 +195,26 @@ impl<'a> Claims<'a> {
         Ok(doubts)
     }
 
-    /// Goes by the last chunk, as `tag` does. A source's files cannot change.
-    async fn is_sound(&mut self, path: &str, seen: &Identity, last: Chunk) -> Result<bool, StoreError> {
+    /// Goes by the last chunk, as `tag` does. A source's files cannot change, but they can go.
+    async fn is_sound(
+        &mut self,
+        model: &ModelRef,
+        path: &str,
+        seen: &Identity,
+        last: Chunk,
+    ) -> Result<bool, StoreError> {
+        use StoreError::{Missing, NotAtSource, Shrunk};
         let Some(content) = seen.content() else { return Ok(false) };
         let key = (path.to_owned(), content, last.hash);
-        if let Some(known) = is_source(path).then_some(true).or(self.soundness.get(&key).copied()) {
+        let is_unheard = is_source(path) && self.unheard.contains_key(model);
+        if let Some(known) = self.soundness.get(&key).copied().or(is_unheard.then_some(false)) {
             return Ok(known);
         }
         let is_sound = match retrying(|| self.store.read(path, last.offset, last.len)).await {
+            Err(error) if is_source(path) && !matches!(error, Missing(_) | Shrunk(_) | NotAtSource(_)) => {
+                self.unheard.insert(model.clone(), error.to_string());
+                return Ok(false);
+            }
             Err(error) if !error.is_permanent() => return Err(error),
             bytes => bytes.is_ok_and(|it| Digest::of(&it) == last.hash),
         };

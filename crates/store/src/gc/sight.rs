@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use chainload_model::ModelRef;
+use chainload_model::{Digest, ModelRef};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use super::claims::own_path;
@@ -113,17 +113,35 @@ impl Store {
     }
 
     /// Puts back what such a run had moved aside. Due before a retired version's files are checked, which shows a failure.
+    /// A folder that no longer has the version's other files may hold another checkpoint, and is left as it is.
     pub(crate) async fn undo_deletions(&self, model: &ModelRef, record: &VersionRecord) {
         if let Backend::Directory(directory) = &*self.backend
             && record.retired_unix_seconds.is_some()
             && let Ok(manifest) = retrying(|| self.manifest(model)).await
         {
-            let paths = record
-                .places()
-                .flat_map(|place| manifest.files().iter().filter_map(|it| own_path(place, &it.path)));
-            let places =
-                Vec::from_iter(paths.filter(|it| parse_path(it).is_ok()).map(|it| directory.root().join(it)));
-            _ = blocking(move || deletion::undo_removals(&places)).await;
+            'places: for place in record.places() {
+                let own = manifest.files().iter().enumerate().filter_map(|(at, file)| {
+                    let path = own_path(place, &file.path).filter(|it| parse_path(it).is_ok())?;
+                    Some((directory.root().join(&path), path, manifest.chunks_of_file(at).next_back()))
+                });
+                let own = Vec::from_iter(own);
+                let places = Vec::from_iter(own.iter().map(|it| it.0.clone()));
+                let aside = blocking(move || deletion::left_aside(&places)).await.unwrap_or_default();
+                if aside.is_empty() {
+                    continue;
+                }
+                for (place, path, last) in &own {
+                    let Some(last) = last.filter(|_| !aside.contains(place)).map(|id| manifest.chunk(id))
+                    else {
+                        continue;
+                    };
+                    let bytes = retrying(|| self.read(path, last.offset, last.len)).await;
+                    if !bytes.is_ok_and(|it| Digest::of(&it) == last.hash) {
+                        continue 'places;
+                    }
+                }
+                _ = blocking(move || deletion::undo_removals(&aside)).await;
+            }
         }
     }
 
