@@ -55,7 +55,8 @@ def test_a_rollout_that_storage_refused_is_tried_again_unless_it_was_evicted(clu
         assert not is_ready(agent, evicted)
 
 
-def test_a_retry_takes_no_room_from_an_older_rollout(cluster: Cluster) -> None:
+@pytest.mark.parametrize("accel_size", ["0", "2MB"])
+def test_a_retry_takes_no_room_from_an_older_rollout(cluster: Cluster, accel_size: str) -> None:
     old, new = (cluster.publish(name, {"w": name.encode() * 1_000_000}) for name in ("old", "new"))
     clock, refused = (
         cluster.publish("clock", {"w": b"small"}),
@@ -67,7 +68,11 @@ def test_a_retry_takes_no_room_from_an_older_rollout(cluster: Cluster) -> None:
         return (code, {}, b"") if code else served(exchange, cluster.store)
 
     with Server(answer) as server:
-        agent = joined(cluster.add_agent(store=server.url, ram_size="5MB"))
+        agent = joined(
+            cluster.add_agent(
+                store=server.url, ram_size="5MB", accel_dir=cluster.dir / "accel", accel_size=accel_size
+            )
+        )
         agent.command("prefetch", old, "--detach", check=True)
         assert agent.command("prefetch", new).returncode != 0
         del refused["/old/w"]

@@ -20,6 +20,8 @@ use crate::refusal;
 /// After a failure that may pass. It doubles with each.
 const FIRST_PAUSE: Duration = Duration::from_secs(15);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1800);
+/// For whole pages, and bookkeeping.
+const SLACK_PER_FILE: u64 = 64 << 10;
 
 pub struct Standing<'a> {
     pub rollout: &'a Rollout,
@@ -136,16 +138,16 @@ impl<'a> Standing<'a> {
         }
     }
 
-    /// Whether the rest of it fits with nothing evicted.
+    /// Whether it evicts nothing, whichever tier the cache chooses: each is empty, or has room for all the rest.
     pub fn has_room(&self, usage: &[TierUsage]) -> bool {
+        let Some((manifest, part)) = &self.state.part else { return false };
+        let bytes = part.bytes().saturating_add((manifest.files().len() as u64 + 1) * SLACK_PER_FILE);
         let is_its = |tier| self.rollout.tier.map_or(tier != Tier::Disk, |it| it == tier);
-        let free =
-            usage.iter().filter(|it| is_its(it.tier)).map(|it| it.cap_bytes.saturating_sub(it.used_bytes));
-        self.state.part.as_ref().is_none_or(|(_, part)| {
+        usage.iter().filter(|it| is_its(it.tier) && it.used_bytes > 0).all(|usage| {
             // What the copy holds may be of another part.
-            let tiers = self.copy.iter().filter(|_| part.is_whole()).flat_map(|it| &it.tiers);
-            let held = tiers.filter(|it| is_its(it.0)).map(|it| it.1);
-            part.bytes() <= free.chain(held).fold(0, u64::saturating_add)
+            let mut tiers = self.copy.iter().filter(|_| part.is_whole()).flat_map(|it| &it.tiers);
+            let held = tiers.find(|it| it.0 == usage.tier).map_or(0, |it| it.1);
+            bytes.saturating_sub(held) <= usage.cap_bytes.saturating_sub(usage.used_bytes)
         })
     }
 
