@@ -521,3 +521,16 @@ A separate review, by a model that wrote none of them, read every check that cha
 | The tests of L14h, P7c, D6a, D5c, T12c, S7h, N5a, P15d, N2, N2a, H39a, N8, N16, P8g and P9c, two of P9d's, and the first of B4c's | No longer expected to fail. | Their limits and workloads are the same. Those of D5c, T12c and N2 demand more. |
 | `an_honest_fleet_at_one_address_is_kept` | Up to 20 honest joins could fail, and another address had 20 tries. | Stricter: none may fail. |
 | `test_a_prefetch_that_has_lost_nothing_does_not_rest` | An early rest waived its last assertion. Now that trial is made again, four times at most. | Stricter: an agent that always rested at once used to pass. |
+
+## Checks that changed after d18d6889
+
+| check | change | why it is as strict |
+| --- | --- | --- |
+| `test_a_warm_node_finds_the_one_peer_whose_mirror_does_not_lag` | It must now pass, and its agents join one by one | The same 13 agents and 40 names |
+| `a_private_umask_shuts_no_publisher_out_and_a_grace_needs_its_unit` | It expects two more files in `sweeps/`, the spares | Every file there must still be readable by all |
+| `test_a_load_that_runs_out_fails_no_reader_of_a_cached_version` | It waits until the file system is full or the load has ended, not for 5 s. | It fails without the fix. |
+| `test_a_part_whose_holes_were_filled_outlasts_a_load_that_fits_beside_it` | It looks once, not for 10 s. | The other version is on disk by then, so any eviction is over. It fails without the fix. |
+| `test_a_brief_read_of_a_part_takes_no_other_versions_only_copy`, an expected failure | It is now `test_a_brief_read_of_a_part_evicts_nothing_in_vain`, with a Rust test that forces the race. | It is less strict: it also forbade a leased part to displace an idle version, which the manual describes. |
+| `a_leased_version_is_mended_under_its_second_name_…` | It waits until its reader's command has started, before it crashes the agent. | (Replaces its row.) Every other wait and assertion is the same. A separate review, by a model, showed that the earlier crash could leave `run` with no lease. |
+| `a_dead_gates_files_are_free_…`, and others that kill a gate | They wait for the gate's last thread, and not only its first. | No assertion changed. They were meant to begin with a dead gate. |
+| `test_it_is_not_used_before_it_is_free` | It continues the gate once the agent has named it, and covers a trim too. | The load must now succeed, where a timeout passed, and the tier must never have been full. |

@@ -65,6 +65,13 @@ and [a rule that makes the first racks wait longer for later ones](bugs/N18-firs
 
 ## Costs that are known from reading
 
+- If an agent is killed between a use and its write (about 0.1 s), `gc` keeps every version for one more grace. Each write of the uses is synced in the background; its effect on a busy disk was not measured.
+- A wrong name for a cached version costs up to 128 small reads of storage, where it cost 16. A store that hangs delays an agent's start by 0.25 s.
+- The first start after plain `tar` has restored a coded copy always takes a small read for each chunk. Evicting an immutable copy first calls the gate's service, for at most a second.
+- A Rust lease on ranges makes one call for each range, and a process's leases take up to 16,384 more mappings.
+- A load that needs the room of a stopped gate's files waits until that gate is continued or killed, and so do those queued behind it; `evict` fails meanwhile.
+- An exit with a Rust lease in hand, or Python's `os._exit(0)` with a model open, takes the last look: 2 s for a frozen agent, and a hash with none. Python's `open` wraps `os._exit` for that.
+- A replacement whose files storage cannot all confirm in 90 s is refused: cancel the old rollout first. A rollout that keeps failing is retried, at last every 30 minutes.
 - A load that fails first calls each agent that it knows, and can take up to 30 s longer beside one whose read hangs. A node that reaches no peer begins to read storage up to 1.6 s later.
 - `gc --delete-files`, also in a dry run, hashes one kept copy of each file that a going version may share. An upload has at most 32 parts on their way, where it had 64 or 128. Neither was timed.
 - `gc --delete-files` asks the fleet once or twice more for each folder. `tag` lists a folder whose files it may not read. None of this was timed.
