@@ -13,8 +13,7 @@ Status: fixed
 - `evict` calls the retry off.
 - An older rollout may have been staged in the room that the failure left, and is staged only once. So beside one, a retry waits until it fits with nothing evicted, and one whose manifest never came waits too.
 
-That last rule at first added up the free room of both memory tiers. A separate test of new fixes, by a model, showed that the cache then evicts from one. Now each tier must be empty, or have room for it all.
-That is an estimate, with 64 KiB to spare for each file, which is too little for a nearly full tier of huge pages.
+That last rule at first added up the free room of both memory tiers. A separate test of new fixes, by a model, showed that the cache then evicts from one. Now each tier must be empty, or have room for it all, with a page and 64 KiB to spare for each file.
 
 **Test.** `so_is_one_whose_disk_hung_later`, `test_a_rollout_that_storage_refused_is_tried_again_unless_it_was_evicted` and `test_a_retry_takes_no_room_from_an_older_rollout`. The last two also fail without the last two rules.
 

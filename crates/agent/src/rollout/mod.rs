@@ -186,12 +186,14 @@ impl Rollouts {
             return;
         }
         let (standings, steps, usage) = (self.standings(ours), self.steps(ours), self.cache.manage().usage());
+        let granules = self.cache.manage().capacity().granules;
         let is_for_disk = |place: usize| ours[place].rollout.tier == Some(Tier::Disk);
         for (place, standing) in standings.iter().enumerate() {
             let is_at_risk =
                 |older: usize| steps[older].is_in_plan() && is_for_disk(older) == is_for_disk(place);
             let mut state = ours[place].state.lock();
-            if state.is_due_again() && (standing.has_room(&usage) || !(place + 1..ours.len()).any(is_at_risk))
+            if state.is_due_again()
+                && (standing.has_room(&usage, granules) || !(place + 1..ours.len()).any(is_at_risk))
             {
                 state.outcome = None;
                 return;

@@ -20,7 +20,7 @@ use crate::refusal;
 /// After a failure that may pass. It doubles with each.
 const FIRST_PAUSE: Duration = Duration::from_secs(15);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1800);
-/// For whole pages, and bookkeeping.
+/// For bookkeeping, beside a whole page.
 const SLACK_PER_FILE: u64 = 64 << 10;
 
 pub struct Standing<'a> {
@@ -139,9 +139,10 @@ impl<'a> Standing<'a> {
     }
 
     /// Whether it evicts nothing, whichever tier the cache chooses: each is empty, or has room for all the rest.
-    pub fn has_room(&self, usage: &[TierUsage]) -> bool {
+    pub fn has_room(&self, usage: &[TierUsage], granules: [u64; 3]) -> bool {
         let Some((manifest, part)) = &self.state.part else { return false };
-        let bytes = part.bytes().saturating_add((manifest.files().len() as u64 + 1) * SLACK_PER_FILE);
+        let slack = granules.into_iter().max().unwrap_or(0) + SLACK_PER_FILE;
+        let bytes = part.bytes().saturating_add((manifest.files().len() as u64 + 1) * slack);
         let is_its = |tier| self.rollout.tier.map_or(tier != Tier::Disk, |it| it == tier);
         usage.iter().filter(|it| is_its(it.tier) && it.used_bytes > 0).all(|usage| {
             // What the copy holds may be of another part.
