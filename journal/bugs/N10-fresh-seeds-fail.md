@@ -11,9 +11,16 @@ Status: open
 | `delayed` 91001346, 91000226 | An incumbent gave up after 10 s without members who were a second away. It and its senior then took turns for good. | It allows for their distance. | 10 and 0; 5 and 0 of 24 |
 | `delayed` 91000155, 91001748 | A loader planned for itself, and read everything, before the first round trip of 1.4 s had ended. | A planner that has reached nobody waits 2 s. If all that it has reached are far, so are the rest taken to be. | each 24 of 24, and 0 of 16 |
 | `delayed` 91000016 | The same, but only some nodes are far. Four planners each read a copy. | None. It is now a test of [R9](R9-wasted-work.md). | all |
-| `delayed` 91000624, 91001321 | A far member's summons outlasts the dismissal, and its joining wakes a planner again. No load waits. | None. The two rules above did not help. | 3 and 4 of 24; each 3 of 16 |
-| `tenth` 91000032 | Not traced. It reads a chunk twice. | None. | none of the first 24, before |
+| `delayed` 91000624, 91001321 | A far member's summons outlasts the dismissal, and its joining wakes a planner again. No load waits. | For the second, a member that stays on after a dismissal starts no roll call (`talk/follower.rs`). The first is open. | second: 14 of 100, and 0 of 200 |
+| `tenth` 91000032 | A link at a tenth, which three versions share, is judged to have fallen for 0.7 s. | None. It is now a test of [R1](R1-false-fall.md). | 5 of 200 |
 
-**Test.** The last three of `testing/sim/tests/sim/seeds.rs`. `stays_busy_among_far_nodes` and `reads_a_chunk_twice_for_a_cause_that_is_not_traced` are expected to fail.
+**Tried, and not kept** ([patch](../small-rules.patch), `n10b`). A bystander goes idle if its summons has already been hung up. That took 91000624 from 7 failures in 100 orders to none in 200.
+But it changes the order of messages in `parts` 357, one of the suite's seeds, which breaks promise 3 in 56 of 100 orders even without it: a part is told that it can never fit beside its own pin.
+By reading, the cache counts a pinned copy's begun files whole, and the simulator only their chunks. Once that is settled, the rule can go in.
+
+With it, the attempt at N11, and the fixes of 91001321, R10c, N8b and N8f, 6,000 fresh seeds (400 of each family, from 95,000,000) were played as without them. The mean wait was 14.3 s in both. One seed took over 10 s longer, and three that much less.
+The same two had a false proof, and the same two broke a promise: `sited` 95000177 went a minute without a chunk, and `parts` 95000227 neither started nor refused a reader. Those were not traced.
+
+**Test.** The last three of `testing/sim/tests/sim/seeds.rs`, and `stays_busy_among_far_nodes` there. Its first half and `goes_a_minute_without_a_chunk_that_others_hold` are expected to fail.
 
 **Cost.** A node that can reach no peer at all begins to read storage up to 1.6 s later.

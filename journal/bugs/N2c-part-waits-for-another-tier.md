@@ -1,5 +1,5 @@
 # N2c. A small part waits for a larger load into another tier
-Status: open
+Status: fixed
 
 **Found by** reading, and confirmed by a separate test of the core, by a model.
 
@@ -7,6 +7,6 @@ Status: open
 
 **Cause.** The relay writes each chunk through one fill. So the cache admits a second copy only if no other is fetching any of its part.
 
-**Fix.** None has been tried, for lack of time. The queued part would have to go first in the other's transfer, and be copied once it is there.
+**Fix.** While it is queued, its chunks count as one more reader's in the other's transfer (`Relay::queue_part`). So a small part goes first, and is then admitted and copied.
 
-**Test.** `python/tests/sources/test_waiters.py::test_a_small_part_does_not_wait_for_a_whole_load_into_another_tier`, expected to fail.
+**Test.** `python/tests/sources/test_waiters.py::test_a_small_part_does_not_wait_for_a_whole_load_into_another_tier`.

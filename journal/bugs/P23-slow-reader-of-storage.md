@@ -18,3 +18,12 @@ In a fleet of one domain, the deeper reads of 0.3.0 [made this worse](../the-las
 `storage_that_is_slow_for_everyone_is_read_once_although_some_racks_draw_only_small_files` fails with the fix that was undone.
 **Cost.** None.
 **Review,** by a separate review, of the fix that was undone. On real agents in two racks of three, one slow reader cost 8 to 9 s in all, against 14 or 28 s before, and in over 50 runs with slow readers, slow stores, idle lenders, cancelled loads and a cap, no rack read a chunk twice. But the fix had six healthy racks read 1.6 to 1.8 copies of a small model from an evenly slow store, in 27 to 30 s, against one copy in 17 s before; twenty racks read 1.3 to 1.4. That needed small files beside the weights: by reading, a domain's pace is counted in chunks, whatever their size.
+
+**Tried, and not kept** ([patch](../small-rules.patch), `p23`). A sole permit is drawn afresh every 2 s. These are the seconds of the slowest of four nodes, of which one reads slowly, in 48 orders:
+
+| chunks, and the slow one's rate | as it is: median, worst | drawn afresh |
+| --- | --- | --- |
+| 128 KiB, a twentieth | 10.0, 195 | 13.3, 33 |
+| 4 MiB, a hundredth | 10.1, 888 | 12.5, 88 |
+
+The worst is far better, and still breaks promise 11. But every long load now meets the slow node, where one in four did, and waits for each chunk that it begins.

@@ -7,7 +7,7 @@ If that mate's large packets were all dropped, as with a wrong MTU, it took up t
 **Cause.** By reading: the mate is asked to lend. A lossy link has no queue and passes short messages, so `plan/roster/collapse.rs` finds no fall and the probe no silence.
 `relay/src/origin/lending.rs` waits out four stalls for as long as the lender takes calls.
 **Fix.** We tried having a lender send an eighth of a chunk within 400 ms, before it is asked to read ([lenders-sample.patch](../lenders-sample.patch)). That passes the test of a wrong MTU, but does not cure random loss, so it is not in the product.
-Of ten loads on real links with 10 to 30% lost, two took 13 and 50 s with it, and without it the worst two took 8 and 10. A lender that fails is soon tried again, and some try passes. Next, remember the failure.
+Of ten loads on real links with 10 to 30% lost, two took 13 and 50 s with it, and without it the worst two took 8 and 10. A lender that fails is soon tried again, and some try passes. Next, remember the failure: `p6f` in [this patch](../small-rules.patch) does, and has not been run.
 Once a chunk has been read, the borrower cannot tell this from losses on its own busy link, where giving the read up would read the chunk twice with nothing failed, against promise 5.
 **Test.** `crates/cli/tests/cluster/node_faults.rs::an_idle_mate_that_loses_large_packets_is_not_waited_for` is expected to fail. No test has random loss.
 It tries 36 loads, and any slow one counts. It tried eight, until all of those were once quick beside the other stages of the suite. On an idle machine 16 of 17 loads took 16 s.

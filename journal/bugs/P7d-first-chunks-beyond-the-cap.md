@@ -11,3 +11,8 @@ To pay first, or to keep the debt, would leave a load under a low cap with no ch
 `a_cap_on_storage_leaves_no_load_to_one_slow_reader` fails with the attempt.
 **Cost.** None.
 **Review,** by a separate review, of the attempt. On real processes, the first reproduction read 2.8 MB/s under a cap of 2, as did six versions at once. The review found two regressions from having one reader: a node with slow storage can keep the permit (68 s for all, where it was 11), and a load of a changed file beside 35 idle nodes failed after 103 s, where it was 13.
+
+**Tried, and not kept** ([patch](../small-rules.patch), `p7d`). Each reader pays for its first chunk beforehand, for 20 s at most. Twelve simulated nodes that load 32 MB under a cap of 2 MB/s then took 37 s, where the cap asks for 16 and they now take 6.
+Under 200 kB/s, 16 of 24 orders went a minute without a chunk, and the rest still passed the cap.
+
+**Also beyond the cap** is what denied loads [borrow with no grant](N8f-borrowers-pass-the-cap.md): a fifth of it between them, or a chunk every 40 s each if that is more.

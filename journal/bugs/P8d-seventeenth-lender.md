@@ -12,3 +12,6 @@ Lifting that limit would make a mistyped digest take 13 minutes to fail beside 4
 In a rack of 20 real agents whose last alone can read, a load that failed now takes 2 s, or 38 s if it also lacks the manifest.
 **Cost.** In a rack of over 17 whose idle nodes cannot reach storage, a hopeless load takes up to 45 s to fail, where it took 36.
 **Review,** by a separate review. In a rack of 20 real agents whose last alone can read, loads that failed before took 2 s, or 37 s without the manifest. Hopeless loads in racks of 20 to 40 failed after 14 to 43 s, which is 1 to 10 s later than before. Each case was run once on each build.
+
+**Tried, and not kept** ([patch](../small-rules.patch), `p8d`). Once four lenders have wasted a turn, each further first turn lasts 250 ms. Beside a rack of 59, all 16 orders were then served within 29 s, where all had failed, and the tests of lenders passed.
+But that only moves the limit, to about 120 by arithmetic. And the fifth to the 22nd lender, who now have 2 s, would have less than a bucket may need for a manifest.

@@ -17,3 +17,6 @@ keeping lapsed members in the roll call would cost every cold load 5 s after any
 **Test.** Of the three `a_refused_load_is_fed_...` in `testing/sim/tests/sim/absent_helpers.rs`, that of the dead senior is expected to fail.
 **Cost.** None.
 **Review,** by a separate review. On real agents, a target that failed in this way marked a sound rollout spoilt: it staged the replaced version again, and that rollout outlived a cancel of the new one (3 of 3; with the helper in reach, 0 of 2). A healthy second target whose storage hung for a minute then gave the new version up after 30 s (2 of 2). The earlier build did the same.
+
+**Tried, and not kept** ([patch](../small-rules.patch), `p9d`). The simulator told every loader of two members of each domain. With one junior behind the dead senior, failures fell from 27 of 50 orders to none. With two, of which only the last can read, they stayed at 18.
+So only a list of every agent would do, and etcd [cannot carry](P7b-no-councillor-in-reach.md) even one of every seat.

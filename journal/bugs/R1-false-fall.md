@@ -30,3 +30,5 @@ as are `reads_a_chunk_twice_because_a_busy_link_looks_stalled` and `rereads.rs::
 Demanding two failed self-tests cured 2 of the 4, but held loads up for 22 and 29 s in the tests of P6, so it was dropped.
 
 The outside check also saw, once, a sound link taken for fallen just as its mate's was mended, and the rack read 1.9 copies. That was not traced.
+
+`tenth` 91000032 condemns a link at a tenth that three versions share, in 5 of 200 orders. Sparing a link whose own speed is still over a nineteenth of its peak ([patch](../small-rules.patch), `n10c`) left all five.

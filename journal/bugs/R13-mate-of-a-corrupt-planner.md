@@ -10,7 +10,8 @@ and secedes about 3 s later, before the mate's second accusation. It then plans 
 **Fix.** A node that has left a faulty mate still counts it among its suspects, so it accuses the mate's domain as soon as that is to feed it (`plan/summary.rs`).
 And a domain waits a second between accusing and seceding (`plan/domain.rs`): it had left before the fleet's planner heard its word. That planner now has two accusers at once, and casts the corrupt node out.
 **Still open.** In two racks of two, the corrupt node may plan for the fleet too. Its mate then follows it again, the other rack leaves the fleet, and the mate has no source but storage.
-Up to two copies are read, and the loads end with the right bytes. No cure was tried.
+Up to two copies are read, and the loads end with the right bytes.
+Keeping the mate from following it again ([patch](../small-rules.patch), `r13`) gave 1.69 copies for 1.74, as the mean of 100 orders, and took 21 s for 17. Having the other rack wait 6 s before it leaves (`r13b`) changed nothing.
 **Test.** `testing/sim/tests/sim/rereads.rs::the_only_mate_of_a_corrupt_planner_is_fed_by_the_other_rack`, which fails without the fix. Of 80 such runs, 28 read over 1.5 copies before, and none over 1.27 after.
 The test on real processes is unchanged. With its fault aimed at the small rack, and debug builds on two crowded cores, 3 of 62 runs read over 1.5 copies before, and none over 1.26 after.
 `the_only_mate_of_a_corrupt_fleet_planner_is_fed_by_the_other_rack` is expected to fail.

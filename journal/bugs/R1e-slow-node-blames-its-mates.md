@@ -6,6 +6,7 @@ It is then judged to have all but stopped itself, abandons the read, and makes i
 **Found by.** A sweep of fresh seeds.
 **Cause.** The node's own fetches queue for 100 ms on its link, which is just what `QUEUE` is. So one peer's line can look queued while another's looks prompt, and the queue is taken for the first one's (`is_queued` in `transfer/upstream.rs`).
 When the node stops asking, the queue goes, and what had filled it is under a thirty-eighth of the mate's peak. That counts as proof. It is a remainder of [R1a](R1a-slow-peers-look-like-a-fall.md), whose rule covers only links that need seconds for a chunk.
-**Fix.** None has been tried. Left to try: a peer is prompt only with a far shorter queue than the suspect's. The same rule finds collapsed holders ([P5](P5-collapsed-holder.md)), so it needs runs on real links.
+**Fix.** None is kept. Asking for twice that queue ([patch](../small-rules.patch), `r1e`) took this seed from 6 failures in 16 orders to none in 64, and the simulator's tests of collapses passed.
+But the same rule finds collapsed holders ([P5](P5-collapsed-holder.md)), and it was not run on real links. To miss one of those costs more than a read.
 **Test.** `testing/sim/tests/sim/seeds.rs::reads_a_chunk_twice_because_a_slow_node_blames_its_mates`, which is expected to fail.
 **Cost.** None.

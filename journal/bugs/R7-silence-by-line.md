@@ -12,7 +12,7 @@ from 6.9 to 14.6 s, and the second read from 9.4 to 28.8 s. But its followers st
 `uneven` 23000584 is the same, with eleven followers on such a link: its planner writes one off, and another goes alone.
 Behind an uplink's queue of 8 s, a domain is still written off, or goes alone if the chunks in that queue are another version's: the fleet of `tenth` 20000745 reads a chunk twice in 1 of 100 orders of messages.
 In `uneven` 22001295, with chunks of 4 KiB, a planner's own `Hurry` messages fill its link of 125 kB/s. Its followers hear it late, leave and rejoin every 2 s, and get nothing until a backstop reads.
-The seed passes if none is sent, but no limit on them has been tried.
+The seed passes if none is sent, but waiting two round trips between them, once those are long ([patch](../small-rules.patch), `r7`), is no cure: 5 of 12 orders failed, against 19 of 24.
 An exit can change faster than a call gets through, so that an importer gets nothing and its backstop reads. [R7b](R7b-hope-lost-behind-a-queue.md), [R7d](R7d-own-chunks-fill-the-uplink.md) and [R7e](R7e-exits-change-faster-than-calls.md) are relatives.
 On real links of 25 kB/s, lost packets can silence a node, or a read of storage, for over 5 s. A handshake that they hold up can also be taken for a pause.
 After [R7c](R7c-lost-packets-taken-for-errors.md), a slow planner still went alone for "errors" in 1 of 20 plays of `calm-uneven`, and read nothing twice. That was not traced.

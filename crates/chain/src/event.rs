@@ -198,7 +198,12 @@ pub enum Action {
     /// Tell this lender by what name we know the version. Nothing comes back.
     TellName(Addr),
     /// Ask this agent whether its storage gives it this chunk, or for the manifest. It has [`Node::INQUIRY`](crate::Node::INQUIRY).
-    Inquire(Addr, Option<ChunkId>),
+    /// If it has supplied this load, it is called until it answers.
+    Inquire {
+        peer: Addr,
+        chunk: Option<ChunkId>,
+        has_supplied: bool,
+    },
     /// Our own storage gave this, and no other node can help. Answer with an [`Inventory`] without the loads that it ends.
     Fail(Failure),
     Note(Note),

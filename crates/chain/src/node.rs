@@ -438,7 +438,9 @@ impl Node {
             Event::ManifestFailed(source, failure) => {
                 self.member.handle_manifest_failed(source, failure, lines)
             }
-            Event::Inquired(by, chunk, can_read) => self.member.canvass.handle_answer(by, chunk, can_read),
+            Event::Inquired(by, chunk, can_read) => {
+                self.member.canvass.handle_answer(by, chunk, can_read, lines.now)
+            }
             Event::FormerMates(former) => {
                 self.member.former_mates = former;
                 return;

@@ -5,7 +5,7 @@ import threading
 import time
 
 import pytest
-from conftest import Cluster, known_bug, wait_until
+from conftest import Cluster, wait_until
 from server import Exchange, Server, served
 
 CHUNK = 256 << 10
@@ -122,5 +122,4 @@ def test_a_small_part_does_not_wait_for_a_whole_load_into_another_tier(cluster: 
         agent.spawn("run", ref, "--tier=ram", "--", "true")
         wait_until(reads)
         assert agent.command("run", ref, "--only=z.bin", "--tier=accel", "--", "true").returncode == 0
-        with known_bug("N2c", "it waited"):
-            assert reads() < chunks * 0.9, "it waited"
+        assert reads() < chunks * 0.9, "it waited"

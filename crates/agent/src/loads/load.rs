@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use chainload_cache::{AdmitError, Fill, Placement, Priority, Request, SealError, View};
+use chainload_cache::{AdmitError, Fill, Placement, Priority, Request, SealError, View, WaitingFor};
 use chainload_client::{ModelRef, Progress, Refusal, RefusalKind};
 use chainload_model::{BadSelection, Manifest, Part, Selection};
 use chainload_relay::Awaited;
@@ -274,7 +274,13 @@ impl Load {
             has_lease: load.has_lease,
         };
         let requests = loads.iter().zip(manifests).map(request).collect();
+        let mut queued = Vec::new();
         let admitted = first.loader.cache.admit_together(requests, |reason| {
+            if *reason == WaitingFor::OtherLoad && first.priority == Priority::Reader && queued.is_empty() {
+                queued.extend(
+                    loads.iter().map(|it| it.loader.relay.queue_part(it.model.digest, it.part().chunks())),
+                );
+            }
             tracing::info!(model = %first.model.short(), waiting_for = %reason, "load queued");
             for load in loads {
                 load.enter(Step::Queued {

@@ -9,14 +9,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use chainload_model::ChunkId;
 
 use crate::{
-    Action, Addr, Node, Source, Time, lot,
+    Action, Addr, Node, Outcome, Source, Time, lot, ms,
     talk::Lines,
-    timing::{ANSWER, IDLE_BEAT},
+    timing::{ANSWER, IDLE_BEAT, STALL},
 };
 
 /// Each step asks this many times as many as have been asked. One that can help thus costs storage few reads,
 /// and five steps reach 600.
 const WIDENING: usize = 4;
+/// A no may have had a passing cause. It lasts this long, or half as long as the load has had no chunk.
+const NO_LASTS: Time = ms(10_000);
+/// Each costs a load that is about to fail a call.
+const MAX_SUPPLIERS: usize = 32;
 
 #[derive(Default)]
 pub struct Canvass {
@@ -26,10 +30,15 @@ pub struct Canvass {
     /// It lasts until a chunk comes. So one that says yes, and then fails, cannot keep a load from ending.
     round: Option<Round>,
     helper: Option<Addr>,
+    /// Those who have given this load a chunk. One that restarts may be in no list meanwhile.
+    suppliers: Vec<Addr>,
     /// What our last helper could not read. The next is sought at once.
     unread: Option<ChunkId>,
     /// The load is to fail, unless someone can help.
     is_last_resort: bool,
+    /// Since when our own storage has not even refused us.
+    outage: Option<Time>,
+    has_begun_again: bool,
 }
 
 #[derive(Default)]
@@ -39,6 +48,8 @@ struct Round {
     asked: BTreeSet<Addr>,
     /// Since when.
     awaited: BTreeMap<Addr, Time>,
+    /// When each is to be asked again, of those who were quick to say no.
+    refused: BTreeMap<Addr, Time>,
     is_over: bool,
 }
 
@@ -62,25 +73,52 @@ impl Canvass {
         !self.is_last_resort
     }
 
-    pub fn handle_fetched(&mut self, source: Source, chunk: ChunkId, has_landed: bool, now: Time) {
+    pub fn handle_fetched(&mut self, source: Source, chunk: ChunkId, outcome: &Outcome, now: Time) {
+        let has_landed = *outcome == Outcome::Landed;
+        if source == Source::Storage {
+            self.handle_own_read(outcome, now);
+        }
+        if let (Source::Peer(by) | Source::Lender(by), true) = (source, has_landed)
+            && !self.suppliers.contains(&by)
+        {
+            self.suppliers.insert(0, by);
+            self.suppliers.truncate(MAX_SUPPLIERS);
+        }
         let is_helper = self.helper.map(Source::Lender) == Some(source);
         // The last sound chunks of a bad source may still be going round.
         if has_landed && (is_helper || !self.is_last_resort || self.question() == Some(chunk)) {
             let fed = if is_helper { self.fed } else { now };
-            *self = Self { fed, helper: self.helper, ..Self::new(now) };
-        } else if is_helper {
+            let suppliers = std::mem::take(&mut self.suppliers);
+            *self = Self { fed, suppliers, helper: self.helper, ..Self::new(now) };
+        } else if let Some(helper) = self.helper.filter(|_| is_helper) {
+            self.note_refusal(helper, now);
             (self.helper, self.unread) = (None, Some(chunk));
         }
     }
 
-    pub fn handle_answer(&mut self, by: Addr, chunk: Option<ChunkId>, can_read: bool) {
-        let round = self.round.as_mut().filter(|round| round.chunk == chunk);
-        let Some(round) = round.filter(|round| round.awaited.contains_key(&by)) else { return };
-        round.awaited.remove(&by);
+    /// What others said while storage was down says nothing now. Once only, or one that comes and goes would keep a load from ending.
+    fn handle_own_read(&mut self, outcome: &Outcome, now: Time) {
+        if *outcome == Outcome::Failed {
+            self.outage.get_or_insert(now);
+        } else if self.outage.take().is_some_and(|since| since + IDLE_BEAT < now) && !self.has_begun_again {
+            self.has_begun_again = self.round.take().is_some();
+        }
+    }
+
+    pub fn handle_answer(&mut self, by: Addr, chunk: Option<ChunkId>, can_read: bool, now: Time) {
+        let Some(round) = self.round.as_mut().filter(|round| round.chunk == chunk) else { return };
+        let Some(since) = round.awaited.remove(&by) else { return };
         if can_read && *self.helper.get_or_insert(by) != by {
             // It has its turn if the first fails us.
             round.asked.remove(&by);
+        } else if !can_read && now < since + STALL {
+            self.note_refusal(by, now);
         }
+    }
+
+    fn note_refusal(&mut self, by: Addr, now: Time) {
+        let until = now + NO_LASTS.max(self.hunger(now) / 2);
+        self.round.iter_mut().for_each(|round| _ = round.refused.insert(by, until));
     }
 
     /// What the helper was asked, which it is to read first.
@@ -96,6 +134,12 @@ impl Canvass {
         known: [&[Addr]; 3],
         lines: &mut Lines,
     ) -> bool {
+        if let Some(round) = self.round.as_mut().filter(|_| !self.is_last_resort) {
+            for (addr, _) in round.refused.extract_if(.., |_, until| *until < lines.now) {
+                round.asked.remove(&addr);
+                round.is_over = false;
+            }
+        }
         if self.helper.is_some() || !(is_due || self.is_last_resort || self.unread.is_some()) {
             return false;
         }
@@ -105,18 +149,34 @@ impl Canvass {
         round.awaited.retain(|_, since| now < *since + Node::INQUIRY);
         if round.awaited.values().all(|&since| since + ANSWER < now) {
             // Mates come first. Each node begins with another, or all would borrow from the same one.
-            let lists = known.into_iter().enumerate();
+            let lists = known.into_iter().chain([&self.suppliers[..]]).enumerate();
             let all =
                 lists.flat_map(|(rank, list)| list.iter().map(move |&it| (rank, lot(it, lot(me, 0)), it)));
             let left = BTreeSet::from_iter(all.filter(|(.., it)| *it != me && !round.asked.contains(it)));
             for (.., addr) in left.into_iter().take((round.asked.len() * WIDENING).max(1)) {
                 if round.asked.insert(addr) {
                     round.awaited.insert(addr, now);
-                    lines.act(Action::Inquire(addr, round.chunk));
+                    let has_supplied = self.suppliers.contains(&addr);
+                    lines.act(Action::Inquire { peer: addr, chunk: round.chunk, has_supplied });
                 }
             }
         }
         round.is_over = round.awaited.is_empty();
         round.is_over && std::mem::take(&mut self.is_last_resort)
     }
+}
+
+#[test]
+fn a_no_is_asked_again_until_the_load_is_to_fail() {
+    let (mut lines, mate) = (Lines::new(([10, 0, 0, 1], 1).into(), Time::ZERO), ([10, 0, 0, 2], 1).into());
+    let mut canvass = Canvass::default();
+    let mut asks_at = |canvass: &mut Canvass, seconds| {
+        lines.now = Time::from_secs(seconds);
+        canvass.poll(|| Some(0), true, [&[mate], &[], &[]], &mut lines);
+        canvass.handle_answer(mate, Some(0), false, lines.now);
+        lines.actions.pop_front().is_some()
+    };
+    assert_eq!(Vec::from_iter((6..100).filter(|&at| asks_at(&mut canvass, at))), [6, 17, 28, 43, 65, 98]);
+    assert!(canvass.allows_failure());
+    assert!(asks_at(&mut canvass, 200) && !canvass.allows_failure() && !asks_at(&mut canvass, 900));
 }

@@ -20,6 +20,10 @@ use crate::{
 const READ_AHEAD: Time = ms(400);
 /// A head that is short of CPU also waits if its chain has one part in this many of the load for it.
 const READ_AHEAD_SHARE: u32 = 128;
+/// Of the cap on storage, for all who borrow with no grant together.
+const UNBIDDEN_SHARE: f64 = 0.2;
+/// Each of them still gets its chunk a minute.
+const LONGEST_UNBIDDEN: Time = ms(40_000);
 
 pub struct Load {
     pub needs: Needs,
@@ -32,8 +36,8 @@ pub struct Load {
     pub backstop: Backstop,
     /// Bytes a second that we received while two sources both had more for us. That is our own link's limit.
     ceiling: Option<f64>,
-    /// One reader's share of the cap on storage, in bytes a second, and when that next covers an unbidden borrowing.
-    share: u64,
+    budget: Option<Budget>,
+    /// When our share of its cap next covers an unbidden borrowing.
     paid_until: Time,
 }
 
@@ -49,7 +53,7 @@ impl Load {
             stall_detector,
             backstop: Backstop::new(now),
             ceiling: None,
-            share: u64::MAX,
+            budget: None,
             paid_until: Time::ZERO,
         }
     }
@@ -116,16 +120,22 @@ impl Load {
     }
 
     /// With no grant. Chunks are drawn by lot, as the backstop's are.
-    pub fn borrow_unbidden(&mut self, helper: Addr, only: Option<ChunkId>, lines: &mut Lines) {
+    pub fn borrow_unbidden(&mut self, helper: Addr, only: Option<ChunkId>, agents: usize, lines: &mut Lines) {
         while self.is_running && self.paid_until <= lines.now && self.head.can_borrow(helper, lines.now) {
             let free = self.needs.wanted.without(&self.needs.restoring);
             let drawn = free.select((lot(lines.me, free.len()) % free.len().max(1)) as u32);
             let Some(chunk) = only.or(drawn).filter(|&it| free.contains(it)) else { return };
-            let len = f64::from(self.needs.manifest.chunk(chunk).len);
-            self.paid_until = lines.now + Time::from_secs_f64(len / self.share.max(1) as f64);
+            self.paid_until = lines.now + self.cost_unbidden(self.needs.manifest.chunk(chunk).len, agents);
             self.head.read(chunk, Source::Lender(helper), &mut self.needs, lines);
             self.downloader.withdraw(chunk);
         }
+    }
+
+    /// The permits may use all of the cap, and any of the fleet's `agents` may be borrowing as we do.
+    fn cost_unbidden(&self, len: u32, agents: usize) -> Time {
+        let Some(Budget { readers, bytes_per_second: Some(cap) }) = self.budget else { return Time::ZERO };
+        let among = |shares: f64| Time::from_secs_f64(f64::from(len) * shares / cap.max(1) as f64);
+        among(agents as f64 / UNBIDDEN_SHARE).min(LONGEST_UNBIDDEN).max(among(readers.into()))
     }
 
     /// Whether a fetch is as late as a deep queue would make it. Storage may be that slow by itself.
@@ -234,7 +244,7 @@ impl Load {
         let share =
             budget.bytes_per_second.map_or(u64::MAX, |total| total / u64::from(budget.readers.max(1)));
         self.head.least_rate = if self.backstop.has_run_out(lines) { share } else { 0 };
-        self.share = share;
+        self.budget = Some(budget);
         // Whoever we are fetching the last chunks from might never finish.
         let has_only_fetches = self.is_running && self.needs.wanted.is_subset(&self.needs.restoring);
         if has_only_fetches

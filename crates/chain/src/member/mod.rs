@@ -211,7 +211,7 @@ impl Member {
         let is_spent =
             source == Source::Storage && (outcome == Outcome::Landed || load.head.has_abandoned(chunk));
         let was_checking = load.head.is_checking();
-        self.canvass.handle_fetched(source, chunk, outcome == Outcome::Landed, lines.now);
+        self.canvass.handle_fetched(source, chunk, &outcome, lines.now);
         if let Some(failure) = load.handle_fetched((source, chunk, &outcome), &self.traffic, lines) {
             // Unless a planner says that nobody can help, others are waited for as long as any load waits for them.
             let lapsed = self.blame.take_if(|blame| blame.has_lapsed(lines.now));
@@ -304,12 +304,16 @@ impl Member {
     }
 
     pub fn handle_planner(&mut self, conn: ConnId, message: Message, lines: &mut Lines) {
+        let was_dismissed = self.follower.is_dismissed();
         match self.follower.handle_message(conn, message) {
             // That inquiry was into the loads before ours. Another follows.
             Some(Message::Command(Command::GiveUp))
                 if self.blame.as_ref().is_some_and(|blame| blame.is_new(lines.now)) => {}
             Some(Message::Command(Command::GiveUp)) if self.outlasts_inquiry(lines.now) => {}
             Some(Message::Command(command)) => self.obey(command, lines),
+            None if self.follower.is_dismissed() && !was_dismissed => {
+                self.is_sought = self.want != Want::Nothing
+            }
             _ => {}
         }
     }
@@ -451,7 +455,9 @@ impl Member {
             if self.blame.is_some()
                 && let Some(helper) = self.canvass.helper(lines.now).or_else(|| load.better_lender())
             {
-                load.borrow_unbidden(helper, self.canvass.question(), lines);
+                let agents = directory
+                    .map_or(1, |it| it.members.len() * it.seats.len().max(it.unsought_seats.len()).max(1));
+                load.borrow_unbidden(helper, self.canvass.question(), agents, lines);
             }
             self.follower.ask(if has_lapsed { 0 } else { wanted }, &load.needs.part);
             self.follower.news.returned.add_all(&mem::take(&mut load.head.returned));

@@ -35,6 +35,8 @@ pub struct Follower {
     /// Whether to go back to the others, instead of giving up alone.
     pub may_appeal: bool,
     pub has_lost_planner: bool,
+    /// Our planner is done, and we stay only for a senior who may yet answer.
+    is_dismissed: bool,
     /// The planner before this one, and until when.
     lost: Option<(Addr, Time)>,
 }
@@ -56,6 +58,10 @@ impl Follower {
         self.lost.map(|(addr, _)| addr)
     }
 
+    pub fn is_dismissed(&self) -> bool {
+        self.is_dismissed
+    }
+
     pub fn is_alone(&self) -> bool {
         self.alone_until.is_some()
     }
@@ -75,6 +81,7 @@ impl Follower {
         self.planner.filter(|&(_, line)| line == conn)?;
         // A senior who is far away may want us yet.
         if matches!(message, Message::Command(Command::Dismiss)) && self.election.expects_answer() {
+            self.is_dismissed = true;
             return None;
         }
         // A planner that hears nobody else cannot know that nobody can help.
@@ -88,7 +95,7 @@ impl Follower {
 
     pub fn handle_closed(&mut self, conn: ConnId, now: Time) {
         if let Some((planner, _)) = self.planner.take_if(|(_, line)| *line == conn) {
-            (self.has_lost_planner, self.lost) = (true, Some((planner, now)));
+            (self.has_lost_planner, self.lost) = (!self.is_dismissed, Some((planner, now)));
         }
         self.election.handle_closed(conn);
     }
@@ -138,7 +145,7 @@ impl Follower {
 
     pub fn join(&mut self, state: FollowerState, [have, permit, spent]: [ChunkSet; 3], lines: &mut Lines) {
         (self.news, self.has_asked, self.told) = (Report::default(), false, state.clone());
-        self.reported_stats = LinkStats::default();
+        (self.reported_stats, self.is_dismissed) = (LinkStats::default(), false);
         let (level, follower, state) = (self.level, lines.me, state.into());
         self.send(Message::Join { level, follower, state, have, permit, spent }, lines);
     }

@@ -37,6 +37,7 @@ use crate::{
 pub const BUFFER_BYTES: u32 = 32 << 20;
 const MAX_FRAME_BYTES: usize = 16 << 10;
 const STILL_READING: Duration = Duration::from_secs(1);
+const BETWEEN_INQUIRIES: Duration = Duration::from_secs(1);
 const MAX_STALLS: u32 = 4;
 /// Twice the reads that a load has in flight.
 const MAX_IDLE: usize = 128;
@@ -169,25 +170,43 @@ pub async fn tell_name(lender: SocketAddr, model: ModelRef, shared: Arc<Shared>)
     step(frame::write(&mut connection, &errand)).await
 }
 
-/// `None` unless the peer gives the manifest, or has read the chunk.
+/// An error is no answer.
+async fn can_read(
+    peer: SocketAddr,
+    model: &ModelRef,
+    chunk: Option<ChunkId>,
+    shared: &Shared,
+) -> io::Result<bool> {
+    let (_room, mut connection) = (shared.room_for_stream(1)?, shared.call(peer, &Hello::Lend).await?);
+    for id in [INQUIRY + chunk.map_or(0, |it| it + 1)].into_iter().chain(chunk) {
+        let (model, by) = (model.clone(), shared.me);
+        let errand = Errand { model, id, takes_coding: false, is_background: false, is_patient: true, by };
+        frame::write(&mut connection, &errand).await?;
+        loop {
+            match timeout(Node::PROOF, frame::read(&mut connection, MAX_FRAME_BYTES)).await?? {
+                Reply::StillReading => {}
+                Reply::Read => break,
+                _ => return Ok(false),
+            }
+        }
+    }
+    Ok(true)
+}
+
+/// `None` unless the peer gives the manifest, or has read the chunk. One that `has_supplied` us may only be restarting or
+/// paused, so it is called for as long as the caller waits.
 pub async fn inquire(
     peer: SocketAddr,
     model: ModelRef,
     chunk: Option<ChunkId>,
+    has_supplied: bool,
     shared: &Shared,
 ) -> Option<Input> {
-    let (_room, mut connection) =
-        (shared.room_for_stream(1).ok()?, shared.call(peer, &Hello::Lend).await.ok()?);
-    for id in [INQUIRY + chunk.map_or(0, |it| it + 1)].into_iter().chain(chunk) {
-        let (model, by) = (model.clone(), shared.me);
-        let errand = Errand { model, id, takes_coding: false, is_background: false, is_patient: true, by };
-        frame::write(&mut connection, &errand).await.ok()?;
-        loop {
-            match timeout(Node::PROOF, frame::read(&mut connection, MAX_FRAME_BYTES)).await.ok()?.ok()? {
-                Reply::StillReading => {}
-                Reply::Read => break,
-                _ => return None,
-            }
+    loop {
+        match can_read(peer, &model, chunk, shared).await {
+            Ok(true) => break,
+            Err(_) if has_supplied => tokio::time::sleep(BETWEEN_INQUIRIES).await,
+            _ => return None,
         }
     }
     if chunk.is_some() {
@@ -283,6 +302,10 @@ pub async fn lend(
     let chunk @ Chunk { file, offset, len, hash } = manifest.chunk(id);
     let file = &manifest.files()[file].path;
     let Some(_reading) = shared.departure.begin_read() else {
+        // A refusal might fail its load, and we may be back in a moment.
+        if is_patient {
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
         return frame::write(connection, &Reply::Failed).await;
     };
     // A lender fetches from no peer, so the age of this word goes no further.

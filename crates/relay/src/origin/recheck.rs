@@ -68,7 +68,7 @@ impl Recheck {
                 StorageFault::WrongBytes => {
                     self.store.read(&path, offset, len).await.is_ok_and(|it| Digest::of(&it) == hash)
                 }
-                _ => self.store.read(&path, offset, 1).await.is_ok(),
+                _ => self.store.read(&path, offset, len).await.is_ok(),
             };
             if is_right {
                 return true;

@@ -37,6 +37,9 @@ pub async fn count(shared: Arc<Shared>, mut reads: watch::Receiver<bool>, domain
     let tell = |count: u16| _ = domains.send_if_modified(|it| std::mem::replace(it, count) != count);
     while reads.wait_for(|&reads| reads).await.is_ok() {
         let keep_count = async {
+            // Until the senior has answered, all may be reading.
+            let known = shared.view.borrow().as_ref().map_or(1, |view| view.seats.len());
+            tell(known.clamp(1, u16::MAX.into()) as u16);
             let mut heard = Instant::now();
             loop {
                 let hear = |count| {

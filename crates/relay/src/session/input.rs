@@ -1,10 +1,13 @@
 //! Everything that a session or the index can be told.
 
-use std::{net::IpAddr, sync::Arc};
+use std::{
+    net::IpAddr,
+    sync::{Arc, Weak},
+};
 
 use chainload_cache::Fill;
 use chainload_chain::{Event, Request, Source};
-use chainload_model::{ChunkId, Digest, Manifest, ModelRef};
+use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
 use tokio::sync::mpsc;
 
 use crate::{
@@ -29,6 +32,8 @@ pub enum Input {
     /// A fetch that could not have its slot yet.
     Refetch(Source, ChunkId),
     Fail(RelayError),
+    /// See [`QueuedPart`](super::order::QueuedPart).
+    Queued(Weak<ChunkSet>),
     /// For the index, from that version's session.
     Involved(Digest, Inbox),
     /// The same, and only after that.

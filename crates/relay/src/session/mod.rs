@@ -17,7 +17,7 @@ use std::{
     collections::{HashMap, VecDeque},
     io,
     net::{IpAddr, SocketAddr},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -155,6 +155,8 @@ struct Session {
     have: ChunkSet,
     waiters: Waiters,
     turns: Turns,
+    /// See [`order::QueuedPart`].
+    queued: Vec<Weak<ChunkSet>>,
     /// What the node was last told to fetch before the rest, for the sake of some of the waiters.
     favoured: Option<ChunkSet>,
     /// Of the latest load, if that is a prefetch.
@@ -168,6 +170,8 @@ struct Session {
     /// The latest calls that tell a lender our name for the version.
     name_calls: VecDeque<AbortHandle>,
     inquiries: tokio::task::JoinSet<()>,
+    /// What others were last asked for, since a load failed.
+    question: Option<ChunkId>,
     lines: Lines,
     /// The index has been told that we are involved.
     is_listed: bool,
@@ -213,6 +217,7 @@ impl Session {
             have: ChunkSet::default(),
             waiters: Waiters::default(),
             turns: Turns::default(),
+            queued: Vec::new(),
             favoured: None,
             preemption: None,
             model: None,
@@ -221,6 +226,7 @@ impl Session {
             manifest_fetches: Default::default(),
             name_calls: VecDeque::new(),
             inquiries: Default::default(),
+            question: None,
             is_listed: false,
             has_share: false,
             caller: None,
@@ -401,6 +407,7 @@ impl Session {
             Input::Restored(chunk) => return self.handle_restored(chunk),
             Input::Refetch(source, chunk) => return self.fetch(source, chunk),
             Input::Fail(error) => self.waiters.fail(&error),
+            Input::Queued(part) => self.queued.push(part),
             Input::Restock => {}
             Input::Involved(..) | Input::Request(..) => unreachable!("that is for the index"),
         }
@@ -491,6 +498,11 @@ impl Session {
 
     /// What an early reader needs in order to start counts as one more waiter, and always goes first.
     fn choose_first(&mut self, mut lacks: Vec<Lack>) -> Option<ChunkSet> {
+        self.queued.retain(|it| it.strong_count() > 0);
+        let mut served = ChunkSet::default();
+        lacks.iter().filter(|it| self.turns.serves(&it.chunks)).for_each(|it| served.add_all(&it.chunks));
+        let queued = self.queued.iter().filter_map(Weak::upgrade).map(|it| it.common(&served));
+        lacks.extend(queued.filter(|it| !it.is_empty()).map(|chunks| Lack { chunks, is_for_a_reader: true }));
         self.favoured = self.turns.first(&lacks);
         let is_in_order = self.shared.in_order.lock().contains(&self.status.version);
         let Some(manifest) = self.manifest.as_ref().filter(|_| is_in_order) else {
@@ -538,13 +550,14 @@ impl Session {
                 let surplus = fetches.len().saturating_sub(source.manifest_fetches());
                 fetches.drain(..surplus).for_each(|earlier| earlier.abort());
             }
-            Action::Inquire(peer, chunk) => {
+            Action::Inquire { peer, chunk, has_supplied } => {
                 let name = chunk.and_then(|it| self.waiters.names_for(it).first().copied());
                 let Some(model) = name.or(self.model.as_ref()).cloned() else { return };
+                self.question = chunk;
                 while self.inquiries.try_join_next().is_some() {}
                 self.inquiries.spawn(async move {
-                    let answer =
-                        tokio::time::timeout(Node::INQUIRY, lending::inquire(peer, model, chunk, &shared));
+                    let answer = lending::inquire(peer, model, chunk, has_supplied, &shared);
+                    let answer = tokio::time::timeout(Node::INQUIRY, answer);
                     let refusal = Input::Event(Event::Inquired(peer, chunk, false));
                     _ = inbox.send(answer.await.ok().flatten().unwrap_or(refusal));
                 });
@@ -565,12 +578,23 @@ impl Session {
             Action::Fail(Failure::BadManifest(why)) => {
                 self.handle_input(Input::Fail(denial_or(RelayError::BadManifest, why)))
             }
-            Action::Fail(Failure::BadSource(chunk, why)) => {
-                self.waiters.fail_for(chunk, &denial_or(RelayError::BadSource, why));
-                self.restock();
-            }
+            Action::Fail(Failure::BadSource(chunk, why)) => self.fail_for(chunk, why),
             Action::Note(note) => shared.counters.note(version, note),
         }
+    }
+
+    /// The node takes all waiters for one, so it may blame one chunk and have asked others for another.
+    /// A waiter fails only if it wants both one that our storage has refused, and the one that nobody could give.
+    fn fail_for(&mut self, blamed: ChunkId, why: Reason) {
+        let is_lacked = |it: &ChunkId| !self.have.contains(*it) && self.waiters.fill_of(*it).is_some();
+        let asked = self.question.take().filter(is_lacked).unwrap_or(blamed);
+        self.waiters.fail_for([blamed, asked], &denial_or(RelayError::BadSource, why));
+        let reason =
+            self.shared.sessions.lock().get(&self.status.version).and_then(|it| it.refusals.reason(asked));
+        if let Some(why) = reason {
+            self.waiters.fail_for([asked], &denial_or(RelayError::BadSource, why));
+        }
+        self.restock();
     }
 
     fn fail_unknown_names(&mut self, error: &RelayError) {
@@ -687,6 +711,7 @@ impl Session {
 
     fn publish_status(&self) {
         if let Some(handle) = self.shared.sessions.lock().get_mut(&self.status.version) {
+            handle.refusals.set_coming(self.metered.keys().copied().collect());
             let mut chain = self.node.status();
             chain.waiting_for =
                 chain.waiting_for.map(|it| self.shared.troubles.explain_wait(self.status.version, it));

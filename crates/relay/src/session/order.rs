@@ -1,12 +1,12 @@
-//! Which versions have a reader that takes their files as they land.
+//! Readers that bear on the order of a transfer: those that take files as they land, and those that are queued behind it.
 
 use std::sync::Arc;
 
-use chainload_model::Digest;
+use chainload_model::{ChunkSet, Digest};
 
 use crate::{
     Relay, Shared,
-    session::{input::Input, send_if_running},
+    session::{input::Input, send, send_if_running},
 };
 
 /// While it lives, its version is fetched in the order that an engine reads it.
@@ -31,5 +31,19 @@ impl Drop for InOrder {
         versions.swap_remove(at.expect("each guard has its entry"));
         drop(versions);
         send_if_running(&self.shared, self.version, Input::Restock);
+    }
+}
+
+/// While it lives, these chunks count as one more reader's in the transfer that is under way.
+pub struct QueuedPart {
+    _chunks: Arc<ChunkSet>,
+}
+
+impl Relay {
+    /// For a reader that waits for another load to fetch its part, and will then copy that.
+    pub fn queue_part(&self, version: Digest, chunks: &ChunkSet) -> QueuedPart {
+        let chunks = Arc::new(chunks.clone());
+        send(&self.0, version, Input::Queued(Arc::downgrade(&chunks)));
+        QueuedPart { _chunks: chunks }
     }
 }

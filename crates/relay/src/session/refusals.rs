@@ -1,20 +1,26 @@
 //! What an agent can tell an inquirer without asking storage. Every load of a bad source asks dozens of agents before it
 //! fails, and storage would otherwise be read once for each pair.
 
-use std::{collections::VecDeque, time::Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
-use chainload_chain::{Failure, Node};
+use chainload_chain::{Failure, Node, Reason};
 use chainload_model::{ChunkId, ChunkSet, ModelRef};
 
 /// More than a head and its borrowers have in flight.
 const MAX_FAILURES: usize = 256;
+/// For what our own loads want, and so try again by themselves.
+const OWN_MEMORY: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Refusals {
-    /// What our own loads want. They read it in any case, and their planner hears how that goes.
+    /// What our own loads want. They may never get to a chunk, if another file hangs.
     wanted: Vec<(ModelRef, ChunkSet)>,
-    /// With no chunk, it was the whole version.
-    failures: VecDeque<(ModelRef, Option<ChunkId>, Instant)>,
+    /// What they are fetching. Their planner hears how that goes.
+    coming: ChunkSet,
+    failures: VecDeque<(ModelRef, Failure, Instant)>,
 }
 
 impl Refusals {
@@ -22,19 +28,42 @@ impl Refusals {
         self.wanted = wanted;
     }
 
+    pub fn set_coming(&mut self, coming: ChunkSet) {
+        self.coming = coming;
+    }
+
     pub fn note(&mut self, model: &ModelRef, failure: &Failure) {
-        let chunk = if let Failure::BadSource(chunk, _) = failure { Some(*chunk) } else { None };
-        self.failures.push_front((model.clone(), chunk, Instant::now()));
+        self.failures.push_front((model.clone(), failure.clone(), Instant::now()));
         self.failures.truncate(MAX_FAILURES);
+    }
+
+    /// Why our storage has lately refused the chunk.
+    pub fn reason(&self, chunk: ChunkId) -> Option<Reason> {
+        self.failures.iter().take_while(|(.., at)| at.elapsed() < OWN_MEMORY).find_map(|(_, failure, _)| {
+            match failure {
+                Failure::BadSource(it, why) if *it == chunk => Some(why.clone()),
+                _ => None,
+            }
+        })
     }
 
     /// With no chunk, the inquiry is for the manifest.
     pub fn refuses(&self, model: &ModelRef, chunk: Option<ChunkId>) -> bool {
-        let mut recent = self.failures.iter().take_while(|(.., at)| at.elapsed() < Node::PROOF);
-        recent.any(|(name, failed, _)| name == model && (failed.is_none() || *failed == chunk))
-            || self
-                .wanted
-                .iter()
-                .any(|(name, part)| name == model && chunk.is_none_or(|it| part.contains(it)))
+        let is_wanted =
+            self.wanted.iter().any(|(name, part)| name == model && chunk.is_none_or(|it| part.contains(it)));
+        let memory = if is_wanted { OWN_MEMORY } else { Node::PROOF };
+        let mut recent = self.failures.iter().take_while(|(.., at)| at.elapsed() < memory);
+        let spares = |failure: &Failure| matches!(*failure, Failure::BadSource(it, _) if Some(it) != chunk);
+        recent.any(|(name, failure, _)| name == model && !spares(failure))
+            || (is_wanted && chunk.is_none_or(|it| self.coming.contains(it)))
     }
+}
+
+#[test]
+fn a_chunk_that_we_want_is_refused_only_while_it_is_coming() {
+    let model = ModelRef { name: "m".into(), digest: chainload_model::Digest::of(b"") };
+    let mut refusals = Refusals::default();
+    refusals.set_wanted(vec![(model.clone(), ChunkSet::all(2))]);
+    refusals.set_coming(ChunkSet::all(1));
+    assert_eq!([0, 1].map(|it| refusals.refuses(&model, Some(it))), [true, false]);
 }

@@ -86,9 +86,10 @@ impl Waiters {
         self.seekers.len() + self.fills.len() < before
     }
 
-    /// Parts without that chunk go on.
-    pub fn fail_for(&mut self, chunk: ChunkId, error: &RelayError) {
-        let failed = self.fills.extract_if(.., |(fill, ..)| fill.part().contains(chunk));
+    /// Parts without one of these chunks go on.
+    pub fn fail_for<const N: usize>(&mut self, chunks: [ChunkId; N], error: &RelayError) {
+        let failed =
+            self.fills.extract_if(.., |(fill, ..)| chunks.iter().all(|&it| fill.part().contains(it)));
         failed.for_each(|(.., reply)| _ = reply.send(Err(error.clone())));
     }
 

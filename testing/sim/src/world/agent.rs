@@ -364,7 +364,7 @@ impl World<'_> {
                 Action::FetchManifest(source) => self.fetch_manifest(host, model, source),
                 // Every host knows a model by the same name.
                 Action::TellName(_) => {}
-                Action::Inquire(lender, chunk) => self.inquire(host, model, Source::Lender(lender), chunk),
+                Action::Inquire { peer, chunk, .. } => self.inquire(host, model, Source::Lender(peer), chunk),
                 Action::Fail(failure) => {
                     self.check_failure(host, model, &failure);
                     self.report.failed_loads += 1;

@@ -361,11 +361,14 @@ impl<'a> World<'a> {
             && copy.asked.is_some()
             && (copy.is_admitted || !copy.has_manifest)
             && !is_patient;
+        let is_wanted = is_inquiry
+            && copy.asked.is_some()
+            && chunk.is_none_or(|it| copy.parts.iter().any(|part| part.contains(it)));
+        let memory = if is_wanted { Node::INQUIRY * 2 } else { Node::PROOF };
         let has_failed =
-            [None, chunk].iter().filter_map(|it| copy.refused.get(it)).any(|&at| now < at + Node::PROOF);
-        let wants_it =
-            || copy.asked.is_some() && chunk.is_none_or(|it| copy.parts.iter().any(|part| part.contains(it)));
-        let refuses = refuses || (is_inquiry && (has_failed || wants_it()));
+            [None, chunk].iter().filter_map(|it| copy.refused.get(it)).any(|&at| now < at + memory);
+        let is_coming = is_wanted && chunk.is_none_or(|it| copy.coming.contains(it));
+        let refuses = refuses || (is_inquiry && (has_failed || is_coming));
         let holds_it =
             chunk.map_or(is_inquiry && copy.has_manifest, |it| is_patient && copy.have.contains(it));
         let reads_storage = reads_storage && !(from.is_some() && holds_it);

@@ -64,3 +64,33 @@ fn a_part_that_waits_a_minute_for_the_only_head_does_not_read_unbidden() {
         assert!(report.false_proofs.is_empty() && report.slowest(false) <= 110.0, "{report}");
     }
 }
+
+#[test]
+fn a_denied_part_is_fed_by_a_whole_load_that_waits_for_other_chunks() {
+    for shape in [&[2][..], &[1, 1]] {
+        let down =
+            |it: Scenario, chunk| it.at(0.0, for_seconds(100.0, Who::Host(0), Fault::ChunkErrors(chunk)));
+        let mut scenario =
+            (0..40).fold(racks(shape), down).at(0.0, for_seconds(100.0, Who::Host(1), Fault::Denied));
+        scenario.models[0] = Model { bytes: 6_000_000, files: 1, chunk_bytes: 125_000 };
+        // The whole load must wait for storage to be mended.
+        scenario.starved *= 2;
+        for report in play(scenario.at(0.1, load(0)).at(2.0, load_part(1, 40..48))) {
+            assert!(
+                report.waits.iter().any(|it| it.host == 1 && it.took.as_secs() < 60),
+                "not served: {report}"
+            );
+        }
+    }
+}
+
+#[test]
+fn denied_parts_that_wait_their_turn_keep_near_the_cap() {
+    let mut scenario = racks(&[7]).at(0.0, for_seconds(200.0, Who::Hosts((0..6).collect()), Fault::Denied));
+    (scenario.fleet.readers, scenario.fleet.max_storage_rate) = (1, Some(750_000));
+    let part = |it: Scenario, host: u32| it.at(0.1, load_part(host as usize, host * 60..host * 60 + 60));
+    for report in play((0..6).fold(scenario, part)) {
+        // They take 60 s of the cap.
+        assert!(report.waits.len() == 6 && (50.0..100.0).contains(&report.slowest(true)), "{report}");
+    }
+}

@@ -201,18 +201,27 @@ mod no_fresh_seed {
     fn goes_a_minute_without_a_chunk() {
         expect_failure("P12", "promise 4 broken", Lopsided, 20_071_187);
         expect_failure("P12", "promise 4 broken", Views, 20_004_371);
-        expect_failure("R10c", "promise 4 broken", Crowded, 21_007_013);
+    }
+
+    #[test]
+    fn waits_minutes_for_mates_that_go_by_another_order() {
+        in_every_round(20, || assert_pass(&[(Crowded, 21_007_013)]));
     }
 
     #[test]
     fn stays_busy_among_far_nodes() {
         expect_failure("N10", "going idle broken", Delayed, 91_000_624);
-        expect_failure("N10", "going idle broken", Delayed, 91_001_321);
+        in_every_round(16, || assert_pass(&[(Delayed, 91_001_321)]));
     }
 
     #[test]
-    fn reads_a_chunk_twice_for_a_cause_that_is_not_traced() {
-        expect_failure("N10", "promise 5 broken", Tenth, 91_000_032);
+    fn reads_a_chunk_twice_because_three_versions_share_a_slow_link() {
+        expect_failure("R1", "proof: Fallen", Tenth, 91_000_032);
+    }
+
+    #[test]
+    fn goes_a_minute_without_a_chunk_that_others_hold() {
+        expect_failure("N10", "promise 4 broken", Family::Sited, 95_000_177);
     }
 
     #[test]

@@ -20,6 +20,8 @@ use crate::{
 
 /// Of the absent, for a failure that explains why another keeps away. Thousands may do that at once.
 const MAX_SEARCHED: usize = 128;
+/// Outlasts any standing aside, and leaves a load time to get its first chunk within a minute.
+const SCHISM: Time = crate::ms(30_000);
 
 /// The witness to a follower's absence from the registry.
 pub struct Lapse(());
@@ -155,10 +157,22 @@ impl RollCall {
                 .replies
                 .get(&addr)
                 .is_some_and(|it| it.answer == Answer::Silent && it.round_trip.is_zero());
-            let cut = (is_unreached && !lines.is_congested(addr))
-                .then(|| Proof::new(Lapse(()), Cause::Silent(addr)));
+            let cut = ((is_unreached || self.goes_by_another_order(addr, lines))
+                && !lines.is_congested(addr))
+            .then(|| Proof::new(Lapse(()), Cause::Silent(addr)));
             other.or_else(|| lines.any_failure()).or(self.split).or(cut)
         })
+    }
+
+    /// Mates that hear each other and have one list soon have one planner. So if this one answers promptly and never joins,
+    /// someone has been silent, to a mate or to the registry. After that was emptied, lists can differ in their order alone.
+    fn goes_by_another_order(&self, addr: Addr, lines: &Lines) -> bool {
+        let declines = |call: &Call| {
+            (call.is_present == Some(true) || addr == lines.me)
+                && call.round_trip < ANSWER
+                && lines.waited(call.first_at) > SCHISM
+        };
+        self.level == Level::Domain && self.absent.get(&addr).is_some_and(declines)
     }
 
     /// We may hear everyone, and see no failure ourselves. But a follower may have found a senior silent. Or it has been

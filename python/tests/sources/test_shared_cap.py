@@ -1,0 +1,28 @@
+"""Domains that do not feed each other still share `--max-storage-rate`."""
+
+import os
+import signal
+import time
+
+from conftest import Cluster, wait_until
+from server import Server, served
+
+CHUNK = 256 << 10
+
+
+def test_domains_share_the_cap_while_the_senior_that_counts_them_is_paused(cluster: Cluster) -> None:
+    ref = cluster.publish("m", {"w.bin": os.urandom(40 * CHUNK)})
+    with Server(lambda it: served(it, cluster.store)) as store:
+        flags = {"store": store.url, "cross_domain": "false", "max_storage_rate": "2MiB"}
+        senior = cluster.add_agent("first", **flags)
+        wait_until(lambda: senior.command("status").stdout.startswith("1 node"))
+        loaders = [cluster.add_agent(f"rack{number}", **flags) for number in range(6)]
+        wait_until(lambda: all(it.command("status").stdout.startswith("7 nodes") for it in loaders))
+        senior.process.send_signal(signal.SIGSTOP)
+        began = time.monotonic()
+        for loader in loaders:
+            loader.spawn("run", ref, "--", "true")
+        # Besides the first two of each, these take 5 s of the cap.
+        wait_until(lambda: sum(it.path == "/m/w.bin" for it in store.log) >= 52)
+        senior.process.send_signal(signal.SIGCONT)
+        assert time.monotonic() - began > 3
