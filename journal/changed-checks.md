@@ -526,6 +526,7 @@ A separate review, by a model that wrote none of them, read every check that cha
 
 | check | change | why it is as strict |
 | --- | --- | --- |
+| `reads_a_chunk_twice_for_a_cause_that_is_not_traced` | It is now `reads_a_chunk_twice_because_three_versions_share_a_slow_link`, a test of R1, and must fail with a false fall. | The seed is the same, and the reason is narrower. |
 | `test_a_warm_node_finds_the_one_peer_whose_mirror_does_not_lag` | It must now pass, and its agents join one by one | The same 13 agents and 40 names |
 | `a_private_umask_shuts_no_publisher_out_and_a_grace_needs_its_unit` | It expects two more files in `sweeps/`, the spares | Every file there must still be readable by all |
 | `test_a_load_that_runs_out_fails_no_reader_of_a_cached_version` | It waits until the file system is full or the load has ended, not for 5 s. | It fails without the fix. |

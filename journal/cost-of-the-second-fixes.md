@@ -65,6 +65,9 @@ and [a rule that makes the first racks wait longer for later ones](bugs/N18-firs
 
 ## Costs that are known from reading
 
+- With `--cross-domain false` and a silent senior, a domain that reads alone has only its share of the cap for 15 s (P7g).
+- Under `--max-storage-rate`, a denied load for which no planner finds a lender is slow: among 400 agents it gets a 2,000th of the cap (N8f).
+- A hopeless load takes up to 30 s longer to fail if an agent that supplied it has gone for good (N8c).
 - If an agent is killed between a use and its write (about 0.1 s), `gc` keeps every version for one more grace. Each write of the uses is synced in the background; its effect on a busy disk was not measured.
 - A wrong name for a cached version costs up to 128 small reads of storage, where it cost 16. A store that hangs delays an agent's start by 0.25 s.
 - The first start after plain `tar` has restored a coded copy always takes a small read for each chunk. Evicting an immutable copy first calls the gate's service, for at most a second.
