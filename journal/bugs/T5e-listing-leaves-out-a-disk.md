@@ -12,4 +12,7 @@ Plain `ls` says the same but still exits with 0, since scripts use it to see whe
 
 **Test.** `test_a_listing_says_that_a_disk_is_away`, which fails without the fix.
 
+**Review.** At first a memory tier that had been switched off failed the listing too, and so the chart's uninstall hook, though that had evicted everything.
+Such a tier is now only named, since it fails no `evict` either (`test_a_memory_tier_that_is_off_fails_no_listing`).
+
 **Cost.** One dead disk fails `ls --fleet` until it is mended, or taken out of the agent's flags and forgotten.

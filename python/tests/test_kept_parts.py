@@ -143,3 +143,13 @@ def test_a_listing_says_that_a_disk_is_away(cluster: Cluster) -> None:
     local, named = (agent.command("ls", *it, stderr=subprocess.PIPE) for it in ([], ["--nodes=node0"]))
     assert all("may have more than it lists" in it.stderr for it in (local, named)), (local, named)
     assert (local.returncode, named.returncode) == (0, 1)
+
+
+def test_a_memory_tier_that_is_off_fails_no_listing(cluster: Cluster) -> None:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as accel:
+        agent = cluster.add_agent(accel_dir=accel, accel_size="5MB")
+        agent.kill()
+        agent.argv[agent.argv.index("--accel-size=5MB")] = "--accel-size=0"
+        agent.start()
+        named = agent.command("ls", "--nodes=node0", stderr=subprocess.PIPE)
+        assert named.returncode == 0 and "may have more than it lists" in named.stderr, named

@@ -80,6 +80,7 @@ impl Reporter {
                 .or_else(|| self.loader.slow_disk.advice())
                 .or_else(|| self.pins_advice()),
             cannot_vouch: self.cache.manage().cannot_vouch(),
+            lacks_only_memory: self.cache.manage().lacks_only_memory(),
         }
     }
 

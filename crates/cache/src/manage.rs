@@ -132,6 +132,14 @@ impl Manager {
         ))
     }
 
+    /// All that it cannot vouch for is a memory tier that is off. That fails no `evict`.
+    pub fn lacks_only_memory(&self) -> bool {
+        self.pins_trouble().is_none() && self.disk_trouble().is_none() && {
+            let view = self.pins.view.lock();
+            view.list.require_disks(&view.here).is_ok() && view.list.require_tiers(&view.here).is_err()
+        }
+    }
+
     /// Keeps a version in the tiers where it is, or is later loaded, until it is unpinned. Blocks, but not for long.
     pub fn pin(&self, digest: Digest) -> Result<(), ManageError> {
         self.require_pins()?;

@@ -89,6 +89,9 @@ pub struct NodeStatus {
     /// Why it may have pins, leases or copies that `versions` lacks.
     #[serde(default = "too_old_to_vouch")]
     pub cannot_vouch: Option<String>,
+    /// The only such reason is a memory tier that is off.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_only_memory: bool,
 }
 
 fn too_old_to_vouch() -> Option<String> {

@@ -38,11 +38,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let listing = fleet::Listing::of(&fleet, only.as_ref());
     if args.json { output::json(&listing) } else { output::line(&listing) }?;
     let doubts = fleet.nodes.iter().filter_map(|it| Some((&it.member.node, it.cannot_vouch.as_ref()?)));
-    for (node, why) in doubts.clone() {
+    for (node, why) in doubts {
         output::note(format_args!("{node} may have more than it lists: {why}"));
     }
     ensure_whole(&fleet, &targets, args.share)?;
-    let (answered, in_doubt) = (fleet.nodes.len(), doubts.count());
+    let answered = fleet.nodes.len();
+    let in_doubt = fleet.nodes.iter().filter(|it| it.cannot_vouch.is_some() && !it.lacks_only_memory).count();
     anyhow::ensure!(
         in_doubt == 0 || args.share.excuses_the_rest(answered - in_doubt, answered + fleet.silent.len()),
         "this listing is not known to be whole: not every node can vouch for what it holds"

@@ -78,6 +78,7 @@ fn fleet(racks: u8, rack_nodes: u8) -> FleetStatus {
             advice: None,
             placing: None,
             cannot_vouch: None,
+            lacks_only_memory: false,
         }
     };
     let places = (0..racks).flat_map(|rack| (0..rack_nodes).map(move |place| (rack, place)));
