@@ -125,9 +125,19 @@ impl Item {
         self.entries(ledger).any(|entry| entry.is_claimed_for(Purpose::Rise))
     }
 
+    /// A reader of another part, in the same copy, does not make this one a reader's.
     pub fn is_only_prefetched<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {
+        let goes_beyond_readers = |entry: &Entry<M::Replica>| {
+            let mut lacking = self.sizes.part.chunks().without(&entry.replica.held());
+            entry
+                .claims()
+                .filter(|it| it.0 == Purpose::Reader)
+                .for_each(|it| lacking.remove_all(it.1.chunks()));
+            !lacking.is_empty()
+        };
         self.whole(ledger).is_none()
-            && self.suitable(ledger).any(|it| it.is_loading() && !it.is_claimed_for(Purpose::Reader))
+            && (self.suitable(ledger).any(|it| it.is_loading() && !it.is_claimed_for(Purpose::Reader))
+                || self.covering(ledger).any(|it| it.is_loading() && goes_beyond_readers(it)))
     }
 
     pub fn is_loading<M: TierBackend>(&self, ledger: &Ledger<M>) -> bool {

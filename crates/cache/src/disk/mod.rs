@@ -158,12 +158,14 @@ impl Disk {
     }
 
     /// Blocks. For a prefetch.
-    pub fn create(&self, replica: Arc<Replica>) -> io::Result<()> {
+    pub fn create(&self, replica: Arc<Replica>, is_part_empty: bool) -> io::Result<()> {
         let (ledger, made) = (self.ledger.clone(), replica.clone());
         let create = move || {
             let staged = ledger.lock().find(made.id).map(|(_, entry)| entry.staged_part.clone());
             let note = || Staged::write(made.home(), &made.manifest, staged.as_ref().unwrap_or(&made.whole));
             let created = made.create().inspect(|()| _ = note());
+            let mut keeper = made.on_disk.iter().filter(|_| is_part_empty);
+            let created = created.and_then(|()| keeper.try_for_each(|it| it.stage_empty_part()));
             // It was given up on, and removed before it was made.
             let is_removed = ledger.lock().find(made.id).is_none();
             if is_removed && !made.home().is_stale() {

@@ -97,6 +97,11 @@ pub trait StoredReplica: Deref<Target = Contents> {
         false
     }
 
+    /// It is on disk, where a part with no bytes has been staged. Its readers need the copy's manifest.
+    fn has_empty_part(&self) -> bool {
+        false
+    }
+
     /// The version's stable path leads to it.
     fn has_the_path(&self) -> bool {
         false

@@ -124,7 +124,7 @@ impl<M: TierBackend> Ledger<M> {
             && (replica.is_deleted()
                 || version.is_superseded(entry)
                 || version.goes_once_idle && version.is_difference()
-                || is_empty() && !has(|it| it.part.chunks().is_empty())
+                || is_empty() && !replica.has_empty_part() && !has(|it| it.part.chunks().is_empty())
                 || replica.is_unwritable() && !has(|it| it.reason == Reason::Pinned))
     }
 

@@ -44,7 +44,7 @@ impl<R: StoredReplica> Spare<R> {
 impl<M: TierBackend> Ledger<M> {
     pub(crate) fn find_spare(
         &self,
-        found @ (_, entry): Found<M::Replica>,
+        found @ (version, entry): Found<M::Replica>,
         asker: Asker,
         may_preempt: bool,
     ) -> Option<Spare<M::Replica>> {
@@ -57,8 +57,12 @@ impl<M: TierBackend> Ledger<M> {
             may_preempt && keeps.extract_if(.., |it| asker.hold(found, it) == Hold::Prefetch).count() > 0;
         (preempts || entry.credit.is_none() && !keeps.iter().any(|it| it.part.is_whole())).then_some(())?;
         let written = replica.written();
+        // The rest of the copy outlasts a trim, so two backups would take turns for ever.
+        let is_backup = matches!(asker, Asker::FirstBackup | Asker::LaterBackup);
+        let in_use = if is_backup { version.chunks_in_use() } else { ChunkSet::default() };
         let goes = |&file: &usize| {
             written.range_cardinality(manifest.chunks_of_file(file)) > 0
+                && in_use.range_cardinality(manifest.chunks_of_file(file)) == 0
                 && !keeps.iter().any(|it| it.part.uses(manifest, file))
         };
         let files = Vec::from_iter(replica.layout.files().filter(goes));

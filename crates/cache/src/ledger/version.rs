@@ -84,7 +84,7 @@ impl<R: StoredReplica> Version<R> {
     }
 
     /// Those of the parts that are leased or claimed in memory.
-    fn chunks_in_use(&self) -> ChunkSet {
+    pub fn chunks_in_use(&self) -> ChunkSet {
         let mut chunks = ChunkSet::default();
         for entry in self.in_memory() {
             entry

@@ -291,6 +291,8 @@ impl Backups {
                         && ledger.versions.values().any(is_restoring) => {}
                 // One that may be evicted meanwhile waits only for the victim's own next version.
                 Step::Evict(victims) if victims.iter().any(|&id| is_name_restoring(&ledger, id)) => {}
+                // Idle files may be a base too.
+                Step::Wait { .. } if idle.is_some() && ledger.versions.values().any(is_restoring) => {}
                 Step::Evict(victims) if may_evict => {
                     victims.into_iter().for_each(|id| _ = ledger.evict(id, asker))
                 }

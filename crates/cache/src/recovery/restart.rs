@@ -26,7 +26,7 @@ use crate::{
     tiers::{
         disk_copy::{data_bytes, marks_of},
         files::{self, is_shortage, measure, unless_shortage},
-        folders::MARKS,
+        folders::{EMPTY_PART, MARKS},
         names,
         open::Tiers,
         part_folder::owner_of,
@@ -60,6 +60,7 @@ pub(super) struct DiskFolder {
     pub occupied: u64,
     other_names: Vec<String>,
     staged: Staged,
+    has_empty_part: bool,
 }
 
 /// Fails if it is short of descriptors or memory, since what it cannot see it cannot charge.
@@ -88,7 +89,8 @@ pub(crate) fn recover(ledger: &mut Ledger, pins: &Arc<Pins>) -> io::Result<()> {
     for replica in found.replicas.iter().filter(|replica| !replica.is_complete() && !replica.is_on_disk()) {
         replica.layout.tiers().try_for_each(|tier| measure(replica.folders.of(tier)).map(drop))?;
     }
-    for replica in found.replicas.iter().filter(|replica| replica.held().is_empty() && !replica.is_complete())
+    for replica in
+        found.replicas.iter().filter(|it| it.held().is_empty() && !it.is_complete() && !it.has_empty_part())
     {
         tracing::info!(dir = ?replica.home(), "removing a copy that has no chunks, unless it is leased");
     }
@@ -139,6 +141,7 @@ impl Found {
             Ok(replica) => {
                 *replica.other_names.lock() = folder.other_names;
                 replica.adopt_on_disk(folder.marks.as_deref(), folder.data_bytes, folder.occupied);
+                replica.on_disk.iter().filter(|_| folder.has_empty_part).for_each(|it| it.note_empty_part());
                 self.replicas.push(replica);
                 self.keep_one_on_disk(digest);
             }
@@ -304,6 +307,7 @@ impl DiskFolder {
             occupied: measure(&dir)?,
             other_names: names::read(&dir),
             staged: Staged::read(&dir),
+            has_empty_part: !files::stat(&dir.join(EMPTY_PART)).is_err_and(|it| is_certain(&it)),
             id,
             digest,
             dir,

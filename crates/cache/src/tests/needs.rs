@@ -460,3 +460,76 @@ async fn a_rollout_takes_the_idle_files_beside_an_earlier_ones_part_and_leaves_t
         }
     }
 }
+
+#[tokio::test]
+async fn a_prefetch_that_has_yielded_waits_its_turn_though_a_reader_loads_another_part() {
+    use decisions::{Decision, Ticket};
+    let (node, [a, b]) = (Node::new([0, room(6), 0]), ["a", "b"].map(model));
+    let (cache, request) = (node.open(), prefetch(part(&a, 0..5, &[])));
+    let poll = |request| {
+        let mut ledger = cache.ledger();
+        Ticket::take(&mut ledger, vec![request]).poll(&mut ledger, Duration::ZERO, |_, _| false)
+    };
+    let _reader = cache.admit(part(&a, [0], &[]), |_| {}).await.unwrap();
+    let in_flight = cache.admit(request.clone(), |_| {}).await.unwrap();
+    assert!(matches!(poll(part(&b, 0..3, &[])), Decision::Wait(_)));
+    assert!(in_flight.preemptions().unwrap().has_changed().unwrap());
+    assert!(matches!(poll(request), Decision::Wait(WaitingFor::Turn { .. })));
+    assert!(matches!(poll(prefetch(part(&a, [0], &[]))), Decision::Enter(_)));
+}
+
+#[tokio::test]
+async fn a_part_of_no_bytes_keeps_its_manifest_on_disk_until_the_room_is_needed() {
+    let (mut node, a, b) = (Node::new([0, ONE, ONE]), Model::sized("a", &[FILE, 0]), Model::new("b"));
+    let (mut cache, request) = (node.open(), prefetch(to(DISK, part(&a, [1], &[]))));
+    load(&cache, &a, &request).await;
+    drop(cache.admit(prefetch(a.request(DISK)), |_| {}).await.unwrap());
+    settle(&cache);
+    assert!(holds(&cache, &request));
+    for _ in 0..2 {
+        cache = node.reboot(cache);
+        assert!(holds(&cache, &request));
+        node.check_ledger(&cache);
+    }
+    let all_of_b = ledger::layout::Sizes::new(&b.manifest, cache.ledger().tiers.granules).whole(Tier::Disk);
+    node.caps[2] = all_of_b[Tier::Disk];
+    let cache = node.reboot(cache);
+    load(&cache, &b, &prefetch(b.request(DISK))).await;
+    assert!(!holds(&cache, &request));
+    node.check_nothing_leaked(&cache);
+}
+
+#[tokio::test]
+async fn a_backup_trims_its_base_beside_a_staged_part_only_after_copying_from_it() {
+    let (node, base) = (Node::new([0, room(12), room(15)]), model("a"));
+    let (cache, next) = (node.open(), Model::of("tune", [base.files.clone(), vec![vec![1]]].concat()));
+    load(&cache, &base, &base.request(Placement::Memory)).await;
+    load(&cache, &base, &prefetch(to(DISK, part(&base, [0], &[])))).await;
+    let cache = node.reboot(cache);
+    let fill = next.admit(&cache).await;
+    // Time for a backup to do the wrong thing. No length of it fails a sound one.
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    let reader = next.finish(fill).await;
+    assert_eq!(reader.fetched_chunks, 1);
+    settle(&cache);
+    assert!(cache.holds(next.digest(), &next.whole(), DISK));
+}
+
+#[tokio::test]
+async fn two_leased_parts_beside_staged_files_do_not_take_turns_on_disk() {
+    let (node, models) = (Node::new([0, room(20), room(5)]), ["a", "b"].map(model));
+    let (cache, mut readers) = (node.open(), Vec::new());
+    for it in &models {
+        load(&cache, it, &prefetch(to(DISK, part(it, [10], &[])))).await;
+    }
+    for it in &models {
+        load(&cache, it, &part(it, 3..9, &[])).await;
+        readers.push(PartReader::load(&cache, it, part(it, 0..3, &[])).await);
+        settle(&cache);
+    }
+    for _ in 0..4 {
+        assert_eq!(models.each_ref().map(|it| holds(&cache, &to(DISK, part(it, 0..3, &[])))), [true, false]);
+        cache.tidy();
+        settle(&cache);
+    }
+}

@@ -33,7 +33,7 @@ use crate::{
         files::{
             self, is_shortage, kind, measure_whole, open_existing, open_for_reading, open_for_writing, stat,
         },
-        folders::{DATA, Folders, MARKS},
+        folders::{DATA, EMPTY_PART, Folders, MARKS},
         record::{RECORD, Record},
         root::TierPath,
         withdrawal::withdraw,
@@ -70,6 +70,8 @@ struct State {
     has_failed: bool,
     /// No later agent could use the copy, until a sync has written its record again.
     lacks_record: bool,
+    /// See [`EMPTY_PART`].
+    has_empty_part: bool,
     /// Goes up with each write, and with each step of a sync.
     steps: u64,
     /// What the folder occupies, unless it has been written since.
@@ -95,6 +97,19 @@ impl DiskCopy {
             };
             self.contents.set_held(id, true);
         }
+    }
+
+    /// Blocks. The next sync makes it last.
+    pub fn stage_empty_part(&self) -> io::Result<()> {
+        self.open_fresh(|| open_for_writing(&self.path(EMPTY_PART))).map(|_| self.note_empty_part())
+    }
+
+    pub fn note_empty_part(&self) {
+        self.state.lock().has_empty_part = true;
+    }
+
+    pub fn has_empty_part(&self) -> bool {
+        self.state.lock().has_empty_part
     }
 
     /// All that it holds would survive a power cut.

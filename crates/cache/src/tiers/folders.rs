@@ -22,6 +22,8 @@ use crate::{
 pub(crate) const MARKS: &str = "marks";
 /// An empty file in a folder on disk that a prefetch has asked for. Its time says when.
 pub(crate) const PREFETCHED: &str = "prefetched";
+/// An empty file. A part with no bytes has been staged, so the copy is of use even with no chunks.
+pub(crate) const EMPTY_PART: &str = "empty-part";
 /// On disk, all the files end to end.
 pub(crate) const DATA: &str = "data";
 /// In memory, the files that readers must not have yet, by their places in the manifest.

@@ -75,6 +75,10 @@ impl StoredReplica for Replica {
         self.on_disk.as_ref().is_some_and(|copy| !copy.unreadable().is_empty())
     }
 
+    fn has_empty_part(&self) -> bool {
+        self.on_disk.as_ref().is_some_and(|copy| copy.has_empty_part())
+    }
+
     fn has_the_path(&self) -> bool {
         self.part_folders().next().is_some_and(|whole| whole.stable_path().leads_here())
     }

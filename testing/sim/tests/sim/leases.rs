@@ -123,3 +123,8 @@ fn readers_do_not_wait_for_a_load_that_waits_for_another_load() {
         assert_eq!(waits(&report, 2)[1..], [0; 23]);
     }
 }
+
+#[test]
+fn a_prefetch_that_has_yielded_does_not_come_back_beside_a_reader_of_another_part() {
+    chainload_sim::run(&chainload_sim::Family::Parts.draw_in_order(95_000_227, 0), false).unwrap();
+}

@@ -228,3 +228,19 @@ fn a_part_on_disk_survives_a_restore_that_fills_its_holes() -> Result<()> {
     assert!(listed.contains(&model), "it has gone");
     succeeds(host.command(&["run", &model, "--only=two", "--", "true"])).map(drop)
 }
+
+#[test]
+fn a_staged_part_of_only_empty_files_needs_no_storage_after_a_restart() -> Result<()> {
+    let fleet = ["--registry-dir=home/registry", "--insecure", "--node=n"];
+    for (registry, targets) in [(&[][..], &[][..]), (&fleet, &["--nodes=n"])] {
+        let host = Host::new()?;
+        let flags = [&["--disk-dir=home/disk", "--disk-size=3MB"], registry].concat();
+        let (model, agent) = (host.publish("m", &[5, 0])?, host.agent(&flags)?);
+        succeeds(host.command(&[&["prefetch", &model, "--only=1", "--tier=disk"], targets].concat()))?;
+        drop(agent);
+        fs::remove_dir_all(host.path("store/.chainload/manifests"))?;
+        let _agent = host.agent(&flags)?;
+        succeeds(host.command(&["run", &model, "--only=1", "--timeout=30", "--", "true"]))?;
+    }
+    Ok(())
+}
