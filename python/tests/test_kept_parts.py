@@ -1,5 +1,6 @@
 """What a node holds, and has room for, should never need storage again."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -8,6 +9,7 @@ import tempfile
 import time
 from collections.abc import Callable
 
+import pytest
 from conftest import Agent, Cluster, known_bug, make_mutable, require, wait_until
 
 import chainload
@@ -153,3 +155,23 @@ def test_a_memory_tier_that_is_off_fails_no_listing(cluster: Cluster) -> None:
         agent.start()
         named = agent.command("ls", "--nodes=node0", stderr=subprocess.PIPE)
         assert named.returncode == 0 and "may have more than it lists" in named.stderr, named
+
+
+@pytest.mark.parametrize("case", ["trimmed", "leased", "pinned"])
+def test_files_that_have_risen_return_in_any_case(cluster: Cluster, gates: None, case: str) -> None:
+    spread, other = publish(cluster, "v", *[2] * 9), publish(cluster, "i", 4)
+    agent = cluster.add_agent(ram_size="10752KiB", accel_dir=cluster.dir / "accel", accel_size="12800KiB")
+    with chainload.open(other, socket=agent.socket):
+        agent.command("run", spread, "--", "true", check=True)
+    only = "--only=f[0127]" if case == "trimmed" else "--only=f[01237]"
+    agent.command("run", spread, only, "--tier=accel", "--", "true", check=True)
+    for at in (0, 1, 2, 4, 5, 6, 7, 8):
+        (cluster.store / "v" / f"f{at}").unlink()
+    with contextlib.ExitStack() as leases:
+        if case == "leased":
+            leases.enter_context(chainload.open(spread, socket=agent.socket, only=["f7"], tier="accel"))
+        if case == "pinned":
+            agent.command("pin", spread, check=True)
+        loaded = agent.command("run", spread, "--timeout=10", "--", "true", stderr=subprocess.PIPE)
+        with known_bug("D6d", "does not start"):
+            assert loaded.returncode == 0, f"it does not start: {loaded.stderr}"

@@ -1,0 +1,20 @@
+# D6d. After a part has risen, a wider load may still evict its own files, or be refused
+Status: open
+
+**Found by** two separate tests of the cache's fixes, by models. It is what the fix of [D6c](D6c-whole-load-after-a-parts-rise.md) leaves, and is older than that.
+
+**How it shows.** Nine files of 2 MiB are spread over tiers of 12.5 and 10.5 MiB, with no disk. Some rise with `--only` and `--tier accel`. A plain `run` then does this:
+
+| meanwhile | files in memory | outcome |
+| --- | --- | --- |
+| The rise has trimmed one file. | 8 | It fetches all 9. |
+| A reader leases one file of the part that rose. | 9 | It fetches 7. |
+| The version has been pinned. | 9 | It exits with 73. |
+
+**Cause.** `plan_return` joins the two copies only if the risen files are all that the old one lacks, and `find_return` only if nothing holds any of the source.
+
+**Attempt.** The first condition was dropped, and the second let a pinned or leased source pass. That was built and run, and all three cases ended as before.
+By reading, `check_own_room` refuses the pinned load before a return is considered. Why the other two found no return was not traced.
+It would also have been unsafe, since it might move a leased file. The planner knows nothing of returns, nor of rises: see [L14c](L14c-rise-is-not-planned.md).
+
+**Test.** `test_files_that_have_risen_return_in_any_case`, whose three cases are expected to fail.
