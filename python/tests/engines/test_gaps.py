@@ -8,6 +8,7 @@ import subprocess
 import sys
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from pathlib import Path
 from types import SimpleNamespace
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
@@ -24,6 +25,7 @@ from server import ENVIRONMENT, FIRST, OUR_MODULES, RELEASES, Server
 
 from chainload.vllm.audit import audited
 from chainload.vllm.gaps import refuse_gaps
+from chainload.vllm.heads import lacking_in_heads
 from chainload.vllm.hooks import WAIVER
 from chainload.vllm.missing import WeightsMissing
 from chainload.vllm.side_files import whole_state_dicts
@@ -329,6 +331,19 @@ def test_a_whole_colbert_is_served(cluster: Cluster) -> None:
     with Server(cluster.add_agent(), cluster.publish("m", colbert(None))) as server:
         (answer,) = answer_of(server, "/pooling", {"input": "hello"})
         assert len(answer["data"][0]) == 32
+
+
+@pytest.mark.parametrize(
+    ("name", "lacking"), [("ColQwen3", ["custom_text_proj.weight"]), ("Qwen3VLNemotronEmbedModel", [])]
+)
+def test_the_architecture_says_whether_a_projection_is_needed(
+    tmp_path: Path, name: str, lacking: list[str]
+) -> None:
+    settings = SimpleNamespace(model=str(tmp_path), architectures=[name], runner_type="pooling")
+    settings.convert_type = settings.hf_config = settings.hf_text_config = None
+    pooler = SimpleNamespace(head=SimpleNamespace(projector=None))
+    model = SimpleNamespace(custom_text_proj=None, pooler=pooler)
+    assert list(lacking_in_heads(model, settings, set())) == lacking
 
 
 def test_an_encoder_needs_no_pooler_whose_result_is_dropped(cluster: Cluster) -> None:

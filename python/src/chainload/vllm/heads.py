@@ -12,6 +12,8 @@ from .hooks import cannot_check
 OUTPUT_LAYERS = {"lm_head", "head", "embed_out", "output", "output_layer"}
 # Of each token, in ColBERT and its kin.
 PROJECTIONS = "colbert_linear", "custom_text_proj"
+# It has none, though vLLM serves it with ColQwen3's class.
+UNPROJECTED = "Qwen3VLNemotronEmbedModel"
 
 
 def lacking_in_heads(model: Any, settings: Any, stored_names: set[str]) -> Iterator[str]:
@@ -21,7 +23,7 @@ def lacking_in_heads(model: Any, settings: Any, stored_names: set[str]) -> Itera
         yield from _lacking_bias(model, settings, "lm_head")
     if settings.runner_type != "pooling":
         return
-    for name in PROJECTIONS:
+    for name in () if UNPROJECTED in settings.architectures else PROJECTIONS:
         if getattr(model, name, True) is None and model.pooler.head.projector is None:
             yield f"{name}.weight"
     # A reranker's classifier is made from rows of an output layer, which exists only during the load.
