@@ -155,12 +155,16 @@ impl Network {
 
     /// Whether a packet gets through, on a connection that `dialler` opened.
     pub fn passes(&self, from: HostId, to: HostId, dialler: HostId) -> bool {
-        self.cuts.iter().filter(|(_, _, inside)| inside[from] != inside[to]).all(
+        self.passes_all_but(None, from, to, dialler)
+    }
+
+    fn passes_all_but(&self, but: Option<Cut>, from: HostId, to: HostId, dialler: HostId) -> bool {
+        self.cuts.iter().filter(|(_, cut, inside)| inside[from] != inside[to] && Some(*cut) != but).all(
             |(_, cut, inside)| match *cut {
                 Cut::Both => false,
                 Cut::Mute => inside[to],
                 Cut::Deaf => inside[from],
-                Cut::NoInbound => inside[dialler],
+                Cut::NoInbound | Cut::Unanswered => inside[dialler],
                 Cut::NoOutbound => !inside[dialler],
                 Cut::From(other) => other != if inside[from] { to } else { from },
             },
@@ -169,6 +173,12 @@ impl Network {
 
     pub fn connects(&self, dialler: HostId, to: HostId) -> bool {
         self.passes(dialler, to, dialler) && self.passes(to, dialler, dialler)
+    }
+
+    /// Whether some kernel takes the call. It may be a proxy's.
+    pub fn takes_call(&self, dialler: HostId, to: HostId) -> bool {
+        let passes = |from, to| self.passes_all_but(Some(Cut::Unanswered), from, to, dialler);
+        passes(dialler, to) && passes(to, dialler)
     }
 
     fn path(&self, from: HostId, to: HostId) -> Vec<LinkId> {

@@ -191,6 +191,8 @@ pub enum Cut {
     Deaf,
     /// Only connections that they opened work.
     NoInbound,
+    /// Like `NoInbound`, but calls to them connect, as to a frozen proxy.
+    Unanswered,
     NoOutbound,
     /// Both ways, but only from this one other host.
     From(HostId),

@@ -81,7 +81,7 @@ impl World<'_> {
         let Task::Dialled { model, number, id, to, has_waited } = task else { return };
         let Some(lines) = self.lines(host, model) else { return };
         let is_open = lines.get(&id) == Some(&(number, 0));
-        if !self.network.connects(host, to) || self.is_powerless(to) {
+        if !self.network.takes_call(host, to) || self.is_powerless(to) {
             return;
         }
         let hung_up = self.connections.get(&number).and_then(|connection| connection.hung_up);
@@ -90,12 +90,14 @@ impl World<'_> {
         }
         // Four round trips for the handshake, and one for the second call.
         let (callee, wait) = (&self.hosts[to], ms(1000) + self.round_trip(host, to) * 5 + Node::TICK);
+        let is_unanswered = !self.network.connects(host, to);
         if !callee.is_running
+            || (has_waited && is_unanswered)
             || (has_waited && callee.pauses > 0 && callee.paused_at + wait <= self.agenda.now)
         {
             self.tell(host, model, Event::Stopped(addr_of(to)));
         } else if is_open && !has_waited {
-            if callee.pauses > 0 {
+            if callee.pauses > 0 || is_unanswered {
                 self.agenda
                     .after(wait, Due::Agent(host, Task::Dialled { model, number, id, to, has_waited: true }));
             }

@@ -29,6 +29,7 @@ mod storage_views;
 mod successions;
 mod thrift;
 mod trickles;
+mod unanswered;
 
 use chainload_sim::{Fault, Fleet, Model, Report, Scenario, Step, Time, Who, run};
 
