@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -54,8 +55,10 @@ def publish_retired(cluster: Cluster, name: str) -> str:
     return ref
 
 
-def would_free(cluster: Cluster, agent: Agent) -> set[str]:
-    plan = agent.command("gc", "--keep=0", "--dry-run", "--json", "--store", cluster.store, check=True)
+def would_free(cluster: Cluster, agent: Agent, *flags: str) -> set[str]:
+    plan = agent.command(
+        "gc", "--keep=0", "--dry-run", "--json", "--store", cluster.store, *flags, check=True
+    )
     return {it["model"] for it in json.loads(plan.stdout) if it["fate"] == "free"}
 
 
@@ -101,6 +104,32 @@ def test_a_record_that_a_power_cut_has_emptied_may_have_had_any_use(cluster: Clu
     reboot(agent)
     agent.start()
     assert not would_free(cluster, agent)
+
+
+@pytest.mark.parametrize("dated", ["use", "gap", "file"])
+def test_a_neighbours_date_in_the_future_counts_as_the_present(cluster: Cluster, dated: str) -> None:
+    ref, ahead = publish_retired(cluster, "m"), time.time() + 1e8
+    agent, (_, record) = start_with_records(cluster)
+    key = int.from_bytes(bytes.fromhex(ref[-64:])[:8], "little")
+    texts = {"use": {"known": {key: ahead}, "others": 0}, "gap": {"known": {}, "others": ahead}}
+    (theirs := record.with_name("uses-of-a-neighbour.json")).write_text(json.dumps(texts.get(dated)))
+    os.utime(theirs, (ahead, ahead))
+    agent.start()
+    assert not would_free(cluster, agent)
+    version, later = cluster.store / ".chainload/versions" / ref, int(time.time()) + 1
+    version.write_text(json.dumps(json.loads(version.read_text()) | {"retired_unix_seconds": later}))
+    wait_until(lambda: ref in would_free(cluster, agent, "--grace=1s"))
+
+
+def test_a_hub_is_not_needed_for_a_file_that_a_kept_version_has_too(cluster: Cluster, hub: Hub) -> None:
+    hub.push("org/llama", FILES)
+    old, new = (cluster.publish(it, FILES | {"weights": it.encode()}) for it in ("old", "new"))
+    for kept in cluster.index("hf://org/llama"), new:
+        cluster.command("tag", kept, "prod", "--store", cluster.store, check=True)
+    del hub.tokens["hf_member"]
+    assert_fails(cluster.command(*retire(cluster, old), "--without-fleet", "--store", cluster.store), 0)
+    assert not list(cluster.store.glob("old/*"))
+    assert read_folder(cluster.store / "new") == FILES | {"weights": b"new"}
 
 
 @pytest.mark.parametrize("state", ["sound", "squashed", "closed"])

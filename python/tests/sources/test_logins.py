@@ -19,12 +19,20 @@ S3, GCS, AZURE = "s3://bucket", "gs://bucket", "az://bucket"
 END = "2200-01-01T00:00:00Z"
 FILES = {
     "keys": "[default]\naws_access_key_id=DEFAULT\naws_secret_access_key=s\n",
+    "blank": "[default]\naws_access_key_id=\naws_secret_access_key=\n",
+    "pasted": "[default]\nexport AWS_ACCESS_KEY_ID=K\n",
     ".aws/credentials": "[work]\naws_access_key_id=WORK\naws_secret_access_key=s\n"
     "[half]\naws_access_key_id=H\n[blank]\naws_access_key_id=\naws_secret_access_key=\n"
     "[misnamed]\naws_access_key=K\naws_secret_key=hunter2\n"
     "[profile headed]\naws_access_key_id=K\n[pasted]\nexport AWS_SECRET_ACCESS_KEY=hunter2\n"
-    "[indented]\noutput=json\n aws_access_key_id=K\n",
+    "[indented]\noutput=json\n aws_access_key_id=K\n[powershell]\n$Env:AWS_ACCESS_KEY_ID=K\n",
     ".aws/config": """
+[profile via-web]
+role_arn = role
+source_profile = web
+[profile orphan]
+role_arn = role
+source_profile = absent
 [profile bare]
 region = eu-west-1
 [profile headed]
@@ -158,6 +166,7 @@ def test_the_login_that_is_given_is_used_and_a_denial_names_it(
         (S3, "AWS_PROFILE=headed"),
         (S3, "AWS_PROFILE=pasted"),
         (S3, "AWS_PROFILE=indented"),
+        (S3, "AWS_PROFILE=powershell"),
         (S3, "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE={home}/absent AWS_CONTAINER_CREDENTIALS_FULL_URI={url}"),
         (S3, "AWS_PROFILE=default"),
         (S3, "AWS_WEB_IDENTITY_TOKEN_FILE={home}/absent AWS_ROLE_ARN=role AWS_ENDPOINT_URL_STS={url}"),
@@ -202,6 +211,10 @@ def test_a_setting_that_cannot_be_used_is_named_before_any_request(
     [
         (S3, "AWS_PROFILE=half", DENIED, "profile `half`"),
         (S3, "AWS_PROFILE=web", BAD_REQUEST, "names no file"),
+        (S3, "AWS_PROFILE=via-web", BAD_REQUEST, "names no file"),
+        (S3, "AWS_PROFILE=orphan", BAD_REQUEST, "names no profile"),
+        (S3, "AWS_SHARED_CREDENTIALS_FILE={home}/blank", BAD_REQUEST, "profile `default`"),
+        (S3, "AWS_SHARED_CREDENTIALS_FILE={home}/pasted", BAD_REQUEST, "profile `default`"),
         (S3, "AWS_CONFIG_FILE={home}/proof", BAD_REQUEST, "cannot parse"),
         (S3, "AWS_CONTAINER_CREDENTIALS_FULL_URI={url}/closed", DENIED, "the container's role"),
         (GCS, "GOOGLE_APPLICATION_CREDENTIALS={home}/novel", BAD_REQUEST, "novel_account"),
@@ -212,6 +225,11 @@ def test_no_login_is_tried_after_one_that_fails(
 ) -> None:
     assert_fails(cloud.resolve(store, settings), code, phrase)
     assert {it.path for it in cloud.log} <= {"/closed"}
+
+
+def test_a_default_profile_with_only_settings_leaves_the_login_to_the_machine(cloud: Cloud) -> None:
+    (cloud.home / ".aws/config").write_text("[default]\nregion = eu-west-1\n# aws_access_key_id = OLD\n")
+    assert_fails(cloud.resolve(S3, ""), DENIED, "the instance's role")
 
 
 @pytest.mark.parametrize("role", ["container", "role"])

@@ -87,21 +87,23 @@ impl LastUses {
         let began = Instant::now();
         for name in names.into_iter().take_while(|it| other_parts(it) <= 1 || began.elapsed() < FOR_STRANGERS)
         {
-            self.add(&own.with_file_name(name));
+            self.add(&own.with_file_name(name), name == ours);
         }
     }
 
-    fn add(&mut self, file: &Path) {
+    fn add(&mut self, file: &Path, is_ours: bool) {
         let mut other = match fs::read(file) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return,
             bytes => Self::parse(&bytes.unwrap_or_default(), file),
         };
         self.handle_clock(Boot::now());
         other.handle_clock(Boot::now());
-        self.others = self.others.max(other.others);
+        // No use lies ahead, whatever another's clock said. Our own dates stay, since we write over their file.
+        let latest = if is_ours { f64::INFINITY } else { unix_seconds() };
+        self.others = self.others.max(other.others.min(latest));
         for (key, time) in other.known {
             let last = self.known.entry(key).or_default();
-            *last = last.max(time);
+            *last = last.max(time.min(latest));
         }
     }
 

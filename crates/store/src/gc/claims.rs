@@ -168,6 +168,8 @@ impl<'a> Claims<'a> {
             for path in theirs.iter().filter(|_| safe.contains(&file.hash)) {
                 is_last = is_last && !self.is_sound(model, path, &seen[path], *last_chunk).await?;
             }
+            // A source need not be heard about bytes of which a kept version has a whole copy.
+            is_last &= !(self.unheard.contains_key(model) && safe.contains(&file.hash));
             for &ours in going.iter().filter(|it| !matches!(seen[*it], Identity::Absent)) {
                 let may_be_ours =
                     |it: &String| it.to_lowercase() == ours.to_lowercase() || seen[it].may_be(&seen[ours]);

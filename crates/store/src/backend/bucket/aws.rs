@@ -104,7 +104,7 @@ fn choose(settings: &Settings, keyed: &Keyed<Key>) -> Outcome<(String, Option<Sd
     if named.is_none() {
         match Profile::load(settings, aws_profile::DEFAULT)? {
             profile if profile.has_login() => return by_profile(profile),
-            profile => profile.if_found()?,
+            profile => profile.if_default_has_no_keys()?,
         };
     }
     let container = keyed

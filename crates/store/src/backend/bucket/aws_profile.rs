@@ -87,7 +87,7 @@ impl Profile {
     }
 
     /// Due before going on to another login, since what is absent may have held the one that was meant.
-    pub fn if_found(self) -> Outcome<Self> {
+    fn if_found(self) -> Outcome<Self> {
         match self.dangling {
             Some(variable) => Err(format!("{variable} names no file; for none, name /dev/null").into()),
             None => Ok(self),
@@ -98,22 +98,52 @@ impl Profile {
     pub fn if_meant_for_settings(self) -> Outcome<Self> {
         let profile = self.if_found()?;
         let name = profile.all.selected_profile();
-        let fault = match LOGIN_KEYS.iter().chain(&MISNAMED_KEYS).find(|key| profile.all.get(key).is_some()) {
-            Some(key) => format!("whose {key} is blank or misnamed"),
-            None if profile.all.get_profile(name).is_none() => "and there is no such profile".into(),
-            None => match profile.written_key {
-                Some(key) => format!("whose {key} is on a malformed line, or under a wrong heading"),
-                None => return Ok(profile),
-            },
+        let fault = match profile.broken_key() {
+            _ if profile.all.get_profile(name).is_none() => "and there is no such profile".into(),
+            Some(fault) => fault,
+            None => return Ok(profile),
         };
         Err(format!("AWS_PROFILE or AWS_DEFAULT_PROFILE names `{name}`, {fault}").into())
     }
 
-    /// The SDK would find half a key, or miss a file, only at the first request.
-    pub fn if_whole(self) -> Outcome<Self> {
-        if let Some(path) = self.get("web_identity_token_file") {
-            check_file(&format!("the web_identity_token_file of {}", self.identity()), path)?;
+    /// The same for the default, which need not be there.
+    pub fn if_default_has_no_keys(self) -> Outcome<Self> {
+        match self.broken_key() {
+            Some(fault) => Err(format!("the login is {}, {fault}", self.identity()).into()),
+            None => self.if_found(),
         }
+    }
+
+    /// What is left of a login in a profile that has none.
+    fn broken_key(&self) -> Option<String> {
+        let parsed = LOGIN_KEYS.iter().chain(&MISNAMED_KEYS).find(|key| self.all.get(key).is_some());
+        let malformed = |key| format!("whose {key} is on a malformed line, or under a wrong heading");
+        parsed.map(|key| format!("whose {key} is blank or misnamed")).or(self.written_key.map(malformed))
+    }
+
+    /// Follows `source_profile` as far as the SDK will.
+    fn check_sources(&self) -> Outcome<()> {
+        let mut name = self.all.selected_profile();
+        for step in 0..self.all.profiles().count() {
+            let get = |key| self.all.get_profile(name)?.get(key).filter(|it| !it.is_empty());
+            if step > 0 && get("aws_access_key_id").is_some() {
+                break;
+            }
+            if let Some(path) = get("web_identity_token_file") {
+                return check_file(&format!("the web_identity_token_file of the AWS profile `{name}`"), path);
+            }
+            let Some(source) = get("role_arn").and(get("source_profile")) else { break };
+            if self.all.get_profile(source).is_none() {
+                return Err(format!("the source_profile of the AWS profile `{name}` names no profile").into());
+            }
+            name = source;
+        }
+        Ok(())
+    }
+
+    /// The SDK would find half a key, or miss a file or a profile, only at the first request.
+    pub fn if_whole(self) -> Outcome<Self> {
+        self.check_sources()?;
         let [id, secret, _token, others @ ..] = LOGIN_KEYS;
         match [id, secret].into_iter().find(|key| self.get(key).is_none()) {
             Some(key) if others.iter().all(|it| self.get(it).is_none()) => {
@@ -167,7 +197,7 @@ fn login_key_in(text: &str, profile: &str) -> Option<&'static str> {
         if let Some((heading, _)) = line.strip_prefix('[').and_then(|it| it.split_once(']')) {
             is_inside = heading.trim() == profile || heading.split_whitespace().eq(["profile", profile]);
         }
-        let word = line.split_once('=').filter(|_| is_inside)?.0.split_whitespace().next_back()?;
+        let word = line.split_once('=').filter(|_| is_inside)?.0.trim().rsplit([' ', '\t', ':']).next()?;
         LOGIN_KEYS.into_iter().find(|key| key.eq_ignore_ascii_case(word))
     })
 }
