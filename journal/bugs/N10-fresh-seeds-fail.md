@@ -15,11 +15,12 @@ Status: open
 | `tenth` 91000032 | A link at a tenth, which three versions share, is judged to have fallen for 0.7 s. | None. It is now a test of [R1](R1-false-fall.md). | 5 of 200 |
 
 **Tried, and not kept** ([patch](../small-rules.patch), `n10b`). A bystander goes idle if its summons has already been hung up. That took 91000624 from 7 failures in 100 orders to none in 200.
-But it changes the order of messages in `parts` 357, one of the suite's seeds, which breaks promise 3 in 56 of 100 orders even without it: a part is told that it can never fit beside its own pin.
-By reading, the cache counts a pinned copy's begun files whole, and the simulator only their chunks. Once that is settled, the rule can go in.
+But it changes the order of messages in `parts` 357, one of the suite's seeds, which broke promise 3 in 56 of 100 orders even without it: a part is told that it can never fit beside its own pin.
+That was the judge's mistake. A reader was loading a fourth file of 3.75 MB into the pinned copy, so three others could not fit in 13.75 MB.
+The cache counted all of it, since its chunks touched each huge page, and the judge only the chunks that had landed. It now counts what readers are loading too. The rule has not been tried again.
 
 With it, the attempt at N11, and the fixes of 91001321, R10c, N8b and N8f, 6,000 fresh seeds (400 of each family, from 95,000,000) were played as without them. The mean wait was 14.3 s in both. One seed took over 10 s longer, and three that much less.
-The same two had a false proof, and the same two broke a promise: `sited` 95000177 went a minute without a chunk, and `parts` 95000227 neither started nor refused a reader. Those were not traced.
+The same two had a false proof, and the same two broke a promise: `sited` 95000177 went a minute without a chunk, and `parts` 95000227 neither started nor refused a reader. The first was not traced, and the second is [D24](D24-prefetch-returns-beside-a-reader.md).
 
 **Test.** The last three of `testing/sim/tests/sim/seeds.rs`, and `stays_busy_among_far_nodes` there. Its first half and `goes_a_minute_without_a_chunk_that_others_hold` are expected to fail.
 

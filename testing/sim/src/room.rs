@@ -60,9 +60,14 @@ impl World<'_> {
                     .values()
                     .filter(|it| it.has_lease_file && it.contents.manifest.digest() == manifest.digest());
                 // No wait frees what its own pin keeps, beyond the part that it wants anyway.
+                // The pin also keeps what a reader is loading just now.
                 let pinned =
                     own.filter(|it| kernel.is_pinned(&it.contents)).map(|Folder { contents, .. }| {
-                        let others = contents.held().without(reader.part(manifest).chunks());
+                        let (claims, mut kept) = (filled(cache, Priority::Reader), contents.held());
+                        claims
+                            .filter(|it| it.0.id == contents.id)
+                            .for_each(|it| kept.add_all(it.part().chunks()));
+                        let others = kept.without(reader.part(manifest).chunks());
                         let chunks = others.iter().map(|id| manifest.chunk(id));
                         chunks
                             .map(|it| Space::only(contents.layout.tier_of(it.file), it.len.into()))

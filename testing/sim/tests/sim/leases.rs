@@ -128,3 +128,10 @@ fn readers_do_not_wait_for_a_load_that_waits_for_another_load() {
 fn a_prefetch_that_has_yielded_does_not_come_back_beside_a_reader_of_another_part() {
     chainload_sim::run(&chainload_sim::Family::Parts.draw_in_order(95_000_227, 0), false).unwrap();
 }
+
+#[test]
+fn a_part_may_be_refused_for_what_a_reader_is_loading_into_its_pinned_copy() {
+    for order in 1..5 {
+        chainload_sim::run(&chainload_sim::Family::Parts.draw_in_order(357, order), false).unwrap();
+    }
+}
