@@ -14,14 +14,30 @@ const MUTATIONS_PER_TARGET: usize = 500;
 /// A panic in a spawned task would otherwise go unnoticed.
 static PANICKED: AtomicBool = AtomicBool::new(false);
 
-#[test]
-fn no_input_panics_hangs_or_exhausts_memory() {
+mod no_input_panics_hangs_or_exhausts_memory {
+    #[test]
+    fn first_third() {
+        super::try_every_third_target(0);
+    }
+
+    #[test]
+    fn second_third() {
+        super::try_every_third_target(1);
+    }
+
+    #[test]
+    fn last_third() {
+        super::try_every_third_target(2);
+    }
+}
+
+fn try_every_third_target(first: usize) {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
         PANICKED.store(true, Relaxed);
         report(info);
     }));
-    for target in &TARGETS {
+    for target in TARGETS.iter().skip(first).step_by(3) {
         let (name, seeds) = (target.name, (target.seeds)());
         let survive = |input: &[u8]| {
             let outcome = panic::catch_unwind(|| (target.run)(input));

@@ -260,6 +260,9 @@ fn what_even_root_alters_is_put_right_for_the_next_reader_while_another_has_its_
         while_paused(&agent, &dir, || succeeds(clumsy))?;
         assert_eq!(host.load(&model)?, dir);
         drop(reader);
+        wait_until("its command has died too", || {
+            succeeds(host.command(&["evict", "--dry-run", &model])).is_ok()
+        })?;
         succeeds(host.command(&["evict", &model]))?;
     }
     Ok(())

@@ -15,8 +15,15 @@ fn a_full_etcd_drops_nobody_and_is_reported() -> Result<()> {
     };
     alarm("ACTIVATE")?;
     // Its connection is new, and the seat is refused to it. The other's lease runs out after its own would have.
-    gate.hang_up();
-    wait_until("it has tried again", || gate.count("/chainload/seats/rack-0") > 1)?;
+    // A cut before its streams have begun goes unnoticed, and is repeated.
+    let mut next_cut = std::time::Instant::now();
+    wait_until("it has tried again", || {
+        if next_cut <= std::time::Instant::now() {
+            gate.hang_up();
+            next_cut += std::time::Duration::from_secs(20);
+        }
+        gate.count("/chainload/seats/rack-0") > 1
+    })?;
     cluster.nodes[1].kill_agent();
     await_keys(&cluster, "seats", 0)?;
     wait_until("it is still a member", || is_connected(&cluster, 0))?;
