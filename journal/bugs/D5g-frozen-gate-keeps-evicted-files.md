@@ -18,6 +18,8 @@ On real processes, one run each: the load waited and then succeeded, also across
 
 **What it bred,** found by a separate test of the newest fixes, by a model. A load began on credit during those 5 s, and then stalled its chain, even with `--no-wait`.
 A removal now gives no credit until its gates have gone. The test below checks that too.
+That left `--no-wait` hanging if the files were to be trimmed, since a failed trim is begun again at once. It is now refused once a trim that it waited for has freed nothing, which takes about 6 s
+(`test_no_wait_does_not_wait_for_a_trim_that_fails`).
 
 **Test.** `test_it_is_not_used_before_it_is_free` in `python/tests/test_frozen_gates.py`, for an eviction and a trim. Both fail without the fix.
 

@@ -68,3 +68,20 @@ def test_it_is_not_used_before_it_is_free(cluster: Cluster, loss: str) -> None:
         assert load.poll() is not None or "fetching model=b@" not in log(), "it would stall its chain"
     assert load.wait() == 0, log()
     assert "full below its cap" not in log()
+
+
+@pytest.mark.usefixtures("gates")
+def test_no_wait_does_not_wait_for_a_trim_that_fails(cluster: Cluster) -> None:
+    agent = cluster.add_agent(ram_size="3MB", accel_size="3MB", accel_dir=cluster.dir / "accel")
+    old, new = (
+        cluster.publish(name, {it: os.urandom(2_400_000) for it in "01"} | {"2": b"2"}) for name in "ab"
+    )
+    reader = agent.spawn("run", old, "--", "sh", "-c", 'exec 7<"$0/0" 8<"$0/1"; echo; read _', "{}")
+    assert reader.stdout.readline() == "\n"
+    assert agent.spawn("run", old, "--only=2", "--", "sh", "-c", "echo; read _").stdout.readline() == "\n"
+    with frozen_gates(cluster):
+        reader.stdin.close()
+        reader.wait()
+        # A gate that binds its files keeps none open.
+        assert agent.command("run", new, "--no-wait", "--timeout=40", "--", "true").returncode in (0, 75)
+    agent.command("run", new, "--timeout=40", "--", "true", check=True)

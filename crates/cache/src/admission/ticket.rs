@@ -65,6 +65,8 @@ pub struct Ticket {
     waits_for_disk_since: Option<Duration>,
     waits_for_load_since: Option<Duration>,
     lacks_gate_since: Option<Duration>,
+    /// The ledger's count at the last poll, if that left it waiting for a copy or a trim in memory.
+    vain_trims: Option<u64>,
 }
 
 pub enum Decision<R: StoredReplica> {
@@ -135,6 +137,7 @@ impl Ticket {
             waits_for_disk_since: None,
             waits_for_load_since: None,
             lacks_gate_since: None,
+            vain_trims: None,
         }
     }
 
@@ -190,11 +193,22 @@ impl Ticket {
             Err(delay) => delay,
         };
         ledger.queue.handle_delay(self.place, &delay, now);
+        let vain_trims = ledger.entries().map(|(_, it)| it.vain_trims).sum();
+        let has_waited_in_vain = self.vain_trims.is_some_and(|before| before < vain_trims);
+        self.vain_trims = (delay.1 == WaitKind::Copying && !self.placement.is_disk()).then_some(vain_trims);
         match delay {
             (reason, kind)
                 if self.no_wait && !kind.ends_by_itself() && !self.may_clear_soon(&reason, now) =>
             {
                 Decision::Refuse(AdmitError::WouldWait(reason))
+            }
+            // A trim that fails is begun again at once, so this wait would not end by itself.
+            _ if self.no_wait && has_waited_in_vain && started.is_none() => {
+                let needed_bytes = self.whole_bytes(self.items.iter());
+                Decision::Refuse(AdmitError::WouldWait(WaitingFor::Space {
+                    needed_bytes,
+                    held_by: Vec::new(),
+                }))
             }
             (reason, _) => started.unwrap_or(Decision::Wait(reason)),
         }

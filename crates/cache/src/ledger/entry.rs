@@ -43,8 +43,10 @@ pub(crate) struct Entry<R: StoredReplica> {
     /// Those that have ended stay until the charge has been reviewed.
     claims: Vec<(Purpose, Arc<Part>, Weak<Claim<R>>)>,
     opened: Weak<Opened<R>>,
-    /// Set until trimmed files have gone, and the charge has been reviewed.
-    trimming: Option<Weak<()>>,
+    /// Set until trimmed files have gone, and the charge has been reviewed. With what was written before.
+    trimming: Option<(Weak<()>, ChunkSet)>,
+    /// How many have ended with every file still there.
+    pub vain_trims: u64,
 }
 
 /// Keeps a replica, and the reservation of a part, in place. Only a claim's holder writes chunks.
@@ -104,6 +106,7 @@ impl<R: StoredReplica> Entry<R> {
             claims: Vec::new(),
             opened: Weak::new(),
             trimming: None,
+            vain_trims: 0,
             replica: Arc::new(replica),
         }
     }
@@ -286,7 +289,7 @@ impl<R: StoredReplica> Entry<R> {
     /// It counts as claimed until this is dropped.
     pub fn begin_trim(&mut self) -> Arc<()> {
         let busy = Arc::new(());
-        (self.trimming, self.reserved) = (Some(Arc::downgrade(&busy)), true);
+        (self.trimming, self.reserved) = (Some((Arc::downgrade(&busy), self.replica.written())), true);
         busy
     }
 
@@ -297,7 +300,10 @@ impl<R: StoredReplica> Entry<R> {
 
     pub fn give_back_unused(&mut self) {
         self.set_aside = self.replica.set_aside();
-        let has_shrunk = self.trimming.take_if(|busy| busy.strong_count() == 0).is_some();
+        let trim = self.trimming.take_if(|(busy, _)| busy.strong_count() == 0);
+        let has_shrunk = trim.is_some();
+        self.vain_trims +=
+            u64::from(trim.is_some_and(|(_, before)| before.is_subset(&self.replica.written())));
         self.reserved |= has_shrunk;
         let is_as_claimed =
             self.replica.is_on_disk() || !has_shrunk && self.claims().count() == self.claims.len();
