@@ -11,9 +11,11 @@ Status: fixed
 
 - The last failure is shown during a retry, so `prefetch` ends as soon as it did.
 - `evict` calls the retry off.
-- An older rollout may have been staged in the room that the failure left, and is staged only once. So beside one, a retry waits until it fits with nothing evicted, and one whose manifest never came waits too.
+- An older rollout may have been staged in the room that the failure left, and is staged only once. So beside one, a retry waits until it fits with nothing evicted.
 
 That last rule at first added up the free room of both memory tiers. A separate test of new fixes, by a model, showed that the cache then evicts from one. Now each tier must be empty, or have room for it all, with a page and 64 KiB to spare for each file.
+The same test showed that a rollout whose manifest had been refused was then never tried again beside an older one, since its size was unknown. Its retry now fetches the manifest, and is judged after that
+(`test_a_retry_fetches_a_refused_manifest_to_see_whether_it_fits`).
 
 **Test.** `so_is_one_whose_disk_hung_later`, `test_a_rollout_that_storage_refused_is_tried_again_unless_it_was_evicted` and `test_a_retry_takes_no_room_from_an_older_rollout`. The last two also fail without the last two rules.
 

@@ -84,6 +84,30 @@ def test_a_retry_takes_no_room_from_an_older_rollout(cluster: Cluster, accel_siz
         assert is_ready(agent, old)
 
 
+@pytest.mark.parametrize("do_both_fit", [True, False])
+def test_a_retry_fetches_a_refused_manifest_to_see_whether_it_fits(
+    cluster: Cluster, do_both_fit: bool
+) -> None:
+    old, new = (cluster.publish(name, {"w": name.encode() * 1_000_000}) for name in ("old", "new"))
+    first, refused = joined(cluster.add_agent()), {new.split("@")[1]}
+    for ref in (old, new):
+        first.command("prefetch", ref, check=True)
+    first.process.terminate()
+    first.process.wait()
+
+    def answer(exchange: Exchange) -> Any:
+        is_refused = any(it in exchange.path for it in tuple(refused))
+        return (403, {}, b"") if is_refused else served(exchange, cluster.store)
+
+    with Server(answer) as server:
+        agent = cluster.add_agent(store=server.url, ram_size="50MB" if do_both_fit else "5MB")
+        wait_until(lambda: is_ready(agent, old) and "Forbidden" in agent.command("status").stdout)
+        refused.clear()
+        wait_until(lambda: is_ready(agent, new) or "an older rollout" in agent.command("status").stdout)
+        assert is_ready(agent, old)
+        assert is_ready(agent, new) == do_both_fit
+
+
 @pytest.mark.parametrize("code", [403, 503])
 def test_a_version_whose_file_is_in_doubt_replaces_no_rollout(cluster: Cluster, code: int) -> None:
     good = cluster.publish("m", {"w": b"good"})

@@ -180,25 +180,38 @@ impl Rollouts {
         active.map(|(it, _)| it.clone()).collect()
     }
 
-    /// A retry may well fail again, so it must not cost an older rollout the room that the failure left it.
+    /// One whose size is unknown may fetch its manifest, and is judged then.
     fn retry_one(&self, ours: &[Arc<Ours>]) {
         if !ours.iter().any(|it| it.state.lock().is_due_again()) {
             return;
         }
-        let (standings, steps, usage) = (self.standings(ours), self.steps(ours), self.cache.manage().usage());
-        let granules = self.cache.manage().capacity().granules;
-        let is_for_disk = |place: usize| ours[place].rollout.tier == Some(Tier::Disk);
-        for (place, standing) in standings.iter().enumerate() {
-            let is_at_risk =
-                |older: usize| steps[older].is_in_plan() && is_for_disk(older) == is_for_disk(place);
-            let mut state = ours[place].state.lock();
-            if state.is_due_again()
-                && (standing.has_room(&usage, granules) || !(place + 1..ours.len()).any(is_at_risk))
-            {
+        for (it, is_harmless) in ours.iter().zip(self.harmless_retries(ours)) {
+            let mut state = it.state.lock();
+            if state.is_due_again() && (is_harmless || state.part.is_none()) {
                 state.outcome = None;
                 return;
             }
         }
+    }
+
+    /// A retry may well fail again, so it must not cost an older rollout the room that the failure left it.
+    fn harmless_retries(&self, ours: &[Arc<Ours>]) -> Vec<bool> {
+        let (standings, steps, usage) = (self.standings(ours), self.steps(ours), self.cache.manage().usage());
+        let granules = self.cache.manage().capacity().granules;
+        let is_for_disk = |place: usize| ours[place].rollout.tier == Some(Tier::Disk);
+        let is_harmless = |(place, standing): (usize, &Standing)| {
+            let is_at_risk =
+                |older: usize| steps[older].is_in_plan() && is_for_disk(older) == is_for_disk(place);
+            standing.has_room(&usage, granules) || !(place + 1..ours.len()).any(is_at_risk)
+        };
+        standings.iter().enumerate().map(is_harmless).collect()
+    }
+
+    fn is_harmless_retry(&self, Rollout { id, .. }: &Rollout) -> bool {
+        let ours = self.ours.lock().clone();
+        ours.iter()
+            .position(|it| it.rollout.id == *id)
+            .is_some_and(|place| self.harmless_retries(&ours)[place])
     }
 
     fn steps(&self, ours: &[Arc<Ours>]) -> Vec<Step> {
@@ -285,7 +298,13 @@ impl Rollouts {
         let load = Load::begin(&self.loader, model.clone(), Priority::Prefetch)
             .of_part(Selection::files(ours.rollout.only.clone()));
         let manifest = Load::manifests(&[&load], false).await?.remove(0);
-        ours.state.lock().part = Some((manifest, load.part().clone()));
+        let was_unknown = ours.state.lock().part.replace((manifest, load.part().clone())).is_none();
+        let is_retry = ours.state.lock().retry.is_some();
+        if is_retry && was_unknown && !self.is_harmless_retry(&ours.rollout) {
+            let cause = "its manifest could not be had at first, and now an older rollout may need the room; \
+                         prefetch it again";
+            return Err(crate::refusal(&self.me, RefusalKind::Failed, model, cause));
+        }
         // The cache finds a load's rank by its part.
         self.replan();
         self.news.notify_one();
