@@ -24,6 +24,29 @@ def test_a_wrong_name_is_refused_though_the_true_one_is_asked_for_at_once(cluste
 
 def test_so_is_one_that_was_admitted_just_before_the_true_one_came(cluster: Cluster) -> None:
     ref = cluster.publish("llama", {"w": b"weights"})
+    wrong_ref, is_admitted, has_come = ref.replace("llama", "qwen"), threading.Event(), threading.Event()
+
+    def answer(exchange):
+        if "qwen" in exchange.path:
+            is_admitted.set()
+            has_come.wait()
+        elif "llama" in exchange.path:
+            has_come.set()
+        return served(exchange, cluster.store)
+
+    with Server(answer) as store:
+        agent = cluster.add_agent(store=store.url)
+        wrong = agent.spawn("run", wrong_ref, "--", "true")
+        is_admitted.wait()
+        agent.command("run", ref, "--", "true", check=True)
+        assert wrong.wait() == NO_SUCH_VERSION
+        agent.kill()
+        agent.start()
+        assert agent.command("run", wrong_ref, "--", "true").returncode == NO_SUCH_VERSION
+
+
+def test_so_is_one_whose_own_reads_hang_until_the_true_one_has_joined_it(cluster: Cluster) -> None:
+    ref = cluster.publish("llama", {"w": b"weights"})
     is_admitted, has_joined = threading.Event(), threading.Event()
 
     def answer(exchange):

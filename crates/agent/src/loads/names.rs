@@ -2,19 +2,44 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use chainload_cache::VersionStatus;
 use chainload_client::{ModelRef, Refusal, RefusalKind};
 use chainload_store::StoreError;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::loader::Loader;
 
 /// A version that is here waits no longer for a store that hangs.
 const NAME_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+/// Long enough for a wrong name to fail in a sound store.
+const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
 impl Loader {
+    /// Due before a load is admitted.
+    pub(super) async fn check_name(&self, model: &ModelRef) -> Result<(), Refusal> {
+        self.refuse_if_wrong(model).await?;
+        _ = timeout(FIRST_CHUNK_TIMEOUT, self.until_others_are_tested(model)).await;
+        Ok(())
+    }
+
+    /// A cold load's name is tested only by its reads. So a new name does not join it, and read for both, until it
+    /// has a chunk or has failed. An empty copy goes with its load, and so does its name.
+    async fn until_others_are_tested(&self, model: &ModelRef) {
+        let is_untested = |it: &VersionStatus| {
+            it.model.digest == model.digest && it.loading && it.tiers.iter().all(|&(_, bytes)| bytes == 0)
+        };
+        while self.other_names(model).next().is_some()
+            && !self.cache.models().contains(model)
+            && self.cache.manage().versions().iter().any(is_untested)
+        {
+            sleep(BETWEEN_LOOKS).await;
+        }
+    }
+
     /// For a version that is cached or wanted under another name. A name that is new here is refused if the store lacks its record, though it gives that
     /// of a name which we have, and no peer confirms it. A store that gives neither proves nothing, and the cache must serve without one.
-    pub(super) async fn check_name(&self, model: &ModelRef) -> Result<(), Refusal> {
+    async fn refuse_if_wrong(&self, model: &ModelRef) -> Result<(), Refusal> {
         if self.cache.models().contains(model) {
             return Ok(());
         }
