@@ -151,10 +151,14 @@ def cluster(monkeypatch):
                 process.kill()
                 process.wait()
             agent.kill()
-        for point in (line.split()[1] for line in Path("/proc/self/mounts").read_text().splitlines()):
-            if point.startswith(f"{directory}/"):
-                subprocess.run(["umount", "--lazy", "--no-canonicalize", "--quiet", point])
+        unmount_below(Path(directory))
         make_mutable(directory)
+
+
+def unmount_below(folder: Path) -> None:
+    for point in (line.split()[1] for line in Path("/proc/self/mounts").read_text().splitlines()):
+        if point.startswith(f"{folder}/"):
+            subprocess.run(["umount", "--lazy", "--no-canonicalize", "--quiet", point])
 
 
 def make_mutable(path):

@@ -39,6 +39,8 @@ TEXT = "/v1/completions", {"prompt": [5, 6, 7], "temperature": 0, "max_tokens": 
 CONVOLUTION = "model.language_model.layers.0.linear_attn.conv1d.weight"
 TASKS_FILE, TASKS_LAYER = "adapters/retrieval/adapter_model.safetensors", "layers.0.mlp.up_proj"
 OWN_LOADERS, UNSEEN = "--worker-extension-cls=own_loader.Worker", "cannot check a load by --load-format"
+# vLLM's own check is off, as for a quantised model.
+UNTRACKED = ["--runner=pooling", '--model-loader-extra-config={"enable_weights_track": false}']
 GUESSING = {"method": "draft_model", "model": "{draft}", "num_speculative_tokens": 2}
 
 
@@ -301,6 +303,23 @@ def colbert(lacking: str | None) -> dict[str, bytes]:
     }
 
 
+def sized_colbert(lacking: str | None) -> dict[str, bytes]:
+    ids = {f"{it}_token_id": 0 for it in ("pad", "bos", "eos", "cls", "sep")}
+    config = transformers.ModernBertConfig(**SIZES | {"num_key_value_heads": 4}, **ids, colbert_dim=32)
+    files = saved(transformers.ModernBertModel(config).to(torch.bfloat16), tokenizer(1000), "1GB")
+    tensors = load(files["model.safetensors"]) | {"linear.weight": torch.randn(32, 256)}
+    return files | {
+        "config.json": files["config.json"].replace(b"ModernBertModel", b"ColBERTModernBertModel"),
+        "model.safetensors": save({name: it for name, it in tensors.items() if name != lacking}),
+    }
+
+
+def masked(lacking: str | None) -> dict[str, bytes]:
+    config = transformers.BertConfig(**SIZES | {"max_position_embeddings": 4096}, tie_word_embeddings=False)
+    files = saved(transformers.BertForMaskedLM(config).to(torch.bfloat16), tokenizer(1000), "1MB")
+    return without(files, lacking) if lacking else files
+
+
 def with_a_task(lacking: str | None) -> dict[str, bytes]:
     """An embedder that merges an adapter as it loads."""
     model = transformers.Qwen3Model(transformers.Qwen3Config(**SIZES, tie_word_embeddings=True))
@@ -327,10 +346,22 @@ def test_a_whole_head_answers_as_without_the_plug_in(cluster: Cluster, make: Mak
         assert plain.is_healthy()
 
 
-def test_a_whole_colbert_is_served(cluster: Cluster) -> None:
-    with Server(cluster.add_agent(), cluster.publish("m", colbert(None))) as server:
+@pytest.mark.parametrize(("make", "width"), [(colbert, 32), (sized_colbert, 32), (masked, 1000)])
+def test_a_whole_head_for_each_token_is_served(cluster: Cluster, make: Maker, width: int) -> None:
+    with Server(cluster.add_agent(), cluster.publish("m", make(None)), flags=UNTRACKED) as server:
         (answer,) = answer_of(server, "/pooling", {"input": "hello"})
-        assert len(answer["data"][0]) == 32
+        assert len(answer["data"][0]) == width
+
+
+@pytest.mark.parametrize(
+    ("make", "tensor"), [(sized_colbert, "linear.weight"), (masked, "cls.predictions.decoder.weight")]
+)
+def test_a_head_that_vllm_always_names_as_loaded_is_needed(
+    cluster: Cluster, make: Maker, tensor: str
+) -> None:
+    with Server(cluster.add_agent(), cluster.publish("m", make(tensor)), flags=UNTRACKED) as server:
+        assert answer_of(server, "/pooling", {"input": "hello"}) is None
+        assert re.search(r"(projector|decoder)\.weight without values", server.log())
 
 
 @pytest.mark.parametrize(

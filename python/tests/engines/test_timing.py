@@ -6,7 +6,7 @@ import time
 
 import pytest
 from cases import small
-from conftest import make_mutable
+from conftest import make_mutable, unmount_below
 from server import Server, await_the_gate
 from smollm import checkpoint
 
@@ -27,6 +27,7 @@ def restart(cluster, label, ref, *flags, **options):
         transfer = [line for line in server.log().splitlines() if line.startswith("smollm@")][-1:]
     print(f"{label:10} {seconds:5.1f} s  {text!r}  {transfer}  load {os.getloadavg()[0]:.0f}", flush=True)
     agent.kill()
+    unmount_below(agent.dir)
     make_mutable(agent.dir / "ram")
     shutil.rmtree(agent.dir / "ram")
     return text

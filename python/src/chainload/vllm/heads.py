@@ -31,11 +31,22 @@ def lacking_in_heads(model: Any, settings: Any, stored_names: set[str]) -> Itera
     if any(getattr(it, "classifier_from_token", None) for it in (settings.hf_config, text)):
         if not (text.tie_word_embeddings or any(OUTPUT_LAYERS & set(it.split(".")) for it in stored_names)):
             yield "lm_head.weight"
+    if "BertForMaskedLM" in settings.architectures and not text.tie_word_embeddings:
+        if not any(it.endswith("decoder.weight") for it in stored_names):
+            yield "cls.predictions.decoder.weight"  # vLLM has put the embedding in its place.
     if listing := _find(settings, "modules.json"):
         modules = json.loads(listing.read_bytes())
         for it in modules.get("modules", []) if isinstance(modules, dict) else modules:
             if it.get("type", "").endswith(".Dense"):
                 yield from _lacking_in_dense(settings, Path(it.get("path", "")))
+
+
+def always_claimed(model: Any) -> set[str]:
+    """What it names as loaded whatever the checkpoint has, though it got no values as it was built."""
+    from .defaults import has_defaults
+
+    weights = (getattr(getattr(model, it, None), "weight", None) for it in PROJECTIONS)
+    return {"pooler.head.projector.weight" for it in weights if it is not None and not has_defaults(it)}
 
 
 def _lacking_bias(model: Any, settings: Any, head: str) -> Iterator[str]:

@@ -12,7 +12,7 @@ from unittest.mock import patch
 
 from .fused import Matrices
 from .gaps import refuse_gaps
-from .heads import lacking_in_heads
+from .heads import always_claimed, lacking_in_heads
 from .hooks import cannot_check
 from .loading import expert_layers, is_padded
 from .marks import ALWAYS_STORED, Marks
@@ -83,7 +83,8 @@ class _Watch:
         with lacking_in_side_files(self._model) as lacking:
             names: set[str] | None = self._load(noted())
         refuse_unfilled(lacking)
-        self._loaded_names = None if names is None else set(names)  # vLLM adds those that it exempts.
+        # A copy, since vLLM adds those that it exempts.
+        self._loaded_names = None if names is None else set(names) - always_claimed(self._model)
         return names
 
     def judge(self, settings: Any, own_experts: set[int] | None) -> None:
