@@ -12,4 +12,4 @@ Each still gets a chunk every 40 s, for promise 4. That, and the fifth, are coun
 
 **Test.** `testing/sim/tests/sim/parts.rs::denied_parts_that_wait_their_turn_keep_near_the_cap`.
 
-**Cost.** Under a cap, a load for which no planner finds a lender is slow: among 400 agents it gets a 2,000th of the cap.
+**Cost.** Under a cap, a load for which no planner finds a lender is slow: it may get only a fortieth of the cap. At first it got far less ([N8i](N8i-idle-agents-slow-a-borrower.md)).

@@ -7,8 +7,8 @@ Status: fixed
 
 **Cause.** To see whether storage was mended, it read only the chunk's first byte.
 
-**Fix.** It reads the chunk (`origin/recheck.rs`).
+**Fix.** It reads the chunk's first 128 KiB (`origin/recheck.rs`). At first it read all of it ([N8l](N8l-rechecks-pass-the-cap.md)).
 
 **Test.** `python/tests/sources/test_rechecks.py`.
 
-**Cost.** One chunk's read every 30 s while the trouble lasts, for up to 15 minutes.
+**Cost.** One such read every 30 s while the trouble lasts, for up to 15 minutes.

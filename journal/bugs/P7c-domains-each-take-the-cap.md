@@ -15,5 +15,5 @@ Such domains cannot know whether the others are reading. An operator can divide 
 
 **Second fix.** Such domains can know after all. While one has something to read, its planner keeps a connection to the fleet's senior, which tells it four times a second how many do (`crates/relay/src/peers/shared_cap.rs`).
 It divides the rate by that. So a domain that loads alone keeps the whole cap, which the first attempt broke. Both tests pass.
-Until the first answer it [takes only a share](P7g-cap-before-the-count.md). With no answer for 15 s, or from a senior of an earlier build, a domain takes the whole cap, which is [P7f](P7f-each-planner-takes-the-cap.md).
+Until the first answer it [takes only a share](P7g-cap-before-the-count.md). With no first answer for 5 s, or no further one for 15, or from a senior of an earlier build, a domain takes the whole cap, which is [P7f](P7f-each-planner-takes-the-cap.md).
 Whoever had divided the cap by hand must undo that. Many domains under a very low cap now wait long for each chunk, as the cap demands.

@@ -15,4 +15,4 @@ To pay first, or to keep the debt, would leave a load under a low cap with no ch
 **Tried, and not kept** ([patch](../small-rules.patch), `p7d`). Each reader pays for its first chunk beforehand, for 20 s at most. Twelve simulated nodes that load 32 MB under a cap of 2 MB/s then took 37 s, where the cap asks for 16 and they now take 6.
 Under 200 kB/s, 16 of 24 orders went a minute without a chunk, and the rest still passed the cap.
 
-**Also beyond the cap** is what denied loads [borrow with no grant](N8f-borrowers-pass-the-cap.md): a fifth of it between them, or a chunk every 40 s each if that is more.
+**Also beyond the cap** is what denied loads [borrow with no grant](N8f-borrowers-pass-the-cap.md): a fifth of it between them, a fortieth each, or a chunk every 40 s each, whichever is most.

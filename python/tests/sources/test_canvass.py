@@ -6,13 +6,23 @@ import threading
 import time
 
 import pytest
-from conftest import Cluster, wait_until
+from conftest import Cluster, known_bug, wait_until
 from server import Exchange, Server, served
 
 
-@pytest.mark.parametrize(("fault", "domain"), [("restart", "rack"), ("restart", "other"), ("pause", "rack")])
-def test_a_denied_load_waits_for_its_lender_to_come_back(cluster: Cluster, fault: str, domain: str) -> None:
-    ref = cluster.publish("m", {"w.bin": os.urandom(10 << 20)})
+@pytest.mark.parametrize(
+    ("fault", "domain", "in_parts"),
+    [
+        ("restart", "rack", False),
+        ("restart", "other", False),
+        ("pause", "rack", False),
+        ("restart", "rack", True),
+    ],
+)
+def test_a_denied_load_waits_for_its_lender_to_come_back(
+    cluster: Cluster, fault: str, domain: str, in_parts: bool
+) -> None:
+    ref = cluster.publish("m", {"w.bin": os.urandom(10 << 20)} | ({"x.bin": b"x"} if in_parts else {}))
     turn, back, passed = threading.Lock(), threading.Event(), []
 
     def answer(exchange: Exchange) -> object:
@@ -25,12 +35,14 @@ def test_a_denied_load_waits_for_its_lender_to_come_back(cluster: Cluster, fault
     with Server(answer) as store, Server(lambda _: (403, {}, b"")) as denying:
         lender, denied = cluster.add_agent(store=store.url), cluster.add_agent(domain, store=denying.url)
         wait_until(lambda: denied.command("status").stdout.startswith("2 nodes"))
-        load = denied.spawn("run", ref, "--", "true")
+        load = denied.spawn("run", ref, *["--only=w.bin"] * in_parts, "--", "true")
         wait_until(lambda: len(passed) == 20)
         lender.process.send_signal(signal.SIGSTOP)
         if fault == "restart":
             lender.kill()
         back.set()
+        if in_parts:
+            denied.spawn("run", ref, "--only=x.bin", "--", "true")
         time.sleep(10)
         if fault == "restart":
             lender.start()
@@ -79,3 +91,33 @@ def test_a_denied_load_does_not_fail_on_answers_from_an_outage_that_has_ended(cl
         time.sleep(18)
         down.clear()
         assert load.wait(90) == 0
+
+
+def test_a_sound_part_does_not_wait_for_a_bad_ones_lost_supplier(cluster: Cluster) -> None:
+    sizes = {"a.bin": 1000, "m.bin": 1000, "z.bin": 20 << 20}
+    ref = cluster.publish("m", {name: os.urandom(size) for name, size in sizes.items()})
+    (cluster.store / "m/m.bin").write_bytes(os.urandom(1000))
+    turn, gone = threading.Lock(), threading.Event()
+
+    def answer(exchange: Exchange) -> object:
+        if exchange.path == "/m/z.bin":
+            with turn:
+                gone.wait(0.4)
+                time.sleep(0.1)
+        return served(exchange, cluster.store)
+
+    with Server(answer) as store:
+        agent, supplier = cluster.add_agent(store=store.url), cluster.add_agent(store=store.url)
+        wait_until(lambda: agent.command("status").stdout.startswith("2 nodes"))
+        assert supplier.command("run", ref, "--only=a.bin", "--", "true").returncode == 0
+        sound = agent.spawn("run", ref, "--only=z.bin", "--", "true")
+        wait_until(lambda: any(it.path == "/m/z.bin" for it in store.log))
+        assert agent.command("run", ref, "--only=a.bin", "--", "true").returncode == 0
+        supplier.kill()
+        gone.set()
+        began = time.monotonic()
+        agent.spawn("run", ref, "--only=m.bin", "--", "true")
+        assert sound.wait(90) == 0
+        with known_bug("N8k", "held up"):
+            # Storage takes 8 s, and a dead node may cost 10.
+            assert time.monotonic() - began < 18, "held up"

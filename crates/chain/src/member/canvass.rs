@@ -32,6 +32,8 @@ pub struct Canvass {
     helper: Option<Addr>,
     /// Those who have given this load a chunk. One that restarts may be in no list meanwhile.
     suppliers: Vec<Addr>,
+    /// When one of them last did.
+    supplied: Time,
     /// What our last helper could not read. The next is sought at once.
     unread: Option<ChunkId>,
     /// The load is to fail, unless someone can help.
@@ -58,6 +60,13 @@ impl Canvass {
         Self { gained: now, fed: now, ..Self::default() }
     }
 
+    /// For when a reader comes or leaves. Old suppliers are forgotten, or one that has gone for good would be waited for each time.
+    pub fn handle_new_part(&mut self, now: Time) {
+        let mut suppliers = std::mem::take(&mut self.suppliers);
+        suppliers.retain(|_| now < self.supplied + Node::INQUIRY);
+        *self = Self { suppliers, supplied: self.supplied, ..Self::new(now) };
+    }
+
     pub fn hunger(&self, now: Time) -> Time {
         now - self.gained
     }
@@ -78,18 +87,19 @@ impl Canvass {
         if source == Source::Storage {
             self.handle_own_read(outcome, now);
         }
-        if let (Source::Peer(by) | Source::Lender(by), true) = (source, has_landed)
-            && !self.suppliers.contains(&by)
-        {
-            self.suppliers.insert(0, by);
-            self.suppliers.truncate(MAX_SUPPLIERS);
+        if let (Source::Peer(by) | Source::Lender(by), true) = (source, has_landed) {
+            self.supplied = now;
+            if !self.suppliers.contains(&by) {
+                self.suppliers.insert(0, by);
+                self.suppliers.truncate(MAX_SUPPLIERS);
+            }
         }
         let is_helper = self.helper.map(Source::Lender) == Some(source);
         // The last sound chunks of a bad source may still be going round.
         if has_landed && (is_helper || !self.is_last_resort || self.question() == Some(chunk)) {
             let fed = if is_helper { self.fed } else { now };
             let suppliers = std::mem::take(&mut self.suppliers);
-            *self = Self { fed, suppliers, helper: self.helper, ..Self::new(now) };
+            *self = Self { fed, suppliers, supplied: self.supplied, helper: self.helper, ..Self::new(now) };
         } else if let Some(helper) = self.helper.filter(|_| is_helper) {
             self.note_refusal(helper, now);
             (self.helper, self.unread) = (None, Some(chunk));
@@ -179,4 +189,15 @@ fn a_no_is_asked_again_until_the_load_is_to_fail() {
     assert_eq!(Vec::from_iter((6..100).filter(|&at| asks_at(&mut canvass, at))), [6, 17, 28, 43, 65, 98]);
     assert!(canvass.allows_failure());
     assert!(asks_at(&mut canvass, 200) && !canvass.allows_failure() && !asks_at(&mut canvass, 900));
+}
+
+#[test]
+fn readers_that_keep_coming_do_not_keep_a_lost_supplier() {
+    let mut canvass = Canvass::default();
+    canvass.handle_fetched(Source::Lender(([10, 0, 0, 2], 1).into()), 0, &Outcome::Landed, ms(100_000));
+    let kept = [110, 125, 140].map(|seconds| {
+        canvass.handle_new_part(Time::from_secs(seconds));
+        canvass.suppliers.len()
+    });
+    assert_eq!(kept, [1, 1, 0]);
 }

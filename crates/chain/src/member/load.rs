@@ -22,6 +22,8 @@ const READ_AHEAD: Time = ms(400);
 const READ_AHEAD_SHARE: u32 = 128;
 /// Of the cap on storage, for all who borrow with no grant together.
 const UNBIDDEN_SHARE: f64 = 0.2;
+/// It is divided among no more. Most agents borrow nothing, and one that does would otherwise take hours in a large fleet.
+const MAX_SHARERS: usize = 8;
 /// Each of them still gets its chunk a minute.
 const LONGEST_UNBIDDEN: Time = ms(40_000);
 
@@ -135,7 +137,9 @@ impl Load {
     fn cost_unbidden(&self, len: u32, agents: usize) -> Time {
         let Some(Budget { readers, bytes_per_second: Some(cap) }) = self.budget else { return Time::ZERO };
         let among = |shares: f64| Time::from_secs_f64(f64::from(len) * shares / cap.max(1) as f64);
-        among(agents as f64 / UNBIDDEN_SHARE).min(LONGEST_UNBIDDEN).max(among(readers.into()))
+        among(agents.min(MAX_SHARERS) as f64 / UNBIDDEN_SHARE)
+            .min(LONGEST_UNBIDDEN)
+            .max(among(readers.into()))
     }
 
     /// Whether a fetch is as late as a deep queue would make it. Storage may be that slow by itself.

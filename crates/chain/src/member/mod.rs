@@ -199,7 +199,8 @@ impl Member {
         news.lost.add_all(&lost);
         (load.needs.restoring, load.needs.first) = (restoring, first);
         if want == Want::Chunks && load.needs.part != part {
-            (load.needs.part, self.blame, self.canvass) = (part, None, Canvass::new(lines.now));
+            (load.needs.part, self.blame) = (part, None);
+            self.canvass.handle_new_part(lines.now);
         }
         load.restock(have, want == Want::Chunks, lines);
         load.follow(&self.plan, lines);

@@ -178,6 +178,10 @@ async fn can_read(
     shared: &Shared,
 ) -> io::Result<bool> {
     let (_room, mut connection) = (shared.room_for_stream(1)?, shared.call(peer, &Hello::Lend).await?);
+    // It would hang up on every inquiry, which must not pass for a restart.
+    if crate::peers::older::is_older(connection.protocol()) {
+        return Ok(false);
+    }
     for id in [INQUIRY + chunk.map_or(0, |it| it + 1)].into_iter().chain(chunk) {
         let (model, by) = (model.clone(), shared.me);
         let errand = Errand { model, id, takes_coding: false, is_background: false, is_patient: true, by };

@@ -7,6 +7,9 @@ use chainload_store::{Store, StoreError};
 
 use crate::StorageFault;
 
+/// Every agent that has met a fault reads this much, outside the caps on storage.
+const SAMPLE_BYTES: u32 = 128 << 10;
+
 #[derive(Clone)]
 pub struct Recheck {
     pub store: Store,
@@ -68,7 +71,7 @@ impl Recheck {
                 StorageFault::WrongBytes => {
                     self.store.read(&path, offset, len).await.is_ok_and(|it| Digest::of(&it) == hash)
                 }
-                _ => self.store.read(&path, offset, len).await.is_ok(),
+                _ => self.store.read(&path, offset, len.min(SAMPLE_BYTES)).await.is_ok(),
             };
             if is_right {
                 return true;

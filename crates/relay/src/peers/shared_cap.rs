@@ -3,7 +3,14 @@
 //! While one has something to read, its planner keeps a connection to the fleet's senior, which tells it how many do.
 //! Nothing is stored, and no load waits for it: a domain that gets no answer for a while takes the whole cap.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use chainload_wire::{Connection, frame};
 use tokio::{
@@ -20,6 +27,8 @@ const BETWEEN_COUNTS: Duration = Duration::from_millis(250);
 const BETWEEN_CALLS: Duration = Duration::from_secs(1);
 /// Outlasts a dead senior's registration.
 const COUNT_LASTS: Duration = Duration::from_secs(15);
+/// Half of the time for which a frozen node may hold a load up.
+const GUESS_LASTS: Duration = Duration::from_secs(5);
 const MAX_FRAME_BYTES: usize = 16;
 
 /// The caller counts until it hangs up or falls silent.
@@ -36,14 +45,22 @@ pub async fn serve(connection: &mut Connection, shared: &Shared) -> io::Result<(
 pub async fn count(shared: Arc<Shared>, mut reads: watch::Receiver<bool>, domains: watch::Sender<u16>) {
     let tell = |count: u16| _ = domains.send_if_modified(|it| std::mem::replace(it, count) != count);
     while reads.wait_for(|&reads| reads).await.is_ok() {
-        let keep_count = async {
+        let is_counted = AtomicBool::new(false);
+        let guess = async {
             // Until the senior has answered, all may be reading.
             let known = shared.view.borrow().as_ref().map_or(1, |view| view.seats.len());
             tell(known.clamp(1, u16::MAX.into()) as u16);
+            sleep(GUESS_LASTS).await;
+            if !is_counted.load(Relaxed) {
+                tell(1);
+            }
+        };
+        let keep_count = async {
             let mut heard = Instant::now();
             loop {
                 let hear = |count| {
                     heard = Instant::now();
+                    is_counted.store(true, Relaxed);
                     tell(count)
                 };
                 _ = follow_senior(&shared, hear).await;
@@ -54,7 +71,7 @@ pub async fn count(shared: Arc<Shared>, mut reads: watch::Receiver<bool>, domain
             }
         };
         tokio::select! {
-            () = keep_count => {}
+            _ = async { tokio::join!(guess, keep_count) } => {}
             _ = async { reads.wait_for(|&reads| !reads).await.is_ok() } => tell(1),
         }
     }

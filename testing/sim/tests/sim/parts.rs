@@ -94,3 +94,29 @@ fn denied_parts_that_wait_their_turn_keep_near_the_cap() {
         assert!(report.waits.len() == 6 && (50.0..100.0).contains(&report.slowest(true)), "{report}");
     }
 }
+
+#[test]
+fn idle_agents_leave_a_denied_part_a_fortieth_of_the_cap() {
+    let mut scenario = racks(&[2; 12])
+        .at(0.0, for_seconds(200.0, Who::Host(1), Fault::Denied))
+        .at(0.0, for_seconds(200.0, Who::All, Fault::ChunkErrors(0)));
+    (scenario.fleet.readers, scenario.fleet.max_storage_rate) = (1, Some(1_000_000));
+    // Its mate's part must wait for storage to be mended.
+    scenario.starved *= 4;
+    for report in play(scenario.at(0.1, load_part(0, 0..1)).at(2.0, load_part(1, 8..16))) {
+        // It takes 1 s of the cap, and first waits 20 s for its turn.
+        assert!(report.waits.iter().any(|it| it.host == 1 && it.took.as_secs() < 65), "held up: {report}");
+    }
+}
+
+#[test]
+fn a_part_that_only_another_rack_can_read_outlasts_a_mates_hopeless_one() {
+    let scenario = racks(&[2, 2])
+        .at(0.0, crate::for_good(Who::All, Fault::Lacks(3)))
+        .at(0.0, crate::for_good(Who::Hosts(vec![0, 1, 2]), Fault::Lacks(0)))
+        .at(0.6, load_part(1, 0..16));
+    let is_served = |report: &chainload_sim::Report| report.waits.iter().any(|it| it.host == 1);
+    assert!(play(scenario.clone()).iter().all(is_served));
+    let served = play(scenario.at(0.1, load_part(0, 392..400))).into_iter().filter(is_served).count();
+    chainload_abilities::known_bug("N8m", "not served", || assert_eq!(served, 6, "not served"));
+}
