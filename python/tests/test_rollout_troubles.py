@@ -1,11 +1,12 @@
 """A rollout outlasts the troubles that pass, and is not replaced on a guess."""
 
 import json
+import threading
 import time
 from typing import Any
 
 import pytest
-from conftest import Agent, Cluster, wait_until
+from conftest import Agent, Cluster, known_bug, wait_until
 from held_store import HeldStore
 from server import Exchange, Server, served
 
@@ -135,3 +136,29 @@ def test_a_far_store_is_given_the_time_to_say_whether_it_has_every_file(cluster:
         assert [it["model"] for it in status(agent)["rollouts"]] == [good]
         last.write_bytes(b"w")
         agent.command("prefetch", new, "--detach", check=True)
+
+
+def test_of_two_retries_the_newer_is_staged_though_its_manifest_comes_later(cluster: Cluster) -> None:
+    old, new = (cluster.publish(name, {"w": name.encode() * 1_000_000}) for name in ("old", "new"))
+    first, mended, has_old_begun = joined(cluster.add_agent()), threading.Event(), threading.Event()
+    for ref in (old, new):
+        first.command("prefetch", ref, check=True)
+    first.process.terminate()
+    first.process.wait()
+
+    def answer(exchange: Exchange) -> Any:
+        if not mended.is_set():
+            return 403, {}, b""
+        if exchange.path == "/old/w":
+            has_old_begun.set()
+        if new.split("@")[1] in exchange.path:
+            has_old_begun.wait(5)
+        return served(exchange, cluster.store)
+
+    with Server(answer) as server:
+        agent = cluster.add_agent(store=server.url, ram_size="5MB")
+        wait_until(lambda: agent.command("status").stdout.count("cannot stage") == 2)
+        mended.set()
+        wait_until(lambda: is_ready(agent, new) or "an older rollout" in agent.command("status").stdout)
+        with known_bug("F22b", "the older has its room"):
+            assert is_ready(agent, new), "the older has its room"

@@ -68,3 +68,13 @@ def test_so_is_one_whose_own_reads_hang_until_the_true_one_has_joined_it(cluster
         has_joined.set()
         with known_bug("B13f", "it has started"):
             assert wrong.wait() != 0, "it has started"
+
+
+def test_a_part_with_no_bytes_gives_a_wrong_name_no_credit(cluster: Cluster) -> None:
+    ref, agent = cluster.publish("llama", {"empty": b"", "w": b"weights"}), cluster.add_agent()
+    wrong = ref.replace("llama", "qwen")
+    assert agent.command("run", wrong, "--", "true").returncode == NO_SUCH_VERSION
+    agent.command("run", wrong, "--only=empty", "--", "true")
+    agent.command("run", ref, "--", "true", check=True)
+    with known_bug("B13g", "it has started"):
+        assert agent.command("run", wrong, "--", "true").returncode != 0, "it has started"

@@ -2,16 +2,20 @@
 
 import json
 import os
+import signal
 import subprocess
 import sys
+import threading
+import time
 from collections.abc import Iterator
 from typing import Any
 
 import pytest
 from checks import free_port, service
 from conftest import BINARY as NEW
-from conftest import Agent, Cluster, make_mutable, wait_until
+from conftest import Agent, Cluster, known_bug, make_mutable, wait_until
 from held_store import HeldStore
+from server import Exchange, Server, served
 
 OLD = os.environ["CHAINLOAD_TEST_OLD_BINARY"]
 # Says whether its folder equals the original, once for each line that it is given.
@@ -280,3 +284,30 @@ def test_each_node_of_a_mixed_fleet_loads(
         node.become(NEW)
     wait_until(lambda: nodes[0].ask("evict", version, "--fleet").returncode == 0)
     assert not any(node.has(version) for node in nodes)
+
+
+def test_a_denied_load_waits_for_a_paused_lender_of_the_release(cluster: Cluster) -> None:
+    version, paused, passed = publish(cluster, "m"), threading.Event(), []
+
+    def answer(exchange: Exchange) -> object:
+        if exchange.path == "/m/a.bin":
+            passed.append(exchange)
+            if exchange not in passed[:6]:
+                paused.wait()
+        return served(exchange, cluster.store)
+
+    with Server(answer) as store, Server(lambda _: (403, {}, b"")) as denying:
+        lender = Node(cluster, store=store.url)
+        if json.loads(lender.status())["nodes"][0].get("build", {}).get("protocol") != 9:
+            return  # Earlier agents and ours refuse each other, and later ones answer inquiries.
+        denied = cluster.add_agent(store=denying.url)
+        wait_until(lambda: denied.command("status").stdout.startswith("2 nodes"))
+        load = denied.spawn("run", version, "--", "true")
+        wait_until(lambda: len(passed) > 6)
+        wait_until(lambda: json.loads(denied.command("ls", "--json").stdout)[0]["tiers"].get("ram"))
+        lender.process.send_signal(signal.SIGSTOP)
+        paused.set()
+        time.sleep(10)
+        lender.process.send_signal(signal.SIGCONT)
+        with known_bug("N8n", "it ended with 77"):
+            assert (code := load.wait(90)) == 0, f"it ended with {code}"

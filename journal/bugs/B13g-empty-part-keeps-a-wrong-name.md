@@ -1,0 +1,13 @@
+# B13g. A part with no bytes loads under a wrong name, and the node keeps that name
+Status: open
+
+**Found by** a separate test of the last fixes, by a model. No fix bred it: 55530738 fails its test too.
+
+**How it shows.** On a lone, cold node with a sound store, `run qwen@D` exits with 66, but `run qwen@D --only=empty` starts, and `ls` then lists `qwen@D`.
+Once `run llama@D` has loaded the version, `run qwen@D` starts on all of it.
+
+**Cause.** As in [B13f](B13f-wrong-name-just-before-the-true-one.md), a cold load's name is tested only by its reads. This part needs none, and the cache then trusts the name.
+
+**Fix.** None was tried. Such a load might read the version's record.
+
+**Test.** `test_a_part_with_no_bytes_gives_a_wrong_name_no_credit` in `python/tests/sources/test_rival_names.py`, which is expected to fail.

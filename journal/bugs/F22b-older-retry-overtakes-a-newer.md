@@ -1,0 +1,13 @@
+# F22b. After storage has denied two rollouts, a node may stage the older instead of the newer
+Status: open
+
+**Found by** a separate test of the last fixes, by a model. The last change for [F22a](F22a-passing-fault-ends-a-rollout.md), "Let a rollout's retry fetch its manifest", bred it. No release retries at all.
+
+**How it shows.** A node had room for one of two rollouts, and storage denied both manifests for 10 s. At the retry the newer manifest took 2 s. The node staged the older rollout, and the newer failed with "an older rollout may need the room".
+The newer was staged if its manifest came at once, and by a build from before that change.
+
+**Cause.** A retry is judged again once its manifest has come (`Rollouts::load`). By then the older rollout's retry has begun, and counts as one to spare, though it began later.
+
+**Fix.** None was tried. A retry that was harmless when it began might skip the second judgement, but if it then fails, it may have cost the older its copy.
+
+**Test.** `test_of_two_retries_the_newer_is_staged_though_its_manifest_comes_later` in `python/tests/test_rollout_troubles.py`, which is expected to fail.
