@@ -526,6 +526,7 @@ A separate review, by a model that wrote none of them, read every check that cha
 
 | check | change | why it is as strict |
 | --- | --- | --- |
+| `test_a_denied_load_waits_for_its_lender_to_come_back` | A fourth case, in which a reader of another part comes | The first three are unchanged |
 | `test_so_is_one_that_was_admitted_just_before_the_true_one_came` | Renamed `test_so_is_one_whose_own_reads_hang_until_the_true_one_has_joined_it`. A new test, which passes, has the old name. | Its body is unchanged, and it is still expected to fail (B13f). |
 | The simulator's judge of "can never fit" | A pin also keeps the chunks that a reader is loading into its copy. | It is slightly less strict. Those chunks have their room, and stay once they land. `parts` 357 failed in 56 of 100 orders, and now in none. |
 | `restart` in `test_timing.py` | It unmounts a killed agent's gate before it deletes the tier. | That only clears up. It twice met the gate's read-only files. |

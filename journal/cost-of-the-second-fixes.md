@@ -65,6 +65,8 @@ and [a rule that makes the first racks wait longer for later ones](bugs/N18-firs
 
 ## Costs that are known from reading
 
+- With `--cross-domain false` and a silent senior, a domain that reads alone has only its share of the cap for 5 s (P7g).
+- Under `--max-storage-rate`, a denied load for which no planner finds a lender may get only a fortieth of the cap (N8f).
 - While another agent's record of uses is dated in the future, each start of an agent that shares its folder begins `gc`'s grace again.
 - A load waits up to 10 s if one under another name of its digest is stuck before its first chunk.
 - A backup that must trim idle files waits until no load is restoring, and takes no leased file (D21c, D21d; both came from D21a's fix, and no release had them).
