@@ -76,5 +76,4 @@ def test_a_part_with_no_bytes_gives_a_wrong_name_no_credit(cluster: Cluster) -> 
     assert agent.command("run", wrong, "--", "true").returncode == NO_SUCH_VERSION
     agent.command("run", wrong, "--only=empty", "--", "true")
     agent.command("run", ref, "--", "true", check=True)
-    with known_bug("B13g", "it has started"):
-        assert agent.command("run", wrong, "--", "true").returncode != 0, "it has started"
+    assert agent.command("run", wrong, "--", "true").returncode != 0, "it has started"

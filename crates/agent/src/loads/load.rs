@@ -233,7 +233,11 @@ impl Load {
             self.loader.check_name(&self.model).await?;
         }
         if self.part.get().is_none() {
-            _ = self.part.set(self.resolve(manifest.clone()).await?.into());
+            let part = self.resolve(manifest.clone()).await?;
+            if part.bytes() == 0 {
+                self.loader.check_name_without_reads(&self.model).await?;
+            }
+            _ = self.part.set(part.into());
         }
         Ok(manifest)
     }

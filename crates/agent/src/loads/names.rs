@@ -23,6 +23,19 @@ impl Loader {
         Ok(())
     }
 
+    /// For a part with no bytes, which no read will test. Only a clear "absent" refuses it.
+    pub(super) async fn check_name_without_reads(&self, model: &ModelRef) -> Result<(), Refusal> {
+        if self.cache.models().contains(model) {
+            return Ok(());
+        }
+        match timeout(NAME_CHECK_TIMEOUT, self.store.locate(model)).await {
+            Ok(Err(cause @ StoreError::UnknownVersion(_))) if !self.witnesses.confirm(model).await => {
+                Err(self.refusal(RefusalKind::UnknownVersion, model, cause))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// A cold load's name is tested only by its reads. So a new name does not join it, and read for both, until it
     /// has a chunk or has failed. An empty copy goes with its load, and so does its name.
     async fn until_others_are_tested(&self, model: &ModelRef) {
