@@ -13,7 +13,7 @@ from typing import Any
 import pytest
 from checks import free_port, service
 from conftest import BINARY as NEW
-from conftest import Agent, Cluster, known_bug, make_mutable, wait_until
+from conftest import Agent, Cluster, make_mutable, wait_until
 from held_store import HeldStore
 from server import Exchange, Server, served
 
@@ -309,5 +309,4 @@ def test_a_denied_load_waits_for_a_paused_lender_of_the_release(cluster: Cluster
         paused.set()
         time.sleep(10)
         lender.process.send_signal(signal.SIGCONT)
-        with known_bug("N8n", "it ended with 77"):
-            assert (code := load.wait(90)) == 0, f"it ended with {code}"
+        assert (code := load.wait(90)) == 0, f"it ended with {code}"

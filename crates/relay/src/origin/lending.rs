@@ -177,9 +177,14 @@ async fn can_read(
     chunk: Option<ChunkId>,
     shared: &Shared,
 ) -> io::Result<bool> {
+    let called = tokio::time::Instant::now();
     let (_room, mut connection) = (shared.room_for_stream(1)?, shared.call(peer, &Hello::Lend).await?);
     // It would hang up on every inquiry, which must not pass for a restart.
     if crate::peers::older::is_older(connection.protocol()) {
+        // One that has just woken gets time to lend again, since it cannot say that it will.
+        if called.elapsed() > BETWEEN_INQUIRIES {
+            tokio::time::sleep(Node::PROOF).await;
+        }
         return Ok(false);
     }
     for id in [INQUIRY + chunk.map_or(0, |it| it + 1)].into_iter().chain(chunk) {
