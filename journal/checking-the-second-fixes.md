@@ -75,7 +75,40 @@ The five promises are 41, 84, 102 and 106, as above, and 75, where two of the ch
 
 Four leads became A22, B24, M11 and S13c. A fifth is as the manual says: `gc` kept each of three commits from a hub, named its URL, and freed one once that was untagged.
 
+## After d18d6889
+
+Eight separate tests, each by a model, made 48 finds. About a third had been bred by our fixes. The last test still made three.
+
+| build | check | result |
+| --- | --- | --- |
+| d18d6889 | The outside checker: 47,677 calls | 112 promises held, 6 broke and 73 were not exercised. The six were 11, 102, 106 and 127, and 36 and 65 by T4f. |
+| bd82f0ee | `scripts/test-engines`, at a load of about 150 | All 177 checks of answers passed, and 27 of 30 timed tests. One swap paused for 2.18 s, against 2. Two tests failed as they cleared up, and were mended. |
+| d6c62f3f | Those three, and `test_gaps.py`, at a load of about 30 | All 63 passed. |
+| just after a97952f7 | `scripts/test-upgrade`, from 55530738 and from 0.2.0 | Both passed. The script had taken the first for the second, and left out two tests. |
+| a97952f7 | The first reproductions, less 19 that need vLLM | 333 of 338 passed. One shows C9a, and four stop as described above. |
+| a97952f7 | The outside checker, seed 940301: 56,035 calls | 6, 41, 75, 84 and 102 broke. |
+| a97952f7 | Seed 940302: 55,863 calls | 11, 75, 84, 102, 106, 109 and 127 broke. |
+| a97952f7 | Seed 940303: 55,272 calls | 11, 41, 102, 106 and 127 broke. |
+
+41, 75, 84, 102 and 106 are as above. The others were judged by their messages, and not traced:
+
+| promise | what we know |
+| --- | --- |
+| 6 | A collapsed loader held a healthy node for 11.5 s, as in P6. |
+| 11 | A slow reader of storage held its rack for 18 and 19 s, as in N9. |
+| 109 | `gc` freed nothing and exited with 1, since agents might still have been registering. |
+| 127 | A raw client of the socket succeeded within a second of root's write, as in C5c. |
+
+Reviews by a model found three changed tests weaker in ways that [the list](changed-checks.md) does not say. One failed join now satisfies `the_lists_of_many_followers…`,
+the agents of `test_lagging_mirrors.py` no longer start together, and no test meets a gate that is half dead.
+
 Leads that nobody has followed:
 
+- The checker's `keeps` had breaches beside hanging disks, and four runs of mixed fleets had some, mostly after rollbacks.
+- `one_targets_bad_view_…` hung once, and not in 120 more runs.
+- A removal that gets stuck after a load was admitted may stall that node's mates, as D5g's first fix did.
+- `publish --pack --base` failed once in an outage of 10 s. The memory of `--upload --pack` was not measured.
+- Thousands of records of uses in one state folder may pass the 5 s that a start allows for them.
+- vLLM drops a stored bias of ColPali's or ColQwen3's projection if the settings give its size. That was only read.
 - A serving node that had only read storage did not pace a rollout, and a one-way cut held loads for 22 s. Each was seen once.
 - Our `revision` may reach the lookup of a chat template, for a `--tokenizer` at a hub.

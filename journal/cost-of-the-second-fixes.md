@@ -60,8 +60,22 @@ The restart with no fault then ran in turn with 55530738. The cores' wait is in 
 | 55530738 | 86.5 (10), 85.6 (15), 85.8 (21) |
 | 7d08f663 | 88.3 (23), 89.0 (19), 90.0 (64) |
 
-**So the fixes have cost it about 3 s,** and 6% more CPU. Two causes were traced: [searches of every process](bugs/N17-early-start-searches-every-process.md), which are gone,
-and [a rule that makes the first racks wait longer for later ones](bugs/N18-first-racks-wait-for-later-starts.md), which stays.
+So the fixes had cost it about 3 s, and 6% more CPU. Two causes were traced: [searches of every process](bugs/N17-early-start-searches-every-process.md), which are gone,
+and [a rule that makes the first racks wait longer for later ones](bugs/N18-first-racks-wait-for-later-starts.md), which stays. After that:
+
+| build | seconds until serving |
+| --- | --- |
+| 55530738 | 86.3 (4), 86.3 (14), 87.4 (39) |
+| d6c62f3f | 87.3, 87.9, 87.2 |
+
+**So they cost about a second,** and 3 to 7% more CPU for each GB. All six runs missed the judge's 86 s. d6c62f3f then ran alone with faults. The first three waits include a run above.
+
+| seed | 611 | 612 | 613 | 614 | 940401 | 940402 | 940403 | 940404 |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| serving | 87.0 | 87.9 | 88.2 | 89.6 | **91.3** | 89.1 | 88.9 | **113.3** |
+| cores' wait | 26 | 27 | 111 | 93 | 75 | 33 | 41 | 246 |
+
+Neither miss was traced or run again. In the last, the slowest healthy node had its weights after 74.3 s, just before the slowest that was struck. So it may have waited for one, and the host's load may not be the cause.
 
 ## Costs that are known from reading
 
