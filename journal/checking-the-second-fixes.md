@@ -77,7 +77,7 @@ Four leads became A22, B24, M11 and S13c. A fifth is as the manual says: `gc` ke
 
 ## After d18d6889
 
-Eight separate tests, each by a model, made 48 finds. About a third had been bred by our fixes. The last test still made three.
+Eight separate tests, each by a model, made 48 finds. About 20 had been bred by our fixes. The last test still made three.
 
 | build | check | result |
 | --- | --- | --- |
@@ -98,6 +98,30 @@ Eight separate tests, each by a model, made 48 finds. About a third had been bre
 | 11 | A slow reader of storage held its rack for 18 and 19 s, as in N9. |
 | 109 | `gc` freed nothing and exited with 1, since agents might still have been registering. |
 | 127 | A raw client of the socket succeeded within a second of root's write, as in C5c. |
+
+### The last check
+
+06dbc98c has the last fix. Everything ran at once, at a load of up to 317 on 32 cores, and each checker's rig was starved over 200 times. That was our mistake, and it excuses no breach.
+
+| check | result |
+| --- | --- |
+| The outside checker, seed 940311 | 6, 41, 49, 68, 102, 103, 106 and 108 broke. |
+| Seed 940312 | 6, 75 and 102 broke. |
+| Seed 940313 | 6, 11, 41, 49, 102 and 106 broke. |
+| The first reproductions | 331 of 338 passed: the five above, one whose job did not start, and the last row below. |
+| Those of vLLM's group | 21 of 22 passed. One was not given its model. |
+| The whole suite | Six cluster tests failed, most on a time limit or a second read. They were not traced. |
+
+These are new, and **none has been traced, repeated or given a test**:
+
+| promise | what was seen |
+| --- | --- |
+| 68, 108 | In `sweeps`, a version that `gc` kept had lost its `empty.txt`. A7b may explain it, but that was not shown. |
+| 103 | A `gc` that reached no agent exited with 69, and listed two pinned versions as waiting. |
+| 49 | A disk tier used 21.2 of 20 MB, and two accelerator tiers 7.7 and 6.3 of 5. |
+| 2 | 5 s after its gate had died, a daemon was alive, and was told that a file of weights is absent. |
+
+### What is left
 
 Reviews by a model found three changed tests weaker in ways that [the list](changed-checks.md) does not say. One failed join now satisfies `the_lists_of_many_followers…`,
 the agents of `test_lagging_mirrors.py` no longer start together, and no test meets a gate that is half dead.
