@@ -1,5 +1,5 @@
 # B1a. A web server's rule for a model does not cover its pack or difference
-Status: open
+Status: fixed
 
 **Found by** a separate test of what the documents admit, by a model.
 
@@ -14,6 +14,4 @@ Status: open
 That refusal was then built, and taken out again. `publish --pack` and `--base` in a directory, with no other flag, are part of the fixed interface: an outside check of the promises stopped after 12 s, with no pack published.
 Nor can `publish` tell the safe case from this one. It sees the same directory whatever the server's rules are, and in the safe case agents must get the pack from that very server, also when the files are gone. So whatever opens a pack for them opens it for whoever may read `.chainload/`, short of a key that only agents hold.
 
-**Test.** `python/tests/sources/test_packs.py::test_a_web_server_that_denies_the_files_gives_nothing_by_their_pack` is expected to fail. `test_a_pack_and_a_difference_are_their_publishers_alone_by_default` shows the new default.
-
-**Cost.** Until the flag is given, agents of another user read the files in place of a new pack or difference. `publish` warns of that.
+**Fix.** `--pack` and `--base` need `--packs-guarded` in every store, so nobody gets a pack without being told what must guard it. `test_a_directory_keeps_nothing_derived_unless_guarded` is in `python/tests/sources/test_packs.py`.

@@ -1,5 +1,5 @@
 # B8a. `tag` passes a wholly deleted version where absence is answered with 403
-Status: open
+Status: fixed
 
 **Found by** a separate test of what the documents admit, by a model.
 
@@ -17,6 +17,4 @@ No fix is possible. Take a whole version and that login, and a deleted version a
 
 **Narrowed again.** Of that attempt, what is certain stays. `tag` fails for a denied file that the listings of all its places lack, an archived file, and a manifest that cannot be loaded.
 
-**Test.** In `python/tests/sources/test_vouching.py`, `test_tag_sees_a_lost_folder_though_it_may_not_list` and `test_tag_sees_a_lost_manifest_where_absence_is_denied` are expected to fail. Their twin is `test_a_login_that_can_see_no_sign_of_the_files_only_warns`.
-
-**Cost.** One listing for each folder with a denied file.
+**Fix.** The promise changed. `tag` exits with 77 if it may not read the manifest or a file, and a login that may only tag needs `--allow-incomplete`. The guesses from listings and endings are deleted. See `test_tag_sees_a_lost_folder_though_it_may_not_list` in `python/tests/sources/test_vouching.py`.

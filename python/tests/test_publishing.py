@@ -42,7 +42,7 @@ def test_a_base_has_the_difference_kept_too(cluster, step):
         (shard := cluster.store / name / "model.safetensors").parent.mkdir()
         weights[::1000] += 1
         shard.write_bytes(save({"w": weights}))
-        ref = chainload.publish(shard.parent, name="m", base=ref)
+        ref = chainload.publish(shard.parent, name="m", base=ref, packs_guarded=True)
         if name == "old":
             chainload.prefetch(ref, socket=agent.socket)
     assert any((cluster.store / ".chainload/packs" / ref.partition("@")[2] / "difference-1").iterdir())

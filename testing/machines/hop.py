@@ -124,7 +124,7 @@ def publish(binary: str, store: Path, name: str, case: Case) -> str:
     with ProcessPoolExecutor() as pool:
         list(pool.map(write, range(FILES)))
     flags = [f"--store={store}", f"--name={name}", f"--chunk-size={case.chunk_kib}KiB"]
-    flags += ["--pack"] * (case.source == "pack")
+    flags += ["--pack", "--packs-guarded"] * (case.source == "pack")
     published = subprocess.run([binary, "publish", name, *flags], text=True, capture_output=True, check=True)
     return published.stdout.split()[-1]
 

@@ -68,7 +68,7 @@ def part_size(model):
 def publish(name, model, chunk_kib, store, binary, *flags):
     command = [binary, "publish", name, f"--store={store}", f"--chunk-size={chunk_kib}KiB"]
     # The checkpoints of one run share a name.
-    command += [f"--name={model.base or name}", *flags, *["--pack"] * model.pack]
+    command += [f"--name={model.base or name}", "--packs-guarded", *flags, *["--pack"] * model.pack]
     published = subprocess.run(command, text=True, capture_output=True, check=False)
     if published.returncode:
         raise RuntimeError(published.stderr)

@@ -28,6 +28,8 @@ pub enum Failure {
     NoAgent = 69,
     /// The version can never fit this node's tiers, or the one that `--tier` asks for.
     TooLarge = 73,
+    /// The outcome is unknown: the command failed, but its change may have taken effect. Look, or run it again.
+    OutcomeUnknown = 74,
     /// The version does not fit now, or its room is being drained for an earlier load, and `--no-wait` was given.
     NoRoom = 75,
     /// The version is leased, pinned or loading, so it cannot be evicted.
@@ -79,6 +81,7 @@ fn classify(error: &anyhow::Error) -> Failure {
             | StoreError::Changed(_)
             | StoreError::Damaged { .. }
             | StoreError::Incomplete(_) => Failure::BadData,
+            StoreError::OutcomeUnknown { .. } => Failure::OutcomeUnknown,
             StoreError::Denied { .. } => Failure::Denied,
             StoreError::Unavailable { .. } | StoreError::RateLimited { .. } => Failure::Other,
         };

@@ -28,6 +28,8 @@ pub enum StoreError {
         .0.join("\n  ")
     )]
     Incomplete(Vec<String>),
+    #[error("{tag} may have moved, and could not be moved back; `chainload resolve` shows it: {cause}")]
+    OutcomeUnknown { tag: String, cause: String },
     /// A hub or a registry lacks it.
     #[error("{0}")]
     NotAtSource(String),

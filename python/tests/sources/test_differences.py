@@ -58,7 +58,9 @@ class Training:
         folder.mkdir()
         for path, content in files.items():
             (folder / path).write_bytes(content)
-        self.refs.append(self.cluster.index(folder, *[f"--base={it}" for it in self.refs[-1:]]))
+        self.refs.append(
+            self.cluster.index(folder, "--packs-guarded", *[f"--base={it}" for it in self.refs[-1:]])
+        )
         self.files[self.refs[-1]] = files
         return self.refs[-1]
 
@@ -174,7 +176,9 @@ def test_publishing_a_difference_again_mends_it(training, cluster):
     first, second = training.publish(), training.publish()
     training.stored(second, "*/0000000").write_bytes(b"")
     cluster.command("tag", first, "prod", "--store", cluster.store, check=True)
-    cluster.command("publish", second, "--base=m:prod", "--store", cluster.store, check=True)
+    cluster.command(
+        "publish", second, "--packs-guarded", "--base=m:prod", "--store", cluster.store, check=True
+    )
     assert training.stored(second, "*/0000000").stat().st_size > 0
     assert training.load(second, training.agent(first)) < 0.03
 
@@ -182,7 +186,9 @@ def test_publishing_a_difference_again_mends_it(training, cluster):
 def test_a_difference_that_is_published_again_still_serves_later_steps(training, cluster):
     training.expect_a_difference()
     first, second, third = (training.publish() for _ in range(3))
-    cluster.command("publish", second, f"--base={first}", "--store", cluster.store, check=True)
+    cluster.command(
+        "publish", second, "--packs-guarded", f"--base={first}", "--store", cluster.store, check=True
+    )
     assert training.load(third, training.agent(first)) < 0.06
 
 
@@ -252,10 +258,19 @@ def test_a_base_that_fails_while_the_difference_comes_costs_only_time(training, 
 
 def test_a_wrong_base_is_refused_at_once_and_an_overwritten_one_is_noticed(training, cluster):
     first, second = training.publish(), training.publish()
-    assert_fails(cluster.try_index("step1", f"--base=m@{'0' * 64}", name="n"), NO_SUCH_VERSION, "--base")
+    assert_fails(
+        cluster.try_index("step1", "--packs-guarded", f"--base=m@{'0' * 64}", name="n"),
+        NO_SUCH_VERSION,
+        "--base",
+    )
     assert not list(cluster.store.glob(".chainload/versions/n@*"))
     shutil.copytree(cluster.store / "step1", cluster.store / "step0", dirs_exist_ok=True)
-    assert_fails(cluster.try_index("step1", f"--base={first}"), BAD_DATA, f"{second} is published", "step0/")
+    assert_fails(
+        cluster.try_index("step1", "--packs-guarded", f"--base={first}"),
+        BAD_DATA,
+        f"{second} is published",
+        "step0/",
+    )
 
 
 def test_a_bucket_keeps_a_difference(training, cluster):

@@ -14,7 +14,7 @@ def test_a_hung_pack_is_given_up_while_the_rest_of_the_store_answers(cluster: Cl
     weights = bytearray(os.urandom(48 << 20))
     weights[1::2] = b"\x3c" * (len(weights) // 2)
     ref = cluster.publish("m", {"w.bin": weights})
-    cluster.command("publish", ref, "--pack", "--store", cluster.store, check=True)
+    cluster.command("publish", ref, "--pack", "--packs-guarded", "--store", cluster.store, check=True)
     other = cluster.publish("other", {str(it): b"%d" % it for it in range(300)})
     [part] = cluster.store.glob(".chainload/packs/*/floats-1/1")
     # A lull in the other loads ends the wait, so several fleets of one node each try.

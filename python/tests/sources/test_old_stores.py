@@ -42,7 +42,7 @@ def test_the_urls_removals_packs_and_differences_of_55530738_hold(cluster: Clust
     assert_fails(cluster.command("resolve", "m:removed", "--store", cluster.store), NO_SUCH_VERSION)
     packs = cluster.store / ".chainload/packs"
     old = read_folder(packs)
-    cluster.command("publish", refs[0], "--pack", "--store", cluster.store, check=True)
+    cluster.command("publish", refs[0], "--pack", "--packs-guarded", "--store", cluster.store, check=True)
     assert read_folder(packs) == old
     load(agent, refs[0])
     # Only its differences can give the last step now.

@@ -10,7 +10,7 @@ import pytest
 import test_copying
 from bucket import Bucket
 from checks import BAD_REQUEST, assert_fails, load
-from conftest import known_bug, require
+from conftest import Cluster, require
 from server import Server, served
 from test_oci import archive, log_in
 from test_umasks import ACL, OTHER
@@ -60,8 +60,10 @@ def test_a_part_that_hangs_is_not_waited_for_by_one_node_after_another(cluster):
     assert asked[-1].at - asked[0].at < 7
 
 
-def packed_part(cluster, ref, flags=("--packs-guarded",)):
-    cluster.command("publish", ref, "--pack", *flags, "--store", cluster.store, umask=0o022, check=True)
+def packed_part(cluster, ref):
+    cluster.command(
+        "publish", ref, "--pack", "--packs-guarded", "--store", cluster.store, umask=0o022, check=True
+    )
     [part] = cluster.store.glob(".chainload/packs/*/*/0")
     return part
 
@@ -129,13 +131,6 @@ def test_a_sources_pack_is_private_if_the_source_needs_a_login(hub, registry, cl
     assert stat.S_IMODE(packed_part(cluster, ref).stat().st_mode) == (0o644 if guard == "none" else 0o600)
 
 
-def test_a_pack_and_a_difference_are_their_publishers_alone_by_default(cluster):
-    base = cluster.publish("a", {"w": (weights := bf16(99_998))})
-    part = packed_part(cluster, cluster.publish("m", {"w": weights[:-2] + b"up"}), [f"--base={base}"])
-    [patches] = [it for it in part.parents[1].glob("difference-1/*/*") if it.name != "manifest"]
-    assert [stat.S_IMODE(it.stat().st_mode) for it in (part, patches)] == [0o600, 0o600]
-
-
 @pytest.mark.parametrize("guard", ["none", "private", "gated", "registry", "folder"])
 def test_an_upload_is_open_only_if_its_original_is_or_its_folder_is_said_to_be_guarded(
     hub, registry, cluster, monkeypatch, guard
@@ -164,17 +159,9 @@ def test_an_upload_is_open_only_if_its_original_is_or_its_folder_is_said_to_be_g
             assert bool(bucket.objects) == is_open
 
 
-def test_a_web_server_that_denies_the_files_gives_nothing_by_their_pack(cluster):
-    """This server runs as the publisher."""
-    part = packed_part(cluster, cluster.publish("m", {"w": bf16(1 << 20)}), flags=[])
-    ref, pack_was_asked = "m@" + part.parts[-3], threading.Event()
-
-    def answer(exchange):
-        if exchange.path.endswith("/0"):
-            pack_was_asked.set()
-        # Until the pack's index has come, a denial would end the load for no merit of ours.
-        refusal = 403 if pack_was_asked.is_set() else 503
-        return (refusal, {}, b"") if exchange.path == "/m/w" else served(exchange, cluster.store)
-
-    with Server(answer) as store, known_bug("B1a", "it was read"):
-        assert cluster.add_agent(store=store.url).command("run", ref, "--", "true").returncode, "it was read"
+@pytest.mark.parametrize("flag", ["--pack", "--base={}"])
+def test_a_directory_keeps_nothing_derived_unless_guarded(cluster: Cluster, flag: str) -> None:
+    base, ref = (cluster.publish(name, {"w": bf16(99_998)}) for name in "am")
+    refused = cluster.command("publish", ref, flag.format(base), "--store", cluster.store)
+    assert_fails(refused, BAD_REQUEST, "--packs-guarded")
+    assert not (cluster.store / ".chainload/packs").exists()

@@ -135,7 +135,9 @@ def test_a_base_whose_files_have_gone_hides_no_published_version(cluster):
     base = cluster.publish("a", {"w": b"1" * 9999})
     cluster.publish("b", {"w": b"2" * 9999})
     (cluster.store / "a/w").unlink()
-    assert cluster.try_index("b", f"--base={base}").stdout.startswith("m@"), "it is not printed"
+    assert cluster.try_index("b", f"--base={base}", "--packs-guarded").stdout.startswith("m@"), (
+        "it is not printed"
+    )
 
 
 def test_an_upload_of_a_private_source_is_private(hub, cluster, monkeypatch):

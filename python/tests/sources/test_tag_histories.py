@@ -270,3 +270,10 @@ def test_a_login_that_may_neither_read_nor_write_the_head_leaves_the_tag(rig):
     rig.tag(0)
     assert_fails(rig.tag_through(lambda method, key: key == HEAD and (403, {}, b""), 1), DENIED)
     assert rig.version() == 0
+
+
+def test_a_tag_that_cannot_be_moved_back_says_that_its_outcome_is_unknown(rig: Rig) -> None:
+    rig.tag(0)
+    failed = rig.tag_through(lambda method, _: method == "PUT" and rig.version() == 1 and (403, {}, b""), 1)
+    assert_fails(failed, 74, "may have moved")
+    assert rig.version() == 1

@@ -7,8 +7,8 @@ from contextlib import contextmanager
 
 import pytest
 from bucket import Bucket
-from checks import BAD_DATA, NO_SUCH_VERSION, assert_fails
-from conftest import BINARY, Cluster, known_bug
+from checks import BAD_DATA, DENIED, NO_SUCH_VERSION, assert_fails
+from conftest import BINARY, Cluster
 from server import Server
 
 
@@ -41,37 +41,37 @@ def test_tag_sees_a_lost_file_where_absence_is_denied(cluster):
     with tagging(cluster, lambda path, status: status == 404) as (objects, tag):
         assert tag().returncode == 0
         del objects["m/b"]
-        assert_fails(tag(), BAD_DATA, "m/b is missing")
+        assert_fails(tag(), DENIED, "m/b")
 
 
 def test_tag_sees_a_lost_folder_where_absence_is_denied(cluster):
     with tagging(cluster, lambda path, status: status == 404) as (objects, tag):
         del objects["m/a"], objects["m/b"], objects["m/c"], objects["m/d.json"]
-        assert_fails(tag(), BAD_DATA, "is missing")
+        assert_fails(tag(), DENIED, "may be gone")
         assert not [it for it in objects if "/tags/" in it]
 
 
 def test_tag_sees_a_lost_folder_though_it_may_not_list(cluster: Cluster) -> None:
     with tagging(cluster, lambda path, status: status == 404 or "list-type" in path) as (objects, tag):
         del objects["m/a"], objects["m/b"], objects["m/c"], objects["m/d.json"]
-        with known_bug("B8a", "it was tagged"):
-            assert tag().returncode != 0, "it was tagged"
+        assert_fails(tag(), DENIED, "may be gone")
 
 
 def test_tag_sees_a_lost_manifest_where_absence_is_denied(cluster: Cluster) -> None:
     with tagging(cluster, lambda path, status: status == 404 or "list-type" in path) as (objects, tag):
         del objects[next(it for it in objects if "/manifests/" in it)]
-        with known_bug("B8a", "it was tagged"):
-            assert tag().returncode != 0, "it was tagged"
+        assert_fails(tag(), DENIED, "may be gone")
 
 
 @pytest.mark.parametrize("rights", [["/.chainload/"], ["/.chainload/tags/", "/.chainload/versions/"]])
-def test_a_login_that_can_see_no_sign_of_the_files_only_warns(cluster: Cluster, rights: list[str]) -> None:
+def test_a_login_that_can_see_no_sign_of_the_files_must_say_so(cluster: Cluster, rights: list[str]) -> None:
     def is_denied(path: str, status: int) -> bool:
         return status == 404 or not any(it in path for it in rights)
 
     with tagging(cluster, is_denied) as (objects, tag):
-        assert_fails(tag(), 0, "cannot check")
+        assert_fails(tag(), DENIED, "--allow-incomplete")
+        assert not [it for it in objects if "/tags/" in it]
+        assert_fails(tag("--allow-incomplete"), 0)
         assert [it for it in objects if "/tags/" in it]
 
 
@@ -90,12 +90,9 @@ def test_tag_sees_a_lost_folder_where_the_denial_is_for_not_listing(cluster):
         assert_fails(tag(), BAD_DATA, "is missing")
 
 
-def test_a_denied_file_only_warns_and_hides_no_loss(cluster):
+def test_a_denied_file_fails_tag(cluster):
     with tagging(cluster, lambda path, status: path.endswith(("/m/a", "/m/b"))) as (objects, tag):
-        assert_fails(tag(), 0, "cannot check")
-        objects["m/c"] = b"x"
-        for _ in range(10):
-            assert_fails(tag(), BAD_DATA, "m/c has changed")
+        assert_fails(tag(), DENIED, "may be gone")
 
 
 @pytest.mark.parametrize(
@@ -140,8 +137,6 @@ def test_the_names_in_crowded_headers_are_not_kept(cluster):
     assert_fails(cluster.command("publish", "m", "--name=m", "--store", cluster.store, **capped), BAD_DATA)
 
 
-def test_a_login_that_may_read_only_the_configuration_can_tag(cluster):
+def test_a_login_that_may_read_only_the_configuration_cannot_tag(cluster):
     with tagging(cluster, lambda path, status: status == 404 or path[:-1].endswith("/m/")) as (objects, tag):
-        assert_fails(tag(), 0, "cannot check")
-        del objects["m/b"]
-        assert_fails(tag(), BAD_DATA, "m/b")
+        assert_fails(tag(), DENIED, "may be gone")

@@ -120,13 +120,13 @@ def test_an_onnx_file_needs_all_of_its_graph(cluster: Cluster) -> None:
     assert_fails(cluster.try_index("cut.onnx"), BAD_DATA, "cut.onnx is cut short")
 
 
-def test_a_login_that_may_not_read_weights_can_tag_a_version_that_has_moved(cluster: Cluster) -> None:
+def test_a_login_that_may_not_read_weights_cannot_tag_a_version_that_has_moved(cluster: Cluster) -> None:
     with Bucket({"old/w": b"weights", "new/w": b"weights"}) as bucket:
         [ref] = {cluster.index(it, store=bucket.store) for it in ("old", "new")}
         del bucket.objects["old/w"]
         with Server(lambda it: (403, {}, b"") if "/new/" in it.path else bucket.answer(it)) as gateway:
             store = bucket.store.replace(bucket.url, gateway.url)
-            assert_fails(cluster.command("tag", ref, "prod", "--store", store), 0, "cannot check")
+            assert_fails(cluster.command("tag", ref, "prod", "--store", store), 77, "may be gone")
 
 
 @pytest.mark.parametrize("number", ["nan", "inf", "-inf"])

@@ -30,7 +30,7 @@ def run(cluster: Cluster, rng: random.Random, seconds: float) -> None:
 
 
 def add(cluster: Cluster, version: Version, *flags: str) -> Version:
-    usual = f"--name={version.name}", f"--chunk-size={version.chunk_bytes}"
+    usual = f"--name={version.name}", f"--chunk-size={version.chunk_bytes}", "--packs-guarded"
     call(cluster.nodes[0], "publish", cluster.store.root / version.folder, *usual, *flags, ref=version.ref)
     return version
 

@@ -52,9 +52,9 @@ pub struct Args {
     /// Also keep the difference from this version, which is all that a node with that one then fetches
     #[arg(long, env = "CHAINLOAD_BASE", value_name = "NAME@DIGEST|NAME:TAG")]
     base: Option<String>,
-    // Lets others than the publisher read packs and differences. Off, since a rule for the files' path does not cover them.
+    // Allows packs and differences. Off, since a rule for the files' path does not cover them.
     // Turn it on once the rules cover .chainload/packs/ too, or if the model is no secret. See journal/packs.md.
-    /// Vouch that whoever may read .chainload/packs/ may read this model; otherwise a pack or a difference is yours alone, and a bucket refuses it
+    /// Vouch that whoever may read .chainload/packs/ may read this model; --pack and --base need this
     #[arg(long, env = "CHAINLOAD_PACKS_GUARDED", value_parser = BoolishValueParser::new())]
     packs_guarded: bool,
     // The same for the copy of a private model. See journal/bugs/B2a-upload-of-a-private-source-is-public.md.

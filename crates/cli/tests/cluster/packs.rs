@@ -13,7 +13,9 @@ use crate::{BINARY, MODEL_BYTES, all_served, spec};
 
 fn pack_command(cluster: &Cluster, model: &Model) -> Command {
     let mut command = cluster.command();
-    command.args(["publish", "--pack", &model.reference, "--store"]).arg(cluster.store_dir());
+    command
+        .args(["publish", "--pack", "--packs-guarded", &model.reference, "--store"])
+        .arg(cluster.store_dir());
     command
 }
 
@@ -26,7 +28,16 @@ fn pack_of(cluster: &Cluster, model: &Model) -> Model {
 fn publish_packed(cluster: &Cluster, name: &str, bytes: u64) -> Result<(Model, Model)> {
     let shape = Shape { data: Data::Bf16, ..Shape::of(bytes) };
     let (model, mut again) = (cluster.publish(name, shape)?, cluster.command());
-    again.args(["publish", name, "--pack", "--name", name, "--chunk-size", &shape.chunk_bytes.to_string()]);
+    again.args([
+        "publish",
+        name,
+        "--pack",
+        "--packs-guarded",
+        "--name",
+        name,
+        "--chunk-size",
+        &shape.chunk_bytes.to_string(),
+    ]);
     let output = again.arg("--store").arg(cluster.store_dir()).output()?;
     ensure!(output.stdout.trim_ascii() == model.reference.as_bytes(), "{output:?}");
     Ok((model.clone(), pack_of(cluster, &model)))

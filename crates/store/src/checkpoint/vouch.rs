@@ -1,10 +1,5 @@
 //! The reads behind the rule, for `publish` and for `tag`.
 
-use std::{
-    collections::{HashMap, HashSet},
-    path::Path,
-};
-
 use chainload_model::{Chunk, Digest, FileEntry, Manifest, ModelRef};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -53,47 +48,11 @@ impl Store {
         if self.allows_incomplete {
             return Ok(());
         }
-        let manifest = match retrying(|| self.manifest(model)).await {
-            Err(error) => return excuse(vec![error]),
-            Ok(manifest) => manifest,
-        };
-        let (found, refusals) = self.find_files(&manifest, record).await?;
-        if !refusals.is_empty() {
-            self.check_are_listed(&manifest, record, &found).await?;
-            return excuse(refusals);
-        }
+        let manifest = retrying(|| self.manifest(model)).await.map_err(advise)?;
+        let found = self.find_files(&manifest, record).await.map_err(advise)?;
         // A version does not say what its publisher left out.
         let faults = judge(&self.claims(found.into_iter()).await?, &[], |_| false).faults;
         self.pronounce(Verdict { faults, warnings: Vec::new() })
-    }
-
-    /// A bucket may deny what it lacks. If its listings then lack a file that was not `found`, in every place, it is gone.
-    async fn check_are_listed(
-        &self,
-        manifest: &Manifest,
-        record: &VersionRecord,
-        found: &[(&FileEntry, String)],
-    ) -> Result<(), StoreError> {
-        let found: HashSet<_> = found.iter().map(|it| &it.0.path).collect();
-        let mut folders = HashMap::<String, Option<HashSet<String>>>::new();
-        'files: for file in manifest.files().iter().filter(|it| !found.contains(&it.path)) {
-            let paths = Vec::from_iter(record.places().map(|place| place.path_of(&file.path)));
-            for path in &paths {
-                if is_source(path) || matches!(&*self.backend, Backend::Directory(_)) {
-                    continue 'files;
-                }
-                let (folder, name) = path.rsplit_once('/').unwrap_or(("", path));
-                if !folders.contains_key(folder) {
-                    let names = retrying(|| self.names_in(folder)).await;
-                    folders.insert(folder.to_owned(), names.ok().map(HashSet::from_iter));
-                }
-                if folders[folder].as_ref().is_none_or(|names| names.contains(name)) {
-                    continue 'files;
-                }
-            }
-            return Err(StoreError::Incomplete(vec![format!("{} is missing", paths[0])]));
-        }
-        Ok(())
     }
 
     fn pronounce(&self, Verdict { faults, warnings }: Verdict) -> Result<(), StoreError> {
@@ -131,13 +90,13 @@ impl Store {
         }
     }
 
-    /// Where each file still is, and why the others could not be read.
+    /// Where each file still is.
     /// A trainer that saves over a checkpoint keeps every size, so each last chunk is hashed too.
     async fn find_files<'a>(
         &self,
         manifest: &'a Manifest,
         record: &VersionRecord,
-    ) -> Result<(Vec<(&'a FileEntry, String)>, Vec<StoreError>), StoreError> {
+    ) -> Result<Vec<(&'a FileEntry, String)>, StoreError> {
         let looks = stream::iter(manifest.files().iter().enumerate()).map(|(at, file)| async move {
             match manifest.chunks_of_file(at).next_back() {
                 // Loads never read an empty file.
@@ -145,35 +104,8 @@ impl Store {
                 Some(id) => Ok((file, self.find_file(record, file, manifest.chunk(id)).await?)),
             }
         });
-        let mut looks = looks
-            .buffer_unordered(FILES_AT_ONCE.min((MAX_BYTES_IN_FLIGHT / manifest.chunk_bytes()) as usize));
-        let (mut found, mut refusals) = (Vec::new(), Vec::new());
-        while let Some(look) = looks.next().await {
-            match look {
-                // One file that we may not read must not hide the loss of another.
-                Err(error @ (StoreError::Denied { .. } | StoreError::Invalid(_))) => refusals.push(error),
-                look => found.push(look?),
-            }
-        }
-        if let Some(StoreError::Denied { path, .. }) = refusals.last()
-            && found.iter().any(|(file, _)| {
-                file.size > 0 && Path::new(&file.path).extension() == Path::new(path).extension()
-            })
-            && self.denies_what_it_lacks(path).await
-        {
-            return Err(StoreError::Incomplete(vec![format!(
-                "{path} is missing, or else denied though others of its kind are not"
-            )]));
-        }
-        Ok((found, refusals))
-    }
-
-    /// As S3 does to a login that may not list.
-    async fn denies_what_it_lacks(&self, beside: &str) -> bool {
-        let absent = format!("{beside}.{}", fastrand::u64(..));
-        matches!(&*self.backend, Backend::Remote(_))
-            && !is_source(beside)
-            && !matches!(retrying(|| self.read(&absent, 0, 1)).await, Err(StoreError::Missing(_)))
+        let at_once = FILES_AT_ONCE.min((MAX_BYTES_IN_FLIGHT / manifest.chunk_bytes()) as usize);
+        looks.buffer_unordered(at_once).try_collect().await
     }
 
     /// The first place that has this chunk of the file.
@@ -205,14 +137,10 @@ impl Store {
     }
 }
 
-/// Whoever moves tags need not be allowed to read weights. But S3 denies an archived object to everyone.
-fn excuse(refusals: Vec<StoreError>) -> Result<(), StoreError> {
-    let warning = refusals[0].to_string();
-    for refusal in refusals {
-        if !matches!(&refusal, StoreError::Denied { cause, .. } if !cause.contains("InvalidObjectState")) {
-            return Err(refusal);
-        }
+/// A bucket may deny what it lacks, so a denied file may as well be gone.
+fn advise(mut error: StoreError) -> StoreError {
+    if let StoreError::Denied { cause, .. } = &mut error {
+        *cause += "; it may be gone, and `tag --allow-incomplete` skips this check";
     }
-    tracing::warn!("cannot check that the version's files are still there: {warning}");
-    Ok(())
+    error
 }

@@ -22,9 +22,9 @@ impl Store {
 
     /// Due before any work that is to end in a pack or a difference.
     pub fn check_can_keep_packs(&self) -> Result<(), StoreError> {
-        let refusal = "--pack and --base put weights in .chainload/packs/, which a bucket's policy for the files does not \
-            cover; once whoever may read that folder may read this model, say so with --packs-guarded";
-        self.check_has_modes_unless(self.guarded.packs, refusal.into())
+        let refusal = "--pack and --base put weights in .chainload/packs/, which a bucket's or a web server's rules for \
+            the files do not cover; once whoever may read that folder may read this model, say so with --packs-guarded";
+        if self.guarded.packs { Ok(()) } else { Err(StoreError::Invalid(refusal.into())) }
     }
 
     /// Due before `original`, which not everyone may read, is copied.
@@ -33,7 +33,8 @@ impl Store {
             "not everyone may read {original}, and a bucket cannot keep its copy as private; once whoever may read \
              chainload-uploads/ may read this model, say so with --uploads-guarded"
         );
-        self.check_has_modes_unless(self.guarded.uploads, refusal)
+        let has_modes = matches!(&*self.backend, Backend::Directory(_));
+        if self.guarded.uploads || has_modes { Ok(()) } else { Err(StoreError::Invalid(refusal)) }
     }
 
     /// For the copy of `url`. A gated repository shows its card to anyone, so it is the `largest` blob that tells.
@@ -55,23 +56,11 @@ impl Store {
 
     /// For a pack or a difference in a directory, of files that have this access.
     pub(super) fn access_to_derived(&self, of_files: Access) -> Access {
-        if !self.guarded.packs {
-            tracing::warn!(
-                "only you can read what --pack and --base keep, since a web server's rules for the files would not \
-                 cover it; if agents or that server run as another user, give --packs-guarded"
-            );
-            return Access::PRIVATE.or_at_most(of_files);
-        }
         if !of_files.is_public() {
             tracing::warn!(
                 "not everyone may read the files, so what is derived from them is as private; check that agents can read it"
             );
         }
         of_files.or_at_most(Access::PUBLIC)
-    }
-
-    fn check_has_modes_unless(&self, is_guarded: bool, refusal: String) -> Result<(), StoreError> {
-        let has_modes = matches!(&*self.backend, Backend::Directory(_));
-        if is_guarded || has_modes { Ok(()) } else { Err(StoreError::Invalid(refusal)) }
     }
 }

@@ -66,7 +66,7 @@ impl<'a> Pointer<'a> {
         Ok(changes)
     }
 
-    /// Moves the tag, and then asks `confirm`. After any failure the tag is where it was, or else a warning says so.
+    /// Moves the tag, and then asks `confirm`. After any failure the tag is where it was, or else the error says so.
     pub async fn point_to(
         &self,
         digest: Option<Digest>,
@@ -86,7 +86,8 @@ impl<'a> Pointer<'a> {
         };
         let Err(failure) = moved.await else { return Ok(()) };
         if let Err(error) = Box::pin(self.take_back(head, was_absent, known, number)).await {
-            tracing::warn!("{} may have moved all the same, and cannot be moved back: {error}", self.tag);
+            let cause = format!("{failure}; and then {error}");
+            return Err(StoreError::OutcomeUnknown { tag: self.tag.to_string(), cause });
         }
         Err(failure)
     }

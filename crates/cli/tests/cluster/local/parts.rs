@@ -156,7 +156,16 @@ fn a_narrow_part_is_rebuilt_from_its_difference() -> Result<()> {
         bytes.iter_mut().step_by(2000).for_each(|it| *it ^= 1);
         fs::write(next.join(file), bytes)?;
     }
-    let publish = ["publish", "next", "--name=m", "--base", &base, "--chunk-size", &CHUNK.to_string()];
+    let publish = [
+        "publish",
+        "next",
+        "--name=m",
+        "--packs-guarded",
+        "--base",
+        &base,
+        "--chunk-size",
+        &CHUNK.to_string(),
+    ];
     let (model, _agent) = (succeeds(host.command(&publish))?, host.agent(&["--ram-size=10MB"])?);
     succeeds(host.command(&["run", &base, "--only=w0.bin", "--", "true"]))?;
     fs::rename(next.join("w0.bin"), next.join("away"))?;
