@@ -75,7 +75,11 @@ fn judge_roster(check: &str, roster: &Roster, refusal: Option<String>, doctor: &
     let mut named_so =
         roster.registered.iter().filter(|peer| (&peer.node, &peer.domain) == (&me.node, &me.domain));
     if let Some(alarm) = &roster.alarm {
-        Finding::fail(check, alarm.clone(), "compact and defragment etcd, then disarm the alarm")
+        Finding::fail(
+            check,
+            alarm.clone(),
+            "run `etcdctl alarm list` as the agents' user; if it is full, compact and defragment etcd, then disarm the alarm",
+        )
     } else if let Some(cause) = refusal {
         let advice = "check etcd's health, and let this agent's login write under /chainload/";
         Finding::fail(check, format!("{listed}, but takes no write from this one ({cause})"), advice)

@@ -26,7 +26,7 @@ pub const RENEW: &str = "/etcdserverpb.Lease/LeaseKeepAlive";
 pub const REVOKE: &str = "/etcdserverpb.Lease/LeaseRevoke";
 pub const TIME_TO_LIVE: &str = "/etcdserverpb.Lease/LeaseTimeToLive";
 pub const WATCH: &str = "/etcdserverpb.Watch/Watch";
-pub const STATUS: &str = "/etcdserverpb.Maintenance/Status";
+pub const ALARMS: &str = "/etcdserverpb.Maintenance/Alarm";
 pub const AUTHENTICATE: &str = "/etcdserverpb.Auth/Authenticate";
 
 /// Long enough for a lost SYN to be sent again, and for TLS after it.
@@ -158,6 +158,11 @@ pub fn is_silence(status: &Status) -> bool {
     matches!(status.code(), Code::DeadlineExceeded | Code::Unavailable)
 }
 
+/// Whether etcd is past its quota. "Too many requests" has the same code, but others' writes still land then.
+pub fn is_full(status: &Status) -> bool {
+    status.code() == Code::ResourceExhausted && status.message().ends_with("database space exceeded")
+}
+
 pub async fn within<T>(
     patience: Duration,
     step: impl Future<Output = Result<T, Status>>,
@@ -172,4 +177,15 @@ pub fn describe(status: &Status) -> String {
 
 pub fn root_cause(error: &(dyn Error + 'static)) -> String {
     error.source().map_or_else(|| error.to_string(), root_cause)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_etcd_is_not_taken_for_a_full_one() {
+        assert!(is_full(&Status::resource_exhausted("etcdserver: mvcc: database space exceeded")));
+        assert!(!is_full(&Status::resource_exhausted("etcdserver: too many requests")));
+    }
 }

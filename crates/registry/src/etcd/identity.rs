@@ -6,11 +6,11 @@
 //! A copy also looks just like a backup that was restored at other URLs. So it keeps the id that it came with for a
 //! while, and agents that come from that fleet bring what they remember.
 
-use tonic::{Code, Status};
+use tonic::Status;
 
 use super::{
     Etcd,
-    client::{Client, GRANT, RANGE, TXN},
+    client::{Client, GRANT, RANGE, TXN, is_full},
     keys::{FLEET, of_origin},
     messages::{Compare, Grant, Lease, Put, Range, Ranged, Txn},
     recollection::Recollection,
@@ -67,7 +67,7 @@ async fn learn(client: &Client, allegiance: &Allegiance) -> Result<(), Status> {
         };
         match write.await {
             // An entry among the members can still be kept.
-            Err(full) if full.code() == Code::ResourceExhausted && allegiance.told().is_some() => {
+            Err(full) if is_full(&full) && allegiance.told().is_some() => {
                 return Ok(());
             }
             outcome => outcome?,

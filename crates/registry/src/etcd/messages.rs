@@ -292,11 +292,17 @@ pub struct Event {
     pub kv: Option<KeyValue>,
 }
 
-/// Answers a question about a member's status.
+/// The alarms of all members. An empty question asks for them.
 #[derive(Clone, Message)]
-pub struct Health {
-    #[prost(string, repeated, tag = "8")]
-    pub errors: Vec<String>,
+pub struct Alarms {
+    #[prost(message, repeated, tag = "2")]
+    pub raised: Vec<Alarm>,
+}
+
+#[derive(Clone, Message)]
+pub struct Alarm {
+    #[prost(int32, tag = "2")]
+    pub kind: i32,
 }
 
 /// Not `Debug`, for the password's sake.

@@ -14,7 +14,7 @@ use tonic::{Code, Status};
 
 use super::{
     Etcd, PATIENCE,
-    client::{Client, DELETE, GRANT, RANGE, REVOKE, TXN, describe, is_silence},
+    client::{Client, DELETE, GRANT, RANGE, REVOKE, TXN, describe, is_full, is_silence},
     dating::date_starts,
     keys,
     messages::*,
@@ -153,7 +153,7 @@ impl Etcd {
             let puts = [Some(keys::put_turn()), (!cancelled.is_empty()).then(|| keys::put_log(&log))];
             let take = Txn::only_if(is_our_turn, puts.into_iter().flatten().map(Step::from).collect());
             let take = async |client: Client| match client.call::<_, TxnDone>(TXN, take.clone()).await {
-                Err(status) if status.code() == Code::ResourceExhausted => client.probe().await.map(Some),
+                Err(status) if is_full(&status) => client.probe().await.map(Some),
                 done => done.map(|it| it.succeeded.then(|| it.header.unwrap_or_default().revision)),
             };
             if let Some(revision) = self.ask(take).await? {

@@ -3,10 +3,11 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use tokio::time::timeout;
+use tonic::Status;
 
 use super::{
     Etcd,
-    client::{Client, GRANT, RANGE, REVOKE, STATUS, TXN, is_silence},
+    client::{ALARMS, Client, GRANT, RANGE, REVOKE, TXN, describe, is_silence},
     dating::date_starts,
     keys,
     messages::*,
@@ -80,16 +81,15 @@ impl Etcd {
         let mut wishes = self.recollection.borrow().wishes.clone();
         let look = async |client: Client| {
             let pulse = self.take_pulse(&client, reporter);
-            let (lists, health, pulse) =
-                tokio::join!(list(&client, prefixes), client.call(STATUS, ()), pulse);
-            match (pulse.and(lists), health) {
-                (lists, Ok(Health { errors })) => Ok((lists?, errors)),
-                // Some releases tell their health only to root.
-                (lists, Err(status)) if !is_silence(&status) => Ok((lists?, Vec::new())),
-                (_, Err(status)) => Err(status),
+            // A member's status names alarms too, but some releases give that only to root.
+            let (lists, alarms, pulse) =
+                tokio::join!(list(&client, prefixes), client.call(ALARMS, ()), pulse);
+            match alarms {
+                Err(status) if is_silence(&status) => Err(status),
+                alarms => Ok((pulse.and(lists)?, doubt_from(alarms))),
             }
         };
-        let (lists, errors) = self.ask(look).await?;
+        let (lists, alarm) = self.ask(look).await?;
         let cut = lists.iter().zip(prefixes).find(|(list, _)| list.is_cut()).map(|(_, it)| too_long(it));
         let [members, recent, all, lives, listed @ ..] = lists;
         let registered: Vec<_> = members.iter().filter_map(keys::member).collect();
@@ -128,9 +128,6 @@ impl Etcd {
         }
         wishes.join(&found, date());
         let rollouts = wishes.rollouts;
-        let alarm = errors.iter().find_map(|error| error.split_once("alarm:")).map(|(_, alarm)| {
-            format!("etcd has raised the alarm {}, so agents cannot register", alarm.trim())
-        });
         Ok(Roster { registered, rollouts, alarm, cut, ..roster })
     }
 
@@ -266,6 +263,24 @@ impl Etcd {
     }
 }
 
+/// Why an agent may be running that could not register.
+fn doubt_from(alarms: Result<Alarms, Status>) -> Option<String> {
+    let name = match alarms {
+        Ok(alarms) => match alarms.raised.first()?.kind {
+            1 => "NOSPACE".into(),
+            2 => "CORRUPT".into(),
+            other => other.to_string(),
+        },
+        Err(status) => {
+            let cause = describe(&status);
+            return Some(format!(
+                "etcd does not list its alarms ({cause}), so agents may be unable to register"
+            ));
+        }
+    };
+    Some(format!("etcd has raised the alarm {name}, so agents cannot register"))
+}
+
 fn life_in(entry: &KeyValue, trace: Trace) -> Life {
     // Only the life of a forgotten peer has a lease. 55530738 returns without beginning another.
     let has_returned = trace != Trace::Forgotten && entry.lease != 0;
@@ -282,4 +297,19 @@ fn unless_registered(peer: &Peer, steps: Vec<Step>) -> Step {
 fn erase(peer: &Peer, life: Step) -> Vec<Step> {
     let [rest @ .., _] = keys::of_agent(peer);
     rest.map(|key| Delete { key }.into()).into_iter().chain([life]).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_empty_list_of_alarms_leaves_no_doubt() {
+        assert_eq!(doubt_from(Ok(Alarms::default())), None);
+        for (kind, name) in [(1, "NOSPACE"), (2, "CORRUPT"), (7, "alarm 7")] {
+            assert!(doubt_from(Ok(Alarms { raised: vec![Alarm { kind }] })).unwrap().contains(name));
+        }
+        let refusal = Status::permission_denied("etcdserver: permission denied");
+        assert!(doubt_from(Err(refusal)).unwrap().contains("permission denied"));
+    }
 }

@@ -11,7 +11,7 @@ use tonic::{Code, Status, Streaming};
 use super::{
     Etcd,
     arrivals::Arrivals,
-    client::{Client, RANGE, TXN, WATCH, ask},
+    client::{Client, RANGE, TXN, WATCH, ask, is_full},
     dating::date_starts,
     keys::{self, ROLLOUTS},
     liveness::{Leases, PROBE_EVERY},
@@ -136,7 +136,7 @@ impl<'a> Session<'a> {
             otherwise: [&join[..], &lists].concat(),
         };
         let done: TxnDone = match self.client.call(TXN, txn).await {
-            Err(full) if full.code() == Code::ResourceExhausted => return self.carry_on(full).await,
+            Err(full) if is_full(&full) => return self.carry_on(full).await,
             outcome => outcome?,
         };
         self.has_seat = done.succeeded;
@@ -291,7 +291,7 @@ impl<'a> Session<'a> {
     /// A full etcd refuses an office. That is not worth our membership.
     async fn try_for(&mut self, office: Txn) -> Result<TxnDone, Status> {
         match self.client.call(TXN, office).await {
-            Err(status) if status.code() == Code::ResourceExhausted => {
+            Err(status) if is_full(&status) => {
                 self.warn_of_fullness();
                 Ok(TxnDone::default())
             }

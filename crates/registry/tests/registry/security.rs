@@ -70,6 +70,7 @@ async fn tls_and_a_password_with_rights_to_our_prefix_alone_are_enough() {
         assert!(error.to_string().contains(expected), "{error}");
     }
     assert_eq!(a2.all_members().await.unwrap(), [peer("a2")]);
+    assert_eq!(a2.roster().await.unwrap().alarm, None);
 
     // Certificates are read again for each connection.
     let ca = stranger.path().join("ca.pem");
