@@ -129,7 +129,6 @@ struct Shared {
     sessions: Mutex<HashMap<Digest, Handle>>,
     index: Inbox,
     trunks: Trunks,
-    older: peers::older::OlderPeers,
     loose: LooseManifests,
     /// One entry for each [`InOrder`].
     in_order: Mutex<Vec<Digest>>,
@@ -189,7 +188,6 @@ impl Relay {
             sessions: Mutex::default(),
             index,
             trunks: Trunks::default(),
-            older: Default::default(),
             loose: LooseManifests::default(),
             in_order: Mutex::default(),
             allowances: Allowances::default(),
@@ -315,20 +313,7 @@ impl Relay {
         peer: SocketAddr,
         question: Vec<u8>,
     ) -> io::Result<impl Future<Output = io::Result<Vec<u8>>> + use<>> {
-        self.ask_since(0, peer, question).await
-    }
-
-    /// The same, for a question that came with this `protocol`. An older agent is not asked, and the call fails.
-    pub async fn ask_since(
-        &self,
-        protocol: u16,
-        peer: SocketAddr,
-        question: Vec<u8>,
-    ) -> io::Result<impl Future<Output = io::Result<Vec<u8>>> + use<>> {
         let mut connection = self.0.connect(peer, chainload_chain::Node::STALL, |_| {}).await?;
-        if connection.protocol() < protocol {
-            return Err(peers::older::unsupported());
-        }
         chainload_wire::frame::write(&mut connection, &Hello::Ask(question)).await?;
         let heard = self.0.allowances.messages(&connection)?;
         Ok(async move { heard.read(&mut connection).await.map(|(answer, _room)| answer) })

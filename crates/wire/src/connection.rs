@@ -32,22 +32,18 @@ pub struct Detached {
 struct Session {
     records: Option<Box<(Opener, Sealer)>>,
     has_long_stride: bool,
-    protocol: u16,
     picked_up: Instant,
 }
 
 impl Connection {
-    pub(crate) fn plain(tcp: TcpStream, protocol: u16) -> Self {
-        Self {
-            tcp,
-            session: Session { records: None, has_long_stride: false, protocol, picked_up: Instant::now() },
-        }
+    pub(crate) fn plain(tcp: TcpStream) -> Self {
+        Self { tcp, session: Session { records: None, has_long_stride: false, picked_up: Instant::now() } }
     }
 
     /// TLS ends here, so all that was sent under it must have been flushed and read.
-    pub(crate) fn encrypted(stream: Encrypted, protocol: u16) -> io::Result<Self> {
+    pub(crate) fn encrypted(stream: Encrypted) -> io::Result<Self> {
         let (tcp, opener, sealer) = tls::hand_over(stream)?;
-        let mut connection = Self::plain(tcp, protocol);
+        let mut connection = Self::plain(tcp);
         connection.session.records = Some(Box::new((opener, sealer)));
         Ok(connection)
     }
@@ -55,11 +51,6 @@ impl Connection {
     pub(crate) fn picked_up_at(mut self, picked_up: Instant) -> Self {
         self.session.picked_up = picked_up;
         self
-    }
-
-    /// The version that both ends speak here: [`crate::PROTOCOL_VERSION`], or the one before it.
-    pub fn protocol(&self) -> u16 {
-        self.session.protocol
     }
 
     /// For a call that we accepted, a time before the caller could send anything but its greeting.

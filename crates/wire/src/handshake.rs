@@ -18,7 +18,7 @@
 //!
 //! A client hello's proof is two halves, one for each of the dialer's secrets. The listener goes on with any
 //! that it has too, so a secret is changed with no extra round trip. The proofs cover each greeting's version
-//! and mode, so nobody in between can talk two agents down to an older protocol, or out of encrypting.
+//! and mode, so nobody in between can talk two agents down to an older or out of encrypting.
 //!
 //! The listener vouches for its TLS key, and the dialer for the session (RFC 9266). So each knows that the other end
 //! of this very session has the secret. With certificates, the listener vouches for the session too, a round trip later.
@@ -39,7 +39,7 @@ use tokio::net::TcpStream;
 use crate::route::{Advertised, Machine, Path, Route};
 use crate::security::{Credentials, Key};
 use crate::tls::{Ends, Heard, channel_binding, shown_key};
-use crate::{Connection, PROTOCOL_VERSION, Security, WireError, throwaway, version};
+use crate::{Connection, Security, WireError, throwaway, version};
 
 const MAGIC: [u8; 6] = *b"CHAINL";
 const NO_PROOF: [u8; 32] = [0; 32];
@@ -69,12 +69,11 @@ pub(crate) async fn introduce(
         let answer = hear(&mut tcp, &[]).await?;
         let Some(tls) = answer.mode.tls(&credentials)? else {
             tcp.write_all(answer.key.prove("dialer", &[&answer.greetings]).as_bytes()).await?;
-            return Ok(Connection::plain(tcp, answer.protocol));
+            return Ok(Connection::plain(tcp));
         };
         (answer, tls.connect(tcp).await)
     };
-    let (Answer { key, greetings, protocol, key_proof, .. }, mut stream) =
-        (answer, stream.map_err(blame_tls)?);
+    let (Answer { key, greetings, key_proof, .. }, mut stream) = (answer, stream.map_err(blame_tls)?);
     if ours.mode != Mode::Certificates {
         check(key_proof, key.prove("key", &[&greetings, shown_key(&stream)]))?;
     }
@@ -86,13 +85,12 @@ pub(crate) async fn introduce(
         let proof = read_array(&mut stream).await.map_err(blame_tls)?;
         check(proof, key.prove("listener", &[&greetings, &session]))?;
     }
-    Ok(Connection::encrypted(stream, protocol)?)
+    Ok(Connection::encrypted(stream)?)
 }
 
 /// What a dialer has heard from a listener that knows the secret.
 struct Answer {
     key: Key,
-    protocol: u16,
     mode: Mode,
     greetings: Vec<u8>,
     /// For the throwaway key that the listener is about to show, if it is.
@@ -110,12 +108,12 @@ impl Answer {
         if theirs.mode == Mode::Misdirected {
             return Err(WireError::Misdirected);
         }
-        let protocol = ours.agree_with(&theirs)?;
+        ours.agree_with(&theirs)?;
         let greetings = [opening, &theirs.bytes()].concat();
         let key = keys.into_iter().find(|key| key.prove("answer", &[&greetings]) == proof);
         let key = key.ok_or(WireError::WrongSecret)?;
         let key_proof = if theirs.mode == Mode::Throwaway { read_array(tcp).await? } else { NO_PROOF };
-        Ok(Self { key, protocol, mode: theirs.mode, greetings, key_proof })
+        Ok(Self { key, mode: theirs.mode, greetings, key_proof })
     }
 }
 
@@ -126,7 +124,6 @@ pub(crate) struct Caller {
     pub is_vouched_for: bool,
     credentials: Arc<Credentials>,
     key: Key,
-    protocol: u16,
     mode: Mode,
     is_indirect: bool,
     greetings: Vec<u8>,
@@ -158,7 +155,7 @@ impl Caller {
         let mut ours = Greeting::new(Mode::of(&credentials))?;
         let mut is_indirect = false;
         let verdict = heard.and_then(|(theirs, route, proof)| {
-            let protocol = ours.agree_with(&theirs)?;
+            ours.agree_with(&theirs)?;
             let opening = [theirs.bytes(), route.bytes()].concat();
             // Whole numbers compare in constant time.
             let halves = proof.as_chunks().0.iter().map(|&half| u128::from_le_bytes(half));
@@ -176,7 +173,7 @@ impl Caller {
                 }
                 Path::Indirect | Path::Direct => {}
             }
-            Ok((key, protocol, [opening, ours.bytes()].concat()))
+            Ok((key, [opening, ours.bytes()].concat()))
         });
         let picked_up = Instant::now();
         // A refused agent still gets our greeting, from which it can tell its operator what is wrong.
@@ -191,7 +188,7 @@ impl Caller {
             Err(_) => answer.extend(NO_PROOF),
         }
         tcp.write_all(&answer).await?;
-        let (key, protocol, greetings) = verdict?;
+        let (key, greetings) = verdict?;
         let (is_vouched_for, socket) = match (&credentials.secret, &credentials.tls) {
             (None, Some(tls)) => {
                 let heard = Box::pin(tls.ends.hear(tcp)).await.map_err(blame_tls)?;
@@ -205,7 +202,6 @@ impl Caller {
             is_vouched_for,
             credentials,
             key,
-            protocol,
             mode: ours.mode,
             is_indirect,
             greetings,
@@ -225,13 +221,13 @@ impl Caller {
 
     /// The listener's second step.
     pub async fn admit(self) -> Result<Connection, WireError> {
-        let Self { socket, credentials, key, protocol, mode, greetings, picked_up, .. } = self;
+        let Self { socket, credentials, key, mode, greetings, picked_up, .. } = self;
         let stream = match (socket, mode.tls(&credentials)?) {
             (Socket::InTls(heard), _) => heard.finish().await,
             (Socket::Bare(tcp), Some(tls)) => tls.accept(tcp).await,
             (Socket::Bare(mut tcp), None) => {
                 check(read_array(&mut tcp).await?, key.prove("dialer", &[&greetings]))?;
-                return Ok(Connection::plain(tcp, protocol).picked_up_at(picked_up));
+                return Ok(Connection::plain(tcp).picked_up_at(picked_up));
             }
         };
         let mut stream = stream.map_err(blame_tls)?;
@@ -241,7 +237,7 @@ impl Caller {
             stream.write_all(key.prove("listener", &[&greetings, &session]).as_bytes()).await?;
             stream.flush().await?;
         }
-        Ok(Connection::encrypted(stream, protocol)?.picked_up_at(picked_up))
+        Ok(Connection::encrypted(stream)?.picked_up_at(picked_up))
     }
 }
 
@@ -275,7 +271,6 @@ impl Mode {
 
 /// On the wire it follows the magic.
 struct Greeting {
-    version: u16,
     mode: Mode,
     nonce: [u8; 16],
 }
@@ -287,11 +282,11 @@ impl Greeting {
         let mut nonce = [0; 16];
         // The kernel never cuts short a request of up to 256 bytes.
         getrandom(&mut nonce, GetRandomFlags::empty())?;
-        Ok(Self { version: PROTOCOL_VERSION, mode, nonce })
+        Ok(Self { mode, nonce })
     }
 
     fn bytes(&self) -> Vec<u8> {
-        [&MAGIC[..], &version::encode(self.version), &[self.mode as u8], &self.nonce].concat()
+        [&MAGIC[..], &version::ENCODED, &[self.mode as u8], &self.nonce].concat()
     }
 
     async fn receive(tcp: &mut TcpStream) -> Result<Self, WireError> {
@@ -299,18 +294,17 @@ impl Greeting {
         if magic != MAGIC {
             return Err(WireError::NotAnAgent);
         }
-        let version = version::decode([high, low])?;
+        version::check([high, low])?;
         let [mode, nonce @ ..] = read_array::<17>(tcp).await?;
-        Ok(Self { version, mode: *Mode::ALL.get(usize::from(mode)).ok_or(WireError::NotAnAgent)?, nonce })
+        Ok(Self { mode: *Mode::ALL.get(usize::from(mode)).ok_or(WireError::NotAnAgent)?, nonce })
     }
 
-    /// The protocol that both will speak.
-    fn agree_with(&self, theirs: &Self) -> Result<u16, WireError> {
+    fn agree_with(&self, theirs: &Self) -> Result<(), WireError> {
         let ours = self.mode == Mode::Certificates;
         if ours != (theirs.mode == Mode::Certificates) {
             return Err(WireError::TlsOnOneSide { ours });
         }
-        version::agree(self.version, theirs.version)
+        Ok(())
     }
 }
 

@@ -1,6 +1,6 @@
 //! Connections between agents.
 //!
-//! A [`Connection`] exists only once both ends have shown that they have a protocol in common and belong to
+//! A [`Connection`] exists only once both ends have shown that they speak the same protocol and belong to
 //! the same cluster. Nothing here outlives the process. `docs/concepts/security.md` has the threat model.
 
 mod connection;

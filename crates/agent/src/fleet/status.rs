@@ -181,8 +181,6 @@ impl Surveyor {
     ) -> io::Result<impl Future<Output = io::Result<Vec<u8>>> + use<>> {
         let question = Question::Status { others, detail: detail.clone() }
             .encode_with(&Scope { fleet: self.registry.fleet_id() });
-        // An agent of protocol 9 keeps no record of uses. As a delegate, it would hide those that do.
-        let protocol = if matches!(detail, Detail::Uses(_)) { 10 } else { 9 };
-        self.relay.ask_since(protocol, addr, question).await
+        self.relay.ask(addr, question).await
     }
 }

@@ -42,7 +42,7 @@ const MAX_STALLS: u32 = 4;
 /// Twice the reads that a load has in flight.
 const MAX_IDLE: usize = 128;
 /// An errand's number, to ask only whether the lender [would refuse](session::Handle::refusals) the manifest. Those after it
-/// ask that of each chunk. Earlier builds hang up on them.
+/// ask that of each chunk.
 const INQUIRY: ChunkId = MAX_CHUNKS + 1;
 
 #[derive(Serialize, Deserialize)]
@@ -177,16 +177,7 @@ async fn can_read(
     chunk: Option<ChunkId>,
     shared: &Shared,
 ) -> io::Result<bool> {
-    let called = tokio::time::Instant::now();
     let (_room, mut connection) = (shared.room_for_stream(1)?, shared.call(peer, &Hello::Lend).await?);
-    // It would hang up on every inquiry, which must not pass for a restart.
-    if crate::peers::older::is_older(connection.protocol()) {
-        // One that has just woken gets time to lend again, since it cannot say that it will.
-        if called.elapsed() > BETWEEN_INQUIRIES {
-            tokio::time::sleep(Node::PROOF).await;
-        }
-        return Ok(false);
-    }
     for id in [INQUIRY + chunk.map_or(0, |it| it + 1)].into_iter().chain(chunk) {
         let (model, by) = (model.clone(), shared.me);
         let errand = Errand { model, id, takes_coding: false, is_background: false, is_patient: true, by };

@@ -18,7 +18,6 @@ use crate::{
     Shared,
     peers::{
         allowance::{Share, Use},
-        older,
         protocol::{Hello, step},
     },
 };
@@ -59,9 +58,6 @@ impl Shared {
         let is_line = matches!(hello, Hello::Control(_) | Hello::Index | Hello::Trunk);
         let patience = if is_line { Node::BUSY } else { Node::STALL };
         let mut connection = self.connect(peer, patience, tell).await?;
-        if matches!(hello, Hello::Trunk) && older::is_older(connection.protocol()) {
-            return Err(older::unsupported());
-        }
         frame::write(&mut connection, hello).await?;
         Ok(connection)
     }
@@ -106,7 +102,6 @@ impl Shared {
             }
         })?;
         self.troubles.handle_good_call(peer);
-        self.older.note(peer, connection.protocol());
         Ok(connection)
     }
 

@@ -5,7 +5,6 @@ pub mod call;
 pub mod claims;
 pub mod loose;
 pub mod manifests;
-pub mod older;
 pub mod pipe;
 pub mod protocol;
 pub mod server;

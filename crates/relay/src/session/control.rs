@@ -16,7 +16,6 @@ use crate::{
     peers::{
         allowance::{Allowance, Share, Use},
         claims::Claims,
-        older,
     },
     session::{
         hearing::Heard,
@@ -34,8 +33,7 @@ pub const PAUSE: Duration = Duration::from_millis(5);
 /// What a queued message takes besides its own bytes.
 pub const OVERHEAD_BYTES: usize = 128;
 
-/// A message's bytes, and its [replacement](older::replacement). It is queued before the peer's protocol is known.
-type Unsent = (Vec<u8>, Option<Box<Message>>, Backlog, Share);
+type Unsent = (Vec<u8>, Backlog, Share);
 
 /// Dropping it closes the connection. A peer that does not read is not heard either, so it earns no more
 /// answers, and the node hangs up on it as on any that is silent. That bounds the queue.
@@ -96,7 +94,7 @@ impl Control {
             frame::encode(message, &mut bytes);
             bytes.len() + OVERHEAD_BYTES
         })?;
-        _ = self.outbox.send((bytes, older::replacement(message).map(Box::new), self.backlog.clone(), room));
+        _ = self.outbox.send((bytes, self.backlog.clone(), room));
         Ok(())
     }
 }
@@ -145,11 +143,8 @@ async fn converse(
         while queued.recv_many(&mut messages, 64).await > 0 {
             shared.counters.add(Count::ControlMessages, messages.len() as u64);
             let (mut bytes, mut rooms) = (Vec::new(), Vec::new());
-            for (message, replacement, _, room) in messages.drain(..) {
-                match replacement.filter(|_| is_older) {
-                    Some(replacement) => frame::encode(&*replacement, &mut bytes),
-                    None => bytes.extend_from_slice(&message),
-                }
+            for (message, _, room) in messages.drain(..) {
+                bytes.extend_from_slice(&message);
                 rooms.push(room);
             }
             shared.counters.add(Count::ControlBytes, bytes.len() as u64);

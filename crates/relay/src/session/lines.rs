@@ -68,20 +68,14 @@ impl Lines {
         // And trunks outlast their lines, so they must leave room for calls.
         let is_test = matches!(first, Message::Probe(_) | Message::Test(_) | Message::Ballast(_));
         let on_trunk = self.version.filter(|_| {
-            !is_test
-                && !shared.older.contains(peer)
-                && shared.sessions.lock().len() > 1
-                && !shared.allowances.is_half_used(payer, what)
+            !is_test && shared.sessions.lock().len() > 1 && !shared.allowances.is_half_used(payer, what)
         });
         let connect = async move {
             let reached = Once::new();
             let tell =
                 |sign| if sign == Sign::Reached { reached.call_once(|| tell(sign)) } else { tell(sign) };
             if let Some(version) = on_trunk {
-                match shared.call_on_trunk(peer, version, allowance, tell).await {
-                    Err(error) if error.kind() == io::ErrorKind::Unsupported => {}
-                    outcome => return outcome.map(Carrier::Shared),
-                }
+                return shared.call_on_trunk(peer, version, allowance, tell).await.map(Carrier::Shared);
             }
             shared.call_and_watch(peer, &hello, tell).await.map(Carrier::Own)
         };

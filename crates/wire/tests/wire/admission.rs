@@ -191,14 +191,14 @@ async fn a_version_that_is_altered_on_the_way_admits_nobody() {
 }
 
 #[tokio::test]
-async fn protocols_before_9_are_refused_by_name() {
+async fn earlier_protocols_are_refused_by_name() {
     let server = Server::start(secret("s"));
-    for old in 4u16..=8 {
-        let greeting = [&b"CHAINL"[..], &old.to_be_bytes()].concat();
+    for (old, said) in (4u16..=8).map(|it| (it, it)).chain([(9, 900), (10, 1000)]) {
+        let greeting = [&b"CHAINL"[..], &said.to_be_bytes()].concat();
         let error = dial_impostor(secret("s"), |_| greeting.clone()).await;
         assert!(matches!(error, WireError::Version { theirs, .. } if theirs == old), "{error}");
         // Such a build admits its neighbours, and names any other version.
         let ours = exchange(server.addr, &greeting).await;
-        assert!(u16::from_be_bytes([ours[6], ours[7]]) > 9);
+        assert!(u16::from_be_bytes([ours[6], ours[7]]) / 100 > old + 1);
     }
 }
