@@ -1,5 +1,5 @@
 # B13b. A digest loads under a wrong name where the store is not heard
-Status: open
+Status: fixed
 
 **Found by** a model, while fixing B13a.
 
@@ -18,6 +18,8 @@ Status: open
 No fix is possible for the cached case. Publish `a` and `b` in one store, and only `a` in another, load `a`, and take the store away. The node holds the same bytes in both, and promise 9 demands that it serve `b` in the first.
 To forget an unconfirmed name afterwards was not built: the cache would need a second kind of name in its records. A peer's word comes from its store alone, so such a name is vouched for to nobody.
 
-**Test.** In `python/tests/sources/test_refusals.py`, `test_a_node_with_no_store_refuses_a_wrong_name` and `test_peers_give_a_version_only_under_a_name_that_it_has` are expected to fail. `test_a_name_that_nobody_confirmed_is_not_vouched_for_to_a_peer` and `test_a_denied_node_waits_for_a_slow_lenders_word_on_a_name` guard the next attempt.
+**Fix.** [A name is verified once, before admission](../verified-names.md).
 
-**Cost.** None.
+**Test.** `test_a_node_with_no_store_refuses_a_wrong_name`, `test_peers_give_a_version_only_under_a_name_that_it_has` and `test_a_peer_that_verified_a_name_earlier_answers_for_a_store_that_is_down`.
+
+**Cost.** A name that neither the node nor a peer has verified waits for the store.

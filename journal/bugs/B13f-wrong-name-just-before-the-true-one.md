@@ -1,5 +1,5 @@
 # B13f. A wrong name is served if the true one is asked for before it has failed
-Status: open
+Status: fixed
 
 **Found by** a model, while fixing [B13e](B13e-wrong-name-beside-the-true-one.md).
 
@@ -23,9 +23,11 @@ On one cold node, alone or with two idle peers, the true name came 0.05 to 1.5 s
 
 A true second name took 0.8 s in both builds, behind a read of 1 s. A plain cold load on one node made 6 requests in both.
 
-**What is left.** The wrong name still starts if both loads wait for room and are admitted together, or if its own reads hang for those 10 s. Both were run.
+**What that left.** The wrong name still starts if both loads wait for room and are admitted together, or if its own reads hang for those 10 s. Both were run.
 By a reading, so does one whose admission is still under way when the true name comes. One that gets chunks from peers is B13b.
 
-**Test.** `test_so_is_one_that_was_admitted_just_before_the_true_one_came` failed before, and passes. `test_so_is_one_whose_own_reads_hang_until_the_true_one_has_joined_it` is expected to fail.
+**Fix.** [A name is verified once, before admission](../verified-names.md).
 
-**Cost.** A load waits up to 10 s if one under another name of its digest is stuck before its first chunk.
+**Test.** `test_so_is_one_whose_own_reads_hang_until_the_true_one_has_joined_it`.
+
+**Cost.** A name that neither the node nor a peer has verified waits for the store.

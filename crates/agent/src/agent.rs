@@ -20,7 +20,7 @@ use crate::{
     Config, TieKeeper,
     access::{Access, find_group},
     doctor::{Doctor, tiers_that_fit},
-    fleet::{Commander, Surveyor, Witnesses},
+    fleet::{Commander, Surveyor},
     history::Recorder,
     loads::{LinkRates, Loader, SlowDisk, early::EarlyLoads},
     manage::Manager,
@@ -103,7 +103,7 @@ impl Agent {
         let loader = Arc::new(Loader::new(
             me.clone(),
             cache.clone(),
-            Witnesses { me: addr, registry: registry.clone(), relay: relay.clone() },
+            relay.clone(),
             store.clone(),
             slow_disk,
             Recorder::start(cache.clone(), state_dir.ok()),

@@ -60,8 +60,8 @@ pub fn run(config: Config) -> anyhow::Result<()> {
 
 /// Only the part of an agent that faces other agents, on the current runtime, for a fuzzer. Returns its address.
 pub fn serve_peers(config: &Config) -> anyhow::Result<SocketAddr> {
-    let Agent { relay, resolver, surveyor, commander, me, .. } = Agent::assemble(config, false)?;
-    fleet::answer_peers(&relay, resolver.store, surveyor, commander);
+    let Agent { relay, surveyor, commander, me, .. } = Agent::assemble(config, false)?;
+    fleet::answer_peers(&relay, surveyor, commander);
     Ok(me.addr)
 }
 
@@ -96,12 +96,7 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
             }
         }
     }
-    fleet::answer_peers(
-        &agent.relay,
-        agent.resolver.store.clone(),
-        agent.surveyor.clone(),
-        agent.commander.clone(),
-    );
+    fleet::answer_peers(&agent.relay, agent.surveyor.clone(), agent.commander.clone());
     // Whoever waited for this agent may start a load at once, whose roll call must not miss it.
     agent.registry.refresher().refresh().await;
     let listener = socket.listen(config.socket_mode, config.socket_group.as_deref())?;

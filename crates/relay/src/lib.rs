@@ -27,7 +27,7 @@ use chainload_chain::{Budget, Status};
 use chainload_hop::{Kept, Sender, threads};
 use chainload_model::{Digest, Manifest, ModelRef};
 use chainload_registry::{Refresher, View};
-use chainload_store::Store;
+use chainload_store::{Store, StoreError};
 use chainload_wire::{Dialer, Listener};
 use futures::future::BoxFuture;
 pub use origin::{lending::Reply as LenderReply, recheck::Lookup};
@@ -49,6 +49,7 @@ use crate::{
         precheck::{self, Precheck},
         recheck::{Recheck, Subject},
         retired::Retired,
+        verified_names::VerifiedNames,
     },
     peers::{allowance::Allowances, loose::LooseManifests, server, serving::Serving},
     session::{
@@ -146,6 +147,7 @@ struct Shared {
     precheck: Precheck,
     mates: Mutex<chainload_chain::Mates>,
     retired: Retired,
+    names: VerifiedNames,
     counters: Arc<Counters>,
     departure: Departure,
     troubles: Troubles,
@@ -177,6 +179,7 @@ impl Relay {
             kept: Mutex::default(),
             background: Background::new(cache.clone(), counters.clone()).into(),
             troubles: Troubles::new(store.to_string(), counters.clone()),
+            names: VerifiedNames::new(cache.clone()),
             me,
             config,
             dialer,
@@ -231,6 +234,11 @@ impl Relay {
         let (reply, answer) = oneshot::channel();
         session::send(&self.0, model.digest, Input::Seek(model.clone(), reply));
         answer.await.expect("a session outlives its waiters")
+    }
+
+    /// Due before a load is admitted. It waits out outages, and says for what; drop it to cancel.
+    pub async fn verify_name(&self, model: &ModelRef, waits_for: impl Fn(String)) -> Result<(), StoreError> {
+        Box::pin(peers::names::verify(model, waits_for, &self.0)).await
     }
 
     pub async fn until_fewer_manifests(&self) {

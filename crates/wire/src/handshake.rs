@@ -18,7 +18,7 @@
 //!
 //! A client hello's proof is two halves, one for each of the dialer's secrets. The listener goes on with any
 //! that it has too, so a secret is changed with no extra round trip. The proofs cover each greeting's version
-//! and mode, so nobody in between can talk two agents down to an older or out of encrypting.
+//! and mode, so nobody in between can talk two agents out of encrypting.
 //!
 //! The listener vouches for its TLS key, and the dialer for the session (RFC 9266). So each knows that the other end
 //! of this very session has the secret. With certificates, the listener vouches for the session too, a round trip later.
@@ -179,7 +179,7 @@ impl Caller {
         // A refused agent still gets our greeting, from which it can tell its operator what is wrong.
         let mut answer = ours.bytes();
         match &verdict {
-            Ok((key, _, greetings)) => {
+            Ok((key, greetings)) => {
                 answer.extend(key.prove("answer", &[greetings]).as_bytes());
                 if ours.mode == Mode::Throwaway {
                     answer.extend(key.prove("key", &[greetings, &throwaway::get()?.public_key]).as_bytes());

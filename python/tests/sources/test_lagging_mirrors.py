@@ -12,7 +12,7 @@ def try_new_names(cluster: Cluster, lagging: list[str], sound: str) -> None:
     warm = cluster.add_agent(store=mirror)
     for domain, store in [*((it, mirror) for it in lagging), (sound, cluster.store)]:
         cluster.add_agent(domain, store=store)
-        wait_until(lambda: warm.command("status").stdout.startswith(f"{len(cluster.agents)} nodes"))
+    wait_until(lambda: warm.command("status").stdout.startswith(f"{len(cluster.agents)} nodes"))
     assert warm.command("run", ref, "--", "true").returncode == 0
     for number in range(40):
         code = warm.command("run", cluster.index("m", name=f"name{number}"), "--", "true").returncode

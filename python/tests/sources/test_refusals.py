@@ -9,7 +9,7 @@ import pytest
 import test_copying
 from bucket import Bucket
 from checks import BAD_DATA, DENIED, NO_SUCH_VERSION, assert_fails, load
-from conftest import BINARY, Cluster, known_bug, wait_until
+from conftest import BINARY, Cluster, wait_until
 from hub import Hub
 from server import Exchange, Server, served
 
@@ -59,10 +59,16 @@ def test_a_node_with_no_store_refuses_a_wrong_name(cluster: Cluster) -> None:
     ref, agent = cluster.publish("m", FILES), cluster.add_agent()
     assert load(agent, ref) == FILES
     second = cluster.index("m", name="second")
-    cluster.store.rename(cluster.dir / "away")
-    assert load(agent, second) == FILES
-    with known_bug("B13b", "it loaded"):
-        assert agent.command("run", "other" + ref, "--", "true").returncode, "it loaded"
+    away = cluster.store.rename(cluster.dir / "away")
+    agent.kill()
+    agent.start()
+    assert load(agent, ref) == FILES
+    unverified = [agent.spawn("run", it, "--", "true") for it in (second, "other" + ref)]
+    waited = agent.command("run", "other" + ref, "--timeout=3", "--", "true", stderr=PIPE)
+    assert waited.returncode, "it loaded"
+    assert "storage" in waited.stderr
+    away.rename(cluster.store)
+    assert [it.wait(60) for it in unverified] == [0, NO_SUCH_VERSION]
 
 
 def test_peers_give_a_version_only_under_a_name_that_it_has(cluster: Cluster) -> None:
@@ -72,8 +78,18 @@ def test_peers_give_a_version_only_under_a_name_that_it_has(cluster: Cluster) ->
     cluster.store.rename(cluster.dir / "away")
     code = other.command("run", "other" + ref, "--timeout=30", "--", "true").returncode
     assert load(other, ref) == FILES
-    with known_bug("B13b", "it loaded"):
-        assert code, "it loaded"
+    assert code, "it loaded"
+
+
+def test_a_peer_that_verified_a_name_earlier_answers_for_a_store_that_is_down(cluster: Cluster) -> None:
+    ref, holder, warm = cluster.publish("m", FILES), cluster.add_agent(), cluster.add_agent()
+    assert load(warm, ref) == FILES
+    second = cluster.index("m", name="second")
+    assert load(holder, second) == FILES
+    cluster.store.rename(cluster.dir / "away")
+    holder.kill()
+    holder.start()
+    assert load(warm, second) == FILES
 
 
 def test_a_name_that_nobody_confirmed_is_not_vouched_for_to_a_peer(cluster: Cluster) -> None:

@@ -4,7 +4,7 @@ import subprocess
 import threading
 
 from checks import NO_SUCH_VERSION
-from conftest import Cluster, known_bug
+from conftest import Cluster
 from server import Server, served
 
 import chainload
@@ -66,8 +66,7 @@ def test_so_is_one_whose_own_reads_hang_until_the_true_one_has_joined_it(cluster
 
         chainload.open(ref, socket=agent.socket, on_progress=note).close()
         has_joined.set()
-        with known_bug("B13f", "it has started"):
-            assert wrong.wait() != 0, "it has started"
+        assert wrong.wait() != 0, "it has started"
 
 
 def test_a_part_with_no_bytes_gives_a_wrong_name_no_credit(cluster: Cluster) -> None:

@@ -7,26 +7,23 @@ mod members;
 mod packing;
 mod question;
 mod status;
-mod witnesses;
 
 use chainload_client::{command::Outcome, status::Member};
 use chainload_registry::Peer;
 use chainload_relay::Relay;
-use chainload_store::Store;
 use futures::FutureExt;
 
-pub use self::{command::Commander, status::Surveyor, witnesses::Witnesses};
+pub use self::{command::Commander, status::Surveyor};
 use self::{
     enrol::Enroller,
     question::{Identity, Introduction, Question},
 };
 
-pub fn answer_peers(relay: &Relay, store: Store, surveyor: Surveyor, commander: Commander) {
+pub fn answer_peers(relay: &Relay, surveyor: Surveyor, commander: Commander) {
     let enroller = Enroller::new(surveyor.registry.clone(), relay.clone());
     tokio::spawn(enroller.clone().make_known(surveyor.me.clone()));
     relay.answer_with(move |question, picked_up| {
         let (surveyor, commander, enroller) = (surveyor.clone(), commander.clone(), enroller.clone());
-        let store = store.clone();
         async move {
             let Some((question, rest)) = Question::decode(&question) else { return Vec::new() };
             match question {
@@ -57,7 +54,6 @@ pub fn answer_peers(relay: &Relay, store: Store, surveyor: Surveyor, commander: 
                     enroller.answer_peer(Peer { node, domain, addr }).await
                 }
                 Question::Enrol { .. } => Vec::new(),
-                Question::Published(model) => witnesses::answer_peer(&store, &model).await,
             }
         }
         .boxed()

@@ -26,8 +26,6 @@ pub enum Question {
     Identity,
     /// Its sender cannot register. Answered with `ENROLLED` once it is on the roster, or else with nothing.
     Enrol { node: String, domain: String, addr: SocketAddr },
-    /// Answered with `PUBLISHED` if the asked agent's store has its record, or else with nothing.
-    Published(ModelRef),
 }
 
 #[derive(Serialize, Deserialize)]

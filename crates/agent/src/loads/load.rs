@@ -1,4 +1,4 @@
-//! A load's steps: the manifest, admission, what the node already has, what it must fetch, and the seal.
+//! A load's steps: the manifest, its name, admission, what the node already has, what it must fetch, and the seal.
 //! A version that is in memory passes them all without waiting, and the relay never hears of it.
 
 use std::{
@@ -228,15 +228,12 @@ impl Load {
                 self.loader.look_up(&self.model, self.asked).await?
             }
         };
-        // The others go on with what was admitted before.
-        if !self.is_follower && self.part.get().is_none() {
-            self.loader.check_name(&self.model).await?;
-        }
+        // One that was resumed goes on with what was admitted before.
         if self.part.get().is_none() {
+            self.loader
+                .verify_name(&self.model, |waiting_for| self.enter(Step::Name { waiting_for }))
+                .await?;
             let part = self.resolve(manifest.clone()).await?;
-            if part.bytes() == 0 {
-                self.loader.check_name_without_reads(&self.model).await?;
-            }
             _ = self.part.set(part.into());
         }
         Ok(manifest)

@@ -1,27 +1,15 @@
 //! What the loads of one version do once between them: getting its manifest, and getting its chunks.
 
-use std::{
-    collections::BTreeSet,
-    fmt::Display,
-    future::ready,
-    io,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{fmt::Display, io, sync::Arc, time::Instant};
 
 use chainload_cache::{Cache, Fill, LateRoom};
 use chainload_client::{ModelRef, Refusal, RefusalKind, status::Member};
 use chainload_model::{ChunkSet, Digest, Manifest};
 use chainload_relay::{Relay, RelayError};
-use chainload_store::Store;
-use futures::{StreamExt, stream};
-use tokio::time::timeout;
+use chainload_store::{Store, StoreError};
 
 use super::{metrics::LoadMetrics, shared::SharedWork, slow_disk::SlowDisk, table::LoadTable};
-use crate::{fleet::Witnesses, history::Recorder, refusal};
-
-const NAME_LOOKUPS: usize = 16;
-const NAME_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+use crate::{history::Recorder, refusal};
 
 pub struct Loader {
     pub table: LoadTable,
@@ -30,7 +18,6 @@ pub struct Loader {
     pub recorder: Arc<Recorder>,
     pub cache: Cache,
     pub(super) relay: Relay,
-    pub(super) witnesses: Witnesses,
     me: Member,
     pub(super) store: Store,
     restore_from_peers: bool,
@@ -45,8 +32,6 @@ type PerPart<T> = SharedWork<(Digest, Option<String>), SharedAttempt<T>>;
 #[derive(Clone)]
 struct SharedAttempt<T> {
     outcome: Result<T, Refusal>,
-    /// That it was asked for under, and done under.
-    names: [String; 2],
     /// A failure says how storage was at this time, which may be seconds before the attempt ended.
     as_of: Instant,
 }
@@ -55,7 +40,7 @@ impl Loader {
     pub fn new(
         me: Member,
         cache: Cache,
-        witnesses: Witnesses,
+        relay: Relay,
         store: Store,
         slow_disk: SlowDisk,
         recorder: Arc<Recorder>,
@@ -68,8 +53,7 @@ impl Loader {
             slow_disk,
             recorder,
             cache,
-            relay: witnesses.relay.clone(),
-            witnesses,
+            relay,
             me,
             store,
             restore_from_peers,
@@ -93,6 +77,23 @@ impl Loader {
             return Ok(manifest);
         }
         self.unless_unmounted(model, self.manifest(model, asked).await).await
+    }
+
+    /// A digest proves a version's bytes, but not its name. This is the one check of that.
+    pub(super) async fn verify_name(
+        &self,
+        model: &ModelRef,
+        waits_for: impl Fn(String),
+    ) -> Result<(), Refusal> {
+        let outcome = self.relay.verify_name(model, waits_for).await.map_err(|error| {
+            let kind = match error {
+                StoreError::UnknownVersion(_) => RelayError::UnknownVersion,
+                StoreError::Denied { .. } => RelayError::Denied,
+                _ => RelayError::BadSource,
+            };
+            self.relay_failed(model, kind(format!("{error}; this node's store is {}", self.store)))
+        });
+        self.unless_unmounted(model, outcome).await
     }
 
     /// A mount point with nothing on it lacks every record and file, which says nothing of the version.
@@ -138,9 +139,7 @@ impl Loader {
         self.unless_unmounted(model, self.share(&self.transfers, model, part, asked, transfer).await).await
     }
 
-    /// Storage is searched by name, so a failure under another name is no answer to a load. Nor is one from
-    /// before the load was asked for, since storage may have been mended in between.
-    /// A version that is held under other names too gets a second try, under one that is still published.
+    /// A failure from before the load was asked for is no answer to it, since storage may have been mended in between.
     async fn share<T: Clone, F>(
         self: &Arc<Self>,
         running: &PerPart<T>,
@@ -157,45 +156,16 @@ impl Loader {
             let (loader, own, work) = (self.clone(), model.clone(), work.clone());
             let attempt = async move {
                 let began = Instant::now();
-                let used = if is_retry { loader.best_name(&own).await } else { own.clone() };
-                let names = [own.name, used.name.clone()];
-                let outcome = work(loader.clone(), used).await;
+                let outcome = work(loader.clone(), own.clone()).await;
                 let trouble = loader.relay.storage_trouble_for(own.digest);
-                SharedAttempt { outcome, names, as_of: trouble.map_or(began, |trouble| trouble.seen) }
+                SharedAttempt { outcome, as_of: trouble.map_or(began, |trouble| trouble.seen) }
             };
-            let SharedAttempt { outcome, names, as_of } =
-                running.join((model.digest, part.clone()), attempt).await;
-            let is_final = || is_retry || as_of >= asked && self.other_names(model).next().is_none();
-            if outcome.is_ok() || (names.contains(&model.name) && is_final()) {
+            let SharedAttempt { outcome, as_of } = running.join((model.digest, part.clone()), attempt).await;
+            if outcome.is_ok() || is_retry || as_of >= asked {
                 return outcome;
             }
             is_retry = true;
         }
-    }
-
-    pub(super) async fn first_published(&self, models: Vec<ModelRef>) -> Option<ModelRef> {
-        let published = |model| async move { self.store.locate(&model).await.ok().map(|_| model) };
-        stream::iter(models).map(published).buffered(NAME_LOOKUPS).filter_map(ready).boxed().next().await
-    }
-
-    pub(super) fn other_names(&self, own: &ModelRef) -> impl Iterator<Item = ModelRef> {
-        self.cache.models().into_iter().filter(move |model| model.digest == own.digest && model != own)
-    }
-
-    /// `own` if it is published, or else any name that is and that the version is wanted or held under. Otherwise a crowd of
-    /// wrong names could keep the right one from its turn.
-    async fn best_name(&self, own: &ModelRef) -> ModelRef {
-        let wanted = self.table.states().into_iter().map(|load| load.model);
-        let others: BTreeSet<_> = wanted
-            .filter(|model| model.digest == own.digest && model != own)
-            .chain(self.other_names(own))
-            .collect();
-        if others.is_empty() {
-            return own.clone();
-        }
-        let names = [own.clone()].into_iter().chain(others).collect();
-        let first = timeout(NAME_LOOKUP_TIMEOUT, self.first_published(names)).await;
-        first.ok().flatten().unwrap_or_else(|| own.clone())
     }
 
     async fn transfer(self: Arc<Self>, model: ModelRef, fill: Arc<Fill>) -> Result<(), Refusal> {

@@ -8,7 +8,6 @@ mod load;
 mod loader;
 mod mend;
 pub mod metrics;
-mod names;
 mod reader;
 mod rebuild;
 mod rivals;

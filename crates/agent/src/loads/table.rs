@@ -34,6 +34,9 @@ pub(super) enum Step {
     /// Nothing says yet that it needs the network.
     Asked,
     Manifest,
+    Name {
+        waiting_for: String,
+    },
     Queued {
         total_bytes: u64,
         waiting_for: String,
@@ -91,7 +94,7 @@ impl LoadTable {
 impl LoadState {
     /// Until then, the version is only somebody's word.
     pub fn has_manifest(&self) -> bool {
-        !matches!(self.step, Step::Asked | Step::Manifest)
+        !matches!(self.step, Step::Asked | Step::Manifest | Step::Name { .. })
     }
 
     pub fn progress(&self, transfers: &[TransferStatus]) -> Progress {
@@ -100,6 +103,9 @@ impl LoadState {
         let bytes_per_second = self.speed.lock().bytes_per_second(Instant::now());
         match (&self.step, transfer.filter(|transfer| transfer.loading)) {
             (Step::Asked | Step::Manifest, _) => Progress { waiting_for, ..Progress::default() },
+            (Step::Name { waiting_for }, _) => {
+                Progress { waiting_for: Some(waiting_for.clone()), ..Progress::default() }
+            }
             (Step::Queued { total_bytes, waiting_for }, _) => Progress {
                 stage: Stage::Queued,
                 total_bytes: *total_bytes,

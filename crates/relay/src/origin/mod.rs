@@ -1,6 +1,5 @@
 //! Where chunks come from when no peer holds them: storage, a lender's link to it, or this node's disk.
 
-pub mod by_name;
 mod crew;
 mod elsewhere;
 pub mod lending;
@@ -12,4 +11,5 @@ pub mod recheck;
 pub mod restorer;
 pub mod retired;
 pub mod storage;
+pub mod verified_names;
 mod whereabouts;

@@ -13,7 +13,7 @@ use std::{
 use chainload_chain::{Failure, Outcome, Reason, Source};
 use chainload_hop::Kept;
 use chainload_model::{Chunk, ChunkId, ChunkSet, Manifest, ModelRef};
-use chainload_store::{Store, StoreError, Stretch};
+use chainload_store::{Location, Store, StoreError, Stretch};
 use parking_lot::Mutex;
 use tokio::{
     sync::{OnceCell, mpsc, watch},
@@ -63,7 +63,6 @@ struct Load {
 /// How our own storage has failed a load.
 #[derive(Default)]
 struct Setbacks {
-    count: u64,
     is_unknown: bool,
     /// For a cause that would come again.
     refused: ChunkSet,
@@ -71,7 +70,6 @@ struct Setbacks {
 
 impl Setbacks {
     fn note(&mut self, chunk: ChunkId, failure: Option<&Failure>) {
-        self.count += 1;
         self.is_unknown |= matches!(failure, Some(Failure::UnknownVersion(_)));
         if failure.is_some() {
             self.refused.insert(chunk);
@@ -120,23 +118,6 @@ impl Origin {
         .into();
         let own = Reader { load, store: shared.store.clone(), lenders, kept: None, queued_bytes, shared };
         Self { own: own.into(), threads: Vec::new(), aborts: earlier.map(|it| it.aborts).unwrap_or_default() }
-    }
-
-    pub fn model(&self) -> &ModelRef {
-        &self.own.load.model
-    }
-
-    pub fn is_reading(&self) -> bool {
-        self.aborts.values().any(|(_, abort)| !abort.is_closed())
-    }
-
-    pub fn failures(&self) -> u64 {
-        self.own.load.setbacks.lock().count
-    }
-
-    /// The store has no record of the version under this name.
-    pub fn is_unknown(&self) -> bool {
-        self.own.load.setbacks.lock().is_unknown
     }
 
     pub fn has_refused(&self, chunk: ChunkId) -> bool {
@@ -273,10 +254,45 @@ impl Reader {
     }
 
     async fn look_up(&self) -> Result<(Whereabouts, Option<Pack>), StoreError> {
-        let record = self.store.record(&self.load.model).await?;
+        let mut record = self.store.record(&self.load.model).await;
+        for other in self.other_names() {
+            if record.as_ref().is_err_and(StoreError::is_permanent) {
+                match self.store.record(&other).await {
+                    Err(error) if error.is_permanent() => {}
+                    better => record = better,
+                }
+            }
+        }
+        let record = record?;
         self.shared.retired.handle_record(&self.load.model, &record);
         let pack = record.is_packed().then(|| Pack::open(self.store.clone(), self.load.manifest.clone()));
         Ok((Whereabouts::new(record.places().cloned().collect()), pack))
+    }
+
+    /// A store keeps a record for each name, and a version's places are those of all its records.
+    fn other_names(&self) -> Vec<ModelRef> {
+        let mut names = self.shared.names.of(self.load.model.digest);
+        names.retain(|it| *it != self.load.model);
+        names
+    }
+
+    async fn read_elsewhere(
+        &self,
+        bad: &Location,
+        file: &str,
+        Chunk { offset, len, hash, .. }: Chunk,
+    ) -> Result<Option<(Location, Vec<u8>)>, StoreError> {
+        let mut found = self.store.read_elsewhere(&self.load.model, bad, file, (offset, len, hash)).await;
+        for other in self.other_names() {
+            if !matches!(found, Ok(Some(_))) {
+                match self.store.read_elsewhere(&other, bad, file, (offset, len, hash)).await {
+                    Ok(None) => {}
+                    Err(error) if error.is_permanent() => {}
+                    better => found = better,
+                }
+            }
+        }
+        found
     }
 
     /// Gives the chunk's packed length, or `None` if it is to be read from its file.
@@ -298,7 +314,7 @@ impl Reader {
         job: &mut Job,
         attempt: Attempt<'_>,
     ) -> Result<(), Option<Failure>> {
-        let (place, Chunk { offset, len, hash, .. }) = (whereabouts.of(job.id), job.chunk);
+        let (place, Chunk { offset, len, .. }) = (whereabouts.of(job.id), job.chunk);
         let stretch @ Stretch { path, .. } = &Stretch::raw(place.path_of(file), offset, len);
         let mut read = job.read(&self.store, stretch, self.load.has_erred.load(Relaxed)).await;
         if read.is_ok() && job.wants_second_try() {
@@ -312,7 +328,7 @@ impl Reader {
         let is_down = read.as_ref().is_err_and(|error| !error.is_permanent());
         if whereabouts.handle_read(is_down) || job.outcome == Outcome::Corrupt || (read.is_err() && !is_down)
         {
-            let found = self.store.read_elsewhere(&self.load.model, &place, file, (offset, len, hash)).await;
+            let found = self.read_elsewhere(&place, file, job.chunk).await;
             if is_down && found.is_err() {
                 whereabouts.handle_no_answer();
             }

@@ -60,6 +60,8 @@ pub enum Use {
     Threads,
     /// Those being answered. One more waits, as with all the uses below.
     Questions,
+    /// Those being looked up in storage.
+    Names,
     /// Those being sent.
     Manifests,
     /// Those being read from storage, or sent from there.
@@ -122,7 +124,7 @@ impl Use {
             Self::Questions => one_in(256, 64),
             Self::Manifests => 64,
             Self::ReadingDomains => u16::MAX.into(),
-            Self::LentManifests | Self::BorrowersManifests => 8,
+            Self::Names | Self::LentManifests | Self::BorrowersManifests => 8,
             Self::ManifestBytes => MAX_MANIFEST_BYTES as usize,
             Self::MessageBytes | Self::UnsentBytes | Self::UnreadBytes => 2 * MAX_MESSAGE_BYTES,
             // Thousands of honest followers of a version of 640 GB, at 25 to 75 kB each.

@@ -1,21 +1,29 @@
 //! One attempt to get a version's manifest, from a peer or from storage.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{io, net::SocketAddr, pin::pin, time::Duration};
 
 use chainload_chain::{Failure, Node, Reason, Source};
 use chainload_model::{Digest, Manifest, ModelRef};
 use chainload_store::ManifestBuffer;
+use chainload_wire::frame;
+use futures::future::{Either, select};
 use tokio::{io::AsyncReadExt, time::timeout};
 
 use crate::{
     Shared, StorageFault,
     origin::recheck::{Recheck, Subject},
-    peers::protocol::{Hello, step},
+    peers::{
+        names,
+        protocol::{Hello, MAX_NAMES, step},
+    },
 };
 
 const PIECE_BYTES: usize = 256 << 10;
 /// A lender is silent while it reads a manifest. So is one with no route to storage, which holds up the next for this long.
 const LENDER_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a manifest waits for its name's record. Without it, each node has to verify the name by itself.
+const NAME_PATIENCE: Duration = Duration::from_secs(1);
+const MAX_NAMES_BYTES: usize = 16 << 10;
 
 /// A failure of `None` is worth another try.
 pub async fn fetch_manifest(
@@ -32,7 +40,16 @@ pub async fn fetch_manifest(
 }
 
 pub async fn manifest_from_storage(model: &ModelRef, shared: &Shared) -> Result<Manifest, Option<Failure>> {
-    let manifest = shared.store.manifest(model).await.map_err(|error| {
+    let (manifest, name) = (pin!(shared.store.manifest(model)), pin!(names::look_up(model, shared)));
+    let manifest = match select(manifest, name).await {
+        Either::Left((Ok(manifest), name)) => {
+            _ = timeout(NAME_PATIENCE, name).await;
+            Ok(manifest)
+        }
+        Either::Left((failure, _)) => failure,
+        Either::Right((_, manifest)) => manifest.await,
+    };
+    let manifest = manifest.map_err(|error| {
         let (fault, why) = (StorageFault::of(&error), error.to_string());
         let recheck = Recheck { store: shared.store.clone(), subject: Subject::Manifest(model.clone()) };
         shared.troubles.note_failed_read(recheck, fault, &why);
@@ -63,5 +80,10 @@ async fn manifest_from_peer(
         bytes.push(&piece)?;
         piece.clear();
     }
-    Manifest::decode(&bytes, version).map_err(io::Error::other)
+    let manifest = Manifest::decode(&bytes, version).map_err(io::Error::other)?;
+    // The manifest is of use without them.
+    let names: Vec<String> = step(frame::read(body.get_mut(), MAX_NAMES_BYTES)).await.unwrap_or_default();
+    let models = names.iter().take(MAX_NAMES).filter_map(|name| format!("{name}@{version}").parse().ok());
+    models.for_each(|model| shared.names.insert(model));
+    Ok(manifest)
 }

@@ -5,6 +5,7 @@ pub mod call;
 pub mod claims;
 pub mod loose;
 pub mod manifests;
+pub mod names;
 pub mod pipe;
 pub mod protocol;
 pub mod server;

@@ -12,6 +12,9 @@ use crate::Shared;
 /// The worst chunk set of the largest version is 4 MiB, and a report has three.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 
+/// Of those that are sent with a manifest.
+pub const MAX_NAMES: usize = 32;
+
 /// A peer that cannot be told in this many finds the rot by scrubbing.
 const TRIES_TO_TELL: u32 = 5;
 
@@ -23,7 +26,7 @@ pub enum Hello {
     /// `Request`s of four bytes one way, and the chunks the other, in order: see `coding`.
     /// A chunk that cannot be served ends the connection. A bulk stream gets a thread at each end.
     Chunks { version: Digest, by: SocketAddr, is_bulk: bool },
-    /// Answered by a length of four bytes, and the manifest.
+    /// Answered by a length of four bytes, the manifest, and a frame with the version's verified names.
     Manifest(Digest),
     /// Storage reads on the caller's behalf: see `lending`.
     Lend,
@@ -41,6 +44,8 @@ pub enum Hello {
     Trunk,
     /// The caller's domain is reading storage by itself. Answered by how many are, and again after each further frame.
     Reading,
+    /// Answered by whether the listener has verified this name, or can.
+    Name(ModelRef),
 }
 
 /// The chunk's number is in the low bits. Above it is one number for the other two fields.

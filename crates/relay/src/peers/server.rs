@@ -16,7 +16,7 @@ use crate::{
     peers::{
         allowance::{MAX_DISK_BYTES, MAX_MANIFEST_BYTES, Share, Use, give_back_after},
         manifests::manifest_from_storage,
-        protocol::{Hello, Request, step},
+        protocol::{Hello, MAX_NAMES, Request, step},
         serving::Payer,
         shared_cap,
     },
@@ -71,11 +71,12 @@ async fn answer(mut connection: Connection, shared: Arc<Shared>) -> io::Result<(
         Hello::LendManifest(model) => {
             let model = names::choose(model, &shared);
             let _turn = wait_for(&connection, Use::LentManifests, 1, &shared).await?;
-            match manifest_from_storage(&model, &shared).await {
+            match Box::pin(manifest_from_storage(&model, &shared)).await {
                 Ok(manifest) => send_manifest(&mut connection, &manifest, &shared).await?,
                 Err(failure) => names::handle_failed(&model, failure, &shared),
             }
         }
+        Hello::Name(model) => Box::pin(super::names::answer(&mut connection, &model, &shared)).await?,
         Hello::Rotten(version, chunk) => {
             tracing::warn!(
                 version = version.short(),
@@ -121,6 +122,8 @@ async fn send_manifest(connection: &mut Connection, manifest: &Manifest, shared:
         .await?;
     let mut bytes = manifest.encode();
     bytes.splice(..0, (bytes.len() as u32).to_le_bytes());
+    let names = shared.names.of(manifest.digest()).into_iter().take(MAX_NAMES).map(|it| it.name);
+    frame::encode(&Vec::from_iter(names), &mut bytes);
     let sent = unless_abandoned(shared.sender.send_bytes(connection, &bytes)).await;
     give_back_after(std::time::Duration::from_secs(1), room);
     sent

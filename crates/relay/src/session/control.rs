@@ -125,7 +125,6 @@ async fn converse(
 ) -> io::Result<()> {
     let heard = shared.allowances.messages_from(from);
     let mut claims = Claims::new(from, version, shared)?;
-    let is_older = matches!(&carrier, Carrier::Own(it) if older::is_older(it.protocol()));
     let mut own = None;
     let (reader, mut writer) = match carrier {
         Carrier::Own(connection) => {

@@ -32,7 +32,7 @@ use tokio::{sync::mpsc, task::AbortHandle, time::MissedTickBehavior};
 
 use crate::{
     Count, RelayError, Shared, Supplier, TransferStatus,
-    origin::{by_name::Origins, lending, names::Names, restorer::Restorer},
+    origin::{lending, names::Names, restorer::Restorer, storage::Origin},
     peers::{
         allowance::{Share, Use},
         manifests::fetch_manifest,
@@ -163,7 +163,7 @@ struct Session {
     preemption: Option<Preemption>,
     /// The name under which the manifest is sought, and that lenders are told.
     model: Option<ModelRef>,
-    origins: Origins,
+    origin: Option<Origin>,
     restorers: Vec<Restorer>,
     /// From other nodes, and from our own storage. The oldest come first.
     manifest_fetches: [VecDeque<AbortHandle>; 2],
@@ -221,7 +221,7 @@ impl Session {
             favoured: None,
             preemption: None,
             model: None,
-            origins: Origins::default(),
+            origin: None,
             restorers: Vec::new(),
             manifest_fetches: Default::default(),
             name_calls: VecDeque::new(),
@@ -350,7 +350,8 @@ impl Session {
                     _ => {}
                 }
                 if let Event::Fetched(Source::Storage, chunk, outcome @ Outcome::BadSource(_)) = &mut event
-                    && !self.origins.have_all_refused(*chunk, &self.waiters.names_for(*chunk))
+                    && !(self.waiters.fill_of(*chunk).is_some()
+                        && self.origin.iter().any(|it| it.has_refused(*chunk)))
                 {
                     *outcome = Outcome::Failed;
                 }
@@ -393,8 +394,12 @@ impl Session {
             Input::Fill(model, fill, reply) => {
                 self.shared.troubles.confirm(model.digest);
                 self.shared.troubles.handle_new_load(model.digest);
-                self.origins.keep_only(|name| self.waiters.has_name(name));
-                self.origins.renew(model.clone(), fill.manifest().clone(), self.shared.clone());
+                self.origin = Some(Origin::new(
+                    model.clone(),
+                    fill.manifest().clone(),
+                    self.shared.clone(),
+                    self.origin.take(),
+                ));
                 self.preemption = Preemption::of(&fill);
                 self.manifest = Some(fill.manifest().clone());
                 self.waiters.fills.push((fill, model, reply));
@@ -529,8 +534,8 @@ impl Session {
             Action::Request(request) => _ = shared.index.send(Input::Request(version, request)),
             Action::Fetch(source, chunk) => self.fetch(source, chunk),
             Action::Abort(Source::Peer(peer)) => _ = self.pipes.remove(&peer),
-            Action::Abort(source) => self.origins.iter().for_each(|origin| origin.abort(source)),
-            Action::AbortRead(_, chunk) => self.origins.iter().for_each(|origin| origin.abort_read(chunk)),
+            Action::Abort(source) => self.origin.iter().for_each(|origin| origin.abort(source)),
+            Action::AbortRead(_, chunk) => self.origin.iter().for_each(|origin| origin.abort_read(chunk)),
             Action::FetchManifest(source) => {
                 let Some(model) = self.model.clone() else { return };
                 let fetch = tokio::spawn(async move {
@@ -551,7 +556,7 @@ impl Session {
                 fetches.drain(..surplus).for_each(|earlier| earlier.abort());
             }
             Action::Inquire { peer, chunk, has_supplied } => {
-                let name = chunk.and_then(|it| self.waiters.names_for(it).first().copied());
+                let name = chunk.and_then(|it| self.waiters.name_for(it));
                 let Some(model) = name.or(self.model.as_ref()).cloned() else { return };
                 self.question = chunk;
                 while self.inquiries.try_join_next().is_some() {}
@@ -573,7 +578,7 @@ impl Session {
             Action::Fail(Failure::UnknownVersion(why)) => {
                 let why =
                     shared.troubles.mention_peers(format!("{why}; this node's store is {}", shared.store));
-                self.fail_unknown_names(&RelayError::UnknownVersion(why));
+                self.handle_input(Input::Fail(RelayError::UnknownVersion(why)));
             }
             Action::Fail(Failure::BadManifest(why)) => {
                 self.handle_input(Input::Fail(denial_or(RelayError::BadManifest, why)))
@@ -597,20 +602,9 @@ impl Session {
         self.restock();
     }
 
-    fn fail_unknown_names(&mut self, error: &RelayError) {
-        let unknown = Vec::from_iter(self.origins.iter().filter(|it| it.is_unknown()));
-        if unknown.is_empty() {
-            self.waiters.fail(error);
-        }
-        unknown.iter().for_each(|it| self.waiters.fail_named(it.model(), error));
-        self.origins.keep_only(|name| self.waiters.has_name(name));
-        self.restock();
-    }
-
     fn fetch(&mut self, source: Source, id: ChunkId) {
         let answer = |outcome| _ = self.inbox.send(Input::Event(Event::Fetched(source, id, outcome)));
-        let origin = self.origins.choose(id, &self.waiters.names_for(id));
-        let (Some(fill), Some(origin)) = (self.waiters.fill_of(id), origin) else {
+        let (Some(fill), Some(origin)) = (self.waiters.fill_of(id), &mut self.origin) else {
             return answer(Outcome::Failed);
         };
         let gathered = || self.metered.values().map(|&(len, _)| u64::from(len)).sum::<u64>();

@@ -39,13 +39,9 @@ impl Waiters {
         self.fills().find(|fill| fill.part().contains(chunk))
     }
 
-    /// What those who want the chunk call the version, from the oldest on.
-    pub fn names_for(&self, chunk: ChunkId) -> Vec<&ModelRef> {
-        self.fills.iter().filter(|(fill, ..)| fill.part().contains(chunk)).map(|(_, name, _)| name).collect()
-    }
-
-    pub fn has_name(&self, model: &ModelRef) -> bool {
-        self.fills.iter().any(|(_, name, _)| name == model)
+    /// What the oldest of those who want the chunk calls the version.
+    pub fn name_for(&self, chunk: ChunkId) -> Option<&ModelRef> {
+        self.fills.iter().find(|(fill, ..)| fill.part().contains(chunk)).map(|(_, name, _)| name)
     }
 
     /// What the fills want between them, and which of that they lack.
@@ -90,12 +86,6 @@ impl Waiters {
     pub fn fail_for<const N: usize>(&mut self, chunks: [ChunkId; N], error: &RelayError) {
         let failed =
             self.fills.extract_if(.., |(fill, ..)| chunks.iter().all(|&it| fill.part().contains(it)));
-        failed.for_each(|(.., reply)| _ = reply.send(Err(error.clone())));
-    }
-
-    /// Loads under other names go on.
-    pub fn fail_named(&mut self, model: &ModelRef, error: &RelayError) {
-        let failed = self.fills.extract_if(.., |(_, name, _)| name == model);
         failed.for_each(|(.., reply)| _ = reply.send(Err(error.clone())));
     }
 

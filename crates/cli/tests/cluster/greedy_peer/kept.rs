@@ -7,8 +7,8 @@ async fn join(peer: &Peer, version: Digest, state: &FollowerState, set: &ChunkSe
     followers::ping(followers::join(peer, (version, Level::Domain), state, set).await?).await
 }
 
-/// Says whether so many such followers are all kept at once, for a version of which the victim has the manifest.
-fn are_kept(count: usize, chunks: u32, state: &FollowerState, set: &ChunkSet) -> Result<bool> {
+/// Says how many of `count` such followers are kept at once, for a version of which the victim has the manifest.
+fn count_kept(count: usize, chunks: u32, state: &FollowerState, set: &ChunkSet) -> Result<usize> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let set_up = || {
@@ -24,7 +24,7 @@ fn are_kept(count: usize, chunks: u32, state: &FollowerState, set: &ChunkSet) ->
             (0..count).map(|number| join(&peer).inspect_err(|error| eprintln!("join {number}: {error}")));
         let lines = Vec::from_iter(joins.flatten().map(|line| followers::stay(line, &runtime)));
         join(&other).context("another address is refused too")?;
-        Ok(lines.len() == count && lines.into_iter().all(|has_stayed| has_stayed()))
+        Ok(lines.into_iter().map(|has_stayed| usize::from(has_stayed())).sum())
     })
 }
 
@@ -32,7 +32,9 @@ fn are_kept(count: usize, chunks: u32, state: &FollowerState, set: &ChunkSet) ->
 fn the_lists_of_many_followers_count_against_their_address() -> Result<()> {
     let nobody = Vec::from_iter((1..=1024).map(|port| SocketAddr::from(([127, 0, 0, 66], port))));
     let state = FollowerState { deposed: nobody.clone(), accused: nobody, ..FollowerState::default() };
-    ensure!(!are_kept(200, 16, &state, &ChunkSet::default())?, "all were kept");
+    let kept = count_kept(200, 16, &state, &ChunkSet::default())?;
+    // Each one's lists count for 2 MiB, of an address's 256.
+    ensure!(kept == 128, "{kept} were kept");
     Ok(())
 }
 
@@ -41,7 +43,8 @@ fn the_lists_of_many_followers_count_against_their_address() -> Result<()> {
 fn an_honest_fleet_at_one_address_is_kept() -> Result<()> {
     const CHUNKS: u32 = 40_000;
     let ragged = ChunkSet::from_iter((0..CHUNKS).step_by(97).chain([CHUNKS - 1]));
-    ensure!(are_kept((4 * MAX_CHUNKS / CHUNKS + 1) as usize, CHUNKS, &FollowerState::default(), &ragged)?);
+    let count = (4 * MAX_CHUNKS / CHUNKS + 1) as usize;
+    ensure!(count_kept(count, CHUNKS, &FollowerState::default(), &ragged)? == count);
     Ok(())
 }
 

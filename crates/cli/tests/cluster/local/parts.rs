@@ -139,8 +139,7 @@ fn parts_under_a_mistyped_name_fail_no_load_under_the_right_one() -> Result<()> 
     while sound.try_wait()?.is_none() {
         let mistyped =
             host.command(&["run", &typo, "--only=two/a.bin", "--timeout=200", "--", "true"]).output()?;
-        // What the node holds is served under any name, which is B13a.
-        assert!(matches!(mistyped.status.code(), Some(0 | 66)), "{mistyped:?}");
+        assert_eq!(mistyped.status.code(), Some(66), "{mistyped:?}");
     }
     assert!(sound.wait()?.success());
     Ok(())
