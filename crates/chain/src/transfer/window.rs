@@ -207,6 +207,8 @@ mod tests {
         window.start(0, 1000, Time::ZERO);
         window.end(0, true, ms(150), now);
         window.start(1, 1000, now);
+        // The path counts for the one chunk that has landed. A second is only the caller's spare.
+        assert!(!window.has_room(0.0, now));
         window.start(2, 1000, now);
         assert!(!window.has_room(1.0, now));
     }
