@@ -1,4 +1,4 @@
-"""A fleet goes to a build of the next protocol and back, while it loads. Then the two builds share a storm."""
+"""A fleet goes to another build of its protocol and back, while it loads. Then the two builds share a storm."""
 
 import contextlib
 import signal
@@ -23,7 +23,7 @@ def run(cluster, rng):
         for binary, way in ((cluster.next_binary, "an upgrade"), (cluster.binary, "a rollback")):
             order = rng.sample(nodes, len(nodes))
             roll(nodes, order[:4], binary, f"the first half of {way}", rng)
-            expect(nodes[0], f"status shows two protocols in {way}", 2, protocols(nodes[0]))
+            expect(nodes[0], f"status shows two builds in {way}", 2, builds(nodes[0]))
             shares_one_copy(nodes, f"halfway through {way}")
             roll(nodes, order[4:], binary, f"the second half of {way}", rng)
         finish(servers, "through an upgrade and a rollback")
@@ -54,10 +54,10 @@ def swap(node, binary):
     node.start()
 
 
-def protocols(node):
+def builds(node):
     """From the table in docs/guides/upgrading.md."""
     table = node.ask("status").stdout.partition("PROTOCOL")[2].partition("\n\n")[0]
-    return len({row.split()[1] for row in table.splitlines()[1:]})
+    return len({row.split()[0] for row in table.splitlines()[1:]})
 
 
 @contextlib.contextmanager

@@ -151,7 +151,7 @@ fn restart(cluster: &Cluster, node: usize) -> Result<()> {
 
 #[test]
 #[ignore = "needs a second build, which scripts/test-upgrade makes"]
-fn a_fleet_is_upgraded_to_the_next_protocol_in_mid_load_and_storage_is_read_once() -> Result<()> {
+fn a_fleet_is_upgraded_within_its_protocol_in_mid_load_and_storage_is_read_once() -> Result<()> {
     let binary = |name| std::env::var_os(name).with_context(|| format!("{name} is not set"));
     let (old, new) = (binary("CHAINLOAD_TEST_OLD_BINARY")?, binary("CHAINLOAD_TEST_NEW_BINARY")?);
     let mut cluster = start_and_meet(Spec { binary: old.into(), ..spec(&[4, 4]) })?;

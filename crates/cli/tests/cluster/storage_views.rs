@@ -74,8 +74,11 @@ fn assert_loads_beside(name: &str, racks: &[usize]) -> Result<()> {
         }
         let other = cluster.load(1, &wrong)?;
         if round % 2 == 0 {
-            let idle = &cluster.nodes[cluster.nodes.len() - 1];
-            wait_until("a lender has failed it", || idle.log().contains(&digest[..8]))?;
+            // A wrong name is put only to the oldest agent of another domain, and reaches no lender.
+            let idle = &cluster.nodes[if name == "gone" { cluster.nodes.len() - 1 } else { 2 }..];
+            wait_until("an idle node has failed it", || {
+                idle.iter().any(|it| it.log().contains(&digest[..8]))
+            })?;
         }
         cluster.load(0, &model)?.served()?;
         drop(other);

@@ -187,7 +187,11 @@ async fn a_version_that_is_altered_on_the_way_admits_nobody() {
     let (mut server, tap) = Server::behind_proxy(trusting("s")).await;
     let (mut opening, ..) = record(&mut server, tap, trusting("s")).await;
     opening[6..8].copy_from_slice(&((PROTOCOL_VERSION + 1) * 100).to_be_bytes());
-    assert_eq!(exchange(server.addr, &opening).await[ANSWER_BYTES - 32..], [0; 32]);
+    // The listener hangs up with the rest of the opening unread, so a reset follows its answer.
+    let (mut tcp, mut answer) = (TcpStream::connect(server.addr).await.unwrap(), [0; ANSWER_BYTES]);
+    tcp.write_all(&opening).await.unwrap();
+    tcp.read_exact(&mut answer).await.unwrap();
+    assert_eq!(answer[ANSWER_BYTES - 32..], [0; 32]);
 }
 
 #[tokio::test]
