@@ -8,7 +8,7 @@ from contextlib import contextmanager
 import pytest
 from bucket import Bucket
 from checks import BAD_DATA, DENIED, NO_SUCH_VERSION, assert_fails
-from conftest import BINARY, Cluster
+from conftest import BINARY, Cluster, require
 from server import Server
 
 
@@ -140,3 +140,58 @@ def test_the_names_in_crowded_headers_are_not_kept(cluster):
 def test_a_login_that_may_read_only_the_configuration_cannot_tag(cluster):
     with tagging(cluster, lambda path, status: status == 404 or path[:-1].endswith("/m/")) as (objects, tag):
         assert_fails(tag(), DENIED, "may be gone")
+
+
+def test_tag_hashes_all_of_a_file_that_was_written_since(cluster: Cluster) -> None:
+    ref = cluster.publish("m", {"w": (weights := os.urandom(5 << 20))})
+    for saved, code in (weights, 0), (b"next" + weights[4:], BAD_DATA):
+        (cluster.store / "m/w").write_bytes(saved)
+        assert_fails(cluster.command("tag", ref, "prod", "--store", cluster.store), code)
+
+
+class ConsistentBucket(Bucket):
+    """Its listings give each object the ETag and the second that its headers do, as S3's do."""
+
+    def listing(self, prefix: str) -> bytes:
+        found = [
+            f"<Contents><Key>{key}</Key><Size>{len(it)}</Size><ETag>{self.headers(key)['ETag']}</ETag>"
+            "<LastModified>1970-01-01T00:00:00.250Z</LastModified></Contents>"
+            for key, it in sorted(self.objects.items())
+            if key.startswith(prefix)
+        ]
+        return f"<ListBucketResult>{''.join(found)}</ListBucketResult>".encode()
+
+
+def test_tag_hashes_all_of_an_object_only_if_its_etag_has_changed(cluster: Cluster) -> None:
+    with ConsistentBucket({"m/w": bytes(8 << 20)}) as bucket:
+        ref = cluster.index("m", store=bucket.store)
+        bucket.log.clear()
+        assert_fails(cluster.command("tag", ref, "prod", "--store", bucket.store), 0)
+        assert sum(it.method == "GET" and it.path.endswith("/m/w") for it in bucket.log) == 1
+        bucket.objects["m/w"] = b"next".ljust(8 << 20, b"\0")
+        assert_fails(cluster.command("tag", ref, "prod", "--store", bucket.store), BAD_DATA, "has changed")
+
+
+@pytest.mark.parametrize(
+    ("closed", "mode", "expected"), [("m", 0o700, 0o600), ("m/w", 0o640, 0o640), ("m/w", 0o644, 0o644)]
+)
+def test_a_manifest_is_as_private_as_its_files(
+    cluster: Cluster, closed: str, mode: int, expected: int
+) -> None:
+    (cluster.store / "m").mkdir()
+    (cluster.store / "m/w").write_text("weights")
+    (cluster.store / closed).chmod(mode)
+    cluster.command("publish", "m", "--name=m", "--store", cluster.store, umask=0o022, check=True)
+    assert [it.stat().st_mode & 0o777 for it in cluster.store.glob(".chainload/manifests/*")] == [expected]
+
+
+def test_the_owner_of_private_files_can_read_their_manifest(cluster: Cluster) -> None:
+    require("root", os.geteuid() == 0)
+    (cluster.store / "w").touch(0o600)
+    (cluster.store / "w").write_text("weights")
+    os.chown(cluster.store / "w", 4001, 4001)
+    cluster.command("publish", "w", "--name=m", "--store", cluster.store, umask=0o022, check=True)
+    [manifest] = cluster.store.glob(".chainload/manifests/*")
+    for user, code in (4001, 0), (4002, 1):
+        as_user = {"user": user, "group": user, "extra_groups": [], "capture_output": True}
+        assert subprocess.run(["cat", manifest.name], cwd=manifest.parent, **as_user).returncode == code

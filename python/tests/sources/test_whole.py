@@ -141,3 +141,10 @@ def test_an_index_counts_though_it_has_a_number_that_only_python_writes(
     assert "WARN" not in cluster.try_index("m").stderr
     write(cluster.store / "m", {INDEX: index[: index.index("}") - 1].encode()})
     assert_fails(cluster.try_index("m"), BAD_DATA, f"{INDEX} is cut short")
+
+
+def test_an_index_that_names_an_absent_tensor_is_refused(cluster: Cluster) -> None:
+    index = json.loads(WHOLE[INDEX])
+    index["weight_map"]["lost"] = FIRST
+    write(cluster.store / "m", WHOLE | {INDEX: json.dumps(index).encode()})
+    assert_fails(cluster.try_index("m"), BAD_DATA, '"lost"')

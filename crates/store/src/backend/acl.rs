@@ -47,8 +47,19 @@ impl Acl {
 
     /// The users and groups that may read, but for root, who needs no right.
     pub fn readers(&self) -> BTreeSet<Reader> {
+        self.holders(READ)
+    }
+
+    /// Those who surely have this right, or `None` if everyone has. A user's own entry overrules its groups'.
+    pub fn only(&self, right: u16) -> Option<BTreeSet<Reader>> {
+        let lacking = Vec::from_iter(self.rights.iter().filter(|it| it.1 & right == 0).map(|it| it.0.0));
+        let sure = self.holders(right).into_iter().filter(|it| it.0 == USER || !lacking.contains(&USER));
+        (!lacking.is_empty()).then(|| sure.collect())
+    }
+
+    fn holders(&self, right: u16) -> BTreeSet<Reader> {
         let named =
-            self.rights.iter().filter(|it| it.1 & READ != 0).filter_map(|(&(kind, id), _)| match kind {
+            self.rights.iter().filter(|it| it.1 & right != 0).filter_map(|(&(kind, id), _)| match kind {
                 OWNER => Some((USER, self.owner)),
                 OWN_GROUP => Some((GROUP, self.group)),
                 OTHERS => None,

@@ -9,7 +9,7 @@ use std::{
 
 use rustix::io::Errno;
 
-use super::{ACL, NFS4_ACL};
+use super::{ACL, NFS4_ACL, acl::Acl, replace::attribute};
 
 const OWNER_READS: u32 = 0o400;
 const GROUP_READS: u32 = 0o040;
@@ -126,6 +126,35 @@ impl Access {
         }
         Ok(file)
     }
+}
+
+/// Names in the ACL of `copy` the users and groups that can read all these `files`, as far as its mode leaves them out.
+pub fn admit_readers(top: &Path, files: &[String], copy: &str) -> io::Result<()> {
+    let acl_of = |path: &Path| {
+        path.metadata()
+            .map(|it| Acl::new(&it, attribute(|room| rustix::fs::getxattr(path, ACL, room)).as_deref()))
+    };
+    let (top, mut readers) = (top.canonicalize()?, None);
+    for file in files {
+        for (depth, step) in
+            top.join(file).canonicalize()?.ancestors().take_while(|&it| it != top).enumerate()
+        {
+            let only = acl_of(step)?.only(if depth == 0 { 0o4 } else { 0o1 });
+            readers = readers.into_iter().chain(only).reduce(|all, it| &all & &it);
+        }
+    }
+    let (copy, readers) = (top.join(copy), readers.unwrap_or_default());
+    let present = acl_of(&copy)?;
+    let missing = &readers - &present.readers();
+    if missing.is_empty() {
+        return Ok(());
+    }
+    Ok(rustix::fs::lsetxattr(
+        &copy,
+        ACL,
+        &acl_of(&copy)?.with(missing, &present),
+        rustix::fs::XattrFlags::empty(),
+    )?)
 }
 
 /// Whether everyone whom the file's ACL names has this right, as is so if it has none.

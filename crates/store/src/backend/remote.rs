@@ -312,7 +312,12 @@ impl Remote {
             path: object.location.into(),
             target: None,
             size: object.size,
-            stamp: format!("{} {:?}", object.last_modified, object.e_tag),
+            // In the form on which a listing and a `HEAD` agree.
+            stamp: format!(
+                "{} {:?}",
+                object.last_modified.timestamp(),
+                object.e_tag.as_deref().map(|it| it.trim_matches('"'))
+            ),
             inode: 0,
         };
         files.try_filter_map(|object| future::ok(object.map(describe))).try_collect().await

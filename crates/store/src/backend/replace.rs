@@ -194,7 +194,7 @@ fn keep_readers(path: &Path, old: &Metadata, file: &File) -> io::Result<()> {
     if are_kept { Ok(()) } else { Err(locks_out()) }
 }
 
-fn attribute(get: impl FnOnce(&mut [u8]) -> rustix::io::Result<usize>) -> Option<Vec<u8>> {
+pub fn attribute(get: impl FnOnce(&mut [u8]) -> rustix::io::Result<usize>) -> Option<Vec<u8>> {
     let mut room = vec![0; acl::MAX_BYTES];
     get(&mut room).ok().map(|len| room[..len].to_vec())
 }

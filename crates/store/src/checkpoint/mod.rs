@@ -8,6 +8,7 @@ mod names;
 mod onnx;
 mod rule;
 mod safetensors;
+pub mod stamps;
 #[cfg(test)]
 mod tests;
 mod vouch;

@@ -72,7 +72,7 @@ impl Verdict {
         sets
     }
 
-    /// No fault, since some indexes name a tied tensor that was never saved.
+    /// An engine may fill an absent tensor with random values. That it is tied to another is for the publisher to say.
     fn tensors<'a>(
         &mut self,
         index: &str,
@@ -85,7 +85,7 @@ impl Verdict {
             held.extend(tensors);
         }
         if let Some(tensor) = named.find(|tensor| !held.contains(tensor)) {
-            self.add(false, format!("{index} names the tensor {tensor:?}, which none of its shards holds"));
+            self.add(true, format!("{index} names the tensor {tensor:?}, which none of its shards holds"));
         }
     }
 

@@ -1,14 +1,19 @@
 //! The reads behind the rule, for `publish` and for `tag`.
 
-use chainload_model::{Chunk, Digest, FileEntry, Manifest, ModelRef};
+use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Mutex;
 
 use super::{
     claim::{Claim, Ends, Need},
     rule::{Files, Verdict, judge},
+    stamps::Stamps,
 };
 use crate::{
-    Location, Selection, Store, StoreError, VersionRecord, backend::Backend, is_source, retry::retrying,
+    Location, Selection, Store, StoreError, VersionRecord,
+    backend::{Backend, ListedFile},
+    is_source,
+    retry::retrying,
 };
 
 const FILES_AT_ONCE: usize = 16;
@@ -91,37 +96,64 @@ impl Store {
     }
 
     /// Where each file still is.
-    /// A trainer that saves over a checkpoint keeps every size, so each last chunk is hashed too.
     async fn find_files<'a>(
         &self,
         manifest: &'a Manifest,
         record: &VersionRecord,
     ) -> Result<Vec<(&'a FileEntry, String)>, StoreError> {
+        let stamps = &self.stamps(manifest.digest()).await;
+        // Hashing one whole file takes all the bytes that may be in flight.
+        let turn = &Mutex::new(());
         let looks = stream::iter(manifest.files().iter().enumerate()).map(|(at, file)| async move {
-            match manifest.chunks_of_file(at).next_back() {
-                // Loads never read an empty file.
-                None => Ok((file, String::new())),
-                Some(id) => Ok((file, self.find_file(record, file, manifest.chunk(id)).await?)),
-            }
+            Ok((file, self.find_file(record, manifest, at, stamps, turn).await?))
         });
         let at_once = FILES_AT_ONCE.min((MAX_BYTES_IN_FLIGHT / manifest.chunk_bytes()) as usize);
         looks.buffer_unordered(at_once).try_collect().await
     }
 
-    /// The first place that has this chunk of the file.
+    /// The first place that has file number `at`. Its last chunk is always read, and all of it unless it has its stamp.
     async fn find_file(
         &self,
         record: &VersionRecord,
-        file: &FileEntry,
-        chunk: Chunk,
+        manifest: &Manifest,
+        at: usize,
+        stamps: &Stamps,
+        turn: &Mutex<()>,
     ) -> Result<String, StoreError> {
         use StoreError::{Incomplete, Invalid, Missing, NotAtSource, Shrunk};
+        let (file, chunks) =
+            (&manifest.files()[at], || manifest.chunks_of_file(at).map(|id| manifest.chunk(id)));
+        // Loads never read an empty file.
+        let Some(last) = chunks().next_back() else { return Ok(String::new()) };
         let (mut loss, mut doubt) = (None, None::<StoreError>);
         for path in record.places().map(|place| place.path_of(&file.path)) {
             let is_local = matches!(&*self.backend, Backend::Directory(_)) && !is_source(&path);
-            let lost = match retrying(|| self.read(&path, chunk.offset, chunk.len)).await {
-                Ok(bytes) if chunk.hash == Digest::of(&bytes) => return Ok(path),
-                Ok(_) => format!("{path} has changed since it was published"),
+            let is_same = async {
+                if Digest::of(&retrying(|| self.read(&path, last.offset, last.len)).await?) != last.hash {
+                    return Ok(false);
+                }
+                // A source's path names its content.
+                if last.offset == 0
+                    || is_source(&path)
+                    || self.stamp_of(&path).await.is_some_and(|it| stamps.contains(&it))
+                {
+                    return Ok(true);
+                }
+                let _turn = turn.lock().await;
+                tracing::info!("hashing {path}, which may have been written since it was published");
+                let whole = [ListedFile {
+                    path: path.clone(),
+                    target: None,
+                    size: file.size,
+                    stamp: String::new(),
+                    inode: 0,
+                }];
+                let hashes = Box::pin(self.hash_files(&whole, manifest.chunk_bytes(), |_, _| {})).await?;
+                Ok(chunks().map(|it| it.hash).eq(hashes))
+            };
+            let lost = match is_same.await {
+                Ok(true) => return Ok(path),
+                Ok(false) => format!("{path} has changed since it was published"),
                 Err(error @ (Missing(_) | Shrunk(_) | NotAtSource(_))) => error.to_string(),
                 // A broken link.
                 Err(Invalid(cause)) if is_local => cause,

@@ -21,6 +21,7 @@ use crate::{
     attributes::attributes_path,
     backend::OWN_FOLDER,
     catalog::manifest_path,
+    checkpoint::stamps::stamps_path,
     record::record_path,
     retry::retrying,
     sweep::{Lookout, Sweep},
@@ -149,7 +150,8 @@ impl Store {
         let trails = trails.iter().filter(|it| it.starts_with(&start));
         let own = trails.map(|it| format!("{OWN_FOLDER}/trails/{it}")).chain(surveyor.beside_record(model));
         let own = own.chain([record.clone()]).map(|path| (path, &record));
-        let shared = [pack, attributes_path(model.digest), manifest.clone()].map(|path| (path, &manifest));
+        let shared = [pack, attributes_path(model.digest), stamps_path(model.digest), manifest.clone()]
+            .map(|path| (path, &manifest));
         for (path, announced) in shared.into_iter().chain(own) {
             let files = self.sizes_at(&path).await?;
             surveyor.keep_fresh().await?;

@@ -62,7 +62,7 @@ impl Store {
         manifest: &Manifest,
         own: &VersionRecord,
     ) -> Result<(), StoreError> {
-        self.write(&manifest_path(model.digest), manifest.encode()).await?;
+        Box::pin(self.write_manifest(model, manifest, &own.location)).await?;
         let mut new_notes = Vec::from_iter(own.places().map(|place| place.note(model)));
         new_notes.extend(self.missing_notes(model).await?);
         for (path, bytes) in &new_notes {

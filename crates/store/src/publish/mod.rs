@@ -176,6 +176,7 @@ impl Store {
             }
             (None, Backend::Remote(_)) => Default::default(),
         };
+        job.run(self.keep_stamps(manifest.digest(), &listed)).await?;
         job.run(self.keep_attributes(manifest.digest(), &attributes)).await?;
         job.run(self.enter(&lookout, name, &manifest, location, by_links.collect())).await
     }

@@ -1,11 +1,21 @@
-//! Who may read a copy of a model's bytes: an upload, a pack or a difference.
+//! Who may read a copy of a model's bytes: an upload, a pack, a difference or a manifest.
 //!
 //! A copy has another path than its original, and we see neither a bucket's policy nor a web server's rules. So it is
 //! private unless it is shown to be public, or the operator vouches for its folder. What cannot be made private is refused.
 
+use chainload_model::{Manifest, ModelRef};
+use object_store::PutPayload;
+
 use crate::{
-    Store, StoreError,
-    backend::{Backend, modes::Access},
+    Location, Store, StoreError,
+    backend::{
+        Backend,
+        modes::{Access, admit_readers},
+        parse_path,
+    },
+    blocking,
+    catalog::manifest_path,
+    is_source, retrying,
 };
 
 /// The folders whose readers may all read the model, by the operator's word.
@@ -47,6 +57,44 @@ impl Store {
             "{url} could not be read without a login, so only you can read its copy; if agents run as another user, give --uploads-guarded"
         );
         Ok(Access::PRIVATE)
+    }
+
+    /// A manifest has headers, and hashes of small files. So in a directory it is for those who can read the files at
+    /// `place`. One that is there already keeps its readers, who may be loading from another place.
+    pub(super) async fn write_manifest(
+        &self,
+        model: &ModelRef,
+        manifest: &Manifest,
+        place: &Location,
+    ) -> Result<(), StoreError> {
+        let path = manifest_path(model.digest);
+        let Backend::Directory(directory) = &*self.backend else {
+            return self.write(&path, manifest.encode()).await;
+        };
+        let files = Vec::from_iter(manifest.files().iter().map(|it| place.path_of(&it.path)));
+        let root = directory.root().to_owned();
+        let (access, root, files) = blocking(move || {
+            let local = files.iter().filter(|it| !is_source(it));
+            let each = local.map(|it| Access::below(&root, it).unwrap_or(Access::PRIVATE));
+            (each.fold(Access::PUBLIC, Access::and), root, files)
+        })
+        .await;
+        if access.is_public() {
+            return self.write(&path, manifest.encode()).await;
+        }
+        match retrying(|| self.manifest(model)).await {
+            Err(StoreError::UnknownVersion(_) | StoreError::Damaged { .. }) => {
+                let (path, bytes) = (parse_path(&path)?, PutPayload::from(manifest.encode()));
+                retrying(|| directory.write_with(&path, bytes.clone(), access.or_at_most(Access::PUBLIC)))
+                    .await?;
+            }
+            found => _ = found?,
+        }
+        let copy = path.clone();
+        if let Err(error) = blocking(move || admit_readers(&root, &files, &copy)).await {
+            tracing::warn!("not all who can read the files can read {path}; check that agents can: {error}");
+        }
+        self.sync(&path).await
     }
 
     /// For the copy of a local file.
