@@ -21,6 +21,7 @@ import chainload
 SHARD = "unet/w.safetensors"
 WEIGHTS = save({"w": numpy.arange(8)})
 FILES = {"config.json": b"{}", "tokenizer/words": b"words", SHARD: WEIGHTS}
+CONTAINER = ["unshare", "--pid", "--kill-child", "--mount-proc", "--propagation=slave"]
 
 
 @pytest.fixture
@@ -35,22 +36,27 @@ def ungated(cluster, held, ref):
         yield model
 
 
-@pytest.fixture(params=["auto", "binds"])
-def start(request, cluster, held, ref, gates):
-    """Starts a Python that has opened the model early, through a gate, as `model`."""
-    agent = cluster.add_agent(store=held.url, gate=request.param)
-
-    def start(script, launcher=(), timeout=None):
-        prelude = f"""
+def open_early(agent, ref, script, launcher=(), timeout=None):
+    prelude = f"""
 import chainload, multiprocessing, os, subprocess, sys, safetensors
 earlier = multiprocessing.get_context("fork").Pool(1)
 model = chainload.open("{ref}", socket="{agent.socket}", early=True, timeout={timeout})
 shard = model.path / "{SHARD}"
 print("opened")
 """
-        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
-        reader = subprocess.Popen([*launcher, sys.executable, "-uc", prelude + script], text=True, **pipes)
-        agent.children.append(reader)
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+    reader = subprocess.Popen([*launcher, sys.executable, "-uc", prelude + script], text=True, **pipes)
+    agent.children.append(reader)
+    return reader
+
+
+@pytest.fixture(params=["auto", "binds"])
+def start(request, cluster, held, ref, gates):
+    """Starts a Python that has opened the model early, through a gate, as `model`."""
+    agent = cluster.add_agent(store=held.url, gate=request.param)
+
+    def start(script, launcher=(), timeout=None):
+        reader = open_early(agent, ref, script, launcher, timeout)
         assert reader.stdout.readline() == "opened\n"
         return reader
 
@@ -207,11 +213,25 @@ def test_the_timeout_of_an_early_open_bounds_the_whole_load(start, read):
     assert "was not ready after" in reader.stdout.read() and reader.wait() != 0
 
 
-def test_so_is_a_containers_first_process(cluster, start, held):
-    container = ["unshare", "--pid", "--kill-child", "--mount-proc", "--propagation=slave"]
-    reader = start(STUCK["natively"], launcher=container)
+def test_so_is_a_containers_first_process(cluster, held, ref, gates):
+    """It opens early since the gate is in its container too."""
+    gate = cluster.dir / "gate.sock"
+    agent = cluster.add_agent(store=held.url, gate_socket=gate)
+    first = f'{BINARY} gate --gate-socket=$0 --user=0 & until [ -S $0 ]; do sleep 0.01; done; exec "$@"'
+    reader = open_early(agent, ref, STUCK["natively"], [*CONTAINER, "sh", "-c", first, gate])
+    assert reader.stdout.readline() == "opened\n"
     fail_the_load(cluster, held)
     assert "will not come" in reader.stdout.read() and reader.wait() != 0
+
+
+@pytest.mark.parametrize("launcher", [CONTAINER, ["setpriv", "--bounding-set=-sys_ptrace"]])
+def test_one_that_cannot_hold_the_gates_device_says_so_and_waits(cluster, held, ref, gates, launcher):
+    reader = open_early(
+        cluster.add_agent(store=held.url), ref, f"print(model.has_arrived({SHARD!r}))", launcher
+    )
+    assert "late files would look absent" in reader.stdout.readline()
+    held.release_all()
+    assert (reader.stdout.read(), reader.wait()) == ("opened\nTrue\n", 0)
 
 
 def gate_processes(cluster):
@@ -242,6 +262,19 @@ def test_so_is_one_whose_gate_dies(cluster, start, held, is_whole):
             with suppress(ProcessLookupError):
                 os.kill(pid, blow)
     assert "is gone" in reader.stdout.read() and reader.wait() == -signal.SIGKILL
+
+
+def test_it_is_ended_before_any_call_fails(cluster, start):
+    reader = start("print()\nwhile os.listdir(model.path): pass")
+    assert reader.stdout.readline() == "\n"
+    processes = gate_processes(cluster)
+    cluster.agents[0].kill()
+    for blow in signal.SIGSTOP, signal.SIGKILL:
+        for pid in processes:
+            with suppress(ProcessLookupError):
+                os.kill(pid, blow)
+    said = reader.stdout.read()
+    assert "is gone" in said and "Error" not in said and reader.wait() == -signal.SIGKILL
 
 
 def test_and_one_whose_gate_is_unmounted(cluster, start):

@@ -22,7 +22,7 @@ WAITER = f"""
 import subprocess, sys, chainload
 failing = chainload.open(sys.argv[1], socket=sys.argv[2], early=True)
 print()
-subprocess.run(["cat", failing.path / "{SHARD}"])
+subprocess.run(["unshare", "--pid", "--kill-child", "--mount-proc", "cat", failing.path / "{SHARD}"])
 """
 
 
@@ -55,8 +55,7 @@ def test_the_gate_knows_a_waiter_that_has_another_id_in_its_container(
 ) -> None:
     agent = cluster.add_agent(store=held.url)
     ref = cluster.publish("late", {"config.json": b"{}", SHARD: b"late"})
-    container = ["unshare", "--pid", "--kill-child", "--mount-proc", "--propagation=slave"]
-    argv = [*container, sys.executable, "-uc", WAITER, ref, agent.socket]
+    argv = [sys.executable, "-uc", WAITER, ref, agent.socket]
     engine = subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
     agent.children.append(engine)
     assert engine.stdout.readline() == "\n"

@@ -124,7 +124,12 @@ impl Client {
         options: &LoadOptions,
         on_progress: impl FnMut(&Progress),
     ) -> Result<Vec<Lease>, Error> {
-        self.load_unless(model, with, options, on_progress, |sight| matches!(sight, Sight::Barred(_)))
+        self.load_unless(model, with, options, on_progress, |sight, on_progress| {
+            let Some(cause) = sight.why_barred() else { return false };
+            let waiting_for = Some(format!("the whole model: {cause}"));
+            on_progress(&Progress { stage: Stage::Fetching, waiting_for, ..Progress::default() });
+            true
+        })
     }
 
     /// The same, for directories that any program may be given. Unless a gate makes it wait for late files,
@@ -137,8 +142,8 @@ impl Client {
         on_progress: impl FnMut(&Progress),
         mut on_no_gate: impl FnMut(&str),
     ) -> Result<Vec<Lease>, Error> {
-        self.load_unless(model, with, options, on_progress, |sight| {
-            sight.why_no_gate().map(&mut on_no_gate).is_some()
+        self.load_unless(model, with, options, on_progress, |sight, _| {
+            sight.why_no_gate().or_else(|| sight.why_barred()).map(&mut on_no_gate).is_some()
         })
     }
 
@@ -148,18 +153,21 @@ impl Client {
         with: &[ModelRef],
         options: &LoadOptions,
         mut on_progress: impl FnMut(&Progress),
-        mut is_too_early: impl FnMut(&Sight) -> bool,
+        mut is_too_early: impl FnMut(&Sight, &mut dyn FnMut(&Progress)) -> bool,
     ) -> Result<Vec<Lease>, Error> {
         let began = Instant::now();
-        let mut load = |options: &LoadOptions| {
+        let load = |options: &LoadOptions, on_progress: &mut dyn FnMut(&Progress)| {
             let timeout = options.timeout.map(|timeout| timeout.saturating_sub(began.elapsed()));
-            self.persist(timeout, &mut on_progress, |deadline, on_progress| {
+            self.persist(timeout, on_progress, |deadline, on_progress| {
                 self.try_load(model, with, options, deadline, on_progress)
             })
         };
-        let leases = load(options)?;
-        match options.early && leases.iter().any(|lease| is_too_early(&lease.sight)) {
-            true => load(&LoadOptions { early: false, no_wait: false, has_lease: true, ..options.clone() }),
+        let leases = load(options, &mut on_progress)?;
+        match options.early && leases.iter().any(|lease| is_too_early(&lease.sight, &mut on_progress)) {
+            true => load(
+                &LoadOptions { early: false, no_wait: false, has_lease: true, ..options.clone() },
+                &mut on_progress,
+            ),
             false => Ok(leases),
         }
     }

@@ -38,6 +38,10 @@ const TO_CONNECT: Duration = Duration::from_secs(1);
 
 /// Starts a thread, which lasts until the result is dropped. `lease` must have no share in the lock.
 pub(crate) fn start(check: Check, lease: Arc<File>, load: &LastLook) -> io::Result<mpsc::Sender<()>> {
+    let mut device = check.gate.as_ref().and_then(|it| it.hold());
+    if device.is_none() && check.gate.as_ref().is_some_and(|it| it.has_died()) {
+        end_unless_sound(&check, &lease);
+    }
     let (guarded, dropped) = mpsc::channel();
     let ((client, wanted), model, part) =
         (Client::new(&load.socket).cancellable(), load.model.clone(), load.part.clone());
@@ -62,7 +66,10 @@ pub(crate) fn start(check: Check, lease: Arc<File>, load: &LastLook) -> io::Resu
         let mut first = FirstLoad::follow(&socket, is_gated().then_some(first));
         drop(asking);
         while dropped.recv_timeout(BETWEEN_CHECKS) == Err(RecvTimeoutError::Timeout) {
+            // A death is judged before any call may fail for it.
+            let dead = device.take_if(|_| check.gate.as_ref().is_some_and(|it| it.has_died()));
             end_unless_sound(&check, &lease);
+            drop(dead);
             stuck_checks = if is_gated() && has_a_waiter() { stuck_checks + 1 } else { 0 };
             if let Some(error) =
                 first.take_failure().filter(|_| stuck_checks >= EARLIER_CHECKS && still_waits())

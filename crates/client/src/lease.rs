@@ -112,6 +112,12 @@ impl Lease {
         if let Sight::Gated(watch) = &self.sight { Some(&watch.sign_of_life) } else { None }
     }
 
+    /// That gate's mount point and device.
+    #[doc(hidden)]
+    pub fn gates_mount(&self) -> Option<(PathBuf, (u32, u32))> {
+        if let Sight::Gated(watch) = &self.sight { Some(watch.mount()) } else { None }
+    }
+
     /// Whether the agent had heard that `chainload gc` has retired the version.
     pub fn is_retired(&self) -> bool {
         self.is_retired

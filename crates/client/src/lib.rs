@@ -40,6 +40,8 @@ pub use cached::{CachedVersion, Holder};
 pub use chainload_model::{AnyRef, Attributes, FileEntry, ModelRef, Selection, ShortRef, Tier};
 pub use check::{Check, CheckOrder, why_spoilt};
 pub use client::{CancelOnDrop, Client, LoadOptions};
+#[doc(hidden)]
+pub use early::device;
 pub use early::{ARRIVING_VARIABLE, Arriving, Files};
 pub use error::Error;
 pub use hashing::serve_if_started_as_a_hasher;

@@ -10,7 +10,6 @@
 
 mod agent;
 mod bind;
-mod device;
 mod ending;
 mod inner_mounts;
 mod intake;
@@ -21,10 +20,9 @@ mod service;
 
 pub use agent::{Gate, Hold};
 pub use bind::Bind;
-pub use device::copy_device;
 pub use ending::Stopped;
 pub use inner_mounts::{in_namespace_of, sparing_inner_mounts};
-pub use mount::{NAME, serve_if_started_as_a_gate};
+pub use mount::{NAME, end_all_inside, serve_if_started_as_a_gate};
 pub use mount_table::{Mount, Mounts};
 pub use order::{ALIVE, MODEL, Place, Plan, PlannedFile};
 pub use service::serve;

@@ -10,13 +10,12 @@ use std::{
     time::Duration,
 };
 
+pub use chainload_paths::gate::ALIVE;
 use chainload_paths::gate::{BYPASSED, GATES};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// In a copy's folder, and in its mount, the directory with the version's files.
 pub const MODEL: &str = "model";
-/// A FIFO in the copy's folder, which the gate's processes keep open, so that readers see when the last has died.
-pub const ALIVE: &str = "gate-alive";
 /// A FIFO on which the agent names each file that has come or gone. It keeps it locked while any may be late.
 pub(crate) const BELL: &str = "gate-bell";
 /// The agent locks this while the copy is in use, and deletes it once that is over. A length says that it is pinned.

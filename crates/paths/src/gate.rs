@@ -5,6 +5,10 @@ use std::{fs, path::Path};
 
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 
+/// What `ps` shows. It is not the agent's name, since whoever kills agents means to spare their readers.
+pub const NAME: &std::ffi::CStr = c"model-gate";
+/// A FIFO in the copy's folder, which the gate's processes keep open, so that readers see when the last has died.
+pub const ALIVE: &str = "gate-alive";
 /// The folder in a tier's root that has the gates' mount points.
 pub const GATES: &str = "gates";
 /// An extended attribute of a gated directory: [`GATED`], or why the gate cannot serve the process that asks.

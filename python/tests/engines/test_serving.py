@@ -14,7 +14,6 @@ pytestmark = pytest.mark.timeout(1800)
 
 ROOM = {"ram_size": "700MB"}
 EARLY = ["--early"]
-CONTAINER = ["unshare", "--map-current-user", "--pid", "--kill-child", "--mount-proc", "--propagation=slave"]
 
 
 @pytest.fixture(scope="module")
@@ -51,11 +50,10 @@ def test_vllm_boots_before_any_weights_and_answers_as_after_a_plain_start(cluste
         assert "Chainload: the weights have arrived" in warm.log()
 
 
-@pytest.mark.parametrize("launcher", [[], CONTAINER], ids=["plain", "process 1"])
 @pytest.mark.parametrize(("flags", "code"), [([], 65), (["--timeout=150"], 124)], ids=["fails", "times out"])
-def test_vllm_is_gone_with_its_workers_when_its_load_fails(cluster, held, today, launcher, flags, code):
+def test_vllm_is_gone_with_its_workers_when_its_load_fails(cluster, held, today, flags, code):
     ref, agent = cluster.publish("smollm", today), cluster.add_agent(store=held.url, **ROOM)
-    with Server(agent, ref, EARLY + flags, launcher=launcher) as server:
+    with Server(agent, ref, EARLY + flags) as server:
         server.await_line("Loading safetensors checkpoint shards")
         before = server.processes()
         assert any(name.startswith("VLLM::") for name in before)

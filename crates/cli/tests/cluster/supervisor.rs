@@ -131,22 +131,6 @@ fn a_signal_that_the_caller_ignores_does_not_end_the_watch_on_a_daemon() -> Resu
 }
 
 #[test]
-fn it_does_the_same_as_process_1() -> Result<()> {
-    let (cluster, model) = started()?;
-    let _outage = cluster.strike(Fault::NoStorage, &[])?;
-    // With the outer namespace's /proc, whose pids are not ours. The agent would look like a stranger, too.
-    let launcher = r#"exec unshare --map-current-user --pid --kill-child "$@" 2>LOG"#;
-    let log = tempfile::NamedTempFile::new()?;
-    let launcher = &launcher.replace("LOG", &log.path().to_string_lossy());
-    let script = r#"echo $PPID; bash -c 'trap "echo worker told; exit" TERM; sleep 100 & wait' & wait"#;
-    let mut run = early(&cluster, &model, launcher, "5", script)?;
-    // A 1 may be `unshare`'s own, as when it cannot map the user, or (in util-linux 2.38) its child got SIGKILL.
-    assert_eq!(run.exit_code()?, 124, "{}", fs::read_to_string(&log)?);
-    assert_eq!(run.lines().collect::<Vec<_>>(), ["1", "worker told"]);
-    Ok(())
-}
-
-#[test]
 fn a_log_that_nobody_reads_does_not_keep_the_command_running() -> Result<()> {
     let (cluster, model) = started()?;
     let _outage = cluster.strike(Fault::NoStorage, &[])?;

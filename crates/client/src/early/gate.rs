@@ -10,8 +10,8 @@ use std::{
 };
 
 use chainload_paths::gate::{
-    AWAITED_ATTRIBUTE, BYPASSED, GATED, GATES, LATE_ATTRIBUTE, UNUSED, VERDICT_ATTRIBUTE, device_of_folder,
-    thread_name, was_given, works_in,
+    AWAITED_ATTRIBUTE, BYPASSED, Device, GATED, GATES, LATE_ATTRIBUTE, UNUSED, VERDICT_ATTRIBUTE,
+    device_of_folder, thread_name, was_given, works_in,
 };
 use chainload_paths::without_name;
 use nix::sys::signal::SigSet;
@@ -21,6 +21,7 @@ use rustix::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::device::{HeldDevice, copy_device, may_copy_device};
 use crate::{Error, Progress, Stage, protocol::Showing};
 
 /// A gate answers in microseconds, unless it has been stopped.
@@ -28,6 +29,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 const UNSEEN: &str =
     "the gate's mount is not visible here; mount the tier with HostToContainer (rslave) propagation";
+const UNHELD: &str = "if the gate were killed, late files would look absent; only root can prevent that, \
+    with CAP_SYS_PTRACE, the gate's pid namespace and no seccomp filter";
 
 /// How this process sees a version's directory.
 #[derive(Debug)]
@@ -100,6 +103,15 @@ impl Sight {
         }
     }
 
+    /// Why a reader must not go through the gate while files are late.
+    pub fn why_barred(&self) -> Option<&str> {
+        match self {
+            Self::Gated(watch) if !watch.can_be_held() => Some(UNHELD),
+            Self::Barred(cause) => Some(cause),
+            _ => None,
+        }
+    }
+
     pub fn why_no_gate(&self) -> Option<&str> {
         match self {
             Self::Plain | Self::Gated(_) => None,
@@ -128,6 +140,22 @@ impl Watch {
         any_waiter(|thread| thread_name(thread).is_some_and(may_wait))
     }
 
+    fn can_be_held(&self) -> bool {
+        may_copy_device() && copy_device(&self.sign_of_life).is_some()
+    }
+
+    pub fn hold(&self) -> Option<HeldDevice> {
+        may_copy_device().then(|| HeldDevice::of(self.place.fifo.clone()))?
+    }
+
+    pub fn has_died(&self) -> bool {
+        has_no_writer(&self.sign_of_life)
+    }
+
+    pub fn mount(&self) -> (PathBuf, Device) {
+        (mount_point_beside(&self.place.fifo), self.place.device)
+    }
+
     pub fn is_bypassed(&self) -> bool {
         self.mode() & BYPASSED != 0
     }
@@ -152,7 +180,7 @@ impl Watch {
     }
 }
 
-fn listen_to(fifo: &Path) -> Result<File, Errno> {
+pub(super) fn listen_to(fifo: &Path) -> Result<File, Errno> {
     rustix::fs::open(fifo, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).map(File::from)
 }
 

@@ -4,6 +4,7 @@
 //! only to wake us, or to say why the load has failed, so any wait simply carries on with the next agent.
 
 mod announcement;
+pub mod device;
 pub(crate) mod files;
 pub(crate) mod gate;
 
@@ -43,6 +44,8 @@ pub struct Arriving {
 
 impl Client {
     /// Like [`Self::load`], but returns as soon as every file but the weights is there.
+    ///
+    /// Behind a gate whose device this process cannot hold, it tells `on_progress` so, and waits for the whole version.
     pub fn load_early(
         &self,
         model: &ModelRef,

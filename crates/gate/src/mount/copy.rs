@@ -13,7 +13,10 @@ use std::{
 
 use chainload_paths::gate::GATES;
 use rustix::{
-    fs::{AtFlags, FileType, Mode, OFlags, StatxFlags, mknodat, openat, statx, unlinkat},
+    fs::{
+        AtFlags, FileType, FlockOperation, Mode, OFlags, StatxFlags, fcntl_lock, mknodat, openat, statx,
+        unlinkat,
+    },
     io::Errno,
     mount::{MountFlags, UnmountFlags, mount, unmount},
 };
@@ -65,7 +68,8 @@ impl TierCopy {
             file.set_permissions(Permissions::from_mode(mode)).map(|()| file)
         };
         let alive = make(ALIVE, FileType::Fifo, 0o444)?;
-        crate::device::sign(&alive);
+        // The kernel names a record lock's holder, so a reader finds us, and our device, without a search.
+        _ = fcntl_lock(&alive, FlockOperation::NonBlockingLockExclusive);
         let (kept, bell) = (make(KEPT, FileType::RegularFile, 0o600)?, make(BELL, FileType::Fifo, 0o600)?);
         Ok(Self { plan, point, group, home, same, other, alive, bell, kept })
     }

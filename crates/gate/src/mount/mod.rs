@@ -27,11 +27,11 @@ use std::{
     process::{Child, Command, Stdio},
 };
 
+pub use chainload_paths::gate::NAME;
 use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use parking_lot::Mutex;
+pub use stranded::end_all_inside;
 
-/// What `ps` shows. It is not the agent's name, since whoever kills agents means to spare their readers.
-pub const NAME: &std::ffi::CStr = c"model-gate";
 const ROLE_VARIABLE: &str = "_CHAINLOAD_GATE";
 
 /// Whether a reader leases the copy in a folder.

@@ -1,11 +1,12 @@
 //! Ends whoever is still inside a gate that has died, since every file looks absent to them.
 //!
-//! Our clients do that sooner, but only for their own descendants. A daemon or a container is nobody's.
+//! The agent orders that. So does `run`, which needs no agent, before it lets go of the gate's device.
 
 use std::{fs, io, os::unix::fs::MetadataExt, path::Path, sync::mpsc, thread, time::Duration};
 
 use chainload_paths::gate::{Device, device_of_folder, was_given, works_in};
 use nix::unistd::setfsuid;
+use rustix::fs::{Mode, OFlags};
 
 use super::copy::{FILE_SYSTEM, MountPoint, path_of};
 use crate::Stopped;
@@ -13,7 +14,7 @@ use crate::Stopped;
 /// Between SIGSTOP and SIGKILL, so that `run` still finds its command inside, and says why that ends.
 const FOR_THEIR_CLIENTS: Duration = Duration::from_secs(1);
 
-/// For one who has [kept the device](crate::copy_device) to end its readers.
+/// For one who has kept the device to end its readers.
 const FOR_A_HOLDER: Duration = Duration::from_secs(2);
 
 /// With `unmounts`, that comes first, since it takes the cover from a container too.
@@ -28,13 +29,16 @@ pub(super) fn end(point: &MountPoint, unmounts: bool) -> io::Result<()> {
         point.unmount()?;
     }
     let Some(device) = device else { return Ok(()) };
-    let mut stopped = Stopped::default();
-    let outcome = stop_all(device, &mut stopped);
-    if !stopped.is_empty() {
-        thread::sleep(FOR_THEIR_CLIENTS);
+    stop_all(device).map(Stopped::kill_and_wait)
+}
+
+/// For a holder of a dead gate's device. It does nothing unless that gate is still mounted here.
+pub fn end_all_inside(mount_point: &Path, device: Device) -> io::Result<()> {
+    let root = rustix::fs::open(mount_point, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?.into();
+    match device_of_folder(&path_of(&root)) == Some(device) && is_a_gate(device) {
+        true => stop_all(device).map(drop),
+        false => Ok(()),
     }
-    stopped.kill_and_wait();
-    outcome
 }
 
 /// A call returns only once they have let go. Beneath the mount, their readers would find only some of the files.
@@ -52,7 +56,8 @@ fn is_a_gate((major, minor): Device) -> bool {
         .any(|it| it.split(' ').nth(2) == Some(&device) && it.contains(&kind))
 }
 
-fn stop_all(device: Device, stopped: &mut Stopped) -> io::Result<()> {
+fn stop_all(device: Device) -> io::Result<Stopped> {
+    let mut stopped = Stopped::default();
     // A bind that the whole machine sees says nothing about any one process.
     let binds_count = !["/proc/1", "/proc/self"].iter().any(|it| was_given(Path::new(it), device));
     stopped.add_all(|process| {
@@ -62,5 +67,9 @@ fn stop_all(device: Device, stopped: &mut Stopped) -> io::Result<()> {
         let is_inside = works_in(process, device) || binds_count && was_given(process, device);
         setfsuid(user);
         is_inside
-    })
+    })?;
+    if !stopped.is_empty() {
+        thread::sleep(FOR_THEIR_CLIENTS);
+    }
+    Ok(stopped)
 }

@@ -1,5 +1,6 @@
 """Chooses how a newly leased version is kept safe to read, by how this process sees its directory."""
 
+import logging
 import os
 import sys
 import time
@@ -10,6 +11,7 @@ from typing import Any
 from .._errors import Error
 from .._gate import GATED, verdict
 from .._version import Version
+from .device import UNHELD, hold_device
 from .opening import forget, wait_before_opening
 from .waiting_path import WaitingPath
 from .watcher import Watcher
@@ -21,6 +23,7 @@ class Guard:
     is_barred = False
     """A gate that cannot serve this process is in the way, until the version is whole."""
     _watcher: Watcher | None = None
+    _holds_device = False
 
     def __init__(self, version: Version, ready: dict[str, Any], early: bool, timeout: float | None) -> None:
         """`ready` is the agent's reply."""
@@ -31,6 +34,9 @@ class Guard:
         if ready.get("spread") and found != GATED:
             cause = found or ready.get("no_gate") or UNSEEN
             raise Error(f"{version.ref} lies in two tiers, and can be read only through a gate, but {cause}")
+        if early and found == GATED and ready.get("arriving") and not self._holds_device:
+            found = UNHELD
+            logging.getLogger("chainload").warning("waiting for all of %s: %s", version.ref, found)
         self.is_barred = found not in (None, GATED)
         self._must_paths_wait = (
             early
@@ -63,5 +69,8 @@ class Guard:
             found = verdict(self._version._folder, timeout)
             # A frozen program's `executable` is no Python.
             if found == GATED and sys.executable and not hasattr(sys, "frozen"):
-                self._watcher = Watcher(self._version, fifo, Path(fifo_path).parent.name)
+                device = hold_device(fifo)
+                held = [stack.enter_context(device).fileno()] if device else []
+                self._watcher = Watcher(self._version, fifo, Path(fifo_path).parent.name, held)
+                self._holds_device = bool(held)
             return found

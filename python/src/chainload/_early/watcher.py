@@ -36,8 +36,8 @@ PROGRAM = f"import sys; sys.path.append(sys.argv[1]); from {__name__} import wat
 class Watcher:
     """It ends by itself with the reader and its forks, or once they no longer depend on the gate."""
 
-    def __init__(self, version: Version, fifo: int, copy: str) -> None:
-        """`copy` names the FIFO's folder, and so the gate's mount point."""
+    def __init__(self, version: Version, fifo: int, copy: str, held: list[int]) -> None:
+        """`copy` names the FIFO's folder, and so the gate's mount point. `held` has the gate's device."""
         self._reader = os.getpid()
         become_killable()
         # Every fork has this mapping, also a daemon that has left its parent and closed all descriptors.
@@ -48,7 +48,7 @@ class Watcher:
             self._badges = [Badge(badge.fileno())]
             words = [Path(__file__).parents[2], self._reader, version.ref, version._folder, version._socket]
             words += [
-                json.dumps([version._part, version._deadline, _heirs.from_now_on()]),
+                json.dumps([version._part, version._deadline, _heirs.from_now_on(), held]),
                 copy,
                 *_mounts_of(copy),
             ]
@@ -56,6 +56,7 @@ class Watcher:
                 [sys.executable, "-ISBc", PROGRAM, *map(str, words)],
                 stdin=fifo,
                 stdout=badge,
+                pass_fds=held,
                 cwd="/",
                 start_new_session=True,
             )
@@ -119,11 +120,20 @@ class _Readers:
 
 def watch(pid: str, ref: str, folder: str, socket: str, load: str, copy: str, *devices: str) -> None:
     """Its input is the gate's FIFO, which has a writer while the gate lives. Its output is the badge."""
-    gate, (part, deadline, heirs), failures = set(map(int, devices)), json.loads(load), list[Error]()
+    gate, (part, deadline, heirs, held), failures = set(map(int, devices)), json.loads(load), list[Error]()
     readers = _Readers(int(pid), os.readlink("/proc/self/fd/1"), Heirs(*heirs))
     version = Version(ref, Path(folder), socket, part)
     version._deadline = deadline
     threading.Thread(target=_await_failure, args=[readers, version, failures], daemon=True).start()
+    try:
+        _watch_gate(readers, ref, copy, gate, failures)
+    finally:
+        # An exit would not close it while our other thread waits in the dead gate.
+        for device in held:
+            os.close(device)
+
+
+def _watch_gate(readers: _Readers, ref: str, copy: str, gate: set[int], failures: list[Error]) -> None:
     while True:
         has_gate_ended = bool(select.select([0], [], [], LOOK_SECONDS)[0])
         # A gate that has been unmounted lives on for as long as a file is open.

@@ -23,7 +23,7 @@ use crate::volume::{Record, containers::GUARDS_NAME, target::Target};
 
 pub const RECORD_VARIABLE: &str = "_CHAINLOAD_GUARD";
 /// A container that was being made as the gate died may have copied its mount unseen.
-const FOR_LATE_CONTAINERS: Duration = Duration::from_secs(1);
+pub const FOR_LATE_CONTAINERS: Duration = Duration::from_secs(1);
 /// The kubelet gives a runtime two minutes to start a container on a `subPath` that it has bound.
 const FOR_A_RUNTIME: Duration = Duration::from_secs(150);
 

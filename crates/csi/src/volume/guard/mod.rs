@@ -8,6 +8,7 @@
 
 mod cgroups;
 mod duty;
+mod standby;
 
 use std::{
     fs::{self, File},
@@ -15,12 +16,13 @@ use std::{
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Command, Stdio},
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, bail, ensure};
-use chainload_gate::copy_device;
+use chainload_client::device::copy_device;
 pub use duty::serve_if_started_as_a_guard;
 use rustix::fs::{CWD, Mode, OFlags, mkfifoat};
 
@@ -34,19 +36,23 @@ use super::{
 const TO_LET_GO: Duration = Duration::from_secs(5);
 
 /// A plug-in's handle on a volume's guard, which need not be running.
-#[derive(Clone)]
 pub struct Guard {
     line: PathBuf,
     cgroups: PathBuf,
+    /// The [`standby`] has a weak reference while it runs.
+    standby: Arc<()>,
 }
 
 impl Guard {
     pub fn of(record: &Record, cgroups: &Path) -> Self {
-        Self { line: record.file().with_extension("guard"), cgroups: cgroups.into() }
+        Self { line: record.file().with_extension("guard"), cgroups: cgroups.into(), standby: Arc::default() }
     }
 
-    /// Starts one, unless one is running.
+    /// Starts one, and its standby, unless they are running.
     pub fn ensure(&self, record: &Record, lease: &Path) -> anyhow::Result<()> {
+        if Arc::weak_count(&self.standby) == 0 {
+            standby::start(record, lease, Arc::downgrade(&self.standby))?;
+        }
         if self.is_running() {
             return Ok(());
         }

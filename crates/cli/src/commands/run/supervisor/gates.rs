@@ -1,6 +1,6 @@
 //! Makes the calls into a dead gate wait, where they would fail, until the command has been killed.
 //!
-//! That takes [a copy of the gate's device](chainload_gate::copy_device), which only root can get. Whoever has these must
+//! That takes [a copy of the gate's device](copy_device), which only root can get. Whoever has these must
 //! make no call into a gate, since it would wait for itself.
 
 use std::{
@@ -9,43 +9,61 @@ use std::{
     mem::MaybeUninit,
     os::{
         fd::{AsFd, OwnedFd},
-        unix::net::UnixStream,
+        unix::{fs::MetadataExt, net::UnixStream},
     },
+    path::PathBuf,
 };
 
-use chainload_client::Lease;
+use chainload_client::{
+    Lease,
+    device::{copy_device, may_copy_device},
+};
 use rustix::{
     cmsg_space,
     net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg},
-    process::geteuid,
-    thread::{SecureComputingMode, secure_computing_mode},
 };
 
-/// Each gate's sign of life, and where its device is [parked](park).
-pub struct Gates(Vec<(File, UnixStream)>);
+pub struct Gates(Vec<Gate>);
+
+struct Gate {
+    alive: File,
+    mount: (PathBuf, (u32, u32)),
+    /// Where its device is [parked](park).
+    _device: UnixStream,
+}
 
 impl Gates {
     pub fn of(leases: &[Lease]) -> Self {
-        // A filter of system calls may kill us for trying, as systemd's does.
-        let may_try = geteuid().is_root() && secure_computing_mode() == Ok(SecureComputingMode::Disabled);
-        let hold =
-            |alive: &File| alive.try_clone().ok().zip(chainload_gate::copy_device(alive).and_then(park));
-        Self(
-            leases
-                .iter()
-                .filter(|_| may_try)
-                .filter_map(Lease::gates_sign_of_life)
-                .filter_map(hold)
-                .collect(),
-        )
+        Self(leases.iter().filter(|_| may_copy_device()).filter_map(Gate::of).collect())
     }
 
     pub fn take_the_dead(&mut self) -> Self {
-        Self(self.0.extract_if(.., |(alive, _)| matches!(alive.read(&mut [0]), Ok(0))).collect())
+        Self(self.0.extract_if(.., |it| it.has_died()).collect())
     }
 
     pub fn release(&mut self) {
         self.0.clear();
+    }
+}
+
+impl Gate {
+    fn of(lease: &Lease) -> Option<Self> {
+        let alive = lease.gates_sign_of_life()?.try_clone().ok()?;
+        Some(Self { _device: park(copy_device(&alive)?)?, mount: lease.gates_mount()?, alive })
+    }
+
+    fn has_died(&self) -> bool {
+        matches!((&self.alive).read(&mut [0]), Ok(0))
+    }
+}
+
+/// The command may have given its folder to a process that it did not start, such as a container.
+impl Drop for Gate {
+    fn drop(&mut self) {
+        // A later gate unlinks this sign of life, and may get the same number.
+        if self.has_died() && self.alive.metadata().is_ok_and(|it| it.nlink() > 0) {
+            _ = chainload_gate::end_all_inside(&self.mount.0, self.mount.1);
+        }
     }
 }
 

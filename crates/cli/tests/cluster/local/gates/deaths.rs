@@ -4,9 +4,6 @@ use std::os::unix::fs::MetadataExt;
 
 use super::*;
 
-/// Starts a `run` that cannot copy the gate's device.
-const WITHOUT_TRACING: [&str; 2] = ["setpriv", "--bounding-set=-sys_ptrace"];
-
 /// Within 2 s.
 pub(super) fn happens_promptly(mut has_happened: impl FnMut() -> bool) -> bool {
     let limit = std::time::Instant::now() + 20 * chainload_client::BETWEEN_CHECKS;
@@ -75,9 +72,18 @@ fn where_a_server_can_have_no_successor_the_command_is_ended_before_a_call_fails
     Ok(())
 }
 
+/// Until a process that waited in a gate has left `mark`, waits on, or has been ended.
+pub(super) fn await_outcome(waiter: u32, mark: &Path) -> Result<()> {
+    wait_until("the call has failed, or waits on", || {
+        let place = fs::read_to_string(format!("/proc/{waiter}/wchan")).unwrap_or_default();
+        let has_ended = fs::read_link(format!("/proc/{waiter}/exe")).is_err();
+        place.contains("fuse") || place.contains("request_wait_answer") || has_ended || mark.exists()
+    })
+}
+
 /// `run` is paused, which draws out the moment before it acts.
-fn does_a_call_fail_before_the_kill(rig: &Rig, around: &[&str]) -> Result<bool> {
-    let mut shell = rig.shell(around, &["--early"])?;
+fn does_a_call_fail_before_the_kill(rig: &Rig) -> Result<bool> {
+    let mut shell = rig.early()?;
     let waiter = shell.begin("{ true <$M/late.bin || true >absent; }")?;
     assert_eq!(
         shell.ask("find /proc/$PPID/fd -lname /dev/fuse 2>/dev/null | wc -l")?,
@@ -87,10 +93,7 @@ fn does_a_call_fail_before_the_kill(rig: &Rig, around: &[&str]) -> Result<bool> 
     signal(shell.run.0.id(), Signal::STOP)?;
     kill(&rig.gate()?)?;
     wait_until("the agent has noticed", || rig.host.log().contains("a gate has died"))?;
-    wait_until("the call has failed, or waits on", || {
-        let place = fs::read_to_string(format!("/proc/{waiter}/wchan")).unwrap_or_default();
-        place.contains("fuse") || place.contains("request_wait_answer") || rig.host.path("absent").exists()
-    })?;
+    await_outcome(waiter, &rig.host.path("absent"))?;
     signal(shell.run.0.id(), Signal::CONT)?;
     assert_eq!(shell.run.exit_code()?, 1);
     rig.leaves_no_mount().map(|()| rig.host.path("absent").exists())
@@ -102,7 +105,7 @@ fn roots_run_kills_its_command_before_a_call_fails_in_a_dead_gate() -> Result<()
         let Some(rig) = Rig::new(&[kind])?.filter(|_| chainload_abilities::can_trace()) else {
             return Ok(());
         };
-        assert!(!does_a_call_fail_before_the_kill(&rig, &[])?, "{kind}");
+        assert!(!does_a_call_fail_before_the_kill(&rig)?, "{kind}");
     }
     Ok(())
 }
@@ -121,11 +124,42 @@ fn roots_run_finds_its_gate_without_a_search() -> Result<()> {
     Ok(())
 }
 
+/// The keeper is the process that readers look for first.
 #[test]
-fn so_does_a_run_that_may_not_trace_the_gate() -> Result<()> {
-    let Some(rig) = Rig::new(&[])? else { return Ok(()) };
-    let has_failed = does_a_call_fail_before_the_kill(&rig, &WITHOUT_TRACING)?;
-    chainload_abilities::known_bug("C8b", "a call failed", || assert!(!has_failed, "a call failed"));
+fn so_does_one_that_started_beside_a_half_dead_gate() -> Result<()> {
+    for kind in KINDS {
+        let Some(rig) = Rig::new(&[kind])? else { return Ok(()) };
+        // It keeps the gate, and does not hold its device.
+        let _lease = rust_readers::early_lease(&rig)?;
+        let [keeper, server] = rig.gate()?;
+        kill(&[keeper])?;
+        let mut shell = rig.early()?;
+        let waiter = shell.begin("{ true <$M/late.bin || true >absent; }")?;
+        signal(shell.run.0.id(), Signal::STOP)?;
+        kill(&[server])?;
+        await_outcome(waiter, &rig.host.path("absent"))?;
+        signal(shell.run.0.id(), Signal::CONT)?;
+        assert_eq!((shell.run.exit_code()?, rig.host.path("absent").exists()), (1, false), "{kind}");
+    }
+    Ok(())
+}
+
+#[test]
+fn with_no_agent_run_ends_an_outsider_in_a_dead_gate_before_its_call_fails() -> Result<()> {
+    for kind in KINDS {
+        let Some(mut rig) = Rig::new(&[kind])? else { return Ok(()) };
+        let (mut shell, gate) = (rig.early()?, rig.gate()?);
+        let mut outsider = Shell::start(rig.host.program(None, "sh"))?;
+        outsider.ask(&format!("cd {}; echo", shell.ask("realpath $M")?))?;
+        rig.let_the_weights_go()?;
+        wait_until("the gate has stepped aside", || volumes::has_stepped_aside(gate[0]))?;
+        rig.agent = None;
+        outsider.say("while set -- *.bin; [ $1 = late.bin ]; do :; done; echo absent")?;
+        kill(&gate)?;
+        let end = outsider.lines.recv_timeout(Duration::from_secs(60));
+        assert_eq!(end, Err(mpsc::RecvTimeoutError::Disconnected), "{kind}");
+        assert_eq!((&*shell.ask(SAME)?, shell.end()?), ("same", 0));
+    }
     Ok(())
 }
 
@@ -353,16 +387,13 @@ fn a_daemon_in_a_dead_gate_is_ended_while_there_is_no_agent() -> Result<()> {
 #[test]
 fn a_reader_that_works_in_its_whole_version_outlives_the_gate() -> Result<()> {
     let Some(mut rig) = Rig::new(&[])? else { return Ok(()) };
-    let (mut shell, gate) = (rig.shell(&WITHOUT_TRACING, &["--early"])?, rig.gate()?);
+    let (mut shell, gate) = (rig.early()?, rig.gate()?);
     shell.ask("cd $M; echo")?;
     rig.let_the_weights_go()?;
     wait_until("it is whole", || shell.ask("stat -fc %T $M/").is_ok_and(|it| it == "tmpfs"))?;
-    // This draws out the moment before either would end it.
     rig.agent = None;
-    signal(shell.run.0.id(), Signal::STOP)?;
     kill(&gate)?;
     let size = shell.ask("wc -c <late.bin").unwrap_or_default();
-    signal(shell.run.0.id(), Signal::CONT)?;
     let check = || assert_eq!(size, (4 * CHUNK).to_string(), "it has lost its files");
     chainload_abilities::known_bug("C9a", "it has lost its files", check);
     Ok(())

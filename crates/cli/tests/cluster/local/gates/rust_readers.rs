@@ -20,6 +20,12 @@ fn reader() -> Result<()> {
         rustix::stdio::dup2_stderr(&log)?;
     }
     println!("leased");
+    if habit == "does without" {
+        println!("{}", rustix::thread::gettid().as_raw_nonzero());
+        return Ok(fs::read(version.path().join("late.bin"))
+            .map(drop)
+            .or_else(|_| fs::write("absent", ""))?);
+    }
     if habit == "reads by path" {
         return Ok(fs::read(version.path().join("late.bin")).map(drop)?);
     }
@@ -36,7 +42,7 @@ fn start_reader(rig: &Rig, habit: &str) -> Result<Shell> {
     Ok(reader)
 }
 
-fn early_lease(rig: &Rig) -> Result<Lease> {
+pub(super) fn early_lease(rig: &Rig) -> Result<Lease> {
     let client = Client::new(rig.host.path("home/socket")).checking_itself();
     Ok(client.load(&rig.model.parse()?, &LoadOptions { early: true, ..Default::default() }, |_| {})?)
 }
@@ -62,6 +68,18 @@ fn a_log_that_is_held_does_not_keep_a_reader_alive() -> Result<()> {
         kill(&gate)?;
         assert_eq!(reader.run.exit_code()?, 1, "it {habit}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_reader_ends_before_its_call_fails_in_a_dead_gate() -> Result<()> {
+    let Some(mut rig) = Rig::new(&[])? else { return Ok(()) };
+    let _lease = early_lease(&rig)?;
+    let (mut reader, gate) = (start_reader(&rig, "does without")?, rig.gate()?);
+    deaths::await_outcome(reader.hear()?.parse()?, &rig.host.path("absent"))?;
+    rig.agent = None;
+    kill(&gate)?;
+    assert_eq!((reader.run.exit_code()?, rig.host.path("absent").exists()), (1, false));
     Ok(())
 }
 

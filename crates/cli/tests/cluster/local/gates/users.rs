@@ -34,13 +34,44 @@ fn waits_for_the_whole_version(rig: &Rig, around: &[&str], cause: &str) -> Resul
     Ok(())
 }
 
+fn early_as_a_stranger(rig: &Rig) -> Result<Shell> {
+    let mut shell = rig.early()?;
+    shell.say(&format!("exec {} sh -c 'id -u; exec sh'", AS_A_STRANGER.join(" ")))?;
+    assert_eq!(shell.hear()?, STRANGER.to_string());
+    Ok(shell)
+}
+
 #[test]
-fn an_agent_with_no_privileges_gives_a_third_user_an_early_start() -> Result<()> {
+fn a_run_that_cannot_hold_the_gates_device_says_so_and_waits_for_the_whole_version() -> Result<()> {
+    let without_tracing = ["setpriv", "--bounding-set=-sys_ptrace"];
+    for around in [&AS_A_STRANGER[..], &without_tracing, &["unshare", "--pid", "--kill-child"]] {
+        let Some(rig) = Rig::new(&["--socket-mode=666"])? else { return Ok(()) };
+        waits_for_the_whole_version(&rig, around, "late files would look absent")?;
+    }
+    Ok(())
+}
+
+/// It starts early since the gate is in its container too.
+#[test]
+fn as_process_1_run_ends_all_that_its_command_started_at_the_timeout() -> Result<()> {
+    let Some(rig) = Rig::new(&["--gate-socket=gate.sock"])? else { return Ok(()) };
+    let with_a_gate = r#""$1" gate --gate-socket=gate.sock --user=0 >/dev/null &
+        until [ -S gate.sock ]; do sleep 0.01; done; exec "$@""#;
+    let container = ["unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-c", with_a_gate, "sh"];
+    let mut shell = rig.shell(&container, &["--early", "--timeout=5"])?;
+    assert_eq!(shell.ask("echo $PPID").with_context(|| rig.notes())?, "1");
+    shell.say(r#"bash -c 'trap "echo worker told; exit" TERM; sleep 100 & wait' & wait"#)?;
+    assert_eq!((&*shell.hear()?, shell.run.exit_code()?), ("worker told", 124));
+    Ok(())
+}
+
+#[test]
+fn an_agent_with_no_privileges_gives_a_third_user_an_early_start_under_roots_run() -> Result<()> {
     for kind in KINDS.into_iter().filter(|_| chainload_abilities::has_fuse()) {
         let rig =
             Rig::on(Host::new()?.unprivileged()?, &[kind, "--gate-socket=gate.sock", "--socket-mode=666"])?;
         let service = service(&rig.host, AGENT_USER)?;
-        let mut shell = rig.shell(&AS_A_STRANGER, &["--early"])?;
+        let mut shell = early_as_a_stranger(&rig)?;
         shell.begin("cmp $M/late.bin $TRUTH/late.bin").with_context(|| rig.notes())?;
         drop(service);
         rig.let_the_weights_go()?;
@@ -89,8 +120,7 @@ fn a_reader_that_asks_for_each_file_needs_no_gate() -> Result<()> {
 
 #[test]
 fn a_container_starts_early_only_if_the_gates_mounts_reach_it() -> Result<()> {
-    let container =
-        |propagation| ["unshare", "--mount", "--pid", "--kill-child", "--mount-proc", propagation];
+    let container = |propagation| ["unshare", "--mount", propagation];
     for kind in KINDS {
         let Some(rig) = Rig::new(&[kind])? else { return Ok(()) };
         mount_change("/dev/shm", MountPropagationFlags::SHARED)?;
@@ -130,7 +160,7 @@ fn a_dead_gate_ends_the_daemons_and_containers_inside_it_and_nobody_else() -> Re
         let mut server = rig.early()?;
         let folder = server.ask("M=$(realpath $M); exec 7<$M/config.json; echo $M")?;
         let daemon = |first: &str| -> Result<Shell> {
-            let mut shell = rig.shell(&AS_A_STRANGER, &["--early"])?;
+            let mut shell = early_as_a_stranger(&rig)?;
             shell.say(&format!("{first}; exec 6<&0; setsid sh <&6 & exit")).map(|()| shell)
         };
         // As under Docker, it is no descendant of any `run`.

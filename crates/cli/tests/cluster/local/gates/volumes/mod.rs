@@ -18,7 +18,9 @@ use rustix::mount::{UnmountFlags, unmount};
 use self::kubelet::Kubelet;
 use super::{
     super::{succeeds, while_paused},
-    KINDS, SAME, SPREAD, Shell, kill,
+    KINDS, SAME, SPREAD, Shell, Signal,
+    deaths::await_outcome,
+    kill, signal,
 };
 
 fn evict(node: &Kubelet) -> Result<String> {
@@ -29,7 +31,7 @@ fn await_death(mut container: Shell) -> Result<()> {
     wait_until("the container is killed", || container.run.0.try_wait().is_ok_and(|it| it.is_some()))
 }
 
-fn has_stepped_aside(keeper: u32) -> bool {
+pub(super) fn has_stepped_aside(keeper: u32) -> bool {
     let open = fs::read_dir(format!("/proc/{keeper}/fd")).unwrap().flatten().map(|it| it.path());
     let mut signs = open.filter(|it| it.read_link().is_ok_and(|it| it.ends_with(ALIVE)));
     signs.any(|it| it.metadata().is_ok_and(|it| it.mode() & BYPASSED != 0))
@@ -149,6 +151,28 @@ fn no_call_fails_in_a_container_whose_gate_and_plugin_are_both_killed() -> Resul
             node.plugin = None;
             Ok(())
         })?;
+    }
+    Ok(())
+}
+
+/// The plug-in is paused, or it would replace the guard.
+#[test]
+fn no_call_fails_in_a_container_whose_gate_and_guard_are_both_killed() -> Result<()> {
+    for (kind, is_successor) in KINDS.into_iter().zip([true, false]) {
+        let Some(mut node) = Kubelet::new(&[kind])? else { return Ok(()) };
+        node.publish(&node.rig.model)?;
+        if is_successor {
+            node.replace_plugin().and_then(|()| node.publish(&node.rig.model))?;
+        }
+        let (mut job, went_on) = (node.container("private")?, node.rig.host.path("went-on"));
+        let waiter = job.begin(&format!("sh -c 'true <$M/late.bin; : >{}'", went_on.display()))?;
+        let (gate, plugin) = (node.rig.gate()?, node.plugin.as_ref().unwrap().0.id());
+        node.rig.agent = None;
+        signal(plugin, Signal::STOP).and_then(|()| kill(&node.guards()))?;
+        wait_until("the guard has ended", || node.guards().is_empty())?;
+        kill(&gate).and_then(|()| await_outcome(waiter, &went_on))?;
+        signal(plugin, Signal::CONT).and_then(|()| await_death(job))?;
+        assert!(!went_on.exists(), "it went on without the file");
     }
     Ok(())
 }

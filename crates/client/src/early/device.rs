@@ -1,0 +1,82 @@
+//! The kernel fails a gate's calls only once nobody has its `/dev/fuse` open. So whoever keeps a copy of that
+//! descriptor can end a dead gate's readers before they take any file for absent.
+//!
+//! A copy could also answer other users' calls. So no gate hands it out, and only one who may trace the gate can take it.
+
+use std::{
+    fs::{self, File},
+    iter,
+    os::{fd::OwnedFd, unix::fs::MetadataExt},
+    path::PathBuf,
+    sync::mpsc,
+    thread,
+};
+
+use chainload_paths::gate::{ALIVE, NAME};
+use nix::{libc, sys::signal::SigSet};
+use rustix::{
+    process::{FlockType, Pid, PidfdFlags, PidfdGetfdFlags, fcntl_getlk, geteuid, pidfd_getfd, pidfd_open},
+    thread::{SecureComputingMode, secure_computing_mode},
+};
+
+use super::gate::listen_to;
+
+/// Makes the calls into a dead gate wait, until it is dropped or this process ends.
+///
+/// A thread that waits in a dead gate cannot finish dying, and so never closes the process's descriptors. The device is
+/// therefore in a table of its own, which one idle thread has.
+pub struct HeldDevice {
+    _wanted: mpsc::Sender<()>,
+}
+
+impl HeldDevice {
+    /// Of the gate with this sign of life.
+    #[expect(unsafe_code, reason = "no library that we use wraps `close_range`")]
+    pub fn of(alive: PathBuf) -> Option<Self> {
+        let (tell, held) = mpsc::channel();
+        let hold = move || {
+            _ = SigSet::all().thread_block();
+            // SAFETY: other threads keep their descriptors, and this one uses only those that it opens from now on.
+            let code =
+                unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
+            (code == 0).then_some(())?;
+            let _device = copy_device(&listen_to(&alive).ok()?)?;
+            let (wanted, dropped) = mpsc::channel();
+            tell.send(Self { _wanted: wanted }).ok()?;
+            dropped.recv().ok()
+        };
+        thread::Builder::new().name("gate-holder".into()).spawn(hold).ok()?;
+        held.recv().ok()
+    }
+}
+
+/// Whether to try [`copy_device`]. A filter of system calls may kill us for that, as systemd's does.
+pub fn may_copy_device() -> bool {
+    geteuid().is_root() && secure_computing_mode() == Ok(SecureComputingMode::Disabled)
+}
+
+/// From the gate's process that has this sign of life open.
+pub fn copy_device(alive: &File) -> Option<OwnedFd> {
+    let identify = |it: fs::Metadata| (it.dev(), it.ino());
+    let wanted = alive.metadata().map(identify).ok()?;
+    candidates(alive).find_map(|pid| {
+        let folder = PathBuf::from(format!("/proc/{pid}"));
+        let name = fs::read(folder.join("comm")).ok()?;
+        (name.trim_ascii_end() == NAME.to_bytes()).then_some(())?;
+        let process = pidfd_open(pid, PidfdFlags::empty()).ok()?;
+        let descriptor = |name: &str| {
+            let mut open = fs::read_dir(folder.join("fd")).ok()?.flatten();
+            open.find(|it| it.path().read_link().is_ok_and(|it| it.ends_with(name)))
+        };
+        (descriptor(ALIVE)?.path().metadata().map(identify).ok()? == wanted).then_some(())?;
+        let number = descriptor("/dev/fuse")?.file_name().to_str()?.parse().ok()?;
+        pidfd_getfd(process, number, PidfdGetfdFlags::empty()).ok()
+    })
+}
+
+/// The keeper, which has a record lock on the sign of life, and then everybody, since a server may outlive it.
+fn candidates(alive: &File) -> impl Iterator<Item = Pid> {
+    let signer = fcntl_getlk(alive, &FlockType::ReadLock.into()).ok().flatten().and_then(|it| it.pid);
+    let entries = iter::once("/proc").flat_map(fs::read_dir).flatten().flatten();
+    signer.into_iter().chain(entries.filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?)))
+}
