@@ -51,7 +51,7 @@ def render(values):
 
 
 def key(kind, part):
-    return {"gate": "gate", "csi": f"csi {kind}", "replica": f"replica {kind}"}.get(part, kind)
+    return {"gate": "gate", "csi": f"csi {kind}"}.get(part, kind)
 
 
 def pod(workload):

@@ -146,6 +146,8 @@ def example(name: str, model: str) -> list[Object]:
 def server(model: str, propagation: str = "HostToContainer") -> Object:
     spec: Object = example("deployment", model)[0]["spec"]["template"]["spec"]
     spec["containers"][0]["volumeMounts"][0]["mountPropagation"] = propagation
+    if "@" not in model:
+        spec["volumes"][0]["csi"]["volumeAttributes"]["wholeReplica"] = "true"
     del spec["affinity"]["podAntiAffinity"]
     return spec
 

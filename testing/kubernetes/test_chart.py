@@ -9,7 +9,6 @@ from node import (
     Object,
     Pod,
     chainload,
-    claim,
     daemon,
     example,
     helm,
@@ -84,35 +83,6 @@ def test_an_upgrade_that_would_remove_every_agent_is_refused() -> None:
 def test_so_is_one_that_would_move_the_tier_from_under_its_volumes() -> None:
     with pytest.raises(RuntimeError, match="would end every server"):
         install("tiers.ram.hostPath=/var/lib/elsewhere/ram")
-
-
-@pytest.mark.parametrize(
-    "label",
-    ["leaderworkerset.sigs.k8s.io/name", "kueue.x-k8s.io/pod-group-name", "scheduling.x-k8s.io/pod-group"],
-)
-def test_a_pod_of_a_group_must_name_an_exact_version_inline_or_by_its_claim(label: str) -> None:
-    def create(volume: Object, labels: Object, size: str = "2") -> bool:
-        spec = server("none")
-        spec["volumes"][0] = {"name": "model"} | volume
-        metadata = {"name": "a", "labels": labels, "annotations": {"leaderworkerset.sigs.k8s.io/size": size}}
-        try:
-            kubectl(
-                "-n tenant create --dry-run=server -f -",
-                given={"apiVersion": "v1", "kind": "Pod", "metadata": metadata, "spec": spec},
-            )
-        except RuntimeError as error:
-            if "must agree on their version" in str(error):
-                return False
-            raise
-        return True
-
-    name, exact = label.partition(".")[0], "llama@9f2c41d07a3b"
-    for volume in [server("llama:prod")["volumes"][0], claim(f"{name}-tag", "llama:prod")]:
-        until(lambda volume=volume: not create(volume, {label: "a"}), seconds=20)
-        assert create(volume, {})
-        assert create(volume, {label: "a"}, size="1")
-    for volume in [server(exact)["volumes"][0], claim(f"{name}-exact", exact)]:
-        assert create(volume, {label: "a"})
 
 
 def test_a_gate_that_is_draining_takes_no_new_load() -> None:

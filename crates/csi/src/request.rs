@@ -13,6 +13,7 @@ use crate::grpc::messages::Publish;
 
 /// Begins the attributes that the kubelet adds. It overwrites any that a pod has given.
 const KUBELETS: &str = "csi.storage.k8s.io/";
+const WHOLE_REPLICA: &str = "wholeReplica";
 /// More than a name and a digest take.
 const MOST_MODEL_BYTES: usize = 512;
 
@@ -24,6 +25,9 @@ pub struct Request {
     pub wanted: String,
     #[serde(default)]
     pub part: Option<Selection>,
+    /// Whether no other pod must have the same version.
+    #[serde(skip)]
+    is_whole_replica: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,7 +62,23 @@ impl Request {
         }
         let wanted = model_of(&asked).map_err(Status::invalid_argument)?;
         let part = part_of(&asked, &wanted).map_err(Status::invalid_argument)?;
-        Ok(Self { target: asked.target_path.into(), pod, wanted, part })
+        let is_whole_replica = attributes
+            .get(WHOLE_REPLICA)
+            .map_or(Ok(false), |it| it.parse())
+            .map_err(|_| Status::invalid_argument(r#"`wholeReplica` is "true" or "false""#))?;
+        Ok(Self { target: asked.target_path.into(), pod, wanted, part, is_whole_replica })
+    }
+
+    /// Each pod resolves a tag by itself, and nothing in the cluster tells which pods must agree. This is asked only
+    /// of a new volume, since one with a record keeps its version.
+    pub fn check_replica(&self) -> Result<(), Status> {
+        match self.wanted.parse() {
+            Ok(AnyRef::Movable(name)) if !self.is_whole_replica => Err(Status::invalid_argument(format!(
+                "{name} could move between the starts of a replica's pods; give NAME@DIGEST, which \
+                 `chainload resolve` prints, or set the attribute `wholeReplica: \"true\"` if this pod serves alone"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// The kubelet keeps it for as long as the pod, though it removes the target's own after each failure.
@@ -73,11 +93,12 @@ impl Request {
 
 fn model_of(asked: &Publish) -> Result<String, String> {
     let attributes = &asked.volume_context;
-    if let Some(key) =
-        attributes.keys().find(|&key| key != "model" && key != "only" && !key.starts_with(KUBELETS))
+    if let Some(key) = attributes
+        .keys()
+        .find(|&key| !["model", "only", WHOLE_REPLICA].contains(&key.as_str()) && !key.starts_with(KUBELETS))
     {
         return Err(format!(
-            "unknown attribute `{key:.64}`; a volume takes `model`, and `only` for a part of it"
+            "unknown attribute `{key:.64}`; a volume takes `model`, `only` and `wholeReplica`"
         ));
     }
     let mount = asked.volume_capability.as_ref().and_then(|it| it.mount.as_ref());
@@ -149,6 +170,7 @@ mod tests {
             (inline(&[tag, ("files", "*.json")]), "unknown attribute `files`"),
             (inline(&[tag, ("only", "*.json")]), "parts of two versions"),
             (inline(&[("model", "m@0123456789ab"), ("only", "[")]), "not a pattern"),
+            (inline(&[tag, (WHOLE_REPLICA, "yes")]), r#""true" or "false""#),
             (inline(&[]), "NAME@DIGEST or NAME:TAG"),
             (inline(&[("model", "m")]), "NAME@DIGEST or NAME:TAG"),
             (inline(&[("model", &long)]), "NAME@DIGEST or NAME:TAG"),

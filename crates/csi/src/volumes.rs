@@ -81,6 +81,7 @@ impl Volumes {
     fn find_or_start(&self, request: Request) -> Result<Handle, Status> {
         let (mut handles, target) = (self.handles.lock(), request.target.clone());
         if handles.get(&target).is_none_or(Handle::has_gone) {
+            request.check_replica()?;
             let record = Record::new(&self.records, request);
             handles.insert(
                 target.clone(),

@@ -26,6 +26,7 @@ pub struct Kubelet {
     pub plugin: Option<Background>,
     pub rig: Rig,
     pub only: Option<&'static str>,
+    pub is_whole_replica: bool,
     api_server: String,
     /// Of the pod that its calls are about. Each is named `team/server`.
     uid: String,
@@ -50,8 +51,15 @@ impl Kubelet {
         let (listener, log) = (TcpListener::bind("127.0.0.1:0")?, host.path("api"));
         let api_server = format!("--api-server=http://{}", listener.local_addr()?);
         thread::spawn(move || listener.incoming().flatten().for_each(|client| _ = note(client, &log)));
-        let mut kubelet =
-            Self { plugin: None, only: None, rig: Rig::on(host, flags)?, api_server, uid, volume: "model" };
+        let mut kubelet = Self {
+            plugin: None,
+            only: None,
+            is_whole_replica: false,
+            rig: Rig::on(host, flags)?,
+            api_server,
+            uid,
+            volume: "model",
+        };
         fs::create_dir(kubelet.cgroup())?;
         kubelet.replace_plugin().map(|()| Some(kubelet))
     }
@@ -100,6 +108,7 @@ impl Kubelet {
                 .into_iter()
                 .chain([("model".into(), model.into())])
                 .chain(self.only.map(|it| ("only".into(), it.into())))
+                .chain(self.is_whole_replica.then(|| ("wholeReplica".into(), "true".into())))
                 .collect(),
         };
         self.call("NodePublishVolume", asked, deadline)

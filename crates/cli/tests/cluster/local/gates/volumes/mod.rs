@@ -315,6 +315,7 @@ fn a_tag_is_resolved_once_for_a_pod_and_a_forgotten_pod_loses_its_lease() -> Res
     let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
     let lose_the_mounts = |node: &Kubelet| while unmount(node.target(), UnmountFlags::DETACH).is_ok() {};
     node.rig.let_the_weights_go()?;
+    node.is_whole_replica = true;
     assert!(node.publish("m:prod").unwrap_err().to_string().contains("m:prod"));
     succeeds(node.rig.host.command(&["tag", &node.rig.model, "prod"]))?;
     node.publish("m:prod")?;
@@ -325,6 +326,8 @@ fn a_tag_is_resolved_once_for_a_pod_and_a_forgotten_pod_loses_its_lease() -> Res
     node.plugin = None;
     lose_the_mounts(&node);
     node.replace_plugin()?;
+    // As in a pod that 0.3.0 admitted.
+    node.is_whole_replica = false;
     node.publish("m:prod")?;
     assert_eq!(node.container("private")?.ask(SAME)?, "same");
 

@@ -108,18 +108,13 @@ fn a_pod_that_a_pin_keeps_out_does_not_keep_another_from_room_that_comes_free() 
 }
 
 #[test]
-fn the_pods_of_a_replica_agree_on_a_tag_that_moves_as_they_start() -> Result<()> {
+fn a_name_that_can_move_is_refused_unless_the_pod_is_a_whole_replica() -> Result<()> {
     let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
-    let mut read = Vec::new();
-    for pod in ['a', 'b'] {
-        fs::write(node.rig.host.folder(&format!("store/{pod}"), 0o755)?.join("file"), format!("{pod}\n"))?;
-        let version = succeeds(node.rig.host.command(&["publish", &pod.to_string(), "--name=m"]))?;
-        succeeds(node.rig.host.command(&["tag", &version, "prod"]))?;
-        node.rig.agent = None;
-        node.rig.start_agent()?;
-        node.turn_to(pod, "model").and_then(|()| node.publish("m:prod"))?;
-        read.push(node.container("private")?.ask("cat $M/file")?);
-    }
-    chainload_abilities::known_bug("V6", "a mix", || assert_eq!(read[0], read[1], "a mix"));
+    succeeds(node.rig.host.command(&["tag", &node.rig.model, "prod"]))?;
+    assert!(node.publish("m:prod").unwrap_err().to_string().contains("wholeReplica"));
+    assert!(!node.target().exists());
+    node.is_whole_replica = true;
+    node.publish("m:prod").and_then(|()| node.rig.let_the_weights_go())?;
+    assert_eq!(node.container("private")?.ask(SAME)?, "same");
     Ok(())
 }

@@ -29,9 +29,11 @@ fn a_volume_of_a_release_carries_over_under_its_container() -> Result<()> {
         node.rig.start_agent().and_then(|()| node.replace_plugin())
     };
     change_to(&mut node, &std::env::var("CHAINLOAD_TEST_OLD_BINARY")?)?;
-    node.publish(&node.rig.model)?;
+    succeeds(node.rig.host.command(&["tag", &node.rig.model, "prod"]))?;
+    node.publish("m:prod")?;
     let mut container = node.container("private")?;
     change_to(&mut node, crate::BINARY)?;
+    node.publish("m:prod")?;
     node.rig.let_the_weights_go()?;
     assert_eq!(container.ask(SAME)?, "same");
     wait_until("the load is over", || evict(&node).unwrap_err().to_string().contains("pod team/server"))?;
