@@ -1,5 +1,5 @@
 # C8b. A reader under `run` sees errors before it is killed
-Status: open
+Status: fixed
 
 **Found by** an outside checker of the promises.
 
@@ -7,18 +7,9 @@ Status: open
 
 **Cause.** `run` looks at the gate every tenth of a second, and the kernel fails calls at once.
 
-**Fixed for root.** The kernel fails calls only once nobody has the gate's `/dev/fuse` open. So `run` takes a copy, as a volume's guard does, and lets go only after the kill (`supervisor/gates.rs`).
-The agent waits up to 2 s for that before it unmounts a dead gate, since late files look absent beneath it.
-At first `run` had the device among its descriptors, so a script that killed gates by that sign killed `run` too. It now leaves it in a socket's queue.
+**Fix.** A reader starts early only if it [holds the gate's device](../holding-the-device.md). Any other waits for the whole version.
 
-**Open for the rest:** another user, a container that cannot trace the gate, and a `run` under a filter of system calls, which might kill it for trying. Promise 122 admits these errors.
+**Test.** `roots_run_kills_its_command_before_a_call_fails_in_a_dead_gate`, `a_run_that_cannot_hold_the_gates_device_says_so_and_waits_for_the_whole_version`,
+`a_reader_ends_before_its_call_fails_in_a_dead_gate` and `test_it_is_ended_before_any_call_fails`. A reproduction that needs another user's `run` to start early no longer applies.
 
-| option | why not |
-| --- | --- |
-| `run` wakes at once | The exit that wakes it also fails the waiting calls, so it is still a race. A separate watcher that woke so and killed at once was too late for a busy reader in 17 of 30 runs, at a load of 90. |
-| The gate hands the device to each `run` | Its holder could answer other users' calls, with any bytes. |
-| The agent or a third process holds it | It dies with the gate's container, and cannot kill another user's command before `run` does. |
-
-**Test.** `roots_run_kills_its_command_before_a_call_fails_in_a_dead_gate`. Its twin, `so_does_a_run_that_may_not_trace_the_gate`, is expected to fail.
-
-**Cost.** At first it [searched every process](N17-early-start-searches-every-process.md) for the gate. While root's `run` is stopped, a dead gate holds up its other readers as a stopped gate does, and one that waited for a file cannot finish dying.
+**Cost.** Only root, outside a container, and volumes start early.

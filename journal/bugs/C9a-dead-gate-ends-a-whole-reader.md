@@ -8,7 +8,7 @@ Status: open
 **Cause.** Its working folder is in the gate, which no other gate can take over.
 
 **Fix.** None is possible once the gate is dead. The kernel aborts a FUSE connection for good when its last descriptor closes, and no process can move another's working folder.
-The test spares the reader, by pausing `run`, and shows what that buys: its next relative `open` fails, which is [C8](C8-daemon-in-a-dead-gate.md)'s wrong answer. Nobody can tell beforehand whether it will make one.
+If the reader is spared, its next relative `open` fails, which is [C8](C8-daemon-in-a-dead-gate.md)'s wrong answer. Nobody can tell beforehand whether it will make one.
 
 So the two cases look alike and need opposite answers, and promise 122 chooses: a gate's death kills every process that is still inside it.
 

@@ -46,6 +46,10 @@ pub fn supervise(
     readiness: Option<Readiness>,
 ) -> anyhow::Error {
     let (descendants, mut gates) = (Descendants::from_now_on(), Gates::of(&held.leases));
+    // One that has died by now had no device to give.
+    if let Err(error @ chainload_client::Error::GateLost { .. }) = held.check() {
+        return error.into();
+    }
     let mut child = match Child::spawn(&mut command, &held) {
         Ok(child) => child,
         Err(source) => return CannotStart { program: command.get_program().into(), source }.into(),
