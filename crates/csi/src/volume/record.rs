@@ -93,3 +93,22 @@ impl Record {
 pub fn unless_absent(removal: io::Result<()>) -> io::Result<()> {
     removal.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
+
+/// 0.3.0 writes these fields, as did the builds before it.
+#[test]
+fn a_record_of_an_earlier_release_opens() {
+    let (folder, model) = (tempfile::tempdir().unwrap(), format!("m@{}", "ab".repeat(32)));
+    let written = serde_json::json!({
+        "request": {
+            "target": "/pods/1/mount",
+            "pod": {"namespace": "team", "name": "a", "uid": "1"},
+            "wanted": "m:prod",
+            "part": null,
+        },
+        "model": model,
+        "lease": "/ram/ab.1/lease-1",
+        "shown": {"path": "/ram/m", "gate": 7},
+    });
+    fs::write(folder.path().join("a.json"), written.to_string()).unwrap();
+    assert_eq!(serde_json::to_value(Record::all_in(folder.path()).unwrap()).unwrap()[0], written);
+}

@@ -13,7 +13,7 @@ use std::{
 };
 
 use chainload_client::{BETWEEN_CHECKS, why_spoilt};
-use chainload_paths::{gate::Device, named_lease};
+use chainload_paths::gate::Device;
 use rustix::{
     event::{PollFd, PollFlags, poll},
     stdio::{dup2_stdin, dup2_stdout},
@@ -38,12 +38,6 @@ fn stand_guard((record, gate): &(Record, Option<Device>)) {
     let (Ok(null), Some(Ok(lease))) = (File::open("/dev/null"), record.lease.as_ref().map(File::open)) else {
         return;
     };
-    // An agent of 0.2.0 sees only the lock.
-    let lock_while_leased = |is_dismissed: bool| match record.lease.as_deref() {
-        Some(file) if !is_dismissed && named_lease::may_exist(file) => _ = lease.try_lock_shared(),
-        _ => _ = lease.unlock(),
-    };
-    lock_while_leased(false);
     // This tells the plug-in that the guard is in place.
     _ = rustix::thread::set_name(GUARDS_NAME);
     let has_sub_paths =
@@ -63,7 +57,6 @@ fn stand_guard((record, gate): &(Record, Option<Device>)) {
             is_dismissed = true;
             _ = dup2_stdin(&null);
         }
-        lock_while_leased(is_dismissed);
         has_failed = !is_dismissed && (has_failed || why_spoilt(&lease).is_some());
         if has_failed {
             // The kill comes first, since the bar may reach them.

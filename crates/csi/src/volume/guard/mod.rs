@@ -18,7 +18,7 @@ use std::{
     process::{Command, Stdio},
     sync::Arc,
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, bail, ensure};
@@ -31,9 +31,6 @@ use super::{
     record::{Record, unless_absent},
     watch::{has_no_writer, mounted_gate, sign_of_life},
 };
-
-/// A guard that is paused keeps its lock for longer, which only delays an eviction.
-const TO_LET_GO: Duration = Duration::from_secs(5);
 
 /// A plug-in's handle on a volume's guard, which need not be running.
 pub struct Guard {
@@ -111,16 +108,4 @@ impl Guard {
         let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
         Ok(rustix::fs::open(&self.line, flags, Mode::empty())?.into())
     }
-}
-
-/// Ends a volume's lease, and gives its guard a moment to let go of the lock.
-pub fn end_lease(lease: &Path) -> io::Result<()> {
-    chainload_paths::named_lease::end(lease)?;
-    let began = Instant::now();
-    while File::open(lease).is_ok_and(|it| it.try_lock().is_err() || it.unlock().is_err())
-        && began.elapsed() < TO_LET_GO
-    {
-        thread::sleep(Duration::from_millis(5));
-    }
-    Ok(())
 }

@@ -5,22 +5,6 @@ use std::fs::File;
 use super::*;
 
 #[test]
-fn a_volumes_lease_is_a_lock_too_which_is_all_that_0_2_0_sees() -> Result<()> {
-    let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
-    node.rig.let_the_weights_go()?;
-    node.rig.host.load(&node.rig.model)?;
-    node.publish(&node.rig.model)?;
-    (node.plugin, node.rig.agent) = (None, None);
-    let folders = fs::read_dir(node.rig.host.path("home/ram/chainload-ram"))?.flatten().map(|it| it.path());
-    let mut files = folders.filter(|it| !it.is_symlink()).flat_map(fs::read_dir).flatten().flatten();
-    let lease = files
-        .find_map(|it| Some(it.path().with_file_name(it.file_name().to_str()?.strip_prefix("holder-of-")?)));
-    assert!(File::open(lease.expect("it has a lease"))?.try_lock().is_err(), "nobody has the lock");
-    node.rig.start_agent().and_then(|()| node.replace_plugin())?;
-    node.unpublish().and_then(|()| evict(&node)).map(drop)
-}
-
-#[test]
 #[ignore = "scripts/test-upgrade runs it with a release"]
 fn a_volume_of_a_release_carries_over_under_its_container() -> Result<()> {
     let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
