@@ -8,3 +8,5 @@ Status: fixed
 **Fix.** `run` ends everyone inside a dead gate before it lets go of [the device](../holding-the-device.md).
 
 **Test.** `with_no_agent_run_ends_an_outsider_in_a_dead_gate_before_its_call_fails`.
+
+The first reproduction starts early under another user's `run`, which now waits. With root's `run` and `setpriv` in the command, 0.3.0 tells the outsider 15,630 times in 20 s that the weights are absent, and this build never does.

@@ -123,10 +123,10 @@ monitoring:
   # Off, since it is of no use without that sidecar; turn it on if you run it. Nothing was measured (journal/installing.md).
   dashboard: false
 
-# A Deployment of vLLM that boots while its weights arrive.
+# A Deployment of vLLM under `chainload run`, with a compile cache.
 example:
   # Off, since it takes GPUs and needs your image and model; turn it on for a first server. No cluster has run it
-  # (journal/installing.md). It uses --early, whose gain is in journal/early-start.md.
+  # (journal/installing.md).
   enabled: false
   # vLLM's image with Chainload's wheel installed: see docs/start/deploying.md.
   image: ""

@@ -1,4 +1,7 @@
-"""One `chainload run`, as an unprivileged user, with everything it was asked and answered put on record."""
+"""One `chainload run`, as an unprivileged user, with everything it was asked and answered put on record.
+
+Only root's `run` starts early, so there it is the command that drops its privileges.
+"""
 
 import contextlib
 import itertools
@@ -31,6 +34,7 @@ class Load:
         lists = {"flags": list(flags), "also": list(also), "only": list(only)}
         self.note("asked", node=node.name, ref=ref, style=style, code=code, **lists)
         self.errors = cluster.work / f"load-{self.id}.log"
+        user = 0 if style == "early" else NOBODY
         with open(self.errors, "w") as errors:
             self.process = subprocess.Popen(
                 self.command(code, **lists),
@@ -38,8 +42,8 @@ class Load:
                 stdout=subprocess.PIPE,
                 stderr=errors,
                 cwd="/",
-                user=NOBODY,
-                group=NOBODY,
+                user=user,
+                group=user,
                 extra_groups=[],
                 start_new_session=True,
             )
@@ -50,6 +54,8 @@ class Load:
         cluster = self.node.cluster
         reader = [PYTHON, "-IS", cluster.work / "reader.py", self.style, str(code), "{}"]
         reader += [f"{{with{number}}}" for number in range(len(also))]
+        if self.style == "early":
+            reader = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups", *reader]
         flags = [*flags, *(f"--with=with{number}={other}" for number, other in enumerate(also))]
         flags += ["--early"] * (self.style == "early") + [f"--only={path}" for path in only]
         return [cluster.binary, "run", self.ref, "--socket", self.node.socket, *flags, "--", *reader]

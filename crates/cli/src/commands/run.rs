@@ -46,8 +46,8 @@ pub struct Args {
     // Hides the transfer behind the engine's start: vLLM's first token came after 50 to 52 s instead of 79 to 84.
     // Off, since a command is then started, and must be ended, if the load fails. Turn it on for any engine that takes
     // seconds to boot. See journal/early-start.md and journal/gate.md.
-    /// Start the command before the weights have arrived; opening a late file waits. With no gate, it
-    /// waits for the whole model instead
+    /// Start the command before the weights have arrived; opening a late file waits. With no gate, or
+    /// without root, it waits for the whole model instead
     #[arg(long, env = "CHAINLOAD_EARLY", value_parser = BoolishValueParser::new())]
     early: bool,
     /// Load only the files that match, as in 'stage-2/*'; may be repeated. It needs a digest, not a tag

@@ -50,8 +50,7 @@ spec:
             capabilities: { drop: [ALL] }
           ports:
             - { name: http, containerPort: 8000 }
-          # The process starts long before its weights, and /health answers only once it has them all.
-          # Both probes ask every second: the default of ten would lose much of what an early start gains.
+          # Both probes ask every second: the default of ten would add that much to a restart.
           startupProbe:
             httpGet: { path: /health, port: http }
             periodSeconds: 1
@@ -66,7 +65,7 @@ spec:
           volumeMounts:
             # The directory and not the socket itself, which a restarted agent replaces.
             - { name: socket, mountPath: /run/chainload, readOnly: true }
-            # At the same path as in the agent's container. Without propagation, --early would wait for all the weights.
+            # At the same path as in the agent's container. A version that lies in two tiers needs the propagation.
             - { name: ram, mountPath: {{ $ramDir }}, readOnly: true, mountPropagation: HostToContainer }
             - { name: shm, mountPath: /dev/shm }
       volumes:

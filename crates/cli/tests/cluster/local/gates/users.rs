@@ -30,7 +30,8 @@ fn waits_for_the_whole_version(rig: &Rig, around: &[&str], cause: &str) -> Resul
     shell.say(&format!("test -e let && {SAME} || echo too soon"))?;
     wait_until("it says why", || rig.notes().contains(cause)).with_context(|| rig.notes())?;
     rig.let_the_weights_go()?;
-    assert_eq!((&*shell.hear()?, shell.end()?), ("same", 0));
+    assert_eq!(shell.hear()?, "same");
+    assert_eq!((&*shell.ask("stat -fc %T $M/")?, shell.end()?), ("tmpfs", 0), "its path leads into the gate");
     Ok(())
 }
 
