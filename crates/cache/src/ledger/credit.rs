@@ -2,11 +2,11 @@
 //!
 //! The load is charged at its whole size, so that nobody else can take the space, and owes the part that is
 //! not free yet. Until that is paid, it draws each page before writing it, and is refused those that would
-//! pass the cap. Nothing is free while anything is owed, so a tier has one debtor at most.
+//! pass the cap. Nothing is free while anything is owed, so no load is admitted beside a debtor.
 
 use std::collections::HashSet;
 
-use chainload_model::ChunkId;
+use chainload_model::{ChunkId, ChunkSet};
 
 use crate::{
     Tier,
@@ -51,6 +51,19 @@ impl Credit {
             |tier: Tier| owed[tier] == 0 || (space - owed - drawn)[tier] > space[tier] / HEAD_START_DIVISOR;
         (owed[Tier::Disk] == 0 && owed.fits_in(freeing) && Tier::ALL.into_iter().all(has_head_start))
             .then(|| Self { owed, space, drawn, pages: HashSet::new() })
+    }
+
+    /// For a load that the previous agent began, in a tier that is charged `excess` beyond its cap.
+    pub fn resume(
+        replica: &Contents,
+        unwritten: &ChunkSet,
+        [space, drawn]: [Space; 2],
+        excess: Space,
+    ) -> Option<Self> {
+        let chunks = unwritten.iter().map(|id| replica.manifest.chunk(id));
+        let to_come = chunks.map(|chunk| Space::only(replica.layout.tier_of(chunk.file), chunk.len.into()));
+        let owed = excess.least(to_come.sum());
+        (owed != Space::default()).then(|| Self { owed, space, drawn, pages: HashSet::new() })
     }
 
     /// Takes the pages of a chunk, unless they are still owed.

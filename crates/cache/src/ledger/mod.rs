@@ -105,6 +105,24 @@ impl<M: TierBackend> Ledger<M> {
         self.refresh();
         self.give_up_unread_in(self.charged() - self.imminent() - self.tiers.caps(), &[]);
         self.shrink_to_caps();
+        self.resume_debts();
+    }
+
+    /// Debts are not stored: unfinished loads owe whatever their victims still keep above a cap.
+    fn resume_debts(&mut self) {
+        let caps = self.tiers.caps();
+        let (now, lasting) = (self.used() - caps, self.charged() - self.imminent() - caps);
+        // Where leases keep a tier above a lowered cap, a debt would never be paid.
+        let payable = Tier::MEMORY.into_iter().filter(|&tier| lasting[tier] == 0);
+        let mut excess: Space = payable.map(|tier| Space::only(tier, now[tier])).sum();
+        for entry in self.versions.values_mut().flat_map(|version| &mut version.entries) {
+            if entry.credit.is_none() {
+                let unwritten = entry.writable.without(&entry.replica.written());
+                let charges = [entry.charge, entry.most_with(ChunkSet::default())];
+                entry.credit = Credit::resume(&entry.replica, &unwritten, charges, excess);
+                excess = excess - entry.owed();
+            }
+        }
     }
 
     /// A version's chunks in any tier, partial loads included. `None` if it has no replica.

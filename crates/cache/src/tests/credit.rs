@@ -201,3 +201,44 @@ fn a_file_with_two_names_is_given_back_with_the_last() {
     remove_counting(&folder, &|bytes| freed.borrow_mut().push(bytes)).unwrap();
     assert_eq!(freed.into_inner(), [0, CHUNK as u64]);
 }
+
+#[tokio::test]
+async fn an_early_load_that_is_taken_up_beside_its_victim_is_in_debt_again() {
+    let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+    let cache = node.open();
+    let fill = model.admit(&cache).await;
+    model.write(&fill, 0..4);
+    let linked = Arc::new(Mutex::new(Space::only(Tier::Ram, 3 * FILE)));
+    let (running, until) = mpsc::channel();
+    cache.ledger().take_up(Vec::new(), vec![Removal::by_hand(linked.clone(), until)], Vec::new());
+    for (files_left, chunks) in [(3, 0), (2, 4), (1, 4)] {
+        *linked.lock() = Space::only(Tier::Ram, files_left * FILE);
+        assert_eq!(write_what_fits(&model, &fill), chunks);
+        node.check_ledger(&cache);
+    }
+    drop(running);
+    model.finish(fill).await;
+}
+
+#[tokio::test]
+async fn a_copy_on_disk_that_is_evicted_during_its_sync_keeps_its_room_until_that_ends() {
+    let (node, model) = (Node::new([0, ONE, 2 * ONE]), Model::new("a"));
+    let cache = node.open();
+    model.load(&cache).await;
+    settle(&cache);
+    let copy = cache.ledger().entries().find_map(|(_, it)| it.replica.on_disk.clone()).unwrap();
+    let evict_meanwhile = |_: &std::fs::File| {
+        assert_eq!(cache.ledger().evict_version(model.digest()), Ok(true));
+        for _ in 0..100 {
+            std::thread::sleep(std::time::Duration::from_millis(5));
+            cache.ledger().refresh();
+            assert!(cache.ledger().used()[Tier::Disk] >= 4 * FILE, "an open file counts as free");
+        }
+        Ok(())
+    };
+    std::thread::scope(|scope| {
+        let may_hang = std::thread::Builder::new().name("cache-backup".into());
+        may_hang.spawn_scoped(scope, || copy.flush_with(None, evict_meanwhile).unwrap()).unwrap();
+    });
+    node.check_nothing_leaked(&cache);
+}

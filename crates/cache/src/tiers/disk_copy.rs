@@ -403,11 +403,13 @@ impl DiskCopy {
     }
 
     /// A failure does not say which bytes were lost, and the next try would pass without writing them.
-    fn flush_with<T>(
+    pub fn flush_with<T>(
         &self,
         kept: Option<Arc<File>>,
         flush: impl FnOnce(&File) -> io::Result<T>,
     ) -> io::Result<T> {
+        // The open file keeps its room, so an eviction must not count that as free until it is closed.
+        let _visit = self.open_files.visit()?;
         let data = kept.map_or_else(|| open_for_reading(&self.path(DATA)).map(Arc::new), Ok)?;
         let flushed = flush(&data);
         if flushed.is_err() {
