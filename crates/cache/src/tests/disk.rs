@@ -36,6 +36,9 @@ async fn a_flipped_byte_in_every_disk_file_costs_one_chunk_again_and_again() {
             assert_eq!(model.check_served(&cache), 15);
         }
         assert_eq!(model.load(&cache).await.fetched_chunks, 1);
+        // A sync may have met the chunk first, and counts it only after the load can see it gone.
+        wait_until(|| cache.manage().counters().rotten_chunks > 0);
+        settle(&cache);
         assert_eq!(cache.manage().counters().rotten_chunks, 1);
     }
 }
