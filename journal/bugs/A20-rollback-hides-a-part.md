@@ -1,5 +1,5 @@
 # A20. A rollback to 55530738 hides every part in memory, so its `gc` frees a version that is being served
-Status: open
+Status: fixed
 
 **Found by** a separate test of upgrades and operators' tools, by a model.
 
@@ -20,6 +20,8 @@ Status: open
 So to show the record is worse than to hide it. For the same reason, 55530738 ends the reader of a part whose whole version is in memory, where the record has always been shown.
 A fix would have to undo the hard links, without which a copy or a mount of a part is empty, and the lease that 0.2.0 sees (F15). Both are losses that take no such rollback. The changelog gives the step to take first.
 
-**Test.** `a_part_has_its_record_where_55530738_looks`, which is expected to fail.
+**Closed by design.** [An older agent now refuses these tiers](../no-downgrades.md), so the rollback cannot happen. The text above describes 0.3.0.
 
-**Cost.** None.
+**Test.** `test_the_release_refuses_a_tier_that_this_build_has_used`, with the real builds.
+
+**Cost.** Going back needs empty tiers.

@@ -1,5 +1,5 @@
 # A20b. A rollback hangs an early reader beside the reader of a part
-Status: open
+Status: fixed
 
 **Found by** a separate review of changed checks, by a model. The test of [A20a](A20a-rollback-hangs-an-early-reader.md) had lost this order.
 
@@ -16,6 +16,8 @@ Status: open
 
 So for the likelier rollback it ends a server that is serving, to save one that is starting. Both builds read a record alike, so it cannot be shown to one alone. It was not kept.
 
-**Test.** `so_has_one_that_loads_whole_beside_the_reader_of_a_part`, which is expected to fail.
+**Closed by design.** [An older agent now refuses these tiers](../no-downgrades.md), so the rollback cannot happen. The text above describes 0.3.0.
 
-**Cost.** None.
+**Test.** `test_the_release_refuses_a_tier_that_this_build_has_used`, with the real builds.
+
+**Cost.** Going back needs empty tiers.

@@ -1,5 +1,5 @@
 # F15a. A rollback to 0.2.0 loses an `unpin` before a reboot
-Status: open
+Status: fixed
 
 **Found by** a separate test of the known limits, by a model.
 
@@ -15,7 +15,11 @@ That note now ends an earlier pin (`pins/rollback.rs`), if the folder is the mac
 **What is left cannot be fixed.** The node has no disk tier, and its state folder was given by `--state-dir` or lies in a home folder, so machines may share it. 0.2.0 names the note for the socket's path alone.
 Its own `unpin` and another machine's then leave the same files, and need opposite answers. The pin is kept.
 
-**Test.** `a_volumes_lease_is_a_lock_too_which_is_all_that_0_2_0_sees` and `a_rollback_to_0_2_0_finds_the_pins_and_its_unpin_holds`. `test_an_unpin_during_a_rollback_outlasts_a_reboot` uses the real 0.2.0, and fails without the fix.
-The last two cases of `in_a_state_folder_that_may_be_shared_an_unpin_of_0_2_0_counts_only_on_its_own_node` are that pair, and one is expected to fail.
+**Closed by design.** [An older agent now refuses these tiers](../no-downgrades.md), so the rollback cannot happen. The text above describes 0.3.0.
 
-**Cost.** Unpublishing a volume waits up to 5 s for a guard that is paused.
+A reboot removes the fence from a node with no disk tier. An old agent that is started there sees none of this release's pins, and this release reads none of its notes of unpins.
+That is a downgrade, which is no longer offered, and the manual says to give it an empty state folder.
+
+**Test.** `test_the_release_refuses_a_tier_that_this_build_has_used`, with the real builds.
+
+**Cost.** Going back needs empty tiers.

@@ -66,8 +66,8 @@ impl Manager {
     pub fn usage(&self) -> Vec<TierUsage> {
         let mut ledger = self.ledger.lock();
         ledger.refresh();
-        let (caps, used) = (ledger.tiers.caps, ledger.used());
-        let on = Tier::ALL.into_iter().filter(|&tier| caps[tier] > 0);
+        let (caps, used) = (ledger.tiers.caps + ledger.tiers.fences, ledger.used());
+        let on = Tier::ALL.into_iter().filter(|&tier| ledger.tiers.caps[tier] > 0);
         on.map(|tier| TierUsage { tier, cap_bytes: caps[tier], used_bytes: used[tier] }).collect()
     }
 

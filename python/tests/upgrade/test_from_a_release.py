@@ -1,12 +1,9 @@
-"""Nodes go from a real release to this build and back. `scripts/test-upgrade RELEASE` runs these."""
+"""Nodes go from a real release to this build. `scripts/test-upgrade RELEASE` runs these."""
 
 import json
 import os
-import signal
 import subprocess
 import sys
-import threading
-import time
 from collections.abc import Iterator
 from typing import Any
 
@@ -15,7 +12,6 @@ from checks import free_port, service
 from conftest import BINARY as NEW
 from conftest import Agent, Cluster, make_mutable, wait_until
 from held_store import HeldStore
-from server import Exchange, Server, served
 
 OLD = os.environ["CHAINLOAD_TEST_OLD_BINARY"]
 # Says whether its folder equals the original, once for each line that it is given.
@@ -43,9 +39,8 @@ class Node(Agent):
     def become(self, binary: str, rebooting: bool = False) -> None:
         self.process.terminate()
         self.process.wait()
-        if binary == OLD or rebooting:
-            make_mutable(self.dir / "ram")
         if rebooting:
+            make_mutable(self.dir / "ram")
             subprocess.run(["rm", "-rf", self.dir / "ram"], check=True)
         self.binary = binary
         self.start()
@@ -128,16 +123,14 @@ def registry(request: pytest.FixtureRequest, cluster: Cluster) -> Iterator[dict[
         yield {"etcd": url, "registry_dir": None}
 
 
-def test_running_readers_keep_their_files_and_leases_through_an_upgrade_and_a_rollback(
-    cluster: Cluster,
-) -> None:
+def test_running_readers_keep_their_files_and_leases_through_an_upgrade(cluster: Cluster) -> None:
     node, readers = Node(cluster), {}
-    for agent in [NEW, OLD, NEW]:
+    for _ in range(2):
         for client in [OLD, NEW]:
             version = publish(cluster, f"m{len(readers)}", client)
             readers[version] = node.read(client, version)
             assert is_right(readers[version])
-        node.become(agent)
+        node.become(NEW)
         for version, reader in readers.items():
             assert node.ask("evict", version).returncode == 76 and is_right(reader)
     for version, reader in readers.items():
@@ -209,44 +202,59 @@ def test_a_pin_a_disk_copy_and_a_rollout_carry_over_under_a_reader(
     assert is_right(reader)
     node.order("pin", version)
     lose_weights(cluster)
-    for binary in [NEW, OLD, NEW]:
-        node.become(binary)
+    for _ in range(2):
+        node.become(NEW)
         wait_until(lambda: '"staged"' in node.status())
         assert node.has(version)["pinned"] and node.has_on_disk(version) and is_right(reader)
     finish(reader)
 
 
-@pytest.mark.parametrize("disk_size", ["256MB", "0"])
-def test_an_unpin_during_a_rollback_outlasts_a_reboot(cluster: Cluster, disk_size: str) -> None:
-    node, versions = Node(cluster, disk_size=disk_size), [publish(cluster, it) for it in ["undone", "kept"]]
-    node.become(NEW)
-    for version in versions:
-        node.order("run", version, "--", "true")
-        node.order("pin", version)
-    node.become(OLD)
-    node.order("unpin", versions[0])
-    node.become(NEW, rebooting=True)
-    assert [node.has(it).get("pinned", False) for it in versions] == [False, True]
-
-
-def test_after_a_rollback_the_release_opens_what_this_build_stored(cluster: Cluster) -> None:
-    node, first, second = Node(cluster), publish(cluster, "m"), publish(cluster, "n", NEW)
-    in_store(cluster, OLD, "tag", first, "prod")
-    node.become(NEW)
-    finish(node.read(NEW, second))
-    wait_until(lambda: node.has_on_disk(second))
+def test_parts_carry_over_in_memory_and_on_disk(cluster: Cluster) -> None:
+    if "--only" not in subprocess.check_output([OLD, "run", "--help"], text=True):
+        pytest.skip("the release has no parts")
+    node, version = Node(cluster), publish(cluster, "m")
+    (cluster.dir / "m/b.bin").unlink()
+    only = ["--only=a.bin", "--only=config.json"]
+    reader = node.read(OLD, version, *only)
+    assert is_right(reader)
+    node.order("prefetch", version, "--tier=disk", *only)
+    node.order("prefetch", version, "--cancel")
     lose_weights(cluster)
-    node.become(OLD, rebooting=True)
-    finish(node.read(OLD, second))
-    node.order("pin", second)
-    node.become(NEW, rebooting=True)
-    assert node.has(second)["pinned"]
+    node.become(NEW)
+    assert node.ask("evict", version).returncode == 76
+    finish(reader)
+    wait_until(lambda: not node.has(version)["leased"])
+    for rebooting in [False, True]:
+        node.become(NEW, rebooting)
+        finish(node.read(NEW, version, *only))
+    node.order("evict", version)
+    wait_until(lambda: not list(node.dir.glob("ram/**/*.bin")))
 
-    assert in_store(cluster, NEW, "resolve", "m:prod") == first
-    for mover in [NEW, OLD, NEW]:
+
+@pytest.mark.parametrize("tier", ["ram", "disk"])
+def test_the_release_refuses_a_tier_that_this_build_has_used(cluster: Cluster, tier: str) -> None:
+    node, version = Node(cluster), publish(cluster, "m")
+    node.become(NEW)
+    finish(node.read(NEW, version))
+    node.order("pin", version)
+    wait_until(lambda: node.has_on_disk(version))
+    node.process.terminate()
+    node.process.wait()
+    if tier == "disk":
+        (node.dir / "ram").rename(node.dir / "ram-of-the-last-boot")
+    ran = subprocess.run([OLD, *node.argv[1:]], capture_output=True, text=True, timeout=20)
+    assert ran.returncode == 1 and f"cannot write to the {tier} tier" in ran.stderr, ran.stderr
+    lose_weights(cluster)
+    node.start()
+    assert node.has(version)["pinned"]
+    finish(node.read(NEW, version))
+
+
+def test_a_tag_of_the_release_carries_over_and_can_be_moved(cluster: Cluster) -> None:
+    for mover in [OLD, NEW]:
         version = publish(cluster, "m", mover)
         in_store(cluster, mover, "tag", version, "prod")
-        assert [in_store(cluster, it, "resolve", "m:prod") for it in [OLD, NEW]] == [version] * 2
+        assert in_store(cluster, NEW, "resolve", "m:prod") == version
 
 
 def test_a_rollout_goes_on_until_it_is_cancelled(cluster: Cluster, registry: dict[str, object]) -> None:
@@ -256,13 +264,6 @@ def test_a_rollout_goes_on_until_it_is_cancelled(cluster: Cluster, registry: dic
     wait_until(lambda: '"staged"' in first.status())
     first.order("evict", version)
     first.become(NEW, rebooting=True)
-    wait_until(lambda: first.has(version).get("ready"))
-    first.order("prefetch", version, "--cancel")
-    wait_until(lambda: not json.loads(first.status())["rollouts"])
-
-    first.order("prefetch", version)
-    first.order("evict", version)
-    first.become(OLD)
     wait_until(lambda: first.has(version).get("ready"))
     first.order("prefetch", version, "--cancel")
     wait_until(lambda: not json.loads(first.status())["rollouts"])
@@ -284,29 +285,3 @@ def test_each_node_of_a_mixed_fleet_loads(
         node.become(NEW)
     wait_until(lambda: nodes[0].ask("evict", version, "--fleet").returncode == 0)
     assert not any(node.has(version) for node in nodes)
-
-
-def test_a_denied_load_waits_for_a_paused_lender_of_the_release(cluster: Cluster) -> None:
-    version, paused, passed = publish(cluster, "m"), threading.Event(), []
-
-    def answer(exchange: Exchange) -> object:
-        if exchange.path == "/m/a.bin":
-            passed.append(exchange)
-            if exchange not in passed[:6]:
-                paused.wait()
-        return served(exchange, cluster.store)
-
-    with Server(answer) as store, Server(lambda _: (403, {}, b"")) as denying:
-        lender = Node(cluster, store=store.url)
-        if json.loads(lender.status())["nodes"][0].get("build", {}).get("protocol") != 9:
-            return  # Earlier agents and ours refuse each other, and later ones answer inquiries.
-        denied = cluster.add_agent(store=denying.url)
-        wait_until(lambda: denied.command("status").stdout.startswith("2 nodes"))
-        load = denied.spawn("run", version, "--", "true")
-        wait_until(lambda: len(passed) > 6)
-        wait_until(lambda: json.loads(denied.command("ls", "--json").stdout)[0]["tiers"].get("ram"))
-        lender.process.send_signal(signal.SIGSTOP)
-        paused.set()
-        time.sleep(10)
-        lender.process.send_signal(signal.SIGCONT)
-        assert (code := load.wait(90)) == 0, f"it ended with {code}"

@@ -10,9 +10,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use chainload_model::{Digest, ModelRef, Tier};
+use chainload_model::{Digest, Tier};
 use chainload_watchdog::Watchdog;
-use rustix::fs::{AtFlags, Mode, OFlags, ftruncate, openat, renameat, unlinkat};
 
 use super::list::Time;
 use crate::{
@@ -26,45 +25,17 @@ use crate::{
 };
 
 const IN_COPY: &str = "pinned";
-/// Left by itself, it would tell 0.2.0 of an `unpin`.
 const WITNESS: &str = "pinned.witness";
-/// With a digest, it lies beside a shown pin on disk. 0.2.0 leaves it there when it removes the pin.
-pub(super) const SHOWN: &str = "shown-pin.";
-const DRAFT: &str = "pin.draft";
+const SHOWN: &str = "shown-pin.";
 
-/// Whether this is a pin that was only [shown](show) to 0.2.0, whose own are empty. Any copy of a file keeps its size.
-pub(super) fn is_shown(root: &TierPath, name: &str) -> bool {
+/// Whether this is 0.3.0's copy of a pin in its list. 0.2.0's own are empty.
+fn is_shown(root: &TierPath, name: &str) -> bool {
     name.starts_with("pin.") && root.join(name).symlink_metadata().is_ok_and(|it| it.len() > 0)
 }
 
-/// Leaves the pins where 0.2.0 would look after a rollback. Each is a hole, which takes no room.
-/// A failure costs this agent nothing.
-pub(super) fn show(tier: Tier, folder: &fs::File, pins: &[ModelRef]) {
-    for ModelRef { name, digest } in pins {
-        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-        let shown = openat(folder, DRAFT, flags, Mode::RUSR | Mode::WUSR)
-            .and_then(|draft| ftruncate(draft, 1))
-            .and_then(|()| {
-                renameat(folder, DRAFT, folder, format!("pin.{digest}.{}", name.replace('/', "+")))
-            });
-        if shown.is_ok() && tier == Tier::Disk {
-            _ = openat(folder, format!("{SHOWN}{digest}"), flags, Mode::RUSR);
-        }
-        _ = shown.or_else(|_| unlinkat(folder, DRAFT, AtFlags::empty()));
-    }
-}
-
-pub(super) fn parse_pin(file: &str) -> Option<(Digest, String)> {
+fn parse_pin(file: &str) -> Option<(Digest, String)> {
     let (digest, name) = file.strip_prefix("pin.")?.split_once('.')?;
     Some((digest.parse().ok()?, name.replace('+', "/")))
-}
-
-/// Its notes of unpins, but for those that hold no time. A restore may have given the file a later one.
-pub(super) fn dated_unpins(dir: &Path) -> impl Iterator<Item = (Digest, Time)> {
-    let notes = require_own(dir).and_then(|()| fs::read_dir(dir)).into_iter().flatten().flatten();
-    notes.filter_map(|it| {
-        Some((it.file_name().to_str()?.parse().ok()?, time_in(&it.path())?.as_millis() as Time))
-    })
 }
 
 /// Finishes its evictions from a folder, and returns the pins there: with a date and a name, unless they were undone.
@@ -118,7 +89,7 @@ pub(super) fn read(
     Ok(pins)
 }
 
-/// Beside a stamp, they would pass for pins that were made after a rollback.
+/// Due once the list has them.
 pub(super) fn clear(root: &TierPath, names: &[String]) {
     let in_root = names.iter().filter(|name| ["pin.", "unpin.", SHOWN].iter().any(|it| name.starts_with(it)));
     let in_copies =

@@ -113,11 +113,6 @@ impl List {
         other.took_over >= self.clock && !ran_beside && here.values().all(has_passed_on)
     }
 
-    /// What follows is later than this, whatever the date.
-    pub fn go_past(&mut self, time: Time) {
-        self.clock = self.clock.max(time + 1);
-    }
-
     pub fn began_with(&self, other: &Self) -> bool {
         self.began == other.began
     }

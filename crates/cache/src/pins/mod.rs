@@ -8,7 +8,6 @@ mod import;
 mod inherit;
 pub(crate) mod list;
 mod presence;
-mod rollback;
 mod stamp;
 
 use std::{
@@ -52,10 +51,6 @@ pub(crate) struct View {
     pub here: Here,
     /// The folders that have caught up, and so may be stamped.
     caught_up: BTreeMap<Tier, TierPath>,
-    /// Pins that 0.2.0 made after a rollback. They are later than the list, so they wait until it has been read.
-    pinned_since: Vec<ModelRef>,
-    /// So do its unpins.
-    traces: Option<rollback::Traces>,
     /// Of the copies of each version that the folders had when they were taken up.
     lowest_ids: BTreeMap<Digest, u64>,
     /// Why the last look at the file failed.
@@ -83,12 +78,9 @@ impl Pins {
 
     /// The first step in taking up a folder. Then [`Self::settle`], and [`Self::catch_up`]. Blocks, on a disk for ever.
     pub fn look(&self, tier: Tier, root: &TierPath) -> io::Result<()> {
-        let all_names = root.names()?;
-        let mut names = all_names.clone();
+        let names = root.names()?;
         let (seen, mut old_pins) = (stamp::read(tier, root, &names), Default::default());
-        names.retain(|name| seen.heard == 0 || !import::is_shown(root, name));
-        if seen.heard == 0 || names.iter().any(|name| name.starts_with("pin.") || name.starts_with("unpin."))
-        {
+        if seen.heard == 0 {
             old_pins = import::read(tier, root, &names, &self.files.old_notes, &self.memory)?;
         }
         let mut view = self.view.lock();
@@ -96,15 +88,11 @@ impl Pins {
             return root.require_fresh();
         }
         for (digest, (at, name)) in old_pins {
-            match name {
-                Some(name) if seen.heard > 0 => view.pinned_since.push(ModelRef { name, digest }),
-                name => view.list.import(digest, at, name),
-            }
+            view.list.import(digest, at, name);
         }
         for (id, digest) in names.iter().filter_map(|it| owner_of(it)) {
             view.lowest_ids.entry(digest).and_modify(|it| *it = id.min(*it)).or_insert(id);
         }
-        view.traces.get_or_insert_default().add(&all_names);
         view.caught_up.remove(&tier);
         view.here.insert(tier, seen);
         Ok(())
@@ -140,10 +128,9 @@ impl Pins {
         let root = view.caught_up.get(&tier).filter(|_| view.trouble.is_none())?.clone();
         let id = view.here.get(&tier)?.id;
         let heard = view.list.folders.get(&id)?.0;
-        let pins =
-            Vec::from_iter(view.list.pins().map(|(digest, name)| ModelRef { name: name.clone(), digest }));
+        let has_pins = view.list.pins().next().is_some();
         drop(view);
-        root.renew_root().and_then(|()| stamp::write(tier, &root, id, heard, &pins)).ok()
+        root.renew_root().and_then(|()| stamp::write(&root, id, heard, has_pins)).ok()
     }
 
     /// Makes a change durable, or else does not make it. Blocks, but not for long.
@@ -217,16 +204,11 @@ impl Pins {
         // The spare first, so that the pins are known even if the state folder hangs.
         let (spare, stored) = (read(&self.files.spare).unwrap_or_default(), read(&self.files.list));
         let mut view = self.view.lock();
-        for ModelRef { name, digest } in std::mem::take(&mut view.pinned_since) {
-            view.list.command(digest, Some(name), now);
-        }
         // After a failure, what is stored may not have been synced.
         let (mut list, here, is_sound) = (view.list.clone(), view.here.clone(), view.trouble.is_none());
         let is_starting = !std::mem::replace(&mut view.has_searched, true);
-        let traces = view.traces.take();
         drop(view);
         let passed_over = inherit::inherit(&self.files, &mut list, &here, is_starting);
-        traces.inspect(|it| it.import_unpins(&self.files, &mut list));
         let mut view = self.view.lock();
         view.list.join(list.clone());
         view.passed_over = passed_over.or(view.passed_over.take());

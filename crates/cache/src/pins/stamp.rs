@@ -7,7 +7,7 @@ use std::{
     path::Path,
 };
 
-use chainload_model::{ModelRef, Tier};
+use chainload_model::Tier;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags, openat, statx, unlinkat};
 
 use super::{
@@ -27,8 +27,8 @@ pub(super) fn read(tier: Tier, root: &TierPath, names: &[String]) -> Seen {
 }
 
 /// It replaces 0.2.0's pins, which the list has by now. A thread that comes late takes no stamp back.
-pub(super) fn write(tier: Tier, root: &TierPath, id: u64, heard: Time, pins: &[ModelRef]) -> io::Result<()> {
-    let (names, has_pins) = (root.names()?, !pins.is_empty());
+pub(super) fn write(root: &TierPath, id: u64, heard: Time, has_pins: bool) -> io::Result<()> {
+    let names = root.names()?;
     if latest(&names) >= Some((heard, id, has_pins)) {
         return Ok(());
     }
@@ -41,7 +41,6 @@ pub(super) fn write(tier: Tier, root: &TierPath, id: u64, heard: Time, pins: &[M
     for name in names.iter().filter(|it| it.starts_with(PREFIX)) {
         unlinkat(&folder, name, AtFlags::empty())?;
     }
-    import::show(tier, &folder, pins);
     root.sync_root()
 }
 

@@ -56,7 +56,8 @@ pub(crate) fn take_up_disk(disk: &Disk, pins: &Arc<Pins>) -> io::Result<()> {
         .filter_map(|((id, digest), dir)| DiskFolder::look_at(id, digest, dir).transpose());
     let mut folders = folders.collect::<io::Result<Vec<_>>>()?;
     let cap_bytes = disk.ledger.lock().tiers.disk_config.as_ref().map_or(0, |it| it.cap_bytes);
-    super::sparse::shrink_to(cap_bytes, &mut folders, &disk.watchdog);
+    let fence_bytes = root.fence_bytes();
+    super::sparse::shrink_to(cap_bytes.saturating_sub(fence_bytes), &mut folders, &disk.watchdog);
 
     let (mut ledger, mut found) = (disk.ledger.lock(), Found::default());
     if !ledger.tiers.root(Tier::Disk).is_some_and(TierPath::is_stale) {
@@ -67,7 +68,7 @@ pub(crate) fn take_up_disk(disk: &Disk, pins: &Arc<Pins>) -> io::Result<()> {
         return Err(io::ErrorKind::Interrupted.into());
     }
     tracing::warn!(dir = ?root, "the disk tier's folder has been deleted or replaced; using the new one");
-    ledger.tiers.move_disk_to(root);
+    ledger.tiers.move_disk_to(root, fence_bytes);
     ledger.unread.retain(|(_, removal)| !removal.is_stale());
     ledger.removals.retain(|removal| !removal.is_stale());
     pins.hold_in(&mut ledger);

@@ -42,7 +42,8 @@ fn a_failed_removal_keeps_its_charge() {
     let dir = cache.ledger().tiers.root(Tier::Disk).unwrap().join("victim");
     fs::create_dir(dir.shown()).unwrap();
     fs::write(dir.shown().join("weights"), [1; 4 * CHUNK]).unwrap();
-    let removal = Removal::new(vec![(Tier::Disk, dir)], None, Space::only(Tier::Disk, ONE), Arc::default());
+    let all = cache.ledger().tiers.caps;
+    let removal = Removal::new(vec![(Tier::Disk, dir)], None, all, Arc::default());
     cache.ledger().removals.push(removal);
     with_descriptors(0, || {
         wait_until(|| {

@@ -166,7 +166,7 @@ async fn a_disk_that_hangs_at_the_start_is_left_out() {
 fn a_write_that_hangs_at_the_start_does_not_keep_the_next_agent_out() {
     let node = Node::new([ONE, 0, ONE]);
     drop(node.open());
-    let probe = node.root(Tier::Disk).join("probe");
+    let probe = node.root(Tier::Disk).join("granule");
     fs::write(&probe, "").unwrap();
     hang(&probe);
     let flags = rustix::fs::OFlags::RDWR | rustix::fs::OFlags::NONBLOCK;

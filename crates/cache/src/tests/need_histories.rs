@@ -131,8 +131,8 @@ impl History {
         let ledger = cache.ledger();
         for tier in Tier::ALL {
             // Before it evicts, a prefetch probes the disk with a file of one block, which is not charged.
-            let (probe, charged) =
-                (if tier == Tier::Disk { ledger.tiers.granules[tier] } else { 0 }, ledger.used()[tier]);
+            let probe = if tier == Tier::Disk { ledger.tiers.granules[tier] } else { 0 };
+            let charged = ledger.used()[tier] + ledger.tiers.fences[tier];
             assert!(
                 node.occupied(tier) <= charged + probe && charged <= node.caps[tier as usize],
                 "{tier}'s books"

@@ -492,7 +492,7 @@ async fn a_part_of_no_bytes_keeps_its_manifest_on_disk_until_the_room_is_needed(
         node.check_ledger(&cache);
     }
     let all_of_b = ledger::layout::Sizes::new(&b.manifest, cache.ledger().tiers.granules).whole(Tier::Disk);
-    node.caps[2] = all_of_b[Tier::Disk];
+    node.caps[2] = all_of_b[Tier::Disk] + cache.ledger().tiers.fences[Tier::Disk];
     let cache = node.reboot(cache);
     load(&cache, &b, &prefetch(b.request(DISK))).await;
     assert!(!holds(&cache, &request));

@@ -390,9 +390,6 @@ async fn a_parts_lease_lies_where_0_2_0_looks_and_is_none_on_the_whole() {
     });
     assert_eq!(Vec::from_iter(inherited), [reader.lease.path.parent().unwrap()]);
     assert!(replica.is_leased() && !replica.is_leased_for(&replica.whole));
-    // With a record, 0.2.0 would fetch all the rest.
-    assert!(!replica.home().join("record").exists());
-    PartReader::load(&cache, &model, model.request(Placement::Memory)).await;
     assert!(replica.home().join("record").exists());
 }
 

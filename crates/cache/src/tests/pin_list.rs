@@ -200,20 +200,6 @@ async fn a_node_with_no_place_for_a_spare_keeps_its_pins_all_the_same() {
 }
 
 #[tokio::test]
-async fn a_pin_that_0_2_0_makes_again_after_a_rollback_carries_over_once() {
-    let (node, mut cache, model) = loaded().await;
-    for _ in 0..2 {
-        drop(cache);
-        fs::write(node.root(Tier::Disk).join(format!("pin.{}.a", model.digest())), "").unwrap();
-        cache = node.open();
-        assert!(is_pinned(&cache, &model));
-        cache.manage().unpin(model.digest()).unwrap();
-        cache = node.reboot(cache);
-        assert!(!is_pinned(&cache, &model));
-    }
-}
-
-#[tokio::test]
 async fn a_list_that_is_old_in_both_places_is_noticed_and_stops_evictions() {
     let (node, cache, model) = loaded().await;
     let PinFiles { list, spare, .. } = node.config().pins;

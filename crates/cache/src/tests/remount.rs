@@ -288,7 +288,8 @@ async fn a_copy_that_is_restored_into_the_folder_of_a_running_agent_is_counted()
         cache.tidy();
         std::thread::sleep(Duration::from_millis(5));
     }
-    let is_counted = node.occupied(Tier::Disk) <= cache.ledger().used()[Tier::Disk];
+    let fence_bytes = cache.ledger().tiers.fences[Tier::Disk];
+    let is_counted = node.occupied(Tier::Disk) <= cache.ledger().used()[Tier::Disk] + fence_bytes;
     assert!(is_counted, "it is not counted");
     assert!(model.status(&cache).is_none(), "the eviction is undone");
 }

@@ -50,7 +50,7 @@ async fn a_pin_and_a_copy_come_back_to_a_disk_that_has_been_cleaned_out() {
     settle(&cache);
     fs::remove_dir_all(node.root(Tier::Disk)).unwrap();
     let names = || fs::read_dir(node.root(Tier::Disk)).into_iter().flatten().flatten();
-    tidy_until(&cache, || names().any(|it| it.path().is_dir()) && is_on_disk(&cache, &model));
+    tidy_until(&cache, || names().any(|it| it.path().join("record").exists()) && is_on_disk(&cache, &model));
     let cache = node.reboot(cache);
     assert!(model.status(&cache).unwrap().pinned);
     assert_eq!(model.check_served(&cache), 16);

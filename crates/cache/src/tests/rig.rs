@@ -217,10 +217,13 @@ impl Node {
         if tier == Tier::Disk { &self.disk } else { &self.memory }.path().join(format!("chainload-{tier}"))
     }
 
-    /// Of all that is in a tier's folder, apart from its stamp.
+    /// Of all that is in a tier's folder, apart from its stamp and its fence.
     pub fn names_in(&self, tier: Tier) -> Vec<String> {
         let names = fs::read_dir(self.root(tier)).into_iter().flatten().map(|it| it.unwrap().file_name());
-        names.map(|it| it.into_string().unwrap()).filter(|it| !it.starts_with("folder.")).collect()
+        names
+            .map(|it| it.into_string().unwrap())
+            .filter(|it| !it.starts_with("folder.") && it != "probe")
+            .collect()
     }
 
     pub fn reboot(&self, cache: Cache) -> Cache {
@@ -252,12 +255,12 @@ impl Node {
         let ledger = cache.ledger();
         for tier in Tier::ALL {
             let real = self.occupied(tier);
-            let (charged, cap) = (ledger.used()[tier], self.caps[tier as usize]);
+            let (charged, cap) = (ledger.used()[tier] + ledger.tiers.fences[tier], self.caps[tier as usize]);
             assert!(real <= charged && charged <= cap, "{tier}: {real} there, {charged} charged, cap {cap}");
         }
     }
 
-    /// Evicts everything, after which nothing may be left but each folder's empty stamp.
+    /// Evicts everything, after which nothing may be left but each folder's empty stamp and fence.
     pub fn check_nothing_leaked(&self, cache: &Cache) {
         let evict = |status: VersionStatus| {
             cache.manage().unpin(status.model.digest).unwrap();
@@ -270,7 +273,8 @@ impl Node {
         cache.manage().list().into_iter().for_each(evict);
         wait_until(|| cache.manage().usage().iter().all(|usage| usage.used_bytes == 0));
         for tier in Tier::ALL {
-            assert_eq!((self.names_in(tier), self.occupied(tier)), (Vec::new(), 0), "in {tier}");
+            let fence_bytes = cache.ledger().tiers.fences[tier];
+            assert_eq!((self.names_in(tier), self.occupied(tier)), (Vec::new(), fence_bytes), "in {tier}");
         }
     }
 }

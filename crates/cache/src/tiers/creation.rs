@@ -2,7 +2,7 @@
 //!
 //! Its folder in its home tier holds:
 //!
-//! - `record`, or `record-of-parts`: the manifest and the layout;
+//! - `record`: the manifest and the layout;
 //! - `marks`: a byte for each chunk, set only after the chunk is verified and written;
 //! - the version's other [names](super::names);
 //! - in memory, the leases and `model/`, with the files that lie in that tier;
@@ -21,7 +21,7 @@ use super::{
     files::{make_dirs, open_for_writing, remove_tree},
     folders::MARKS,
     part_folder::PartFolder,
-    record::{RECORD, RECORD_OF_PARTS, Record},
+    record::{RECORD, Record},
     replica::{REVERIFYING, Replica},
     root::TierPath,
 };
@@ -68,24 +68,7 @@ impl Replica {
     /// Makes the folder of a part's readers, and the replica's own.
     pub(crate) fn create_with(&self, folder: &PartFolder) -> io::Result<()> {
         self.create()?;
-        // After a rollback, only an agent that finds the record can feed an early reader of the whole.
-        let has_no_reader_of_a_part =
-            || self.part_folders().all(|it| it.part.is_whole() || !it.leases().are_held());
-        self.show_record(|| self.is_complete() || folder.part.is_whole() && has_no_reader_of_a_part());
         folder.create()
-    }
-
-    /// Due when it loses files, or is sealed.
-    pub(super) fn name_record(&self) {
-        self.show_record(|| self.is_complete());
-    }
-
-    fn show_record(&self, is_shown: impl FnOnce() -> bool) {
-        if self.part_folders().count() > 1 {
-            let _turn = self.is_created.lock();
-            let [from, to] = if is_shown() { [RECORD_OF_PARTS, RECORD] } else { [RECORD, RECORD_OF_PARTS] };
-            _ = fs::rename(self.home().join(from), self.home().join(to));
-        }
     }
 
     /// Takes up the folders that an earlier agent made in memory. Only a shortage is an error.

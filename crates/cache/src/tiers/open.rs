@@ -99,7 +99,10 @@ pub enum OpenError {
 /// The open tiers. Each stays locked against other agents for as long as this lives.
 pub struct Tiers {
     roots: [Option<TierPath>; 3],
+    /// What copies may take: each tier's cap, less its fence.
     pub caps: Space,
+    /// What the fence against older releases takes: a block on most disks, and nothing in memory.
+    pub(crate) fences: Space,
     /// What a file's size is rounded up to: a page, a huge page or a disk block.
     pub granules: Space,
     pub(crate) can_spread: bool,
@@ -124,6 +127,7 @@ impl Tiers {
         let mut tiers = Self {
             roots: [None, None, None],
             caps: Space::default(),
+            fences: Space::default(),
             granules,
             can_spread: config.can_spread,
             accel,
@@ -139,8 +143,9 @@ impl Tiers {
                 continue;
             };
             match tiers.open_one(tier, &dir) {
-                Ok((root, granule)) => {
-                    (tiers.roots[tier as usize], tiers.caps[tier]) = (Some(root), cap_bytes);
+                Ok((root, granule, fence_bytes)) => {
+                    tiers.roots[tier as usize] = Some(root);
+                    tiers.set_cap(tier, cap_bytes, fence_bytes);
                     tiers.granules[tier] = tiers.granules[tier].max(granule);
                 }
                 Err(TryLockError::WouldBlock) => return Err(OpenError::InUse { tier, dir }),
@@ -154,22 +159,29 @@ impl Tiers {
         Ok(tiers)
     }
 
-    /// Its root, and what a file's size is rounded up to there.
-    fn open_one(&self, tier: Tier, dir: &Path) -> Result<(TierPath, u64), TryLockError> {
+    /// A cap of 0 would mean that the tier is off.
+    fn set_cap(&mut self, tier: Tier, cap_bytes: u64, fence_bytes: u64) {
+        self.fences[tier] = fence_bytes.min(cap_bytes - 1);
+        self.caps[tier] = cap_bytes - self.fences[tier];
+    }
+
+    /// Its root, what a file's size is rounded up to there, and what its fence takes.
+    fn open_one(&self, tier: Tier, dir: &Path) -> Result<(TierPath, u64, u64), TryLockError> {
         let (dir, hung) = (dir.to_owned(), || TryLockError::Error(hangs()));
         let root = self.watch(tier, move || TierPath::open_root(&dir, tier)).ok_or_else(hung)??;
         let probed = root.clone();
-        let Some(granule) = self.watch(tier, move || probe_granule(&probed)) else {
+        let probe = move || (probe_granule(&probed), probed.fence_bytes());
+        let Some((granule, fence_bytes)) = self.watch(tier, probe) else {
             // Or the thread that is stuck would keep the next agent out.
             root.unlock_root();
             return Err(hung());
         };
         match granule {
-            Ok(granule) => Ok((root, granule)),
+            Ok(granule) => Ok((root, granule, fence_bytes)),
             // What a full or read-only tier already holds can still be served.
             Err(error) if is_failing(tier, &error) => {
                 tracing::warn!(%tier, %error, "the tier takes no writes");
-                Ok((root, 0))
+                Ok((root, 0, fence_bytes))
             }
             Err(error) => Err(TryLockError::Error(error)),
         }
@@ -188,10 +200,11 @@ impl Tiers {
     }
 
     /// The disk's root has become this one, and has been read. Until then, all that is placed there is stale.
-    pub(crate) fn move_disk_to(&mut self, root: TierPath) {
+    pub(crate) fn move_disk_to(&mut self, root: TierPath, fence_bytes: u64) {
         self.roots[Tier::Disk as usize] = Some(root);
-        if let (Some(_), Some(config)) = (self.disk_trouble.take(), &self.disk_config) {
-            self.caps[Tier::Disk] = config.cap_bytes;
+        self.disk_trouble = None;
+        if let Some(config) = &self.disk_config {
+            self.set_cap(Tier::Disk, config.cap_bytes, fence_bytes);
         }
     }
 
@@ -246,7 +259,7 @@ impl Drop for Tiers {
 }
 
 pub(crate) fn probe_granule(root: &TierPath) -> io::Result<u64> {
-    let probe = root.join("probe");
+    let probe = root.join("granule");
     let granule = open_for_writing(&probe)
         .and_then(|mut it| it.write_all(&[1]).and_then(|()| it.metadata()))
         .map(|found| occupied(&found));

@@ -344,7 +344,6 @@ impl Replica {
     }
 
     pub(crate) fn handle_seal(&self) {
-        self.name_record();
         [&self.ran_out, &self.is_forbidden].into_iter().for_each(|it| it.store(false, Relaxed));
     }
 

@@ -26,9 +26,12 @@ use chainload_model::{Digest, Tier};
 use chainload_watchdog::MortalLock;
 use parking_lot::Mutex;
 use rustix::{
-    fs::{Mode, OFlags},
+    fs::{AtFlags, Mode, OFlags},
     io::DupFlags,
 };
+
+/// Every agent before 0.4.0 begins by writing a file of this name, and exits if that is a folder. It deletes anything else.
+const FENCE: &str = "probe";
 
 /// Who may read the memory tiers, besides root and the agent's user.
 #[derive(Clone, Copy, Debug)]
@@ -210,6 +213,10 @@ impl TierPath {
         sync_with_those_above(&File::open(&self.root.handle_path)?, &self.root.path)
     }
 
+    pub(crate) fn fence_bytes(&self) -> u64 {
+        self.root().join(FENCE).symlink_metadata().map_or(0, |it| super::files::occupied(&it))
+    }
+
     /// Lets the next agent in.
     pub(crate) fn unlock_root(&self) {
         let lock = self.root.state.lock().lock.take();
@@ -285,7 +292,19 @@ fn is_only_ours(found: &fs::Metadata) -> bool {
 
 fn open_locked(path: &Path) -> Result<(OwnedFd, MortalLock), TryLockError> {
     let (handle, lock) = open_own(path).map_err(TryLockError::Error)?;
-    MortalLock::take(lock).map(|lock| (handle, lock))
+    let lock = MortalLock::take(lock)?;
+    // What a full or read-only tier holds is still served.
+    _ = fence(&handle).inspect_err(|error| tracing::warn!(?path, %error, "cannot keep older releases out"));
+    Ok((handle, lock))
+}
+
+fn fence(root: &OwnedFd) -> rustix::io::Result<()> {
+    if rustix::fs::statat(root, format!("{FENCE}/"), AtFlags::empty()).is_ok() {
+        return Ok(());
+    }
+    // One that was killed may have left its file.
+    _ = rustix::fs::unlinkat(root, FENCE, AtFlags::empty());
+    rustix::fs::mkdirat(root, FENCE, Mode::RWXU)
 }
 
 /// In a shared directory, someone else may have made the folder first, with false marks on its chunks.

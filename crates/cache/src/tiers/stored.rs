@@ -126,7 +126,6 @@ impl StoredReplica for Replica {
             let doomed = files.iter().map(|&file| self.folders.in_model(file));
             let seen_off = see_off(&self.immutable.gate, folders.iter().map(|it| &it.dir), doomed);
             let (_busy, turn) = (busy, self.checking.lock());
-            self.name_record();
             let outcome = seen_off
                 .and_then(|()| self.allow_changes())
                 .and_then(|()| files.into_iter().try_for_each(|file| self.discard(file)));

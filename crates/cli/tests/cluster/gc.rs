@@ -331,13 +331,3 @@ fn a_load_counts_though_its_node_has_lost_everything() {
     );
     chainload_abilities::known_bug("A17b", "is deleted", || outcome.unwrap());
 }
-
-/// Or after a rollback, that build's `gc` would not see its lease.
-#[test]
-fn a_part_has_its_record_where_55530738_looks() {
-    let outcome = script(
-        "echo 2 > store/a/more; V=$(cl publish a --name=m); up; cl run $V --only=more -- true
-         find ram -name record | grep . || { echo $V is hidden >&2; exit 1; }",
-    );
-    chainload_abilities::known_bug("A20", "is hidden", || outcome.unwrap());
-}

@@ -258,7 +258,9 @@ fn of_two_copies_on_disk_the_next_agent_keeps_the_better_whichever_is_older() ->
 
         fs::remove_dir(older.join("record")).and_then(|()| fs::rename(&sound, older.join("record")))?;
         let folders = fs::read_dir(host.path("disk/cache/chainload-disk"))?.flatten().map(|it| it.path());
-        let worse = Vec::from_iter(folders.filter(|it| it.is_dir() && (*it == older) != is_older_better));
+        let worse = Vec::from_iter(
+            folders.filter(|it| it.join("data").exists() && (*it == older) != is_older_better),
+        );
         File::options().write(true).open(worse[0].join("data"))?.set_len(CHUNK as u64)?;
         let _agent = host.boot_without_storage(&[])?;
         host.load(&model)?;

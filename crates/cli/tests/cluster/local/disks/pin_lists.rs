@@ -1,9 +1,6 @@
 //! Copies of the list of pins that have gone separate ways.
 
-use std::{
-    fs,
-    time::{Duration, SystemTime},
-};
+use std::fs;
 
 use anyhow::Result;
 
@@ -325,7 +322,6 @@ fn a_machine_with_a_new_name_and_card_keeps_its_pins_or_says_that_it_cannot_tell
     Ok(())
 }
 
-/// As 0.2.0 leaves memory after a rollback and a reboot.
 #[test]
 fn old_commands_spare_what_is_newer_in_a_folder_with_no_stamp() -> Result<()> {
     let host = Host::new()?;
@@ -376,65 +372,6 @@ fn the_pins_and_disk_copies_of_55530738_carry_over() -> Result<()> {
         let weights = host.must(&["run", model, "--", "cat", "{}/weights"])?;
         assert_eq!(Some(weights.trim()), model.split('@').next());
         host.must(&["unpin", model])?;
-    }
-    Ok(())
-}
-
-#[test]
-fn a_rollback_to_0_2_0_finds_the_pins_and_its_unpin_holds() -> Result<()> {
-    for reboots in [false, true] {
-        let host = Host::new()?;
-        let (model, agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);
-        host.load(&model)?;
-        host.must(&["pin", &model])?;
-        // What 0.2.0's `unpin` does.
-        let (tiers, digest) =
-            (["home/ram/chainload-ram", "disk/cache/chainload-disk"].map(|it| host.path(it)), &model[2..]);
-        tiers.iter().try_for_each(|tier| fs::remove_file(tier.join(format!("pin.{digest}.m"))))?;
-        fs::File::create(tiers[0].join(format!("unpin.{digest}")))?
-            .set_modified(SystemTime::now() + Duration::from_secs(1))?;
-        if reboots {
-            note_an_unpin_as_0_2_0_does(&host, "home/socket.state", digest)?;
-            host.power_off(agent)?
-        } else {
-            drop(agent)
-        }
-        let agent = host.boot(&[])?;
-        assert!(!is_pinned(&host, &model), "it is pinned again");
-        host.load(&model).and_then(|_| host.must(&["pin", &model]))?;
-        let _agent = host.power_off(agent).and_then(|()| host.boot(&["--disk-size", "0"]))?;
-        assert!(is_pinned(&host, &model), "the note ends a later pin");
-    }
-    Ok(())
-}
-
-/// With a clock that is an hour fast.
-fn note_an_unpin_as_0_2_0_does(host: &Host, state: &str, digest: &str) -> Result<()> {
-    let lists =
-        fs::read_dir(host.path("home/socket.state"))?.flatten().flat_map(|it| it.file_name().into_string());
-    let socket = lists.filter_map(|it| Some(it.strip_prefix("spare-pins-")?[..12].to_owned())).max().unwrap();
-    let nanos = (SystemTime::UNIX_EPOCH.elapsed()? + Duration::from_secs(3600)).as_nanos();
-    let folder = host.folder(&format!("{state}/unpins-{socket}"), 0o700)?;
-    Ok(fs::write(folder.join(digest), format!("{nanos}\n"))?)
-}
-
-#[test]
-fn in_a_state_folder_that_may_be_shared_an_unpin_of_0_2_0_counts_only_on_its_own_node() -> Result<()> {
-    for (disk_size, is_ours) in [("9MB", true), ("9MB", false), ("0", false), ("0", true)] {
-        let (host, flags) = (Host::new()?, ["--state-dir", "home/state", "--disk-size", disk_size]);
-        let (model, agent) = (host.publish("m", &[CHUNK])?, host.boot(&flags)?);
-        host.load(&model).and_then(|_| host.must(&["pin", &model]))?;
-        host.power_off(agent)?;
-        note_an_unpin_as_0_2_0_does(&host, "home/state", &model[2..])?;
-        let shown = host.path(&format!("disk/cache/chainload-disk/pin.{}.m", &model[2..]));
-        let has_no_trace = is_ours && fs::remove_file(shown).is_err();
-        let _agent = host.boot(&flags)?;
-        let is_right = || assert_eq!(is_pinned(&host, &model), !is_ours, "with a disk of {disk_size}");
-        if has_no_trace {
-            chainload_abilities::known_bug("F15a", "a disk of 0", is_right)
-        } else {
-            is_right()
-        }
     }
     Ok(())
 }

@@ -29,28 +29,3 @@ fn an_early_part_lists_its_own_files_and_a_late_one_waits_through_a_restart() ->
     }
     Ok(())
 }
-
-#[test]
-fn a_copy_that_loads_whole_after_a_part_has_its_record_where_55530738_looks() -> Result<()> {
-    let Some(rig) = Rig::new(&[])? else { return Ok(()) };
-    let mut part = rig.shell(&[], &["--only=config.json"])?;
-    part.ask("echo")?;
-    assert_eq!(part.end()?, 0);
-    let mut whole = rig.early()?;
-    let is_shown =
-        std::path::Path::new(&whole.ask("readlink /proc/self/fd/100")?).with_file_name("record").exists();
-    assert!(is_shown, "it is hidden");
-    Ok(())
-}
-
-#[test]
-fn so_has_one_that_loads_whole_beside_the_reader_of_a_part() -> Result<()> {
-    let Some(rig) = Rig::new(&[])? else { return Ok(()) };
-    let mut part = rig.shell(&[], &["--only=config.json"])?;
-    part.ask("echo")?;
-    let mut whole = rig.early()?;
-    let is_shown =
-        std::path::Path::new(&whole.ask("readlink /proc/self/fd/100")?).with_file_name("record").exists();
-    chainload_abilities::known_bug("A20b", "is hidden", || assert!(is_shown, "it is hidden"));
-    Ok(())
-}
