@@ -129,6 +129,8 @@ def test_the_trials_etcd_starts_as_rendered_and_agents_meet_there(cluster):
 def test_the_agent_starts_on_its_rendered_flags_and_has_the_metrics_that_alerts_use(cluster):
     port, home = free_port(), cluster.dir
     values = MOST | {"ports": {"peers": free_port(), "metrics": port}, "tiers": {"ram": {"gibibytes": 1}}}
+    # With a bucket, the agent could look for a cloud's credentials.
+    values["store"] = "http://127.0.0.1:1"
     [agent] = pod(render(values)["DaemonSet"])["containers"]
     for mount in agent["volumeMounts"]:
         Path(f"{home}{mount['mountPath']}").mkdir(parents=True)

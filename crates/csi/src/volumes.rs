@@ -16,7 +16,7 @@ use tonic::Status;
 use crate::{
     cluster::Events,
     request::Request,
-    volume::{Handle, Record, Turns},
+    volume::{Handle, Record, Target, Turns},
 };
 
 const BETWEEN_SWEEPS: Duration = Duration::from_secs(2);
@@ -62,7 +62,15 @@ impl Volumes {
     }
 
     pub async fn unpublish(&self, target: &Path) -> Result<(), Status> {
-        let Some(handle) = self.handles.lock().get(target).cloned() else { return Ok(()) };
+        let handle = match self.handles.lock().get(target) {
+            Some(handle) => handle.clone(),
+            // Its record may have been lost, and the pod cannot go while anything is mounted here.
+            None => {
+                return Target(target)
+                    .remove()
+                    .map_err(|it| Status::internal(format!("cannot unmount: {it}")));
+            }
+        };
         handle.unpublish().await
     }
 

@@ -23,6 +23,13 @@ pub struct Api {
 #[derive(Debug)]
 pub struct Refusal(pub reqwest::StatusCode, pub String);
 
+impl Refusal {
+    /// Whether the same call would be refused again. A token is renewed, and a timeout or a throttle passes.
+    pub fn is_final(&self) -> bool {
+        self.0.is_client_error() && ![401, 408, 429].contains(&self.0.as_u16())
+    }
+}
+
 impl std::fmt::Display for Refusal {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "the API server says {}: {}", self.0, self.1)

@@ -7,7 +7,10 @@ use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::{runtime::Handle, sync::mpsc, time::sleep};
 
-use super::{api::Api, readiness};
+use super::{
+    api::{Api, Refusal},
+    readiness,
+};
 use crate::request::Pod;
 
 /// Two for each pod that a node can have. Any more are only logged.
@@ -51,6 +54,9 @@ impl Events {
                     sleep(Duration::from_secs(pause)).await;
                     let Err(cause) = api.call(Method::POST, &path, Some(&event)).await else { break };
                     tracing::warn!("cannot post an event: {cause:#}");
+                    if cause.downcast_ref().is_some_and(Refusal::is_final) {
+                        break;
+                    }
                 }
             }
         });

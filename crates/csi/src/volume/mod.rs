@@ -19,6 +19,7 @@ use std::{
 use chainload_client::Client;
 pub use guard::serve_if_started_as_a_guard;
 pub use record::Record;
+pub use target::Target;
 use tokio::sync::oneshot;
 use tonic::Status;
 pub use turns::Turns;

@@ -203,6 +203,7 @@ fn note(mut client: TcpStream, log: &Path) -> Result<()> {
     let mut request = BufReader::new(&client);
     let head = Vec::from_iter((&mut request).lines().map_while(Result::ok).take_while(|it| !it.is_empty()));
     let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")).unwrap_or("0").parse()?;
+    let status = if log.with_file_name("forbidden").exists() { 403 } else { 200 };
     std::io::copy(&mut request.take(length), &mut File::options().create(true).append(true).open(log)?)?;
-    Ok(client.write_all(b"HTTP/1.1 200 \r\ncontent-length: 2\r\nconnection: close\r\n\r\n{}")?)
+    Ok(write!(client, "HTTP/1.1 {status} \r\ncontent-length: 2\r\nconnection: close\r\n\r\n{{}}")?)
 }

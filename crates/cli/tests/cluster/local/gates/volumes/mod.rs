@@ -337,3 +337,14 @@ fn a_tag_is_resolved_once_for_a_pod_and_a_forgotten_pod_loses_its_lease() -> Res
     node.replace_plugin()?;
     wait_until("its lease has ended", || evict(&node).is_ok())
 }
+
+#[test]
+fn a_target_whose_record_is_lost_is_removed_all_the_same() -> Result<()> {
+    let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
+    node.publish(&node.rig.model)?;
+    node.plugin = None;
+    fs::remove_dir_all(node.rig.host.path("kubelet/plugins"))?;
+    node.replace_plugin().and_then(|()| node.unpublish())?;
+    assert!(!node.target().exists());
+    node.unpublish()
+}

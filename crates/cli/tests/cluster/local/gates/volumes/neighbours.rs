@@ -118,3 +118,15 @@ fn a_name_that_can_move_is_refused_unless_the_pod_is_a_whole_replica() -> Result
     assert_eq!(node.container("private")?.ask(SAME)?, "same");
     Ok(())
 }
+
+/// As in a namespace that is being deleted.
+#[test]
+fn an_event_that_is_forbidden_does_not_hold_up_another_pods() -> Result<()> {
+    let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
+    fs::write(node.rig.host.path("forbidden"), "")?;
+    node.publish(&node.rig.model)?;
+    node.turn_to('b', "model").and_then(|()| node.publish(&node.rig.model))?;
+    wait_until("the second is posted", || node.told().contains(r#"-b""#))?;
+    assert_eq!(node.told().matches("ModelMounted").count(), 2, "the first was tried again");
+    Ok(())
+}
