@@ -14,7 +14,7 @@ Two ways were found, and which of them CI met is not known.
 
 **Fix.**
 
-1. `crates/gate/src/ending.rs` is the one way in which guards and gates end processes. It stops each thread, and lists again until
+1. `crates/paths/src/ending.rs` is the one way in which guards and gates end processes. It stops each thread, and lists again until
    none can be forking and a listing finds no more. Only then does it kill, youngest first. After 5 s it kills those that it has.
 2. A container, which is a mount namespace, ends whole. The plug-in covers only a gate that lives both before and after the mount, and otherwise kills.
 

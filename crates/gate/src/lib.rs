@@ -10,7 +10,6 @@
 
 mod agent;
 mod bind;
-mod ending;
 mod inner_mounts;
 mod intake;
 mod mount;
@@ -20,7 +19,7 @@ mod service;
 
 pub use agent::{Gate, Hold};
 pub use bind::Bind;
-pub use ending::Stopped;
+pub use chainload_paths::ending::Stopped;
 pub use inner_mounts::{in_namespace_of, sparing_inner_mounts};
 pub use mount::{NAME, end_all_inside, serve_if_started_as_a_gate};
 pub use mount_table::{Mount, Mounts};

@@ -4,6 +4,7 @@
 //! belongs to one of them, and is either closed to others' writes or sticky, as `/tmp` is. Each step is checked
 //! before the next is taken, so nobody else can change what has been checked.
 
+pub mod ending;
 pub mod gate;
 mod handles;
 mod links;
