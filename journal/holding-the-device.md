@@ -23,5 +23,6 @@ Only root's `run` and a volume's guard held a copy. An outside checker saw error
 **Cost.** A `run` that is not root, or is in a container, loses the early start: 137 s against 112 s in [the guide's measurement](../docs/guides/first-token.md).
 
 **Left.** A spread version has no path but its gate, so its readers have nothing to wait for, and those that cannot hold the device may still get errors before they are killed.
-A Rust client that is `checking_itself` holds none, since nothing would end its waits. Python and Rust end only their own readers, and leave outsiders to the agent.
+A Rust client that is `checking_itself` holds none, since nothing would end its waits. Once the version is whole, Python leaves outsiders to the agent.
+An outsider that only names the path is not inside, and cannot be told from any other process: its calls fail once the lease's holder has gone.
 If every holder is killed along with the gate, calls fail.

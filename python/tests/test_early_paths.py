@@ -264,9 +264,22 @@ def test_so_is_one_whose_gate_dies(cluster, start, held, is_whole):
     assert "is gone" in reader.stdout.read() and reader.wait() == -signal.SIGKILL
 
 
-def test_it_is_ended_before_any_call_fails(cluster, start):
-    reader = start("print()\nwhile os.listdir(model.path): pass")
-    assert reader.stdout.readline() == "\n"
+OUTSIDERS = {
+    "a shell": ["sh", "-c", 'cd "$0"; echo; while ls >/dev/null; do :; done; echo absent'],
+    "a container": [
+        *["unshare", "--mount", "sh", "-c"],
+        'mount --bind "$0" /mnt; echo; while ls /mnt >/dev/null; do :; done; echo absent',
+    ],
+}
+
+
+@pytest.mark.parametrize("kind", OUTSIDERS)
+def test_it_and_any_outsider_are_ended_before_a_call_fails(cluster, start, kind):
+    reader = start("print(model.path)\nwhile os.listdir(model.path): pass")
+    path = reader.stdout.readline().strip()
+    outsider = subprocess.Popen([*OUTSIDERS[kind], path], stdout=subprocess.PIPE, text=True)
+    cluster.agents[0].children.append(outsider)
+    assert outsider.stdout.readline() == "\n"
     processes = gate_processes(cluster)
     cluster.agents[0].kill()
     for blow in signal.SIGSTOP, signal.SIGKILL:
@@ -275,6 +288,7 @@ def test_it_is_ended_before_any_call_fails(cluster, start):
                 os.kill(pid, blow)
     said = reader.stdout.read()
     assert "is gone" in said and "Error" not in said and reader.wait() == -signal.SIGKILL
+    assert (outsider.stdout.read(), outsider.wait()) == ("", -signal.SIGKILL)
 
 
 def test_and_one_whose_gate_is_unmounted(cluster, start):

@@ -45,6 +45,13 @@ pub fn thread_name(thread: &Path) -> Option<String> {
     Some(format!("{}.{}", ids.rsplit('\t').next()?, mounts.split(' ').next()?))
 }
 
+/// Tells whether the process with a folder in `/proc` must end when the gate on this device dies.
+pub fn insiders(device: Device) -> impl Fn(&Path) -> bool {
+    // A bind that the whole machine sees says nothing about any one process.
+    let binds_count = !["/proc/1", "/proc/self"].iter().any(|it| was_given(Path::new(it), device));
+    move |process| works_in(process, device) || binds_count && was_given(process, device)
+}
+
 /// Whether the process with this folder in `/proc` works in a folder of the device, or has one open.
 pub fn works_in(process: &Path, device: Device) -> bool {
     let open = fs::read_dir(process.join("fd")).into_iter().flatten().flatten().map(|it| it.path());

@@ -11,9 +11,9 @@ use std::{
 
 use chainload_paths::gate::{
     AWAITED_ATTRIBUTE, BYPASSED, Device, GATED, GATES, LATE_ATTRIBUTE, UNUSED, VERDICT_ATTRIBUTE,
-    device_of_folder, thread_name, was_given, works_in,
+    device_of_folder, insiders, thread_name, was_given, works_in,
 };
-use chainload_paths::without_name;
+use chainload_paths::{ending::Stopped, without_name};
 use nix::sys::signal::SigSet;
 use rustix::{
     fs::{Mode, OFlags, getxattr},
@@ -150,6 +150,16 @@ impl Watch {
 
     pub fn has_died(&self) -> bool {
         has_no_writer(&self.sign_of_life)
+    }
+
+    /// For a holder of a dead gate's device. Its program may have given the path to a process that it did not start.
+    pub fn end_others_inside(&self) {
+        let (point, device) = self.mount();
+        // A later gate unlinks this sign of life, and may get the same number.
+        let is_latest = self.sign_of_life.metadata().is_ok_and(|it| it.nlink() > 0);
+        if is_latest && device_of_folder(&point) == Some(device) {
+            _ = Stopped::default().add_all(insiders(device));
+        }
     }
 
     pub fn mount(&self) -> (PathBuf, Device) {

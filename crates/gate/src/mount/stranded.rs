@@ -4,7 +4,7 @@
 
 use std::{fs, io, os::unix::fs::MetadataExt, path::Path, sync::mpsc, thread, time::Duration};
 
-use chainload_paths::gate::{Device, device_of_folder, was_given, works_in};
+use chainload_paths::gate::{Device, device_of_folder, insiders};
 use nix::unistd::setfsuid;
 use rustix::fs::{Mode, OFlags};
 
@@ -57,14 +57,12 @@ fn is_a_gate((major, minor): Device) -> bool {
 }
 
 fn stop_all(device: Device) -> io::Result<Stopped> {
-    let mut stopped = Stopped::default();
-    // A bind that the whole machine sees says nothing about any one process.
-    let binds_count = !["/proc/1", "/proc/self"].iter().any(|it| was_given(Path::new(it), device));
+    let (mut stopped, insiders) = (Stopped::default(), insiders(device));
     stopped.add_all(|process| {
         let Ok(descriptors) = process.join("fd").metadata() else { return false };
         // Only their owner may list them.
         let user = setfsuid(descriptors.uid().into());
-        let is_inside = works_in(process, device) || binds_count && was_given(process, device);
+        let is_inside = insiders(process);
         setfsuid(user);
         is_inside
     })?;

@@ -6,6 +6,7 @@ So whoever holds a copy can kill a dead gate's readers first. It follows the Rus
 import ctypes
 import fcntl
 import os
+import signal
 import socket
 import struct
 from contextlib import ExitStack, suppress
@@ -41,3 +42,36 @@ def hold_device(fifo: int) -> socket.socket | None:
             socket.send_fds(sender, [b"."], [device])
         return receiver
     return None
+
+
+def end_all_inside(copy: str, devices: set[int]) -> None:
+    """Of a dead gate with late files. Its path may have been given to a process that is not ours."""
+    numbers = {f"{os.major(it)}:{os.minor(it)}".encode() for it in devices}
+
+    def was_given(process: Path) -> bool:
+        mounts = map(bytes.split, (process / "mountinfo").read_bytes().splitlines())
+        return any(it[2] in numbers and it[3] != b"/" for it in mounts)
+
+    def leads_there(link: Path) -> bool:
+        with suppress(OSError):
+            # By its name, since a call into the gate would wait for us.
+            return f"/gates/{copy}/" in f"{link.readlink()}/"
+        return False
+
+    # A bind that the whole machine sees says nothing about any one process.
+    binds_count, stopped, count = (
+        not any(was_given(Path("/proc", it)) for it in ["1", "self"]),
+        set[int](),
+        -1,
+    )
+    # All are stopped first, so that none can act on another's death.
+    while devices and count < (count := len(stopped)):
+        for process in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):
+                links = [process / "cwd", *(process / "fd").iterdir()]
+                if any(map(leads_there, links)) or (binds_count and was_given(process)):
+                    os.kill(int(process.name), signal.SIGSTOP)
+                    stopped.add(int(process.name))
+    for pid in stopped:
+        with suppress(OSError):
+            os.kill(pid, signal.SIGKILL)

@@ -24,6 +24,7 @@ from .._gate import is_bypassed, may_wait_in
 from .._keeper_main import Heirs, kill
 from .._version import Version
 from .badge import CLOSED, Badge
+from .device import end_all_inside
 
 LOOK_SECONDS = 0.1
 # The gate answers all but a late file's `open` in microseconds.
@@ -127,6 +128,8 @@ def watch(pid: str, ref: str, folder: str, socket: str, load: str, copy: str, *d
     threading.Thread(target=_await_failure, args=[readers, version, failures], daemon=True).start()
     try:
         _watch_gate(readers, ref, copy, gate, failures)
+        if held and select.select([0], [], [], 0)[0] and not is_bypassed(0):
+            end_all_inside(copy, gate & _mounts_of(copy))
     finally:
         # An exit would not close it while our other thread waits in the dead gate.
         for device in held:

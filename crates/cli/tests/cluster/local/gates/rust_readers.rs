@@ -84,6 +84,21 @@ fn a_reader_ends_before_its_call_fails_in_a_dead_gate() -> Result<()> {
 }
 
 #[test]
+fn with_no_agent_it_ends_an_outsider_too() -> Result<()> {
+    let Some(mut rig) = Rig::new(&[])? else { return Ok(()) };
+    let lease = early_lease(&rig)?;
+    let (_reader, gate) = (start_reader(&rig, "reads by path")?, rig.gate()?);
+    let mut outsider = Shell::start(rig.host.program(None, "sh"))?;
+    outsider.ask(&format!("cd {}; echo", lease.path().display()))?;
+    rig.agent = None;
+    outsider.say("while set -- *.bin; [ $1 = late.bin ]; do :; done; echo absent")?;
+    kill(&gate)?;
+    let end = outsider.lines.recv_timeout(Duration::from_secs(60));
+    assert_eq!(end, Err(mpsc::RecvTimeoutError::Disconnected));
+    Ok(())
+}
+
+#[test]
 fn a_read_of_a_late_file_fails_with_its_load() -> Result<()> {
     let Some(rig) = Rig::new(&[])? else { return Ok(()) };
     let error = fail_the_load(&rig, early_lease(&rig)?)?;
