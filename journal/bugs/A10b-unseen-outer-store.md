@@ -1,5 +1,5 @@
 # A10b. `gc` deletes files that an outer store has, if it cannot see that store
-Status: open
+Status: fixed
 
 **Found by** a model, while fixing A10.
 
@@ -13,6 +13,6 @@ So no fix is possible in `gc`: every answer that its login can get is the same w
 
 Taking a denial above for doubt was then built, and taken out again. With the inner store on a mount of its own, nothing is denied, and the tagged file still went. Every name, inode, size and time under that mount was the same before and after the outer `publish` and `tag`.
 
-**Test.** `files_stay_that_a_store_higher_up_in_the_bucket_has`, whose second half is expected to fail.
+**Fixed.** `gc` deletes only its store's uploads, and `publish` refuses an inner store's.
 
-**Cost.** None.
+**Test.** `files_stay_that_a_store_higher_up_in_the_bucket_has` and `another_stores_upload_is_not_published`.

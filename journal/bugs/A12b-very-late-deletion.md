@@ -1,5 +1,5 @@
 # A12b. A deletion that is half an hour late still undoes a `publish`
-Status: open
+Status: fixed
 
 **Found by** a separate test of the known issues, by a model, from the documents.
 
@@ -13,6 +13,7 @@ Conditional deletes have since been built for [A7b](A7b-deletion-under-way.md), 
 
 **Narrowed.** In a directory that is not on FUSE, `gc` now checks its sweep's age after it has renamed a file aside, and puts the file back if the sweep has lapsed. So no pause loses a file there. In a bucket the argument above stands.
 
-**Test.** `python/tests/sources/test_pauses.py::test_a_deletion_that_is_hours_late_undoes_no_publish`, for a directory. `a_deletion_that_is_an_hour_late_undoes_no_publish`, for a bucket, is expected to fail.
+**Fix.** `gc` deletes no path that a version needs and a publisher uses again. The record and the manifest stay, and a mark that names one retirement frees the version.
+An upload's folder is not published again while a sweep that nobody ended names it. See [the decision](../gc-own-files.md).
 
-**Cost.** None.
+**Tests.** `a_request_that_is_an_hour_late_undoes_no_publish`, `an_upload_that_a_late_request_may_delete_is_not_published_again` and `test_a_mark_that_is_hours_late_undoes_no_publish`.

@@ -1,5 +1,5 @@
 # A7b. A deletion that is under way cannot be called back
-Status: open
+Status: fixed
 
 **Found by** a model, while fixing A7.
 
@@ -17,6 +17,6 @@ Elsewhere the fleet is now asked just before a version's first deletion, where t
 
 No more is possible in a bucket or on its mount. Agents write nothing there, and serve a cached version without reading it, so a request that has been sent meets the same bucket with and without a load. To copy the file first and write it back would lose its ACL and its key, and so trade a loss for a leak.
 
-**Test.** `python/tests/sources/test_pauses.py::test_a_load_just_before_the_first_deletion_keeps_its_version`, for a directory. `a_deletion_under_way_spares_a_file_that_is_saved_meanwhile`, for a bucket, is expected to fail.
+**Fixed.** `gc` no longer deletes files that were published in place, and an upload's folder is never reused. A use that begins after the last question to the fleet does not keep a version. See [gc-own-files](../gc-own-files.md).
 
-**Cost.** With `--delete-files`, the fleet is asked once more for each freed folder, and twice in a directory.
+**Test.** `a_deletion_under_way_spares_a_file_that_is_saved_meanwhile`.

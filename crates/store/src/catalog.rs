@@ -57,8 +57,14 @@ impl Store {
         if names.is_empty() {
             self.check_is_mounted().await?;
         }
-        let models = names.into_iter().filter_map(|name| format!("{parent}{name}").parse().ok());
-        Ok(models.filter(|model| short.matches(model)).collect())
+        let models = names.iter().filter_map(|name| format!("{parent}{name}").parse().ok());
+        let mut published = Vec::new();
+        for model in Vec::from_iter(models.filter(|model| short.matches(model))) {
+            if !self.has_been_freed(&model, &names).await {
+                published.push(model);
+            }
+        }
+        Ok(published)
     }
 
     pub(crate) async fn write(&self, path: &str, bytes: Vec<u8>) -> Result<(), StoreError> {

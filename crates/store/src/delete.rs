@@ -31,7 +31,7 @@ impl Store {
                 let place = directory.root().join(parsed.as_ref());
                 unless_gone(path, blocking(move || fs::remove_file(place)).await).map(drop)
             }
-            Backend::Remote(remote) => remote.delete(&parsed, None).await,
+            Backend::Remote(remote) => remote.delete(&parsed).await,
         }
     }
 
@@ -74,14 +74,6 @@ impl Store {
             Ok(it) => Ok(Some(it)),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(StoreError::from_objects(path, error)),
-        }
-    }
-
-    /// From a file's own up to `top`, but never the store's root.
-    pub(crate) fn delete_empty_folders(&self, file: &str, top: &str) {
-        if let Backend::Directory(directory) = &*self.backend {
-            let mut folders = file.rmatch_indices('/').take_while(|&(at, _)| at >= top.len());
-            _ = folders.try_for_each(|(at, _)| fs::remove_dir(directory.root().join(&file[..at])));
         }
     }
 

@@ -13,6 +13,7 @@ use crate::{
     Store, StoreError, Tag, VersionRecord,
     backend::OWN_FOLDER,
     confirmation::Confirmation,
+    gc::Mark,
     record::{is_note, record_path},
     retry::retrying,
 };
@@ -38,26 +39,51 @@ pub struct Catalog {
 /// What lies under `versions/` for one version.
 #[derive(Default)]
 pub struct Entries {
-    /// As it is stored. `None` if a publisher has yet to write it.
+    /// As it is stored. `None` if a publisher has yet to write it, or it is freed.
     pub record: Option<VersionRecord>,
     /// Their paths.
     pub notes: BTreeSet<String>,
-    confirmations: BTreeSet<Confirmation>,
+    pub confirmations: BTreeSet<Confirmation>,
+    /// Their paths, with those of earlier retirements.
+    pub marks: BTreeSet<String>,
+    /// Whether the stored record has [`Mark::Closed`].
+    pub is_closed: bool,
+    /// The stored record, if it has [`Mark::Freed`].
+    freed: Option<VersionRecord>,
 }
 
 impl Entries {
-    /// Of all but the record.
-    pub fn paths(&self, model: &ModelRef) -> Vec<String> {
-        self.notes.iter().cloned().chain(self.confirmations.iter().map(|it| it.path(model))).collect()
+    /// The record of a freed version of which `gc` may have more to delete.
+    pub fn unfinished(&self) -> Option<&VersionRecord> {
+        self.freed.as_ref().filter(|_| self.is_closed)
+    }
+
+    /// The paths of the notes and confirmations that tell nothing new to a retired record. Any other is a later publisher's.
+    pub fn known_to(&self, model: &ModelRef, stored: &VersionRecord) -> Vec<String> {
+        let notes = stored.places().map(|it| it.note(model).0).filter(|it| self.notes.contains(it));
+        let is_known = |it: &&Confirmation| {
+            stored.clone().in_view_of(&[(*it).clone()].into()).retired_unix_seconds.is_some()
+        };
+        notes.chain(self.confirmations.iter().filter(is_known).map(|it| it.path(model))).collect()
+    }
+
+    /// Such versions pile up, so their records are not read. A publisher would have left a note and a confirmation.
+    fn is_cleared(&self) -> bool {
+        let is_final = |path: &String| path.rsplit('.').next().and_then(Mark::parse) == Some(Mark::Freed);
+        let is_bare = self.notes.is_empty() && self.confirmations.is_empty();
+        is_bare && !self.marks.is_empty() && self.marks.iter().all(is_final)
     }
 }
 
 impl Store {
     /// Every published version, or those of one name: by name, and newest first.
     pub async fn versions(&self, name: Option<&str>) -> Result<Catalog, StoreError> {
-        Ok(self.inventory(name).await?.0)
+        let (mut catalog, entries) = self.inventory(name).await?;
+        catalog.versions.retain(|it| !entries[&it.model].is_closed);
+        Ok(catalog)
     }
 
+    /// With the versions that are closed.
     pub(crate) async fn inventory(
         &self,
         name: Option<&str>,
@@ -72,14 +98,27 @@ impl Store {
             let Ok(model) = format!("{name}@{digest}").parse() else { continue };
             let entries = all.entry(model).or_default();
             entries.notes.extend(is_note(ending).then(|| format!("{OWN_FOLDER}/versions/{entry}")));
+            entries.marks.extend(Mark::parse(ending).map(|_| format!("{OWN_FOLDER}/versions/{entry}")));
             entries.confirmations.extend(Confirmation::parse(ending));
         }
+        all.retain(|model, entries| labels.contains_key(model) || !entries.is_cleared());
         let read = |model| async move {
-            self.unless_absent(&record_path(model), || retrying(|| self.record(model))).await
+            self.unless_absent(&record_path(model), || retrying(|| self.record_unless(&[], model))).await
         };
         let records = sort_out(all.keys().map(read), &mut damage).await?;
         for ((model, entries), record) in all.iter_mut().zip(records) {
             let tags = labels.remove(model).unwrap_or_default();
+            let has = |mark: Mark, stored: &_| {
+                mark.path(model, stored).is_some_and(|it| entries.marks.contains(&it))
+            };
+            entries.is_closed = matches!(&record, Found::Sound(stored) if has(Mark::Closed, stored));
+            let record = match record {
+                Found::Sound(stored) if has(Mark::Freed, &stored) => {
+                    entries.freed = Some(stored);
+                    Found::Absent
+                }
+                other => other,
+            };
             match record {
                 Found::Sound(stored) => {
                     let record = entries.record.insert(stored).clone().in_view_of(&entries.confirmations);

@@ -7,6 +7,7 @@
 //! .chainload/versions/NAME@DIGEST        the record: which folders hold the files
 //! .chainload/versions/NAME@DIGEST.HASH   a note of one such folder
 //! .chainload/versions/NAME@DIGEST.KIND-* a confirmation: when it was published or restored
+//! .chainload/versions/NAME@DIGEST.MARK-* one of `gc`'s marks: it has closed or freed the version
 //! .chainload/trails/NAME@DIGEST.tDIGITS  markers that lead to the notes without a listing
 //! .chainload/tags/NAME@TAG               the digest that a tag points to
 //! .chainload/tags/NAME@TAG@...           its numbered moves

@@ -13,6 +13,7 @@ use crate::{
     Confirmation, Store, StoreError,
     backend::{Backend, OWN_FOLDER, parse_path},
     catalog::unknown,
+    gc::Mark,
     is_source, retrying,
 };
 
@@ -181,12 +182,27 @@ impl Store {
 
     /// One attempt, like [`Self::read`].
     pub async fn record(&self, model: &ModelRef) -> Result<VersionRecord, StoreError> {
+        self.record_unless(Mark::BOTH, model).await
+    }
+
+    /// With any of the `marks`, the version is unknown.
+    pub(crate) async fn record_unless(
+        &self,
+        marks: &[Mark],
+        model: &ModelRef,
+    ) -> Result<VersionRecord, StoreError> {
         if let Some(name) = DifferenceName::parse(&model.name) {
             return Ok(crate::difference::record(name));
         }
         let path = record_path(model);
         let decode = |bytes: &[u8]| VersionRecord::decode(bytes).map_err(|it| StoreError::damaged(&path, it));
-        self.read_decoded(&path, MAX_RECORD_BYTES, decode).await.map_err(unknown(model))
+        let stored = self.read_decoded(&path, MAX_RECORD_BYTES, decode).await.map_err(unknown(model))?;
+        for &mark in marks {
+            if Box::pin(self.has_mark(mark, model, &stored)).await? {
+                return Err(StoreError::UnknownVersion(model.clone()));
+            }
+        }
+        Ok(stored)
     }
 
     /// The paths of the version's notes.

@@ -8,6 +8,7 @@ use chainload_model::ModelRef;
 use crate::{
     Store, StoreError, VersionRecord,
     confirmation::Confirmation,
+    gc::Mark,
     record::record_path,
     retry::retrying,
     sweep::{Lookout, unix_seconds},
@@ -20,7 +21,7 @@ impl Store {
         self.objects()?;
         let lookout = Lookout::post(self).await?;
         self.vouch_for_version(model, &self.published_record(model).await?).await?;
-        self.unretire(model, &lookout).await
+        self.unretire(model, &lookout, Mark::BOTH).await
     }
 
     /// Due before a tag is pointed at the version. Fails unless that can be served.
@@ -53,16 +54,24 @@ impl Store {
             self.restore(model).await?;
         }
         let outcome = work.await?;
-        self.unretire(model, &lookout).await.map(|()| outcome)
+        self.unretire(model, &lookout, Mark::BOTH).await.map(|()| outcome)
     }
 
-    /// The files must have been seen since the `lookout` was posted.
-    pub(crate) async fn unretire(&self, model: &ModelRef, lookout: &Lookout<'_>) -> Result<(), StoreError> {
+    /// The files must have been seen since the `lookout` was posted. It fails if the version has any of the `marks`.
+    pub(crate) async fn unretire(
+        &self,
+        model: &ModelRef,
+        lookout: &Lookout<'_>,
+        marks: &[Mark],
+    ) -> Result<(), StoreError> {
         let (needed, own) = ([record_path(model)], Confirmation::of_restoring());
         let earlier = lookout.around(&needed, self.confirm(model, &own)).await?;
         let all = earlier.iter().chain([&own]).cloned().collect();
-        self.change_record(model, |old| VersionRecord { retired_unix_seconds: None, ..old.in_view_of(&all) })
-            .await?;
+        self.change_record(model, marks, |old| VersionRecord {
+            retired_unix_seconds: None,
+            ..old.in_view_of(&all)
+        })
+        .await?;
         lookout.check(&needed).await?;
         self.thin_out(model, &earlier, &own).await;
         Ok(())
@@ -75,19 +84,23 @@ impl Store {
         stored: &VersionRecord,
         judged: &VersionRecord,
     ) -> Result<VersionRecord, StoreError> {
+        // The listing may be older than the record, whose last confirmation tells this retirement from the one before.
+        let known = [stored, judged].into_iter().flat_map(|it| it.confirmations.iter().flatten().cloned());
+        let judged = VersionRecord { confirmations: Some(known.collect()), ..judged.clone() };
         let retired = || VersionRecord { retired_unix_seconds: Some(unix_seconds()), ..judged.clone() };
-        self.change_record(model, |old| if old == *stored { retired() } else { old }).await
+        self.change_record(model, Mark::BOTH, |old| if old == *stored { retired() } else { old }).await
     }
 
     async fn change_record(
         &self,
         model: &ModelRef,
+        marks: &[Mark],
         change: impl Fn(VersionRecord) -> VersionRecord,
     ) -> Result<VersionRecord, StoreError> {
         let path = record_path(model);
         retrying(|| async {
             let turn = Turn::take(self, &path).await?;
-            let old = self.record(model).await?;
+            let old = self.record_unless(marks, model).await?;
             let new = change(old.clone());
             if new == old {
                 self.sync(&path).await?

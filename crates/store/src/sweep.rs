@@ -19,10 +19,12 @@ use crate::{
     Store, StoreError,
     backend::{Backend, OWN_FOLDER, replace},
     blocking,
+    publish::{doomed_upload, upload_began},
     retry::retrying,
 };
 
 /// Publishers take an older sweep for that of a `gc` that died. `gc` stops at half of this, so their clocks may differ.
+/// A request may be later still, so a sweep that nobody has ended bars the uploads that it names for good.
 const LIFE_SECONDS: u64 = 3600;
 const BETWEEN_RENEWALS: Duration = Duration::from_secs(600);
 /// Longer than any `publish` takes.
@@ -37,7 +39,6 @@ pub struct Sweep<'a> {
     store: &'a Store,
     paths: BTreeSet<String>,
     name: Mutex<String>,
-    deleted: Mutex<HashSet<String>>,
     /// The announced path of each request that has had no clear answer, and so may yet land.
     unsettled: Mutex<Vec<String>>,
 }
@@ -47,6 +48,8 @@ pub struct Lookout<'a> {
     store: &'a Store,
     /// The sweeps that had ended before it began.
     past: BTreeSet<String>,
+    /// Those that were too old to count by then.
+    lapsed: BTreeSet<String>,
 }
 
 impl<'a> Sweep<'a> {
@@ -56,8 +59,8 @@ impl<'a> Sweep<'a> {
         paths: BTreeSet<String>,
         work: impl AsyncFnOnce(&Self) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
-        let (name, deleted, unsettled) = Default::default();
-        let sweep = Self { store, paths, name, deleted, unsettled };
+        let (name, unsettled) = Default::default();
+        let sweep = Self { store, paths, name, unsettled };
         sweep.renew(&sweep.paths).await?;
         let renewals = async {
             loop {
@@ -74,7 +77,9 @@ impl<'a> Sweep<'a> {
             sweep.renew(&unsettled).await?;
         }
         sweep.end(name).await?;
-        for old in names(store).await?.iter().filter(|it| age(it) > KEPT_SECONDS) {
+        let names = names(store).await?;
+        let has_ended = |name: &str| name.contains(['.', '#']) || names.contains(&format!("{name}.done"));
+        for old in names.iter().filter(|it| age(it) > KEPT_SECONDS && has_ended(it)) {
             _ = store.delete_once(&path(old)).await;
         }
         outcome
@@ -90,14 +95,6 @@ impl<'a> Sweep<'a> {
 
     pub fn has(&self, path: &str) -> bool {
         self.paths.contains(path)
-    }
-
-    pub fn handle_deleted(&self, path: &str) {
-        self.deleted.lock().insert(path.into());
-    }
-
-    pub fn has_deleted(&self, path: &str) -> bool {
-        self.deleted.lock().contains(path)
     }
 
     /// One attempt. `announced` is the path that stands for the one that goes.
@@ -180,8 +177,8 @@ impl<'a> Lookout<'a> {
     /// Due before anything that will be relied on is looked at.
     pub async fn post(store: &'a Store) -> Result<Self, StoreError> {
         let names = names(store).await?;
-        let has_ended = |name: &&String| age(name) >= LIFE_SECONDS || names.contains(&format!("{name}.done"));
-        Ok(Self { store, past: names.iter().filter(has_ended).cloned().collect() })
+        let past = names.iter().filter(|it| names.contains(&format!("{it}.done"))).cloned().collect();
+        Ok(Self { store, past, lapsed: names.into_iter().filter(|it| age(it) >= LIFE_SECONDS).collect() })
     }
 
     /// Runs `write`, and fails if `gc` may have changed any of `paths` since the lookout was posted, or still may.
@@ -197,15 +194,22 @@ impl<'a> Lookout<'a> {
 
     pub async fn check(&self, paths: &[String]) -> Result<(), StoreError> {
         for name in names(self.store).await? {
-            if self.past.contains(&name) || name.contains(['.', '#']) {
+            let has_lapsed = self.lapsed.contains(&name);
+            let is_at_risk =
+                |it: &&String| !has_lapsed || upload_began(it).is_some_and(|it| Some(it) <= began(&name));
+            let mut paths = paths.iter().filter(is_at_risk).peekable();
+            if self.past.contains(&name) || name.contains(['.', '#']) || paths.peek().is_none() {
                 continue;
             }
             let sweep = path(&name);
             let marks = retrying(|| self.store.read_whole(&sweep, MAX_BYTES)).await?;
             let marks: HashSet<_> = marks.as_chunks().0.iter().collect();
             if let Some(path) =
-                paths.iter().find(|it| marks.is_empty() || marks_of(it).iter().any(|it| marks.contains(it)))
+                paths.find(|it| marks.is_empty() || marks_of(it).iter().any(|it| marks.contains(it)))
             {
+                if has_lapsed {
+                    return Err(doomed_upload(path));
+                }
                 let cause = "`chainload gc` is deleting it; try again once that has ended, \
                              or an hour after it was killed";
                 return Err(StoreError::Unavailable { path: path.clone(), cause: cause.into() });

@@ -8,11 +8,8 @@ import time
 from pathlib import Path
 
 import pytest
-from checks import assert_fails, read_folder
 from conftest import Agent, Cluster, wait_until
-from hub import Hub
-from test_hub import hub as hub
-from test_pauses import FILES, retire, run_paused
+from test_pauses import FILES, move_config_aside, retire
 
 # What is done to the path of a record's draft.
 FAULTS = {"sound": None, "failing": Path.mkdir, "hung": os.mkfifo}
@@ -121,44 +118,12 @@ def test_a_neighbours_date_in_the_future_counts_as_the_present(cluster: Cluster,
     wait_until(lambda: ref in would_free(cluster, agent, "--grace=1s"))
 
 
-def test_a_hub_is_not_needed_for_a_file_that_a_kept_version_has_too(cluster: Cluster, hub: Hub) -> None:
-    hub.push("org/llama", FILES)
-    old, new = (cluster.publish(it, FILES | {"weights": it.encode()}) for it in ("old", "new"))
-    for kept in cluster.index("hf://org/llama"), new:
-        cluster.command("tag", kept, "prod", "--store", cluster.store, check=True)
-    del hub.tokens["hf_member"]
-    assert_fails(cluster.command(*retire(cluster, old), "--without-fleet", "--store", cluster.store), 0)
-    assert not list(cluster.store.glob("old/*"))
-    assert read_folder(cluster.store / "new") == FILES | {"weights": b"new"}
-
-
-@pytest.mark.parametrize("state", ["sound", "squashed", "closed"])
-def test_a_copy_on_a_hub_counts_only_if_it_is_still_there(cluster: Cluster, hub: Hub, state: str) -> None:
-    gc = [*retire(cluster, cluster.publish("step", FILES)), "--without-fleet", "--store", cluster.store]
-    hub.push("org/llama", FILES)
-    cluster.command("tag", cluster.index("hf://org/llama"), "prod", "--store", cluster.store, check=True)
-    if state == "squashed":
-        hub.commits.clear()
-    if state == "closed":
-        del hub.tokens["hf_member"]
-        refused = cluster.command(*gc)
-        assert refused.returncode and "may be the last copy" in refused.stdout + refused.stderr
-        assert read_folder(cluster.store / "step") == FILES
-        hub.tokens["hf_member"] = True
-    assert_fails(cluster.command(*gc), 0)
-    assert (cluster.store / "step/weights").exists() == (state == "squashed")
-
-
 @pytest.mark.parametrize("saved", [{"other": b"new"}, {"weights": FILES["weights"].upper()}])
 def test_a_refused_tag_puts_no_old_file_into_a_new_checkpoint(
     cluster: Cluster, saved: dict[str, bytes]
 ) -> None:
-    ref, agent = cluster.publish("m", FILES), cluster.add_agent(registry_dir=None)
-    gc = [*retire(cluster, ref), "--socket", agent.socket, "--store", cluster.store]
-    # The frozen agent holds `gc` with the first file aside.
-    meanwhile = f"""kill -STOP {agent.process.pid}
-        (while [ -e $CHAINLOAD_STORE/m/config ] && kill -0 $PAUSED; do sleep 0.05; done; kill $PAUSED) & :"""
-    assert run_paused(cluster, *gc, at="/m/config", meanwhile=meanwhile).returncode == -signal.SIGTERM
+    retire(cluster, ref := cluster.publish("m", FILES))
+    move_config_aside(cluster.store / "m")
     (cluster.store / "m/weights").unlink()
     for name, content in saved.items():
         (cluster.store / "m" / name).write_bytes(content)

@@ -33,12 +33,13 @@ def test_a_version_lives_its_whole_life(cluster: Cluster, oddity: str) -> None:
         assert load(cluster.add_agent(store=store), ref) == {"w": b"weights"}
         for _ in range(2):
             assert_fails(cluster.command(*GC, "--store", store), 0)
-        assert all(key.startswith(".chainload/sweeps/") for key in files)
+        left = {key.split(".freed-")[0] for key in files if not key.startswith(".chainload/sweeps/")}
+        assert left == {"a/w", "copy/w", f".chainload/versions/{ref}", f".chainload/manifests/{ref[2:]}"}
         for files["a/w"] in b"1", b"2":
             assert_fails(cluster.command("tag", cluster.index("a", store=store), "prod", "--store", store), 0)
 
 
-def test_where_deletions_take_a_condition_none_takes_a_file_that_was_just_saved(cluster: Cluster) -> None:
+def test_no_deletion_takes_a_file_that_was_just_saved(cluster: Cluster) -> None:
     def save(exchange: Exchange) -> None:
         if exchange.method in ("DELETE", "POST") and files.get("a/w") == b"old":
             files["a/w"] = b"new"
@@ -48,19 +49,6 @@ def test_where_deletions_take_a_condition_none_takes_a_file_that_was_just_saved(
         for _ in range(2):
             assert_fails(cluster.command(*GC, "--store", bucket.store), 0)
     assert files.get("a/w") == b"new"
-
-
-def test_a_deletion_that_finds_a_change_spares_the_rest_of_the_folder(cluster: Cluster) -> None:
-    def save(exchange: Exchange) -> None:
-        if exchange.method == "DELETE":
-            files["a/head"] = b"new"
-
-    with Bucket(files := {"a/head": b"old", "a/body": b"frozen"}, save, has_conditions=True) as bucket:
-        cluster.index("a", store=bucket.store)
-        assert_fails(cluster.command(*GC, "--store", bucket.store), 0)
-        assert_fails(cluster.command(*GC, "--store", bucket.store), 0, "leaving a/")
-        saved = cluster.publish("m", {"head": b"new", "body": b"frozen"})
-        assert cluster.index("a", store=bucket.store) == saved
 
 
 def test_an_expired_key_that_cannot_be_renewed_is_a_denial(cluster: Cluster) -> None:

@@ -2,7 +2,6 @@
 
 import json
 import os
-import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -77,23 +76,9 @@ def retire(cluster: Cluster, ref: str) -> list[str]:
     return ["gc", "--keep=0", "--delete-files"]
 
 
-def test_a_load_just_before_the_first_deletion_keeps_its_version(cluster: Cluster) -> None:
-    ref, agent = cluster.publish("m", FILES), cluster.add_agent(registry_dir=None)
-    meanwhile = f"$CL run {ref} --socket={agent.socket} -- true"
-    gc = run_paused(
-        cluster, *retire(cluster, ref), "--socket", agent.socket, at="/m/config", meanwhile=meanwhile
-    )
-    assert read_folder(cluster.store / "m") == FILES
-    assert gc.returncode == 0 and "restored: in use" in gc.stdout
-
-
-def test_a_deletion_that_is_hours_late_undoes_no_publish(cluster: Cluster) -> None:
-    ref = cluster.publish("m", FILES)
-    meanwhile = "cd $CHAINLOAD_STORE; mv .chainload/sweeps/* .chainload/sweeps/1-old; $CL publish m --name=m"
-    run_paused(
-        cluster, *retire(cluster, ref), "--without-fleet", at="/m/config", meanwhile=meanwhile, seconds=7200
-    )
-    assert load(cluster.add_agent(), ref) == FILES
+def move_config_aside(folder: Path) -> None:
+    """As 0.3.0's `gc` left it when killed. The name has the start of the BLAKE3 hash of `config`."""
+    (folder / "config").rename(folder / f".chainload-b756e64ea90c4036{0:016}")
 
 
 def test_the_last_write_of_a_tag_leaves_a_later_rollback_by_hand(cluster: Cluster) -> None:
@@ -109,17 +94,38 @@ def test_the_last_write_of_a_tag_leaves_a_later_rollback_by_hand(cluster: Cluste
 
 @pytest.mark.parametrize("by_hand", [False, True])
 def test_a_restore_puts_back_what_an_ended_gc_had_moved_aside(cluster: Cluster, by_hand: bool) -> None:
-    ref, agent = cluster.publish("m", FILES), cluster.add_agent(registry_dir=None)
+    ref, agent = cluster.publish("m", FILES), cluster.add_agent()
     gc = [*retire(cluster, ref), "--socket", agent.socket, "--store", cluster.store]
-    # The frozen agent holds `gc` at its last question.
-    meanwhile = f"""$CL run {ref} --socket={agent.socket} -- true; kill -STOP {agent.process.pid}
-        (while [ -e $CHAINLOAD_STORE/m/config ] && kill -0 $PAUSED; do sleep 0.05; done; kill $PAUSED) & :"""
-    assert run_paused(cluster, *gc, at="/m/config", meanwhile=meanwhile).returncode == -signal.SIGTERM
-    agent.process.send_signal(signal.SIGCONT)
-    # As half an hour later, when nobody waits for that run.
-    shutil.rmtree(cluster.store / ".chainload/sweeps")
+    agent.command("run", ref, "--", "true", check=True)
+    move_config_aside(cluster.store / "m")
     assert_fails(cluster.command(*gc, *["--restore", ref] * by_hand), 0)
     assert read_folder(cluster.store / "m") == FILES
+
+
+def test_a_load_just_before_its_version_is_closed_keeps_it(cluster: Cluster) -> None:
+    ref, agent = cluster.publish("m", FILES), cluster.add_agent()
+    gc = [*retire(cluster, ref), "--grace=0s", "--socket", agent.socket]
+    meanwhile = f"$CL run {ref} --socket {agent.socket} -- true"
+    assert "restored: in use" in run_paused(cluster, *gc, at=".closed-", meanwhile=meanwhile).stdout
+    assert load(cluster.add_agent(), ref) == FILES
+
+
+def test_a_load_or_a_tag_just_before_its_version_is_freed_fails(cluster: Cluster) -> None:
+    ref, agent = cluster.publish("m", FILES), cluster.add_agent()
+    gc = [*retire(cluster, ref), "--grace=0s", "--socket", agent.socket]
+    commands = f"run {ref} --socket {agent.socket} -- true", f"tag {ref} prod"
+    meanwhile = "; ".join(f"$CL {it} 2>&1 | grep 'not published'" for it in commands)
+    assert " freed " in run_paused(cluster, *gc, at=".freed-", meanwhile=meanwhile).stdout
+
+
+@pytest.mark.parametrize("mark", [".closed-", ".freed-"])
+def test_a_mark_that_is_hours_late_undoes_no_publish(cluster: Cluster, mark: str) -> None:
+    ref = cluster.publish("m", FILES)
+    gc = [*retire(cluster, ref), "--without-fleet"]
+    again = f"$CL publish m --name m --chunk-size 256KiB | grep {ref}"
+    meanwhile = f"rm -rf $CHAINLOAD_STORE/.chainload/sweeps; {again}"
+    run_paused(cluster, *gc, at=mark, meanwhile=meanwhile, seconds=7200)
+    assert load(cluster.add_agent(), ref) == FILES
 
 
 def test_gc_does_not_wait_at_each_folder_for_a_node_that_is_excused(cluster: Cluster) -> None:
@@ -129,4 +135,4 @@ def test_gc_does_not_wait_at_each_folder_for_a_node_that_is_excused(cluster: Clu
         gc = retire(cluster, cluster.publish(f"m{step}", {"weights": bytes([step])}))
     frozen.process.send_signal(signal.SIGSTOP)
     assert agent.command(*gc, "--at-least=50%", "--store", cluster.store, timeout=100).returncode == 0
-    assert not list(cluster.store.glob("m*"))
+    assert "@" not in cluster.command("versions", "--store", cluster.store, check=True).stdout

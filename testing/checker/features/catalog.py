@@ -4,6 +4,7 @@ import functools
 import json
 import random
 from collections.abc import Iterator
+from pathlib import Path
 
 from cases.contracts import expect
 from features.bustle import Bustle, any_node
@@ -33,8 +34,10 @@ def run(cluster: Cluster, rng: random.Random, seconds: float) -> None:
     audit(cluster, versions[0])
     call(asker, "resolve", f"{NAME}:{TAGS[0]}", tag=TAGS[0])
     call(asker, "run", f"{NAME}:{TAGS[0]}", *HASH[1:], tag=TAGS[0])
-    is_freed = wait_until(lambda: call(asker, *GC) and not any((cluster.store.root / idle.folder).glob("*")), 120)
+    records = cluster.store.root / ".chainload/versions"
+    is_freed = wait_until(lambda: call(asker, *GC) and any(records.glob(f"{idle.ref}.freed-*")), 120)
     expect(asker, "gc frees a version that nothing needs", True, is_freed)
+    expect(asker, "gc leaves what was published in place", True, has_files(cluster, idle.folder, idle))
     publish_again(asker, idle, PATIENCE_SECONDS)
     operators = [functools.partial(move, cluster, versions, tag) for tag in TAGS]
     operators += [functools.partial(act, cluster) for act in (read, read, collect)]
@@ -45,27 +48,35 @@ def lifetime(rng: random.Random) -> float:
     return rng.uniform(0, 0.04) if rng.random() < 0.2 else PATIENCE_SECONDS
 
 
+def has_files(cluster: Cluster, folder: str, version: Version) -> bool:
+    return all((cluster.store.root / folder / path).exists() for path in version.files)
+
+
+def is_marked(path: Path, record: dict) -> bool:
+    """Whether `gc` has freed the version. A mark names the retirement that the record had then."""
+    marks = [it.stat().st_mtime_ns for it in path.parent.glob(f"{path.name}.freed-*")]
+    return "retired_unix_seconds" in record and any(it >= path.stat().st_mtime_ns for it in marks)
+
+
 def audit(cluster: Cluster, version: Version) -> None:
     """Records whether the store has all that a node with no copy would need."""
     since, root = cluster.record.now(), cluster.store.root
+    path = root / ".chainload/versions" / version.ref
     try:
-        named = (root / ".chainload/versions" / version.ref).read_text()
+        record = json.loads(path.read_text())
         has_manifest = (root / ".chainload/manifests" / version.ref.split("@")[1]).exists()
-        folders = [word for word in named.split('"') if word.startswith(f"{NAME}/")]
-        is_whole = has_manifest and any(all((root / it / path).exists() for path in version.files) for it in folders)
+        folders = [it["folder"] for it in (record, *record.get("fallbacks", ()))]
+        is_whole = (
+            has_manifest and not is_marked(path, record) and any(has_files(cluster, it, version) for it in folders)
+        )
     except FileNotFoundError:
         is_whole = False
     cluster.record.add("audit", since=since, ref=version.ref, is_whole=is_whole)
 
 
 def publish_again(node: Node, version: Version, kill_after: float) -> None:
-    """From its folder, which `gc` may be deleting, or from a new one if that has begun to go."""
-    root, models = node.cluster.store.root, node.cluster.models
-    with models.lock:
-        if not all((root / version.folder / path).exists() for path in version.files):
-            version.folder = models.write(NAME, version.files)
     flags = f"--name={NAME}", f"--chunk-size={version.chunk_bytes}"
-    call(node, "publish", root / version.folder, *flags, kill_after=kill_after)
+    call(node, "publish", node.cluster.store.root / version.folder, *flags, kill_after=kill_after)
     audit(node.cluster, version)
 
 

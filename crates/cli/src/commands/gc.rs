@@ -24,9 +24,9 @@ pub struct Args {
     /// How long a version must have been retired before it is freed
     #[arg(long, env = "CHAINLOAD_GRACE", value_name = "DURATION", default_value = "7d", value_parser = parse_grace)]
     grace: Duration,
-    // Frees nearly all of a version's bytes. Off, since the files may be the only copy, and may have other users. Turn it
-    // on where checkpoints are written only to be served. See journal/gc.md.
-    /// Also delete a freed version's own files, unless another version has them or they have changed
+    // Frees nearly all of an upload's bytes. Off, since they may be the only copy. Turn it on where uploads are made only
+    // to be served. See journal/gc.md.
+    /// Also free uploaded versions, with their files. Files that were published in place are never deleted
     #[arg(long, env = "CHAINLOAD_DELETE_FILES", value_parser = BoolishValueParser::new())]
     delete_files: bool,
     // Lets it run where there is no agent. Off, since a version that servers use by its digest would be freed. Turn it on
@@ -98,9 +98,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     } else {
         let rows = verdicts.iter().map(|it| row(it, &args));
         output::line(output::table("VERSION\tSIZE\tPUBLISHED\tFOLDER\tFATE", rows))?;
-    }
-    if !args.delete_files && has_changed {
-        output::note("a freed version's own files stay in its folder, unless you give --delete-files");
+        let folders = BTreeSet::from_iter(verdicts.iter().flat_map(|it| &it.unneeded_folders));
+        if !folders.is_empty() {
+            let need = if args.dry_run { "would need" } else { "needs" };
+            output::line(format_args!(
+                "\nNo version {need} these folders. They were published in place, so gc leaves them:"
+            ))?;
+            folders.into_iter().try_for_each(output::line)?;
+        }
     }
     is_reached
         .context("cannot ask the fleet what it uses; run this beside an agent, or give --without-fleet")?;
@@ -119,7 +124,7 @@ fn parse_grace(text: &str) -> Result<Duration, &'static str> {
 }
 
 fn row(
-    Verdict { version, urls, fate, freed_bytes, error }: &Verdict,
+    Verdict { version, urls, fate, freed_bytes, error, .. }: &Verdict,
     &Args { grace, dry_run: is_dry, delete_files, .. }: &Args,
 ) -> String {
     let (record, mood) = (&version.record, if is_dry { "would be " } else { "" });

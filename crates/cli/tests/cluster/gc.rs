@@ -66,7 +66,7 @@ fn what_is_tagged_leased_pinned_or_rolled_out_stays_and_the_rest_loads_until_it_
     }
     assert_eq!(fates(&cluster, &models, &[])?, ["free", "restore", "restore", "restore", "free"]);
     assert_eq!(fates(&cluster, &models, &[])?, ["keep"; 3]);
-    assert!(models.iter().map(|it| it.source.exists()).eq([false, true, true, true, false]));
+    assert!(models.iter().all(|it| it.source.exists()));
     Ok(())
 }
 
@@ -169,7 +169,9 @@ fn script(text: &str) -> Result<()> {
 #[test]
 fn a_dry_run_names_every_folder_that_would_go() -> Result<()> {
     script(
-        "cp -r store/a store/b; cl publish b --name=m; retire; gc --without-fleet --dry-run | grep 'b,a .*would be freed'",
+        "cp -r store/a store/b; cl publish b --name=m; retire; gc --without-fleet --dry-run | grep 'b,a .*would be freed'
+         gc --without-fleet --dry-run --json | tr -d ' \\n' | grep 'unneeded_folders.:..a.,.b.]'
+         [ $(gc --without-fleet | grep -cx '[ab]') = 2 ]; cat store/{a,b}/weights",
     )
 }
 
@@ -235,25 +237,6 @@ fn a_use_counts_though_55530738_ran_the_node_meanwhile() -> Result<()> {
     )
 }
 
-#[test]
-fn the_last_sound_copy_of_a_tagged_version_stays() -> Result<()> {
-    ["echo 2 >", ": >"].into_iter().try_for_each(|save| {
-        script(&format!(
-            "cp -r store/a store/latest; cl tag $(cl publish latest --name=served) prod; retire
-             {save} store/latest/weights; gc --without-fleet; [ -e store/a/weights ]"
-        ))
-    })
-}
-
-#[test]
-fn the_last_sound_copy_stays_though_a_save_has_left_the_other_ones_end_as_it_was() -> Result<()> {
-    script(
-        "echo 1 frozen > store/a/weights; V=$(cl publish a --name=m --chunk-size=4); cp -r store/a store/latest
-         cl tag $(cl publish latest --name=served --chunk-size=4) prod; gc --without-fleet
-         echo 2 frozen > store/latest/weights; gc --without-fleet | grep freed; [ -e store/a/weights ]",
-    )
-}
-
 /// It records nothing, but clears the socket's draft as it starts.
 #[test]
 fn a_use_counts_though_0_2_0_ran_the_node_meanwhile() -> Result<()> {
@@ -288,7 +271,7 @@ fn a_full_store_is_cleared() -> Result<()> {
     script(
         r#"retire; mv store was; mkdir store; export -f cl gc
            unshare -m bash -exc 'mount -t tmpfs -o size=1m none store; cp -r was/. store
-             cat /dev/zero > store/next || gc --without-fleet; [ ! -e store/a ]' "$0""#,
+             cat /dev/zero > store/next || gc --without-fleet; [ -z "$(cl versions | grep ^m@)" ]; [ ! -s store/.chainload/trails/* ]' "$0""#,
     )
 }
 
@@ -303,7 +286,7 @@ fn a_gc_that_is_out_of_inodes_and_frees_none_holds_up_no_publisher() -> Result<(
            unshare -m bash -exc 'mount -t tmpfs -o nr_inodes=99 none store; cp -r was/. store
              for it in $(find store); do exec {held}<$it; done
              touch store/m{1..99} || cl gc --keep=0 --grace=0 --without-fleet || true
-             rm store/m*; [ -z "$(ls store/.chainload/manifests)" ]
+             rm store/m*; ls store/.chainload/versions/*.freed-*
              echo 2 > store/b; cl publish b --name=n' "$0""#,
     )
 }
@@ -317,8 +300,8 @@ fn a_store_that_is_out_of_inodes_is_cleared_each_time() -> Result<()> {
         r#"mkdir store/b; echo 2 > store/b/weights; cl publish b --name=n; gc --without-fleet
            mv store was; mkdir store; export -f cl gc
            unshare -m bash -exc 'mount -t tmpfs -o nr_inodes=99 none store; cp -r was/. store
-             touch store/m{1..99} || gc m --without-fleet; [ ! -e store/a ]
-             touch store/n{1..99} || gc n --without-fleet; [ ! -e store/b ]
+             touch store/m{1..99} || gc m --without-fleet; [ -z "$(cl versions | grep ^m@)" ]
+             touch store/n{1..99} || gc n --without-fleet; [ -z "$(cl versions | grep @)" ]
              rm store/m*; cp -r was/a store; cl publish a --name=m' "$0""#,
     )
 }
@@ -327,7 +310,7 @@ fn a_store_that_is_out_of_inodes_is_cleared_each_time() -> Result<()> {
 fn a_load_counts_though_its_node_has_lost_everything() {
     let outcome = script(
         "retire; up; cl run $V -- true; cl evict $V; down; rm -rf state s.state ram; up; gc
-         [ -e store/a ] || { echo $V is deleted >&2; exit 1; }",
+         cl resolve $V || { echo $V is deleted >&2; exit 1; }",
     );
     chainload_abilities::known_bug("A17b", "is deleted", || outcome.unwrap());
 }

@@ -231,25 +231,6 @@ impl Remote {
         Ok(found.iter().filter_map(|object| object.location.filename().map(str::to_owned)).collect())
     }
 
-    /// The nearest prefix above ours that is a store with versions. A login for only our own cannot tell, and is told none.
-    pub async fn outer_store(&self) -> Result<Option<String>, StoreError> {
-        let Some((bucket, own)) = &self.client.bucket else { return Ok(None) };
-        for above in std::iter::successors(own.parent(), Path::parent) {
-            let manifests = Path::from_iter(above.parts().chain([OWN_FOLDER.into(), "manifests".into()]));
-            match bucket
-                .list(Some(&manifests))
-                .try_next()
-                .await
-                .map_err(|it| StoreError::from_objects(&manifests, it))
-            {
-                Ok(Some(_)) => return Ok(Some(format!("/{above}"))),
-                Ok(None) | Err(StoreError::Denied { .. }) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(None)
-    }
-
     /// Where `given` lies in the bucket. It is relative to the store, or begins with the store's URL.
     pub fn find(&self, given: &str) -> Result<Path, StoreError> {
         let name = self.name.trim_end_matches('/');
@@ -352,7 +333,6 @@ fn open_http(url: &Url, credential: Option<Credential>) -> Outcome<Client> {
     Ok(Client {
         objects: Arc::new(builder.with_retry(one_attempt()).build()?),
         multipart: None,
-        bucket: None,
         single_deletes: None,
         login: None,
     })

@@ -9,7 +9,7 @@ use object_store::{
 };
 use reqwest::{
     Method, StatusCode,
-    header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_RANGE, IF_MATCH, RANGE},
+    header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_RANGE, RANGE},
 };
 use tokio::time::timeout;
 
@@ -29,11 +29,6 @@ const SILENCE: Duration = Duration::from_secs(30);
 const LEAST_BYTES_PER_SECOND: u64 = 16 << 10;
 
 const MAX_REFUSAL_BYTES: usize = 4096;
-
-tokio::task_local! {
-    /// The ETag that a `DELETE` depends on, for which `object_store` has no argument.
-    pub static ONLY_IF: HeaderValue;
-}
 
 /// Marks a request whose caller decides how long to wait.
 #[derive(Clone)]
@@ -101,12 +96,7 @@ impl HttpService for Requests {
 }
 
 impl Requests {
-    async fn ask_bucket(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if request.method() == Method::DELETE
-            && let Ok(tag) = ONLY_IF.try_with(Clone::clone)
-        {
-            request.headers_mut().insert(IF_MATCH, tag);
-        }
+    async fn ask_bucket(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         if request.extensions().get::<TimedByCaller>().is_none() {
             return self.ask_within_limits(request).await;
         }

@@ -1,6 +1,6 @@
 //! One look at all that can keep a version or a file: records, tags, URLs and the fleet.
 //!
-//! A survey is whole, or it fails. It goes stale within moments, so what happens while `gc` hashes, deletes or is paused
+//! A survey is whole, or it fails. It goes stale within moments, so what happens while `gc` deletes or is paused
 //! still counts. A version goes only if every survey of the run has found it needless.
 
 use std::{
@@ -12,10 +12,9 @@ use std::{
 use chainload_model::ModelRef;
 use tokio::time::Instant;
 
-use super::{Ask, Fate, Policy, Reason, Verdict, claims::Claims, rule};
+use super::{Ask, Fate, Policy, Reason, Verdict, places::Claims, rule};
 use crate::{
-    Catalog, PublishedVersion, Store, StoreError, VersionRecord, catalog::manifest_path, inventory::Entries,
-    record::record_path, sweep::unix_seconds,
+    Catalog, PublishedVersion, Store, StoreError, VersionRecord, inventory::Entries, sweep::unix_seconds,
 };
 
 /// From its beginning, a survey serves for this long, or for this many times as long as one takes.
@@ -26,11 +25,10 @@ pub struct Surveyor<'a> {
     store: &'a Store,
     policy: Policy,
     ask: Ask<'a>,
-    claims: Claims<'a>,
     verdicts: Vec<Verdict>,
     entries: BTreeMap<ModelRef, Entries>,
-    /// The files that only going versions have.
-    files: BTreeSet<String>,
+    /// Of the versions that stay.
+    claims: Claims,
     /// By both clocks, since one stops while the machine sleeps, and the other can be set back.
     stale_at: Option<(Instant, SystemTime)>,
     /// How long the last survey took.
@@ -39,20 +37,18 @@ pub struct Surveyor<'a> {
 
 impl<'a> Surveyor<'a> {
     pub async fn start(store: &'a Store, policy: &Policy, ask: Ask<'a>) -> Result<Self, StoreError> {
-        let (policy, claims) = (policy.clone(), Claims::new(store));
-        let (verdicts, entries, files, stale_at, took) = Default::default();
-        let mut surveyor = Self { store, policy, ask, claims, verdicts, entries, files, stale_at, took };
+        let policy = policy.clone();
+        let (verdicts, entries, claims, stale_at, took) = Default::default();
+        let mut surveyor = Self { store, policy, ask, claims, verdicts, entries, stale_at, took };
         surveyor.look_again().await.map(|()| surveyor)
     }
 
-    /// Due just before each change. Gives whether it had to look again.
-    pub async fn keep_fresh(&mut self) -> Result<bool, StoreError> {
-        let mut has_looked = false;
+    /// Due just before each change.
+    pub async fn keep_fresh(&mut self) -> Result<(), StoreError> {
         while self.stale_at.is_none_or(|it| Instant::now() > it.0 || SystemTime::now() > it.1) {
             self.look_again().await?;
-            has_looked = true;
         }
-        Ok(has_looked)
+        Ok(())
     }
 
     pub async fn look_again(&mut self) -> Result<(), StoreError> {
@@ -67,13 +63,11 @@ impl<'a> Surveyor<'a> {
         Ok(())
     }
 
-    /// Asks only the fleet, and only about this version. Any news of it makes the survey stale.
-    pub fn ask_about(&mut self, model: &ModelRef) {
-        let asked = Vec::from_iter(self.verdict(model).cloned());
-        (self.ask)(&asked, &mut self.policy);
-        if self.policy.grace.is_none() || self.policy.in_use.contains(&model.digest) {
-            self.stale_at = None;
-        }
+    /// Due once the last mark is set. One that has yet to be freed then stays, with all that it shares.
+    pub async fn look_at_what_is_freed(&mut self) -> Result<(), StoreError> {
+        let unmarked = self.verdicts.iter_mut().filter(|it| it.fate == Fate::Free && it.error.is_none());
+        unmarked.for_each(|it| it.fate = Fate::Wait);
+        self.look_again().await
     }
 
     async fn survey(&mut self) -> Result<(), StoreError> {
@@ -91,7 +85,7 @@ impl<'a> Surveyor<'a> {
         let before = mem::take(&mut self.verdicts);
         let before = BTreeMap::from_iter(before.iter().map(|it| (&it.version.model, it)));
         for Verdict { version, fate, error, .. } in &mut verdicts {
-            let stored = entries[&version.model].record.as_ref();
+            let Entries { record: stored, is_closed, .. } = &entries[&version.model];
             match (*fate, before.get(&version.model)) {
                 (Fate::Free, Some(it))
                     if it.fate == Fate::Free && it.version.record.is_retired_as(&version.record) =>
@@ -99,31 +93,27 @@ impl<'a> Surveyor<'a> {
                     error.clone_from(&it.error);
                 }
                 (Fate::Free, _) if self.took.is_some() => *fate = Fate::Wait,
+                (Fate::Wait | Fate::Retire | Fate::Keep(Reason::Doubt), _) if *is_closed => {
+                    *fate = Fate::Restore(Reason::Doubt);
+                }
                 (Fate::Keep(Reason::Doubt), _) => {}
                 // Its retirement is void, but agents would go on warning of it.
-                (Fate::Keep(reason), _) if stored.is_some_and(|it| it.retired_unix_seconds.is_some()) => {
+                (Fate::Keep(reason), _)
+                    if stored.as_ref().is_some_and(|it| it.retired_unix_seconds.is_some()) =>
+                {
                     *fate = Fate::Restore(reason);
                 }
                 _ => {}
             }
         }
-        let fates = BTreeMap::from_iter(verdicts.iter().map(|it| (&it.version.model, it.fate)));
-        let is_kept = |PublishedVersion { model, tags, record }: &&PublishedVersion| {
-            fates
-                .get(model)
-                .map_or(record.retired_unix_seconds.is_none() || !tags.is_empty(), |it| it.is_kept())
-        };
-        let kept = BTreeSet::from_iter(versions.iter().filter(is_kept).map(|it| &it.model));
         (self.verdicts, self.entries) = (verdicts, entries);
-        // A version that is in doubt stays, and so has claims of its own.
-        while self.policy.deletes_files {
-            let going = BTreeSet::from_iter(self.going().map(|it| it.model.clone()));
-            let doubts;
-            (self.files, doubts) = self.claims.unclaimed(&versions, &self.entries, &going, &kept).await?;
-            if doubts.is_empty() {
-                break;
-            }
-            doubts.iter().for_each(|(model, cause)| self.give_up(model, cause));
+        let going = BTreeSet::from_iter(self.going().map(|it| &it.model));
+        if going.is_empty() && self.unfinished().next().is_none() {
+            return Ok(());
+        }
+        self.claims = Claims::of(self.store, self.entries.iter().filter(|it| !going.contains(it.0))).await?;
+        for verdict in self.verdicts.iter_mut().filter(|it| it.fate == Fate::Free && it.error.is_none()) {
+            verdict.unneeded_folders = self.claims.unneeded_folders(&verdict.version.record);
         }
         Ok(())
     }
@@ -135,8 +125,15 @@ impl<'a> Surveyor<'a> {
         self.stale_at = None;
     }
 
-    pub fn handle_freed(&mut self, model: &ModelRef) {
-        self.entries.remove(model);
+    /// Those that are freed, and may have left something to delete.
+    pub fn unfinished(&self) -> impl Iterator<Item = (&ModelRef, &VersionRecord)> {
+        let is_judged = |it: &ModelRef| self.policy.name.as_ref().is_none_or(|only| *only == it.name);
+        let judged = self.entries.iter().filter(move |it| is_judged(it.0));
+        judged.filter_map(|(model, entries)| Some((model, entries.unfinished()?)))
+    }
+
+    pub fn claims(&self) -> &Claims {
+        &self.claims
     }
 
     pub fn verdicts(&self) -> &[Verdict] {
@@ -155,37 +152,20 @@ impl<'a> Surveyor<'a> {
         self.going().any(|it| it.model == *model)
     }
 
-    pub fn has_needless_files(&self) -> bool {
-        !self.files.is_empty()
+    /// Whether a version that stays, or is being published, has this one's digest.
+    pub fn keeps_digest(&self, model: &ModelRef) -> bool {
+        let stays = |other, it: &Entries| match it.record {
+            Some(_) => !self.is_going(other),
+            None => it.unfinished().is_none() && !it.notes.is_empty(),
+        };
+        self.entries.iter().any(|(other, it)| other.digest == model.digest && stays(other, it))
     }
 
-    pub fn is_needless(&self, file: &str) -> bool {
-        self.files.contains(file)
-    }
-
-    /// All that may be deleted. A record stands for what lies beside it, and a manifest for all that goes by its digest.
-    pub fn needless_paths(&self) -> BTreeSet<String> {
-        let going = BTreeSet::from_iter(self.going().map(|it| &it.model));
-        let kept = BTreeSet::from_iter(self.known().filter(|it| !going.contains(it)).map(|it| it.digest));
-        let manifests =
-            going.iter().filter(|it| !kept.contains(&it.digest)).map(|it| manifest_path(it.digest));
-        going.iter().map(|it| record_path(it)).chain(manifests).chain(self.files.iter().cloned()).collect()
-    }
-
-    pub fn shares_digest(&self, model: &ModelRef) -> bool {
-        self.known().any(|other| other.digest == model.digest && other != model)
+    pub fn entries(&self, judged: &ModelRef) -> &Entries {
+        &self.entries[judged]
     }
 
     pub fn stored_record(&self, judged: &ModelRef) -> &VersionRecord {
         self.entries[judged].record.as_ref().expect("a verdict comes from a record")
-    }
-
-    pub fn beside_record(&self, model: &ModelRef) -> Vec<String> {
-        self.entries.get(model).map(|it| it.paths(model)).unwrap_or_default()
-    }
-
-    /// With those that are being published.
-    fn known(&self) -> impl Iterator<Item = &ModelRef> {
-        self.entries.iter().filter(|(_, it)| it.record.is_some() || !it.notes.is_empty()).map(|it| it.0)
     }
 }

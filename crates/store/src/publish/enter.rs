@@ -41,6 +41,7 @@ impl Store {
         };
         own.add(fallbacks);
         own.encode()?;
+        Box::pin(self.refuse_freed_upload(&model, &own.location)).await?;
         let mut needed = vec![record_path(&model), manifest_path(model.digest)];
         needed.extend(manifest.files().iter().map(|file| own.location.path_of(&file.path)));
         let stake_claim = async {

@@ -17,7 +17,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 
 use self::upload::Upload;
-pub use self::{privacy::Guarded, upload::is_upload};
+pub use self::{
+    privacy::Guarded,
+    upload::{doomed_upload, is_upload, upload_began},
+};
 use crate::{
     Location, Selection, Store, StoreError,
     backend::{Backend, ListedFile, OWN_FOLDER, parse_path},
@@ -105,6 +108,7 @@ impl Store {
             Backend::Remote(remote) => remote.find(path)?,
         };
         let listed = self.list(&start, selection).await?;
+        upload::refuse_foreign_uploads(&listed)?;
         let folder = match &listed[..] {
             [] => {
                 return Err(StoreError::Invalid(format!(

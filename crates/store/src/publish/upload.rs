@@ -6,7 +6,7 @@ use std::{
     time::SystemTime,
 };
 
-use chainload_model::{Attributes, Digest, FileEntry, Manifest, check_name};
+use chainload_model::{Attributes, Digest, FileEntry, Manifest, ModelRef, check_name};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::{
     fs::File,
@@ -25,6 +25,7 @@ use crate::{
         parse_path,
     },
     blocking,
+    gc::Mark,
     retry::retrying,
 };
 
@@ -141,9 +142,60 @@ impl Store {
     }
 }
 
-/// Whether we made this folder of the store.
-pub fn is_upload(folder: &str) -> bool {
-    folder.split('/').next() == Some(UPLOADS)
+/// Whether this path of the store is, or lies in, a folder that we made.
+pub fn is_upload(path: &str) -> bool {
+    upload_began(path).is_some()
+}
+
+/// In Unix seconds.
+pub fn upload_began(path: &str) -> Option<u64> {
+    let time = |part: &str| {
+        let (nanos, pid) = part.split_once('-')?;
+        pid.parse::<u128>().and(nanos.parse::<u128>()).ok()
+    };
+    let nanos = path.strip_prefix(UPLOADS)?.strip_prefix('/')?.split('/').skip(1).find_map(time)?;
+    Some((nanos / 1_000_000_000) as u64)
+}
+
+pub fn doomed_upload(path: &str) -> StoreError {
+    StoreError::Invalid(format!("{path} is an upload that gc has begun to free; publish a copy of it"))
+}
+
+impl Store {
+    /// A later run finishes freeing a version, and would take a publisher's note of that same folder for the old one.
+    pub(super) async fn refuse_freed_upload(
+        &self,
+        model: &ModelRef,
+        place: &Location,
+    ) -> Result<(), StoreError> {
+        let is_freed = || async {
+            match self.record_unless(&[], model).await {
+                Ok(old) if old.places().any(|it| it.folder == place.folder) => {
+                    self.has_mark(Mark::Freed, model, &old).await
+                }
+                Err(error) if !error.is_permanent() => Err(error),
+                _ => Ok(false),
+            }
+        };
+        if is_upload(&place.folder) && retrying(is_freed).await? {
+            Err(doomed_upload(&place.folder))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// The `gc` of a store inside ours deletes its uploads, and cannot know of our versions.
+pub(super) fn refuse_foreign_uploads(files: &[ListedFile]) -> Result<(), StoreError> {
+    let is_foreign = |path: &&str| path.match_indices('/').any(|(at, _)| is_upload(&path[at + 1..]));
+    files.iter().map(ListedFile::real_path).filter(|it| !is_upload(it)).find(is_foreign).map_or(
+        Ok(()),
+        |path| {
+            Err(StoreError::Invalid(format!(
+                "{path} is another store's upload, which that store's gc may delete; publish a copy of it"
+            )))
+        },
+    )
 }
 
 pub(super) fn new_folder_for(name: &str) -> Result<String, StoreError> {

@@ -34,8 +34,6 @@ pub struct Client {
     pub objects: Arc<dyn ObjectStore>,
     /// The same one, if it is a bucket's.
     pub multipart: Option<Arc<dyn MultipartStore>>,
-    /// The whole bucket, and the store's place in it.
-    pub bucket: Option<(Arc<dyn ObjectStore>, Path)>,
     /// For S3: the same, but it deletes by `DELETE`, where the other sends `DeleteObjects`.
     pub single_deletes: Option<Arc<Lazily>>,
     pub login: Option<Arc<dyn login::Renew>>,
@@ -69,14 +67,12 @@ pub fn open(url: &Url) -> Outcome<(Connect, String)> {
             let builder = builder.with_credentials(login.clone());
             let can_change = identity != settings::NO_LOGIN && !identity.starts_with(FIXED_KEY);
             let connect = move || {
-                let whole = builder.clone().build()?;
-                let objects = Arc::new(PrefixStore::new(whole.clone(), prefix.clone()));
+                let objects = Arc::new(PrefixStore::new(builder.clone().build()?, prefix.clone()));
                 Ok(Client {
                     multipart: Some(objects.clone()),
                     objects,
                     single_deletes: $for_single_deletes(&builder, &prefix),
                     login: can_change.then(|| login.clone() as _),
-                    bucket: Some((Arc::new(whole), prefix.clone())),
                 })
             };
             Ok((Arc::new(connect), identity))

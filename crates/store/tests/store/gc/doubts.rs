@@ -17,15 +17,6 @@ async fn with_one_retired() -> (tempfile::TempDir, Store, ModelRef) {
     (root, store, model)
 }
 
-/// Runs `gc`, and `meanwhile` in its first survey after the hashing.
-async fn gc_with(store: &Store, root: &Path, meanwhile: impl FnOnce()) {
-    let mut meanwhile = Some(meanwhile);
-    let mut ask = |_: &[Verdict], _: &mut Policy| {
-        meanwhile.take_if(|_| root.join(".chainload/sweeps").exists()).into_iter().for_each(|it| it());
-    };
-    store.gc_asking(&ruthless(), &mut ask).await.unwrap();
-}
-
 async fn set_date(store: &Store, root: &Path, model: &ModelRef, unix_seconds: u64) {
     let mut record = store.record(model).await.unwrap();
     record.published_unix_seconds = unix_seconds;
@@ -35,7 +26,7 @@ async fn set_date(store: &Store, root: &Path, model: &ModelRef, unix_seconds: u6
 
 #[tokio::test]
 async fn a_version_that_falls_due_during_a_run_waits_for_the_next() {
-    let (root, store, due) = with_one_retired().await;
+    let (_root, store, due) = with_one_retired().await;
     let due_at = store.record(&due).await.unwrap().retired_unix_seconds.unwrap() + 2;
     let mut was_due = None;
     let mut ask = |plan: &[Verdict], _: &mut Policy| {
@@ -45,7 +36,7 @@ async fn a_version_that_falls_due_during_a_run_waits_for_the_next() {
         }
     };
     store.gc_asking(&Policy { grace: Some(Duration::from_secs(2)), ..ruthless() }, &mut ask).await.unwrap();
-    assert_eq!(Some(!root.path().join("old").exists()), was_due);
+    assert_eq!(Some(store.record(&due).await.is_err()), was_due);
 }
 
 #[tokio::test]
@@ -104,110 +95,15 @@ async fn in_doubt_of_the_fleet_nothing_is_retired_or_freed() {
 }
 
 #[tokio::test]
-async fn a_pause_amid_the_deletions_spares_every_new_file_whose_turn_had_not_come() {
-    let root = tempfile::tempdir().unwrap();
-    let (folder, store) = (root.path().join("f"), &open(root.path()));
-    // More than one poll can delete, since tokio makes a task yield after 128 steps.
-    let names = Vec::from_iter((0..200).map(|at| format!("{at:03}")));
-    let save = |names: &[String], byte| names.iter().for_each(|it| write(&folder, &[(it, vec![byte; 9])]));
-    let is_there = |name: &String| folder.join(name).exists();
-    save(&names, 1);
-    publish(store, "f", "m").await;
-    let policy = ruthless();
-    fates(store, &policy).await;
-    let mut gc = Box::pin(store.gc(&policy));
-    poll_fn(
-        |context| if is_there(&names[0]) { gc.as_mut().poll(context).map(drop) } else { Poll::Ready(()) },
-    )
-    .await;
-    // They go in order, and the first that is left may have had its last look.
-    let later = &names[names.iter().position(is_there).unwrap() + 1..];
-    save(later, 2);
-    gc.await.unwrap();
-    assert!(later.len() > 100 && later.iter().all(is_there));
-}
-
-#[tokio::test]
-async fn files_stay_if_their_folder_is_moved_and_linked_after_the_hashing() {
-    let (root, store, _) = with_one_retired().await;
-    let (old, new) = (root.path().join("old"), root.path().join("new"));
-    gc_with(&store, root.path(), || fs::rename(&old, &new).and_then(|()| symlink("new", &old)).unwrap())
-        .await;
-    assert_eq!(bytes_in(&new), 2510);
-}
-
-#[tokio::test]
-async fn the_bytes_of_a_kept_version_go_only_once_its_own_copy_is_seen() {
-    for (link, stays, is_doubt) in [
-        (None, 0, false),
-        (Some("old"), 2510, false),
-        (Some("/elsewhere/old"), 2510, true),
-        (Some(""), 2510, false),
-    ] {
-        let (root, store, old) = with_one_retired().await;
-        let (root, kept) = (root.path(), root.path().join("kept"));
-        store.tag(&publish_step(&store, root, "kept", "served", 1).await, "prod").await.unwrap();
-        if let Some(link) = link {
-            fs::remove_dir_all(&kept).unwrap();
-            _ = symlink(link, kept);
-        }
-        store.gc(&ruthless()).await.unwrap();
-        assert_eq!(
-            (bytes_in(&root.join("old")), store.record(&old).await.is_ok()),
-            (stays, is_doubt),
-            "{link:?}"
-        );
-    }
-}
-
-#[tokio::test]
-async fn a_hard_link_holds_nothing_up() {
-    let (root, store, _) = with_one_retired().await;
-    let root = root.path();
-    for (step, folder) in [(2, "next"), (3, "kept")] {
-        write(&root.join(folder), &files_of(step)[1..]);
-        fs::hard_link(root.join("old/config"), root.join(folder).join("config")).unwrap();
-        publish(&store, folder, folder).await;
-    }
-    let kept = store.versions(Some("kept")).await.unwrap().versions.remove(0).model;
-    store.tag(&kept, "prod").await.unwrap();
-    fates(&store, &Policy { name: Some("next".into()), ..ruthless() }).await;
-    fates(&store, &ruthless()).await;
-    assert!(loads(&store, &kept).await && !root.join("old").exists() && !root.join("next").exists());
-}
-
-#[tokio::test]
-async fn files_stay_that_lie_in_an_inner_or_an_outer_store_too() {
-    let (root, outer, _) = with_one_retired().await;
-    let inner = open(&root.path().join("old"));
-    publish(&inner, "sub", "served").await;
-    for store in [&outer, &inner, &inner] {
-        let verdict = store.gc(&ruthless()).await.unwrap().remove(0);
-        assert!(verdict.fate == Fate::Retire || verdict.error.is_some_and(|it| it.contains("in the store")));
-    }
-    assert!(root.path().join("old/sub/weights").exists());
-}
-
-#[tokio::test]
-async fn a_folder_is_not_stripped_if_a_file_that_another_version_has_is_the_one_that_changed() {
-    let (root, store, _) = with_one_retired().await;
-    write(&root.path().join("old"), &[("config", vec![7; 10])]);
-    publish(&store, "old/config", "adapter").await;
-    fates(&store, &ruthless()).await;
-    assert_eq!(bytes_in(&root.path().join("old")), 2510);
-}
-
-#[tokio::test]
 async fn nothing_changes_if_a_tag_names_no_record_or_something_listed_is_not_found() {
-    for damage in ["tag", "folder", "manifest"] {
+    for damage in ["tag", "folder"] {
         let (root, store, model) = with_one_retired().await;
         let own = root.path().join(".chainload");
         let kept = publish_step(&store, root.path(), "kept", "m", 2).await;
         store.tag(&kept, "prod").await.unwrap();
         match damage {
             "tag" => fs::write(own.join("tags/m@rotten"), Digest::of(b"").to_string()),
-            "folder" => symlink("unmounted", own.join("versions/team")),
-            _ => fs::remove_file(own.join(format!("manifests/{}", kept.digest))),
+            _ => symlink("unmounted", own.join("versions/team")),
         }
         .unwrap();
         assert!(store.gc(&ruthless()).await.is_err() && loads(&store, &model).await, "{damage}");
@@ -271,11 +167,12 @@ async fn the_records_and_retirements_of_55530738_still_hold() {
     ];
     assert_eq!([newest, tagged, retired].map(|it| fates[&it.model]), expected);
     assert!(loads(store, &newest.model).await && loads(store, &tagged.model).await);
-    assert_eq!(root.path().join("1").exists(), !is_due);
+    assert_eq!(loads(store, &retired.model).await, !is_due);
+    assert!(root.path().join("1/weights").exists());
 }
 
-/// Holds `gc`'s first deletion up, on its way to the bucket, while `meanwhile` runs. Gives whether `f/config` outlasts it.
-fn outlasts_a_deletion_under_way(meanwhile: impl AsyncFnOnce(&Path)) -> bool {
+#[test]
+fn a_deletion_under_way_spares_a_file_that_is_saved_meanwhile() {
     faults::block_on(async {
         let bucket = Bucket::new();
         let (root, gateway, policy) = (&bucket.root(), bucket.gateway().await, ruthless());
@@ -284,17 +181,11 @@ fn outlasts_a_deletion_under_way(meanwhile: impl AsyncFnOnce(&Path)) -> bool {
         gateway.plan(Fault::Hold, |method, _| [Method::DELETE, Method::POST].contains(method));
         let mut gc = Box::pin(gateway.store.gc(&policy));
         assert!(gateway.until_held(&mut gc).await.is_none());
-        meanwhile(root).await;
+        write(&root.join("f"), &[("config", vec![7])]);
         gateway.release().await;
         _ = gc.await;
-        root.join("f/config").exists()
-    })
-}
-
-#[test]
-fn a_deletion_under_way_spares_a_file_that_is_saved_meanwhile() {
-    let is_there = outlasts_a_deletion_under_way(async |root| write(&root.join("f"), &[("config", vec![7])]));
-    chainload_abilities::known_bug("A7b", "it is deleted", || assert!(is_there, "it is deleted"));
+        assert!(root.join("f/config").exists());
+    });
 }
 
 #[tokio::test]
@@ -312,14 +203,62 @@ async fn an_upload_stays_known_until_its_files_go() {
     assert_eq!(bytes_in(root.path()), 0);
 }
 
+/// Holds each request of `gc` in turn until its sweep has lapsed and the version has been published from `folder`.
+async fn publish_beside_a_late_request(folder: &str, name: &str) -> BTreeSet<bool> {
+    let mut outcomes = BTreeSet::new();
+    for at in 0.. {
+        let bucket = Bucket::new();
+        let (root, store, gateway) = (&bucket.root(), &open(&bucket.root()), bucket.gateway().await);
+        publish_step(store, root, "f", "m", 1).await;
+        publish_step(store, root, UPLOAD, "m", 1).await;
+        let (policy, mut numbers) = (ruthless(), 0..);
+        fates(store, &policy).await;
+        gateway.plan(Fault::Hold, move |method, _| !method.is_safe() && numbers.next() == Some(at));
+        let mut gc = Box::pin(gateway.store.gc(&policy));
+        if gateway.until_held(&mut gc).await.is_some() {
+            break;
+        }
+        age_sweeps(root);
+        let outcome = store.publish(folder, name, &Selection::default(), CHUNK_BYTES, |_, _| {}).await;
+        gateway.release().await;
+        _ = gc.await;
+        outcomes.insert(outcome.is_ok());
+        if let Ok(model) = outcome {
+            let is_listed = store.versions(Some(name)).await.unwrap().versions.len() == 1;
+            assert!(is_listed && loads(store, &model).await, "at write {at}");
+        }
+    }
+    outcomes
+}
+
 #[test]
-fn a_deletion_that_is_an_hour_late_undoes_no_publish() {
-    let is_there = outlasts_a_deletion_under_way(async |root| {
-        let sweep = root.join(".chainload/sweeps").read_dir().unwrap().next().unwrap().unwrap().path();
-        fs::rename(&sweep, sweep.with_file_name("1-old")).unwrap();
-        publish(&open(root), "f", "m").await;
-    });
-    chainload_abilities::known_bug("A12b", "it is deleted", || assert!(is_there, "it is deleted"));
+fn a_request_that_is_an_hour_late_undoes_no_publish() {
+    assert_eq!(faults::block_on(publish_beside_a_late_request("f", "m")), [true].into());
+    assert_eq!(faults::block_on(publish_beside_a_late_request("f", "other")), [true].into());
+}
+
+#[test]
+fn an_upload_that_a_late_request_may_delete_is_not_published_again() {
+    for name in ["m", "other"] {
+        assert_eq!(faults::block_on(publish_beside_a_late_request(UPLOAD, name)), [false, true].into());
+    }
+}
+
+#[tokio::test]
+async fn a_version_that_is_closed_comes_back_if_the_fleet_then_used_it_or_is_in_doubt() {
+    for reason in [Reason::InUse, Reason::Doubt] {
+        let (root, store, model) = with_one_retired().await;
+        let mut ask = |_: &[Verdict], policy: &mut Policy| {
+            let mut names = root.path().join(".chainload/versions").read_dir().unwrap().flatten();
+            if names.any(|it| it.file_name().to_string_lossy().contains(".closed-")) {
+                policy.in_use.extend((reason == Reason::InUse).then_some(model.digest));
+                policy.grace.take_if(|_| reason == Reason::Doubt);
+            }
+        };
+        let verdict = store.gc_asking(&ruthless(), &mut ask).await.unwrap().remove(0);
+        assert_eq!((verdict.fate, verdict.error), (Fate::Restore(reason), None));
+        assert!(loads(&store, &model).await);
+    }
 }
 
 async fn outlasts_an_inner_stores_gc(may_list_above: bool) -> bool {
@@ -339,6 +278,16 @@ async fn outlasts_an_inner_stores_gc(may_list_above: bool) -> bool {
 #[test]
 fn files_stay_that_a_store_higher_up_in_the_bucket_has() {
     assert!(faults::block_on(outlasts_an_inner_stores_gc(true)));
-    let is_there = faults::block_on(outlasts_an_inner_stores_gc(false));
-    chainload_abilities::known_bug("A10b", "it is deleted", || assert!(is_there, "it is deleted"));
+    assert!(faults::block_on(outlasts_an_inner_stores_gc(false)));
+}
+
+#[tokio::test]
+async fn another_stores_upload_is_not_published() {
+    let root = tempfile::tempdir().unwrap();
+    fs::create_dir(root.path().join("inner")).unwrap();
+    let inner = &open(&root.path().join("inner"));
+    let path =
+        format!("inner/{}", inner.locate(&upload(inner, "m", &files_of(1)).await).await.unwrap().folder);
+    let outcome = open(root.path()).publish(&path, "m", &Selection::default(), CHUNK_BYTES, |_, _| {}).await;
+    assert!(outcome.unwrap_err().to_string().contains("another store's upload"));
 }

@@ -110,7 +110,7 @@ impl World<'_> {
 }
 
 fn folder(step: u8, is_copy: bool) -> String {
-    format!("{}{step}", if is_copy { "copy" } else { "f" })
+    format!("{}{step}", if is_copy { "copy" } else { UPLOAD })
 }
 
 /// The `victim` meets the mishap at request number `at`, and the `rivals` run before it goes on. Gives whether it got that far.
@@ -135,10 +135,8 @@ async fn play(
     gateway.plan(mishap.fault(), move |_, _| numbers.next() == Some(at));
     let mut work = Box::pin(world.obey(&gateway.store, victim));
     let is_paused = gateway.until_held(&mut work).await.is_none() && mishap == Mishap::Pause;
-    // A use leaves no mark in the store, so it cannot stop a deletion that has been sent.
     let is_sent = gateway.methods().iter().skip(at).any(|it| [Method::DELETE, Method::POST].contains(it));
-    let is_late = |it: &Command| is_paused && is_sent && matches!(it, Command::Use(_));
-    world.obey_all(rivals.iter().copied().filter(|it| !is_late(it))).await;
+    world.obey_all(rivals.iter().copied()).await;
     if is_paused {
         tokio::time::pause();
         tokio::time::advance(Duration::from_secs(300)).await;

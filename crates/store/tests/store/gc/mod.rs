@@ -21,6 +21,9 @@ use proptest::{collection::vec, prelude::*};
 
 use crate::*;
 
+/// Named as an upload is, so that its files are deleted.
+const UPLOAD: &str = "chainload-uploads/m/1-1";
+
 /// Keeps nothing that it need not.
 fn ruthless() -> Policy {
     Policy { grace: Some(Duration::ZERO), deletes_files: true, ..Policy::default() }
@@ -34,6 +37,13 @@ fn files_of(step: u8) -> Files {
 async fn publish_step(store: &Store, root: &Path, folder: &str, name: &str, step: u8) -> ModelRef {
     write(&root.join(folder), &files_of(step));
     publish(store, folder, name).await
+}
+
+async fn upload(store: &Store, name: &str, files: &Files) -> ModelRef {
+    let (local, all) = (tempfile::tempdir().unwrap(), &Selection::default());
+    write(&local.path().join("f"), files);
+    let upload = store.upload(&local.path().join("f"), name, all, CHUNK_BYTES).await.unwrap();
+    store.publish_upload(&upload, name, all, |_, _| {}).await.unwrap()
 }
 
 /// From any of its places, as an agent would.
@@ -61,11 +71,27 @@ async fn fates(store: &Store, policy: &Policy) -> BTreeMap<ModelRef, Fate> {
     verdicts.into_iter().map(|it| (it.version.model, it.fate)).collect()
 }
 
-/// Of all but tags and sweeps.
+/// Of all but tags and sweeps, and what a freed version leaves: its record, manifest, attributes and last mark.
 fn bytes_in(root: &Path) -> u64 {
-    let is_counted = |it: &walkdir::DirEntry| it.file_name() != "tags" && it.file_name() != "sweeps";
+    let is_counted = |it: &walkdir::DirEntry| {
+        let name = it.file_name().to_string_lossy();
+        let is_left = name.parse::<ModelRef>().is_ok() || name.contains(".freed-");
+        let is_left = is_left || (name.parse::<Digest>().is_ok() && it.file_type().is_file());
+        !is_left && !["tags", "sweeps"].contains(&&*name)
+    };
     let all = walkdir::WalkDir::new(root).into_iter().filter_entry(is_counted).flatten();
     all.flat_map(|it| it.metadata()).filter(|it| it.is_file()).map(|it| it.len()).sum()
+}
+
+/// Makes them look many years old.
+fn age_sweeps(root: &Path) {
+    for sweep in Vec::from_iter(root.join(".chainload/sweeps").read_dir().into_iter().flatten().flatten()) {
+        if let Some((_, rest)) =
+            sweep.file_name().to_string_lossy().split_once('-').filter(|it| it.0.len() > 9)
+        {
+            fs::rename(sweep.path(), sweep.path().with_file_name(format!("9-{rest}"))).unwrap();
+        }
+    }
 }
 
 /// Lets it wait for the store this many times, and leaves it frozen there.
@@ -153,12 +179,14 @@ proptest! {
 }
 
 #[tokio::test]
-async fn every_byte_of_a_version_is_freed_in_a_directory_and_in_a_bucket() {
+async fn all_but_the_description_of_a_version_is_freed_in_a_directory_and_in_a_bucket() {
     let top = tempfile::tempdir().unwrap();
     let root = top.path().join("bucket/models");
+    fs::create_dir_all(&root).unwrap();
     for store in [open(&root), Store::open(&(s3::serve(top.path()).await + "right")).unwrap()] {
-        write(&root.join("m"), &[checkpoint(), vec![("packed", pack::weights(30_000))]].concat());
-        let model = publish(&store, "m", "org/m").await;
+        let model =
+            upload(&open(&root), "org/m", &[checkpoint(), vec![("packed", pack::weights(30_000))]].concat())
+                .await;
         store.pack(&model, |_, _| {}).await.unwrap();
         assert_eq!(fates(&store, &ruthless()).await[&model], Fate::Retire);
         let patient = Policy { grace: Some(Duration::from_secs(3600)), ..ruthless() };
@@ -166,7 +194,14 @@ async fn every_byte_of_a_version_is_freed_in_a_directory_and_in_a_bucket() {
         assert_eq!(store.plan_gc(&ruthless()).await.unwrap()[0].fate, Fate::Free);
         assert!(loads(&store, &model).await);
         let before = bytes_in(&root);
-        assert_eq!((store.gc(&ruthless()).await.unwrap()[0].freed_bytes, bytes_in(&root)), (before, 0));
+        let mark_bytes = u64::from(store.to_string().starts_with("s3:"));
+        let freed = store.gc(&ruthless()).await.unwrap()[0].freed_bytes;
+        assert_eq!((freed, bytes_in(&root)), (before + mark_bytes, 0));
+        let short = model.to_string()[..20].parse().unwrap();
+        assert!(store.record(&model).await.is_err_and(|it| it.is_not_found()));
+        assert!(
+            store.candidates(&short).await.unwrap().is_empty() && fates(&store, &ruthless()).await.is_empty()
+        );
     }
 }
 
@@ -197,37 +232,72 @@ async fn the_newest_of_each_name_stay_and_other_models_are_left_alone() {
 }
 
 #[tokio::test]
-async fn a_checkpoint_that_has_taken_an_old_ones_folder_or_link_is_not_deleted() {
+async fn checkpoints_published_in_place_stay_and_their_folders_are_listed_unless_a_kept_version_has_a_file_there()
+ {
     let root = tempfile::tempdir().unwrap();
     let (root, store) = (root.path(), &open(root.path()));
-    publish_step(store, root, "reused", "m", 1).await;
-    write(&root.join("old"), &files_of(2));
+    let folders = ["old", "older", "shared", "linked", "moved", "kept/inner"];
+    for (step, folder) in (1..).zip(folders) {
+        publish_step(store, root, folder, "m", step).await;
+    }
     symlink("old", root.join("latest")).unwrap();
     publish(store, "latest", "m").await;
-    store.gc(&ruthless()).await.unwrap();
-
-    write(&root.join("reused"), &files_of(3));
-    write(&root.join("new"), &files_of(2));
-    fs::remove_file(root.join("latest")).and_then(|()| symlink("new", root.join("latest"))).unwrap();
-    assert!(fates(store, &ruthless()).await.into_values().eq([Fate::Free; 2]));
-    assert_eq!(["reused", "new"].map(|it| bytes_in(&root.join(it))), [2510; 2]);
-    assert!(!root.join("old").exists());
+    write(root, &[("top", vec![1]), ("tuned/w", vec![2]), ("was/w", vec![3])]);
+    symlink("../linked/config", root.join("tuned/config")).unwrap();
+    for (at, path) in ["older", "shared/sub", "tuned", "kept", "was", "top"].into_iter().enumerate() {
+        store.tag(&publish(store, path, &format!("k{at}")).await, "prod").await.unwrap();
+    }
+    fs::rename(root.join("was"), root.join("moved/was"))
+        .and_then(|()| symlink("moved/was", root.join("was")))
+        .unwrap();
+    fates(store, &ruthless()).await;
+    for verdicts in [store.plan_gc(&ruthless()).await.unwrap(), store.gc(&ruthless()).await.unwrap()] {
+        assert_eq!(verdicts.iter().filter(|it| it.fate == Fate::Free).count(), folders.len());
+        assert_eq!(Vec::from_iter(verdicts.iter().flat_map(|it| &it.unneeded_folders)), ["old"]);
+    }
+    assert!(folders.iter().all(|it| bytes_in(&root.join(it)) >= 2510));
 }
 
 #[tokio::test]
-async fn files_that_an_unpublished_checkpoint_needs_stay_if_they_were_linked_or_have_new_weights_beside_them()
-{
+async fn an_upload_goes_with_its_last_version_and_takes_no_other_file() {
     let root = tempfile::tempdir().unwrap();
     let (root, store) = (root.path(), &open(root.path()));
-    write(&root.join("base"), &files_of(1));
-    write(&root.join("tuned"), &files_of(2)[1..]);
-    symlink("../base/config", root.join("tuned/config")).unwrap();
-    publish(store, "tuned", "m").await;
-    publish_step(store, root, "converted", "m", 3).await;
-    fs::rename(root.join("converted/sub/weights"), root.join("converted/other")).unwrap();
-    store.gc(&ruthless()).await.unwrap();
-    assert!(fates(store, &ruthless()).await.into_values().eq([Fate::Free; 2]));
-    assert_eq!(["base", "tuned", "converted"].map(|it| bytes_in(&root.join(it))), [2510, 0, 2510]);
+    let folder = store.locate(&upload(store, "m", &files_of(1)).await).await.unwrap().folder;
+    let other = publish(store, &folder, "other").await;
+    write(&root.join(&folder), &[("notes", vec![1])]);
+    for _ in 0..2 {
+        fates(store, &Policy { name: Some("m".into()), ..ruthless() }).await;
+    }
+    assert!(loads(store, &other).await);
+    for _ in 0..2 {
+        fates(store, &ruthless()).await;
+    }
+    assert_eq!(bytes_in(root), 1);
+}
+
+#[tokio::test]
+async fn a_version_that_is_pinned_after_a_run_was_killed_is_restored_whole_or_freed_whole() {
+    for at in 0.. {
+        let bucket = gateway::Bucket::new();
+        let (root, store, gateway) = (&bucket.root(), &open(&bucket.root()), bucket.gateway().await);
+        let model = upload(store, "m", &files_of(1)).await;
+        upload(store, "m", &files_of(1)).await;
+        fates(store, &ruthless()).await;
+        let mut numbers = 0..;
+        gateway.plan(gateway::Fault::Hold, move |_, _| numbers.next() == Some(at));
+        if gateway.until_held(Box::pin(gateway.store.gc(&ruthless()))).await.is_some() {
+            break;
+        }
+        // As an hour later.
+        age_sweeps(root);
+        let fates = fates(store, &Policy { in_use: [model.digest].into(), ..ruthless() }).await;
+        let left = (loads(store, &model).await, bytes_in(&root.join("chainload-uploads")));
+        assert_eq!(
+            left,
+            if fates.values().any(|it| it.is_kept()) { (true, 5020) } else { (false, 0) },
+            "at request {at}"
+        );
+    }
 }
 
 #[tokio::test]
@@ -287,7 +357,7 @@ async fn race(
 ) -> Option<bool> {
     let root = tempfile::tempdir_in("/dev/shm").unwrap();
     let store = &open(root.path());
-    let old = publish_step(store, root.path(), "f", "m", 1).await;
+    let old = publish_step(store, root.path(), UPLOAD, "m", 1).await;
     store.gc(&ruthless()).await.unwrap();
     let policy = ruthless();
     let (mut gc, mut rival) = (pin!(store.gc(&policy)), pin!(rival(store, old)));
@@ -317,7 +387,7 @@ fn a_publish_beside_gc_fails_or_else_loads() {
         for (name, chunk_bytes) in [("m", CHUNK_BYTES), ("other", CHUNK_BYTES), ("other", 2 * CHUNK_BYTES)] {
             scope.spawn(move || {
                 race_with_gc(async |store, _| {
-                    store.publish("f", name, &Selection::default(), chunk_bytes, |_, _| {}).await
+                    store.publish(UPLOAD, name, &Selection::default(), chunk_bytes, |_, _| {}).await
                 })
             });
         }
@@ -328,7 +398,7 @@ fn a_publish_beside_gc_fails_or_else_loads() {
 fn a_gc_beside_another_restores_only_what_loads() {
     race_with_gc(async |store, model| {
         let verdicts = store.gc(&Policy { keep_newest: 1, ..ruthless() }).await?;
-        let is_restored = verdicts.iter().any(|it| it.error.is_none());
+        let is_restored = verdicts.iter().any(|it| it.fate.is_kept() && it.error.is_none());
         is_restored.then_some(model.clone()).ok_or(StoreError::UnknownVersion(model))
     });
 }
@@ -346,7 +416,7 @@ async fn the_next_run_finishes_what_a_killed_one_began() {
         let kept = publish_step(store, root, "kept", "m", 1).await;
         store.tag(&kept, "prod").await.unwrap();
         let needed = bytes_in(root);
-        publish_step(store, root, "old", "m", 2).await;
+        upload(store, "m", &files_of(2)).await;
         store.gc(&ruthless()).await.unwrap();
         let has_ended = advance(pin!(store.gc(&ruthless())), waits).await.is_some();
         fates(store, &ruthless()).await;
@@ -377,27 +447,22 @@ async fn a_late_untag_does_not_undo_a_later_tag_and_the_history_has_both() {
 }
 
 #[tokio::test]
-async fn a_load_or_a_write_that_begins_during_the_hashing_loses_nothing() {
+async fn a_load_that_begins_during_a_run_loses_nothing() {
     let root = tempfile::tempdir().unwrap();
     let (root, store) = (root.path(), &open(root.path()));
-    let wanted = publish_step(store, root, "a", "m", 1).await;
-    write(&root.join("a"), &[("more", vec![1])]);
-    let sharer = publish(store, "a", "first").await;
-    publish_step(store, root, "b", "m", 2).await;
-    publish_step(store, root, "c", "m", 3).await;
+    let wanted = publish_step(store, root, UPLOAD, "m", 1).await;
+    write(&root.join(UPLOAD), &[("more", vec![1])]);
+    let sharer = publish(store, UPLOAD, "first").await;
     store.gc(&ruthless()).await.unwrap();
     let mut meanwhile = |_: &[_], policy: &mut Policy| {
-        // The sweep is posted after the hashing.
         if !root.join(".chainload/sweeps").exists() {
             return;
         }
         policy.in_use.insert(wanted.digest);
-        write(&root.join("b"), &[("sub/weights", vec![9; 99])]);
     };
     store.gc_asking(&ruthless(), &mut meanwhile).await.unwrap();
     assert!(
         loads(store, &wanted).await && store.record(&wanted).await.unwrap().retired_unix_seconds.is_none()
     );
     assert!(store.record(&sharer).await.is_err());
-    assert_eq!(["a/more", "b/config", "c"].map(|it| root.join(it).exists()), [false, true, false]);
 }
