@@ -148,7 +148,7 @@ def test_the_agent_starts_on_its_rendered_flags_and_has_the_metrics_that_alerts_
                 time.sleep(0.05)
         scraped = answers(f"http://127.0.0.1:{port}/metrics")
     # Those that appear at their first event are known by the source that registers them.
-    source = (ROOT / "crates/relay/src/stats/counters.rs").read_text() + (
+    source = (ROOT / "crates/traffic/src/counters.rs").read_text() + (
         ROOT / "crates/agent/src/monitoring/metrics.rs"
     ).read_text()
     for name in re.findall(r"chainload_(\w+)", ALERTS.read_text()):

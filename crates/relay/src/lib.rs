@@ -3,6 +3,7 @@
 //! Each version in play has a session, which feeds one [`chainload_chain::Node`] and does what it
 //! says. A crash loses only sessions, which peers rebuild; verified chunks are in the cache.
 
+#[path = "../../traffic/src/background/mod.rs"]
 mod background;
 mod origin;
 mod peers;
@@ -10,6 +11,7 @@ mod session;
 mod stats;
 #[cfg(test)]
 mod tests;
+#[path = "../../transport/src/trunk/mod.rs"]
 mod trunk;
 
 use std::{

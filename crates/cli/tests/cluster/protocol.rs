@@ -6,13 +6,15 @@ use std::{fs, path::Path};
 use chainload_wire::PROTOCOL_VERSION;
 use walkdir::WalkDir;
 
-const SOURCES: [&str; 6] = [
+const SOURCES: [&str; 8] = [
     "agent/src/fleet",
     "agent/src/report.rs",
     "client/src/command.rs",
     "chain/src",
     "model/src",
+    "origin/src",
     "relay/src",
+    "transport/src",
 ];
 /// Serialized, but never sent to a peer in postcard.
 const NOT_SENT: [&str; 8] =

@@ -1,11 +1,18 @@
 //! One version's state machine, and the task that feeds it and carries out its actions.
 
+#[path = "../control/conversation.rs"]
 pub mod control;
+#[path = "../../../traffic/src/departure.rs"]
 pub mod departure;
+#[path = "../control/hearing.rs"]
 pub mod hearing;
+#[path = "../index/mod.rs"]
 pub mod index;
+#[path = "../input.rs"]
 pub mod input;
+#[path = "../../../transport/src/job.rs"]
 pub mod job;
+#[path = "../control/lines.rs"]
 mod lines;
 pub mod order;
 mod preemption;

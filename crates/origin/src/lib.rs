@@ -1,0 +1,1 @@
+//! `chainload-relay` still compiles the files beside this one.
