@@ -107,7 +107,9 @@ def test_a_verdict_that_lifts_another_is_not_counted(tmp_path):
 @pytest.mark.parametrize("name", [names.VERDICTS, names.BYPASSES, names.ALL_CLEAR, names.FOLLOWING])
 def test_the_agent_still_uses_the_names_that_we_count(name):
     sources = [
-        path for crate in ("chain", "relay") for path in (saved.REPOSITORY / "crates" / crate).rglob("*.rs")
+        path
+        for crate in ("chain", "origin", "relay", "traffic", "transport")
+        for path in (saved.REPOSITORY / "crates" / crate).rglob("*.rs")
     ]
     assert any(f'"{name}' in path.read_text() for path in sources), "bring names.py up to date"
 

@@ -12,8 +12,6 @@ use chainload_cache::Cache;
 use chainload_model::{Digest, Manifest};
 use parking_lot::Mutex;
 
-use crate::RelayError;
-
 /// Fifty of a model of 640 GB with 100,000 tensors.
 const MAX_BYTES: usize = 1 << 30;
 /// A manifest needs this many times its size to be free, up to half. So large ones leave room for smaller.
@@ -22,17 +20,20 @@ const HEADROOM: usize = 4;
 const FILE_BYTES: usize = 100;
 const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
 
+#[derive(Debug, thiserror::Error)]
+#[error("the manifests of the loads that wait here fill their 1 GiB; try again when fewer do")]
+pub struct NoRoom;
+
 /// Each with its size.
 #[derive(Default)]
 pub struct LooseManifests(Mutex<Vec<(Weak<Manifest>, usize)>>);
 
 impl LooseManifests {
     /// It counts for as long as anything holds it, except while the cache has its version.
-    pub fn admit(&self, manifest: Manifest, cache: &Cache) -> Result<Arc<Manifest>, RelayError> {
+    pub fn admit(&self, manifest: Manifest, cache: &Cache) -> Result<Arc<Manifest>, NoRoom> {
         let (size, mut all) = (memory_of(&manifest), self.0.lock());
         if bytes_of(&mut all, cache) + (size * HEADROOM).min(MAX_BYTES / 2) > MAX_BYTES {
-            let cause = "the manifests of the loads that wait here fill their 1 GiB; try again when fewer do";
-            return Err(RelayError::NoRoom(cause.into()));
+            return Err(NoRoom);
         }
         let manifest = Arc::new(manifest);
         all.push((Arc::downgrade(&manifest), size));

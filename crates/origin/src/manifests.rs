@@ -1,21 +1,23 @@
-//! One attempt to get a version's manifest, from a peer or from storage.
+//! One attempt to get a version's manifest, from a peer or from storage; and the answer to a peer's.
 
 use std::{io, net::SocketAddr, pin::pin, time::Duration};
 
 use chainload_chain::{Failure, Node, Reason, Source};
+use chainload_hop::Sender;
 use chainload_model::{Digest, Manifest, ModelRef};
 use chainload_store::ManifestBuffer;
-use chainload_wire::frame;
+use chainload_transport::{
+    allowance::{MAX_MANIFEST_BYTES, Use, give_back_after},
+    protocol::{Hello, MAX_NAMES, step, unless_abandoned},
+};
+use chainload_wire::{Connection, frame};
 use futures::future::{Either, select};
 use tokio::{io::AsyncReadExt, time::timeout};
 
 use crate::{
-    Shared, StorageFault,
-    origin::recheck::{Recheck, Subject},
-    peers::{
-        names,
-        protocol::{Hello, MAX_NAMES, step},
-    },
+    recheck::{Recheck, Subject},
+    storage::Storage,
+    trouble::StorageFault,
 };
 
 const PIECE_BYTES: usize = 256 << 10;
@@ -29,18 +31,18 @@ const MAX_NAMES_BYTES: usize = 16 << 10;
 pub async fn fetch_manifest(
     source: Source,
     model: &ModelRef,
-    shared: &Shared,
+    storage: &Storage,
 ) -> Result<Manifest, Option<Failure>> {
     let (peer, hello) = match source {
         Source::Peer(peer) => (peer, Hello::Manifest(model.digest)),
         Source::Lender(lender) => (lender, Hello::LendManifest(model.clone())),
-        Source::Storage => return manifest_from_storage(model, shared).await,
+        Source::Storage => return manifest_from_storage(model, storage).await,
     };
-    manifest_from_peer(peer, &hello, model.digest, shared).await.map_err(|_| None)
+    manifest_from_peer(peer, &hello, model.digest, storage).await.map_err(|_| None)
 }
 
-pub async fn manifest_from_storage(model: &ModelRef, shared: &Shared) -> Result<Manifest, Option<Failure>> {
-    let (manifest, name) = (pin!(shared.store.manifest(model)), pin!(names::look_up(model, shared)));
+pub async fn manifest_from_storage(model: &ModelRef, storage: &Storage) -> Result<Manifest, Option<Failure>> {
+    let (manifest, name) = (pin!(storage.store.manifest(model)), pin!(storage.look_up_name(model)));
     let manifest = match select(manifest, name).await {
         Either::Left((Ok(manifest), name)) => {
             _ = timeout(NAME_PATIENCE, name).await;
@@ -51,8 +53,8 @@ pub async fn manifest_from_storage(model: &ModelRef, shared: &Shared) -> Result<
     };
     let manifest = manifest.map_err(|error| {
         let (fault, why) = (StorageFault::of(&error), error.to_string());
-        let recheck = Recheck { store: shared.store.clone(), subject: Subject::Manifest(model.clone()) };
-        shared.troubles.note_failed_read(recheck, fault, &why);
+        let recheck = Recheck { store: storage.store.clone(), subject: Subject::Manifest(model.clone()) };
+        storage.troubles.note_failed_read(recheck, fault, &why);
         match fault {
             StorageFault::Unreachable => None,
             StorageFault::Missing => Some(Failure::UnknownVersion(why)),
@@ -61,7 +63,7 @@ pub async fn manifest_from_storage(model: &ModelRef, shared: &Shared) -> Result<
             }
         }
     })?;
-    shared.troubles.handle_good_read();
+    storage.troubles.handle_good_read();
     Ok(manifest)
 }
 
@@ -69,9 +71,9 @@ async fn manifest_from_peer(
     peer: SocketAddr,
     hello: &Hello,
     version: Digest,
-    shared: &Shared,
+    storage: &Storage,
 ) -> io::Result<Manifest> {
-    let mut connection = shared.call(peer, hello).await?;
+    let mut connection = storage.caller.call(peer, hello).await?;
     let silence = if matches!(hello, Hello::LendManifest(_)) { LENDER_PATIENCE } else { Node::STALL };
     let len = timeout(silence, connection.read_u32_le()).await??.min(Manifest::MAX_ENCODED_BYTES as u32);
     let (mut body, mut bytes) = (connection.take(len.into()), ManifestBuffer::default());
@@ -84,6 +86,28 @@ async fn manifest_from_peer(
     // The manifest is of use without them.
     let names: Vec<String> = step(frame::read(body.get_mut(), MAX_NAMES_BYTES)).await.unwrap_or_default();
     let models = names.iter().take(MAX_NAMES).filter_map(|name| format!("{name}@{version}").parse().ok());
-    models.for_each(|model| shared.names.insert(model));
+    models.for_each(|model| storage.names.insert(model));
     Ok(manifest)
+}
+
+pub async fn send_manifest(
+    connection: &mut Connection,
+    manifest: &Manifest,
+    sender: &Sender,
+    storage: &Storage,
+) -> io::Result<()> {
+    let paths = manifest.files().iter().map(|file| file.path.len()).sum::<usize>();
+    let size = manifest.chunk_count() as usize * size_of::<Digest>() + paths + manifest.header_bytes();
+    let room = storage
+        .caller
+        .allowances
+        .wait_for(connection, Use::ManifestBytes, size.min(MAX_MANIFEST_BYTES as usize) as u32)
+        .await?;
+    let mut bytes = manifest.encode();
+    bytes.splice(..0, (bytes.len() as u32).to_le_bytes());
+    let names = storage.names.of(manifest.digest()).into_iter().take(MAX_NAMES).map(|it| it.name);
+    frame::encode(&Vec::from_iter(names), &mut bytes);
+    let sent = unless_abandoned(sender.send_bytes(connection, &bytes)).await;
+    give_back_after(Duration::from_secs(1), room);
+    sent
 }

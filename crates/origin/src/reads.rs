@@ -10,10 +10,12 @@ use std::{
     time::Duration,
 };
 
-use chainload_chain::{Failure, Outcome, Reason, Source};
-use chainload_hop::Kept;
+use chainload_chain::{Failure, Outcome, Source};
+use chainload_hop::{Kept, threads};
 use chainload_model::{Chunk, ChunkId, ChunkSet, Manifest, ModelRef};
 use chainload_store::{Location, Store, StoreError, Stretch};
+use chainload_traffic::Count;
+use chainload_transport::{Job, allowance::Use};
 use parking_lot::Mutex;
 use tokio::{
     sync::{OnceCell, mpsc, watch},
@@ -21,17 +23,8 @@ use tokio::{
 };
 
 use crate::{
-    Count, Shared, StorageFault,
-    origin::{
-        crew::Crew,
-        lending::Lenders,
-        pack::Pack,
-        recheck::{Recheck, Subject},
-        whereabouts::Whereabouts,
-    },
-    peers::allowance::Use,
-    session::job::Job,
-    threads,
+    attempt::Attempt, crew::Crew, filling::fill, lending::borrower::Lenders, pack::Pack, storage::Storage,
+    whereabouts::Whereabouts,
 };
 
 /// A reader with this much in flight is busy. The agent's own thread never takes on as much.
@@ -85,7 +78,7 @@ struct Reader {
     /// For a pack's codings. A trickle is not worth their buffers.
     kept: Option<Arc<Kept>>,
     queued_bytes: Arc<AtomicU64>,
-    shared: Arc<Shared>,
+    storage: Arc<Storage>,
 }
 
 struct Thread {
@@ -102,7 +95,12 @@ struct Read {
 
 impl Origin {
     /// It can abort the reads that the `earlier` one has left in flight.
-    pub fn new(model: ModelRef, manifest: Arc<Manifest>, shared: Arc<Shared>, earlier: Option<Self>) -> Self {
+    pub fn new(
+        model: ModelRef,
+        manifest: Arc<Manifest>,
+        storage: Arc<Storage>,
+        earlier: Option<Self>,
+    ) -> Self {
         earlier.iter().for_each(|it| it.own.load.is_over.store(true, Relaxed));
         let (found, failed_lookups, has_erred, is_over, lenders, queued_bytes) = Default::default();
         let load = Load {
@@ -116,7 +114,7 @@ impl Origin {
             crew: Crew::new(threads::cores()),
         }
         .into();
-        let own = Reader { load, store: shared.store.clone(), lenders, kept: None, queued_bytes, shared };
+        let own = Reader { load, store: storage.store.clone(), lenders, kept: None, queued_bytes, storage };
         Self { own: own.into(), threads: Vec::new(), aborts: earlier.map(|it| it.aborts).unwrap_or_default() }
     }
 
@@ -168,9 +166,9 @@ impl Thread {
             let Ok(store) = like.store.reopen().inspect_err(|error| tracing::warn!("{error}")) else {
                 return;
             };
-            let (load, shared) = (like.load.clone(), like.shared.clone());
-            let (lenders, kept) = (Lenders::default(), Some(shared.keep_codings()));
-            let reader = Arc::new(Reader { load, store, lenders, kept, queued_bytes, shared });
+            let (load, storage) = (like.load.clone(), like.storage.clone());
+            let (lenders, kept) = (Lenders::default(), Some(storage.codings.keep()));
+            let reader = Arc::new(Reader { load, store, lenders, kept, queued_bytes, storage });
             reader.load.crew.clock_in();
             let mut running = JoinSet::new();
             loop {
@@ -199,11 +197,13 @@ impl Reader {
     }
 
     async fn read(&self, source: Source, file: String, job: &mut Job) {
-        self.shared.background.pace_fetch(self.load.model.digest, job.chunk.len).await;
+        self.storage.traffic.background.pace_fetch(self.load.model.digest, job.chunk.len).await;
         // Reporting a failure would only bring the next attempt.
-        let Some(_reading) = self.shared.departure.begin_read() else { return std::future::pending().await };
+        let Some(_reading) = self.storage.traffic.departure.begin_read() else {
+            return std::future::pending().await;
+        };
         if let Source::Lender(lender) = source {
-            if let Err(error) = self.lenders.borrow(lender, &self.load.model, job, &self.shared).await {
+            if let Err(error) = self.lenders.borrow(lender, &self.load.model, job, &self.storage).await {
                 tracing::debug!(%lender, "a lender failed: {error}");
             }
         } else if let Err(failure) = self.read_own(&file, job).await {
@@ -212,17 +212,18 @@ impl Reader {
             job.outcome = failure.map_or(Outcome::Failed, Outcome::BadSource);
         }
         if job.outcome == Outcome::Landed {
-            self.shared.departure.note_read(self.load.model.digest, job.id);
+            self.storage.traffic.departure.note_read(self.load.model.digest, job.id);
         }
     }
 
     async fn read_own(&self, file: &str, job: &mut Job) -> Result<(), Option<Failure>> {
-        let _room = self.shared.allowances.at(self.shared.me.ip(), Use::OwnReads).take(1).await;
+        let _room =
+            self.storage.caller.allowances.at(self.storage.caller.me.ip(), Use::OwnReads).take(1).await;
         let attempt = Attempt {
             model: &self.load.model,
             chunk: job.id,
             stretch: Some((file, job.chunk)),
-            shared: &self.shared,
+            storage: &self.storage,
         };
         let (whereabouts, pack) = self.find(&attempt).await?;
         let packed = self.read_packed(pack.as_ref(), job).await.map_err(|error| attempt.failed(&error))?;
@@ -230,9 +231,12 @@ impl Reader {
             self.read_file(file, whereabouts, job, attempt).await?;
         }
         if job.outcome == Outcome::Landed {
-            self.shared.counters.add(Count::WireReceivedBytes, packed.unwrap_or(job.chunk.len).into());
+            self.storage
+                .traffic
+                .counters
+                .add(Count::WireReceivedBytes, packed.unwrap_or(job.chunk.len).into());
         }
-        self.shared.troubles.handle_good_read();
+        self.storage.troubles.handle_good_read();
         Ok(())
     }
 
@@ -264,14 +268,14 @@ impl Reader {
             }
         }
         let record = record?;
-        self.shared.retired.handle_record(&self.load.model, &record);
+        self.storage.retired.handle_record(&self.load.model, &record);
         let pack = record.is_packed().then(|| Pack::open(self.store.clone(), self.load.manifest.clone()));
         Ok((Whereabouts::new(record.places().cloned().collect()), pack))
     }
 
     /// A store keeps a record for each name, and a version's places are those of all its records.
     fn other_names(&self) -> Vec<ModelRef> {
-        let mut names = self.shared.names.of(self.load.model.digest);
+        let mut names = self.storage.names.of(self.load.model.digest);
         names.retain(|it| *it != self.load.model);
         names
     }
@@ -300,7 +304,7 @@ impl Reader {
         let Some(pack) = pack else { return Ok(None) };
         let Some(read) = pack.begin(job.id).await else { return Ok(None) };
         job.coding = self.kept.as_ref().and_then(|kept| kept.room_for(job.chunk.len));
-        let outcome = job.read(&self.store, &read.stretch, false).await.map(|()| read.stretch.len);
+        let outcome = fill(job, &self.store, &read.stretch, false).await.map(|()| read.stretch.len);
         if let Some(kept) = self.kept.as_ref().filter(|_| job.outcome == Outcome::Landed) {
             kept.handle_verified((self.load.model.digest, job.id), job.coding.take());
         }
@@ -316,9 +320,9 @@ impl Reader {
     ) -> Result<(), Option<Failure>> {
         let (place, Chunk { offset, len, .. }) = (whereabouts.of(job.id), job.chunk);
         let stretch @ Stretch { path, .. } = &Stretch::raw(place.path_of(file), offset, len);
-        let mut read = job.read(&self.store, stretch, self.load.has_erred.load(Relaxed)).await;
+        let mut read = fill(job, &self.store, stretch, self.load.has_erred.load(Relaxed)).await;
         if read.is_ok() && job.wants_second_try() {
-            read = job.read(&self.store, stretch, true).await;
+            read = fill(job, &self.store, stretch, true).await;
             if job.outcome == Outcome::Landed {
                 tracing::warn!(
                     "a chunk of {path} was spoilt on its way or in its tier, so it was read again"
@@ -347,42 +351,5 @@ impl Reader {
             read.map_err(|error| attempt.failed(&error))?;
         }
         Ok(())
-    }
-}
-
-/// A read of one chunk from this node's own storage. Whatever goes wrong with it is noted for the operator.
-pub struct Attempt<'a> {
-    pub model: &'a ModelRef,
-    pub chunk: ChunkId,
-    /// The chunk's file and place, once the manifest is known.
-    pub stretch: Option<(&'a str, Chunk)>,
-    pub shared: &'a Shared,
-}
-
-impl Attempt<'_> {
-    /// `None` is worth another try.
-    pub fn failed(&self, error: &StoreError) -> Option<Failure> {
-        let (fault, text) = (StorageFault::of(error), error.to_string());
-        self.shared.troubles.note_failed_read(self.recheck(), fault, &text);
-        self.shared.troubles.confirm(self.model.digest);
-        let is_denial = fault == StorageFault::Denied;
-        match error {
-            StoreError::UnknownVersion(_) => Some(Failure::UnknownVersion(text)),
-            _ => error.is_permanent().then_some(Failure::BadSource(self.chunk, Reason { text, is_denial })),
-        }
-    }
-
-    fn recheck(&self) -> Recheck {
-        let subject = match self.stretch {
-            Some((file, chunk)) => Subject::Chunk(self.model.clone(), file.into(), chunk),
-            None => Subject::Record(self.model.clone()),
-        };
-        Recheck { store: self.shared.store.clone(), subject }
-    }
-
-    pub fn wrong_bytes(&self, path: &str, offset: u64) -> Failure {
-        let cause = format!("{path} has changed since it was published (in the chunk at byte {offset})");
-        self.shared.troubles.note_failed_read(self.recheck(), StorageFault::WrongBytes, &cause);
-        Failure::BadSource(self.chunk, cause.as_str().into())
     }
 }

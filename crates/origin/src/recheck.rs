@@ -5,7 +5,7 @@ use std::fmt;
 use chainload_model::{Chunk, Digest, ModelRef, ShortRef};
 use chainload_store::{Store, StoreError};
 
-use crate::StorageFault;
+use crate::trouble::StorageFault;
 
 /// Every agent that has met a fault reads this much, outside the caps on storage.
 const SAMPLE_BYTES: u32 = 128 << 10;

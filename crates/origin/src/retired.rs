@@ -7,10 +7,9 @@ use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use chainload_model::{Digest, ModelRef};
 use chainload_store::VersionRecord;
+use chainload_transport::{Caller, protocol::Hello};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, timeout};
-
-use crate::{Hello, Shared};
 
 /// From the read of the record. Nobody is told when a retirement is undone.
 const MEMORY: Duration = Duration::from_secs(600);
@@ -44,24 +43,24 @@ impl Retired {
         self.known().keys().copied().collect()
     }
 
+    /// Gives whether there was anything to tell.
+    pub async fn pass_on(&self, version: Digest, peer: SocketAddr, caller: &Arc<Caller>) -> bool {
+        let Some(until) = self.known().get(&version).copied() else { return false };
+        let (caller, Ok(room)) = (caller.clone(), caller.room_for_stream(1)) else { return true };
+        let hello = Hello::Retired { version, for_seconds: (until - Instant::now()).as_secs() as u16 };
+        let call = tokio::spawn(async move {
+            let _room = room;
+            _ = caller.call(peer, &hello).await;
+        });
+        _ = timeout(HEAD_START, call).await;
+        true
+    }
+
     fn known(&self) -> MutexGuard<'_, HashMap<Digest, Instant>> {
         let mut known = self.0.lock();
         known.retain(|_, until| Instant::now() < *until);
         known
     }
-}
-
-/// Gives whether there was anything to tell.
-pub async fn pass_on(version: Digest, peer: SocketAddr, shared: &Arc<Shared>) -> bool {
-    let Some(until) = shared.retired.known().get(&version).copied() else { return false };
-    let (shared, Ok(room)) = (shared.clone(), shared.room_for_stream(1)) else { return true };
-    let hello = Hello::Retired { version, for_seconds: (until - Instant::now()).as_secs() as u16 };
-    let call = tokio::spawn(async move {
-        let _room = room;
-        _ = shared.call(peer, &hello).await;
-    });
-    _ = timeout(HEAD_START, call).await;
-    true
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,8 +1,7 @@
-//! What is wrong with this node's storage, and with its peers' set-up, for whoever has to mend it.
+//! What is wrong with this node's storage, for whoever has to mend it.
 //! Nothing is decided from this, but whether a failure is older than a load.
 
 use std::{
-    collections::BTreeMap,
     net::SocketAddr,
     sync::{Arc, Weak},
     time::{Duration, Instant},
@@ -10,12 +9,11 @@ use std::{
 
 use chainload_model::{Digest, ModelRef};
 use chainload_store::StoreError;
-use chainload_wire::WireError;
+use chainload_traffic::{Count, Counters};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::counters::{Count, Counters};
-use crate::origin::recheck::Recheck;
+use crate::recheck::Recheck;
 
 /// Trouble that nothing has shown to be over is forgotten after this long.
 const STORAGE_MEMORY: Duration = Duration::from_secs(900);
@@ -23,10 +21,6 @@ const STORAGE_MEMORY: Duration = Duration::from_secs(900);
 const RECHECK_AFTER: Duration = Duration::from_secs(30);
 /// One is shown at a time. The others are there for when it ends.
 const MAX_STORAGE_TROUBLES: usize = 16;
-/// A peer that matters is called again within seconds.
-const PEER_MEMORY: Duration = Duration::from_secs(30);
-/// As many as one node speaks for in `status`.
-const MAX_PEERS: usize = 64;
 /// Every retry would repeat the line.
 const WARNING_GAP: Duration = Duration::from_secs(10);
 
@@ -36,7 +30,6 @@ pub struct Troubles {
     counters: Arc<Counters>,
     /// One for each version and fault, the latest last. So a passing one hides none that lasts.
     storage: Arc<Mutex<Vec<StorageTrouble>>>,
-    peers: Mutex<BTreeMap<SocketAddr, (String, Instant)>>,
     lacking_lender: Mutex<Option<(String, Instant)>>,
 }
 
@@ -71,7 +64,7 @@ pub enum StorageFault {
 }
 
 impl StorageFault {
-    pub(crate) fn of(error: &StoreError) -> Self {
+    pub fn of(error: &StoreError) -> Self {
         match error {
             StoreError::Denied { .. } => Self::Denied,
             _ if error.is_not_found() => Self::Missing,
@@ -94,7 +87,7 @@ impl Troubles {
     pub fn new(store: String, counters: Arc<Counters>) -> Self {
         let storage = Arc::default();
         tokio::spawn(drop_the_mended(Arc::downgrade(&storage)));
-        Self { store, counters, storage, peers: Mutex::default(), lacking_lender: Mutex::default() }
+        Self { store, counters, storage, lacking_lender: Mutex::default() }
     }
 
     /// The latest.
@@ -104,13 +97,6 @@ impl Troubles {
 
     pub fn storage_for(&self, version: Digest) -> Option<StorageTrouble> {
         self.storage.lock().iter().rfind(|it| it.is_shown() && it.version == Some(version)).cloned()
-    }
-
-    /// The peers that could not be talked to, and why.
-    pub fn peers(&self) -> Vec<(SocketAddr, String)> {
-        let mut peers = self.peers.lock();
-        peers.retain(|_, (_, seen)| seen.elapsed() < PEER_MEMORY);
-        peers.iter().map(|(&peer, (why, _))| (peer, why.clone())).collect()
     }
 
     /// An agent whose store lacks a version that ours has. It cannot report that itself, since it has only our word.
@@ -140,10 +126,6 @@ impl Troubles {
 
     pub fn handle_good_listing(&self) {
         self.storage.lock().retain(|trouble| trouble.version.is_some());
-    }
-
-    pub fn handle_good_call(&self, peer: SocketAddr) {
-        self.peers.lock().remove(&peer);
     }
 
     #[cfg(test)]
@@ -182,36 +164,14 @@ impl Troubles {
         });
     }
 
-    pub fn note_refusal(&self, peer: SocketAddr, refusal: &WireError) {
-        let total = self.counters.add(Count::RefusedHandshakes, 1);
-        let mut peers = self.peers.lock();
-        if peers.len() >= MAX_PEERS {
-            peers.retain(|_, (_, seen)| seen.elapsed() < PEER_MEMORY);
-        }
-        let has_room = peers.len() < MAX_PEERS || peers.contains_key(&peer);
-        let is_news = has_room && peers.insert(peer, (refusal.to_string(), Instant::now())).is_none();
-        if is_news || total.is_power_of_two() {
-            tracing::warn!(%peer, "cannot talk to a peer: {refusal}");
-        }
-    }
-
     /// Adds what we know of the reason to what a load is waiting for.
     pub fn explain_wait(&self, version: Digest, waiting_for: String) -> String {
-        let what = match self.storage_for(version) {
+        match self.storage_for(version) {
             Some(StorageTrouble { fault: StorageFault::Unreachable, cause, .. }) => {
                 format!("storage, which cannot be read ({cause})")
             }
             Some(trouble) => format!("{waiting_for} ({})", trouble.cause),
             None => waiting_for,
-        };
-        self.mention_peers(what)
-    }
-
-    /// A peer that we cannot talk to may hold what is missing.
-    pub fn mention_peers(&self, message: String) -> String {
-        match self.peers().first() {
-            Some((peer, why)) => format!("{message}; also cannot talk to {peer}: {why}"),
-            None => message,
         }
     }
 }

@@ -5,21 +5,20 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use chainload_cache::Fill;
+use chainload_cache::{Fill, Slot};
 use chainload_chain::{Event, Request, Source};
-use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
-use tokio::sync::mpsc;
+use chainload_model::{Chunk, ChunkId, ChunkSet, Digest, Manifest, ModelRef};
+use chainload_transport::{Job, Report, allowance::Share};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    RelayError,
-    peers::allowance::Share,
-    session::{control::Carrier, hearing::Heard, waiters::Reply},
+    control::{carrier::Carrier, hearing::Heard},
+    error::RelayError,
 };
 
-/// Each queued message of a control connection has a clone, so its count is the backlog.
-pub type Backlog = Arc<()>;
-
 pub type Inbox = mpsc::UnboundedSender<Input>;
+
+pub type Reply<T> = oneshot::Sender<Result<T, RelayError>>;
 
 pub enum Input {
     Event(Event),
@@ -32,7 +31,7 @@ pub enum Input {
     /// A fetch that could not have its slot yet.
     Refetch(Source, ChunkId),
     Fail(RelayError),
-    /// See [`QueuedPart`](super::order::QueuedPart).
+    /// See [`QueuedPart`](crate::session::order::QueuedPart).
     Queued(Weak<ChunkSet>),
     /// For the index, from that version's session.
     Involved(Digest, Inbox),
@@ -40,4 +39,14 @@ pub enum Input {
     Request(Digest, Request),
     /// What local loads want has changed.
     Restock,
+}
+
+/// A fetch whose end is told to `inbox`.
+pub fn new_job(source: Source, id: ChunkId, chunk: Chunk, slot: Slot, inbox: Inbox) -> Job {
+    Job::new(source, id, chunk, slot, move |report| {
+        _ = inbox.send(match report {
+            Report::Ended(outcome) => Input::Event(Event::Fetched(source, id, outcome)),
+            Report::TierFailed(why) => Input::Fail(RelayError::Cache(why)),
+        });
+    })
 }

@@ -1,160 +1,60 @@
-//! The I/O around `chainload-chain`: connections, chunk streams, storage reads and lending.
+//! Drives `chainload-chain`: gives it events and the time, and has its actions carried out. Chunks move in
+//! `chainload-transport`, and storage is read in `chainload-origin`.
 //!
 //! Each version in play has a session, which feeds one [`chainload_chain::Node`] and does what it
 //! says. A crash loses only sessions, which peers rebuild; verified chunks are in the cache.
 
-#[path = "../../traffic/src/background/mod.rs"]
-mod background;
-mod origin;
-mod peers;
+mod config;
+mod context;
+mod control;
+mod error;
+mod index;
+mod input;
+mod membership;
+mod names;
+mod server;
 mod session;
-mod stats;
+mod sessions;
 #[cfg(test)]
 mod tests;
-#[path = "../../transport/src/trunk/mod.rs"]
-mod trunk;
 
-use std::{
-    collections::HashMap,
-    io,
-    net::SocketAddr,
-    sync::{Arc, OnceLock, Weak},
-    time::Instant,
-};
+use std::{io, net::SocketAddr, sync::Arc, time::Instant};
 
-pub use background::Awaited;
 use chainload_cache::{Cache, Fill};
 pub use chainload_chain::UpstreamStatus;
-use chainload_chain::{Budget, Status};
-use chainload_hop::{Kept, Sender, threads};
-use chainload_model::{Digest, Manifest, ModelRef};
+use chainload_model::{ChunkSet, Digest, Manifest, ModelRef};
+use chainload_origin::{
+    Storage, loose,
+    recheck::{Recheck, Subject},
+};
+pub use chainload_origin::{StorageFault, StorageTrouble, lending::Reply as LenderReply, recheck::Lookup};
 use chainload_registry::{Refresher, View};
 use chainload_store::{Store, StoreError};
+use chainload_traffic::NodeTraffic;
+pub use chainload_traffic::{Awaited, Count, Supplier};
+use chainload_transport::{Caller, Codings, Tcp};
+pub use chainload_transport::{protocol::Hello, trunk::Frame as TrunkFrame};
 use chainload_wire::{Dialer, Listener};
 use futures::future::BoxFuture;
-pub use origin::{lending::Reply as LenderReply, recheck::Lookup};
-use parking_lot::Mutex;
-pub use peers::protocol::Hello;
-use serde::{Deserialize, Serialize};
-pub use session::order::InOrder;
-pub use stats::counters::{Count, Supplier};
-pub use stats::trouble::{StorageFault, StorageTrouble};
-use tokio::sync::{Semaphore, oneshot, watch};
-pub use trunk::Frame as TrunkFrame;
+use tokio::sync::{oneshot, watch};
 
-use crate::{
-    background::Background,
-    origin::{
-        lending,
-        lent_manifests::LentManifests,
-        pack::LentPacks,
-        precheck::{self, Precheck},
-        recheck::{Recheck, Subject},
-        retired::Retired,
-        verified_names::VerifiedNames,
-    },
-    peers::{allowance::Allowances, loose::LooseManifests, server, serving::Serving},
+pub use crate::{
+    config::RelayConfig,
+    error::RelayError,
     session::{
-        Handle,
-        departure::Departure,
-        hearing::{Debts, Upkeep},
-        input::{Inbox, Input},
+        order::{InOrder, QueuedPart},
+        table::TransferStatus,
     },
-    stats::{counters::Counters, traffic::Link, trouble::Troubles},
-    trunk::Trunks,
+};
+use crate::{
+    context::Context, control::switchboard::Switchboard, input::Input, membership::Membership,
+    server::Server, session::table::Table, sessions::Sessions,
 };
 
-#[derive(Clone, Debug)]
-pub struct RelayConfig {
-    /// Bytes a second that this agent may send to peers.
-    pub max_send_rate: Option<u64>,
-    /// Bytes a second that the whole fleet may read from storage.
-    pub max_storage_rate: Option<u64>,
-    /// Nodes in the whole fleet that may read storage at once.
-    pub storage_readers: u32,
-    pub stealing: bool,
-    /// Off, chunks to and from this agent travel as they are.
-    pub coding: bool,
-    /// Off, each domain reads storage for itself.
-    pub cross_domain: bool,
-}
-
-impl RelayConfig {
-    fn budget(&self) -> Budget {
-        Budget { readers: self.storage_readers.max(1), bytes_per_second: self.max_storage_rate }
-    }
-}
-
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum RelayError {
-    #[error("{0}")]
-    UnknownVersion(String),
-    #[error("{0}")]
-    BadManifest(String),
-    #[error("{0}")]
-    BadSource(String),
-    #[error("{0}")]
-    Denied(String),
-    #[error("{0}")]
-    Cache(String),
-    /// For its manifest. Ask again after [`Relay::until_fewer_manifests`].
-    #[error("{0}")]
-    NoRoom(String),
-}
-
-/// This agent's part in moving one version.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct TransferStatus {
-    pub version: Digest,
-    pub loading: bool,
-    pub held_bytes: u64,
-    pub total_bytes: u64,
-    pub bytes_from_domain: u64,
-    pub bytes_from_fleet: u64,
-    pub bytes_from_storage: u64,
-    pub chain: Status,
-}
-
 #[derive(Clone)]
-pub struct Relay(Arc<Shared>);
-
-type Answerer = Box<dyn Fn(Vec<u8>, Instant) -> BoxFuture<'static, Vec<u8>> + Send + Sync>;
-
-struct Shared {
-    /// Where peers reach us.
-    me: SocketAddr,
-    config: RelayConfig,
-    dialer: Dialer,
-    cache: Cache,
-    store: Store,
-    view: watch::Receiver<Option<View>>,
-    refresher: OnceLock<Refresher>,
-    sessions: Mutex<HashMap<Digest, Handle>>,
-    index: Inbox,
-    trunks: Trunks,
-    loose: LooseManifests,
-    /// One entry for each [`InOrder`].
-    in_order: Mutex<Vec<Digest>>,
-    sender: Sender,
-    /// It lives for as long as any bulk stream is fetching.
-    kept: Mutex<Weak<Kept>>,
-    background: Arc<Background>,
-    allowances: Allowances,
-    debts: Debts,
-    upkeep: Upkeep,
-    serving: Serving,
-    lending_bytes: Semaphore,
-    lent_manifests: LentManifests,
-    lent_packs: LentPacks,
-    precheck: Precheck,
-    mates: Mutex<chainload_chain::Mates>,
-    retired: Retired,
-    names: VerifiedNames,
-    counters: Arc<Counters>,
-    departure: Departure,
-    troubles: Troubles,
-    link: Link,
-    answerer: OnceLock<Answerer>,
+pub struct Relay {
+    sessions: Sessions,
+    server: Arc<Server>,
 }
 
 impl Relay {
@@ -168,144 +68,146 @@ impl Relay {
         store: Store,
         view: watch::Receiver<Option<View>>,
     ) -> Self {
-        let link = Link::new(config.max_send_rate);
-        let counters = Arc::<Counters>::default();
-        let sent = counters.clone();
-        let count_sent = move |wire_bytes, raw_bytes| {
-            sent.add(Count::WireSentBytes, wire_bytes);
-            sent.add(Count::SentBytes, raw_bytes);
-        };
+        let traffic = Arc::new(NodeTraffic::new(config.max_send_rate, cache.clone()));
+        let caller = Arc::new(Caller::new(me, dialer, traffic.counters.clone()));
+        let (codings, table) = (Arc::new(Codings::new(config.coding)), Arc::<Table>::default());
+        let tcp =
+            Tcp::new(config.max_send_rate, caller.clone(), cache.clone(), traffic.clone(), codings.clone());
         let (index, inputs) = tokio::sync::mpsc::unbounded_channel();
-        let shared = Arc::new(Shared {
-            sender: Sender::new(config.max_send_rate, config.coding, count_sent),
-            kept: Mutex::default(),
-            background: Background::new(cache.clone(), counters.clone()).into(),
-            troubles: Troubles::new(store.to_string(), counters.clone()),
-            names: VerifiedNames::new(cache.clone()),
-            me,
+        let context = Arc::new(Context {
+            tcp: tcp.into(),
+            storage: Storage::new(store, cache.clone(), caller.clone(), traffic.clone(), codings).into(),
+            switchboard: Switchboard::new(caller.clone(), traffic.counters.clone(), table.clone()).into(),
+            membership: Membership::new(view, config.cross_domain).into(),
+            sessions: table,
             config,
-            dialer,
             cache,
-            store: store.with_open_patience(precheck::PATIENCE),
-            view,
-            refresher: OnceLock::new(),
-            retired: Retired::default(),
-            sessions: Mutex::default(),
+            caller,
+            traffic,
             index,
-            trunks: Trunks::default(),
-            loose: LooseManifests::default(),
-            in_order: Mutex::default(),
-            allowances: Allowances::default(),
-            debts: Debts::default(),
-            upkeep: Upkeep::default(),
-            serving: Serving::default(),
-            lending_bytes: Semaphore::new(2 * lending::BUFFER_BYTES as usize),
-            lent_manifests: LentManifests::default(),
-            lent_packs: LentPacks::default(),
-            precheck: Precheck::new(),
-            mates: Mutex::default(),
-            counters,
-            departure: Departure::default(),
-            link,
-            answerer: OnceLock::new(),
+            loose: Default::default(),
+            in_order: Default::default(),
+            upkeep: Default::default(),
         });
-        tokio::spawn(session::index::run(shared.clone(), inputs));
-        tokio::spawn(session::watch_mates(shared.clone()));
-        let served = shared.clone();
-        tokio::spawn(async move { server::serve(listener.await, served).await });
-        Self(shared)
+        tokio::spawn(index::run(context.clone(), inputs));
+        tokio::spawn(context.membership.clone().watch_mates());
+        let sessions = Sessions(context);
+        let server = Arc::new(Server::new(sessions.clone()));
+        let served = server.clone();
+        tokio::spawn(async move { served.serve(listener.await).await });
+        Self { sessions, server }
+    }
+
+    fn context(&self) -> &Context {
+        &self.sessions.0
     }
 
     /// The most bytes a second that this node's link has carried.
     pub fn peak_rate(&self) -> u64 {
-        self.0.link.raise_peak(0)
+        self.context().traffic.link.raise_peak(0)
     }
 
     /// The same, as an earlier agent found it.
     pub fn recall_peak_rate(&self, rate: u64) {
-        self.0.link.raise_peak(rate);
+        self.context().traffic.link.raise_peak(rate);
     }
 
     /// Has the view brought up to date before each version's first plan. Only the first call counts.
     pub fn refresh_view_with(&self, refresher: Refresher) {
-        _ = self.0.refresher.set(refresher);
+        _ = self.context().membership.refresher.set(refresher);
     }
 
     /// From peers or storage. It waits out outages; drop it to cancel.
     pub async fn manifest(&self, model: &ModelRef) -> Result<Arc<Manifest>, RelayError> {
         let (reply, answer) = oneshot::channel();
-        session::send(&self.0, model.digest, Input::Seek(model.clone(), reply));
+        self.sessions.send(model.digest, Input::Seek(model.clone(), reply));
         answer.await.expect("a session outlives its waiters")
     }
 
     /// Due before a load is admitted. It waits out outages, and says for what; drop it to cancel.
     pub async fn verify_name(&self, model: &ModelRef, waits_for: impl Fn(String)) -> Result<(), StoreError> {
-        Box::pin(peers::names::verify(model, waits_for, &self.0)).await
+        Box::pin(names::verify(model, waits_for, &self.context().storage, &self.context().membership)).await
     }
 
     pub async fn until_fewer_manifests(&self) {
-        self.0.loose.until_fewer(&self.0.cache).await;
+        self.context().loose.until_fewer(&self.context().cache).await;
     }
 
     /// Whether these leave room for any one more, were no other load to hold one.
     pub fn manifests_leave_room(&self, manifests: &[Arc<Manifest>]) -> bool {
-        peers::loose::leave_room(manifests, &self.0.cache)
+        loose::leave_room(manifests, &self.context().cache)
     }
 
     /// Fetches what `fill` is missing. Drop it to cancel; fetches in flight still land.
     pub async fn fill(&self, model: &ModelRef, fill: Arc<Fill>) -> Result<(), RelayError> {
         let (reply, answer) = oneshot::channel();
-        session::send(&self.0, model.digest, Input::Fill(model.clone(), fill, reply));
+        self.sessions.send(model.digest, Input::Fill(model.clone(), fill, reply));
         answer.await.expect("a session outlives its waiters")
     }
 
+    /// Holds for a transfer that is under way too, whoever began it.
+    pub fn in_order(&self, version: Digest) -> InOrder {
+        self.sessions.in_order(version)
+    }
+
+    /// For a reader that waits for another load to fetch its part, and will then copy that.
+    pub fn queue_part(&self, version: Digest, chunks: &ChunkSet) -> QueuedPart {
+        self.sessions.queue_part(version, chunks)
+    }
+
+    /// Begins no more reads of storage, and returns once those that were made have reached a peer, or will not.
+    pub async fn hand_over(&self) {
+        self.context().traffic.departure.hand_over().await;
+    }
+
     pub fn awaited(&self, version: Digest) -> Awaited {
-        self.0.background.awaited(version)
+        self.context().traffic.background.awaited(version)
     }
 
     pub fn transfers(&self) -> Vec<TransferStatus> {
-        self.0.sessions.lock().values().filter_map(|handle| handle.status.clone()).collect()
+        self.context().sessions.lock().values().filter_map(|handle| handle.status.clone()).collect()
     }
 
     pub fn storage_trouble(&self) -> Option<StorageTrouble> {
-        self.0.troubles.storage()
+        self.context().storage.troubles.storage()
     }
 
     pub fn storage_trouble_for(&self, version: Digest) -> Option<StorageTrouble> {
-        self.0.troubles.storage_for(version)
+        self.context().storage.troubles.storage_for(version)
     }
 
     /// Somebody has to wait, since storage cannot be listed for now.
     pub fn note_failed_listing(&self, lookup: Lookup, cause: &str) {
-        let recheck = Recheck { store: self.0.store.clone(), subject: Subject::Lookup(lookup) };
-        self.0.troubles.note_failed_read(recheck, StorageFault::Unreachable, cause);
+        let recheck =
+            Recheck { store: self.context().storage.store.clone(), subject: Subject::Lookup(lookup) };
+        self.context().storage.troubles.note_failed_read(recheck, StorageFault::Unreachable, cause);
     }
 
     pub fn note_good_listing(&self) {
-        self.0.troubles.handle_good_listing();
+        self.context().storage.troubles.handle_good_listing();
     }
 
     pub fn lacking_lender(&self) -> Option<String> {
-        self.0.troubles.lacking_lender()
+        self.context().storage.troubles.lacking_lender()
     }
 
     /// The versions that storage has lately shown to be retired.
     pub fn retired(&self) -> Vec<Digest> {
-        self.0.retired.versions()
+        self.context().storage.retired.versions()
     }
 
     /// The peers that this agent has lately found to be set up differently, and how.
     pub fn refusals(&self) -> Vec<(SocketAddr, String)> {
-        self.0.troubles.peers()
+        self.context().caller.mismatches.peers()
     }
 
     pub fn count(&self, count: Count) -> u64 {
-        self.0.counters.get(count)
+        self.context().traffic.counters.get(count)
     }
 
     /// Those that have ever been counted.
     pub fn counts(&self) -> Vec<(Count, u64)> {
-        self.0.counters.list()
+        self.context().traffic.counters.list()
     }
 
     /// Sets how this agent answers [`Self::ask`], given the question and when it picked up. Only the first call counts.
@@ -313,7 +215,7 @@ impl Relay {
         &self,
         answer: impl Fn(Vec<u8>, Instant) -> BoxFuture<'static, Vec<u8>> + Send + Sync + 'static,
     ) {
-        _ = self.0.answerer.set(Box::new(answer));
+        _ = self.server.answerer.set(Box::new(answer));
     }
 
     /// Puts a question to another agent. Returns once that has picked up, with its answer still to come.
@@ -323,9 +225,10 @@ impl Relay {
         peer: SocketAddr,
         question: Vec<u8>,
     ) -> io::Result<impl Future<Output = io::Result<Vec<u8>>> + use<>> {
-        let mut connection = self.0.connect(peer, chainload_chain::Node::STALL, |_| {}).await?;
+        let mut connection =
+            self.context().caller.connect(peer, chainload_chain::Node::STALL, |_| {}).await?;
         chainload_wire::frame::write(&mut connection, &Hello::Ask(question)).await?;
-        let heard = self.0.allowances.messages(&connection)?;
+        let heard = self.context().caller.allowances.messages(&connection)?;
         Ok(async move { heard.read(&mut connection).await.map(|(answer, _room)| answer) })
     }
 }

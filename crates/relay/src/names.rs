@@ -6,19 +6,20 @@ use std::{collections::BTreeSet, future::ready, io, net::SocketAddr, time::Durat
 
 use chainload_chain::Node;
 use chainload_model::ModelRef;
+use chainload_origin::{
+    Storage, StorageFault,
+    recheck::{Recheck, Subject},
+};
 use chainload_store::StoreError;
+use chainload_transport::{
+    allowance::Use,
+    protocol::{Hello, step},
+};
 use chainload_wire::{Connection, frame};
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
-use crate::{
-    Shared, StorageFault,
-    origin::recheck::{Recheck, Subject},
-    peers::{
-        allowance::Use,
-        protocol::{Hello, step},
-    },
-};
+use crate::membership::Membership;
 
 /// Of our own domain, and as many of others, since a domain may share its mirror. Each may read storage once.
 const MOST_ASKED: usize = 64;
@@ -30,24 +31,29 @@ const PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 /// It fails only if our store refuses for good and no peer knows better. An outage is waited out.
-pub async fn verify(model: &ModelRef, waits_for: impl Fn(String), shared: &Shared) -> Result<(), StoreError> {
-    if shared.names.contains(model) {
+pub async fn verify(
+    model: &ModelRef,
+    waits_for: impl Fn(String),
+    storage: &Storage,
+    membership: &Membership,
+) -> Result<(), StoreError> {
+    if storage.names.contains(model) {
         return Ok(());
     }
     waits_for("storage or a peer to verify its name".into());
     let from_store = async {
         loop {
-            let Err(error) = look_up(model, shared).await else { return Ok(()) };
+            let Err(error) = storage.look_up_name(model).await else { return Ok(()) };
             // A typo is no trouble with storage.
             if !error.is_not_found() {
                 let recheck =
-                    Recheck { store: shared.store.clone(), subject: Subject::Record(model.clone()) };
-                shared.troubles.note_failed_read(recheck, StorageFault::of(&error), &error.to_string());
+                    Recheck { store: storage.store.clone(), subject: Subject::Record(model.clone()) };
+                storage.troubles.note_failed_read(recheck, StorageFault::of(&error), &error.to_string());
             }
             if error.is_permanent() {
                 return Err(error);
             }
-            waits_for(format!("storage, which cannot be read ({}: {error})", shared.store));
+            waits_for(format!("storage, which cannot be read ({}: {error})", storage.store));
             sleep(PAUSE).await;
         }
     };
@@ -55,7 +61,7 @@ pub async fn verify(model: &ModelRef, waits_for: impl Fn(String), shared: &Share
         let mut pause = PAUSE;
         loop {
             sleep(pause).await;
-            if ask_peers(model, shared).await {
+            if ask_peers(model, storage, membership).await {
                 return;
             }
             pause = LONGEST_PAUSE.min(pause * 2);
@@ -65,50 +71,42 @@ pub async fn verify(model: &ModelRef, waits_for: impl Fn(String), shared: &Share
         outcome = from_store => outcome,
         () = from_peers => Ok(()),
     };
-    if outcome.is_err() && ask_peers(model, shared).await { Ok(()) } else { outcome }
+    if outcome.is_err() && ask_peers(model, storage, membership).await { Ok(()) } else { outcome }
 }
 
-/// One attempt, which reads storage only for a name that is new here.
-pub async fn look_up(model: &ModelRef, shared: &Shared) -> Result<(), StoreError> {
-    if !shared.names.contains(model) {
-        shared.store.record(model).await?;
-        shared.names.insert(model.clone());
-    }
-    Ok(())
-}
-
-async fn ask_peers(model: &ModelRef, shared: &Shared) -> bool {
-    let view = shared.view.borrow().clone().unwrap_or_default();
-    let mut listed = BTreeSet::from([shared.me]);
+async fn ask_peers(model: &ModelRef, storage: &Storage, membership: &Membership) -> bool {
+    let view = membership.view.borrow().clone().unwrap_or_default();
+    let mut listed = BTreeSet::from([storage.caller.me]);
     let answers = stream::select_all([view.members, view.seats].map(|peers| {
         let mut peers = Vec::from_iter(peers.iter().map(|it| it.addr).filter(|&it| listed.insert(it)));
         fastrand::shuffle(&mut peers);
         stream::iter(peers)
             .take(MOST_ASKED)
-            .map(|peer| ask(peer, model, shared))
+            .map(|peer| ask(peer, model, storage))
             .buffer_unordered(ASKED_AT_ONCE)
     }));
     let is_verified = timeout(Node::INQUIRY, answers.any(|it| ready(it.unwrap_or(false)))).await == Ok(true);
     if is_verified {
-        shared.names.insert(model.clone());
+        storage.names.insert(model.clone());
     }
     is_verified
 }
 
-async fn ask(peer: SocketAddr, model: &ModelRef, shared: &Shared) -> io::Result<bool> {
-    let _room = shared.room_for_stream(1)?;
-    frame::read(&mut shared.call(peer, &Hello::Name(model.clone())).await?, 1).await
+async fn ask(peer: SocketAddr, model: &ModelRef, storage: &Storage) -> io::Result<bool> {
+    let _room = storage.caller.room_for_stream(1)?;
+    frame::read(&mut storage.caller.call(peer, &Hello::Name(model.clone())).await?, 1).await
 }
 
-pub async fn answer(connection: &mut Connection, model: &ModelRef, shared: &Shared) -> io::Result<()> {
-    let allowance = shared.allowances.of(connection, Use::Names)?;
+pub async fn answer(connection: &mut Connection, model: &ModelRef, storage: &Storage) -> io::Result<()> {
+    let allowance = storage.caller.allowances.of(connection, Use::Names)?;
     let in_turn = async {
         let _turn = allowance.take(1).await;
-        look_up(model, shared)
+        storage
+            .look_up_name(model)
             .await
             .inspect_err(|error| tracing::info!("cannot verify a peer's name: {error}"))
     };
     // Lookups in a store that hangs may have all the turns.
-    let is_verified = shared.names.contains(model) || timeout(Node::INQUIRY, in_turn).await?.is_ok();
+    let is_verified = storage.names.contains(model) || timeout(Node::INQUIRY, in_turn).await?.is_ok();
     step(frame::write(connection, &is_verified)).await
 }

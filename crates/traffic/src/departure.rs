@@ -9,8 +9,6 @@ use std::{
 use chainload_model::{ChunkId, ChunkSet, Digest};
 use parking_lot::Mutex;
 
-use crate::Relay;
-
 /// For a peer to ask for a chunk that has landed, or to receive one that was sent and tell its planner.
 const QUIET: Duration = Duration::from_millis(500);
 /// Storage that hangs, or a peer that crawls, must not keep the next agent waiting.
@@ -59,6 +57,15 @@ impl Departure {
         self.0.lock().unsent.remove(&version);
     }
 
+    /// Begins no more reads of storage, and returns once those that were made have reached a peer, or will not.
+    pub async fn hand_over(&self) {
+        let began = Instant::now();
+        self.0.lock().has_begun = true;
+        while self.is_busy() && began.elapsed() < PATIENCE {
+            tokio::time::sleep(BETWEEN_LOOKS).await;
+        }
+    }
+
     fn is_busy(&self) -> bool {
         let state = self.0.lock();
         state.reads > 0 || state.last_progress.is_some_and(|at| at.elapsed() < QUIET)
@@ -70,16 +77,5 @@ impl Drop for Reading<'_> {
         let mut state = self.0.0.lock();
         state.reads -= 1;
         state.last_progress = Some(Instant::now());
-    }
-}
-
-impl Relay {
-    /// Begins no more reads of storage, and returns once those that were made have reached a peer, or will not.
-    pub async fn hand_over(&self) {
-        let (departure, began) = (&self.0.departure, Instant::now());
-        departure.0.lock().has_begun = true;
-        while departure.is_busy() && began.elapsed() < PATIENCE {
-            tokio::time::sleep(BETWEEN_LOOKS).await;
-        }
     }
 }

@@ -14,7 +14,7 @@ use chainload_chain::{Index, Meter, Node, Traffic};
 use chainload_model::{ChunkSet, Digest};
 use parking_lot::Mutex;
 
-use super::counters::{Count, Counters};
+use crate::counters::{Count, Counters};
 
 /// Versions whose reads are remembered after their sessions end. Each takes a few bytes for each run of chunks.
 const MAX_REMEMBERED: usize = 4096;

@@ -21,7 +21,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{origin::lending, peers::protocol::MAX_MESSAGE_BYTES};
+use crate::protocol::{MAX_MESSAGE_BYTES, step};
 
 /// The least that a message counts for. So at most 1,024 from one address are ahead of another's.
 const MIN_MESSAGE_BYTES: usize = 32 << 10;
@@ -33,6 +33,9 @@ pub const MAX_CLAIMED_CHUNKS: u32 = 4 * MAX_CHUNKS;
 pub const MAX_MANIFEST_BYTES: u32 = 64 << 20;
 /// Enough for forty streams of the default chunk, or for the largest chunk.
 pub const MAX_DISK_BYTES: u32 = Manifest::MAX_CHUNK_BYTES;
+/// What lending may hold for one borrower, but for a single larger chunk: eight of the default size. All together
+/// may have twice that, so one that does not read stops no other.
+pub const MAX_LENT_BYTES: u32 = 32 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Use {
@@ -130,7 +133,7 @@ impl Use {
             // Thousands of honest followers of a version of 640 GB, at 25 to 75 kB each.
             Self::KeptBytes => 256 << 20,
             Self::Decodings | Self::Rests | Self::TrunkRests => 1,
-            Self::LentBytes => lending::BUFFER_BYTES as usize,
+            Self::LentBytes => MAX_LENT_BYTES as usize,
             Self::DiskBytes => MAX_DISK_BYTES as usize,
             Self::ClaimedChunks | Self::NamedChunks => MAX_CLAIMED_CHUNKS as usize,
         }
@@ -151,6 +154,12 @@ impl Allowances {
         let allowance = entry.upgrade().unwrap_or_else(|| Semaphore::new(what.limit()).into());
         *entry = Arc::downgrade(&allowance);
         Allowance(allowance)
+    }
+
+    /// For as long as a caller waits for a manifest. One that has given up must not keep its place before the next.
+    pub async fn wait_for(&self, connection: &Connection, what: Use, amount: u32) -> io::Result<Share> {
+        let allowance = self.of(connection, what)?;
+        step(async { Ok(allowance.take(amount).await) }).await
     }
 
     pub fn used(&self, peer: IpAddr, what: Use) -> usize {

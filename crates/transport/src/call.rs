@@ -3,10 +3,12 @@
 //! Silence may be a queue or a long way. But a kernel that refuses a call has no agent behind it, and one that answers
 //! two calls a second apart, while its agent answers neither, has one that is not running.
 
-use std::{future::pending, io, net::SocketAddr, time::Duration};
+use std::{future::pending, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use chainload_chain::Node;
-use chainload_wire::{Connection, WireError, frame};
+use chainload_model::{ChunkId, Digest};
+use chainload_traffic::Counters;
+use chainload_wire::{Connection, Dialer, WireError, frame};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
     net::TcpStream,
@@ -15,11 +17,9 @@ use tokio::{
 };
 
 use crate::{
-    Shared,
-    peers::{
-        allowance::{Share, Use},
-        protocol::{Hello, step},
-    },
+    allowance::{Allowances, Share, Use},
+    mismatches::Mismatches,
+    protocol::{Hello, step},
 };
 
 /// Promise 5 calls a process failed once it has not run for this long.
@@ -28,6 +28,9 @@ const STOPPED: Duration = Duration::from_secs(1);
 const REDIALS: u32 = 2;
 /// Between the tries of one call. Where one link in eight is dead, four tries in ten hear nothing, and all of these once in a thousand.
 const GAPS_MS: [u64; 7] = [100, 100, 100, 200, 200, 400, 800];
+
+/// A peer that cannot be told in this many finds the rot by scrubbing.
+const TRIES_TO_TELL: u32 = 5;
 
 /// For all calls together. Without it, calls to a rack that is down would take eight times their descriptors.
 static FURTHER_TRIES: Semaphore = Semaphore::const_new(128);
@@ -38,18 +41,31 @@ pub enum Sign {
     Stopped,
 }
 
-impl Shared {
+/// This agent, as its peers' caller, with what each of them may hold of it.
+pub struct Caller {
+    /// Where peers reach us.
+    pub me: SocketAddr,
+    pub dialer: Dialer,
+    pub allowances: Allowances,
+    pub mismatches: Mismatches,
+}
+
+impl Caller {
+    pub fn new(me: SocketAddr, dialer: Dialer, counters: Arc<Counters>) -> Self {
+        Self { me, dialer, allowances: Allowances::default(), mismatches: Mismatches::new(counters) }
+    }
+
     /// Room for a connection of ours that is no control line. A planner says whom to call, and may name any number in turn.
-    pub(crate) fn room_for_stream(&self, descriptors: u32) -> io::Result<Share> {
+    pub fn room_for_stream(&self, descriptors: u32) -> io::Result<Share> {
         self.allowances.at(self.me.ip(), Use::OwnStreams).try_take(descriptors)
     }
 
     /// Gives up on a peer that stalls, with an allowance for how far it is.
-    pub(crate) async fn call(&self, peer: SocketAddr, hello: &Hello) -> io::Result<Connection> {
+    pub async fn call(&self, peer: SocketAddr, hello: &Hello) -> io::Result<Connection> {
         self.call_and_watch(peer, hello, |_| {}).await
     }
 
-    pub(crate) async fn call_and_watch(
+    pub async fn call_and_watch(
         &self,
         peer: SocketAddr,
         hello: &Hello,
@@ -63,7 +79,7 @@ impl Shared {
     }
 
     /// All of a call but its [`Hello`].
-    pub(crate) async fn connect(
+    pub async fn connect(
         &self,
         peer: SocketAddr,
         patience: Duration,
@@ -96,13 +112,27 @@ impl Shared {
         let connection = introduced.map_err(|error| match error {
             WireError::Io(error) => error,
             refusal => {
-                self.troubles.note_refusal(peer, &refusal);
+                self.mismatches.note_refusal(peer, &refusal);
                 tell(Sign::Stopped);
                 io::Error::other(refusal)
             }
         })?;
-        self.troubles.handle_good_call(peer);
+        self.mismatches.handle_good_call(peer);
         Ok(connection)
+    }
+
+    /// The peer may be giving the same bytes to its own readers.
+    pub fn tell_of_rot(self: &Arc<Self>, peer: SocketAddr, version: Digest, chunk: ChunkId) {
+        let (caller, Ok(room)) = (self.clone(), self.room_for_stream(1)) else { return };
+        tokio::spawn(async move {
+            let _room = room;
+            for _ in 0..TRIES_TO_TELL {
+                if caller.call(peer, &Hello::Rotten(version, chunk)).await.is_ok() {
+                    return;
+                }
+                tokio::time::sleep(Node::STALL).await;
+            }
+        });
     }
 
     async fn reach(&self, peer: SocketAddr) -> io::Result<TcpStream> {

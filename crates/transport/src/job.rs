@@ -3,32 +3,25 @@
 use std::{
     fmt::Display,
     io,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::AtomicU64},
     time::Instant,
 };
 
 use chainload_cache::{CommitError, Slot};
-use chainload_chain::{Event, Node, Outcome, Source};
+use chainload_chain::{Node, Outcome, Source};
 use chainload_codec::Malformed;
 use chainload_hop::{Coding, Decoder};
 use chainload_model::{Chunk, ChunkId};
-use chainload_store::{Sink, Store, StoreError, Stretch};
 use chainload_wire::ReadHalf;
 
-use crate::{
-    RelayError,
-    peers::protocol::patience,
-    session::input::{Inbox, Input},
-};
+use crate::protocol::patience;
 
 pub struct Job {
     pub id: ChunkId,
     pub chunk: Chunk,
     source: Source,
-    slot: Option<Slot>,
+    /// `None` while it is being filled, and once it has been committed.
+    pub slot: Option<Slot>,
     pub outcome: Outcome,
     /// Its first bytes were wrong, and its source is to be asked once more before it is blamed.
     is_second_try: bool,
@@ -36,22 +29,36 @@ pub struct Job {
     pub arrived: Arc<AtomicU64>,
     /// Where the next read of a pack is to leave the chunk's coding. It stays only if the chunk lands.
     pub coding: Option<Coding>,
-    inbox: Inbox,
+    report: Box<dyn Fn(Report) + Send + Sync>,
 }
 
-/// A slot, while storage fills it.
-struct Filling {
-    slot: Slot,
-    arrived: Arc<AtomicU64>,
-    failure: Option<io::Error>,
-    coding: Option<Coding>,
-    taken: usize,
+pub enum Report {
+    /// The last, and it comes exactly once.
+    Ended(Outcome),
+    /// Our own tier cannot be written, which fails the load whatever its source.
+    TierFailed(String),
 }
 
 impl Job {
-    pub fn new(source: Source, id: ChunkId, chunk: Chunk, slot: Slot, inbox: Inbox) -> Self {
+    pub fn new(
+        source: Source,
+        id: ChunkId,
+        chunk: Chunk,
+        slot: Slot,
+        report: impl Fn(Report) + Send + Sync + 'static,
+    ) -> Self {
         let (slot, outcome, arrived) = (Some(slot), Outcome::Failed, Arc::default());
-        Self { id, chunk, source, slot, outcome, is_second_try: false, arrived, coding: None, inbox }
+        Self {
+            id,
+            chunk,
+            source,
+            slot,
+            outcome,
+            is_second_try: false,
+            arrived,
+            coding: None,
+            report: Box::new(report),
+        }
     }
 
     /// Whether the bytes that have just come were wrong, and the same source should send them again.
@@ -111,32 +118,6 @@ impl Job {
         }
     }
 
-    /// The same, from storage. With `is_private`, one read shows whether storage is wrong.
-    /// After an error the chunk can be read afresh, and wrong bytes from a pack are one.
-    pub async fn read(
-        &mut self,
-        store: &Store,
-        stretch: &Stretch,
-        is_private: bool,
-    ) -> Result<(), StoreError> {
-        let Some(mut slot) = self.slot.take() else { return Ok(()) };
-        let (failure, arrived) =
-            (is_private.then(|| slot.make_private().err()).flatten(), self.arrived.clone());
-        let (Filling { slot, failure, coding, .. }, mut outcome) = store
-            .read_into(stretch, Filling { slot, arrived, failure, coding: self.coding.take(), taken: 0 })
-            .await;
-        if outcome.is_ok() && stretch.unpacks_to.is_some() && failure.is_none() && !slot.is_right() {
-            outcome = Err(StoreError::Changed(stretch.path.clone()));
-        }
-        match (&outcome, failure) {
-            (Err(_), _) => self.slot.insert(slot).rewind(),
-            (Ok(()), Some(error)) => self.fail_cache(&error),
-            (Ok(()), None) => self.commit(slot).await,
-        }
-        self.coding = coding.filter(|_| self.outcome == Outcome::Landed);
-        outcome
-    }
-
     /// The whole chunk, after a read that failed. If that used up the slot, the chunk is left to the next attempt.
     pub async fn supply(&mut self, bytes: &[u8]) {
         self.outcome = Outcome::Failed;
@@ -148,11 +129,8 @@ impl Job {
         }
     }
 
-    fn fail_load(&self, error: RelayError) {
-        _ = self.inbox.send(Input::Fail(error));
-    }
-
-    async fn commit(&mut self, mut slot: Slot) {
+    /// Verifies a full slot, and sets the outcome.
+    pub async fn commit(&mut self, mut slot: Slot) {
         // A lender would read storage again with no grant, and is not blamed anyway.
         let deserves_second_try = slot.is_exposed() && !matches!(self.source, Source::Lender(_));
         if deserves_second_try && slot.begin_again_if_wrong() {
@@ -166,21 +144,8 @@ impl Job {
         }
     }
 
-    fn fail_cache(&self, error: &impl Display) {
-        self.fail_load(RelayError::Cache(format!("cannot write to its tier: {error}")));
-    }
-}
-
-impl Sink for Filling {
-    fn take(&mut self, piece: &[u8]) {
-        self.arrived.fetch_add(piece.len() as u64, Relaxed);
-        self.failure = self.failure.take().or_else(|| self.slot.write(piece).err());
-        self.taken += piece.len();
-    }
-
-    fn take_decoded(&mut self, block: &[u8], coded: &[u8]) {
-        self.coding.iter_mut().for_each(|coding| coding.push_block(self.taken, coded));
-        self.take(block);
+    pub fn fail_cache(&self, error: &impl Display) {
+        (self.report)(Report::TierFailed(format!("cannot write to its tier: {error}")));
     }
 }
 
@@ -188,6 +153,6 @@ impl Drop for Job {
     fn drop(&mut self) {
         self.slot = None;
         let outcome = std::mem::replace(&mut self.outcome, Outcome::Failed);
-        _ = self.inbox.send(Input::Event(Event::Fetched(self.source, self.id, outcome)));
+        (self.report)(Report::Ended(outcome));
     }
 }

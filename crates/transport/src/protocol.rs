@@ -1,13 +1,11 @@
 //! What follows the handshake on a connection between agents.
 
-use std::{future::Future, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{future::Future, io, net::SocketAddr, time::Duration};
 
 use chainload_chain::Node;
 use chainload_hop::Effort;
 use chainload_model::{ChunkId, Digest, MAX_CHUNKS, ModelRef};
 use serde::{Deserialize, Serialize};
-
-use crate::Shared;
 
 /// The worst chunk set of the largest version is 4 MiB, and a report has three.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -15,8 +13,8 @@ pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// Of those that are sent with a manifest.
 pub const MAX_NAMES: usize = 32;
 
-/// A peer that cannot be told in this many finds the rot by scrubbing.
-const TRIES_TO_TELL: u32 = 5;
+/// Frees what a peer that vanished without a word would hold for ever.
+const ABANDONED: Duration = Duration::from_secs(300);
 
 /// The first frame, which says what the connection is for.
 #[derive(Debug, Serialize, Deserialize)]
@@ -40,7 +38,7 @@ pub enum Hello {
     Index,
     /// The listener's readers are to be warned, for so long, that `gc` has retired this. Not answered.
     Retired { version: Digest, for_seconds: u16 },
-    /// Many lines like `Control`, in [frames](crate::TrunkFrame).
+    /// Many lines like `Control`, in [frames](crate::trunk::Frame).
     Trunk,
     /// The caller's domain is reading storage by itself. Answered by how many are, and again after each further frame.
     Reading,
@@ -53,7 +51,7 @@ pub enum Hello {
 pub struct Request {
     pub chunk: ChunkId,
     pub coding: Option<Effort>,
-    /// See [`Background::urgency`](crate::background::Background::urgency).
+    /// See [`Background::urgency`](chainload_traffic::Background::urgency).
     pub urgency: Option<u8>,
 }
 
@@ -75,27 +73,15 @@ impl Request {
     }
 }
 
-impl Shared {
-    /// The peer may be giving the same bytes to its own readers.
-    pub(crate) fn tell_of_rot(self: &Arc<Self>, peer: SocketAddr, version: Digest, chunk: ChunkId) {
-        let (shared, Ok(room)) = (self.clone(), self.room_for_stream(1)) else { return };
-        tokio::spawn(async move {
-            let _room = room;
-            for _ in 0..TRIES_TO_TELL {
-                if shared.call(peer, &Hello::Rotten(version, chunk)).await.is_ok() {
-                    return;
-                }
-                tokio::time::sleep(Node::STALL).await;
-            }
-        });
-    }
-}
-
 const _: () = assert!(chainload_hop::STALL.as_millis() == Node::STALL.as_millis());
 
 /// One step of a transfer, which fails if it stalls. A whole transfer may take as long as it needs.
 pub async fn step<T>(work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     tokio::time::timeout(Node::STALL, work).await?
+}
+
+pub async fn unless_abandoned<T>(work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    tokio::time::timeout(ABANDONED, work).await?
 }
 
 /// On a slow link that loses packets, TCP can back off for seconds, and to give up is to begin again. So a stall is

@@ -9,52 +9,61 @@ use std::{
     io,
     net::IpAddr,
     pin::pin,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use chainload_wire::Connection;
 
-use crate::{Shared, peers::allowance::Use, session::hearing::Debts};
+use crate::{allowance::Use, call::Caller, debts::Debts};
 
 /// Any more was a pause of the agent's, which no peer pays for.
 const LONGEST_TURN: Duration = Duration::from_millis(100);
 
 /// Apart from the account of control messages, so that a peer which is sent much is not taken for silent.
-#[derive(Default)]
-pub struct Serving(Debts);
+pub struct Serving {
+    debts: Debts,
+    caller: Arc<Caller>,
+}
 
 /// Who pays for one connection.
 #[derive(Clone, Copy)]
 pub struct Payer<'a> {
     addr: IpAddr,
-    shared: &'a Shared,
+    serving: &'a Serving,
 }
 
-impl<'a> Payer<'a> {
-    pub fn of(connection: &Connection, shared: &'a Shared) -> io::Result<Self> {
-        Ok(Self { addr: connection.tcp().peer_addr()?.ip(), shared })
+impl Serving {
+    pub fn new(caller: Arc<Caller>) -> Self {
+        Self { debts: Debts::default(), caller }
     }
 
+    pub fn payer(&self, connection: &Connection) -> io::Result<Payer<'_>> {
+        Ok(Payer { addr: connection.tcp().peer_addr()?.ip(), serving: self })
+    }
+}
+
+impl Payer<'_> {
     pub async fn pay_for<T>(self, work: impl Future<Output = T>) -> T {
         let mut work = pin!(work);
         poll_fn(|context| {
             let began = Instant::now();
             let polled = work.as_mut().poll(context);
-            self.shared.serving.0.charge([self.addr].into_iter(), began.elapsed().min(LONGEST_TURN));
+            self.serving.debts.charge([self.addr].into_iter(), began.elapsed().min(LONGEST_TURN));
             polled
         })
         .await
     }
 
     pub fn must_rest(self) -> bool {
-        self.shared.serving.0.rests_until(self.addr).is_some()
+        self.serving.debts.rests_until(self.addr).is_some()
     }
 
     /// Due before each request.
     pub async fn rest(self) {
         if self.must_rest() {
-            let _turn = self.shared.allowances.at(self.addr, Use::Rests).take(1).await;
-            if let Some(until) = self.shared.serving.0.rests_until(self.addr) {
+            let _turn = self.serving.caller.allowances.at(self.addr, Use::Rests).take(1).await;
+            if let Some(until) = self.serving.debts.rests_until(self.addr) {
                 tokio::time::sleep_until(until.into()).await;
             }
         }

@@ -5,11 +5,9 @@ use std::{io, net::IpAddr, time::Duration};
 
 use chainload_chain::Message;
 use chainload_model::{ChunkSet, Digest};
+use chainload_transport::allowance::{Allowance, MAX_CLAIMED_CHUNKS, Share, Use, give_back_after};
 
-use crate::{
-    Shared,
-    peers::allowance::{Allowance, MAX_CLAIMED_CHUNKS, Share, Use, give_back_after},
-};
+use crate::control::switchboard::Switchboard;
 
 /// So few cost little more than the message that names them.
 const FEW_CHUNKS: u64 = 4096;
@@ -20,7 +18,7 @@ const REMEMBERED: Duration = Duration::from_secs(10);
 
 /// Those of one control connection.
 pub struct Claims<'a> {
-    shared: &'a Shared,
+    board: &'a Switchboard,
     /// `None` on a line between indexes.
     version: Option<Digest>,
     claimed: Allowance,
@@ -43,12 +41,12 @@ struct Kept {
 }
 
 impl<'a> Claims<'a> {
-    pub fn new(peer: IpAddr, version: Option<Digest>, shared: &'a Shared) -> io::Result<Self> {
-        let claimed = shared.allowances.at(peer, Use::ClaimedChunks);
-        let named = shared.allowances.at(peer, Use::NamedChunks);
-        let room = shared.allowances.at(peer, Use::KeptBytes);
+    pub fn new(peer: IpAddr, version: Option<Digest>, board: &'a Switchboard) -> io::Result<Self> {
+        let claimed = board.caller.allowances.at(peer, Use::ClaimedChunks);
+        let named = board.caller.allowances.at(peer, Use::NamedChunks);
+        let room = board.caller.allowances.at(peer, Use::KeptBytes);
         let kept = Kept { share: room.try_take(0)?, room, size: 0, set_bytes: Vec::new(), most_listed: 0 };
-        Ok(Self { shared, version, held: claimed.try_take(0)?, claimed, named, kept })
+        Ok(Self { board, version, held: claimed.try_take(0)?, claimed, named, kept })
     }
 
     /// Returns once the message may be heard. After an error the connection must be closed.
@@ -70,14 +68,14 @@ impl<'a> Claims<'a> {
     }
 
     fn true_size(&self) -> Option<u32> {
-        Some(self.shared.sessions.lock().get(&self.version?)?.manifest.as_ref()?.chunk_count())
+        Some(self.board.sessions.lock().get(&self.version?)?.manifest.as_ref()?.chunk_count())
     }
 }
 
 impl Drop for Claims<'_> {
     fn drop(&mut self) {
         if let Some(version) = self.version
-            && let Some(session) = self.shared.sessions.lock().get_mut(&version)
+            && let Some(session) = self.board.sessions.lock().get_mut(&version)
             && session.claim.as_ref().map_or(0, Share::num_permits) < self.held.num_permits()
         {
             session.claim = self.held.split(self.held.num_permits());

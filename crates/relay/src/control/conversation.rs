@@ -4,7 +4,13 @@ use std::{future::Future, io, net::IpAddr, sync::Arc, time::Duration};
 
 use chainload_chain::{ConnId, Message};
 use chainload_model::Digest;
-use chainload_wire::{Connection, WriteHalf, frame};
+use chainload_traffic::Count;
+use chainload_transport::{
+    allowance::{Allowance, Share, Use},
+    backlog::{Backlog, MAX_BACKLOG, OVERHEAD_BYTES, PAUSE},
+    trunk::StrandWriter,
+};
+use chainload_wire::{WriteHalf, frame};
 use tokio::{
     io::{AsyncWriteExt, BufReader},
     sync::{mpsc, oneshot},
@@ -12,26 +18,12 @@ use tokio::{
 use tokio_util::{either::Either, io::InspectReader};
 
 use crate::{
-    Count, Shared,
-    peers::{
-        allowance::{Allowance, Share, Use},
-        claims::Claims,
-    },
-    session::{
-        hearing::Heard,
-        input::{Backlog, Inbox, Input},
-    },
-    trunk::{Strand, StrandWriter},
+    control::{carrier::Carrier, claims::Claims, hearing::Heard, switchboard::Switchboard},
+    input::{Inbox, Input},
 };
 
 /// How long last words have to get through.
 const FAREWELL: Duration = Duration::from_secs(1);
-/// Messages that the session has yet to hear, or the socket to take. With this many we stop reading, and
-/// look again after a pause. That allows a peer 200,000 a second, where a whole load takes thousands.
-pub const MAX_BACKLOG: usize = 1024;
-pub const PAUSE: Duration = Duration::from_millis(5);
-/// What a queued message takes besides its own bytes.
-pub const OVERHEAD_BYTES: usize = 128;
 
 type Unsent = (Vec<u8>, Backlog, Share);
 
@@ -42,11 +34,6 @@ pub struct Control {
     room: Allowance,
     backlog: Backlog,
     _open: oneshot::Sender<()>,
-}
-
-pub enum Carrier {
-    Own(Connection),
-    Shared(Strand),
 }
 
 enum Writer<'a> {
@@ -61,14 +48,14 @@ impl Control {
         connect: impl Future<Output = io::Result<Carrier>> + Send + 'static,
         share: Share,
         inbox: Inbox,
-        shared: Arc<Shared>,
+        board: Arc<Switchboard>,
     ) -> Self {
         let (outbox, queued) = mpsc::unbounded_channel();
         let (_open, closed) = oneshot::channel();
         let backlog = Backlog::default();
         let control = Self {
             outbox,
-            room: shared.allowances.at(peer, Use::UnsentBytes),
+            room: board.caller.allowances.at(peer, Use::UnsentBytes),
             backlog: backlog.clone(),
             _open,
         };
@@ -79,7 +66,7 @@ impl Control {
                 tokio::time::sleep(FAREWELL).await;
             };
             tokio::select! {
-                _ = async { converse((version, id, peer), connect.await?, queued, &backlog, &inbox, &shared).await } => {}
+                _ = async { converse((version, id, peer), connect.await?, queued, &backlog, &inbox, &board).await } => {}
                 () = farewell => {}
             }
             _ = inbox.send(Input::Heard(Heard { conn: id, from: peer, message: None }));
@@ -121,10 +108,10 @@ async fn converse(
     mut queued: mpsc::UnboundedReceiver<Unsent>,
     backlog: &Backlog,
     inbox: &Inbox,
-    shared: &Shared,
+    board: &Switchboard,
 ) -> io::Result<()> {
-    let heard = shared.allowances.messages_from(from);
-    let mut claims = Claims::new(from, version, shared)?;
+    let heard = board.caller.allowances.messages_from(from);
+    let mut claims = Claims::new(from, version, board)?;
     let mut own = None;
     let (reader, mut writer) = match carrier {
         Carrier::Own(connection) => {
@@ -140,24 +127,24 @@ async fn converse(
     let speak = async move {
         let mut messages = Vec::new();
         while queued.recv_many(&mut messages, 64).await > 0 {
-            shared.counters.add(Count::ControlMessages, messages.len() as u64);
+            board.counters.add(Count::ControlMessages, messages.len() as u64);
             let (mut bytes, mut rooms) = (Vec::new(), Vec::new());
             for (message, _, room) in messages.drain(..) {
                 bytes.extend_from_slice(&message);
                 rooms.push(room);
             }
-            shared.counters.add(Count::ControlBytes, bytes.len() as u64);
+            board.counters.add(Count::ControlBytes, bytes.len() as u64);
             writer.write(&bytes).await?;
         }
         writer.close().await
     };
     let listen = async {
-        let count = |bytes: &[u8]| _ = shared.counters.add(Count::ControlBytesReceived, bytes.len() as u64);
+        let count = |bytes: &[u8]| _ = board.counters.add(Count::ControlBytesReceived, bytes.len() as u64);
         let mut reader = InspectReader::new(reader, count);
         while let Ok((message, room)) = heard.read(&mut reader).await
             && claims.admit(&message).await.is_ok()
         {
-            shared.counters.add(Count::ControlMessagesReceived, 1);
+            board.counters.add(Count::ControlMessagesReceived, 1);
             _ = inbox.send(Input::Heard(Heard {
                 conn: id,
                 from,

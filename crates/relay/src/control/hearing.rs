@@ -13,15 +13,14 @@ use std::{
 };
 
 use chainload_chain::{ConnId, Message};
-use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
-
-use crate::{peers::allowance::Share, session::input::Backlog};
+use chainload_transport::{
+    allowance::Share,
+    backlog::Backlog,
+    debts::{Debts, Stopwatch},
+};
 
 /// A session that has worked this long lets the agent's other tasks run.
 pub const SLICE: Duration = Duration::from_millis(5);
-/// How far an address may run ahead of its half. A mass start comes in bursts.
-const CREDIT: Duration = Duration::from_millis(400);
 /// However much they cost.
 const LONGEST_TICK: Duration = Duration::from_millis(500);
 
@@ -30,39 +29,6 @@ pub struct Heard {
     pub from: IpAddr,
     /// `None` is the end of the connection.
     pub message: Option<(Message, Backlog, Share)>,
-}
-
-/// When each address will have rested for as long as it has kept us working, in all sessions together.
-#[derive(Default)]
-pub struct Debts(Mutex<HashMap<IpAddr, Instant>>);
-
-impl Debts {
-    /// Shares `work` evenly among these. One that is named twice pays twice.
-    pub fn charge(&self, payers: impl ExactSizeIterator<Item = IpAddr>, work: Duration) {
-        let (now, mut debts) = (Instant::now(), self.0.lock());
-        let each = work * 2 / payers.len().max(1) as u32;
-        if debts.len() == debts.capacity() {
-            debts.retain(|_, paid_at| *paid_at > now);
-        }
-        for payer in payers {
-            let paid_at = debts.entry(payer).or_insert(now);
-            *paid_at = now.max(*paid_at) + each;
-        }
-    }
-
-    /// `None` if it need not wait.
-    pub fn rests_until(&self, from: IpAddr) -> Option<Instant> {
-        self.0.lock().get(&from)?.checked_sub(CREDIT).filter(|&until| until > Instant::now())
-    }
-
-    #[cfg(test)]
-    pub fn has_charged(&self, from: IpAddr) -> bool {
-        self.0.lock().contains_key(&from)
-    }
-
-    fn must_wait(&self, from: IpAddr, now: Instant) -> bool {
-        self.0.lock().get(&from).is_some_and(|&paid_at| paid_at > now + CREDIT)
-    }
 }
 
 /// The ticks of all the sessions that one address called first may have a quarter of the thread.
@@ -77,21 +43,6 @@ impl Upkeep {
     pub fn allows_tick(&self, caller: IpAddr, last: Instant) -> bool {
         let now = Instant::now();
         now - last >= LONGEST_TICK || !self.0.must_wait(caller, now)
-    }
-}
-
-/// Counts only this thread's own work, so that no peer pays for our being paused or starved. Each reading is
-/// a system call, so it is started only when there is somebody to charge.
-pub struct Stopwatch(Duration);
-
-impl Stopwatch {
-    pub fn start() -> Self {
-        Self(clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default())
-    }
-
-    pub fn lap(&mut self) -> Duration {
-        let began = std::mem::replace(self, Self::start()).0;
-        self.0.saturating_sub(began)
     }
 }
 

@@ -9,23 +9,25 @@ use std::{
 
 use chainload_chain::{ConnId, Event, Message};
 use chainload_model::Digest;
+use chainload_transport::{
+    Sign,
+    allowance::{Share, Use},
+    debts::Stopwatch,
+    protocol::Hello,
+};
 
 use crate::{
-    Shared,
-    peers::{
-        allowance::{Share, Use},
-        call::Sign,
-        protocol::Hello,
+    control::{
+        carrier::Carrier,
+        conversation::Control,
+        hearing::{Heard, Hearing},
+        switchboard::Switchboard,
     },
-    session::{
-        control::{Carrier, Control},
-        hearing::{Heard, Hearing, Stopwatch},
-        input::{Inbox, Input},
-    },
+    input::{Inbox, Input},
 };
 
 pub struct Lines {
-    shared: Arc<Shared>,
+    board: Arc<Switchboard>,
     inbox: Inbox,
     /// `None` for the index.
     version: Option<Digest>,
@@ -36,9 +38,9 @@ pub struct Lines {
 }
 
 impl Lines {
-    pub fn new(shared: Arc<Shared>, inbox: Inbox, version: Option<Digest>) -> Self {
+    pub fn new(board: Arc<Switchboard>, inbox: Inbox, version: Option<Digest>) -> Self {
         let (controls, unspoken, hearing) = Default::default();
-        Self { shared, inbox, version, controls, unspoken, hearing }
+        Self { board, inbox, version, controls, unspoken, hearing }
     }
 
     pub fn accept(&mut self, conn: ConnId, peer: IpAddr, carrier: Carrier, share: Share) {
@@ -51,9 +53,10 @@ impl Lines {
     }
 
     fn call(&mut self, conn: ConnId, peer: SocketAddr, sponsor: Option<IpAddr>, first: &Message) {
-        let (shared, inbox) = (self.shared.clone(), self.inbox.clone());
-        let (payer, what) = sponsor.map_or((shared.me.ip(), Use::OwnCalls), |it| (it, Use::Connections));
-        let allowance = shared.allowances.at(payer, what);
+        let (board, inbox) = (self.board.clone(), self.inbox.clone());
+        let (payer, what) =
+            sponsor.map_or((board.caller.me.ip(), Use::OwnCalls), |it| (it, Use::Connections));
+        let allowance = board.caller.allowances.at(payer, what);
         let Ok(share) = allowance.try_one() else {
             return self.hearing.push(Heard { conn, from: peer.ip(), message: None });
         };
@@ -68,16 +71,16 @@ impl Lines {
         // And trunks outlast their lines, so they must leave room for calls.
         let is_test = matches!(first, Message::Probe(_) | Message::Test(_) | Message::Ballast(_));
         let on_trunk = self.version.filter(|_| {
-            !is_test && shared.sessions.lock().len() > 1 && !shared.allowances.is_half_used(payer, what)
+            !is_test && board.sessions.lock().len() > 1 && !board.caller.allowances.is_half_used(payer, what)
         });
         let connect = async move {
             let reached = Once::new();
             let tell =
                 |sign| if sign == Sign::Reached { reached.call_once(|| tell(sign)) } else { tell(sign) };
             if let Some(version) = on_trunk {
-                return shared.call_on_trunk(peer, version, allowance, tell).await.map(Carrier::Shared);
+                return board.trunks.call(peer, version, allowance, tell).await.map(Carrier::Shared);
             }
-            shared.call_and_watch(peer, &hello, tell).await.map(Carrier::Own)
+            board.caller.call_and_watch(peer, &hello, tell).await.map(Carrier::Own)
         };
         // Boxed, or the line would keep room for a handshake for as long as it is open.
         self.start(conn, peer.ip(), Box::pin(connect), share);
@@ -106,7 +109,7 @@ impl Lines {
 
     /// See [`Hearing::take_turn`].
     pub fn hear(&mut self, watch: &mut Option<Stopwatch>, mut handle: impl FnMut(Event)) -> Vec<IpAddr> {
-        self.hearing.take_turn(&self.shared.debts, watch, |Heard { conn, message, .. }| {
+        self.hearing.take_turn(&self.board.debts, watch, |Heard { conn, message, .. }| {
             handle(message.map_or(Event::Closed(conn), |(message, ..)| Event::Message(conn, message)));
         })
     }
@@ -118,7 +121,7 @@ impl Lines {
         connect: impl Future<Output = io::Result<Carrier>> + Send + 'static,
         share: Share,
     ) {
-        let (inbox, shared) = (self.inbox.clone(), self.shared.clone());
-        self.controls.insert(conn, Control::start((self.version, conn), peer, connect, share, inbox, shared));
+        let (inbox, board) = (self.inbox.clone(), self.board.clone());
+        self.controls.insert(conn, Control::start((self.version, conn), peer, connect, share, inbox, board));
     }
 }

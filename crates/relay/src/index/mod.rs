@@ -1,27 +1,24 @@
 //! The agent's one [`Index`], and the task that feeds it and carries out its actions.
 
+pub mod shared_cap;
+
 use std::{collections::HashMap, sync::Arc, time::Instant};
 
-use chainload_chain::{Action, Budget, Directory, Event, Index, Node, Request};
+use chainload_chain::{Action, Budget, Event, Index, Node, Request};
 use chainload_model::Digest;
-use chainload_registry::{Peer, View};
 use tokio::{
     sync::{mpsc, watch},
     time::MissedTickBehavior,
 };
 
 use crate::{
-    Shared,
-    peers::shared_cap,
-    session::{
-        hearing::SLICE,
-        input::{Inbox, Input},
-        lines::Lines,
-    },
+    context::Context,
+    control::{hearing::SLICE, lines::Lines},
+    input::{Inbox, Input},
 };
 
 struct Indexer {
-    shared: Arc<Shared>,
+    context: Arc<Context>,
     began: Instant,
     index: Index,
     lines: Lines,
@@ -36,21 +33,21 @@ struct Indexer {
 }
 
 /// Runs for as long as the agent does, and sleeps while no version is being planned.
-pub async fn run(shared: Arc<Shared>, mut inputs: mpsc::UnboundedReceiver<Input>) {
-    let (mut view, mut losses) = (shared.view.clone(), shared.cache.losses());
+pub async fn run(context: Arc<Context>, mut inputs: mpsc::UnboundedReceiver<Input>) {
+    let (mut view, mut losses) = (context.membership.view.clone(), context.cache.losses());
     let ((reads, asked), (counted, domains)) = (watch::channel(false), watch::channel(1));
-    if !shared.config.cross_domain && shared.config.max_storage_rate.is_some() {
-        tokio::spawn(shared_cap::count(shared.clone(), asked, counted));
+    if !context.config.cross_domain && context.config.max_storage_rate.is_some() {
+        tokio::spawn(shared_cap::count(context.caller.clone(), context.membership.clone(), asked, counted));
     }
     let mut it = Indexer {
         budgets: HashMap::new(),
         domains,
         began: Instant::now(),
-        index: Index::new(shared.me, shared.config.budget(), Default::default()),
-        lines: Lines::new(shared.clone(), shared.index.clone(), None),
+        index: Index::new(context.caller.me, context.config.budget(), Default::default()),
+        lines: Lines::new(context.switchboard.clone(), context.index.clone(), None),
         sessions: HashMap::new(),
         is_stale: true,
-        shared,
+        context,
     };
     let (mut ticker, mut batch) = (tokio::time::interval(Node::TICK), Vec::new());
     ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -66,7 +63,7 @@ pub async fn run(shared: Arc<Shared>, mut inputs: mpsc::UnboundedReceiver<Input>
             () = std::future::ready(()), if it.lines.hearing.is_behind => {}
         }
         // We may be about to answer for a mate that has only just started.
-        if let Some(refresher) = it.shared.refresher.get()
+        if let Some(refresher) = it.context.membership.refresher.get()
             && it.index.is_idle()
             && batch.iter().any(|input| matches!(input, Input::Accepted(..)))
         {
@@ -75,7 +72,7 @@ pub async fn run(shared: Arc<Shared>, mut inputs: mpsc::UnboundedReceiver<Input>
         // A roll must not be made from an older view than its caller has seen.
         let directory = Some(view.borrow_and_update())
             .filter(|view| view.has_changed())
-            .and_then(|view| view.as_ref().map(|view| directory_of(view, &it.shared)));
+            .and_then(|view| view.as_ref().map(|view| it.context.membership.directory_of(view)));
         directory.into_iter().for_each(|directory| it.tell(Event::Directory(directory)));
         let began = Instant::now();
         batch.drain(..).for_each(|input| it.handle_input(input));
@@ -86,14 +83,6 @@ pub async fn run(shared: Arc<Shared>, mut inputs: mpsc::UnboundedReceiver<Input>
             tokio::task::yield_now().await;
         }
     }
-}
-
-pub fn directory_of(view: &View, shared: &Shared) -> Arc<Directory> {
-    let addrs = |peers: &[Peer]| peers.iter().map(|peer| peer.addr).collect();
-    let (all, none) = (addrs(&view.seats), Vec::new());
-    let (seats, unsought_seats) = if shared.config.cross_domain { (all, none) } else { (none, all) };
-    let site = view.members.first().map(Peer::site).unwrap_or_default();
-    Arc::new(Directory { members: addrs(&view.members), seats, unsought_seats, site })
 }
 
 impl Indexer {
@@ -133,7 +122,8 @@ impl Indexer {
     }
 
     fn take_turn(&mut self, is_tick: bool) {
-        let Shared { cache, link, debts, .. } = &*self.shared.clone();
+        let context = self.context.clone();
+        let (cache, link, debts) = (&context.cache, &context.traffic.link, &context.switchboard.debts);
         if is_tick || self.is_stale {
             for (version, _) in self.sessions.extract_if(|_, session| session.is_closed()) {
                 self.budgets.remove(&version);

@@ -12,16 +12,18 @@ use std::{
     time::Duration,
 };
 
+use chainload_transport::{
+    Caller,
+    allowance::Use,
+    protocol::{Hello, step},
+};
 use chainload_wire::{Connection, frame};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
 };
 
-use crate::{
-    Hello, Shared,
-    peers::{allowance::Use, protocol::step},
-};
+use crate::membership::Membership;
 
 const BETWEEN_COUNTS: Duration = Duration::from_millis(250);
 const BETWEEN_CALLS: Duration = Duration::from_secs(1);
@@ -32,8 +34,8 @@ const GUESS_LASTS: Duration = Duration::from_secs(5);
 const MAX_FRAME_BYTES: usize = 16;
 
 /// The caller counts until it hangs up or falls silent.
-pub async fn serve(connection: &mut Connection, shared: &Shared) -> io::Result<()> {
-    let (all, me) = (&shared.allowances, shared.me.ip());
+pub async fn serve(connection: &mut Connection, caller: &Caller) -> io::Result<()> {
+    let (all, me) = (&caller.allowances, caller.me.ip());
     let _counted = all.at(me, Use::ReadingDomains).try_one()?;
     loop {
         step(frame::write(connection, &(all.used(me, Use::ReadingDomains) as u16))).await?;
@@ -42,13 +44,18 @@ pub async fn serve(connection: &mut Connection, shared: &Shared) -> io::Result<(
 }
 
 /// For as long as our domain `reads`, keeps `domains` at the number that do.
-pub async fn count(shared: Arc<Shared>, mut reads: watch::Receiver<bool>, domains: watch::Sender<u16>) {
+pub async fn count(
+    caller: Arc<Caller>,
+    membership: Arc<Membership>,
+    mut reads: watch::Receiver<bool>,
+    domains: watch::Sender<u16>,
+) {
     let tell = |count: u16| _ = domains.send_if_modified(|it| std::mem::replace(it, count) != count);
     while reads.wait_for(|&reads| reads).await.is_ok() {
         let is_counted = AtomicBool::new(false);
         let guess = async {
             // Until the senior has answered, all may be reading.
-            let known = shared.view.borrow().as_ref().map_or(1, |view| view.seats.len());
+            let known = membership.view.borrow().as_ref().map_or(1, |view| view.seats.len());
             tell(known.clamp(1, u16::MAX.into()) as u16);
             sleep(GUESS_LASTS).await;
             if !is_counted.load(Relaxed) {
@@ -63,7 +70,7 @@ pub async fn count(shared: Arc<Shared>, mut reads: watch::Receiver<bool>, domain
                     is_counted.store(true, Relaxed);
                     tell(count)
                 };
-                _ = follow_senior(&shared, hear).await;
+                _ = follow_senior(&caller, &membership, hear).await;
                 if heard.elapsed() > COUNT_LASTS {
                     tell(1);
                 }
@@ -77,10 +84,14 @@ pub async fn count(shared: Arc<Shared>, mut reads: watch::Receiver<bool>, domain
     }
 }
 
-async fn follow_senior(shared: &Shared, mut hear: impl FnMut(u16)) -> io::Result<()> {
-    let senior = || Some(shared.view.borrow().as_ref()?.seats.first()?.addr);
+async fn follow_senior(
+    caller: &Caller,
+    membership: &Membership,
+    mut hear: impl FnMut(u16),
+) -> io::Result<()> {
+    let senior = || Some(membership.view.borrow().as_ref()?.seats.first()?.addr);
     let peer = senior().ok_or(io::ErrorKind::NotFound)?;
-    let mut connection = shared.call(peer, &Hello::Reading).await?;
+    let mut connection = caller.call(peer, &Hello::Reading).await?;
     while senior() == Some(peer) {
         hear(step(frame::read::<u16>(&mut connection, MAX_FRAME_BYTES)).await?.max(1));
         sleep(BETWEEN_COUNTS).await;

@@ -1,28 +1,16 @@
 //! One version's state machine, and the task that feeds it and carries out its actions.
 
-#[path = "../control/conversation.rs"]
-pub mod control;
-#[path = "../../../traffic/src/departure.rs"]
-pub mod departure;
-#[path = "../control/hearing.rs"]
-pub mod hearing;
-#[path = "../index/mod.rs"]
-pub mod index;
-#[path = "../input.rs"]
-pub mod input;
-#[path = "../../../transport/src/job.rs"]
-pub mod job;
-#[path = "../control/lines.rs"]
-mod lines;
+mod lent_names;
 pub mod order;
 mod preemption;
 mod refusals;
+mod restorer;
+pub mod table;
 mod turns;
 mod waiters;
 
 use std::{
     collections::{HashMap, VecDeque},
-    io,
     net::{IpAddr, SocketAddr},
     sync::{Arc, Weak},
     time::{Duration, Instant, SystemTime},
@@ -34,24 +22,25 @@ use chainload_chain::{
     Status, Want,
 };
 use chainload_model::{ChunkId, ChunkSet, Digest, Manifest, ModelRef};
+use chainload_origin::{
+    Origin,
+    lending::borrower::{self, Answer},
+    manifests::fetch_manifest,
+};
 use chainload_registry::View;
+use chainload_traffic::{Count, NodeTraffic, Supplier};
+use chainload_transport::{Transport, debts::Stopwatch};
 use tokio::{sync::mpsc, task::AbortHandle, time::MissedTickBehavior};
 
 use crate::{
-    Count, RelayError, Shared, Supplier, TransferStatus,
-    origin::{lending, names::Names, restorer::Restorer, storage::Origin},
-    peers::{
-        allowance::{Share, Use},
-        manifests::fetch_manifest,
-        pipe::Pipe,
-    },
+    context::Context,
+    control::{hearing::SLICE, lines::Lines},
+    error::RelayError,
+    input::{Inbox, Input, new_job},
     session::{
-        control::Carrier,
-        hearing::{SLICE, Stopwatch},
-        input::{Inbox, Input},
-        job::Job,
-        lines::Lines,
         preemption::Preemption,
+        restorer::Restorer,
+        table::TransferStatus,
         turns::{Lack, Turns},
         waiters::Waiters,
     },
@@ -68,91 +57,15 @@ const MANY_LINES: usize = 48;
 /// Chunks for the disk tier are gathered in our own memory, so reads of storage wait while this much is in flight.
 const MAX_GATHERED_BYTES: u64 = 384 << 20;
 
-/// What the rest of the agent sees of a session.
-pub struct Handle {
-    inbox: Inbox,
-    pub manifest: Option<Arc<Manifest>>,
-    pub status: Option<TransferStatus>,
-    pub names: Names,
-    pub refusals: refusals::Refusals,
-    /// From the allowance of the peer that started it.
-    _share: Option<Share>,
-    /// The largest claim of any connection that has ended. A planner's own sets may have grown as large.
-    pub claim: Option<Share>,
-}
-
-impl Handle {
-    pub fn tell(&self, event: Event) {
-        _ = self.inbox.send(Input::Event(event));
-    }
-}
-
-/// Starts the version's session if there is none.
-pub fn send(shared: &Arc<Shared>, version: Digest, input: Input) {
-    deliver(shared, version, input, None);
-}
-
-/// Hands a peer's line to the version's session, unless that peer has started too many.
-pub fn accept(
-    shared: &Arc<Shared>,
-    version: Digest,
-    peer: IpAddr,
-    carrier: Carrier,
-    open: Share,
-) -> io::Result<()> {
-    let is_running = shared.sessions.lock().contains_key(&version);
-    let is_known = is_running || shared.cache.manifest(version).is_some();
-    let share = if is_known { None } else { Some(shared.allowances.at(peer, Use::Sessions).try_one()?) };
-    deliver(shared, version, Input::Accepted(peer, carrier, open), share);
-    Ok(())
-}
-
-fn deliver(shared: &Arc<Shared>, version: Digest, input: Input, _share: Option<Share>) {
-    let mut sessions = shared.sessions.lock();
-    let handle = sessions.entry(version).or_insert_with(|| {
-        let (inbox, inputs) = mpsc::unbounded_channel();
-        tokio::spawn(Session::new(shared.clone(), version, inbox.clone()).run(inputs));
-        Handle {
-            inbox,
-            manifest: None,
-            status: None,
-            names: Names::default(),
-            refusals: Default::default(),
-            _share,
-            claim: None,
-        }
-    });
-    _ = handle.inbox.send(input);
-}
-
-/// Mates leave while no session runs, too.
-pub async fn watch_mates(shared: Arc<Shared>) {
-    let mut view = shared.view.clone();
-    view.mark_changed();
-    while view.changed().await.is_ok() {
-        if let Some(view) = &*view.borrow_and_update() {
-            shared.mates.lock().handle_members(view.members.iter().map(|it| it.addr));
-        }
-    }
-}
-
-pub fn is_loading(shared: &Shared, version: Digest) -> bool {
-    shared
-        .sessions
-        .lock()
-        .get(&version)
-        .and_then(|handle| handle.status.as_ref())
-        .is_some_and(|status| status.loading)
-}
-
-pub fn send_if_running(shared: &Shared, version: Digest, input: Input) {
-    if let Some(handle) = shared.sessions.lock().get(&version) {
-        _ = handle.inbox.send(input);
-    }
+/// The caller lists it in the [`table`], from which it removes itself once it is idle.
+pub fn start(context: Arc<Context>, version: Digest) -> Inbox {
+    let (inbox, inputs) = mpsc::unbounded_channel();
+    tokio::spawn(Session::new(context, version, inbox.clone()).run(inputs));
+    inbox
 }
 
 struct Session {
-    shared: Arc<Shared>,
+    context: Arc<Context>,
     inbox: Inbox,
     began: Instant,
     node: Node,
@@ -186,22 +99,27 @@ struct Session {
     has_share: bool,
     /// Who called first. It pays for the session while nobody here wants the version.
     caller: Option<IpAddr>,
-    pipes: HashMap<SocketAddr, Pipe>,
+    pipes: HashMap<SocketAddr, Box<dyn Transport>>,
     /// Fetches in flight, as the meter was told of them: their lengths, and whether they cross the uplink.
     metered: HashMap<ChunkId, (u32, bool)>,
     status: TransferStatus,
 }
 
 impl Session {
-    fn new(shared: Arc<Shared>, version: Digest, inbox: Inbox) -> Self {
-        let config = &shared.config;
+    fn new(context: Arc<Context>, version: Digest, inbox: Inbox) -> Self {
+        let config = &context.config;
         let budget = config.budget();
         let mut node = Node::new(
-            Config { me: shared.me, stealing: config.stealing, budget, spent: shared.link.recall(version) },
+            Config {
+                me: context.caller.me,
+                stealing: config.stealing,
+                budget,
+                spent: context.traffic.link.recall(version),
+            },
             Default::default(),
         );
         // The first knock comes before the first tick, and a jammed agent must not answer it.
-        let traffic = shared.link.traffic(version, &node, &shared.counters);
+        let traffic = context.traffic.link.traffic(version, &node, &context.traffic.counters);
         node.handle(Default::default(), Event::Traffic(traffic));
         let status = TransferStatus {
             version,
@@ -214,8 +132,8 @@ impl Session {
             chain: Status::default(),
         };
         Self {
-            lines: Lines::new(shared.clone(), inbox.clone(), Some(version)),
-            shared,
+            lines: Lines::new(context.switchboard.clone(), inbox.clone(), Some(version)),
+            context,
             inbox,
             began: Instant::now(),
             node,
@@ -245,10 +163,10 @@ impl Session {
 
     async fn run(mut self, mut inputs: mpsc::UnboundedReceiver<Input>) {
         // A roll call that missed a node that has just started would read storage for what that one holds.
-        if let Some(refresher) = self.shared.refresher.get() {
+        if let Some(refresher) = self.context.membership.refresher.get() {
             refresher.refresh().await;
         }
-        let (mut view, mut losses) = (self.shared.view.clone(), self.shared.cache.losses());
+        let (mut view, mut losses) = (self.context.membership.view.clone(), self.context.cache.losses());
         let mut ticker = tokio::time::interval(Node::TICK);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut batch, mut ticks, mut ticked) = (Vec::new(), 0u32, Instant::now());
@@ -265,8 +183,8 @@ impl Session {
                     self.restock();
                 },
                 _ = ticker.tick() => {
-                    is_tick = payer.is_none_or(|payer| self.shared.upkeep.allows_tick(payer, ticked));
-                    let ticks = self.shared.sessions.lock().len().div_ceil(PROMPT_SESSIONS).min(4) as u32;
+                    is_tick = payer.is_none_or(|payer| self.context.upkeep.allows_tick(payer, ticked));
+                    let ticks = self.context.sessions.lock().len().div_ceil(PROMPT_SESSIONS).min(4) as u32;
                     if ticks > 1 && !self.has_share {
                         self.start_with_few_readers();
                     }
@@ -280,7 +198,7 @@ impl Session {
             let speakers = self.lines.hear(&mut watch, |event| self.node.handle(self.began.elapsed(), event));
             watch = watch.or_else(|| is_tick.then(Stopwatch::start));
             if is_tick {
-                let Shared { link, counters, .. } = &*self.shared;
+                let NodeTraffic { link, counters, .. } = &*self.context.traffic;
                 self.tell(Event::Traffic(link.traffic(self.status.version, &self.node, counters)));
                 self.tell(Event::Tick);
                 ticks = (ticks + 1) % CHORE_TICKS;
@@ -299,10 +217,10 @@ impl Session {
             let work = watch.map_or(Duration::ZERO, |mut watch| watch.lap());
             if is_tick {
                 (ticked, payer) = (began, if work > SLICE { self.caller } else { self.sponsor() });
-                payer.inspect(|&payer| self.shared.upkeep.charge(payer, work));
+                payer.inspect(|&payer| self.context.upkeep.charge(payer, work));
             } else {
                 // A message is paid for by its sender, with all that it sets off.
-                self.shared.debts.charge(speakers.into_iter(), work);
+                self.context.switchboard.debts.charge(speakers.into_iter(), work);
             }
             if let Some(rest) = self.rest_after(work) {
                 tokio::time::sleep(rest).await;
@@ -316,14 +234,14 @@ impl Session {
     /// thread, one with many lines lets its news add up.
     fn rest_after(&self, work: Duration) -> Option<Duration> {
         let is_costly = self.lines.len() > MANY_LINES && work > Duration::from_micros(200);
-        (is_costly && !self.lines.hearing.is_behind && self.shared.sessions.lock().len() > FEW_SESSIONS)
+        (is_costly && !self.lines.hearing.is_behind && self.context.sessions.lock().len() > FEW_SESSIONS)
             .then(|| (work * 16).min(Node::TICK / 2))
     }
 
     fn list_if_involved(&mut self) {
         if !self.is_listed && self.node.is_involved() {
             self.is_listed = true;
-            _ = self.shared.index.send(Input::Involved(self.status.version, self.inbox.clone()));
+            _ = self.context.index.send(Input::Involved(self.status.version, self.inbox.clone()));
         }
     }
 
@@ -334,7 +252,7 @@ impl Session {
     /// The index shares out the readers only once a version has loaders. A crowded agent takes up to a second over that,
     /// in which each version would use them all, and its surplus readers would then hold up their successors.
     fn start_with_few_readers(&mut self) {
-        let whole = self.shared.config.budget();
+        let whole = self.context.config.budget();
         let (readers, bytes_per_second) =
             (whole.readers.div_ceil(8), whole.bytes_per_second.map(|it| it.div_ceil(8)));
         self.tell(Event::Budget(Budget { readers, bytes_per_second }));
@@ -365,19 +283,19 @@ impl Session {
                 if let Event::Fetched(.., Outcome::BadSource(failure))
                 | Event::ManifestFailed(_, Some(failure)) = &event
                     && let Some(model) = &self.model
-                    && let Some(handle) = self.shared.sessions.lock().get_mut(&self.status.version)
+                    && let Some(handle) = self.context.sessions.lock().get_mut(&self.status.version)
                 {
                     handle.refusals.note(model, failure);
                 }
                 if let Event::Fetched(_, chunk, outcome) = &event
                     && let Some((len, is_far)) = self.metered.remove(chunk)
                 {
-                    self.shared.link.end_fetch(len, is_far, *outcome == Outcome::Landed);
+                    self.context.traffic.link.end_fetch(len, is_far, *outcome == Outcome::Landed);
                 }
                 match event {
                     Event::Fetched(source, chunk, Outcome::Landed) => self.count(source, chunk),
                     Event::Fetched(Source::Peer(peer) | Source::Lender(peer), chunk, Outcome::Corrupt) => {
-                        self.shared.tell_of_rot(peer, self.status.version, chunk);
+                        self.context.caller.tell_of_rot(peer, self.status.version, chunk);
                     }
                     _ => {}
                 }
@@ -399,12 +317,12 @@ impl Session {
                 self.waiters.seekers.push(reply);
             }
             Input::Fill(model, fill, reply) => {
-                self.shared.troubles.confirm(model.digest);
-                self.shared.troubles.handle_new_load(model.digest);
+                self.context.storage.troubles.confirm(model.digest);
+                self.context.storage.troubles.handle_new_load(model.digest);
                 self.origin = Some(Origin::new(
                     model.clone(),
                     fill.manifest().clone(),
-                    self.shared.clone(),
+                    self.context.storage.clone(),
                     self.origin.take(),
                 ));
                 self.preemption = Preemption::of(&fill);
@@ -436,16 +354,16 @@ impl Session {
 
     fn handle_view(&mut self, view: Option<&View>) {
         let Some(view) = view else { return };
-        self.directory = index::directory_of(view, &self.shared);
+        self.directory = self.context.membership.directory_of(view);
         self.tell(Event::Directory(self.directory.clone()));
-        self.shared.mates.lock().handle_members(self.directory.members.iter().copied());
-        let former = self.shared.mates.lock().former();
+        self.context.membership.mates.lock().handle_members(self.directory.members.iter().copied());
+        let former = self.context.membership.mates.lock().former();
         self.tell(Event::FormerMates(former));
     }
 
     /// Tells the node what the cache holds and what local loads want.
     fn restock(&mut self) {
-        let (cache, version) = (&self.shared.cache, self.status.version);
+        let (cache, version) = (&self.context.cache, self.status.version);
         self.restorers.retain(|it| self.waiters.fills().any(|fill| it.is_for(fill)));
         // Before `have`, so that a chunk that lands meanwhile is in one or the other.
         let (mut restored_parts, mut restoring) = (ChunkSet::default(), ChunkSet::default());
@@ -469,7 +387,7 @@ impl Session {
             let bytes = |of| part.select(of).iter().map(|chunk| u64::from(manifest.chunk(chunk).len)).sum();
             self.status.total_bytes = bytes(ChunkSet::all(manifest.chunk_count()));
             self.status.held_bytes = bytes(self.have.clone());
-            self.shared
+            self.context
                 .sessions
                 .lock()
                 .entry(version)
@@ -491,7 +409,7 @@ impl Session {
         let sought =
             self.model.clone().filter(|_| want == Want::Manifest).map(|it| (it, ChunkSet::default()));
         let wanted = parts.chain(sought).collect();
-        self.shared.sessions.lock().entry(version).and_modify(|it| it.refusals.set_wanted(wanted));
+        self.context.sessions.lock().entry(version).and_modify(|it| it.refusals.set_wanted(wanted));
         let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let is_on_disk = want != Want::Chunks && !self.have.is_empty() && !cache.is_in_memory(version);
         let first = self.choose_first(lacks);
@@ -516,7 +434,7 @@ impl Session {
         let queued = self.queued.iter().filter_map(Weak::upgrade).map(|it| it.common(&served));
         lacks.extend(queued.filter(|it| !it.is_empty()).map(|chunks| Lack { chunks, is_for_a_reader: true }));
         self.favoured = self.turns.first(&lacks);
-        let is_in_order = self.shared.in_order.lock().contains(&self.status.version);
+        let is_in_order = self.context.in_order.lock().contains(&self.status.version);
         let Some(manifest) = self.manifest.as_ref().filter(|_| is_in_order) else {
             return self.favoured.clone();
         };
@@ -531,14 +449,14 @@ impl Session {
     }
 
     fn carry_out(&mut self, action: Action) {
-        let (shared, inbox, version) = (self.shared.clone(), self.inbox.clone(), self.status.version);
+        let (context, inbox, version) = (self.context.clone(), self.inbox.clone(), self.status.version);
         match action {
             // Where nobody here wants the version, we call only because a peer has told us to.
             Action::Open(conn, peer) => self.lines.open(conn, peer, self.sponsor()),
             Action::Send(conn, message) if !self.lines.send(conn, &message) => self.tell(Event::Closed(conn)),
             Action::Send(..) => {}
             Action::Close(conn) => self.lines.close(conn),
-            Action::Request(request) => _ = shared.index.send(Input::Request(version, request)),
+            Action::Request(request) => _ = context.index.send(Input::Request(version, request)),
             Action::Fetch(source, chunk) => self.fetch(source, chunk),
             Action::Abort(Source::Peer(peer)) => _ = self.pipes.remove(&peer),
             Action::Abort(source) => self.origin.iter().for_each(|origin| origin.abort(source)),
@@ -546,15 +464,10 @@ impl Session {
             Action::FetchManifest(source) => {
                 let Some(model) = self.model.clone() else { return };
                 let fetch = tokio::spawn(async move {
-                    let fetched = fetch_manifest(source, &model, &shared).await;
+                    let fetched = fetch_manifest(source, &model, &context.storage).await;
                     _ = inbox.send(fetched.map_or_else(
                         |why| Input::Event(Event::ManifestFailed(source, why)),
-                        |manifest| {
-                            shared
-                                .loose
-                                .admit(manifest, &shared.cache)
-                                .map_or_else(Input::Fail, Input::Manifest)
-                        },
+                        |manifest| context.admit(manifest),
                     ));
                 });
                 let fetches = &mut self.manifest_fetches[usize::from(source == Source::Storage)];
@@ -568,30 +481,34 @@ impl Session {
                 self.question = chunk;
                 while self.inquiries.try_join_next().is_some() {}
                 self.inquiries.spawn(async move {
-                    let answer = lending::inquire(peer, model, chunk, has_supplied, &shared);
+                    let answer = borrower::inquire(peer, model, chunk, has_supplied, &context.storage);
                     let answer = tokio::time::timeout(Node::INQUIRY, answer);
-                    let refusal = Input::Event(Event::Inquired(peer, chunk, false));
-                    _ = inbox.send(answer.await.ok().flatten().unwrap_or(refusal));
+                    _ = inbox.send(match answer.await.ok().flatten() {
+                        Some(Answer::Manifest(manifest)) => context.admit(manifest),
+                        other => Input::Event(Event::Inquired(peer, chunk, other.is_some())),
+                    });
                 });
             }
             Action::TellName(lender) => {
                 let Some(model) = self.model.clone() else { return };
-                let call = tokio::spawn(lending::tell_name(lender, model, shared));
+                let call = tokio::spawn(borrower::tell_name(lender, model, context.storage.clone()));
                 if self.name_calls.len() == Node::NAME_CALLS {
                     self.name_calls.pop_front().inspect(AbortHandle::abort);
                 }
                 self.name_calls.push_back(call.abort_handle());
             }
             Action::Fail(Failure::UnknownVersion(why)) => {
-                let why =
-                    shared.troubles.mention_peers(format!("{why}; this node's store is {}", shared.store));
+                let why = context
+                    .caller
+                    .mismatches
+                    .mention_peers(format!("{why}; this node's store is {}", context.storage.store));
                 self.handle_input(Input::Fail(RelayError::UnknownVersion(why)));
             }
             Action::Fail(Failure::BadManifest(why)) => {
                 self.handle_input(Input::Fail(denial_or(RelayError::BadManifest, why)))
             }
             Action::Fail(Failure::BadSource(chunk, why)) => self.fail_for(chunk, why),
-            Action::Note(note) => shared.counters.note(version, note),
+            Action::Note(note) => context.traffic.counters.note(version, note),
         }
     }
 
@@ -602,7 +519,7 @@ impl Session {
         let asked = self.question.take().filter(is_lacked).unwrap_or(blamed);
         self.waiters.fail_for([blamed, asked], &denial_or(RelayError::BadSource, why));
         let reason =
-            self.shared.sessions.lock().get(&self.status.version).and_then(|it| it.refusals.reason(asked));
+            self.context.sessions.lock().get(&self.status.version).and_then(|it| it.refusals.reason(asked));
         if let Some(why) = reason {
             self.waiters.fail_for([asked], &denial_or(RelayError::BadSource, why));
         }
@@ -638,16 +555,14 @@ impl Session {
         let chunk = fill.manifest().chunk(id);
         tracing::trace!(chunk = id, ?source, "asked");
         let is_far = !matches!(source, Source::Peer(peer) if self.directory.members.contains(&peer));
-        self.shared.link.begin_fetch(chunk.len, is_far);
+        self.context.traffic.link.begin_fetch(chunk.len, is_far);
         self.metered.insert(id, (chunk.len, is_far));
-        let mut job = Job::new(source, id, chunk, slot, self.inbox.clone());
-        job.arrived = self.shared.link.arrived.clone();
+        let mut job = new_job(source, id, chunk, slot, self.inbox.clone());
+        job.arrived = self.context.traffic.link.arrived.clone();
         if let Source::Peer(peer) = source {
-            self.pipes.entry(peer).or_insert_with(|| Pipe::new(peer, self.status.version)).fetch(
-                job,
-                self.node.is_contested(peer),
-                &self.shared,
-            );
+            let pipe =
+                self.pipes.entry(peer).or_insert_with(|| self.context.tcp.open(peer, self.status.version));
+            pipe.fetch(job, self.node.is_contested(peer));
         } else {
             let file = fill.manifest().files()[chunk.file].path.clone();
             origin.read(source, file, job);
@@ -669,15 +584,15 @@ impl Session {
             Source::Storage | Source::Lender(_) => (Supplier::Storage, &mut status.bytes_from_storage),
         };
         *total += bytes;
-        self.shared.counters.add(Count::ReceivedBytes(supplier), bytes);
+        self.context.traffic.counters.add(Count::ReceivedBytes(supplier), bytes);
     }
 
     /// Returns false if the session has ended.
     fn do_chores(&mut self, inputs: &mpsc::UnboundedReceiver<Input>) -> bool {
-        let (shared, version) = (self.shared.clone(), self.status.version);
+        let (context, version) = (self.context.clone(), self.status.version);
         self.pipes.retain(|_, pipe| !pipe.is_closed());
         // A reader of this very version would only have to ask for the same chunks again.
-        let is_unwanted = self.waiters.fills.is_empty() && !shared.background.is_awaited(version);
+        let is_unwanted = self.waiters.fills.is_empty() && !context.traffic.background.is_awaited(version);
         if is_unwanted && self.preemption.take_if(Preemption::is_overdue).is_some() {
             tracing::info!(
                 version = version.short(),
@@ -692,30 +607,33 @@ impl Session {
             self.restock();
         }
         // Chunks also arrive by being copied from other versions.
-        if !self.status.loading && shared.cache.held(version) != self.have {
+        if !self.status.loading && context.cache.held(version) != self.have {
             self.restock();
         }
         self.publish_status();
-        self.manifest.iter().for_each(|manifest| shared.background.measure_link(manifest.chunk_bytes()));
+        self.manifest
+            .iter()
+            .for_each(|manifest| context.traffic.background.measure_link(manifest.chunk_bytes()));
         if self.status.loading {
             tracing::debug!(?version, held = self.status.held_bytes, "{:?}", self.node.status());
         }
-        let mut sessions = shared.sessions.lock();
+        let mut sessions = context.sessions.lock();
         if self.node.is_idle() && !self.status.loading && inputs.is_empty() {
-            shared.departure.forget(version);
+            context.traffic.departure.forget(version);
             sessions.remove(&version);
-            shared.link.remember(version, self.node.spent());
+            context.traffic.link.remember(version, self.node.spent());
             return false;
         }
         true
     }
 
     fn publish_status(&self) {
-        if let Some(handle) = self.shared.sessions.lock().get_mut(&self.status.version) {
+        if let Some(handle) = self.context.sessions.lock().get_mut(&self.status.version) {
             handle.refusals.set_coming(self.metered.keys().copied().collect());
             let mut chain = self.node.status();
+            let explain = |it| self.context.storage.troubles.explain_wait(self.status.version, it);
             chain.waiting_for =
-                chain.waiting_for.map(|it| self.shared.troubles.explain_wait(self.status.version, it));
+                chain.waiting_for.map(|it| self.context.caller.mismatches.mention_peers(explain(it)));
             handle.status = Some(TransferStatus { chain, ..self.status.clone() });
         }
     }

@@ -11,8 +11,8 @@ use chainload_model::{ChunkId, ChunkSet};
 use tokio::task::AbortHandle;
 
 use crate::{
-    RelayError,
-    session::input::{Inbox, Input},
+    error::RelayError,
+    input::{Inbox, Input},
 };
 
 /// A fetch that the disk left a chunk to may fail, and a disk that hung may come back.

@@ -5,14 +5,12 @@ use std::sync::Arc;
 use chainload_cache::Fill;
 use chainload_chain::Want;
 use chainload_model::{ChunkId, ChunkSet, Manifest, ModelRef};
-use tokio::sync::oneshot;
 
 use crate::{
-    RelayError,
+    error::RelayError,
+    input::Reply,
     session::turns::{Lack, Turns},
 };
-
-pub type Reply<T> = oneshot::Sender<Result<T, RelayError>>;
 
 #[derive(Default)]
 pub struct Waiters {

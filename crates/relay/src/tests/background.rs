@@ -4,16 +4,18 @@ use std::{sync::Arc, time::Duration};
 
 use chainload_cache::{Fill, Placement, Priority};
 use chainload_model::{Digest, FileEntry, Manifest};
+use chainload_traffic::Background;
+use chainload_transport::protocol::Request;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::relay;
-use crate::{Count, Hello, Relay, Shared, peers::protocol::Request};
+use crate::{Count, Hello, tests::Parts};
 
 const CHUNK: [u8; 1000] = [7; 1000];
 
 /// A relay that holds a version of one chunk, and has seen its link carry 1 MB/s.
-pub async fn holder(dir: &TempDir) -> (Arc<Shared>, Arc<Fill>) {
+pub async fn holder(dir: &TempDir) -> (Arc<Parts>, Arc<Fill>) {
     let relay = relay(dir.path());
     let files = vec![FileEntry { path: "a".into(), size: CHUNK.len() as u64 }];
     let manifest = Arc::new(Manifest::new(CHUNK.len() as u32, files, vec![Digest::of(&CHUNK)]).unwrap());
@@ -43,7 +45,7 @@ pub async fn holder(dir: &TempDir) -> (Arc<Shared>, Arc<Fill>) {
     (relay, fill)
 }
 
-async fn fetch(from: &Shared, version: Digest, urgency: Option<u8>) {
+async fn fetch(from: &Parts, version: Digest, urgency: Option<u8>) {
     let mut connection = from
         .call(from.me, &Hello::Chunks { version, by: ([127, 0, 0, 1], 1).into(), is_bulk: false })
         .await
@@ -68,7 +70,7 @@ async fn a_serving_node_keeps_half_its_link_unless_a_reader_waits_here_or_downst
     fill.tie_to_process(std::process::id()).unwrap();
     assert_eq!(relay.background.fetch_limit(version), Some(500_000.0));
 
-    let awaited = Relay(relay.clone()).awaited(version);
+    let awaited = relay.whole.awaited(version);
     assert_eq!(
         [version, Digest::of(b"next")].map(|it| relay.background.fetch_limit(it)),
         [None, Some(500_000.0)]
@@ -103,7 +105,7 @@ async fn a_serving_node_keeps_half_its_link_before_it_has_seen_it_busy() {
     let dir = TempDir::new().unwrap();
     let (relay, fill) = holder(&dir).await;
     fill.tie_to_process(std::process::id()).unwrap();
-    let restarted = crate::background::Background::new(relay.cache.clone(), Arc::default());
+    let restarted = Background::new(relay.cache.clone(), Arc::default());
     chainload_abilities::known_bug("P4b", "takes the whole link", || {
         assert!(restarted.fetch_limit(Digest::of(b"next")).is_some(), "a prefetch takes the whole link")
     });

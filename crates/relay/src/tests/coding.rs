@@ -15,6 +15,7 @@ use chainload_codec::{
 };
 use chainload_hop::{Content, Decoder, Effort, PIECE_BYTES};
 use chainload_model::{Digest, FileEntry, Manifest};
+use chainload_transport::protocol::Request;
 use chainload_wire::{Dialer, Listener, Security};
 use tempfile::TempDir;
 use tokio::{
@@ -24,11 +25,11 @@ use tokio::{
 };
 
 use super::{listener, relay};
-use crate::{Hello, Shared, peers::protocol::Request, session::job::Job};
+use crate::{Hello, input::new_job, tests::Parts};
 
 /// A relay that is loading a version of one chunk.
 pub struct Loader {
-    pub relay: Arc<Shared>,
+    pub relay: Arc<Parts>,
     pub fill: Arc<Fill>,
     pub dir: TempDir,
 }
@@ -58,7 +59,7 @@ impl Loader {
         let (addr, chunk) = (peer.local_addr(), self.fill.manifest().chunk(0));
         let (dialed, mut accepted) = tokio::join!(self.relay.dialer.dial(addr), peer.accept());
         let slot = self.fill.slot(0).unwrap();
-        let mut job = Job::new(Source::Peer(addr), 0, chunk, slot, mpsc::unbounded_channel().0);
+        let mut job = new_job(Source::Peer(addr), 0, chunk, slot, mpsc::unbounded_channel().0);
         let receive = async {
             let mut connection = dialed.unwrap();
             let mut decoder = Decoder::default();
@@ -183,7 +184,7 @@ async fn chunks_go_bare_while_every_buffer_is_in_use() {
     let raw = weights(PIECE_BYTES);
     let loader = Loader::new(&raw).await;
     assert_eq!(loader.receive(&bare(&raw)).await, Outcome::Landed);
-    let taken: Vec<_> = std::iter::from_fn(|| loader.relay.sender.buffers.take()).take(1000).collect();
+    let taken: Vec<_> = std::iter::from_fn(|| loader.relay.tcp.sender.buffers.take()).take(1000).collect();
     assert!(loader.answer(true).await == bare(&raw));
     drop(taken);
     assert!(loader.answer(true).await == framed(&coded(&raw)));
@@ -217,7 +218,7 @@ async fn every_kind_of_content_arrives_over_every_kind_of_stream() {
             }
             Ok(())
         };
-        tokio::try_join!(loader.relay.sender.send_chunk(&mut far, content, coding), receive).unwrap();
+        tokio::try_join!(loader.relay.tcp.sender.send_chunk(&mut far, content, coding), receive).unwrap();
         assert!(got == raw, "{case:04b}");
         assert_eq!([near.is_encrypted(), decoder.wire_bytes() < raw.len() as u64], [is_encrypted, is_coded]);
     }

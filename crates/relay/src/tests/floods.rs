@@ -6,6 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use chainload_chain::{Level, Message, Report};
 use chainload_model::{ChunkSet, Digest, MAX_CHUNKS};
+use chainload_transport::{allowance::Use, backlog::MAX_BACKLOG};
 use chainload_wire::{Connection, Dialer, Security, frame};
 use rustix::net::sockopt::{set_socket_recv_buffer_size, set_socket_send_buffer_size};
 use tempfile::TempDir;
@@ -15,24 +16,17 @@ use tokio::{
 };
 
 use super::{background::holder, listener, relay};
-use crate::{
-    Count, Hello, Shared,
-    peers::allowance::Use,
-    session::{
-        self,
-        control::{Carrier, MAX_BACKLOG},
-    },
-};
+use crate::{Count, Hello, control::carrier::Carrier, tests::Parts};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
 /// A connection on which the kernel will hold few answers.
-async fn knock(relay: &Arc<Shared>, every_ms: u16) -> Connection {
+async fn knock(relay: &Arc<Parts>, every_ms: u16) -> Connection {
     let mut listener = listener();
     let (ours, theirs) = tokio::join!(relay.dialer.dial(listener.local_addr()), listener.accept());
     set_socket_send_buffer_size(theirs.tcp(), 16 << 10).unwrap();
     let open = relay.allowances.of(&theirs, Use::Connections).unwrap().try_one().unwrap();
-    session::accept(relay, Digest::of(b""), relay.me.ip(), Carrier::Own(theirs), open).unwrap();
+    relay.whole.sessions.accept(Digest::of(b""), relay.me.ip(), Carrier::Own(theirs), open).unwrap();
     let mut ours = ours.unwrap();
     // Its usual size. Unless it is set, small packets make it grow.
     set_socket_recv_buffer_size(ours.tcp(), 64 << 10).unwrap();
@@ -55,7 +49,7 @@ async fn flood(mut to: impl AsyncWrite + Unpin) {
 }
 
 /// Never ends, unless the relay holds too many pings and pongs.
-async fn watch_backlog(relay: &Shared) {
+async fn watch_backlog(relay: &Parts) {
     loop {
         let [heard, said] =
             [Count::ControlMessagesReceived, Count::ControlMessages].map(|it| relay.counters.get(it));
@@ -104,7 +98,7 @@ async fn a_peer_that_reads_late_gets_every_answer() {
 }
 
 /// Whether the relay will speak of this version to this address on loopback. If so, the line is kept.
-async fn is_heard(relay: &Shared, host: u8, version: u32, lines: &mut Vec<Connection>) -> bool {
+async fn is_heard(relay: &Parts, host: u8, version: u32, lines: &mut Vec<Connection>) -> bool {
     let dialer = Dialer::new(Security::default(), Some([127, 0, 0, host].into()));
     let mut line = dialer.dial(relay.me).await.unwrap();
     let mut bytes = Vec::new();
@@ -137,7 +131,7 @@ async fn a_peer_that_makes_up_digests_is_refused_and_no_other_is() {
 }
 
 /// A subscriber at this address on loopback.
-async fn subscribe(relay: &Shared, host: u8, version: Digest) -> Connection {
+async fn subscribe(relay: &Parts, host: u8, version: Digest) -> Connection {
     let dialer = Dialer::new(Security::default(), Some([127, 0, 0, host].into()));
     let mut line = dialer.dial(relay.me).await.unwrap();
     let (by, feed) = (line.tcp().local_addr().unwrap(), frame::decode(&[0; 11]).unwrap());

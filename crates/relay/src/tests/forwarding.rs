@@ -3,7 +3,9 @@
 use chainload_chain::{Event, Outcome, Source};
 use chainload_codec::{BLOCK_BYTES, Effort, max_coded_len};
 use chainload_hop::PIECE_BYTES;
+use chainload_origin::fill;
 use chainload_store::{Stretch, pack_chunk};
+use chainload_transport::{Pipe, Transport};
 use chainload_wire::frame;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -16,8 +18,7 @@ use super::{
 };
 use crate::{
     Hello,
-    peers::pipe::Pipe,
-    session::{input::Input, job::Job},
+    input::{Input, new_job},
 };
 
 /// A relay that has a follower is sent `pieces` each time it asks. Returns the outcome, and what two followers are then sent.
@@ -27,13 +28,13 @@ async fn pass_on(raw: &[u8], pieces: &[&[u8]]) -> (Outcome, [Vec<u8>; 2]) {
 
 async fn pass_on_with(effort: Effort, raw: &[u8], pieces: &[&[u8]]) -> (Outcome, [Vec<u8>; 2]) {
     let (loader, mut peer) = (Loader::new(raw).await, listener());
-    let (addr, manifest, kept) = (peer.local_addr(), loader.fill.manifest(), loader.relay.keep_codings());
+    let (addr, manifest, kept) = (peer.local_addr(), loader.fill.manifest(), loader.relay.tcp.codings.keep());
     kept.handle_verified((manifest.digest(), 1), None);
     kept.take((manifest.digest(), 1));
     let (mut pipe, (inbox, mut inputs)) =
-        (Pipe::bulk(addr, manifest.digest(), &loader.relay), mpsc::unbounded_channel());
-    let job = Job::new(Source::Peer(addr), 0, manifest.chunk(0), loader.fill.slot(0).unwrap(), inbox);
-    pipe.fetch(job, false, &loader.relay);
+        (Pipe::bulk(addr, manifest.digest(), loader.relay.tcp.clone()), mpsc::unbounded_channel());
+    let job = new_job(Source::Peer(addr), 0, manifest.chunk(0), loader.fill.slot(0).unwrap(), inbox);
+    pipe.fetch(job, false);
     let answer = pieces.concat();
     tokio::spawn(async move {
         let mut stream = peer.accept().await;
@@ -126,14 +127,14 @@ async fn a_packs_blocks_go_on_as_pieces_but_only_if_the_chunk_is_right() {
         let len = pack_chunk(&raw, &mut packed);
         packed[1000] ^= flip;
         std::fs::write(loader.dir.path().join("pack"), packed).unwrap();
-        let (manifest, kept) = (loader.fill.manifest(), loader.relay.keep_codings());
+        let (manifest, kept) = (loader.fill.manifest(), loader.relay.tcp.codings.keep());
         kept.handle_verified((manifest.digest(), 1), None);
         kept.take((manifest.digest(), 1));
         let (slot, inbox) = (loader.fill.slot(0).unwrap(), mpsc::unbounded_channel().0);
-        let mut job = Job::new(Source::Storage, 0, manifest.chunk(0), slot, inbox);
+        let mut job = new_job(Source::Storage, 0, manifest.chunk(0), slot, inbox);
         job.coding = kept.room_for(job.chunk.len);
         let stretch = Stretch { path: "pack".into(), offset: 0, len, unpacks_to: Some(raw.len() as u32) };
-        assert_eq!(job.read(&loader.relay.store, &stretch, false).await.is_ok(), flip == 0);
+        assert_eq!(fill(&mut job, &loader.relay.storage.store, &stretch, false).await.is_ok(), flip == 0);
         assert!(job.coding.as_deref() == (flip == 0).then_some(&pieces.concat()[..]));
     }
 }

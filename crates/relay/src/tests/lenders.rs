@@ -5,6 +5,8 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use chainload_cache::{Placement, Priority, Request};
 use chainload_chain::{Outcome, Source};
 use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
+use chainload_origin::lending::{Reply, borrower::Lenders};
+use chainload_transport::allowance::{MAX_LENT_BYTES, Use};
 use chainload_wire::{Connection, Listener, frame};
 use tempfile::TempDir;
 use tokio::{
@@ -14,12 +16,7 @@ use tokio::{
 };
 
 use super::{listener, relay};
-use crate::{
-    Hello, Shared,
-    origin::lending::{BUFFER_BYTES, Lenders, Reply},
-    peers::allowance::Use,
-    session::job::Job,
-};
+use crate::{Hello, input::new_job, tests::Parts};
 
 const HALVES: [&[u8]; 2] = [b"Before the stall, ", b"and after it."];
 
@@ -42,7 +39,7 @@ async fn borrow(then: impl AsyncFnOnce(&mut Listener, &mut Connection)) -> Outco
     let slot = relay.cache.admit(request, |_| {}).await.unwrap().slot(0).unwrap();
 
     let (addr, lenders) = (lender.local_addr(), Lenders::default());
-    let mut job = Job::new(Source::Lender(addr), 0, chunk, slot, mpsc::unbounded_channel().0);
+    let mut job = new_job(Source::Lender(addr), 0, chunk, slot, mpsc::unbounded_channel().0);
     let model = ModelRef { name: "m".into(), digest: Digest::of(b"m") };
     let lend = async {
         let mut stream = lender.accept().await;
@@ -52,7 +49,7 @@ async fn borrow(then: impl AsyncFnOnce(&mut Listener, &mut Connection)) -> Outco
         std::future::pending().await
     };
     tokio::select! {
-        ended = timeout(Duration::from_secs(60), lenders.borrow(addr, &model, &mut job, &relay)) => {
+        ended = timeout(Duration::from_secs(60), lenders.borrow(addr, &model, &mut job, &relay.storage)) => {
             _ = ended.expect("it does not wait for ever");
         }
         () = lend => {}
@@ -87,7 +84,7 @@ async fn a_lender_whose_room_is_held_by_frozen_borrowers_refuses_an_errand() {
     let (dir, store) = (TempDir::new().unwrap(), TempDir::new().unwrap());
     std::fs::write(store.path().join("a"), b"lent").unwrap();
     let relay = super::relay_with_store(dir.path(), store.path());
-    relay.store.publish("a", "m", &Default::default(), 4, |_, _| {}).await.unwrap();
+    relay.storage.store.publish("a", "m", &Default::default(), 4, |_, _| {}).await.unwrap();
     let (files, hash) = (vec![FileEntry { path: "a".into(), size: 4 }], Digest::of(b"lent"));
     let model = ModelRef { name: "m".into(), digest: Manifest::new(4, files, vec![hash]).unwrap().digest() };
     let mut line = relay.call(relay.me, &Hello::Lend).await.unwrap();
@@ -102,10 +99,10 @@ async fn a_lender_whose_room_is_held_by_frozen_borrowers_refuses_an_errand() {
         panic!("it says for ever that it is reading");
     };
     let own = relay.allowances.at(relay.me.ip(), Use::LentBytes);
-    let all = relay.lending_bytes.acquire_many(2 * BUFFER_BYTES).await;
+    let all = relay.whole.server.lender.bytes.acquire_many(2 * MAX_LENT_BYTES).await;
     assert!(matches!(ask().await, Reply::Failed));
     drop(all);
-    let all = own.take(BUFFER_BYTES).await;
+    let all = own.take(MAX_LENT_BYTES).await;
     assert!(matches!(ask().await, Reply::Failed));
     drop(all);
     // On a busy machine the store may be late.
@@ -114,7 +111,7 @@ async fn a_lender_whose_room_is_held_by_frozen_borrowers_refuses_an_errand() {
 
 /// A lender, and a member that borrows from it. Of its store only "a" is published, in chunks of 4 bytes.
 struct Lender {
-    relay: Arc<Shared>,
+    relay: Arc<Parts>,
     line: Connection,
     published: Manifest,
     /// Where the member takes calls.
@@ -160,7 +157,7 @@ impl Lender {
         std::fs::write(store.path().join("a"), b"lentmore").unwrap();
         std::fs::write(store.path().join("token"), b"1234").unwrap();
         let relay = super::relay_with_store(dir.path(), store.path());
-        relay.store.publish("a", "m", &Default::default(), 4, |_, _| {}).await.unwrap();
+        relay.storage.store.publish("a", "m", &Default::default(), 4, |_, _| {}).await.unwrap();
         let line = relay.call(relay.me, &Hello::Lend).await.unwrap();
         Self {
             relay,
@@ -198,7 +195,7 @@ async fn a_made_up_manifest_reaches_no_file_that_was_not_published() {
         let mut lender = Lender::new().await;
         // Under a published version's digest it is not believed, and storage is not blamed for it.
         assert_eq!(lender.borrow_published(0, &made_up).await, b"lent");
-        assert!(lender.relay.troubles.storage().is_none());
+        assert!(lender.relay.storage.troubles.storage().is_none());
         // Under its own, no record says where it lies, though this line knows where a version of that name does.
         assert_eq!(lender.borrow(&name(&made_up), 0, &made_up).await, None);
     }
@@ -211,7 +208,7 @@ async fn a_lender_needs_no_manifest_in_its_own_storage_and_refuses_a_chunk_past_
     std::fs::remove_dir_all(lender.store.path().join(".chainload/manifests")).unwrap();
     assert_eq!(lender.borrow_published(1, &published).await, b"more");
     assert_eq!(lender.borrow(&name(&published), 2, &published).await, None);
-    assert!(lender.relay.troubles.storage().is_none());
+    assert!(lender.relay.storage.troubles.storage().is_none());
 }
 
 #[tokio::test]
@@ -248,6 +245,6 @@ async fn a_made_up_version_is_not_blamed_on_storage() {
         }
     };
     timeout(Duration::from_secs(60), answered).await.unwrap();
-    let trouble = lender.relay.troubles.storage();
+    let trouble = lender.relay.storage.troubles.storage();
     assert!(trouble.is_none(), "{trouble:?}");
 }

@@ -5,11 +5,12 @@ use std::{cell::Cell, sync::Arc};
 use chainload_cache::{Placement, Priority, Request};
 use chainload_chain::Source;
 use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
+use chainload_origin::Origin;
 use tempfile::TempDir;
 use tokio::{net::TcpListener, sync::mpsc};
 
 use super::relay_with_store;
-use crate::{origin::storage::Origin, session::job::Job};
+use crate::input::new_job;
 
 const READS: u32 = 64;
 
@@ -32,10 +33,10 @@ async fn reads_that_wait_for_a_lookup_fail_with_it_and_not_one_by_one() {
     let fill = relay.cache.admit(request, |_| {}).await.unwrap();
 
     let model = ModelRef { name: "m".into(), digest: Digest::of(b"m") };
-    let mut origin = Origin::new(model, manifest.clone(), relay, None);
+    let mut origin = Origin::new(model, manifest.clone(), relay.storage.clone(), None);
     let (inbox, mut ended) = mpsc::unbounded_channel();
     for id in 0..READS {
-        let job = Job::new(Source::Storage, id, manifest.chunk(id), fill.slot(id).unwrap(), inbox.clone());
+        let job = new_job(Source::Storage, id, manifest.chunk(id), fill.slot(id).unwrap(), inbox.clone());
         origin.read(Source::Storage, "a".into(), job);
     }
     drop(inbox);

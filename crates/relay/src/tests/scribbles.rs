@@ -8,6 +8,7 @@ use std::{
 };
 
 use chainload_chain::{Event, Outcome, Source};
+use chainload_transport::{allowance::Use, protocol::Request};
 use chainload_wire::frame;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -18,8 +19,7 @@ use tokio::{
 use super::{coding::Loader, listener};
 use crate::{
     Hello,
-    peers::{allowance::Use, pipe::Pipe, protocol::Request},
-    session::{input::Input, job::Job},
+    input::{Input, new_job},
 };
 
 const BYTES: usize = 1 << 20;
@@ -35,9 +35,10 @@ async fn fetch_beside_root(loader: &Loader, byte: u8) -> (Outcome, usize) {
     let mut peer = listener();
     let (addr, manifest, (inbox, mut inputs)) =
         (peer.local_addr(), loader.fill.manifest(), mpsc::unbounded_channel());
-    let job = Job::new(Source::Peer(addr), 0, manifest.chunk(0), loader.fill.slot(0).unwrap(), inbox);
-    let (arrived, mut pipe, mut asked) = (job.arrived.clone(), Pipe::new(addr, manifest.digest()), 0);
-    pipe.fetch(job, false, &loader.relay);
+    let job = new_job(Source::Peer(addr), 0, manifest.chunk(0), loader.fill.slot(0).unwrap(), inbox);
+    let (arrived, mut pipe, mut asked) =
+        (job.arrived.clone(), loader.relay.tcp.open(addr, manifest.digest()), 0);
+    pipe.fetch(job, false);
     let serve = async {
         let mut stream = peer.accept().await;
         frame::read::<Hello>(&mut stream, 1 << 10).await.unwrap();

@@ -6,6 +6,10 @@ use chainload_cache::{Placement, Priority, Request};
 use chainload_chain::{Event, Outcome, Source};
 use chainload_hop::Decoder;
 use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
+use chainload_origin::{
+    lending::{Reply, borrower::Lenders},
+    manifests::fetch_manifest,
+};
 use chainload_wire::{Advertised, Dialer, Security, frame};
 use tempfile::TempDir;
 use tokio::{
@@ -16,11 +20,7 @@ use tokio::{
 };
 
 use super::{listener, relay};
-use crate::{
-    origin::lending::{Lenders, Reply},
-    peers::{manifests::fetch_manifest, pipe::Pipe},
-    session::{input::Input, job::Job},
-};
+use crate::input::{Input, new_job};
 
 /// One byte or reply is sent in each step.
 const STEPS: usize = 60;
@@ -53,7 +53,7 @@ async fn fetch(slow: Slow, goes_on: bool) -> Outcome {
     };
     let slot = relay.cache.admit(request, |_| {}).await.unwrap().slot(0).unwrap();
     let (addr, (inbox, mut inputs)) = (source.local_addr(), mpsc::unbounded_channel());
-    let mut job = Job::new(Source::Peer(addr), 0, chunk, slot, inbox);
+    let mut job = new_job(Source::Peer(addr), 0, chunk, slot, inbox);
 
     let send = async {
         let mut stream = source.accept().await;
@@ -79,11 +79,11 @@ async fn fetch(slow: Slow, goes_on: bool) -> Outcome {
         std::future::pending::<std::io::Result<()>>().await
     };
     let take = async {
-        let mut pipe = Pipe::new(addr, model.digest);
+        let mut pipe = relay.tcp.open(addr, model.digest);
         if slow == Slow::Peer {
-            pipe.fetch(job, false, &relay);
+            pipe.fetch(job, false);
         } else {
-            _ = Lenders::default().borrow(addr, &model, &mut job, &relay).await;
+            _ = Lenders::default().borrow(addr, &model, &mut job, &relay.storage).await;
             drop(job);
         }
         inputs.recv().await
@@ -126,7 +126,7 @@ async fn a_lender_may_take_longer_than_a_stall_to_read_a_manifest() {
         std::future::pending::<std::io::Result<()>>().await
     };
     tokio::select! {
-        fetched = fetch_manifest(source, &model, &relay) => assert!(fetched.is_ok()),
+        fetched = fetch_manifest(source, &model, &relay.storage) => assert!(fetched.is_ok()),
         sent = send => panic!("{sent:?}"),
     }
 }

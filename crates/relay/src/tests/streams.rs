@@ -5,17 +5,14 @@ use std::{sync::Arc, time::Duration};
 use chainload_cache::{Placement, Priority, Request};
 use chainload_chain::Source;
 use chainload_model::{Digest, FileEntry, Manifest, ModelRef};
+use chainload_origin::lending::{Reply, borrower::Lenders};
+use chainload_transport::{Sign, allowance::Use};
 use chainload_wire::frame;
 use tempfile::TempDir;
 use tokio::{sync::mpsc, time::timeout};
 
 use super::{listener, relay};
-use crate::{
-    Hello,
-    origin::lending::{Lenders, Reply},
-    peers::{allowance::Use, call::Sign, pipe::Pipe},
-    session::job::Job,
-};
+use crate::{Hello, input::new_job};
 
 #[tokio::test]
 async fn no_call_about_chunks_is_made_once_all_have_used_up_their_allowance() {
@@ -34,14 +31,14 @@ async fn no_call_about_chunks_is_made_once_all_have_used_up_their_allowance() {
         part: None,
     };
     let fill = relay.cache.admit(request, |_| {}).await.unwrap();
-    let job = || Job::new(Source::Peer(addr), 0, chunk, fill.slot(0).unwrap(), mpsc::unbounded_channel().0);
-    let (model, mut pipe) = (ModelRef { name: "m".into(), digest: version }, Pipe::new(addr, version));
+    let job = || new_job(Source::Peer(addr), 0, chunk, fill.slot(0).unwrap(), mpsc::unbounded_channel().0);
+    let (model, mut pipe) = (ModelRef { name: "m".into(), digest: version }, relay.tcp.open(addr, version));
 
     let mut all = relay.allowances.at(relay.me.ip(), Use::OwnStreams).try_take_up_to(|| usize::MAX).unwrap();
-    let refusal = Lenders::default().borrow(addr, &model, &mut job(), &relay).await.unwrap_err();
+    let refusal = Lenders::default().borrow(addr, &model, &mut job(), &relay.storage).await.unwrap_err();
     assert_eq!(refusal.kind(), std::io::ErrorKind::QuotaExceeded);
-    pipe.fetch(job(), false, &relay);
-    relay.tell_of_rot(addr, version, 0);
+    pipe.fetch(job(), false);
+    relay.storage.caller.tell_of_rot(addr, version, 0);
     assert!(timeout(Duration::from_millis(300), peer.accept()).await.is_err());
     let stopped = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let tell = |sign| assert_eq!(sign, Sign::Reached, "it has called a second time");
@@ -54,10 +51,10 @@ async fn no_call_about_chunks_is_made_once_all_have_used_up_their_allowance() {
         let mut line = peer.accept().await;
         frame::write(&mut line, &Reply::Failed).await.map(|()| line)
     };
-    tokio::try_join!(lenders.borrow(addr, &model, &mut errand, &relay), decline).unwrap();
+    tokio::try_join!(lenders.borrow(addr, &model, &mut errand, &relay.storage), decline).unwrap();
     drop((errand, relay.room_for_stream(1).unwrap()));
 
     drop(all);
-    pipe.fetch(job(), false, &relay);
+    pipe.fetch(job(), false);
     peer.accept().await;
 }

@@ -12,6 +12,11 @@ use std::{
 
 use chainload_chain::{Level, Message};
 use chainload_model::Digest;
+use chainload_transport::{
+    Sign,
+    allowance::Use,
+    trunk::{Frame, PIECE_BYTES, Strand, StrandWriter},
+};
 use chainload_wire::{Connection, Listener, frame};
 use futures::future::join_all;
 use tempfile::TempDir;
@@ -22,17 +27,13 @@ use tokio::{
 };
 
 use super::{listener, relay};
-use crate::{
-    Hello, Shared,
-    peers::{allowance::Use, call::Sign},
-    trunk::{Frame, PIECE_BYTES, Strand, StrandWriter},
-};
+use crate::{Hello, tests::Parts};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
-async fn call(from: &Arc<Shared>, to: SocketAddr, version: u8, tell: impl Fn(Sign)) -> io::Result<Strand> {
+async fn call(from: &Arc<Parts>, to: SocketAddr, version: u8, tell: impl Fn(Sign)) -> io::Result<Strand> {
     let room = from.allowances.at(from.me.ip(), Use::OwnCalls);
-    timeout(MINUTE, from.call_on_trunk(to, Digest::of(&[version]), room, tell)).await.unwrap()
+    timeout(MINUTE, from.switchboard.trunks.call(to, Digest::of(&[version]), room, tell)).await.unwrap()
 }
 
 fn knock() -> Vec<u8> {
@@ -50,7 +51,7 @@ async fn hear(trunk: &mut Connection) -> (Frame, Vec<u8>) {
 }
 
 /// A line on a new trunk, and the far end of that.
-async fn first_line(from: &Arc<Shared>, to: &mut Listener) -> (Strand, Connection) {
+async fn first_line(from: &Arc<Parts>, to: &mut Listener) -> (Strand, Connection) {
     let (line, mut trunk) = tokio::join!(call(from, to.local_addr(), 0, drop), to.accept());
     assert!(matches!(frame::read(&mut trunk, 128).await.unwrap(), Hello::Trunk));
     assert!(matches!(hear(&mut trunk).await.0, Frame::Open(..)));
@@ -166,7 +167,7 @@ async fn an_address_that_has_had_its_time_is_not_answered_on_a_trunk() {
     const CHECKS: u64 = 4096;
     let dir = TempDir::new().unwrap();
     let (relay, mut checks) = (relay(dir.path()), Vec::new());
-    relay.debts.charge([relay.me.ip()].into_iter(), 60 * MINUTE);
+    relay.switchboard.debts.charge([relay.me.ip()].into_iter(), 60 * MINUTE);
     (1..=CHECKS).for_each(|number| frame::encode(&Frame::Check(number), &mut checks));
     let began = std::time::Instant::now();
     let (mut reader, mut writer) = tokio::io::split(relay.call(relay.me, &Hello::Trunk).await.unwrap());
@@ -192,7 +193,7 @@ async fn an_address_that_has_had_its_time_is_not_answered_on_a_trunk() {
     }
 }
 
-async fn until_a_trunk_rests(relay: &Shared) {
+async fn until_a_trunk_rests(relay: &Parts) {
     while relay.allowances.at(relay.me.ip(), Use::TrunkRests).try_one().is_ok() {
         sleep(Duration::from_millis(1)).await;
     }
@@ -202,9 +203,9 @@ async fn until_a_trunk_rests(relay: &Shared) {
 async fn frames_that_reach_no_session_are_charged_to_their_sender() {
     let dir = TempDir::new().unwrap();
     let relay = relay(dir.path());
-    assert!(!relay.debts.has_charged(relay.me.ip()));
+    assert!(!relay.switchboard.debts.has_charged(relay.me.ip()));
     let mut trunk = relay.call(relay.me, &Hello::Trunk).await.unwrap();
     frame::write(&mut trunk, &Frame::Check(1)).await.unwrap();
     assert!(matches!(hear(&mut trunk).await.0, Frame::Checked(1)));
-    assert!(relay.debts.has_charged(relay.me.ip()));
+    assert!(relay.switchboard.debts.has_charged(relay.me.ip()));
 }

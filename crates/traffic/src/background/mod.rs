@@ -23,7 +23,7 @@ use self::{
     link_rate::LinkRate,
     schedule::{MAX_WAIT, Schedule},
 };
-use crate::stats::counters::{Count, Counters, Supplier};
+use crate::counters::{Count, Counters, Supplier};
 
 /// Chunks from two peers overlap now and then, and at this share both still fit the link.
 const SHARE: f64 = 0.5;
@@ -98,7 +98,7 @@ impl Background {
         self.urgency(version).is_none()
     }
 
-    /// How old our word of a waiting reader is, if we have any: see [`Foreground`].
+    /// How old our word of a waiting reader is, if we have any: see `Foreground`.
     pub fn urgency(&self, version: Digest) -> Option<u8> {
         self.state.lock().foreground.age(version, Instant::now())
     }

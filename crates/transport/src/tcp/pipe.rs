@@ -10,11 +10,12 @@ use std::{
 
 use chainload_chain::{Outcome, WINDOW_SLACK};
 use chainload_hop::{
-    Decoder, Effort, Headroom, Kept, congestion,
+    Decoder, Effort, Headroom, congestion,
     streams::{self, Queue, STREAM_BYTES},
     threads,
 };
 use chainload_model::Digest;
+use chainload_traffic::Count;
 use parking_lot::Mutex;
 use tokio::{
     io::AsyncWriteExt,
@@ -22,12 +23,11 @@ use tokio::{
 };
 
 use crate::{
-    Count, Shared,
-    peers::{
-        allowance::Use,
-        protocol::{Hello, Request},
-    },
-    session::job::Job,
+    allowance::Use,
+    job::Job,
+    protocol::{Hello, Request},
+    tcp::Tcp,
+    transport::Transport,
 };
 
 /// A connection that begins in a full queue loses its first packets, and takes minutes to get its share.
@@ -43,6 +43,7 @@ pub struct Pipe {
     peer: SocketAddr,
     version: Digest,
     streams: Vec<Stream>,
+    tcp: Arc<Tcp>,
 }
 
 struct Stream {
@@ -58,40 +59,34 @@ impl Stream {
     }
 }
 
-impl Pipe {
-    pub fn new(peer: SocketAddr, version: Digest) -> Self {
-        Self { peer, version, streams: Vec::new() }
-    }
-
-    #[cfg(test)]
-    pub fn bulk(peer: SocketAddr, version: Digest, shared: &Arc<Shared>) -> Self {
-        let pipe = Self::new(peer, version);
-        Self { streams: vec![pipe.open(true, shared.clone())], ..pipe }
-    }
-
-    pub fn is_closed(&self) -> bool {
+impl Transport for Pipe {
+    fn is_closed(&self) -> bool {
         self.streams.iter().all(|stream| stream.jobs.is_closed())
     }
 
-    pub fn fetch(&mut self, job: Job, is_contested: bool, shared: &Arc<Shared>) {
+    fn fetch(&mut self, job: Job, is_contested: bool) {
         self.streams.retain(|stream| !stream.jobs.is_closed());
         let is_bulk = self.streams.iter().any(|stream| stream.is_bulk)
             || self.streams.iter().map(Stream::queued).sum::<u64>() >= STREAM_BYTES;
-        let chosen = if is_bulk { self.choose_bulk() } else { self.choose_light(is_contested) };
+        let chosen = if is_bulk { self.choose_bulk() } else { choose_light(&self.streams, is_contested) };
         let place = chosen.unwrap_or_else(|| {
-            self.streams.push(self.open(is_bulk, shared.clone()));
+            self.streams.push(self.open(is_bulk));
             self.streams.len() - 1
         });
         self.streams[place].queue.bytes.fetch_add(job.chunk.len.into(), Relaxed);
         _ = self.streams[place].jobs.send(job);
     }
+}
 
-    /// The stream on the agent's own thread for the next chunk, or `None` if it should have a new one.
-    fn choose_light(&self, is_contested: bool) -> Option<usize> {
-        let (place, least_busy) =
-            self.streams.iter().enumerate().min_by_key(|(_, stream)| stream.queued())?;
-        (!is_contested || least_busy.queued() == 0 || self.streams.len() >= CONTESTED_STREAMS)
-            .then_some(place)
+impl Pipe {
+    pub fn new(peer: SocketAddr, version: Digest, tcp: Arc<Tcp>) -> Self {
+        Self { peer, version, streams: Vec::new(), tcp }
+    }
+
+    /// One that has a bulk stream from the start.
+    pub fn bulk(peer: SocketAddr, version: Digest, tcp: Arc<Tcp>) -> Self {
+        let pipe = Self::new(peer, version, tcp);
+        Self { streams: vec![pipe.open(true)], ..pipe }
     }
 
     /// The bulk stream for the next chunk, or `None` if it should have a new one.
@@ -101,20 +96,21 @@ impl Pipe {
         streams::choose(bulk.map(|(place, stream)| (place, &*stream.queue)), threads::cores())
     }
 
-    fn open(&self, is_bulk: bool, shared: Arc<Shared>) -> Stream {
+    fn open(&self, is_bulk: bool) -> Stream {
+        let tcp = self.tcp.clone();
         let (jobs, taken) = mpsc::unbounded_channel();
         let (_open, aborted) = oneshot::channel();
         let queue = Arc::<Queue>::default();
         let (peer, version, queued) = (self.peer, self.version, queue.clone());
         let taken = (taken, jobs.downgrade());
         // Without room its fetches fail, as they do when a call does.
-        let Ok(room) = shared.room_for_stream(if is_bulk { BULK_DESCRIPTORS } else { 1 }) else {
+        let Ok(room) = tcp.caller.room_for_stream(if is_bulk { BULK_DESCRIPTORS } else { 1 }) else {
             return Stream { jobs, queue, is_bulk, _open };
         };
         let run = move || async move {
             let _room = room;
             tokio::select! {
-                Err(error) = stream(peer, (version, is_bulk), taken, &queued, &shared) => tracing::debug!(%peer, "stream ended: {error}"),
+                Err(error) = stream(peer, (version, is_bulk), taken, &queued, &tcp) => tracing::debug!(%peer, "stream ended: {error}"),
                 _ = aborted => {}
             }
         };
@@ -127,13 +123,10 @@ impl Pipe {
     }
 }
 
-impl Shared {
-    pub(crate) fn keep_codings(&self) -> Arc<Kept> {
-        let mut current = self.kept.lock();
-        let kept = current.upgrade().unwrap_or_default();
-        *current = Arc::downgrade(&kept);
-        kept
-    }
+/// The stream on the agent's own thread for the next chunk, or `None` if it should have a new one.
+fn choose_light(streams: &[Stream], is_contested: bool) -> Option<usize> {
+    let (place, least_busy) = streams.iter().enumerate().min_by_key(|(_, stream)| stream.queued())?;
+    (!is_contested || least_busy.queued() == 0 || streams.len() >= CONTESTED_STREAMS).then_some(place)
 }
 
 async fn stream(
@@ -141,27 +134,28 @@ async fn stream(
     (version, is_bulk): (Digest, bool),
     (mut jobs, again): (mpsc::UnboundedReceiver<Job>, mpsc::WeakUnboundedSender<Job>),
     queue: &Queue,
-    shared: &Shared,
+    tcp: &Tcp,
 ) -> io::Result<()> {
-    let mut connection = shared.call(peer, &Hello::Chunks { version, by: shared.me, is_bulk }).await?;
+    let mut connection =
+        tcp.caller.call(peer, &Hello::Chunks { version, by: tcp.caller.me, is_bulk }).await?;
     if is_bulk {
         congestion::recover_quickly(&connection);
         connection.lengthen_stride();
     }
     let headroom = is_bulk.then(|| Mutex::new(Headroom::new(connection.is_encrypted())));
-    let (mut decoder, kept) = (Decoder::default(), is_bulk.then(|| shared.keep_codings()));
+    let (mut decoder, kept) = (Decoder::default(), is_bulk.then(|| tcp.codings.keep()));
     let (mut reader, mut writer) = connection.split();
     let (asked, mut awaited) = mpsc::unbounded_channel();
     let ask = async {
         let mut batch = Vec::new();
-        let most = || if shared.background.fetch_limit(version).is_some() { 1 } else { 256 };
+        let most = || if tcp.traffic.background.fetch_limit(version).is_some() { 1 } else { 256 };
         while jobs.recv_many(&mut batch, most()).await > 0 {
             for job in &mut batch {
-                shared.background.pace_fetch(version, job.chunk.len).await;
+                tcp.traffic.background.pace_fetch(version, job.chunk.len).await;
             }
-            let urgency = shared.background.urgency(version);
+            let urgency = tcp.traffic.background.urgency(version);
             let coding = headroom.as_ref().map_or(Some(Effort::Full), |it| it.lock().coding());
-            let coding = coding.filter(|_| shared.config.coding);
+            let coding = coding.filter(|_| tcp.codings.is_on);
             let request = |job: &Job| Request { chunk: job.id, coding, urgency }.to_bytes();
             let requests: Vec<u8> = batch.iter().flat_map(request).collect();
             batch.drain(..).for_each(|job| _ = asked.send((job, coding.is_some(), Instant::now())));
@@ -171,7 +165,8 @@ async fn stream(
         Ok(())
     };
     let receive = async {
-        let (mut best_speed, buffers) = (0.0f64, shared.allowances.at(shared.me.ip(), Use::OwnBufferBytes));
+        let (mut best_speed, buffers) =
+            (0.0f64, tcp.caller.allowances.at(tcp.caller.me.ip(), Use::OwnBufferBytes));
         loop {
             let (mut job, takes_coding, asked_at) = match tokio::time::timeout(IDLE, awaited.recv()).await {
                 Ok(Some(next)) => next,
@@ -188,13 +183,13 @@ async fn stream(
             kept.iter().for_each(|kept| decoder.keep_for(kept));
             let received = job.receive_patiently(Instant::now(), &mut reader, &mut decoder).await;
             let (wire_bytes, coding) = (decoder.take_wire_bytes(), decoder.take_coding());
-            shared.counters.add(Count::WireReceivedBytes, wire_bytes);
+            tcp.traffic.counters.add(Count::WireReceivedBytes, wire_bytes);
             if let Some(kept) = kept.as_ref().filter(|_| job.outcome == Outcome::Landed) {
                 kept.handle_verified((version, job.id), coding);
             }
             if received.is_ok() && job.wants_second_try() {
                 tracing::warn!(%peer, chunk = job.id, "a chunk was spoilt at a peer, on its way or in its tier, so it is asked for again");
-                shared.counters.add(Count::CorruptChunks, 1);
+                tcp.traffic.counters.add(Count::CorruptChunks, 1);
                 if let Some(again) = again.upgrade() {
                     _ = again.send(job);
                 }
@@ -203,7 +198,7 @@ async fn stream(
             queue.bytes.fetch_sub(job.chunk.len.into(), Relaxed);
             if job.outcome == Outcome::Corrupt {
                 tracing::warn!(%peer, chunk = job.id, "a peer sent a chunk that fails its checksum");
-                shared.counters.add(Count::CorruptChunks, 1);
+                tcp.traffic.counters.add(Count::CorruptChunks, 1);
             }
             received?;
             if let Some(headroom) = &headroom {
@@ -227,21 +222,19 @@ mod tests {
     use super::*;
 
     /// With so many MB queued on each stream.
-    fn pipe(queued: &[u64]) -> Pipe {
+    fn streams(queued: &[u64]) -> Vec<Stream> {
         let stream = |&megabytes: &u64| {
             let queue = Arc::<Queue>::default();
             queue.bytes.store(megabytes * 1_000_000, Relaxed);
             let (jobs, _open) = (mpsc::unbounded_channel().0, oneshot::channel().0);
             Stream { jobs, queue, is_bulk: false, _open }
         };
-        let mut pipe = Pipe::new(([127, 0, 0, 1], 1).into(), Digest::of(b""));
-        pipe.streams = queued.iter().map(stream).collect();
-        pipe
+        queued.iter().map(stream).collect()
     }
 
     #[test]
     fn a_slow_link_gets_more_streams_only_while_it_is_contested_and_all_are_busy() {
-        let chosen = |queued: &[u64], is_contested| pipe(queued).choose_light(is_contested);
+        let chosen = |queued: &[u64], is_contested| choose_light(&streams(queued), is_contested);
         assert_eq!([false, true].map(|is_contested| chosen(&[1], is_contested)), [Some(0), None]);
         assert_eq!([chosen(&[1, 0], true), chosen(&[1; CONTESTED_STREAMS], true)], [Some(1), Some(0)]);
     }

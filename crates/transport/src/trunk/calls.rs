@@ -26,8 +26,10 @@ use tokio::{
 
 use super::{End, Frame, Strand, Trunk};
 use crate::{
-    Hello, Shared,
-    peers::{allowance::Allowance, call::Sign},
+    allowance::Allowance,
+    call::{Caller, Sign},
+    debts::Debts,
+    protocol::Hello,
 };
 
 /// How long a trunk has to answer before it is raced: four times as long as it last took, within these bounds.
@@ -36,9 +38,13 @@ const GRACE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_
 /// Calls share a handshake only while it is this young, since it may be stuck too.
 const FRESH: Duration = Duration::from_secs(1);
 
-/// Those that we have made, or are making.
-#[derive(Default)]
-pub struct Trunks(Mutex<HashMap<SocketAddr, Latest>>);
+pub struct Trunks {
+    pub(super) caller: Arc<Caller>,
+    /// A trunk's frames are paid for as its lines' messages are.
+    pub(super) debts: Arc<Debts>,
+    /// Those that we have made, or are making.
+    latest: Mutex<HashMap<SocketAddr, Latest>>,
+}
 
 #[derive(Default)]
 struct Latest {
@@ -63,16 +69,20 @@ struct Signs {
     has_stopped: bool,
 }
 
-impl Shared {
-    /// As [`Self::call_and_watch`]. A new trunk counts against `room`.
-    pub(crate) async fn call_on_trunk(
+impl Trunks {
+    pub fn new(caller: Arc<Caller>, debts: Arc<Debts>) -> Self {
+        Self { caller, debts, latest: Mutex::default() }
+    }
+
+    /// As [`Caller::call_and_watch`]. A new trunk counts against `room`.
+    pub async fn call(
         self: &Arc<Self>,
         peer: SocketAddr,
         version: Digest,
         room: Allowance,
         tell: impl Fn(Sign),
     ) -> io::Result<Strand> {
-        let known = self.trunks.with(peer, |it| Some((it.trunk.upgrade()?, it.answered_in)));
+        let known = self.with(peer, |it| Some((it.trunk.upgrade()?, it.answered_in)));
         let reached = std::sync::Once::new();
         let tell = |sign| if sign == Sign::Reached { reached.call_once(|| tell(sign)) } else { tell(sign) };
         let old = async {
@@ -80,7 +90,7 @@ impl Shared {
             let (began, number) = (Instant::now(), trunk.next_number());
             trunk.say(Frame::Check(number));
             _ = trunk.checked.subscribe().wait_for(|&checked| checked >= number).await;
-            self.trunks.with(peer, |it| it.answered_in = began.elapsed());
+            self.with(peer, |it| it.answered_in = began.elapsed());
             tell(Sign::Reached);
             trunk.clone()
         };
@@ -107,7 +117,7 @@ impl Shared {
         tell: impl Fn(Sign),
     ) -> io::Result<Arc<Trunk>> {
         let began = Instant::now();
-        let (outcome, mut signs) = self.trunks.with(peer, |latest| {
+        let (outcome, mut signs) = self.with(peer, |latest| {
             let fresh = latest.dial.as_ref().filter(|dial| began < dial.began + FRESH);
             let running = fresh.filter(|dial| dial.signs.has_changed().is_ok());
             running.and_then(|dial| Some((dial.outcome.upgrade()?, dial.signs.clone()))).unwrap_or_else(
@@ -148,18 +158,19 @@ impl Shared {
             })
         };
         let connection =
-            self.call_and_watch(peer, &Hello::Trunk, note).await.map_err(|error| error.kind())?;
+            self.caller.call_and_watch(peer, &Hello::Trunk, note).await.map_err(|error| error.kind())?;
         let (trunk, queued) = Trunk::new();
-        self.trunks.with(peer, |it| (it.trunk, it.answered_in) = (Arc::downgrade(&trunk), began.elapsed()));
-        let carried = trunk.clone().carry(connection, queued, End::Caller, self.clone());
-        tokio::spawn(carried.map(|_| drop(share)));
+        self.with(peer, |it| (it.trunk, it.answered_in) = (Arc::downgrade(&trunk), began.elapsed()));
+        let carried = trunk.clone();
+        tokio::spawn(async move {
+            let _share = share;
+            carried.carry(connection, queued, End::Caller, &self).await
+        });
         Ok(trunk)
     }
-}
 
-impl Trunks {
     fn with<T>(&self, peer: SocketAddr, work: impl FnOnce(&mut Latest) -> T) -> T {
-        let mut all = self.0.lock();
+        let mut all = self.latest.lock();
         if all.len() == all.capacity() && !all.contains_key(&peer) {
             let is_fresh = |dial: &Dial| dial.began.elapsed() < FRESH;
             all.retain(|_, it| it.trunk.strong_count() > 0 || it.dial.as_ref().is_some_and(is_fresh));

@@ -34,14 +34,9 @@ pub use self::{
     strand::{Strand, StrandWriter},
 };
 use crate::{
-    Shared,
-    peers::allowance::{Share, Use},
-    session::{
-        self,
-        control::{Carrier, MAX_BACKLOG, OVERHEAD_BYTES, PAUSE},
-        hearing::Stopwatch,
-        input::Backlog,
-    },
+    allowance::{Share, Use},
+    backlog::{Backlog, MAX_BACKLOG, OVERHEAD_BYTES, PAUSE},
+    debts::Stopwatch,
 };
 
 /// A line has one piece in the queue at a time, so a long message holds up the other lines by no more than this.
@@ -78,16 +73,21 @@ struct Trunk {
     checked: watch::Sender<u64>,
 }
 
-/// Carries a trunk that a peer has made, until it ends.
-pub async fn serve(connection: Connection, shared: Arc<Shared>) -> io::Result<()> {
-    let (trunk, queued) = Trunk::new();
-    trunk.carry(connection, queued, End::Listener, shared).await
+impl Trunks {
+    /// Carries a trunk that a peer has made, until it ends. Its lines go to `accept`.
+    pub async fn serve(&self, connection: Connection, accept: &Accept<'_>) -> io::Result<()> {
+        let (trunk, queued) = Trunk::new();
+        trunk.carry(connection, queued, End::Listener(accept), self).await
+    }
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum End {
+/// Takes a new line, with its version, its peer, and its share of that peer's connections.
+pub type Accept<'a> = dyn Fn(Digest, IpAddr, Strand, Share) + Sync + 'a;
+
+#[derive(Clone, Copy)]
+enum End<'a> {
     Caller,
-    Listener,
+    Listener(&'a Accept<'a>),
 }
 
 impl Trunk {
@@ -109,8 +109,8 @@ impl Trunk {
         self: Arc<Self>,
         mut connection: Connection,
         queued: mpsc::UnboundedReceiver<Unsent>,
-        end: End,
-        shared: Arc<Shared>,
+        end: End<'_>,
+        trunks: &Trunks,
     ) -> io::Result<()> {
         let peer = connection.tcp().peer_addr().map(|it| it.ip());
         let payer = peer.as_ref().ok().copied();
@@ -118,7 +118,7 @@ impl Trunk {
         // Their last words count even if ours no longer get through.
         let mut work = pin!(async {
             tokio::select! {
-                    ended = async { self.listen(reader, peer?, end, &shared).await } => ended,
+                    ended = async { self.listen(reader, peer?, end, trunks).await } => ended,
                     never = async { _ = speak(writer, queued).await; std::future::pending().await } => never,
                     () = self.until_idle(end) => Ok(()),
             }
@@ -126,7 +126,7 @@ impl Trunk {
         let outcome = poll_fn(|context| {
             let mut watch = Stopwatch::start();
             let polled = work.as_mut().poll(context);
-            shared.debts.charge(payer.into_iter(), watch.lap());
+            trunks.debts.charge(payer.into_iter(), watch.lap());
             polled
         })
         .await;
@@ -139,24 +139,25 @@ impl Trunk {
         self: &Arc<Self>,
         reader: ReadHalf<'_>,
         peer: IpAddr,
-        end: End,
-        shared: &Arc<Shared>,
+        end: End<'_>,
+        trunks: &Trunks,
     ) -> io::Result<()> {
-        let unread = shared.allowances.at(peer, Use::UnreadBytes);
+        let unread = trunks.caller.allowances.at(peer, Use::UnreadBytes);
         let (mut reader, mut frames) = (BufReader::with_capacity(2048, reader), 0);
         loop {
             match frame::read(&mut reader, MAX_FRAME_BYTES).await? {
                 Frame::Check(number) => self.say(Frame::Checked(number)),
                 Frame::Checked(number) => _ = self.checked.send_replace(number),
-                Frame::Open(number, _) if end == End::Caller || self.lines.lock().contains_key(&number) => {
-                    return Err(io::ErrorKind::InvalidData.into());
-                }
                 Frame::Open(number, version) => {
+                    let accept = match end {
+                        End::Listener(accept) if !self.lines.lock().contains_key(&number) => accept,
+                        _ => return Err(io::ErrorKind::InvalidData.into()),
+                    };
                     frames += FRAMES_PER_OPEN;
-                    let carrier = Carrier::Shared(Strand::new(self.clone(), number));
+                    let strand = Strand::new(self.clone(), number);
                     self.next_number();
-                    if let Ok(open) = shared.allowances.at(peer, Use::Connections).try_one() {
-                        _ = session::accept(shared, version, peer, carrier, open);
+                    if let Ok(open) = trunks.caller.allowances.at(peer, Use::Connections).try_one() {
+                        accept(version, peer, strand, open);
                     }
                 }
                 Frame::Piece(number, len) => {
@@ -177,16 +178,16 @@ impl Trunk {
             {
                 frames = 0;
                 sleep(PAUSE).await;
-                rest(peer, shared).await;
+                rest(peer, trunks).await;
             }
         }
     }
 
     /// The caller hangs up first, so that no line is opened on a trunk that the listener is closing.
-    async fn until_idle(&self, end: End) {
+    async fn until_idle(&self, end: End<'_>) {
         let mut unused_since = None;
         loop {
-            sleep(Duration::from_secs(if end == End::Caller { 5 } else { 30 })).await;
+            sleep(Duration::from_secs(if matches!(end, End::Caller) { 5 } else { 30 })).await;
             let uses = self.lines.lock().is_empty().then(|| self.uses.load(Relaxed));
             if uses.is_some() && uses == unused_since {
                 return;
@@ -198,10 +199,10 @@ impl Trunk {
 
 /// Once an address has had its half of the thread, its trunks go on one at a time, each for a whole batch of frames.
 /// None waits for debts that come later, so a quiet trunk's heartbeats are seldom held up, and only briefly.
-async fn rest(peer: IpAddr, shared: &Shared) {
-    if shared.debts.rests_until(peer).is_some() {
-        let _turn = shared.allowances.at(peer, Use::TrunkRests).take(1).await;
-        if let Some(until) = shared.debts.rests_until(peer) {
+async fn rest(peer: IpAddr, trunks: &Trunks) {
+    if trunks.debts.rests_until(peer).is_some() {
+        let _turn = trunks.caller.allowances.at(peer, Use::TrunkRests).take(1).await;
+        if let Some(until) = trunks.debts.rests_until(peer) {
             sleep_until(until.into()).await;
         }
     }
