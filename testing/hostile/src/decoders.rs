@@ -73,6 +73,7 @@ fn frame_seeds() -> Vec<Vec<u8>> {
     let mut seeds: Vec<_> = fleet::sample_messages().iter().map(framed).collect();
     seeds.extend(blanks::<Hello>().iter().map(framed));
     seeds.push(framed(&Hello::LendManifest(crate::sample::lent_model())));
+    seeds.push(framed(&Hello::Name(crate::sample::lent_model())));
     seeds.extend(blanks::<LenderReply>().iter().map(framed));
     seeds
 }

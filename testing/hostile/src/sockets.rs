@@ -145,6 +145,7 @@ fn relay_seeds() -> Vec<Vec<u8>> {
         framed(&Hello::Rotten(version, 0)),
         framed(&Hello::Retired { version, for_seconds: 1 }),
         framed(&Hello::LendManifest(model.clone())),
+        framed(&Hello::Name(model.clone())),
         framed(&Hello::Reading),
         errand(0),
         errand(1 << 20),
