@@ -81,7 +81,7 @@ impl Lease {
         names.sort();
         // One may have been written while the others were hashed. A gate's times never change.
         let is_gated = target_in_a_gate(self.path()).is_some();
-        let is_untouched = |file: PathBuf| is_gated || file.is_file() && !seems_changed(&file);
+        let is_untouched = |file: PathBuf| is_gated || file.is_file() && !seems_changed(&file, &leased.model);
         names.iter().eq(files.iter().map(|&file| &manifest.files()[file].path))
             && leased.hash_files(&manifest, files, is_wanted) == Verdict::Sound
             && names.iter().map(|name| self.path().join(name)).all(is_untouched)

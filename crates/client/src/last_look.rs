@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use chainload_paths::FINISHED_TIME;
+use chainload_paths::file_time;
 
 use crate::{
     Client, Error, LoadOptions, ModelRef, Selection,
@@ -66,7 +66,9 @@ impl LastLook {
         if is_spoilt() || target_in_a_gate(folder).is_some() || !folder.exists() {
             return Ok(());
         }
-        let Some(path) = self.files.iter().map(|name| folder.join(name)).find(|it| seems_changed(it)) else {
+        let Some(path) =
+            self.files.iter().map(|name| folder.join(name)).find(|it| seems_changed(it, &self.model))
+        else {
             return Ok(());
         };
         // The agent looks at the files whenever it is asked for them. Their mending is not waited for.
@@ -84,6 +86,7 @@ impl LastLook {
 }
 
 /// A reader that has dropped its privileges may no longer be able to tell.
-pub(crate) fn seems_changed(file: &Path) -> bool {
-    fs::metadata(file).map_or_else(|it| it.kind() == ErrorKind::NotFound, |it| it.mtime() != FINISHED_TIME)
+pub(crate) fn seems_changed(file: &Path, model: &ModelRef) -> bool {
+    let time = file_time(&model.digest.to_string());
+    fs::metadata(file).map_or_else(|it| it.kind() == ErrorKind::NotFound, |it| it.mtime() != time)
 }

@@ -33,9 +33,18 @@ pub use self::{
     users::is_unmapped,
 };
 
-/// The modification time of a version's finished files, which a write replaces however coarse the kernel's clock is.
-/// It is the start of 2000: some archive formats cannot hold a time before 1980.
-pub const FINISHED_TIME: i64 = 946_684_800;
+/// The modification time of a version's folders: the start of 2000. Up to 0.3.0 its files had it too.
+pub const FOLDER_TIME: i64 = 946_684_800;
+
+/// The modification time of a version's files, from anything that begins with its digest in hexadecimal.
+///
+/// Tools that compare sizes and dates thus tell versions apart. It lies between 1981 and 2015, since some archive
+/// formats cannot hold a time before 1980, and a write must replace it however coarse the kernel's clock is.
+pub fn file_time(digest: &str) -> i64 {
+    const START_OF_1981: i64 = 347_155_200;
+    let bits = digest.get(..8).and_then(|it| u32::from_str_radix(it, 16).ok()).unwrap_or_default();
+    START_OF_1981 + i64::from(bits >> 2)
+}
 
 /// As in the kernel.
 const MAX_LINKS: u32 = 40;

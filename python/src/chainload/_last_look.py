@@ -15,12 +15,16 @@ from ._errors import Error, Spoilt
 from ._ranges import open_chunk
 from ._version import Version
 
-# The modification time of every finished file.
-FINISHED_TIME = 946_684_800
+START_OF_1981 = 347_155_200
 # For the agent to hash what was written, or to come back from a restart.
 PATIENCE_SECONDS = 10
 # Ends a request that chunks will follow. A hasher that would wait for its input to end exits on this.
 MORE_FOLLOWS = b"+"
+
+
+def file_time(ref: str) -> int:
+    """The modification time of a version's files."""
+    return START_OF_1981 + (int(ref.rpartition("@")[2][:8], 16) >> 2)
 
 
 class LastLook:
@@ -157,7 +161,7 @@ class LastLook:
 
     def _seems_changed(self, name: str) -> bool:
         try:
-            return int(os.stat(f"{self._version.path}/{name}").st_mtime) != FINISHED_TIME
+            return int(os.stat(f"{self._version.path}/{name}").st_mtime) != file_time(self._version.ref)
         except OSError as cause:
             # A reader that has dropped its privileges may no longer be able to tell.
             return isinstance(cause, FileNotFoundError)

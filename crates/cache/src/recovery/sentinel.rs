@@ -19,7 +19,7 @@ use crate::{
     recovery::reverify::Verifier,
     shared::SharedLedger,
     tiers::{
-        files::{is_own, is_stamped, open_for_reading, stat},
+        files::{is_own, open_for_reading, stat},
         holes::Holes,
         immutable,
         readers_view::{Flaw, find_flaw},
@@ -149,8 +149,9 @@ impl Notes {
         }
         let has_writer = !is_given_away
             && open_for_reading(&place).is_ok_and(|opened| may_have_writer(&opened, Duration::ZERO));
-        let is_as_left =
-            found.zip(finished).is_some_and(|(it, (inode, _))| it.st_ino == inode && is_stamped(&it));
+        let is_as_left = found.zip(finished).is_some_and(|(it, (inode, _))| {
+            it.st_ino == inode && it.st_mtime == replica.model_dir.tracker.file_time
+        });
         if is_as_left && writes == 0 && !has_writer {
             self.sound.remove(&file);
             return None;

@@ -25,7 +25,6 @@ use crate::tiers::root::TierPath;
 
 /// Of a file that readers may have.
 pub(crate) const FILE_MODE: u32 = 0o444;
-const STAMP: Timespec = Timespec { tv_sec: chainload_paths::FINISHED_TIME, tv_nsec: 0 };
 
 /// A new file is private, since it is about to hold bytes that nobody has verified.
 pub(crate) fn open_for_writing(path: &TierPath) -> io::Result<File> {
@@ -188,19 +187,15 @@ pub(crate) fn set_mode(path: &Path, mode: u32) -> io::Result<()> {
 }
 
 /// Gives a finished file or folder its mode and its time. One that is immutable needs only to have that mode.
-pub(crate) fn stamp(place: &TierPath, mode: u32) -> io::Result<()> {
-    let ((root, path), times) = (place.at(), Timestamps { last_access: STAMP, last_modification: STAMP });
+pub(crate) fn stamp(place: &TierPath, mode: u32, seconds: i64) -> io::Result<()> {
+    let time = Timespec { tv_sec: seconds, tv_nsec: 0 };
+    let ((root, path), times) = (place.at(), Timestamps { last_access: time, last_modification: time });
     let stamped = rustix::fs::chmodat(root, path, Mode::from_raw_mode(mode), AtFlags::empty())
         .and_then(|()| rustix::fs::utimensat(root, path, &times, AtFlags::empty()));
     match stamped {
         Err(Errno::PERM) if stat(place).is_ok_and(|it| is_own(&it) && it.st_mode & 0o777 == mode) => Ok(()),
         stamped => Ok(stamped?),
     }
-}
-
-/// Whether it still has the time that [`stamp`] gave it.
-pub(crate) fn is_stamped(found: &Stat) -> bool {
-    found.st_mtime == STAMP.tv_sec
 }
 
 /// Returns whether it was there already, and writable.

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustix::fs::{IFlags, ioctl_getflags};
 
 use super::{
-    files::{is_beneath_own_folders, is_own, is_stamped, kind, open_for_reading, stat},
+    files::{is_beneath_own_folders, is_own, kind, open_for_reading, stat},
     model_dir::ModelDir,
     root::TierPath,
 };
@@ -56,7 +56,7 @@ impl Immutable {
     /// Finds what an earlier agent has set.
     pub fn adopt(&self, model: &ModelDir) {
         // It is cleared before they are closed.
-        let is_closed = |folder| stat(&folder).is_ok_and(|it| is_stamped(&it));
+        let is_closed = |folder| stat(&folder).is_ok_and(|it| it.st_mtime == chainload_paths::FOLDER_TIME);
         if model.tree.all_folders().any(|folder| is_set(&folder)) {
             *self.state.lock() = State::Partly;
         } else if !model.tree.all_folders().all(is_closed) && model.held_files().any(|file| is_set(&file)) {

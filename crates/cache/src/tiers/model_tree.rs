@@ -75,7 +75,8 @@ impl ModelTree {
         if self.is_closed() {
             return Ok(true);
         }
-        self.all_folders().try_for_each(|folder| stamp(&folder, FOLDER_MODE))?;
+        self.all_folders()
+            .try_for_each(|folder| stamp(&folder, FOLDER_MODE, chainload_paths::FOLDER_TIME))?;
         // In this order, so that a change shows either in the listing or in the next fingerprint.
         let closed = self.fingerprint();
         for tier in self.contents.layout.tiers() {

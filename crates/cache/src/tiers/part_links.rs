@@ -77,7 +77,9 @@ impl PartLinks {
             made => made,
         }?;
         self.unshared(replica).try_for_each(|file| self.share(replica, file))?;
-        self.all_folders().iter().try_for_each(|folder| stamp(folder, 0o555))?;
+        self.all_folders()
+            .iter()
+            .try_for_each(|folder| stamp(folder, 0o555, chainload_paths::FOLDER_TIME))?;
         // In this order, so that a change shows either here or in the next fingerprint.
         let closed = self.fingerprint();
         let is_right = self.strays()?.is_empty() && self.first_wrong().is_none();

@@ -5,7 +5,7 @@ use std::io;
 use chainload_model::{ChunkId, Part};
 
 use super::{
-    files::{is_own, stat},
+    files::{FILE_MODE, is_own, own_file, stamp, stat},
     readers_view::{Flaw, find_plain_flaw},
     replica::Replica,
     tracking::Observed,
@@ -23,9 +23,21 @@ impl Replica {
             }
         };
         look();
+        self.migrate_time(file);
         let observed = self.model_dir.observe_afresh(file);
         look();
         observed
+    }
+
+    /// Finishing a file gives it its version's time, but cannot do so for one that 0.3.0 left immutable.
+    fn migrate_time(&self, file: usize) {
+        let (place, time) = (self.folders.in_model(file), self.model_dir.tracker.file_time);
+        if self.immutable.may_be_set()
+            && own_file(&place).is_some_and(|it| it.st_mtime == chainload_paths::FOLDER_TIME)
+            && let Err(error) = self.immutable.lifted(&place, || stamp(&place, FILE_MODE, time))
+        {
+            tracing::warn!(?place, %error, "an immutable file keeps the date that an older agent gave it");
+        }
     }
 
     /// Tells everyone who has a lease on the file now that they must not go on.

@@ -25,6 +25,8 @@ const SPAWN_GRACE: Duration = Duration::from_millis(500);
 /// For the files of one replica, by their places in the manifest.
 pub(crate) struct Tracker {
     pub watcher: Arc<FileWatcher>,
+    /// The modification time of each finished file.
+    pub file_time: i64,
     manifest: Arc<Manifest>,
     folders: Arc<Folders>,
     states: Mutex<Vec<State>>,
@@ -57,7 +59,14 @@ enum State {
 
 impl Tracker {
     pub fn new(watcher: Arc<FileWatcher>, manifest: Arc<Manifest>, folders: Arc<Folders>) -> Self {
-        Self { watcher, states: Mutex::new(vec![State::Unopened; manifest.files().len()]), manifest, folders }
+        let file_time = chainload_paths::file_time(&manifest.digest().to_string());
+        Self {
+            watcher,
+            file_time,
+            states: Mutex::new(vec![State::Unopened; manifest.files().len()]),
+            manifest,
+            folders,
+        }
     }
 
     /// `open` opens the file for writing, once, by the name `own`, which is of no other file.
@@ -135,7 +144,7 @@ impl Tracker {
             return Ok(());
         }
         if is_only_ours {
-            self.watcher.excuse(&watch, ReadFlags::ATTRIB, || stamp(from, FILE_MODE))?;
+            self.watcher.excuse(&watch, ReadFlags::ATTRIB, || stamp(from, FILE_MODE, self.file_time))?;
         }
         crate::crash::point("file made read-only");
         // Only now, since a link that was made during the stamp went unheard. A writer that has gone left its event.

@@ -23,8 +23,6 @@ use super::{
 
 /// A version never changes, so the kernel may keep what it is told.
 const FOR_EVER: Duration = Duration::from_secs(1 << 30);
-/// The start of 2000, which is the time of the tier's finished files too.
-const STAMP: Duration = Duration::from_secs(946_684_800);
 
 /// An inode's number is its node's in the tree, with the file's life above that.
 pub(super) struct Filesystem {
@@ -49,7 +47,7 @@ impl Filesystem {
     }
 
     fn describe(&self, number: u32) -> Option<FileAttr> {
-        let (gate, time) = (&self.server.gate, SystemTime::UNIX_EPOCH + STAMP);
+        let gate = &self.server.gate;
         let (kind, perm, size, life) = match *self.tree.get(number)? {
             Node::Folder { .. } => (FileType::Directory, 0o555, 0, 0),
             Node::File(at) => (
@@ -59,6 +57,11 @@ impl Filesystem {
                 gate.notes.life_and_backing(at).0,
             ),
         };
+        let seconds = match kind {
+            FileType::Directory => chainload_paths::FOLDER_TIME,
+            _ => chainload_paths::file_time(&gate.copy.plan.copy),
+        };
+        let time = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.unsigned_abs());
         Some(FileAttr {
             ino: INodeNo(u64::from(life) << 32 | u64::from(number)),
             size,

@@ -3,6 +3,7 @@
 mod accidents;
 mod crowds;
 mod daemons;
+mod dates;
 mod disguises;
 mod disks;
 mod exhaustion;

@@ -1,0 +1,43 @@
+//! A file's date comes from its version.
+
+use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
+
+use super::*;
+
+fn date_under_run(host: &Host, model: &str) -> Result<i64> {
+    Ok(String::from_utf8(host.run(model, "stat -Lc %Y $0/0").output()?.stdout)?.trim().parse()?)
+}
+
+/// As the manual gives it.
+fn date_of(model: &str) -> Result<i64> {
+    Ok(347_155_200 + i64::from_str_radix(&model[model.len() - 64..][..8], 16)? / 4)
+}
+
+#[test]
+fn files_of_equal_names_and_sizes_have_their_versions_dates() -> Result<()> {
+    let host = Host::new()?;
+    let (models, _agent) =
+        ([host.publish("a", &[CHUNK])?, host.publish("b", &[CHUNK; 2])?], host.agent(&[])?);
+    for model in models {
+        assert_eq!(date_under_run(&host, &model)?, date_of(&model)?);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_immutable_copy_of_0_3_0_gets_its_date_and_keeps_its_reader() -> Result<()> {
+    let Some(host) = Host::for_root()?.filter(|_| chainload_abilities::can_mount()) else { return Ok(()) };
+    let (model, agent) = (host.publish("a", &[CHUNK])?, host.agent(&[])?);
+    let mut reader = Background::start(&mut host.run(&model, "echo $0; read _; true"))?;
+    let file = std::fs::File::open(PathBuf::from(reader.lines().next().expect("it has started")).join("0"))?;
+    drop(agent);
+    ioctl_setflags(&file, IFlags::empty())?;
+    file.set_modified(std::time::UNIX_EPOCH + std::time::Duration::from_secs(946_684_800))?;
+    ioctl_setflags(&file, IFlags::IMMUTABLE)?;
+    let _agent = host.agent(&[])?;
+    assert_eq!(date_under_run(&host, &model)?, date_of(&model)?);
+    assert!(ioctl_getflags(&file)?.contains(IFlags::IMMUTABLE));
+    reader.0.stdin.take();
+    assert_eq!(reader.exit_code()?, 0);
+    Ok(())
+}
