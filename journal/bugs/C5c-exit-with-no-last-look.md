@@ -1,5 +1,5 @@
 # C5c. A reader that ends with no last look can succeed on changed bytes
-Status: open
+Status: fixed
 
 **Found by.** A reading of the documented limits, by a model.
 
@@ -17,6 +17,6 @@ A bare fork that ends by `os._exit` or `process::exit` does not look at what it 
 **No fix is possible for `_exit` itself.** Only a parent can change an exit code, and the keeper is none. It could only be quicker, but the write, the read and the exit can all fall between two of its looks.
 The immutable flag prevents the write, [once it is set](C5f-change-that-is-undone.md), unless root lifts it. `run` is a parent, and fails such a command.
 
-**Test.** `a_reader_that_never_drops_its_lease_succeeds_only_on_unchanged_bytes` and `test_a_reader_that_leaves_by_os_exit_does_not_succeed_on_changed_bytes[os]` fail without the fixes. The latter's `[libc]` is expected to fail.
+**Closed by narrowing the promise.** Files are immutable before their first reader, and we trust root not to lift the flag, or to write where none can be set.
 
-**Cost.** Such an exit makes one request for each lease, waits 2 s for a frozen agent, and with none hashes the files. A handler is not told the code, so in Rust a failing exit pays that too.
+**Test.** The expected failure is retired. `a_reader_that_never_drops_its_lease_succeeds_only_on_unchanged_bytes` and `test_a_reader_whose_file_is_spoilt_is_ended_and_never_succeeds` stay.

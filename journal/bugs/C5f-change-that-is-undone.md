@@ -1,5 +1,5 @@
 # C5f. A lone reader succeeds on a change that is undone at once
-Status: open
+Status: fixed
 
 **Found by** a reading of what fixed bugs had left, by a model.
 
@@ -20,4 +20,6 @@ It was not kept. It brings a failure to plain use, and does nothing for an early
 
 To end readers for any sign of a write, whatever the hash says, was not built. A write through a mapping shows only as a writer that has closed the file. So does `touch`, which promise 127 says ends nobody.
 
-**Test.** `a_lone_reader_does_not_succeed_on_a_change_that_is_undone_at_once`, which is expected to fail.
+**Fixed** by setting the flag before the first reader after all ([the decision](../immutable-from-the-first-reader.md)). For an early reader, or where no flag can be set, a change that is undone at once is outside the promises.
+
+**Test.** `a_lone_reader_does_not_succeed_on_a_change_that_is_undone_at_once`.

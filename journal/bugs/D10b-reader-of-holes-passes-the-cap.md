@@ -1,5 +1,5 @@
 # D10b. A tier passes its cap while a reader reads holes
-Status: open
+Status: fixed
 
 **Found by** a test of what the fix of D10 left, by a model.
 
@@ -11,4 +11,6 @@ Status: open
 We also tried to forbid the filling, on a file of 32 MiB with 99 bytes written: by a read-only mount, by the immutable flag, and by a `memfd` with its four seals. After one private, read-only mapping, each took all 32 MiB.
 Only a charge for the whole file would keep the cap, and a part could then no longer fit where its files do not. [M8a](M8a-descriptor-shows-holes.md) has the same cause.
 
-**Test.** `test_a_reader_of_holes_does_not_take_a_tier_past_its_cap`, which is expected to fail.
+**Fixed.** `open` now gives only whole files, and ranges are copied by `read` ([the decision](../immutable-from-the-first-reader.md)). No reader can reach a tier's holes.
+
+**Test.** `test_a_client_of_the_socket_gets_its_ranges_and_no_hole`, and `a_later_change_does_not_reach_a_reader_of_ranges`.

@@ -1,5 +1,5 @@
 # D10d. A Rust reader of very many ranges that locks its memory takes the tier past its cap
-Status: open
+Status: fixed
 
 **Found by.** A search for the mistake of [D10c](D10c-python-reader-locks-its-holes.md) elsewhere, by a model.
 
@@ -17,7 +17,6 @@ After `mlockall(MCL_CURRENT | MCL_FUTURE)` and a second lease, a real reader's f
 **Open beyond that,** or if the process has no mappings left. A file's narrowest gaps then stay readable, and those of later files.
 To refuse such a lease would fail readers that work today, and lock nothing. Guards have no such limit, but at the rate above their page tables take 2 GB for 1 TB of gaps, in every reader.
 
-**Test.** `a_reader_of_ranges_that_locks_its_mappings_fills_no_holes`, which failed before, and the property `just_the_pages_of_the_ranges_are_readable`.
-`more_ranges_than_the_kernel_can_keep_apart_are_readable_and_their_gaps_are_not` is expected to fail.
+**Fixed.** `open` now gives only whole files, and ranges are copied by `read` ([the decision](../immutable-from-the-first-reader.md)). No reader can reach a tier's holes.
 
-**Cost.** One call for each range as the lease is taken, and up to a quarter of a process's mappings.
+**Test.** `test_a_client_of_the_socket_gets_its_ranges_and_no_hole`, and `a_later_change_does_not_reach_a_reader_of_ranges`.

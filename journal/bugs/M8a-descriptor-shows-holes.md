@@ -1,5 +1,5 @@
 # M8a. A descriptor for ranges shows other bytes too
-Status: open
+Status: fixed
 
 **Found by** a separate reading of the manual against the promises, by a model.
 
@@ -13,4 +13,6 @@ So a sealed copy of the ranges would double their memory, and cure nothing.
 `open` promises the agent's own pages, at their offsets in the file, and no descriptor of a tmpfs can give those and fail elsewhere. Nor can a gate's passthrough, which sees no read.
 What is left gives up the point of `open`: to load the whole file, or to have a gate serve each read, which caches a second copy. `read` is safe.
 
-**Test.** `test_a_client_of_the_socket_is_given_a_descriptor_by_open` in `python/tests/test_parts.py`, which is expected to fail.
+**Fixed.** `open` now gives only whole files, and ranges are copied by `read` ([the decision](../immutable-from-the-first-reader.md)). No reader can reach a tier's holes.
+
+**Test.** `test_a_client_of_the_socket_gets_its_ranges_and_no_hole`, and `a_later_change_does_not_reach_a_reader_of_ranges`.

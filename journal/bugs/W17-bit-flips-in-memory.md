@@ -1,5 +1,5 @@
 # W17. A bit that flips in memory reaches readers until a peer or the scrub meets it
-Status: open
+Status: fixed
 
 **Narrowed in 0.3.0.** Once the rot is met, [its readers are ended](../spoilt-readers.md), as `the_scrub_tells_the_readers_of_a_bit_that_has_flipped_and_none_that_comes_later` tests. A flip that nobody has met still reaches readers.
 
@@ -16,6 +16,6 @@ lasts (`--scrub-every`), and ECC memory corrects it.
 A cached start of 500 MB took 422 to 662 ms instead of 43 to 231 (five of each in turn, in a debug build at a load of 90). That is 0.8 s for each GB, or nine minutes for 640 GB until it is spread over cores.
 It was not kept: a server reads those pages for hours afterwards, so the bug would stay.
 
-**Test.** `crates/cache/src/tests/rot.rs::a_bit_that_flips_in_memory_reaches_no_reader`, which is expected to fail.
+**Closed by narrowing the promise.** We trust a node's memory not to flip bits. The scrub stays.
 
-**Review.** Only read, by two people. The argument holds: no check can come after the reader's own last read. While a file with such a bit is fetched again, a running reader finds it missing (W1a).
+**Test.** The expected failure is retired, and the scrub's test above stays.

@@ -5,7 +5,6 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -76,11 +75,12 @@ def test_so_is_one_that_has_done_before_the_agent_has_noticed(node, ending, has_
 
 
 @pytest.mark.parametrize("change", [None, b"WEIGHTS", b""])
-def test_with_no_agent_a_reader_of_ranges_succeeds_only_if_they_are_unchanged(node, change):
+def test_a_later_change_does_not_reach_a_reader_of_ranges(node, change):
     again = "model = chainload.open(sys.argv[1], socket=sys.argv[2], ranges={'w': [(1, 3)]})"
-    again += f"; chainload._last_look.find_binary = lambda: {BINARY!r}"
+    look = "sys.stdin.read(); assert model.read('w', 1, 3) == b'ei'"
     reader = start(
-        node, f"print(os.path.realpath(model.path)); model.close(); {again}; print(); sys.stdin.read()"
+        node,
+        f"print(os.path.realpath(model.path)); model.close(); {again}; print(); {look}",
     )
     file = Path(reader.stdout.readline().strip(), "w")
     assert reader.stdout.readline(), reader.stderr.read()
@@ -90,7 +90,7 @@ def test_with_no_agent_a_reader_of_ranges_succeeds_only_if_they_are_unchanged(no
         file.chmod(0o644)
         file.write_bytes(change)
     reader.stdin.close()
-    assert reader.wait(60) in ([0] if change is None else [65, -signal.SIGTERM])
+    assert reader.wait(60) == 0
 
 
 def test_so_is_a_program_that_embeds_python(node):
@@ -272,20 +272,16 @@ def test_a_daemon_ends_the_lease_by_closing_the_model_that_it_has_inherited(node
         wait_until(lambda: agent.command("evict", ref).returncode == 0)
 
 
-@pytest.mark.parametrize("owner", ["os", "__import__('ctypes').CDLL(None)"], ids=["os", "libc"])
-def test_a_reader_that_leaves_by_os_exit_does_not_succeed_on_changed_bytes(
-    node: tuple[str, Agent], owner: str
-) -> None:
+def test_a_reader_that_leaves_by_os_exit_does_not_succeed_on_changed_bytes(node: tuple[str, Agent]) -> None:
     reader = start(
-        node, f"print(model.path); sys.stdin.read(); print((model.path / 'w').read_text()); {owner}._exit(0)"
+        node, "print(model.path); sys.stdin.read(); print((model.path / 'w').read_text()); os._exit(0)"
     )
     folder = reader.stdout.readline().strip()
     # This draws out the moment before an agent notices.
     node[1].kill()
     spoil(folder)
     reader.stdin.close()
-    with nullcontext() if owner == "os" else known_bug("C5c", "it succeeded"):
-        assert (reader.stdout.readline(), reader.wait()) != ("WEIGHTS\n", 0), "it succeeded"
+    assert (reader.stdout.readline(), reader.wait()) != ("WEIGHTS\n", 0), "it succeeded"
 
 
 @pytest.mark.parametrize("code", [0, 7])
@@ -356,37 +352,15 @@ def test_with_no_agent_the_bytes_decide_and_not_the_times(
     assert reader.wait(60) == code
 
 
-# As the binary of 12ddd462: it answers once its input has ended, and exits if more follows the JSON.
-OLDER_HASHER = """
-import json, sys
-json.loads(sys.stdin.readline())
-sys.stdin.read()
-print('{"verdict": "wrong", "file": "w"}', end="")
-"""
-
-
-@pytest.mark.parametrize(("ranges", "code"), [(None, 65), ({"w": [(1, 3)]}, 0)])
-def test_a_reader_does_not_hang_beside_an_older_hasher(
-    node: tuple[str, Agent], tmp_path: Path, ranges: object, code: int
-) -> None:
-    (binary := tmp_path / "older").write_text(f"#!{sys.executable}{OLDER_HASHER}")
-    binary.chmod(0o755)
-    again = f"model.close(); model = chainload.open(sys.argv[1], socket=sys.argv[2], ranges={ranges})"
-    older = f"chainload._last_look.find_binary = lambda: '{binary}'"
-    reader = start(node, f"{again if ranges else 'pass'}; {older}; print(); sys.stdin.read()")
-    assert reader.stdout.readline(), reader.stderr.read()
-    node[1].kill()
-    reader.stdin.close()
-    assert reader.wait(60) == code
-
-
-def test_a_reader_of_ranges_that_locks_its_mappings_fills_no_holes(cluster: Cluster) -> None:
+def test_a_reader_of_ranges_maps_nothing_of_the_tier(cluster: Cluster) -> None:
     ref, agent = cluster.publish("m", {"w": os.urandom(32 << 20)}), cluster.add_agent()
     with chainload.open(ref, socket=agent.socket, ranges={"w": [(0, 1000)]}):
-        lines = [it.split() for it in Path("/proc/self/maps").read_text().splitlines()]
-        # `mlockall` reads every page that can be read.
-        spans = [it[0].split("-") for it in lines if str(agent.dir) in it[-1] and it[1][:3] != "---"]
-        assert sum(int(end, 16) - int(start, 16) for start, end in spans) == os.sysconf("SC_PAGESIZE")
+        assert str(agent.dir) not in Path("/proc/self/maps").read_text()
+
+
+def test_a_reader_of_immutable_files_makes_no_check_at_exit(node: tuple[str, Agent], gates: None) -> None:
+    reader = start(node, "chainload._last_look.LastLook._ask_a_running_agent = print; model.close()")
+    assert (reader.stdout.read(), reader.wait()) == ("", 0)
 
 
 def test_a_reader_may_check_for_itself_instead(node):

@@ -3,30 +3,14 @@
 import mmap
 import os
 import resource
-import socket
 import time
 
 import pytest
 from conftest import Cluster, known_bug, wait_until
 from held_store import HeldStore
-from test_raw_requests import send
 from test_restores import insist
 
 CAP = 16 << 20
-
-
-def test_a_reader_of_holes_does_not_take_a_tier_past_its_cap(cluster: Cluster) -> None:
-    ref, agent = cluster.publish("m", {"w": os.urandom(2 * CAP)}), cluster.add_agent(ram_size=CAP)
-    insist(agent, "ls")
-    with send(agent, op="load", model=ref, part={"ranges": {"w": [[0, 99]]}}) as client:
-        assert any(b'"ready"' in line for line in client.makefile("rb"))
-        client.sendall(b'{"protocol":1,"op":"open","file":"w"}\n')
-        [file] = socket.recv_fds(client, 4096, 1)[1]
-        with open(file), known_bug("D10b", "past its cap"):
-            # The agent may empty the holes in the middle of a pass.
-            for _ in range(20):
-                with mmap.mmap(file, 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ):
-                    assert os.fstat(file).st_blocks * 512 <= CAP + (512 << 10), "the tier is past its cap"
 
 
 def test_a_stalled_rollout_lets_an_older_one_in(cluster: Cluster, held: HeldStore) -> None:

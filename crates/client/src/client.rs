@@ -459,18 +459,9 @@ impl Client {
             Some(other) => return Err(unexpected(&other)),
             None => return Ok(None),
         };
-        let mut mapped = Ranges::default();
-        for (file, ranges) in
-            part.iter().flat_map(|part| &part.ranges).filter(|it| it.1.iter().any(|it| it.0 < it.1))
-        {
-            connection.send(Request::Open { file: file.clone() })?;
-            let Some(_) = connection.receive(deadline)? else { return Ok(None) };
-            let opened =
-                connection.take_descriptor().and_then(|it| mapped.insert(file, &it.into(), Some(ranges)));
-            opened.map_err(|source| Error::File { path: file.into(), source })?;
-        }
-        if let Ok([first, ..]) = leases.as_deref_mut() {
-            first.ranges = mapped.into();
+        if let (Ok([first, ..]), Some(part)) = (leases.as_deref_mut(), &part) {
+            let Some(ranges) = Ranges::read(&mut connection, part, deadline)? else { return Ok(None) };
+            first.ranges = ranges.into();
         }
         // An answer proves that the same agent kept the version in place until we had our lock.
         connection.send(Request::Leased { whole_process: options.whole_process })?;

@@ -1,7 +1,7 @@
 use std::{
-    io::{self, BufRead, BufReader, ErrorKind, IoSliceMut, Read, Write},
+    io::{self, BufRead, BufReader, ErrorKind, Read, Write},
     os::{
-        fd::{AsRawFd, OwnedFd},
+        fd::AsRawFd,
         unix::{fs::MetadataExt, net::UnixStream},
     },
     path::Path,
@@ -11,10 +11,7 @@ use std::{
 use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use rustix::{
     fs::{Mode, OFlags},
-    net::{
-        AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SocketAddrUnix, SocketFlags,
-        SocketType,
-    },
+    net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType},
 };
 
 use crate::{
@@ -34,27 +31,7 @@ pub(crate) struct Connection<'a> {
     inode: Option<u64>,
     /// For sending too.
     deadline: Option<Instant>,
-    stream: BufReader<Stream>,
-}
-
-/// With the last descriptor that has come over it.
-struct Stream(UnixStream, Option<OwnedFd>);
-
-impl Read for Stream {
-    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        let mut room = [std::mem::MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let mut extras = RecvAncillaryBuffer::new(&mut room);
-        let received = rustix::net::recvmsg(
-            &self.0,
-            &mut [IoSliceMut::new(bytes)],
-            &mut extras,
-            RecvFlags::CMSG_CLOEXEC,
-        )?;
-        if let Some(RecvAncillaryMessage::ScmRights(mut descriptors)) = extras.drain().next() {
-            self.1 = descriptors.next();
-        }
-        Ok(received.bytes)
-    }
+    stream: BufReader<UnixStream>,
 }
 
 impl<'a> Connection<'a> {
@@ -94,7 +71,7 @@ impl<'a> Connection<'a> {
         })?;
         let is_named = std::env::var(AGENT_UID).is_ok_and(|named| named.parse() == Ok(user));
         match is_named || chainload_paths::is_entrusted_to(socket, user) {
-            true => Ok(Self { socket, inode, deadline, stream: BufReader::new(Stream(stream, None)) }),
+            true => Ok(Self { socket, inode, deadline, stream: BufReader::new(stream) }),
             false if socket.exists() => Err(Error::Impostor { socket: socket.into(), user }),
             false => Err(lost(socket, ErrorKind::NotFound.into())),
         }
@@ -112,7 +89,7 @@ impl<'a> Connection<'a> {
             return Err(Refusal::new(RefusalKind::BadRequest, cause).into());
         }
         line.push(b'\n');
-        let (mut stream, mut unsent) = (&self.stream.get_ref().0, &line[..]);
+        let (mut stream, mut unsent) = (self.stream.get_ref(), &line[..]);
         while !unsent.is_empty() {
             let write = |limit| stream.set_write_timeout(Some(limit)).and_then(|()| stream.write(unsent));
             let sent = in_steps(self.deadline, &check, write)?.map_err(|source| lost(self.socket, source))?;
@@ -138,7 +115,7 @@ impl<'a> Connection<'a> {
             if left.is_zero() {
                 return Ok(None);
             }
-            let timed = self.stream.get_ref().0.set_read_timeout(Some(left.min(BETWEEN_CHECKS)));
+            let timed = self.stream.get_ref().set_read_timeout(Some(left.min(BETWEEN_CHECKS)));
             return match timed.and_then(|()| self.stream.read_until(b'\n', &mut line)) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     check()?;
@@ -158,9 +135,18 @@ impl<'a> Connection<'a> {
         }
     }
 
-    /// The kernel drops one for which this process has no number left.
-    pub fn take_descriptor(&mut self) -> io::Result<OwnedFd> {
-        self.stream.get_mut().1.take().ok_or(rustix::io::Errno::MFILE.into())
+    /// The bytes that follow a reply. Returns false at the deadline.
+    pub fn receive_bytes(&mut self, mut bytes: &mut [u8]) -> Result<bool, Error> {
+        while !bytes.is_empty() && self.deadline.is_none_or(|it| Instant::now() < it) {
+            match self.stream.read(bytes) {
+                Ok(0) => return Err(lost(self.socket, ErrorKind::UnexpectedEof.into())),
+                Ok(read) => bytes = &mut bytes[read..],
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock && !self.has_successor() => {}
+                Err(error) => return Err(lost(self.socket, error)),
+            }
+        }
+        Ok(bytes.is_empty())
     }
 
     /// Whether a later reply has come already.

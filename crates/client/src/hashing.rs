@@ -27,8 +27,6 @@ use crate::{
 const MOST_BUFFERED_BYTES: usize = Manifest::MAX_CHUNK_BYTES as usize;
 /// Python has no BLAKE3, so its client starts our binary with this variable set.
 const AS_A_HASHER: &str = "_CHAINLOAD_HASHER";
-/// Ends a request whose sender has chunks to give, and so keeps our input open.
-const MORE_FOLLOWS: char = '+';
 
 /// The files that a lease gives.
 #[derive(Debug, Deserialize)]
@@ -57,16 +55,11 @@ pub fn serve_if_started_as_a_hasher() -> bool {
     std::env::var_os(AS_A_HASHER).inspect(|_| _ = serve(io::stdin().lock(), io::stdout())).is_some()
 }
 
-/// Reads a line with a [`Leased`], and prints one with its [`Verdict`]. In between it prints a line for each chunk of the
-/// ranges, and reads that chunk's bytes.
+/// Reads a line with a [`Leased`], and prints one with its [`Verdict`].
 fn serve(mut input: impl BufRead, mut output: impl Write) -> io::Result<()> {
     let mut line = String::new();
     input.read_line(&mut line)?;
-    let request = line.trim_end().trim_end_matches(MORE_FOLLOWS);
-    let verdict = serde_json::from_str::<Leased>(request)?.hash(|file, start, bytes| {
-        writeln!(output, "{}", json!({"file": file, "start": start, "end": start + bytes.len() as u64}))?;
-        input.read_exact(bytes)
-    });
+    let verdict = serde_json::from_str::<Leased>(&line)?.hash();
     writeln!(output, "{}", json!(verdict))
 }
 
@@ -95,27 +88,14 @@ impl Lease {
 }
 
 impl Leased {
-    /// All the files that have arrived, on every core, and then the chunks of the ranges. Those are in no folder of the
-    /// reader's, so `fill` gives their bytes from its mappings, or fails with `UnexpectedEof` if they have been cut off.
-    pub fn hash(&self, mut fill: impl FnMut(&str, u64, &mut [u8]) -> io::Result<()>) -> Verdict {
+    /// All the files that have arrived, on every core.
+    pub fn hash(&self) -> Verdict {
         let Some((manifest, part)) = self.contents() else { return Verdict::Unknown };
         // A gate may have been stopped.
-        let of_files = match look_at(&self.path, false, |it| names_in(it).is_ok()) {
+        match look_at(&self.path, false, |it| names_in(it).is_ok()) {
             true => self.hash_files(&manifest, part.files().into(), &|| true),
             false => Verdict::Unknown,
-        };
-        let mut bytes = Vec::new();
-        let chunks = part.chunks().iter().map(|id| manifest.chunk(id));
-        let mut of_ranges = chunks.filter(|chunk| part.place_of(chunk.file).is_none()).map(|chunk| {
-            let file = &manifest.files()[chunk.file].path;
-            bytes.resize(chunk.len as usize, 0);
-            match fill(file, chunk.offset, &mut bytes) {
-                Ok(()) if VerifiedChunk::check(&bytes, chunk.hash).is_ok() => Verdict::Sound,
-                Err(error) if error.kind() != ErrorKind::UnexpectedEof => Verdict::Unknown,
-                _ => Verdict::Wrong { file: file.clone() },
-            }
-        });
-        of_files.max(of_ranges.find(|it| *it != Verdict::Sound).unwrap_or(Verdict::Sound))
+        }
     }
 
     /// The manifest, from the record of a copy in the lease's tier, and what the lease has of it.

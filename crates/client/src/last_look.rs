@@ -18,7 +18,7 @@ use crate::{
         gate::{look_at, target_in_a_gate},
     },
     hashing::{Leased, Verdict},
-    ranges::Ranges,
+    protocol::Showing,
 };
 
 /// For the agent to hash what was written, or to come back from a restart.
@@ -31,6 +31,8 @@ pub(crate) struct LastLook {
     pub part: Option<Selection>,
     /// As they were at first, so that a deleted one is missed, and a stray one ignored.
     pub files: Vec<String>,
+    /// The folder's change time, if the version was immutable. It moves if the agent must lift the flag, as a new one does.
+    immutable_since: Option<(i64, i64)>,
 }
 
 impl LastLook {
@@ -39,16 +41,25 @@ impl LastLook {
         model: &ModelRef,
         part: Option<Selection>,
         folder: &Path,
-        is_spread: bool,
+        showing: &Showing,
     ) -> Self {
-        let files = look_at(folder, !is_spread, |folder| names_in(folder).unwrap_or_default());
+        let files = look_at(folder, !showing.spread, |folder| names_in(folder).unwrap_or_default());
         let socket = std::path::absolute(socket).unwrap_or_else(|_| socket.into());
-        Self { socket, model: model.clone(), part, files }
+        Self {
+            socket,
+            model: model.clone(),
+            part,
+            files,
+            immutable_since: showing.immutable.then(|| change_time(folder)).flatten(),
+        }
     }
 
     /// Has a running agent look at the files, and else hashes them. If one is missing or its time shows a write, and it was
     /// not hashed here, an agent must verify the version. An agent's verdict goes to the lease's file, as `is_spoilt` tells.
-    pub fn take(&self, leased: &Leased, ranges: &Ranges, is_spoilt: impl Fn() -> bool) -> Result<(), Error> {
+    pub fn take(&self, leased: &Leased, is_spoilt: impl Fn() -> bool) -> Result<(), Error> {
+        if self.immutable_since.is_some() && self.immutable_since == change_time(&leased.path) {
+            return Ok(());
+        }
         let unverified =
             |path| Err(Error::Spoilt { path, cause: "it has changed, and no agent could verify it".into() });
         let folder = &leased.path;
@@ -56,7 +67,7 @@ impl LastLook {
             && !Client::new(&self.socket).look(&self.model, &is_spoilt).unwrap_or(false)
             && !is_spoilt()
         {
-            match leased.hash(|file, start, bytes| ranges.copy_chunk(file, start, bytes)) {
+            match leased.hash() {
                 Verdict::Sound => return Ok(()),
                 Verdict::Wrong { file } if leased.lease.exists() => return unverified(folder.join(file)),
                 _ => {}
@@ -89,4 +100,10 @@ impl LastLook {
 pub(crate) fn seems_changed(file: &Path, model: &ModelRef) -> bool {
     let time = file_time(&model.digest.to_string());
     fs::metadata(file).map_or_else(|it| it.kind() == ErrorKind::NotFound, |it| it.mtime() != time)
+}
+
+/// `None` in a gate, which may have been stopped.
+fn change_time(folder: &Path) -> Option<(i64, i64)> {
+    target_in_a_gate(folder).is_none().then_some(())?;
+    folder.metadata().ok().map(|it| (it.ctime(), it.ctime_nsec()))
 }

@@ -57,7 +57,7 @@ impl Lease {
         let lock = File::open(&lock_path).and_then(|lock| Ok(lock.try_lock_shared().map(|()| lock)?));
         let lock = lock.map_err(|source| Error::Lease { path: lock_path.clone(), source })?;
         let sight = Sight::of(&path, &showing)?;
-        let last_look = LastLook::prepare(socket, model, part, &path, showing.spread).into();
+        let last_look = LastLook::prepare(socket, model, part, &path, &showing).into();
         Ok(Self {
             path,
             lock,
@@ -78,11 +78,10 @@ impl Lease {
         // Opened afresh, so that the thread has no share in the lock.
         let file = Arc::new(File::open(&self.lock_path).map_err(failed)?);
         let checking = guard::start(self.as_check(), file.clone(), &self.last_look).map_err(failed)?;
-        let (check, last_look, leased, ranges) =
-            (self.as_check(), self.last_look.clone(), self.leased(), self.mapped());
+        let (check, last_look, leased) = (self.as_check(), self.last_look.clone(), self.leased());
         let look = move || {
             guard::end_unless_sound(&check, &file);
-            let verdict = last_look.take(&leased, &ranges, || why_spoilt(&file).is_some());
+            let verdict = last_look.take(&leased, || why_spoilt(&file).is_some());
             verdict.unwrap_or_else(|error| guard::end(&error));
             guard::end_unless_sound(&check, &file);
         };
@@ -140,7 +139,7 @@ impl Lease {
                 Client::new(socket).arriving(model, self).wait_for(file, None)?;
             }
             File::open(&path)
-                .and_then(|it| ranges.insert(file, &it, None))
+                .and_then(|it| Mapped::all_of(&it).map(|all| ranges.insert(file, 0, all)))
                 .map_err(|source| Error::File { path, source })?;
         }
         ranges.get(file, range.clone()).ok_or_else(|| Error::NotLoaded { file: file.into(), range })
@@ -162,11 +161,7 @@ impl Lease {
     }
 
     fn await_verdict(&self) -> Result<(), Error> {
-        self.last_look.take(&self.leased(), &self.mapped(), || why_spoilt(&self.lock).is_some())
-    }
-
-    fn mapped(&self) -> Ranges {
-        self.ranges.lock().unwrap_or_else(PoisonError::into_inner).clone()
+        self.last_look.take(&self.leased(), || why_spoilt(&self.lock).is_some())
     }
 
     /// Whether it lasts as long as this process, even without its descriptor. That must have been asked for,

@@ -25,7 +25,6 @@ pub mod history;
 pub mod labels;
 mod last_look;
 mod lease;
-mod mapping;
 mod named;
 mod own_leases;
 mod progress;

@@ -71,7 +71,7 @@ pub enum Request {
         file: String,
         range: (u64, u64),
     },
-    /// The same with no copy: [`Reply::Done`] comes with a descriptor of the whole file, holes and all.
+    /// The same with no copy, for a file that the ranges cover wholly: [`Reply::Done`] comes with its descriptor.
     Open {
         file: String,
     },
@@ -277,6 +277,9 @@ pub struct Showing {
     /// Why there is no gate.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub no_gate: Option<String>,
+    /// Its files and folders cannot be changed, so its reader need not check them at exit.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub immutable: bool,
     /// `gc` has retired it, as far as the agent has heard.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub retired: bool,

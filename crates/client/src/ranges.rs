@@ -1,4 +1,4 @@
-//! The bytes that a lease has by range. Their files have holes, so nothing else of those is ever handed out.
+//! The bytes that a lease can read: copies of its ranges, and mappings of its whole files.
 
 use std::{
     collections::BTreeMap,
@@ -6,38 +6,41 @@ use std::{
     io,
     ops::{Deref, Range},
     sync::Arc,
+    time::Instant,
 };
 
 use chainload_model::Selection;
+use memmap2::{Mmap, MmapMut};
 
-use crate::mapping::Mapping;
+use crate::{Error, connection::Connection, protocol::Request};
 
-const ALL: &[(u64, u64)] = &[(0, u64::MAX)];
-
-/// Verified bytes of a file, in the agent's own memory. They stay right even after the lease has ended.
+/// Verified bytes of a file. They stay right even after the lease has ended.
 #[derive(Clone, Debug, Default)]
 pub struct Mapped {
     /// An empty range needs none.
-    file: Option<Arc<Mapping>>,
+    memory: Option<Arc<Mmap>>,
     range: Range<usize>,
 }
 
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Ranges(BTreeMap<String, (Mapped, Vec<(u64, u64)>)>);
+/// By path, and then by offset. A file's pieces neither touch nor overlap.
+#[derive(Debug, Default)]
+pub(crate) struct Ranges(BTreeMap<String, BTreeMap<u64, Mapped>>);
 
 impl Mapped {
+    #[expect(unsafe_code, reason = "a whole file is read in the agent's own memory")]
     pub(crate) fn all_of(file: &File) -> io::Result<Self> {
-        Self::with_readable(file, ALL)
+        // SAFETY: a file that a reader is given is never written or cut off again; eviction only unlinks it.
+        unsafe { Mmap::map(file) }.map(Self::new)
     }
 
-    fn with_readable(file: &File, ranges: &[(u64, u64)]) -> io::Result<Self> {
-        let file = Arc::new(Mapping::new(file, ranges)?);
-        Ok(Self { range: 0..file.len(), file: Some(file) })
+    pub(crate) fn new(memory: Mmap) -> Self {
+        Self { range: 0..memory.len(), memory: Some(Arc::new(memory)) }
     }
 
     pub(crate) fn slice(&self, range: Range<usize>) -> Option<Self> {
-        (range.start <= range.end && range.end <= self.file.as_ref()?.len())
-            .then(|| Self { file: self.file.clone(), range })
+        self.get(range.clone())?;
+        let range = self.range.start + range.start..self.range.start + range.end;
+        Some(Self { memory: self.memory.clone(), range })
     }
 }
 
@@ -45,38 +48,53 @@ impl Deref for Mapped {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        self.file.as_ref().map_or(&[], |file| file.bytes(self.range.clone()))
+        self.memory.as_ref().map_or(&[], |memory| &memory[self.range.clone()])
     }
 }
 
 impl Ranges {
-    /// With no `ranges`, all of the file is there.
-    pub fn insert(&mut self, path: &str, file: &File, ranges: Option<&[(u64, u64)]>) -> io::Result<()> {
-        let ranges = ranges.map(merged);
-        let all = Mapped::with_readable(file, ranges.as_deref().unwrap_or(ALL))?;
-        let ranges = ranges.unwrap_or_else(|| vec![(0, all.range.end as u64)]);
-        self.0.insert(path.into(), (all, ranges));
-        Ok(())
+    /// Copies the ranges of a [shortened] part from the agent that has offered it. `None` at the deadline.
+    pub fn read(
+        agent: &mut Connection,
+        part: &Selection,
+        deadline: Option<Instant>,
+    ) -> Result<Option<Self>, Error> {
+        let (mut places, mut total, mut ranges) = (Vec::new(), 0, Self::default());
+        for (file, wanted) in &part.ranges {
+            for &(start, end) in wanted.iter().filter(|it| it.0 < it.1) {
+                places.push((file, (start, end), total..total + (end - start) as usize));
+                total += (end - start) as usize;
+            }
+        }
+        let Some(&(first, ..)) = places.first() else { return Ok(Some(ranges)) };
+        let failed = |source| Error::File { path: first.into(), source };
+        let mut memory = MmapMut::map_anon(total).map_err(failed)?;
+        for (file, range, place) in places.iter().cloned() {
+            agent.send(Request::Read { file: file.clone(), range })?;
+            if agent.receive(deadline)?.is_none() || !agent.receive_bytes(&mut memory[place])? {
+                return Ok(None);
+            }
+        }
+        let all = Mapped::new(memory.make_read_only().map_err(failed)?);
+        for (file, (start, _), place) in places {
+            ranges.insert(file, start, all.slice(place).expect("it was counted"));
+        }
+        Ok(Some(ranges))
     }
 
-    /// For hashing. The agent loads whole chunks, so one that a range touches has no holes.
-    pub fn copy_chunk(&self, path: &str, start: u64, bytes: &mut [u8]) -> io::Result<()> {
-        let file = self.0.get(path).and_then(|it| it.0.file.as_ref()).ok_or(io::ErrorKind::NotFound)?;
-        let chunk = start as usize..start as usize + bytes.len();
-        if chunk.end > file.len() || file.open(chunk.clone()).map(|()| file.is_cut_off(chunk.clone()))? {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        bytes.copy_from_slice(file.bytes(chunk));
-        Ok(())
+    /// It replaces the pieces that begin within it.
+    pub fn insert(&mut self, path: &str, start: u64, bytes: Mapped) {
+        let pieces = self.0.entry(path.into()).or_default();
+        pieces.extract_if(start..start + bytes.len() as u64, |_, _| true).for_each(drop);
+        pieces.insert(start, bytes);
     }
 
     pub fn get(&self, path: &str, Range { start, end }: Range<u64>) -> Option<Mapped> {
         if start == end {
             return Some(Mapped::default());
         }
-        let (all, ranges) = self.0.get(path)?;
-        let (_, limit) = ranges[..ranges.partition_point(|it| it.0 <= start)].last()?;
-        (end <= *limit).then(|| all.slice(start as usize..end as usize))?
+        let (offset, piece) = self.0.get(path)?.range(..=start).next_back()?;
+        piece.slice((start - offset) as usize..end.checked_sub(*offset)? as usize)
     }
 }
 
@@ -114,7 +132,10 @@ mod tests {
             let (mut file, mut ranges) = (tempfile::tempfile()?, Ranges::default());
             file.write_all(&Vec::from_iter(0..60))?;
             let asked = Vec::from_iter(asked.into_iter().map(|(start, len)| (start, start + len)));
-            ranges.insert("f", &file, Some(&asked))?;
+            let all = Mapped::all_of(&file)?;
+            for (start, end) in merged(&asked) {
+                ranges.insert("f", start, all.slice(start as usize..end as usize).unwrap());
+            }
             for (start, end) in (0..70).flat_map(|end| (0..end).map(move |start| (start, end))) {
                 let was_asked = (start..end).all(|byte| asked.iter().any(|it| (it.0..it.1).contains(&byte)));
                 let expected = was_asked.then(|| Vec::from_iter(start as u8..end as u8));

@@ -23,7 +23,7 @@ const LENGTH_BYTES: u64 = 8;
 /// The format's own limit.
 const MOST_HEADER_BYTES: u64 = 100_000_000;
 
-/// One tensor, in the agent's own memory. Its bytes stay right even after the lease has ended.
+/// One tensor. Its bytes stay right even after the lease has ended.
 #[derive(Clone, Debug)]
 pub struct Tensor {
     pub name: String,

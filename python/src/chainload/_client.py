@@ -15,7 +15,7 @@ from ._keeper import has_a_part_of
 from ._model import Model
 from ._part import Part, part_of
 from ._progress import Progress
-from ._ranges import Range, Sparse, map_for_hashing
+from ._ranges import Range, Sparse
 from ._tensors import TensorPlace, check_version
 
 DEFAULT_SOCKET = "/run/chainload/agent.sock"
@@ -177,7 +177,7 @@ def _take_lease(
         raise ProtocolError(f"the agent at {socket} is older than 0.3.0, and knows no parts")
     lock_path = Path(ready["lease"])
     try:
-        model = Model(ref, Path(ready["path"]), socket, lock_path, end_if_spoilt, part)
+        model = Model(ref, Path(ready["path"]), socket, lock_path, end_if_spoilt, part, "immutable" in ready)
     except OSError as cause:
         # The lock may rightly be gone if the agent is.
         confirm()
@@ -187,9 +187,8 @@ def _take_lease(
         on_failure.callback(model.close)
         for name, ranges in part["ranges"].items() if part else ():
             if ranges:
-                with agent.open_file(name) as descriptor:
+                with agent.copy_ranges(name, ranges) as descriptor:
                     model._sparse[name] = Sparse(descriptor, name, ranges)
-                    model._to_hash[name] = map_for_hashing(descriptor)
         confirm()
         model._guard = Guard(model, ready, early, time_left())
         on_failure.pop_all()

@@ -47,7 +47,6 @@ class Connection:
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
         self._inode = _inode_of(path)
         self._unread = b""
-        self._descriptors: list[int] | None = None
         self._pid = os.getpid()
         _sockets.add(self._socket)
 
@@ -96,19 +95,20 @@ class Connection:
         raise refusal
 
     @contextmanager
-    def open_file(self, name: str) -> Iterator[int]:
-        """The descriptor of a file that the load has ranges of."""
-        self._descriptors = descriptors = list[int]()
-        try:
-            self.send(op="open", file=name)
-            self.receive("done")
-            if not descriptors:
-                raise Error(f"cannot open {name}: this process has no descriptor left")
-            yield descriptors[0]
-        finally:
-            self._descriptors = None
-            for it in descriptors:
-                os.close(it)
+    def copy_ranges(self, name: str, ranges: list[tuple[int, int]]) -> Iterator[int]:
+        """The descriptor of a private file of the same size, with just these ranges of the load."""
+        copy = os.memfd_create("chainload-ranges")
+        with open(copy, "wb") as file:
+            for start, end in ranges:
+                self.send(op="read", file=name, range=(start, end))
+                file.truncate(self.receive("done").get("size", end))
+                file.seek(start)
+                while start < end:
+                    self._unread = self._unread or self._read_some()
+                    written = file.write(self._unread[: end - start])
+                    self._unread, start = self._unread[written:], start + written
+            file.flush()
+            yield copy
 
     def has_more(self) -> bool:
         """Whether a later reply has come already."""
@@ -127,12 +127,18 @@ class Connection:
 
     def _read_line(self) -> bytes:
         while b"\n" not in self._unread:
+            self._unread += self._read_some()
+        line, _, self._unread = self._unread.partition(b"\n")
+        return line
+
+    def _read_some(self) -> bytes:
+        while True:
             with self._io():
                 seconds = min(self._socket.gettimeout() or MAX_SECONDS, BETWEEN_LOOKS_SECONDS)
                 self._socket.settimeout(seconds)
                 look_at = time.monotonic() + seconds
                 try:
-                    more = self._read_some()
+                    more = self._socket.recv(1 << 17)
                 except TimeoutError as cause:
                     if not _is_the_sockets(cause, look_at):
                         raise
@@ -142,16 +148,7 @@ class Connection:
                     more = b""
             if not more:
                 raise AgentGone
-            self._unread += more
-        line, _, self._unread = self._unread.partition(b"\n")
-        return line
-
-    def _read_some(self) -> bytes:
-        if self._descriptors is None:
-            return self._socket.recv(1 << 16)
-        more, descriptors, *_ = socket.recv_fds(self._socket, 1 << 16, 1, socket.MSG_CMSG_CLOEXEC)
-        self._descriptors += descriptors
-        return more
+            return more
 
     @contextmanager
     def _io(self) -> Iterator[None]:

@@ -13,7 +13,6 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NoReturn
@@ -43,13 +42,13 @@ class Keeper:
         version: Version,
         lease: Path,
         end_if_spoilt: bool,
-        to_hash: Mapping[str, memoryview],
+        is_immutable: bool,
         since_ticks: int | None = None,
     ) -> None:
         self.since_ticks = _heirs.from_now_on()[1] if since_ticks is None else since_ticks
         """What the opener has started since then counts as a reader."""
         self._ref, self._lease, self._ends_us = version.ref, lease, end_if_spoilt
-        self._last_look = LastLook(version, lease, to_hash) if end_if_spoilt else None
+        self._last_look = LastLook(version, lease, is_immutable) if end_if_spoilt else None
         self._path, self._opener = str(version.path), os.getpid()
         leads_astray(self._path)  # Learns where it leads.
         if end_if_spoilt:

@@ -1,25 +1,21 @@
 """A look at a model's files as it is closed, since the agent takes up to a second to notice a write."""
 
-import errno
 import json
 import os
 import socket
 import subprocess
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
 
 from ._binary import find_binary
 from ._connection import AgentGone, Connection
 from ._errors import Error, Spoilt
-from ._ranges import open_chunk
 from ._version import Version
 
 START_OF_1981 = 347_155_200
 # For the agent to hash what was written, or to come back from a restart.
 PATIENCE_SECONDS = 10
-# Ends a request that chunks will follow. A hasher that would wait for its input to end exits on this.
-MORE_FOLLOWS = b"+"
 
 
 def file_time(ref: str) -> int:
@@ -28,11 +24,10 @@ def file_time(ref: str) -> int:
 
 
 class LastLook:
-    def __init__(
-        self, version: Version, lease: Path | None = None, to_hash: Mapping[str, memoryview] | None = None
-    ) -> None:
-        """`to_hash` has the files of the reader's ranges, by the time of the look."""
-        self._version, self._lease, self._to_hash = version, lease, {} if to_hash is None else to_hash
+    def __init__(self, version: Version, lease: Path | None = None, is_immutable: bool = False) -> None:
+        self._version, self._lease = version, lease
+        # It moves if the agent must lift the flag, as a new one does.
+        self._immutable_since = self._change_time() if is_immutable else None
         # As they were at first, so that a deleted one is missed, and a stray one ignored.
         self._names = self._list()
 
@@ -47,6 +42,8 @@ class LastLook:
             if is_spoilt():
                 raise Spoilt("its mending is not waited for")
 
+        if self._immutable_since and self._immutable_since == self._change_time():
+            return None
         if not self._ask_a_running_agent(is_spoilt) and not is_spoilt():
             found = self._hash()
             if found.get("verdict") == "sound":
@@ -92,34 +89,11 @@ class LastLook:
                 theirs.close()
                 try:
                     ours.sendall(json.dumps(leased, default=str).encode(), socket.MSG_NOSIGNAL)
-                    if self._to_hash:
-                        ours.sendall(MORE_FOLLOWS + b"\n", socket.MSG_NOSIGNAL)
-                    else:
-                        ours.shutdown(socket.SHUT_WR)
-                    return self._answer(ours)
+                    ours.shutdown(socket.SHUT_WR)
+                    with ours.makefile("rb") as lines:
+                        return dict(json.loads(lines.readline()))
                 finally:
                     hasher.kill()
-        return {}
-
-    def _answer(self, hasher: socket.socket) -> dict[str, str]:
-        """Sends it each chunk of the ranges that it asks for, until it has a verdict."""
-        with hasher.makefile("rb") as lines:
-            for said in map(json.loads, lines):
-                if "verdict" in said:
-                    return dict(said)
-                if said["file"] not in self._to_hash:
-                    break
-                file = self._to_hash[said["file"]]
-                unreadable = {"verdict": "wrong", "file": said["file"]}
-                if len(file) < said["end"]:
-                    return unreadable
-                try:
-                    with open_chunk(file, said["start"], said["end"]) as chunk:
-                        hasher.sendall(chunk, socket.MSG_NOSIGNAL)
-                except OSError as cause:
-                    if cause.errno not in (errno.EFAULT, errno.ENOMEM):
-                        raise
-                    return unreadable
         return {}
 
     def _ask_a_running_agent(self, is_spoilt: Callable[[], bool]) -> bool:
@@ -144,6 +118,11 @@ class LastLook:
         """One that is missing, or whose time shows a write. This asks no agent."""
         names = (self._names or self._list()) if self._has_true_times() else []
         return next(filter(self._seems_changed, names), None)
+
+    def _change_time(self) -> int | None:
+        with suppress(OSError):
+            return self._version.path.stat().st_ctime_ns if self._has_true_times() else None
+        return None
 
     def _has_true_times(self) -> bool:
         """A gate's never change."""

@@ -34,16 +34,18 @@ class Model(Version):
         lock_path: Path,
         end_if_spoilt: bool = True,
         part: Part | None = None,
+        is_immutable: bool = False,
     ) -> None:
         super().__init__(ref, path, socket, part)
         self._sparse: dict[str, Sparse] = {}
-        self._to_hash: dict[str, memoryview] = {}
-        """The files of the ranges, for the last look."""
+        self._is_immutable = is_immutable
         self._tensors: dict[str, list[TensorPlace]] = {}
         """Those that `open` was asked for."""
         self._lock = Lock(lock_path)
         try:
-            self._keeper = Keeper(Version(ref, path, socket, part), lock_path, end_if_spoilt, self._to_hash)
+            self._keeper = Keeper(
+                Version(ref, path, socket, part), lock_path, end_if_spoilt, self._is_immutable
+            )
         except BaseException:
             self._lock.close()
             raise
@@ -59,11 +61,11 @@ class Model(Version):
         return self.path / name
 
     def read(self, name: str, start: int, end: int) -> memoryview:
-        """Bytes of a file in `path`, or of the part's ranges, with no copy. Any others raise `NotLoaded`."""
+        """Bytes of a file in `path`, or of the part's ranges. Any others raise `NotLoaded`."""
         return self._map(name, start, end).toreadonly()
 
     def tensor(self, which: str | TensorPlace, framework: str = "pt") -> Any:
-        """A tensor for PyTorch, or for NumPy with `np`, with no copy. This needs the `safetensors` package.
+        """A tensor for PyTorch, or for NumPy with `np`. This needs the `safetensors` package.
 
         A name stands for the place that `open` was given. Any byte beyond the part raises `NotLoaded`.
         """
@@ -126,7 +128,7 @@ class Model(Version):
                 Version(self.ref, self._folder, self._socket, self._part),
                 self._lock._path,
                 True,
-                self._to_hash,
+                self._is_immutable,
                 since_ticks,
             )
             old.close()
@@ -142,13 +144,12 @@ class Model(Version):
             if keeper := vars(self).pop("_keeper", None):
                 keeper.close()
         finally:
-            self._to_hash = {}
             if lock is not None:
                 lock.close()
 
     def __getstate__(self) -> dict[str, object]:
         """A copy, such as a worker is sent, holds no lease and so cannot end one."""
-        return vars(self) | {"_lock": None, "_keeper": None, "_sparse": {}, "_to_hash": {}}
+        return vars(self) | {"_lock": None, "_keeper": None, "_sparse": {}}
 
     def __enter__(self) -> Model:
         return self

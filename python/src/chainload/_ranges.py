@@ -5,8 +5,7 @@ import errno
 import mmap
 import os
 from bisect import bisect_right
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Iterable
 
 from ._errors import BadRequest, NotLoaded
 
@@ -57,24 +56,6 @@ class Sparse:
             # Before Linux 5.13, only a descriptor could map a file again.
             return memoryview(bytearray(shared))
         return own[skipped:]
-
-
-def map_for_hashing(descriptor: int) -> memoryview:
-    """All of a file, as the tier has it. It is unreadable, or `mlockall` would fill its holes."""
-    addresses = unreadable(os.fstat(descriptor).st_size)
-    _call("mmap", addresses, PROT_NONE, mmap.MAP_SHARED | MAP_FIXED, descriptor, 0)
-    return addresses
-
-
-@contextmanager
-def open_chunk(file: memoryview, start: int, end: int) -> Iterator[memoryview]:
-    """A loaded chunk of what `map_for_hashing` gave. It may be cut off, so only the kernel may read it."""
-    pages = file[start - start % mmap.PAGESIZE : end]
-    _call("mprotect", pages, mmap.PROT_READ)
-    try:
-        yield file[start:end]
-    finally:
-        make_unreadable(pages)  # Each open chunk takes two of the process's limited mappings.
 
 
 def not_loaded(name: str, start: int, end: int) -> NotLoaded:

@@ -21,6 +21,7 @@ pub struct Reader {
 
 /// Until the client has its lock, only this keeps the version in place.
 pub struct Offered {
+    is_immutable: bool,
     pub fill: Arc<Fill>,
     offer: Offer,
     path: PathBuf,
@@ -93,8 +94,8 @@ impl Reader {
             let fills = Vec::from_iter(offered.iter().map(|it| it.fill.clone()));
             is_settled = Fill::are_unchanged(&fills, view).await;
         }
-        for one in &offered {
-            one.fill.protect_if_shared(self.loads[0].has_lease).await;
+        for one in &mut offered {
+            one.is_immutable = one.fill.protect().await;
         }
         Ok(offered)
     }
@@ -127,12 +128,13 @@ impl Offered {
             spread: it.is_spread,
             no_gate: it.gate.as_ref().err().cloned(),
             gate: it.gate.ok(),
-            retired: false,
+            ..Default::default()
         });
         protocol::Offer {
             path: self.path.clone(),
             lease: self.offer.path.clone(),
-            showing: showing.unwrap_or_default(),
+            showing: showing
+                .unwrap_or(protocol::Showing { immutable: self.is_immutable, ..Default::default() }),
         }
     }
 }
@@ -158,5 +160,5 @@ async fn make_offer(
     if let Some((arrival, early_loads)) = arrival.zip(early) {
         arrival.carry_on(early_loads);
     }
-    Ok(Offered { fill, offer, path })
+    Ok(Offered { is_immutable: false, fill, offer, path })
 }

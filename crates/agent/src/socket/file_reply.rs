@@ -20,6 +20,8 @@ use tokio::{
 };
 
 const PIECE_BYTES: usize = 16 << 10;
+/// 512 connections x 128 KiB = 64 MiB.
+const READ_PIECE_BYTES: usize = 128 << 10;
 
 /// Writes the line of a [`Reply::File`].
 pub async fn write(
@@ -56,16 +58,17 @@ pub async fn write_list(to: impl AsyncWrite + Unpin, manifest: &Manifest) -> any
     Ok(to.flush().await?)
 }
 
-/// Writes the line of a [`Reply::Done`], and then these bytes. The client has `patience` for each piece.
+/// Writes the line of a [`Reply::Done`] with the file's size, and then these bytes. The client has `patience` for each piece.
 pub async fn write_bytes(
     to: &mut (impl AsyncWrite + Unpin),
     file: File,
     range: Range<u64>,
     patience: Duration,
 ) -> anyhow::Result<()> {
-    timeout(patience, to.write_all(done()?.as_bytes())).await??;
-    let mut piece = vec![0; PIECE_BYTES];
-    for start in range.clone().step_by(PIECE_BYTES) {
+    let line = serde_json::json!({"event": "done", "size": file.metadata()?.len()}).to_string() + "\n";
+    timeout(patience, to.write_all(line.as_bytes())).await??;
+    let mut piece = vec![0; READ_PIECE_BYTES.min((range.end - range.start) as usize)];
+    for start in range.clone().step_by(READ_PIECE_BYTES) {
         piece.truncate((range.end - start) as usize);
         file.read_exact_at(&mut piece, start)?;
         timeout(patience, to.write_all(&piece)).await??;

@@ -352,6 +352,11 @@ impl Session<'_> {
         .await?;
         info!(model = %name, seconds, early, pid = self.client.pid(), "load served");
 
+        let has_all_of = |file: &str| {
+            let manifest = offered[0].fill.manifest();
+            let size = manifest.find(file).map(|it| manifest.files()[it].size);
+            part.as_ref().zip(size).is_some_and(|(part, size)| part.has_range(file, 0..size))
+        };
         let open = |file: &str| {
             let explain = |error| format!("cannot open {file}: {error}");
             offered[0]
@@ -359,6 +364,7 @@ impl Session<'_> {
                 .open(file)
                 .map_err(|it| refusal(&agent.me, RefusalKind::Failed, &model, explain(it)))
         };
+        let mut has_copied = false;
         let whole_process = loop {
             match self.listen().await?.context("it hung up")?? {
                 Request::Leased { whole_process } => break whole_process,
@@ -370,19 +376,24 @@ impl Session<'_> {
                     }
                     file_reply::write_bytes(self.replies.get_mut(), open(&file)?, start..end, IDLE_TIMEOUT)
                         .await?;
+                    has_copied = true;
                 }
-                Request::Open { file } if part.as_ref().is_some_and(|it| it.ranges.contains_key(&file)) => {
+                Request::Open { file } if has_all_of(&file) => {
                     timeout(IDLE_TIMEOUT, file_reply::hand_over(self.replies.get_mut(), open(&file)?))
                         .await??;
                 }
                 _ => {
                     return Err(bad_request(
-                        "only `leased` may follow `ready`, or `read` or `open` for its ranges",
+                        "only `leased` may follow `ready`, or `read` for its ranges, or `open` for a file that they cover",
                     )
                     .into());
                 }
             }
         };
+        // No reader can verify a copy, so a write that came before it must be in the lease by `done`.
+        if has_copied {
+            agent.loader.cache.sentinel().look_at(model.digest).await;
+        }
         if let Some(pid) = pid.filter(|_| whole_process)
             && let Err(error) = offered.iter().try_for_each(|it| tie(agent, &it.fill, pid))
         {

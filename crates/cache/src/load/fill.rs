@@ -353,7 +353,7 @@ impl Fill {
         self.folder.show(view)
     }
 
-    /// For a reader of ranges, once it is sealed. Only the part's chunks may be read, since the rest are holes.
+    /// For a reader of ranges, once it is sealed. It may have holes, so only a whole file may leave the agent.
     pub fn open(&self, path: &str) -> io::Result<File> {
         let file = self.manifest().find(path).filter(|&file| self.asked().uses(self.manifest(), file));
         let file = file.ok_or(io::ErrorKind::NotFound)?;
@@ -366,19 +366,16 @@ impl Fill {
         if self.is_for_disk() { Err(io::ErrorKind::Unsupported.into()) } else { self.folder.offer_lease(pid) }
     }
 
-    /// Due between an offer and its hand-over. Readers that share a copy are kept from changing it, where they can be.
-    /// With `has_lease`, one more of the leases is this reader's own.
-    pub async fn protect_if_shared(&self, has_lease: bool) {
-        let replica = self.replica().clone();
-        let leases =
-            || replica.part_folders().map(|it| it.leases().all_live().take(3).count()).sum::<usize>();
-        if self.is_complete()
-            && !replica.immutable.covers(&replica.model_dir)
-            && leases() > 1 + usize::from(has_lease)
-        {
-            let turn = replica.turn.clone().lock_owned().await;
-            _ = tokio::task::spawn_blocking(move || (sentinel::protect(&replica), turn).0).await;
+    /// Due between an offer and its hand-over. Keeps readers from changing the copy, where they can be.
+    /// Returns whether nothing that this reader gets can change. A part's folders always can.
+    pub async fn protect(&self) -> bool {
+        if !self.is_complete() {
+            return false;
         }
+        let replica = self.replica().clone();
+        let turn = replica.turn.clone().lock_owned().await;
+        let protected = tokio::task::spawn_blocking(move || (sentinel::protect(&replica), turn).0).await;
+        protected.unwrap_or(false) && self.asked().is_whole()
     }
 
     /// Leases the version for as long as a process lives, even if it closes the lease's descriptor.

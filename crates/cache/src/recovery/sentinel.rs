@@ -20,8 +20,6 @@ use crate::{
     shared::SharedLedger,
     tiers::{
         files::{is_own, open_for_reading, stat},
-        holes::Holes,
-        immutable,
         readers_view::{Flaw, find_flaw},
         replica::Replica,
         watcher::may_have_writer,
@@ -41,9 +39,7 @@ pub struct Sentinel {
 
 #[derive(Default)]
 struct Notes {
-    leases: Vec<u64>,
     next_file: usize,
-    holes: Holes,
     /// Files that had their right bytes with these signs, and when one with a writer is next due.
     sound: HashMap<usize, (Signs, Instant)>,
 }
@@ -57,9 +53,7 @@ impl Sentinel {
     }
 
     pub fn has_work(&self) -> bool {
-        self.replicas().iter().any(|it| {
-            !it.immutable.is_clear() || it.is_leased() || is_touched(it) || Holes::may_be_mapped(it)
-        })
+        self.replicas().iter().any(|it| !it.immutable.is_clear() || it.is_leased() || is_touched(it))
     }
 
     /// Blocks.
@@ -69,13 +63,11 @@ impl Sentinel {
             let mut notes = earlier.remove(&replica.id).unwrap_or_default();
             // Whoever is checking it tells the readers too.
             if let (Some(_turn), Ok(_visit)) = (replica.checking.try_lock(), replica.open_files.visit()) {
-                let leases = replica.lease_ids();
-                immutable::is_wanted(&leases, &notes.leases)
-                    .filter(|&on| !on || !is_loading(&self.verifier.ledger, &replica))
-                    .inspect(|&on| make_immutable(&replica, on));
-                notes.leases = leases;
-                notes.holes.empty(&replica);
-                if !notes.leases.is_empty() || is_touched(&replica) {
+                let is_leased = replica.is_leased();
+                if !is_leased || !is_loading(&self.verifier.ledger, &replica) {
+                    make_immutable(&replica, is_leased);
+                }
+                if is_leased || is_touched(&replica) {
                     self.look_for_writes(&replica, &mut notes, FILES_PER_ROUND);
                 }
             }
@@ -178,12 +170,13 @@ fn is_loading(ledger: &SharedLedger, replica: &Replica) -> bool {
     !replica.is_complete() && ledger.lock().find(replica.id).is_none_or(|(_, it)| it.is_loading())
 }
 
-/// Blocks. Due before a reader is given a replica that has another, since either might write to it at once.
-pub(crate) fn protect(replica: &Replica) {
+/// Blocks. Due before a reader is given a replica. Returns whether all of it is immutable, and as it was verified.
+pub(crate) fn protect(replica: &Replica) -> bool {
     let _turn = replica.checking.lock();
-    if let Ok(_visit) = replica.open_files.visit() {
-        make_immutable(replica, true);
-    }
+    let Ok(_visit) = replica.open_files.visit() else { return false };
+    make_immutable(replica, true);
+    // In this order, since the flag does not stop a writer that has the file open already.
+    replica.immutable.is_on_all() && replica.model_dir.is_sealed()
 }
 
 fn make_immutable(replica: &Replica, on: bool) {

@@ -32,15 +32,17 @@ async fn leaves_the_thread_free(priority: Priority, is_pinned: bool) -> bool {
     let mut loads = Vec::from_iter((0..100).map(|_| Box::pin(cache.admit(request(), |_| {}))));
     // In the first window they all take their first look.
     for window in 0..4 {
-        let (mut busy, opened) = (Duration::ZERO, Instant::now());
+        let (mut busy, mut polling, opened) = (Duration::ZERO, Duration::ZERO, Instant::now());
         let wait = poll_fn(|context| {
-            let began = thread_time();
+            let (began, entered) = (thread_time(), Instant::now());
             assert!(loads.iter_mut().all(|load| load.as_mut().poll(context).is_pending()));
             busy += thread_time() - began;
+            polling += entered.elapsed();
             Poll::<()>::Pending
         });
         _ = tokio::time::timeout(WINDOW, wait).await;
-        if window > 0 && busy < opened.elapsed() / 2 {
+        // Only the time between polls is free, so a starved machine cannot hide loads that never rest.
+        if window > 0 && busy < opened.elapsed() - polling {
             return true;
         }
     }

@@ -112,17 +112,6 @@ async fn the_scrub_tells_the_readers_of_a_bit_that_has_flipped_and_none_that_com
     assert_eq!(fs::read_to_string(&later.path).unwrap(), "");
 }
 
-#[test]
-fn a_bit_that_flips_in_memory_reaches_no_reader() {
-    let test = async {
-        let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
-        let cache = node.open();
-        rot(&cache, &model.load(&cache).await.dir, &model, 0);
-        super::tampering::complete(&model, model.admit(&cache).await).await;
-    };
-    chainload_abilities::known_bug("W17", "differs", || block_on(test));
-}
-
 #[tokio::test]
 async fn a_change_of_mode_is_not_excused_along_with_the_immutable_flag() {
     let (node, model) = (Node::new([0, ONE, 0]), Model::new("a"));

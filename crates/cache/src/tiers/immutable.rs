@@ -1,6 +1,6 @@
 //! The immutable flag on a replica's files and folders, which stops even a container's root from changing them.
 //!
-//! It is set only [while it is needed](is_wanted), so that an idle tier can be deleted like any other folder. The
+//! It is set only from a replica's first reader to its last, so that an idle tier can be deleted like any other folder. The
 //! kernel keeps it through a crash. `model/` gets it first and loses it last, and so tells the next agent.
 //! A replica that holds only parts has it on its finished files alone, since its folders are no reader's.
 
@@ -38,16 +38,6 @@ enum State {
     OnAll,
 }
 
-/// From the leases of now and of a second ago. One brief reader has nobody to be protected from, and is spared the
-/// cost. `None` leaves the flag as it is.
-pub(crate) fn is_wanted(leases: &[u64], earlier: &[u64]) -> Option<bool> {
-    match leases {
-        [] => Some(false),
-        [only] if !earlier.contains(only) => None,
-        _ => Some(true),
-    }
-}
-
 impl Immutable {
     pub fn new(gate: Gate) -> Self {
         Self { gate, state: Mutex::new(State::Clear), may_be_set: false.into() }
@@ -78,6 +68,11 @@ impl Immutable {
     pub fn covers(&self, model: &ModelDir) -> bool {
         let state = self.state.try_lock().map(|state| *state);
         state.is_some_and(|it| it == State::OnAll || it == State::OnFiles(shown_files(model).len()))
+    }
+
+    /// Whether every file and every folder has it.
+    pub fn is_on_all(&self) -> bool {
+        *self.state.lock() == State::OnAll
     }
 
     pub fn may_be_on_folders(&self) -> bool {
@@ -200,27 +195,4 @@ fn flag(gate: &Gate, place: &TierPath, on: bool) -> io::Result<()> {
     let file = open_for_reading(place)?;
     let is_done = ioctl_getflags(&file)?.contains(IFlags::IMMUTABLE) == on;
     if is_done { Ok(()) } else { gate.set_immutable(file.as_fd(), on) }
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::{collection::vec, prelude::*, sample::subsequence};
-
-    use super::*;
-
-    proptest! {
-        #[test]
-        fn the_flag_is_on_while_readers_share_or_last_and_never_goes_from_under_one(
-            history in vec(subsequence(vec![1_u64, 2, 3], 0..=3), 1..20),
-        ) {
-            let (mut is_on, mut earlier) = (false, Vec::new());
-            for leases in history {
-                let is_needed = leases.len() > 1 || leases.iter().any(|it| earlier.contains(it));
-                let expected = is_needed || is_on && !leases.is_empty();
-                is_on = is_wanted(&leases, &earlier).unwrap_or(is_on);
-                prop_assert_eq!(is_on, expected);
-                earlier = leases;
-            }
-        }
-    }
 }

@@ -11,7 +11,6 @@ pub(crate) mod extent;
 pub(crate) mod files;
 pub(crate) mod folders;
 pub(crate) mod gate;
-pub(crate) mod holes;
 pub(crate) mod immutable;
 mod mapping;
 pub(crate) mod model_dir;

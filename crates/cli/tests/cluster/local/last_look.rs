@@ -27,7 +27,7 @@ fn it_does_with_no_agent_too() -> Result<()> {
 }
 
 #[test]
-fn a_changed_range_fails_its_reader_with_no_agent() -> Result<()> {
+fn a_later_change_does_not_reach_a_reader_of_ranges() -> Result<()> {
     [Host::new()?, Host::new()?.unprivileged()?].into_iter().try_for_each(change_a_range)
 }
 
@@ -44,10 +44,9 @@ fn change_a_range(host: Host) -> Result<()> {
     let is_it = |file: &std::path::PathBuf| file.metadata().is_ok_and(|it| it.len() == 3 * CHUNK as u64);
     let file = files_under(&host.path("home/ram")).into_iter().find(is_it).expect("it is in the tier");
     rot::flip(&file, start + 5)?;
-    assert_ne!(*lease.read("0", start..end)?, before);
-    assert!(lease.look_last().is_err(), "it passed");
+    assert_eq!(*lease.read("0", start..end)?, before);
     std::fs::File::options().write(true).open(file)?.set_len(1)?;
-    assert!(lease.look_last().is_err(), "it passed");
+    assert_eq!(*lease.read("0", start..end)?, before);
     Ok(())
 }
 
@@ -70,7 +69,7 @@ fn reader_that_never_drops_its_lease() -> Result<()> {
 #[test]
 fn a_reader_that_never_drops_its_lease_succeeds_only_on_unchanged_bytes() -> Result<()> {
     for (habit, code) in [("exits", 0), ("exits", 65), ("returns", 0), ("returns", 65)] {
-        let host = Host::new()?;
+        let host = Host::new()?.unprivileged()?;
         let (model, agent) = (host.publish("a", &[CHUNK])?, host.agent(&[])?);
         let mut reader = host.program(None, &std::env::current_exe()?.to_string_lossy());
         reader.args(["--exact", "local::last_look::reader_that_never_drops_its_lease"]);
@@ -99,40 +98,26 @@ fn a_lone_reader_does_not_succeed_on_a_change_that_is_undone_at_once() -> Result
     let script = format!(
         "echo $0; read _; a=$(cksum <$0/0); {swap} && b=$(cksum <$0/0) && {swap} && [ \"$a\" != \"$b\" ]"
     );
-    let mut has_succeeded = false;
-    // A starved test may let the flag come before the agent has gone.
-    for _ in 0..10 {
-        let agent = host.agent(&[])?;
-        _ = host.command(&["evict", &model]).output()?;
-        let mut run = Background::start(&mut host.run(&model, &script))?;
-        run.lines().next();
-        drop(agent);
-        run.0.stdin.take();
-        has_succeeded = run.exit_code()? == 0;
-        if has_succeeded {
-            break;
-        }
-    }
-    chainload_abilities::known_bug("C5f", "it succeeded", || assert!(!has_succeeded, "it succeeded"));
+    let agent = host.agent(&[])?;
+    let mut run = Background::start(&mut host.run(&model, &script))?;
+    run.lines().next();
+    drop(agent);
+    run.0.stdin.take();
+    assert_ne!(run.exit_code()?, 0);
     Ok(())
 }
 
-/// `mlockall` reads every page that can be read, and on a tmpfs that fills a hole.
 #[test]
-fn a_reader_of_ranges_that_locks_its_mappings_fills_no_holes() -> Result<()> {
-    use chainload_client::{Client, LoadOptions, Selection};
-    let host = Host::new()?;
-    let (model, _agent) = (host.publish("a", &[3 * CHUNK])?, host.agent(&[])?);
-    let part = Some(Selection { ranges: [("0".into(), vec![(0, 9)])].into(), ..Default::default() });
-    let client = Client::new(host.path("home/socket")).checking_itself();
-    let lease = client.load(&model.parse()?, &LoadOptions { part, ..Default::default() }, |_| {})?;
-    let hole = lease.read("0", 0..9)?.as_ptr().addr() + 2 * CHUNK;
-    let can_read_it = |line: &str| {
-        let (start, end) = line.split_once(" r")?.0.split_once('-')?;
-        Some((usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?).contains(&hole))
-    };
-    let is_readable =
-        std::fs::read_to_string("/proc/self/maps")?.lines().any(|it| can_read_it(it) == Some(true));
-    assert!(!is_readable, "a hole is readable");
+fn a_reader_of_immutable_files_asks_nobody_at_exit() -> Result<()> {
+    let Some(host) = Host::for_root()?.filter(|_| chainload_abilities::can_mount()) else { return Ok(()) };
+    let (model, agent, socket) = (host.publish("a", &[CHUNK])?, host.agent(&[])?, host.path("home/socket"));
+    let client = chainload_client::Client::new(&socket).checking_itself();
+    let lease = client.load(&model.parse()?, &Default::default(), |_| {})?;
+    drop(agent);
+    std::fs::remove_file(&socket)?;
+    let listener = std::os::unix::net::UnixListener::bind(socket)?;
+    listener.set_nonblocking(true)?;
+    lease.look_last()?;
+    assert!(listener.accept().is_err(), "it has asked");
     Ok(())
 }

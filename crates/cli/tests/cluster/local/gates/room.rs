@@ -1,11 +1,6 @@
 //! Memory that a gate or a mapping keeps, and a cap that leases have kept a tier above.
 
-use std::os::unix::fs::MetadataExt;
-
-use super::{
-    super::{files_under, succeeds},
-    *,
-};
+use super::{super::succeeds, *};
 
 fn reader(host: &Host, model: &str) -> Result<Shell> {
     let mut shell = Shell::start(host.command(&["run", model, "--", "env", "M={}", "sh"]))?;
@@ -34,30 +29,6 @@ fn a_dead_gates_files_are_free_before_their_room_is_used_again() -> Result<()> {
     let reply = rig.host.connect()?.ask("load", &other)?;
     assert_eq!(reply["event"], "ready", "{reply}");
     Ok(())
-}
-
-#[test]
-fn pages_that_a_reader_of_ranges_has_put_into_holes_are_taken_back() -> Result<()> {
-    let host = Host::new()?;
-    let (_agent, model) = (host.agent(&["--ram-size=8MB"])?, host.publish("a", &[12 << 20])?);
-    let part =
-        chainload_model::Selection { only: Vec::new(), ranges: [("0".into(), vec![(0, 4096)])].into() };
-    let options = chainload_client::LoadOptions { part: Some(part), ..Default::default() };
-    let lease =
-        chainload_client::Client::new(host.path("home/socket")).load(&model.parse()?, &options, |_| {})?;
-    let path = files_under(&host.path("home/ram")).into_iter().find(|it| it.ends_with("filling/0")).unwrap();
-    assert_eq!(
-        path.with_file_name("../opening").metadata()?.mode() & 0o777,
-        0o700,
-        "others can flood its watch"
-    );
-    let file = fs::File::open(path)?;
-    #[expect(unsafe_code, reason = "mapping a file")]
-    // SAFETY: only the leased range is read, which never changes.
-    let mapped = unsafe { memmap2::MmapOptions::new().populate().map(&file) }?;
-    wait_until("only the range has pages", || file.metadata().is_ok_and(|it| it.blocks() * 512 <= 2 << 20))?;
-    assert_eq!(mapped[..4096], fs::read(host.path("store/a/0"))?[..4096]);
-    Ok(lease.look_last().and_then(|()| lease.check())?)
 }
 
 #[test]

@@ -21,7 +21,7 @@ const IS_IMMUTABLE: &str =
     "find $M/ -type f -exec lsattr -l {} + 2>&1 | grep -qv Immutable && echo no || echo yes";
 
 /// They are begun while the weights may be late, and again once those are there. `cp` fails aloud if a mount
-/// lands on a file that it has listed, and `tar` if the immutable flag moves a ctime, which is C1b. Only the first round
+/// lands on a file that it has listed, and `tar` if the immutable flag moves a ctime under an early reader, which is C1b. Only the first round
 /// allows those.
 fn assert_views_are_right(node: &Kubelet, shell: &mut Shell, case: &str) -> Result<()> {
     for (round, excused) in ["--warning=no-file-changed", ""].into_iter().enumerate() {
