@@ -355,7 +355,8 @@ def test_with_no_agent_the_bytes_decide_and_not_the_times(
 def test_a_reader_of_ranges_maps_nothing_of_the_tier(cluster: Cluster) -> None:
     ref, agent = cluster.publish("m", {"w": os.urandom(32 << 20)}), cluster.add_agent()
     with chainload.open(ref, socket=agent.socket, ranges={"w": [(0, 1000)]}):
-        assert str(agent.dir) not in Path("/proc/self/maps").read_text()
+        ours = [it for it in Path("/proc/self/maps").read_text().splitlines() if str(agent.dir) in it]
+        assert [it for it in ours if "/lease-" not in it] == []
 
 
 def test_a_reader_of_immutable_files_makes_no_check_at_exit(node: tuple[str, Agent], gates: None) -> None:

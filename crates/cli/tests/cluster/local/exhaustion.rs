@@ -87,7 +87,7 @@ fn empty_files_count_against_the_cap() -> Result<()> {
 fn a_tier_that_is_deleted_under_the_agent_is_made_again() -> Result<()> {
     let Some(host) = Host::for_root()? else { return Ok(()) };
     let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
-    host.load(&model)?;
+    host.load_until_idle(&model)?;
     fs::remove_dir_all(host.path("home/ram"))?;
     host.load(&model).map(drop)
 }

@@ -20,7 +20,7 @@ fn survives_a_wait(flags: impl Fn(&str) -> String) -> Result<()> {
     let host = Host::new()?;
     let (a, b) = (host.publish("a", &[CHUNK])?, host.publish("b", &[30 * CHUNK])?);
     let _agent = host.agent(&["--max-storage-rate", "700kB"])?;
-    let (dir, flags) = (host.load(&a)?, flags(&b));
+    let (dir, flags) = (host.load_until_idle(&a)?, flags(&b));
     let command = ["--", "sh", "-c", "diff -r $0 store/a >&2 || ! test -e spoilt", "{}"];
     let args = [&["run", &a][..], &Vec::from_iter(flags.split(' ')), &command].concat();
     let mut reader = Background::start(&mut host.command(&args))?;
@@ -55,7 +55,7 @@ fn so_is_a_compile_cache_that_is_spoilt_while_its_model_loads() -> Result<()> {
     let host = Host::new()?;
     let (cache, model) = (host.publish("a", &[CHUNK])?, host.publish("b", &[30 * CHUNK])?);
     let _agent = host.agent(&["--max-storage-rate", "700kB"])?;
-    let dir = host.load(&cache)?;
+    let dir = host.load_until_idle(&cache)?;
     let flags = ["run", &model, "--compile-cache", &cache, "--compile-cache-dir", "copy", "--", "true"];
     let mut reader = Background::start(&mut host.command(&flags))?;
     wait_until("the cache is served", || host.log().matches("load served").count() >= 2)?;
@@ -99,7 +99,7 @@ fn those_looks_share_one_allowance_beyond_the_timeout() -> Result<()> {
 fn a_reader_that_waits_for_a_hash_is_not_told_that_it_waits_for_the_manifest() -> Result<()> {
     let host = Host::new()?;
     let (model, _agent) = (host.publish("a", &[40 * CHUNK])?, host.agent(&[])?);
-    let (file, mut line) = (File::open(host.load(&model)?.join("0"))?, host.connect()?);
+    let (file, mut line) = (File::open(host.load_until_idle(&model)?.join("0"))?, host.connect()?);
     let touch = || file.set_modified(std::time::SystemTime::now());
     touch()?;
     line.say("load", &model)?;

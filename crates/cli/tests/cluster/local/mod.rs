@@ -91,6 +91,12 @@ impl Host {
         Ok(self.path(name))
     }
 
+    /// For a test that goes on to change the tier, which stays immutable for up to a second after its last reader.
+    fn load_until_idle(&self, model: &str) -> Result<PathBuf> {
+        let dir = self.load(model)?;
+        wait_until("the flag has gone", || !spoilt::is_immutable(&dir)).map(|()| dir)
+    }
+
     /// Random files `0`, `1` and so on.
     fn publish(&self, name: &str, sizes: &[usize]) -> Result<String> {
         let files = sizes.iter().enumerate().map(|(at, &size)| (at.to_string(), size));

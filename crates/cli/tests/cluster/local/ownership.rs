@@ -42,7 +42,7 @@ fn an_agent_that_is_root_removes_what_was_given_away() -> Result<()> {
     let model = host.publish("a", &[2_000_000])?;
     let _agent = host.agent(&[])?;
     for _ in 0..3 {
-        as_root(&host, &format!("chown -R {STRANGER} {}/", host.load(&model)?.display()))?;
+        as_root(&host, &format!("chown -R {STRANGER} {}/", host.load_until_idle(&model)?.display()))?;
     }
     let bytes: u64 = as_root(&host, "du -sB1 home/ram | cut -f1")?.parse()?;
     assert!(bytes <= 3_000_000, "{bytes} bytes are in the tier");

@@ -142,7 +142,7 @@ fn nothing_that_root_puts_on_the_way_to_a_version_misleads_a_reader_or_hangs_the
     for accident in accidents {
         println!("{accident}");
         let _agent = host.agent(&flags)?;
-        let (dir, mut root) = (host.load(&model)?, host.program(None, "sh"));
+        let (dir, mut root) = (host.load_until_idle(&model)?, host.program(None, "sh"));
         let script = format!("cd -P $0/..; rm -rf ${{PWD%/*}}.copy; {accident}");
         root.args(["-ec", &script]).arg(chainload_paths::without_name(&dir)).arg(&theirs).arg(&dir);
         succeeds(root)?;

@@ -53,7 +53,7 @@ fn as_root(host: &Host, script: &str, dir: &Path) -> Result<String> {
     succeeds(shell)
 }
 
-fn is_immutable(path: &Path) -> bool {
+pub(super) fn is_immutable(path: &Path) -> bool {
     let flags = File::open(path).and_then(|file| Ok(rustix::fs::ioctl_getflags(file)?));
     flags.is_ok_and(|flags| flags.contains(rustix::fs::IFlags::IMMUTABLE))
 }
