@@ -542,3 +542,15 @@ A separate review, by a model that wrote none of them, read every check that cha
 | `a_leased_version_is_mended_under_its_second_name_…` | It waits until its reader's command has started, before it crashes the agent. | (Replaces its row.) Every other wait and assertion is the same. A separate review, by a model, showed that the earlier crash could leave `run` with no lease. |
 | `a_dead_gates_files_are_free_…`, and others that kill a gate | They wait for the gate's last thread, and not only its first. | No assertion changed. They were meant to begin with a dead gate. |
 | `test_it_is_not_used_before_it_is_free` | It continues the gate once the agent has named it, and covers a trim too. | The load must now succeed, where a timeout passed, and the tier must never have been full. |
+
+## With files immutable from the first reader
+
+| check | change |
+| --- | --- |
+| `polling::*` | Strict again: only the time between polls counts as free, so loads that never rest fail on a starved machine too. |
+| `a_trim_takes_no_file_that_it_cannot_free_…` | Strict again: it watches for 35 s, which is past the last timer of a queued load. |
+| `test_a_brief_read_of_a_part_evicts_nothing_in_vain` | It tries its twenty lengths of lease again. It still allows a part to displace an idle version, as the manual says and [D21](bugs/D21b-brief-read-empties-the-disk.md) needs. |
+| The checker's `spoilt` | Strict again: it deletes or replaces the whole version's name, the part's, or both. |
+| Tests that change a tier after a reader | They wait for the flag to go, or lift it. `a_reader_that_never_drops_its_lease_…` and `so_is_a_compile_cache_that_is_spoilt_…` have an agent without root, where the last look still runs. |
+| Tests of holes, of hashing ranges at exit and of an older hasher | Deleted with their subject: ranges are copies. So is the property test of when the flag is wanted. |
+| The expected failures of C5c and W17 | Deleted. Both are stated limits. |

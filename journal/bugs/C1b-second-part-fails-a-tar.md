@@ -12,6 +12,9 @@ the table of views did in 2 of 15 runs on a busy machine.
 But after `run -- true` and a kill of the agent, `rm -rf` of the tier failed 5 times of 5, and 3 of 92 tests could no longer change a tier whose reader had just ended.
 It was not kept: that is worse than a `tar` that must be run again, and it spares neither an early reader nor one beside a new part.
 
+**Narrowed in 0.4.0,** which [sets the flag first](../immutable-from-the-first-reader.md) after all, as `a_lone_reader_sees_no_change_time_move_and_a_stopped_agents_tier_can_be_deleted` tests.
+What is left is a file that an early reader has by a bind mount, a new agent that must lift the flag, and a file that joins another part.
+
 For that last one no fix is possible with hard links. A tmpfs moves the ctime at each, and no call sets it back.
 
 | option | why not |

@@ -9,6 +9,6 @@ Status: fixed
 
 **Fix.** It has its name and its paragraph again.
 
-**Test.** `python/tests/test_parts.py::test_a_client_of_the_socket_is_given_a_descriptor_by_open`.
+**Since 0.4.0** [ranges are copies](../immutable-from-the-first-reader.md), so that fix and its test have gone. `test_a_client_of_the_socket_gets_its_ranges_and_no_hole` and `a_later_change_does_not_reach_a_reader_of_ranges` stand in their place.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Status: fixed
 **Fix.** The agent loads whole chunks, and a mapping needs no descriptor. So each client keeps all of a range's file mapped, and hashes the chunks that its ranges touch.
 Python has no BLAKE3, so its hasher asks it for each chunk. A file that has been cut off fails the look, and raises no SIGBUS: Python lets only the kernel read the mapping, and Rust asks the kernel first, from Linux 5.14 on.
 
-**Test.** `a_changed_range_fails_its_reader_with_no_agent` and `test_with_no_agent_a_reader_of_ranges_succeeds_only_if_they_are_unchanged`.
+**Since 0.4.0** [ranges are copies](../immutable-from-the-first-reader.md), so that fix and its test have gone. `test_a_client_of_the_socket_gets_its_ranges_and_no_hole` and `a_later_change_does_not_reach_a_reader_of_ranges` stand in their place.
 
 **Cost.** With no agent, a reader of ranges hashes them as it ends, on one core. Python has one more mapping for each file.

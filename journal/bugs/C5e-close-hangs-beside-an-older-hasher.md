@@ -10,4 +10,4 @@ Status: fixed
 **Fix.** A reader with no ranges ends the input, so either hasher answers. One with ranges ends its request with `+`. The older hasher exits on that, and the files' times decide, as with no binary.
 A new name for the variable was not chosen, since no reader could then hash with a binary of the other age.
 
-**Test.** `test_a_reader_does_not_hang_beside_an_older_hasher`.
+**Since 0.4.0** [ranges are copies](../immutable-from-the-first-reader.md), so that fix and its test have gone. `test_a_client_of_the_socket_gets_its_ranges_and_no_hole` and `a_later_change_does_not_reach_a_reader_of_ranges` stand in their place.

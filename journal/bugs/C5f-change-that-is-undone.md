@@ -20,6 +20,7 @@ It was not kept. It brings a failure to plain use, and does nothing for an early
 
 To end readers for any sign of a write, whatever the hash says, was not built. A write through a mapping shows only as a writer that has closed the file. So does `touch`, which promise 127 says ends nobody.
 
-**Fixed** by setting the flag before the first reader after all ([the decision](../immutable-from-the-first-reader.md)). For an early reader, or where no flag can be set, a change that is undone at once is outside the promises.
+**Fixed** by setting the flag before the first reader after all ([the decision](../immutable-from-the-first-reader.md)). An early reader stays in its read-only gate until the flag is set.
+Where no flag can be set, a change by root that is undone at once is a stated limit.
 
-**Test.** `a_lone_reader_does_not_succeed_on_a_change_that_is_undone_at_once`.
+**Test.** `a_lone_reader_does_not_succeed_on_a_change_that_is_undone_at_once`, and `an_early_reader_never_has_a_file_that_it_can_write`.

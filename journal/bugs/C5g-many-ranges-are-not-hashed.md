@@ -9,4 +9,4 @@ Status: fixed
 
 **Fix.** A chunk is closed again once it is sent. One that cannot be opened fails the reader.
 
-**Test.** `test_hashing_many_ranges`.
+**Since 0.4.0** [ranges are copies](../immutable-from-the-first-reader.md), so that fix and its test have gone. `test_a_client_of_the_socket_gets_its_ranges_and_no_hole` and `a_later_change_does_not_reach_a_reader_of_ranges` stand in their place.

@@ -10,4 +10,4 @@ Status: fixed
 **Fix.** That mapping is unreadable. The last look opens only the chunks that it hashes, which are loaded. That bred [C5g](C5g-many-ranges-are-not-hashed.md).
 The Rust client has had the same mistake for longer: [D10d](D10d-rust-reader-locks-its-holes.md).
 
-**Test.** `test_a_reader_of_ranges_that_locks_its_mappings_fills_no_holes`. It counts the readable pages, since locking needs a privilege.
+**Since 0.4.0** [ranges are copies](../immutable-from-the-first-reader.md), so that fix and its test have gone. `test_a_client_of_the_socket_gets_its_ranges_and_no_hole` and `a_later_change_does_not_reach_a_reader_of_ranges` stand in their place.

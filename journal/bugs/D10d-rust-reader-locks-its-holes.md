@@ -14,7 +14,7 @@ Status: fixed
 **Fixed for up to 8,192 gaps in a process** (`client/src/mapping.rs`). A file is mapped unreadably, and only its ranges' pages are opened. The last look opens the chunks that it hashes.
 After `mlockall(MCL_CURRENT | MCL_FUTURE)` and a second lease, a real reader's file still had only its one chunk.
 
-**Open beyond that,** or if the process has no mappings left. A file's narrowest gaps then stay readable, and those of later files.
+**It stayed open beyond that,** or if the process has no mappings left. A file's narrowest gaps then stay readable, and those of later files.
 To refuse such a lease would fail readers that work today, and lock nothing. Guards have no such limit, but at the rate above their page tables take 2 GB for 1 TB of gaps, in every reader.
 
 **Fixed.** `open` now gives only whole files, and ranges are copied by `read` ([the decision](../immutable-from-the-first-reader.md)). No reader can reach a tier's holes.

@@ -16,6 +16,6 @@ lasts (`--scrub-every`), and ECC memory corrects it.
 A cached start of 500 MB took 422 to 662 ms instead of 43 to 231 (five of each in turn, in a debug build at a load of 90). That is 0.8 s for each GB, or nine minutes for 640 GB until it is spread over cores.
 It was not kept: a server reads those pages for hours afterwards, so the bug would stay.
 
-**Closed by narrowing the promise.** We trust a node's memory not to flip bits. The scrub stays.
+**Closed as a stated limit, and not prevented.** We trust a node's memory not to flip bits. The scrub stays.
 
 **Test.** The expected failure is retired, and the scrub's test above stays.

@@ -58,12 +58,14 @@ def test_a_brief_read_of_a_part_evicts_nothing_in_vain(cluster: Cluster) -> None
         publish(cluster, "x", 20),
         with_a_disk(cluster, "35MB"),
     )
-    save(agent, other, 20)
-    agent.command("run", large, "--", "true", check=True)
-    assert is_on_disk(agent, other)
-    chainload.open(large, only=["f0"], socket=agent.socket).close()
-    if ever(lambda: not is_on_disk(agent, other), 1):
-        wait_until(lambda: is_on_disk(agent, large, 10 << 20))
+    for tenths in range(20):
+        save(agent, other, 20)
+        agent.command("run", large, "--", "true", check=True)
+        assert is_on_disk(agent, other)
+        agent.command("run", large, "--only=f0", "--", "sleep", str(tenths / 10), check=True)
+        if ever(lambda: not is_on_disk(agent, other), 1):
+            wait_until(lambda: is_on_disk(agent, large, 10 << 20))
+        agent.command("evict", large, check=True)
 
 
 def test_a_part_whose_holes_were_filled_outlasts_a_load_that_fits_beside_it(cluster: Cluster) -> None:

@@ -98,6 +98,7 @@ class Agent:
                 raise
             finally:
                 process.kill()
+        subprocess.run(["chattr", "-Rf", "-i", self.tier])
         shutil.rmtree(self.tier)
 
     def load(self, ref: str) -> subprocess.Popen[str]:

@@ -1,4 +1,4 @@
-//! Where a version's tensors lie, and reading them without a copy.
+//! Where a version's tensors lie, and reading them.
 
 use std::{
     collections::BTreeMap,

@@ -3,7 +3,7 @@
 import functools
 import random
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 from features.bustle import GentleBustle, any_node
@@ -16,15 +16,22 @@ from rig.record import wait_until
 SHAPE = ROOMY
 # Each one's flags, and whether it has the file that is changed.
 READERS = {"": True, "--early": True, "--only=a.bin": True, "--only=b.bin": False}
+WHOLE, PART = "", "--only=a.bin"
+# A part has a hard link of its own, so a file can be deleted or replaced under either name, or both.
+NAMES = [[PART, WHOLE], [WHOLE], [PART]]
 
 
 def run(cluster: Cluster, rng: random.Random, seconds: float) -> None:
-    spoil(cluster.nodes[0], False, rng)
+    for names in NAMES:
+        spoil(cluster.nodes[0], False, rng.choice([tampering.replace, tampering.delete]), names, rng)
     GentleBustle(cluster, rng).beside([functools.partial(turn, cluster)] * 3, seconds)
 
 
 def turn(cluster: Cluster, rng: random.Random) -> None:
-    spoil(any_node(cluster, rng), rng.random() < 0.5, rng)
+    way = rng.choice([tampering.write, tampering.replace, tampering.delete])
+    # A write reaches both names, and a second might undo the first.
+    names = [WHOLE] if way is tampering.write else rng.choice(NAMES)
+    spoil(any_node(cluster, rng), rng.random() < 0.5, way, names, rng)
 
 
 def start(node: Node, ref: str, flags: str) -> subprocess.Popen:
@@ -35,35 +42,37 @@ def start(node: Node, ref: str, flags: str) -> subprocess.Popen:
     return subprocess.Popen(command, text=True, cwd="/", user=NOBODY, group=NOBODY, start_new_session=True, **pipes)
 
 
-def spoil(node: Node, is_let_go: bool, rng: random.Random) -> None:
+def spoil(node: Node, is_let_go: bool, way: Callable[..., None], names: list[str], rng: random.Random) -> None:
     """If they are let go, the commands succeed straight after the change, perhaps before the agent knows of it."""
-    ref, way = (
-        node.cluster.models.small("spoilt").ref,
-        rng.choice([tampering.write, tampering.replace, tampering.delete]),
-    )
+    ref = node.cluster.models.small("spoilt").ref
     readers, paths = {}, {}
     for flags in rng.sample(list(READERS), len(READERS)):
         readers[flags] = start(node, ref, flags)
         paths[flags] = readers[flags].stdout.readline().strip()
-    # A part has a hard link of its own. A write reaches that too, and a second might undo the first.
-    for path in dict.fromkeys([paths[""]] if way is tampering.write else [paths["--only=a.bin"], paths[""]]):
+    paths["--early"] = paths[WHOLE]  # It may have named the gate.
+    changed = dict.fromkeys(paths[name] for name in names)
+    hit = [flags for flags in READERS if READERS[flags] and (way is tampering.write or paths[flags] in changed)]
+    for path in changed:
         with suppress(FileNotFoundError):  # The agent has seen the first change, and taken the file away.
             faults.despite_immutability(way, path, None, rng)
     facts = {"since": node.record.now(), "node": node.name, "ref": ref, "way": way.__name__, "is_let_go": is_let_go}
     if not is_let_go:
-        wait_until(lambda: all(it.poll() is not None for flags, it in readers.items() if READERS[flags]), 120)
+        wait_until(lambda: all(readers[flags].poll() is not None for flags in hit), 120)
     for flags, reader in readers.items():
         was_ended = reader.poll() is not None
         _, err = reader.communicate(timeout=PATIENCE_SECONDS)
-        node.record.add("victim", flags=flags, was_ended=was_ended, code=reader.returncode, err=err, **facts)
+        fate = {"is_hit": flags in hit, "was_ended": was_ended, "code": reader.returncode, "err": err}
+        node.record.add("victim", flags=flags, **fate, **facts)
     finish([Load(node, ref)], "after its file was changed")
 
 
 def spoilt_readers_are_ended(history: History) -> Iterator[str]:
-    """With 65 and the file's name. One that ends first does not succeed. One that lacks the file is left alone."""
+    """With 65 and the file's name. One that ends first does not succeed. One whose file is as it was is left alone,
+    but for a part, which may lose its link when the whole version's file is mended."""
     for it in history.of["victim"]:
-        if not READERS[it["flags"]]:
-            is_right = it["code"] == 0 and not it["was_ended"]
+        if not it["is_hit"]:
+            has_lost_its_link = it["flags"] == PART and it["code"] == 65 and "a.bin" in it["err"]
+            is_right = (it["code"] == 0 and not it["was_ended"]) or has_lost_its_link
         elif it["is_let_go"]:
             is_right = it["code"] != 0
         else:
@@ -81,4 +90,5 @@ LIES = [
     (spoilt_readers_are_ended, lambda h: victim(h, "--early").update(err="")),
     (spoilt_readers_are_ended, lambda h: victim(h, "--only=a.bin").update(is_let_go=True, code=0)),
     (spoilt_readers_are_ended, lambda h: victim(h, "--only=b.bin").update(code=65)),
+    (spoilt_readers_are_ended, lambda h: victim(h, "").update(is_hit=False)),
 ]

@@ -249,6 +249,10 @@ impl Fill {
             let folder = self.folder.clone();
             apart(move || folder.gate.open()).await??;
         }
+        // Early readers are about to leave their gate, which is read-only, for the files themselves.
+        if self.gated().is_some_and(|it| it.is_arriving) {
+            self.protect().await;
+        }
         // Drops the replica that this one was promoted from.
         self.copier.ledger.lock().refresh();
         Ok(Some(self.folder.dir.join(chainload_gate::MODEL).shown()))

@@ -104,7 +104,8 @@ impl Sentinel {
     /// Blocks. For an agent that stops: only what has readers stays immutable.
     pub fn stand_down(self) {
         for replica in self.replicas().iter().filter(|replica| !replica.is_leased()) {
-            replica.checking.try_lock().inspect(|_| make_immutable(replica, false));
+            // It does not wait for `checking`, which a hash holds for long: no reader comes after this.
+            make_immutable(replica, false);
         }
     }
 
@@ -175,8 +176,7 @@ pub(crate) fn protect(replica: &Replica) -> bool {
     let _turn = replica.checking.lock();
     let Ok(_visit) = replica.open_files.visit() else { return false };
     make_immutable(replica, true);
-    // In this order, since the flag does not stop a writer that has the file open already.
-    replica.immutable.is_on_all() && replica.model_dir.is_sealed()
+    replica.is_complete() && replica.immutable.prove(&replica.model_dir)
 }
 
 fn make_immutable(replica: &Replica, on: bool) {

@@ -19,8 +19,14 @@ use super::{
     model_dir::ModelDir,
     root::TierPath,
 };
+use crate::disk::threads::in_parallel;
 
-/// Of one replica. Whoever sets or clears it holds that replica's `checking`, unless the replica lacks chunks.
+/// A reader waits for the flags, which take a dozen system calls for each file.
+const FILES_PER_THREAD: usize = 128;
+const MOST_THREADS: usize = 8;
+
+/// Of one replica. Whoever sets or clears it holds that replica's `checking`, unless the replica lacks chunks
+/// or the agent is stopping.
 pub(crate) struct Immutable {
     /// It has the privilege, if the agent lacks it.
     pub gate: Gate,
@@ -35,7 +41,10 @@ enum State {
     Partly,
     /// On no folder, and on at least so many files. None leaves `model/` until the flag is cleared.
     OnFiles(usize),
-    OnAll,
+    /// `is_proven` once no file has been found changed or open for writing since.
+    OnAll {
+        is_proven: bool,
+    },
 }
 
 impl Immutable {
@@ -67,16 +76,21 @@ impl Immutable {
     /// Whether every file that readers may have has it. Never waits either.
     pub fn covers(&self, model: &ModelDir) -> bool {
         let state = self.state.try_lock().map(|state| *state);
-        state.is_some_and(|it| it == State::OnAll || it == State::OnFiles(shown_files(model).len()))
+        state.is_some_and(|it| {
+            matches!(it, State::OnAll { .. }) || it == State::OnFiles(shown_files(model).len())
+        })
     }
 
-    /// Whether every file and every folder has it.
-    pub fn is_on_all(&self) -> bool {
-        *self.state.lock() == State::OnAll
+    /// Whether all of it is as it was verified, and must stay so. The flag does not stop a writer that came before it.
+    pub fn prove(&self, model: &ModelDir) -> bool {
+        let State::OnAll { is_proven } = &mut *self.state.lock() else { return false };
+        let check = |file| model.is_untouched(file).then_some(()).ok_or(io::ErrorKind::InvalidData.into());
+        *is_proven = *is_proven || model.tree.is_closed() && for_each(&shown_files(model), check).is_ok();
+        *is_proven
     }
 
     pub fn may_be_on_folders(&self) -> bool {
-        matches!(*self.state.lock(), State::Partly | State::OnAll)
+        matches!(*self.state.lock(), State::Partly | State::OnAll { .. })
     }
 
     /// Due before a file is begun. The finished ones stay immutable, unless the folders are too.
@@ -89,8 +103,9 @@ impl Immutable {
         self.gate.require_answers()?;
         let files = shown_files(model);
         let is_whole = files.len() == model.tracker.file_count() && model.is_complete();
-        let mut state = self.state.lock();
-        if matches!(*state, State::Partly | State::OnAll) && !is_whole {
+        let mut guard = self.state.lock();
+        let state = &mut *guard;
+        if matches!(*state, State::Partly | State::OnAll { .. }) && !is_whole {
             self.flag_folders(model, false, |_| {})?;
         }
         let begun = if is_whole { State::Partly } else { State::OnFiles(0) };
@@ -104,12 +119,13 @@ impl Immutable {
         if is_whole {
             self.flag_folders(model, true, &mut note)?;
         }
-        files
-            .iter()
-            .map(|&file| self.flag_file(model, file, true))
-            .inspect(note)
-            .collect::<io::Result<()>>()?;
-        *state = if is_whole { State::OnAll } else { State::OnFiles(files.len()) };
+        let note = Mutex::new(note);
+        for_each(&files, |file| {
+            let outcome = self.flag_file(model, file, true);
+            note.lock()(&outcome);
+            outcome
+        })?;
+        *state = if is_whole { State::OnAll { is_proven: false } } else { State::OnFiles(files.len()) };
         Ok(())
     }
 
@@ -119,7 +135,7 @@ impl Immutable {
         *state = match *state {
             State::Clear => return Ok(()),
             State::OnFiles(_) => State::OnFiles(0),
-            State::Partly | State::OnAll => State::Partly,
+            State::Partly | State::OnAll { .. } => State::Partly,
         };
         self.gate.require_answers()?;
         (0..model.tracker.file_count()).try_for_each(|file| self.flag_file(model, file, false))?;
@@ -130,17 +146,28 @@ impl Immutable {
     }
 
     /// An immutable file can neither gain a name nor lose one, so its flag is lifted for that moment.
-    pub fn lifted(&self, place: &TierPath, link: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    pub fn lifted(
+        &self,
+        model: &ModelDir,
+        place: &TierPath,
+        link: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
         let mut state = self.state.lock();
         if !is_set(place) {
             return link();
+        }
+        if *state == (State::OnAll { is_proven: true }) {
+            // This moves the folder's change time, so its readers check their files at exit after all.
+            let folder = open_for_reading(&model.path())?;
+            model.tree.excuse_flagging(|| self.gate.set_immutable(folder.as_fd(), true))?;
+            *state = State::OnAll { is_proven: false };
         }
         let linked = flag(&self.gate, place, false).and_then(|()| link());
         // It may be off now, or come off late. The sentinel then sets it again.
         if flag(&self.gate, place, true).is_err() || linked.is_err() {
             *state = match *state {
                 State::Clear | State::OnFiles(_) => State::OnFiles(0),
-                State::Partly | State::OnAll => State::Partly,
+                State::Partly | State::OnAll { .. } => State::Partly,
             };
             self.may_be_set.store(true, SeqCst);
         }
@@ -161,6 +188,10 @@ impl Immutable {
             .tree
             .excuse_flagging(|| folders.iter().map(|it| flag(&self.gate, it, on)).inspect(note).collect())
     }
+}
+
+fn for_each(files: &[usize], work: impl Fn(usize) -> io::Result<()> + Sync) -> io::Result<()> {
+    in_parallel(files, (files.len() / FILES_PER_THREAD).min(MOST_THREADS), |&file, _| work(file))
 }
 
 fn shown_files(model: &ModelDir) -> Vec<usize> {

@@ -212,8 +212,10 @@ pub(super) fn unshare(folders: &Folders, dir: &TierPath, file: usize) -> io::Res
 /// A failure is this part's alone, so its kind must not make the replica be given up.
 fn relink(replica: &Replica, file: usize, link: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     let (place, path) = (replica.folders.in_model(file), &replica.manifest.files()[file].path);
-    let linked =
-        replica.model_dir.tracker.excuse_linking(file, &place, || replica.immutable.lifted(&place, link));
+    let linked = replica
+        .model_dir
+        .tracker
+        .excuse_linking(file, &place, || replica.immutable.lifted(&replica.model_dir, &place, link));
     linked.map_err(|cause| match cause.kind() {
         io::ErrorKind::PermissionDenied => io::Error::other(format!("cannot link to {path}: {cause}")),
         kind => io::Error::new(kind, format!("cannot link to {path}: {cause}")),

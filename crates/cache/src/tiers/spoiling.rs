@@ -34,7 +34,8 @@ impl Replica {
         let (place, time) = (self.folders.in_model(file), self.model_dir.tracker.file_time);
         if self.immutable.may_be_set()
             && own_file(&place).is_some_and(|it| it.st_mtime == chainload_paths::FOLDER_TIME)
-            && let Err(error) = self.immutable.lifted(&place, || stamp(&place, FILE_MODE, time))
+            && let Err(error) =
+                self.immutable.lifted(&self.model_dir, &place, || stamp(&place, FILE_MODE, time))
         {
             tracing::warn!(?place, %error, "an immutable file keeps the date that an older agent gave it");
         }

@@ -25,6 +25,15 @@ fn files_of_equal_names_and_sizes_have_their_versions_dates() -> Result<()> {
 }
 
 #[test]
+fn so_do_those_of_a_part() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[CHUNK; 2])?, host.agent(&[])?);
+    let said = succeeds(host.command(&["run", &model, "--only=0", "--", "stat", "-Lc%Y", "{}/0"]))?;
+    assert_eq!(said.trim().parse::<i64>()?, date_of(&model)?);
+    Ok(())
+}
+
+#[test]
 fn an_immutable_copy_of_0_3_0_gets_its_date_and_keeps_its_reader() -> Result<()> {
     let Some(host) = Host::for_root()?.filter(|_| chainload_abilities::can_mount()) else { return Ok(()) };
     let (model, agent) = (host.publish("a", &[CHUNK])?, host.agent(&[])?);

@@ -264,6 +264,8 @@ fn a_trim_takes_no_file_that_it_cannot_free_while_the_service_is_down() -> Resul
     drop(gate);
     let mut waiting = Background::start(&mut host.command(&["run", &other, "--timeout=300", "--", "true"]))?;
     wait_until("it has asked for room", || has_asked_for_room(&host))?;
+    // A load's last change of mind comes when it has waited 30 s for the service.
+    std::thread::sleep(std::time::Duration::from_secs(35));
     assert!(!host.log().contains("cannot evict a file"), "it was trimmed in vain");
     succeeds(host.command(&["run", &model, "--no-wait", "--", "diff", "-r", "{}/", "store/a"]))?;
     let _gate = service(&host)?;

@@ -11,8 +11,13 @@ use std::{
 use super::*;
 
 fn spoil(path: &Path) -> Result<()> {
-    fs::set_permissions(path, Permissions::from_mode(0o644))?;
-    Ok(File::options().write(true).open(path)?.write_all_at(b"spoilt", 0)?)
+    let attempt = || {
+        make_mutable(path);
+        fs::set_permissions(path, Permissions::from_mode(0o644))?;
+        File::options().write(true).open(path)?.write_all_at(b"spoilt", 0)
+    };
+    // The agent sets the flag once, and may do so in between.
+    Ok(attempt().or_else(|_| attempt())?)
 }
 
 /// Runs `a` with flags that make it wait for `b`, and spoils `a` meanwhile.
@@ -52,17 +57,18 @@ fn so_is_one_that_is_spoilt_while_its_compile_cache_loads() -> Result<()> {
 
 #[test]
 fn so_is_a_compile_cache_that_is_spoilt_while_its_model_loads() -> Result<()> {
-    let host = Host::new()?;
+    // An immutable cache is not looked at again.
+    let host = Host::new()?.unprivileged()?;
     let (cache, model) = (host.publish("a", &[CHUNK])?, host.publish("b", &[30 * CHUNK])?);
     let _agent = host.agent(&["--max-storage-rate", "700kB"])?;
     let dir = host.load_until_idle(&cache)?;
-    let flags = ["run", &model, "--compile-cache", &cache, "--compile-cache-dir", "copy", "--", "true"];
+    let flags = ["run", &model, "--compile-cache", &cache, "--compile-cache-dir", "home/copy", "--", "true"];
     let mut reader = Background::start(&mut host.command(&flags))?;
     wait_until("the cache is served", || host.log().matches("load served").count() >= 2)?;
     spoil(&dir.join("0"))?;
     let was_in_time = host.connect()?.ask("list", &model)?["versions"][1]["ready"] == false;
     assert_eq!(reader.exit_code()?, 0);
-    assert!(!was_in_time || fs::read(host.path("copy/0"))? == fs::read(host.path("store/a/0"))?);
+    assert!(!was_in_time || fs::read(host.path("home/copy/0"))? == fs::read(host.path("store/a/0"))?);
     Ok(())
 }
 

@@ -121,3 +121,19 @@ fn a_reader_of_immutable_files_asks_nobody_at_exit() -> Result<()> {
     assert!(listener.accept().is_err(), "it has asked");
     Ok(())
 }
+
+#[test]
+fn but_it_looks_if_a_flag_was_lifted_to_link_a_part() -> Result<()> {
+    let Some(host) = Host::for_root()?.filter(|_| chainload_abilities::can_mount()) else { return Ok(()) };
+    let (model, agent) = (host.publish("a", &[CHUNK; 2])?, host.agent(&[])?);
+    let client = chainload_client::Client::new(host.path("home/socket")).checking_itself();
+    let lease = client.load(&model.parse()?, &Default::default(), |_| {})?;
+    // Longer than a tick of the clock that change times come from.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    succeeds(host.command(&["run", &model, "--only=0", "--", "true"]))?;
+    drop(agent);
+    // As if it were written in that moment.
+    rot::flip(&lease.path().join("0"), 5)?;
+    assert!(lease.look_last().is_err(), "it passed");
+    Ok(())
+}

@@ -74,8 +74,19 @@ fn a_reader_that_is_root_cannot_change_anothers_files_and_nothing_is_hashed_for_
     let dir = host.load(&model)?;
     assert_eq!(server.finish()?, 0);
     wait_until("the flag has gone", || !is_immutable(&dir))?;
-    host.load(&model)?;
+    host.load_until_idle(&model)?;
     ensure!(!host.log().contains("hashed again"), "{}", host.log());
+    Ok(fs::remove_dir_all(host.path("home/ram"))?)
+}
+
+#[test]
+fn a_lone_reader_sees_no_change_time_move_and_a_stopped_agents_tier_can_be_deleted() -> Result<()> {
+    let Some(host) = with_the_flag()? else { return Ok(()) };
+    let (model, mut agent) = (host.publish("a", &[5; 300])?, host.agent(&[])?);
+    let times = "stat -Lc %z $0 $0/*";
+    succeeds(host.run(&model, &format!("a=$({times}); sleep 2.5; [ \"$a\" = \"$({times})\" ]")))?;
+    kill_process(Pid::from_child(&agent.0), Signal::TERM)?;
+    assert_eq!(agent.exit_code()?, 0);
     Ok(fs::remove_dir_all(host.path("home/ram"))?)
 }
 

@@ -97,6 +97,38 @@ fn with_no_gate() -> Result<()> {
     cross("--gate=off", under_run).and_then(|()| cross("--gate=off", in_a_pod))
 }
 
+#[test]
+fn a_file_has_one_date_in_the_gate_and_after_it() -> Result<()> {
+    let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
+    let date = chainload_paths::file_time(node.rig.model.rsplit_once('@').unwrap().1).to_string();
+    let whole = under_run(&node, true)?;
+    node.only = Some("late.bin");
+    let mut shells = [whole, under_run(&node, true)?];
+    for _ in ["late", "arrived"] {
+        for shell in &mut shells {
+            assert_eq!(shell.ask("stat -Lc %Y $M/late.bin")?, date);
+        }
+        node.rig.let_the_weights_go()?;
+        wait_until("it is whole", || shells[0].ask("stat -fc %T $M/").is_ok_and(|it| it == "tmpfs"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_early_reader_never_has_a_file_that_it_can_write() -> Result<()> {
+    for kind in ["--gate=auto", "--gate=binds"] {
+        let Some(node) = Kubelet::new(&[kind])? else { return Ok(()) };
+        let mut shell = under_run(&node, true)?;
+        let is_past_the_gate = "[ $(stat -fc %T $M/) = tmpfs ]";
+        shell.say(&format!(
+            "until {is_past_the_gate}; do :; done; (: >>$M/config.json) 2>/dev/null && echo can || echo cannot"
+        ))?;
+        node.rig.let_the_weights_go()?;
+        assert_eq!(shell.hear()?, "cannot", "{kind}");
+    }
+    Ok(())
+}
+
 /// Up to 1.34, `tar` fails if that moves while it reads.
 #[test]
 fn a_second_reader_leaves_the_ctime_of_the_firsts_files_alone() -> Result<()> {
