@@ -25,6 +25,12 @@ pub fn tiers_that_fit(config: &Config) -> chainload_cache::Config {
     tiers
 }
 
+/// A quarter of the memory that the agent may use, which leaves the rest to an engine in the same container.
+pub fn default_ram_bytes() -> u64 {
+    let machine = rustix::system::sysinfo();
+    (machine.totalram * u64::from(machine.mem_unit)).min(own_limits().0.unwrap_or(u64::MAX)) / 4
+}
+
 fn tighter(limit: Option<u64>, reserved: Option<u64>) -> Option<Bound> {
     let bounds =
         [(limit, "the agent's cgroup allows"), (reserved, "the agent's request (--reserved-memory) is")];

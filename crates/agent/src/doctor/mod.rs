@@ -25,7 +25,10 @@ use chainload_wire::Dialer;
 use tokio::{sync::oneshot, time::timeout};
 
 use self::{cpu::Capacity, estimate::Speeds, probe::Machine};
-pub use self::{memory::tiers_that_fit, setup::warn_of_setup};
+pub use self::{
+    memory::{default_ram_bytes, tiers_that_fit},
+    setup::warn_of_setup,
+};
 use crate::{Config, manage::Manager};
 
 /// For each thing that may hang: a disk, storage, etcd or a peer.

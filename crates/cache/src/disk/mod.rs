@@ -5,6 +5,7 @@
 
 mod reading;
 pub(crate) mod review;
+mod room;
 mod sync;
 pub(crate) mod threads;
 

@@ -147,13 +147,13 @@ async fn an_older_rollout_of_a_part_spares_a_newer_one_of_the_same_version() {
 
 #[tokio::test]
 async fn a_spread_version_gives_any_file_to_the_accelerator_with_no_fetch() {
-    for file in [0, 5] {
-        let (node, a) = (Node::new([room(3), room(3), 0]), model("a"));
+    // With no room for its bookkeeping, the copy of one file displaces two.
+    for (file, bookkeeping, kept) in [(0, 0, 24), (5, 2 * 4096, 20), (5, 0, 16)] {
+        let (node, a) = (Node::new([room(3) + bookkeeping, room(3), 0]), model("a"));
         let cache = node.open();
         load(&cache, &a, &part(&a, 0..6, &[])).await;
         assert_eq!(load(&cache, &a, &to(ACCEL, part(&a, [file], &[]))).await, 0);
-        // The copy of one file, with its bookkeeping, takes the room of two.
-        assert_eq!(cache.held(a.digest()).len(), if file == 0 { 24 } else { 16 });
+        assert_eq!(cache.held(a.digest()).len(), kept);
     }
 }
 

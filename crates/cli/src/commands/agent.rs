@@ -90,7 +90,7 @@ struct Tiers {
     /// A directory on tmpfs [default: /dev/shm/chainload/ram]
     #[arg(long, env = "CHAINLOAD_RAM_DIR", value_name = "DIR")]
     ram_dir: Option<PathBuf>,
-    /// Its cap [default: a quarter of the machine's memory]
+    /// Its cap [default: a quarter of the machine's memory, or of the cgroup's limit]
     #[arg(long, env = "CHAINLOAD_RAM_SIZE", value_name = "SIZE", value_parser = parse_size)]
     ram_size: Option<u64>,
     /// The memory that a scheduler has set aside for the agent, such as its pod's request. The memory tiers are kept
@@ -307,8 +307,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 impl Tiers {
     fn config(&self, pins: chainload_cache::PinFiles) -> io::Result<chainload_cache::Config> {
-        let machine = rustix::system::sysinfo();
-        let ram_size = self.ram_size.unwrap_or(machine.totalram * u64::from(machine.mem_unit) / 4);
+        let ram_size = self.ram_size.unwrap_or_else(chainload_agent::default_ram_bytes);
         let tier = |dir: Option<&PathBuf>, name, cap_bytes| -> io::Result<_> {
             let dir = match dir {
                 _ if cap_bytes == 0 => return Ok(None),

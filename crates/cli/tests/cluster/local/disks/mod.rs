@@ -5,6 +5,7 @@ mod hangs;
 mod pin_lists;
 mod pins;
 mod power_cuts;
+mod room;
 mod staged;
 mod volume;
 

@@ -1,0 +1,37 @@
+//! Tiers on a machine that has less room than their caps say.
+
+use anyhow::Result;
+use chainload_lab::wait_until;
+use chainload_model::Tier;
+
+use super::{Host, volume::Volume};
+
+#[test]
+fn a_disk_that_is_smaller_than_its_cap_keeps_a_share_free_and_takes_the_newest_version() -> Result<()> {
+    let host = Host::new()?;
+    let Some(_volume) = Volume::on(&host)? else { return Ok(()) };
+    let _agent = host.boot(&["--disk-size", "2TB", "--ram-size", "10MB"])?;
+    wait_until("the cap is lowered", || host.log().contains("less room than --disk-size"))?;
+    for night in 0..16 {
+        let model = host.publish(&format!("night-{night}"), &[4_000_000 + night])?;
+        host.load(&model)?;
+        wait_until("it is on disk", || {
+            host.listed(&model).is_some_and(|it| it.tiers.get(&Tier::Disk) == Some(&it.total_bytes))
+        })?;
+    }
+    let found = rustix::fs::statvfs(host.path("disk"))?;
+    assert!((15..35).contains(&(100 * found.f_bavail / found.f_blocks)), "{}", found.f_bavail);
+    Ok(())
+}
+
+#[test]
+fn the_default_ram_tier_is_a_quarter_of_a_containers_memory() -> Result<()> {
+    let host = Host::new()?;
+    let limit = "mount -t tmpfs limits /sys/fs/cgroup && echo 400000000 > /sys/fs/cgroup/memory.max";
+    let Some(_agent) = host.agent_after(&format!("{limit} && unset CHAINLOAD_RAM_SIZE"), &[])? else {
+        return Ok(());
+    };
+    let status: serde_json::Value = serde_json::from_str(&host.must(&["status", "--json"])?)?;
+    assert!(status.to_string().contains(r#""cap_bytes":100000000"#), "{status}");
+    Ok(())
+}
