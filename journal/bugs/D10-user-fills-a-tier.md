@@ -11,7 +11,7 @@ Status: fixed
 **Fix.** Each second the agent empties the holes of a file whose blocks have changed (`crates/cache/src/tiers/holes.rs`). `opening/` is private.
 The kernel cannot forbid reading a hole, so a tier can still pass its cap for that second, or for as long as a reader keeps reading holes.
 
-**Since 0.4.0** [ranges are copies](../immutable-from-the-first-reader.md), so that fix and its test have gone. `test_a_client_of_the_socket_gets_its_ranges_and_no_hole` and `a_later_change_does_not_reach_a_reader_of_ranges` stand in their place.
+**Since 0.4.0** [ranges are copies](../immutable-from-the-first-reader.md), so the emptying of holes and its test have gone. `test_a_client_of_the_socket_gets_its_ranges_and_no_hole` and `a_later_change_does_not_reach_a_reader_of_ranges` stand in their place.
 
 **Cost.** One `stat` a second for each file that is held only in part. A file whose holes were filled is hashed again.
 

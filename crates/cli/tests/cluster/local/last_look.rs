@@ -43,6 +43,9 @@ fn change_a_range(host: Host) -> Result<()> {
     lease.look_last()?;
     let is_it = |file: &std::path::PathBuf| file.metadata().is_ok_and(|it| it.len() == 3 * CHUNK as u64);
     let file = files_under(&host.path("home/ram")).into_iter().find(is_it).expect("it is in the tier");
+    for private in [file.clone(), file.with_file_name("../opening")] {
+        assert_eq!(private.metadata()?.permissions().mode() & 0o77, 0, "others can reach {private:?}");
+    }
     rot::flip(&file, start + 5)?;
     assert_eq!(*lease.read("0", start..end)?, before);
     std::fs::File::options().write(true).open(file)?.set_len(1)?;
