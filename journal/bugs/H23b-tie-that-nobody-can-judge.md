@@ -1,5 +1,5 @@
 # H23b. A dead reader's tie holds its model
-Status: open
+Status: fixed
 
 **Found by** a separate test of the agents, by a model.
 
@@ -9,7 +9,9 @@ Status: open
 
 **Tried.** Taking such a tie for dead. In the test below, `evict` was then no longer refused while the reader still ran, which breaks promise 3.
 
-**No fix is possible.** That test has both cases. Before and after the reader's end, no process holds anything in the tier, and the agent cannot look out of its pid namespace.
-It sees the same, and must keep the model in the first case. Neither `run` nor Python makes a tie.
+**Fix.** No tie can be judged in every case, so there are none: [a lease is held by ancestry or by a descriptor](../leases-by-ancestry.md).
+A tie that an earlier agent made counts while that agent's `tie-keeper` locks its file.
 
-**Test.** `a_tie_that_nobody_can_judge_holds_until_the_operator_deletes_it`, expected to fail.
+**Test.** `a_client_that_asks_for_its_whole_process_is_told_that_only_the_lock_counts`, and `a_tie_of_an_earlier_release_holds_for_as_long_as_its_keeper_locks_it`.
+
+**Cost.** `whole_process` does nothing. A client of the socket must keep its lock.

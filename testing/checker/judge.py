@@ -332,8 +332,8 @@ def run_is_transparent(history):
             if "last" in load and not was_stopped(load) and ended["code"] != asked["code"]:
                 yield f"{name(load)}: the command's exit code was not run's own"
             if (started := load.get("started")) and asked["style"] != "ranges":  # That one has no `run`.
-                if started["parent"] != ended["pid"] or started["group"] != ended["pid"]:
-                    yield f"{name(load)}: the command's process or group was not run's own"
+                if started["grandparent"] != ended["pid"] or started["group"] != ended["pid"]:
+                    yield f"{name(load)}: the command's parent or group was not run's own"
             if ("started" not in load or was_stopped(load)) and not ended["stderr"].strip():
                 yield f"{name(load)}: failed without saying why"
 

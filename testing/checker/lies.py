@@ -156,7 +156,7 @@ LIES = [
     (judge.run_is_transparent, lambda h: reader(h)["first"].update(places=["/var/cache"])),
     (judge.run_is_transparent, lambda h: reader(h)["first"].update(writable=["w-4.bin"])),
     (judge.run_is_transparent, lambda h: reader(h)["ended"].update(code=99)),
-    (judge.run_is_transparent, lambda h: reader(h)["started"].update(parent=0)),
+    (judge.run_is_transparent, lambda h: reader(h)["started"].update(grandparent=0)),
     (judge.run_is_transparent, lambda h: reader(h)["started"].update(group=0)),
     (judge.run_is_transparent, lambda h: refused(h)["ended"].update(stderr="")),
     (judge.store_is_respected, lambda h: h.of["version"][0]["touched"].append("stray")),

@@ -17,7 +17,7 @@ use rustix::process::getegid;
 use tracing::warn;
 
 use crate::{
-    Config, TieKeeper,
+    Config,
     access::{Access, find_group},
     doctor::{Doctor, tiers_that_fit},
     fleet::{Commander, Surveyor},
@@ -50,7 +50,6 @@ pub struct Agent {
     pub surveyor: Surveyor,
     pub commander: Commander,
     pub doctor: Doctor,
-    pub tie_keeper: Option<TieKeeper>,
 }
 
 impl Agent {
@@ -165,7 +164,6 @@ impl Agent {
         };
         let early_loads = EarlyLoads::default();
         Ok(Self {
-            tie_keeper: config.tie_keeper.clone(),
             me,
             cache,
             relay,

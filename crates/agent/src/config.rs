@@ -1,19 +1,13 @@
 use std::{
-    io,
     net::{SocketAddr, ToSocketAddrs},
     path::PathBuf,
-    sync::Arc,
     time::Duration,
 };
 
 use anyhow::Context;
-use chainload_cache::Tie;
 use chainload_registry::Backend;
 use chainload_relay::RelayConfig;
 use chainload_wire::Security;
-
-/// Hands a tie, with the pid that it names, to a process that can outlive the agent.
-pub type TieKeeper = Arc<dyn Fn(u32, Tie) -> io::Result<()> + Send + Sync>;
 
 #[derive(Clone)]
 pub struct Config {
@@ -48,7 +42,6 @@ pub struct Config {
     /// How often all that the tiers hold is verified again. Zero is never.
     pub scrub_period: Duration,
     pub relay: RelayConfig,
-    pub tie_keeper: Option<TieKeeper>,
 }
 
 impl Config {

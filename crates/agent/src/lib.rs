@@ -27,10 +27,9 @@ mod upkeep;
 
 use std::{fmt::Display, time::Duration};
 
-pub use chainload_cache::Tie;
 use chainload_client::{ModelRef, Refusal, RefusalKind, status::Member};
 pub use chainload_relay::RelayConfig;
-pub use config::{Config, TieKeeper};
+pub use config::Config;
 pub use doctor::default_ram_bytes;
 pub use start::{run, serve_peers};
 pub use state_dir::state_places;

@@ -123,7 +123,7 @@ impl Reporter {
 
     /// Without its loads, which are most of a busy node's status.
     async fn status_with_versions(&self) -> NodeStatus {
-        self.cache.untie_dead_readers().await;
+        self.cache.settle_leases().await;
         // In this order, or a list of pins that came back in between would be vouched for and not shown.
         let status = self.status();
         NodeStatus { loads: Vec::new(), versions: describe(self.cache.manage().versions()), ..status }

@@ -120,7 +120,6 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
-    agent.cache.untie_dead_readers().await;
     agent.cache.sentinel().stand_down();
     tokio::join!(agent.registry.leave(), agent.loader.recorder.save_before_exit());
     Ok(())

@@ -44,7 +44,7 @@ pub fn start(cache: Cache, relay: Relay, loader: &Loader, scrub_period: Duration
         loop {
             sleep(TICK).await;
             cache.tidy();
-            cache.untie_dead_readers().await;
+            cache.settle_leases().await;
         }
     });
 }

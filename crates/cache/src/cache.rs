@@ -16,7 +16,7 @@ use crate::{
     Sentinel, SharedMemory, Tier, TierLocks, WaitingFor,
     admission::ticket::POLL_INTERVAL,
     disk::{Disk, review::Review},
-    leases::untie,
+    leases::closing,
     ledger::{
         backend::{PendingRemoval, StoredReplica},
         entry::STAGED_SECONDS,
@@ -206,14 +206,9 @@ impl Cache {
         }
     }
 
-    /// Forgets the readers that have ended, while there is an agent that can tell. Call it every second too.
-    pub async fn untie_dead_readers(&self) {
-        let untie_the_dead = || {
-            let replicas: Vec<_> = self.ledger().entries().map(|(_, entry)| entry.replica.clone()).collect();
-            replicas.iter().flat_map(|it| it.part_folders()).for_each(|it| it.leases().untie_the_dead());
-            untie::look(&self.ledger);
-        };
-        untie::settle_apart(untie_the_dead).await;
+    /// Waits for the keepers of readers that have just ended. Call it every second too.
+    pub async fn settle_leases(&self) {
+        closing::settle_apart(|| closing::look(&self.ledger)).await;
     }
 
     /// Ends the gates that nobody needs, and replaces those that have died, and lost paths. Call it every second too.

@@ -16,7 +16,7 @@ use crate::{
     Capacity, Counters, Holder, ManageError, Obstacle, Outlook, Request, Tier, TierUsage, VersionStatus,
     admission::ticket::POLL_INTERVAL,
     disk::{Disk, DiskThread, SYNC_TIMEOUT},
-    leases::untie,
+    leases::closing,
     ledger::{backend::PendingRemoval, version::Backup},
     load::backup::lacks_disk_copy,
     pins::{
@@ -48,7 +48,7 @@ impl Manager {
 
     /// In order of name. Finding who holds the leases may take a search of all processes.
     pub fn list(&self) -> Vec<VersionStatus> {
-        untie::settle(|| untie::look(&self.ledger));
+        closing::settle(|| closing::look(&self.ledger));
         let mut ledger = self.ledger.lock();
         ledger.refresh();
         let mut found: Vec<_> = shown(&ledger).map(|version| (status(version), version.replicas())).collect();
@@ -186,7 +186,7 @@ impl Manager {
     pub fn evict(&self, digest: Digest) -> Result<(), ManageError> {
         _ = follow_disk(&self.disk, &self.pins);
         self.require_pins()?;
-        untie::settle(|| untie::look(&self.ledger));
+        closing::settle(|| closing::look(&self.ledger));
         let (mut ledger, mut patience) =
             (self.ledger.lock(), Patience::in_steps(EVICT_TIMEOUT, POLL_INTERVAL));
         let mut pause = |ledger: &mut MutexGuard<Ledger>| {

@@ -28,9 +28,6 @@ pub struct Check {
 /// A [`Check`] on its way to another process.
 #[derive(Serialize, Deserialize)]
 pub struct CheckOrder {
-    /// The lease's file.
-    pub lease: PathBuf,
-    pub is_spread: bool,
     pub(crate) path: PathBuf,
     pub(crate) gate: Option<Place>,
 }
@@ -42,12 +39,12 @@ impl CheckOrder {
 }
 
 impl Check {
-    /// `readers` are folders in `/proc`. Their descendants count as readers too.
-    pub fn make(&self, lease: &File, readers: impl IntoIterator<Item = PathBuf>) -> Result<(), Error> {
+    /// For this process and its descendants.
+    pub fn make(&self, lease: &File) -> Result<(), Error> {
         let spoilt = |cause| Err(Error::Spoilt { path: self.path.clone(), cause });
         // The gate comes first, since the agent notes the death of a spread version's as it does a spoilt file.
         let note = why_spoilt(lease);
-        if self.gate.as_ref().is_some_and(|gate| gate.is_lost(readers)) {
+        if self.gate.as_ref().is_some_and(|gate| gate.is_lost()) {
             Err(Error::GateLost { path: self.path.clone() })
         } else if let Some(cause) = note {
             spoilt(cause)
@@ -58,8 +55,16 @@ impl Check {
         }
     }
 
-    pub(crate) fn make_for_us(&self, lease: &File) -> Result<(), Error> {
-        self.make(lease, ["/proc/self".into()])
+    /// If a gate shows the version, a FIFO that has a writer for as long as that lives. Reading it never blocks.
+    #[doc(hidden)]
+    pub fn gates_sign_of_life(&self) -> Option<&File> {
+        self.gate.as_ref().map(|it| &it.sign_of_life)
+    }
+
+    /// That gate's mount point and device.
+    #[doc(hidden)]
+    pub fn gates_mount(&self) -> Option<(PathBuf, (u32, u32))> {
+        self.gate.as_ref().map(|it| it.mount())
     }
 }
 

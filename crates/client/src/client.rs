@@ -57,11 +57,6 @@ pub struct LoadOptions {
     pub has_lease: bool,
     /// Bounds the whole load, the wait for the agent included.
     pub timeout: Option<Duration>,
-    // Keeps a model for a program that closes what it inherits; there is no gain to measure. Off, since dropping
-    // the lease then frees nothing. Turn it on before an `exec`. See journal/run-and-the-agent.md.
-    /// Keep the lease until this process ends, even if the [`Lease`] is dropped or its descriptor closed.
-    /// [`Lease::is_tied`] says whether the agent could.
-    pub whole_process: bool,
     // With `run --early`, vLLM's first token came after 50 to 52 s instead of 79 to 84. Off, since with no gate a
     // late file looks absent. Turn it on if the caller waits for each file. See journal/early-start.md.
     /// Return before the weights have arrived. [`Client::load_early`] sets this, and can wait for them.
@@ -446,14 +441,10 @@ impl Client {
             Some(Reply::Ready { part: false, .. }) if part.is_some() => {
                 return Err(Error::Protocol("it is older than 0.3.0, and knows no parts".into()));
             }
-            Some(Reply::Ready { path, lease, showing, with: others, unseen, .. })
-                if others.len() == with.len() =>
-            {
+            Some(Reply::Ready { path, lease, showing, with: others, .. }) if others.len() == with.len() => {
                 let offers = [Offer { path, lease, showing }].into_iter().chain(others);
                 let mut part = part.clone();
-                let take = |(offer, model)| {
-                    Lease::take(&self.socket, model, part.take(), offer, options.whole_process && !unseen)
-                };
+                let take = |(offer, model)| Lease::take(&self.socket, model, part.take(), offer);
                 offers.zip([model].into_iter().chain(with)).map(take).collect()
             }
             Some(other) => return Err(unexpected(&other)),
@@ -464,7 +455,7 @@ impl Client {
             first.ranges = ranges.into();
         }
         // An answer proves that the same agent kept the version in place until we had our lock.
-        connection.send(Request::Leased { whole_process: options.whole_process })?;
+        connection.send(Request::Leased)?;
         match connection.receive(deadline)? {
             Some(Reply::Done { .. }) if self.checks_itself => leases.map(Some),
             Some(Reply::Done { .. }) => leases?.into_iter().map(|it| it.guarded().map(Some)).collect(),

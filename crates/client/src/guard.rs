@@ -116,7 +116,7 @@ impl<'a> FirstLoad<'a> {
 /// A tier that is deleted whole changes no byte, and leaves nothing to take for the model. Nor does an eviction, which may
 /// follow the lease's end while this looks.
 pub(crate) fn end_unless_sound(check: &Check, lease: &File) {
-    let Err(error) = check.make_for_us(lease) else { return };
+    let Err(error) = check.make(lease) else { return };
     let is_untold = || lease.metadata().is_ok_and(|it| it.len() == 0);
     let is_deleted = || lease.metadata().is_ok_and(|it| it.nlink() == 0);
     if matches!(error, Error::Spoilt { .. }) && is_untold() {

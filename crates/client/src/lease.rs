@@ -35,7 +35,6 @@ pub struct Lease {
     path: PathBuf,
     lock: File,
     pub(crate) lock_path: PathBuf,
-    is_tied: bool,
     /// The sender's end is that of the thread that checks.
     guarded: Option<(mpsc::Sender<()>, AtExit)>,
     pub(crate) last_look: Arc<LastLook>,
@@ -51,7 +50,6 @@ impl Lease {
         model: &ModelRef,
         part: Option<Selection>,
         offer: Offer,
-        is_tied: bool,
     ) -> Result<Self, Error> {
         let Offer { path, lease: lock_path, showing } = offer;
         let lock = File::open(&lock_path).and_then(|lock| Ok(lock.try_lock_shared().map(|()| lock)?));
@@ -62,7 +60,6 @@ impl Lease {
             path,
             lock,
             lock_path,
-            is_tied,
             guarded: None,
             last_look,
             ranges: Mutex::default(),
@@ -97,24 +94,7 @@ impl Lease {
     /// Lets a process that inherits the descriptor make [`Self::check`] too.
     pub fn check_order(&self) -> CheckOrder {
         let Check { path, gate } = self.as_check();
-        CheckOrder {
-            lease: self.lock_path.clone(),
-            is_spread: self.is_spread,
-            path,
-            gate: gate.and_then(|it| it.place()),
-        }
-    }
-
-    /// If a gate shows the version, a FIFO that has a writer for as long as that lives. Reading it never blocks.
-    #[doc(hidden)]
-    pub fn gates_sign_of_life(&self) -> Option<&File> {
-        if let Sight::Gated(watch) = &self.sight { Some(&watch.sign_of_life) } else { None }
-    }
-
-    /// That gate's mount point and device.
-    #[doc(hidden)]
-    pub fn gates_mount(&self) -> Option<(PathBuf, (u32, u32))> {
-        if let Sight::Gated(watch) = &self.sight { Some(watch.mount()) } else { None }
+        CheckOrder { path, gate: gate.and_then(|it| it.place()) }
     }
 
     /// Whether the agent had heard that `chainload gc` has retired the version.
@@ -150,7 +130,7 @@ impl Lease {
     /// It fails with [`Error::GateLost`] once the version's gate has died while it was needed.
     /// A path that was deleted, or leads elsewhere, counts as spoilt while it is so.
     pub fn check(&self) -> Result<(), Error> {
-        self.as_check().make_for_us(&self.lock)
+        self.as_check().make(&self.lock)
     }
 
     /// [`Self::check`] for a reader that has done, which also finds a write that the agent has yet to notice. If none
@@ -162,12 +142,6 @@ impl Lease {
 
     fn await_verdict(&self) -> Result<(), Error> {
         self.last_look.take(&self.leased(), || why_spoilt(&self.lock).is_some())
-    }
-
-    /// Whether it lasts as long as this process, even without its descriptor. That must have been asked for,
-    /// and the agent must be able to see the process.
-    pub fn is_tied(&self) -> bool {
-        self.is_tied
     }
 }
 

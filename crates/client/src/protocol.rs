@@ -80,11 +80,7 @@ pub enum Request {
         file: String,
     },
     /// Follows [`Reply::Ready`], once the client holds the lock.
-    Leased {
-        /// Hold the lease for as long as the client's process lives, even if it closes the lock.
-        #[serde(default)]
-        whole_process: bool,
-    },
+    Leased,
     List,
     /// Answered with [`Reply::Done`]. An agent that refuses this would ignore [`Targets::select`] and a prefetch's `only`.
     CanSelect,
@@ -212,7 +208,7 @@ pub enum Reply {
         /// The same for each version in the request's `with`.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         with: Vec<Offer>,
-        /// The agent cannot see the client's process, so `whole_process` will do nothing.
+        /// Always set. It tells a client of 0.3.0 that only the lock counts, and that `whole_process` does nothing.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         unseen: bool,
         /// The request's `part` was heeded, as it is not by 0.2.0.

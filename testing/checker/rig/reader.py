@@ -78,7 +78,9 @@ def main(style, code, root, others):
     variables = ["CHAINLOAD_MODEL_DIR", *(f"CHAINLOAD_MODEL_DIR_WITH{number}" for number in range(len(others)))]
     named = [os.environ.get(variable) for variable in variables]
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-    process = {"pid": os.getpid(), "parent": os.getppid(), "group": os.getpgrp()}
+    with open(f"/proc/{os.getppid()}/stat") as parent:
+        grandparent = int(parent.read().rpartition(")")[2].split()[1])
+    process = {"pid": os.getpid(), "grandparent": grandparent, "group": os.getpgrp()}
     report(kind="started", same_dir=list(roots.values()) == named, **process)
     if style == "early":
         await_files(roots, code)

@@ -70,7 +70,6 @@ impl Rig {
             reserved_bytes: None,
             scrub_period: Default::default(),
             relay: sample::relay_config(),
-            tie_keeper: None,
         };
         let (agent, member) = runtime.block_on(async {
             let member = Listener::bind(config.listen, security.clone()).expect("a port");

@@ -146,7 +146,7 @@ impl Session<'_> {
             Request::Read { .. } | Request::Open { .. } => {
                 return Err(bad_request("`read` and `open` only follow `ready`").into());
             }
-            Request::Leased { .. } => return Err(bad_request("`leased` only follows `ready`").into()),
+            Request::Leased => return Err(bad_request("`leased` only follows `ready`").into()),
             Request::List => {
                 // First, or a disk that came back in between would be vouched for and not shown.
                 let cannot_vouch = agent.loader.cache.manage().cannot_vouch();
@@ -347,7 +347,7 @@ impl Session<'_> {
         let Offer { path, lease, showing } = with.remove(0);
         send(
             &mut self.replies,
-            &Reply::Ready { path, lease, showing, with, unseen: pid.is_none(), part: part.is_some() },
+            &Reply::Ready { path, lease, showing, with, unseen: true, part: part.is_some() },
         )
         .await?;
         info!(model = %name, seconds, early, pid = self.client.pid(), "load served");
@@ -365,9 +365,9 @@ impl Session<'_> {
                 .map_err(|it| refusal(&agent.me, RefusalKind::Failed, &model, explain(it)))
         };
         let mut has_copied = false;
-        let whole_process = loop {
+        loop {
             match self.listen().await?.context("it hung up")?? {
-                Request::Leased { whole_process } => break whole_process,
+                Request::Leased => break,
                 Request::Read { file, range: (start, end) } => {
                     if !part.as_ref().is_some_and(|it| it.has_range(&file, start..end)) {
                         let cause =
@@ -389,21 +389,10 @@ impl Session<'_> {
                     .into());
                 }
             }
-        };
+        }
         // No reader can verify a copy, so a write that came before it must be in the lease by `done`.
         if has_copied {
             agent.loader.cache.sentinel().look_at(model.digest).await;
-        }
-        if let Some(pid) = pid.filter(|_| whole_process)
-            && let Err(error) = offered.iter().try_for_each(|it| tie(agent, &it.fill, pid))
-        {
-            return Err(refusal(
-                &agent.me,
-                RefusalKind::Failed,
-                &model,
-                format_args!("cannot record its lease: {error}"),
-            )
-            .into());
         }
         Ok(())
     }
@@ -414,15 +403,6 @@ fn has_hung_up(stream: &UnixStream) -> bool {
     let mut watched = [PollFd::new(stream, PollFlags::empty())];
     _ = rustix::io::retry_on_intr(|| rustix::event::poll(&mut watched, Some(&Timespec::default())));
     watched[0].revents().contains(PollFlags::HUP)
-}
-
-fn tie(agent: &Agent, fill: &chainload_cache::Fill, pid: u32) -> std::io::Result<()> {
-    if let Some((tie, keep)) = fill.tie_to_process(pid)?.zip(agent.tie_keeper.as_ref())
-        && let Err(error) = keep(pid, tie)
-    {
-        tracing::debug!(%error, pid, "only an agent that can see this reader will know when it ends");
-    }
-    Ok(())
 }
 
 /// A process in another pid namespace appears as 0. And in another namespace's `/proc`, our numbers mean others.

@@ -1,26 +1,28 @@
-//! The leases of each reader that has just ended, whose keeper has yet to notice, or is looking for daemons.
+//! The leases of each reader that has just ended, whose keeper has yet to notice, or to see whether daemons remain.
 //!
 //! Whoever has killed a reader expects its room to be free. So an exact answer waits for such a keeper, which has a
-//! record lock on the lease's file until it knows that it will stay. That only costs time: the `flock` alone decides.
+//! [record lock](super::keeper_locks) until it knows that it will stay. It waits here, without the ledger's lock.
 
 use std::{
     collections::BTreeMap,
-    fs::File,
-    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
-use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 
-/// A keeper's search takes some 50 µs of CPU for each process on the machine. But it may have been stopped.
+use super::{Leases, keeper_locks::undecided_keeper};
+use crate::shared::SharedLedger;
+
+/// A keeper decides within a second, unless it has been stopped.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Its waits for a core do not count against that, up to so much.
 const MOST_EXCUSED: Duration = Duration::from_secs(5);
 /// A process that exits loses its record lock just before its `flock`.
 const FOR_AN_EXIT: Duration = Duration::from_millis(100);
-pub const BETWEEN_TRIES: Duration = Duration::from_millis(5);
+const BETWEEN_TRIES: Duration = Duration::from_millis(5);
+/// Leases that end in one round may have hidden others.
+const ROUNDS: usize = 3;
 
 /// Each file that is locked though its reader has ended.
 static SEEN: Mutex<BTreeMap<PathBuf, Seen>> = Mutex::new(BTreeMap::new());
@@ -32,20 +34,66 @@ struct Seen {
     starved: Option<(Duration, Duration)>,
 }
 
+/// Blocks. `look` comes to each lease that matters.
+pub(crate) fn settle(look: impl Fn()) {
+    for _ in 0..ROUNDS {
+        look();
+        let asked = Instant::now();
+        if !are_pending(asked) {
+            break;
+        }
+        while are_pending(asked) {
+            std::thread::sleep(BETWEEN_TRIES);
+        }
+    }
+}
+
+pub(crate) async fn settle_apart(look: impl Fn()) {
+    for _ in 0..ROUNDS {
+        look();
+        if !await_keepers().await {
+            break;
+        }
+    }
+}
+
+/// Returns whether there was one.
+pub(crate) async fn await_keepers() -> bool {
+    let (asked, mut has_waited) = (Instant::now(), false);
+    while are_pending(asked) {
+        tokio::time::sleep(BETWEEN_TRIES).await;
+        has_waited = true;
+    }
+    has_waited
+}
+
+/// At the leases that decide what is in use. It stops at each replica's first sure one.
+pub(crate) fn look(ledger: &SharedLedger) {
+    let mut ledger = ledger.lock();
+    ledger.refresh();
+    ledger.entries().for_each(|(_, entry)| _ = entry.is_leased());
+}
+
+/// For a process other than the agent, and only while no agent is at work in the replica's folder. Blocks.
+pub fn is_leased(folder: &Path) -> bool {
+    settle(|| _ = Leases(folder).are_held());
+    Leases(folder).are_held()
+}
+
 /// Returns whether it is still worth waiting for.
-pub fn note(lease: PathBuf) -> bool {
+pub(super) fn note(lease: PathBuf) -> bool {
     let now = Instant::now();
     SEEN.lock().entry(lease).or_insert(Seen { first: now, last_undecided: now, starved: None }).is_pending()
 }
 
 /// Whether any that had been seen by then is worth waiting for, or has only now turned out to be free.
-pub fn are_pending(asked: Instant) -> bool {
+fn are_pending(asked: Instant) -> bool {
     let mut are_pending = false;
     SEEN.lock().retain(|lease, seen| {
         if seen.has_time()
             && let Some(keeper) = undecided_keeper(lease)
         {
-            let starved = keeper.pid.and_then(time_without_a_core);
+            let starved = time_without_a_core(keeper);
             seen.starved = starved.map(|now| (seen.starved.map_or(now, |it| it.0), now)).or(seen.starved);
             seen.last_undecided = Instant::now();
         }
@@ -67,13 +115,8 @@ impl Seen {
     }
 }
 
-fn undecided_keeper(lease: &Path) -> Option<Flock> {
-    let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(lease).ok()?;
-    fcntl_getlk(file, &FlockType::WriteLock.into()).ok()?
-}
-
-fn time_without_a_core(process: Pid) -> Option<Duration> {
-    let times = std::fs::read_to_string(format!("/proc/{}/schedstat", process.as_raw_pid())).ok()?;
+fn time_without_a_core(pid: u32) -> Option<Duration> {
+    let times = std::fs::read_to_string(format!("/proc/{pid}/schedstat")).ok()?;
     times.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
 }
 

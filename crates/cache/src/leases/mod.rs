@@ -5,15 +5,11 @@
 //! The name ends with the process that asked, since to ask `/proc/locks` would hold up every lock on the machine.
 //! Its file is empty, until the agent writes there why the reader must not go on.
 //!
-//! `run` and Python hold the lock in processes of their own too. Any other client that closes its descriptors can have
-//! its lease tied to its process. An agent that cannot see that process goes by the [`Tie`]'s keeper.
+//! So a process has a lease by a descriptor, or by descending from a keeper of `run`'s, which has one.
 
-mod closing;
-mod daemons;
-mod family;
-mod mark;
+pub(crate) mod closing;
+pub mod keeper_locks;
 mod process;
-pub(crate) mod untie;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,19 +21,18 @@ use std::{
 };
 
 use chainload_paths::named_lease;
-use daemons::Daemons;
-pub use family::{Family, Signs};
-use mark::Mark;
-pub use mark::{drop_marks, drop_own_mark};
 use parking_lot::Mutex;
 use process::Process;
 
 use crate::{Holder, crash, tiers::folders::MARKS};
 
+/// The name of the process that holds a `run`'s leases for its descendants.
+pub const KEEPER: &str = "lease-keeper";
 /// Of a replica's folder. Readers pass through, but must not see the names of each other's leases.
 pub(crate) const FOLDER_MODE: u32 = 0o711;
 /// Exists for as long as the replica may be leased. Each reader's file has this name and a suffix.
 const LEASE: &str = "lease";
+/// Of a file that a process of an earlier release's agent locks for a reader, for as long as that lives.
 const TIE_PREFIX: &str = "tied-";
 /// With the name of another replica's folder, a link to that one's root. Its leases count for this one too.
 const HEIR_PREFIX: &str = "heir-of-";
@@ -57,16 +52,6 @@ pub struct Offer {
     pub path: PathBuf,
     name: OsString,
     lock: File,
-}
-
-/// A tie's file, locked. Whoever can see its process keeps it for as long as that lives.
-pub struct Tie(pub File);
-
-impl Tie {
-    /// Its process has ended. A length says so, since that needs no room.
-    pub fn end(self) {
-        _ = self.0.set_len(1);
-    }
 }
 
 impl Leases<'_> {
@@ -94,18 +79,13 @@ impl Leases<'_> {
     /// `shown` is the folder's path for the reader, and `pid` is its process, if we can see that.
     pub fn offer(self, shown: &Path, pid: Option<u32>) -> io::Result<Offer> {
         let reader = pid.and_then(|pid| Process::of(pid).ok());
-        let reader = reader.map(|it| format!("-{}", it.marked())).unwrap_or_default();
+        let reader = reader.map(|it| format!("-{it}")).unwrap_or_default();
         let name = OsString::from(format!("{LEASE}-{}{reader}", chainload_paths::unguessable()?));
         let mut on_offer = ON_OFFER.lock();
         let lock = File::options().write(true).create_new(true).mode(0o444).open(self.0.join(&name))?;
         lock.try_lock_shared()?;
         on_offer.insert(name.clone());
         Ok(Offer { path: shown.join(&name), name, lock })
-    }
-
-    pub fn tie_to_process(self, pid: u32) -> io::Result<Option<Tie>> {
-        let file = File::create(self.0.join(format!("{TIE_PREFIX}{}", Process::of(pid)?.marked())))?;
-        Ok(file.try_lock().is_ok().then_some(Tie(file)))
     }
 
     pub fn are_held(self) -> bool {
@@ -190,50 +170,17 @@ impl Leases<'_> {
         let mut entries: Vec<_> = fs::read_dir(self.0).into_iter().flatten().flatten().collect();
         let mut named = BTreeSet::new();
         entries.retain(|entry| named_lease::holder(&entry.path()).map(|it| named.insert(it)).is_err());
-        let tied = entries.iter().filter_map(|entry| tied_process(entry).filter(|it| may_be_tied(entry, it)));
-        let (unseen, seen): (Vec<_>, Vec<_>) = tied.partition(Process::is_in_another_namespace);
-        let seen = seen.iter().map(|it| it.mark.and_then(Mark::bearer).unwrap_or(it.pid));
-        let mut holders = BTreeMap::from_iter(seen.map(|pid| (pid, process::command_of(pid))));
-        let mut left = BTreeMap::new();
+        let mut holders = BTreeMap::new();
         for (entry, reader) in entries.iter().filter_map(|entry| Some((entry, locking_process(entry)?))) {
             if !reader.is_in_another_namespace()
                 && !holders.contains_key(&reader.pid)
                 && may_be_held(&entry.path())
             {
-                holders.insert(reader.pid, reader.command());
-                let mark = reader.mark.filter(|_| reader.is_seen_to_have_ended());
-                left.extend(mark.map(|mark| (mark.number, (reader.pid, Daemons::of(mark, self.0)))));
+                holders.extend([reader.holder(keeper_locks::keeper(&entry.path()))]);
             }
         }
-        // A daemon is named in place of the `run` that left it.
-        if !left.is_empty() {
-            _ = mark::each_marked(|pid, number| {
-                if let Some(&(run, _)) = left.get(&number).filter(|(_, daemons)| daemons.may_include(pid)) {
-                    left.remove(&number);
-                    holders.remove(&run);
-                    holders.insert(pid, process::command_of(pid));
-                }
-            });
-        }
-        let unseen = BTreeSet::from_iter(unseen.into_iter().map(Process::unmarked));
-        let advise = |it: Process| Holder {
-            pid: it.pid,
-            command: format!(
-                "out of the agent's sight; if it has ended, delete {TIE_PREFIX}{it}* in the tier"
-            ),
-        };
         let named = named.into_iter().map(|name| (0, name));
-        let seen = named.chain(holders).map(|(pid, command)| Holder { pid, command });
-        seen.chain(unseen.into_iter().map(advise)).collect()
-    }
-
-    /// The next agent may not see these processes, and would take them for alive. It needs no lock.
-    pub fn untie_the_dead(self) {
-        for entry in fs::read_dir(self.0).into_iter().flatten().flatten() {
-            if tied_process(&entry).is_some_and(|process| !may_be_tied(&entry, &process)) {
-                _ = fs::remove_file(entry.path());
-            }
-        }
+        named.chain(holders).map(|(pid, command)| Holder { pid, command }).collect()
     }
 
     /// This one, and those that it has inherited from.
@@ -248,7 +195,7 @@ impl Leases<'_> {
 
     fn are_held_here(self) -> bool {
         self.live().map_or_else(is_inconclusive, |live| {
-            // It goes past those in doubt, so that one search does for them all.
+            // It goes past those in doubt, so that one wait does for them all.
             let mut found = false;
             live.inspect(|_| found = true).any(|(_, is_in_doubt)| !is_in_doubt) || found
         })
@@ -272,22 +219,20 @@ impl Leases<'_> {
         Ok(folders)
     }
 
-    /// The inode of each lease that may be alive, and whether it awaits a search. Removes the dead ones on its way.
+    /// The inode of each lease that may be alive, and whether it may be about to end. Removes the dead ones on its way.
     fn live(self) -> io::Result<impl Iterator<Item = (u64, bool)> + use<>> {
         let may_be_alive = |entry: &fs::DirEntry| {
-            let is_alive = match tied_process(entry) {
-                Some(process) => may_be_tied(entry, &process),
-                None if is_lock(entry) => may_be_held(&entry.path()),
-                None => return false,
-            };
+            if !is_lock(entry) && !entry.file_name().to_string_lossy().starts_with(TIE_PREFIX) {
+                return false;
+            }
+            let is_alive = may_be_held(&entry.path());
             if !is_alive && entry.file_name() != LEASE {
                 let _ = fs::remove_file(entry.path());
             }
             is_alive
         };
-        let is_in_doubt = |entry: &fs::DirEntry| match locking_process(entry) {
-            Some(reader) => reader.is_seen_to_have_ended() && closing::note(entry.path()),
-            None => tied_process(entry).and_then(|it| it.mark).is_some_and(Mark::is_in_doubt),
+        let is_in_doubt = |entry: &fs::DirEntry| {
+            locking_process(entry).is_some_and(|it| it.is_seen_to_have_ended()) && closing::note(entry.path())
         };
         let describe = move |entry| may_be_alive(&entry).then(|| (entry.ino(), is_in_doubt(&entry)));
         Ok(fs::read_dir(self.0)?.filter_map(move |it| it.map_or(Some((0, false)), describe)))
@@ -331,20 +276,8 @@ fn may_be_locked(path: &Path) -> bool {
     }
 }
 
-/// A tie that is neither locked nor marked has lost its keeper, or never had one.
-fn may_be_tied(entry: &fs::DirEntry, process: &Process) -> bool {
-    if !process.is_in_another_namespace() {
-        return process.may_be_alive() || process.mark.is_some_and(Mark::may_be_borne);
-    }
-    let has_ended = || entry.metadata().is_ok_and(|tie| tie.len() > 0);
-    may_be_locked(&entry.path()) || !has_ended() && process.may_be_alive()
-}
-
-fn tied_process(entry: &fs::DirEntry) -> Option<Process> {
-    Process::parse(entry.file_name().to_str()?.strip_prefix(TIE_PREFIX)?)
-}
-
 /// Who asked for this lease. A child may have inherited the lock since.
 fn locking_process(entry: &fs::DirEntry) -> Option<Process> {
-    Process::parse(entry.file_name().to_str()?.strip_prefix(LEASE)?.splitn(3, '-').nth(2)?)
+    let name = entry.file_name().into_string().ok()?;
+    Process::parse(name.strip_prefix(TIE_PREFIX).or_else(|| name.strip_prefix(LEASE)?.splitn(3, '-').nth(2))?)
 }

@@ -1,4 +1,4 @@
-//! A process that a lease is tied to, or named for. It is dead only once the kernel has said so.
+//! The process that a lease is named for. That tells people who holds it, and never decides whether it is held.
 
 use std::{fmt, fs, io, os::unix::fs::MetadataExt, sync::OnceLock};
 
@@ -7,7 +7,7 @@ use rustix::{
     process::{Pid, test_kill_process},
 };
 
-use super::mark::{Mark, number_of};
+use super::KEEPER;
 
 /// The kernel gives the machine's own pid namespace this number.
 const HOST_NAMESPACE: u64 = 0xEFFF_FFFC;
@@ -20,10 +20,8 @@ pub struct Process {
     pub pid: u32,
     /// With the pid, this names a process for good. Zero if `/proc` hides it.
     started: u64,
-    /// The pid namespace of the agent that tied it.
+    /// The pid namespace of the agent that named it.
     namespace: Option<u64>,
-    /// Only a `run` has one. Once it has ended, its tie lasts while some process has this.
-    pub mark: Option<Mark>,
 }
 
 impl Process {
@@ -36,7 +34,7 @@ impl Process {
             }
             started => started?.unwrap_or(0),
         };
-        Ok(Self { pid, started, namespace: our_namespace(), mark: None })
+        Ok(Self { pid, started, namespace: our_namespace() })
     }
 
     pub fn parse(name: &str) -> Option<Self> {
@@ -44,24 +42,10 @@ impl Process {
         let (pid, started) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
         let namespace =
             parts.next().and_then(|it| if it == ON_HOST { Some(HOST_NAMESPACE) } else { it.parse().ok() });
-        let mut mark =
-            || Some(Mark { number: parts.next()?.parse().ok()?, owner: parts.next()?.parse().ok()? });
-        Some(Self { pid, started, namespace, mark: mark() })
+        Some(Self { pid, started, namespace })
     }
 
-    pub fn marked(self) -> Self {
-        Self { mark: Mark::made_by(self.pid), ..self }
-    }
-
-    pub fn unmarked(self) -> Self {
-        Self { mark: None, ..self }
-    }
-
-    pub fn may_be_alive(&self) -> bool {
-        if self.is_in_another_namespace() {
-            // The machine's own processes cannot be seen from a container.
-            return self.namespace == Some(HOST_NAMESPACE) || self.may_be_in_a_container();
-        }
+    fn may_be_alive(&self) -> bool {
         match start_time(self.pid) {
             Ok(started) => started.is_some_and(|started| started == self.started || self.started == 0),
             Err(_) => exists(self.pid),
@@ -72,38 +56,18 @@ impl Process {
         !self.is_in_another_namespace() && !self.may_be_alive()
     }
 
-    /// For a `run`, its command's. Once it has ended, its pid may be another's.
-    pub fn command(&self) -> String {
-        if !self.may_be_alive() {
-            return EXITED.into();
+    /// A `run` goes by its command's name. Once it has ended, a daemon that it has left stands in for it.
+    pub fn holder(&self, keeper: Option<u32>) -> (u32, String) {
+        match (self.may_be_alive(), keeper.and_then(eldest_reader_under)) {
+            (true, reader) => (self.pid, command_of(reader.unwrap_or(self.pid))),
+            (false, Some(daemon)) => (daemon, command_of(daemon)),
+            (false, None) => (self.pid, EXITED.into()),
         }
-        let child = self.mark.and_then(|mark| {
-            let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", self.pid)).ok()?;
-            let mut children = children.split_whitespace().filter_map(|pid| pid.parse().ok());
-            children.find(|&pid| number_of(pid).is_ok_and(|it| it == Some(mark.number)))
-        });
-        command_of(child.unwrap_or(self.pid))
     }
 
-    /// Whether the agent that tied it numbered processes otherwise than we do.
+    /// Whether the agent that named it numbered processes otherwise than we do.
     pub fn is_in_another_namespace(&self) -> bool {
         self.namespace.is_some() && self.namespace != our_namespace()
-    }
-
-    /// It was tied by an agent in a container, and has another number here. A container that we cannot see into
-    /// has most likely ended with its agent.
-    fn may_be_in_a_container(&self) -> bool {
-        let has_our_pid = |status: String| {
-            let pids = status.lines().find_map(|line| line.strip_prefix("NSpid:")).unwrap_or_default();
-            pids.split_whitespace().any(|pid| pid.parse() == Ok(self.pid))
-        };
-        let may_be_it = |pid: u32| match start_time(pid) {
-            Ok(started) if started != Some(self.started) => false,
-            Ok(_) => fs::read_to_string(format!("/proc/{pid}/status")).map_or(true, has_our_pid),
-            Err(error) => error.kind() != io::ErrorKind::NotFound,
-        };
-        let Ok(entries) = fs::read_dir("/proc") else { return true };
-        entries.flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok()).any(may_be_it)
     }
 }
 
@@ -113,14 +77,20 @@ impl fmt::Display for Process {
         match self.namespace {
             Some(HOST_NAMESPACE) => write!(f, "-{ON_HOST}"),
             Some(namespace) => write!(f, "-{namespace}"),
-            None => return Ok(()),
-        }?;
-        self.mark.map_or(Ok(()), |mark| write!(f, "-{}-{}", mark.number, mark.owner))
+            None => Ok(()),
+        }
     }
 }
 
+/// An inner `run` that has ended has left its own keeper in between.
+fn eldest_reader_under(keeper: u32) -> Option<u32> {
+    let children = fs::read_to_string(format!("/proc/{keeper}/task/{keeper}/children")).ok()?;
+    let eldest = children.split_whitespace().next()?.parse().ok()?;
+    if command_of(eldest) == KEEPER { eldest_reader_under(eldest) } else { Some(eldest) }
+}
+
 /// The kernel's name for it, of at most 15 bytes. Its arguments may hold keys, and any user who may load can ask.
-pub fn command_of(pid: u32) -> String {
+fn command_of(pid: u32) -> String {
     match fs::read(format!("/proc/{pid}/comm")) {
         Ok(name) => String::from_utf8_lossy(name.trim_ascii_end()).replace(char::is_control, "?"),
         Err(_) if exists(pid) => "hidden from the agent".into(),
@@ -143,7 +113,7 @@ fn our_namespace() -> Option<u64> {
 }
 
 /// `None` if it has exited, and is only waiting to be reaped.
-pub(super) fn start_time(pid: u32) -> io::Result<Option<u64>> {
+fn start_time(pid: u32) -> io::Result<Option<u64>> {
     let stat = fs::read(format!("/proc/{pid}/stat"))?;
     let stat = String::from_utf8_lossy(&stat);
     let fields: Vec<_> = stat.rsplit(')').next().unwrap_or_default().split_whitespace().collect();

@@ -9,7 +9,7 @@ use crate::{
     AdmitError, Fill, LateRoom, Priority, Request, View, WaitingFor,
     admission::ticket::{Admitted, Cue, Decision, POLL_INTERVAL, Ticket},
     disk::{STALL_TIMEOUT, apart},
-    leases::untie,
+    leases::closing,
     ledger::{backend::StoredReplica, entry::Purpose},
     load::{backup::Backups, restore::Copier},
     recovery::gates::call_the_service,
@@ -49,7 +49,7 @@ impl Admitter {
         let is_prefetch = requests[0].priority == Priority::Prefetch;
         let ticket = Ticket::take(&mut self.ledger.lock(), requests);
         let (mut queued, mut told) = (Queued(&self.ledger, ticket), None);
-        queued.while_it_needs_room(untie::settle_apart(|| untie::look(&self.ledger))).await;
+        queued.while_it_needs_room(closing::settle_apart(|| closing::look(&self.ledger))).await;
         if self.ledger.lock().entries().any(|(_, it)| it.replica.is_immutable()) {
             queued
                 .while_it_needs_room(tokio::time::timeout(FOR_THE_GATE, call_the_service(&self.ledger)))
@@ -112,7 +112,7 @@ impl Admitter {
                 }
                 None => tokio::time::sleep(POLL_INTERVAL).await,
             }
-            queued.while_it_needs_room(untie::search_apart()).await;
+            queued.while_it_needs_room(closing::await_keepers()).await;
         };
         drop(queued);
         let mut fills = Vec::new();

@@ -381,12 +381,6 @@ impl Fill {
         let protected = tokio::task::spawn_blocking(move || (sentinel::protect(&replica), turn).0).await;
         protected.unwrap_or(false) && self.asked().is_whole()
     }
-
-    /// Leases the version for as long as a process lives, even if it closes the lease's descriptor.
-    /// Returns the tie unless somebody keeps it already. Dropping that does not end it.
-    pub fn tie_to_process(&self, pid: u32) -> io::Result<Option<crate::Tie>> {
-        if self.is_for_disk() { Ok(None) } else { self.folder.leases().tie_to_process(pid) }
-    }
 }
 
 fn is_quick_to_look_at(manifest: &Manifest) -> bool {

@@ -13,7 +13,7 @@ use chainload_model::{Digest, Manifest};
 use crate::{
     Tier,
     disk::{DiskThread, SYNC_TIMEOUT, hangs},
-    leases::{Leases, untie},
+    leases::Leases,
     ledger::{
         backend::StoredReplica,
         contents::{Contents, ReplicaId},
@@ -94,9 +94,6 @@ pub(crate) fn recover(ledger: &mut Ledger, pins: &Arc<Pins>) -> io::Result<()> {
     {
         tracing::info!(dir = ?replica.home(), "removing a copy that has no chunks, unless it is leased");
     }
-    untie::settle(|| {
-        found.replicas.iter().flat_map(Replica::part_folders).for_each(|it| it.leases().untie_the_dead())
-    });
     resume_rises(&found.replicas);
     pins.hold_in(ledger);
     found.hand_over(ledger);

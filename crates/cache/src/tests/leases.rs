@@ -46,21 +46,18 @@ async fn a_lease_holds_while_its_reader_is_frozen_and_ends_when_it_is_killed() {
 }
 
 #[tokio::test]
-async fn a_tied_process_needs_no_descriptor_and_its_zombie_holds_nothing() {
+async fn a_tie_of_an_earlier_release_holds_for_as_long_as_its_keeper_locks_it() {
     let (node, model) = (Node::new([ONE, 0, 0]), Model::new("a"));
-    let (cache, mut reader) = (node.open(), sleeper(Stdio::null()));
-    let fill = model.admit(&cache).await;
-    fill.tie_to_process(reader.id()).unwrap();
-    model.finish(fill).await;
-    drop(cache);
-
+    let folder = model.load(&node.open()).await.dir.with_file_name("");
+    let tie = File::create(folder.join(format!("tied-{}-0", std::process::id()))).unwrap();
+    tie.lock().unwrap();
     let cache = node.open();
-    let refused = cache.manage().evict(model.digest());
-    reader.kill().unwrap();
-    let expected = format!("it is leased by pid {} (sleep); stop the reader first", reader.id());
-    assert_eq!(refused.unwrap_err().to_string(), expected);
-    wait_until(|| cache.manage().evict(model.digest()).is_ok());
-    reader.wait().unwrap();
+    let Err(ManageError::Leased(holders)) = cache.manage().evict(model.digest()) else {
+        panic!("it is tied")
+    };
+    assert_eq!(holders[0].pid, std::process::id());
+    tie.unlock().unwrap();
+    cache.manage().evict(model.digest()).unwrap();
 }
 
 #[tokio::test]

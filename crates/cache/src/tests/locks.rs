@@ -1,7 +1,7 @@
 //! Each reader of `/proc/locks` holds up every `flock` and file lease on the machine (S18). So the cache never
 //! reads it, and takes no lock that it can do without.
 
-use std::{env, fs, os::unix::fs::MetadataExt, path::Path, process::Command};
+use std::{env, fs, path::Path, process::Command};
 
 use super::rig::*;
 use crate::*;
@@ -24,17 +24,15 @@ async fn script() {
         "queue" => {
             let reader = Model::sized("a", &[4 * CHUNK; 16]).load(&cache).await;
             let folder = fs::canonicalize(&reader.dir).unwrap().with_file_name("");
-            let (pid, namespace) = (std::process::id(), fs::metadata("/proc/self/ns/pid").unwrap().ino());
-            let tie = |name| drop(fs::File::create(folder.join(name)).unwrap());
-            // With a start of 0 this process passes for the reader, and with 1 it does not.
-            (0..MANY).for_each(|mark| tie(format!("tied-{pid}-0-{namespace}-{mark}-0")));
-            tie(format!("tied-{pid}-1-{namespace}-{MANY}-0"));
+            let lease =
+                |at| fs::File::create(folder.join(format!("lease-{at}-{}-0", std::process::id()))).unwrap();
+            let _leases = Vec::from_iter((0..MANY).map(lease).inspect(|it| it.lock_shared().unwrap()));
             let request = Request { no_wait: true, ..Model::new("b").request(Placement::Memory) };
             let mut loads = tokio::task::JoinSet::new();
             for (cache, request) in vec![(cache.clone(), request); 20] {
                 loads.spawn(async move { assert!(cache.admit(request, |_| {}).await.is_err()) });
             }
-            tokio::join!(cache.untie_dead_readers(), loads.join_all());
+            tokio::join!(cache.settle_leases(), loads.join_all());
         }
         _ => {
             let _readers = [Model::new("a").load(&cache).await, Model::new("b").load(&cache).await];
@@ -81,10 +79,9 @@ fn a_listing_names_holders_without_the_table_of_locks() {
 }
 
 #[test]
-fn loads_that_need_room_share_a_search_and_do_not_look_at_every_reader() {
-    let Some(searches) = count("queue", "/proc/1/limits") else { return };
-    let looks = count("queue", "/stat\"").unwrap();
-    assert!(searches <= 1 && looks < 10 * MANY, "{searches} searches, and {looks} looks");
+fn loads_that_need_room_do_not_look_at_every_reader() {
+    let Some(looks) = count("queue", "/stat\"") else { return };
+    assert!(looks < 10 * MANY, "{looks} looks");
 }
 
 #[tokio::test]

@@ -1,5 +1,3 @@
-pub mod tie_keeper;
-
 use std::{
     fs, io,
     io::Write,
@@ -291,7 +289,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         state_dir,
         tiers: tiers.config(pins)?,
         reserved_bytes: tiers.reserved_memory,
-        tie_keeper: tie_keeper::on_demand(),
         scrub_period: tiers.scrub_every,
         restore_from_peers: transfers.restore_from_peers,
         relay: RelayConfig {

@@ -1,5 +1,5 @@
-//! `run` takes the leases, starts the command, and stays as its [`supervisor`]: it holds the leases whatever the
-//! command does, and ends the command if its files never come, or prove spoilt.
+//! `run` takes the leases, starts the command, and stays as its [`supervisor`], which ends the command if its files
+//! never come, or prove spoilt.
 
 mod compile_cache;
 mod early;
@@ -110,7 +110,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Err(Error::Refused(Refusal::new(RefusalKind::BadRequest, cause)).into());
     }
     let part = part_of(&versions[0].model, args.only)?;
-    let signs = chainload_cache::Signs::make()?;
     let label = versions[0].model.short();
     let mut meter = Meter::new(&label);
     let models = versions.iter().map(|version| {
@@ -126,7 +125,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         no_wait: args.no_wait,
         timeout: time_left(),
         has_lease: false,
-        whole_process: false,
         early: args.early,
         part: part.or(split),
     };
@@ -175,7 +173,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Err(supervisor::supervise(
         command,
         words.len(),
-        Held { leases, signs, release },
+        Held { leases, release },
         awaited,
         time_left(),
         readiness,

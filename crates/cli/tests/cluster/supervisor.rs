@@ -1,4 +1,4 @@
-//! `run --early` as its command's parent: what passes through it, and what it ends when the load fails.
+//! `run --early` beside its command: what passes through it, and what it ends when the load fails.
 
 use std::{
     fs,
@@ -44,6 +44,8 @@ fn early(
     )
 }
 
+/// For a command's script. Its parent is the keeper.
+pub const RUNS_PID: &str = "$(cut -d' ' -f4 /proc/$PPID/stat)";
 const PLAINLY: &str = r#"exec "$@""#;
 
 /// An open file of /proc stays with its process, whose number a busy machine gives to another within seconds.
@@ -124,7 +126,8 @@ fn a_signal_that_the_caller_ignores_does_not_end_the_watch_on_a_daemon() -> Resu
     let (cluster, model) = started()?;
     let _outage = cluster.strike(Fault::NoStorage, &[])?;
     let launcher = r#"exec env --ignore-signal=HUP "$@""#;
-    let mut run = early(&cluster, &model, launcher, "5", "sleep 100 & echo $!; kill -HUP $PPID")?;
+    let mut run =
+        early(&cluster, &model, launcher, "5", &format!("sleep 100 & echo $!; kill -HUP {RUNS_PID}"))?;
     let daemon = Process::numbered(&run.lines().next().unwrap());
     assert_eq!((run.exit_code()?, daemon.is_alive()), (124, false));
     Ok(())

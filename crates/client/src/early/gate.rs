@@ -175,12 +175,11 @@ impl Watch {
     }
 
     /// Once paths lead past the gate, its death matters only to one who has stayed inside it.
-    pub fn is_lost(&self, readers: impl IntoIterator<Item = PathBuf>) -> bool {
+    pub fn is_lost(&self) -> bool {
         let Place { ref fifo, device } = self.place;
         let is_inside = |process: &Path| works_in(process, device) || was_given(process, device);
         let judge = || {
-            !self.is_bypassed()
-                || self.mode() & UNUSED == 0 && readers.into_iter().any(|it| any_from(&it, &is_inside))
+            !self.is_bypassed() || self.mode() & UNUSED == 0 && any_from(Path::new("/proc/self"), &is_inside)
         };
         // One that has been unmounted lives on for as long as a file is open.
         let has_gone = self.is_lost.get().is_some()

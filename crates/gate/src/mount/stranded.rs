@@ -6,7 +6,6 @@ use std::{fs, io, os::unix::fs::MetadataExt, path::Path, sync::mpsc, thread, tim
 
 use chainload_paths::gate::{Device, device_of_folder, insiders};
 use nix::unistd::setfsuid;
-use rustix::fs::{Mode, OFlags};
 
 use super::copy::{FILE_SYSTEM, MountPoint, path_of};
 use crate::Stopped;
@@ -34,8 +33,8 @@ pub(super) fn end(point: &MountPoint, unmounts: bool) -> io::Result<()> {
 
 /// For a holder of a dead gate's device. It does nothing unless that gate is still mounted here.
 pub fn end_all_inside(mount_point: &Path, device: Device) -> io::Result<()> {
-    let root = rustix::fs::open(mount_point, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?.into();
-    match device_of_folder(&path_of(&root)) == Some(device) && is_a_gate(device) {
+    // To open it would make the holder look like one of those inside.
+    match device_of_folder(mount_point) == Some(device) && is_a_gate(device) {
         true => stop_all(device).map(drop),
         false => Ok(()),
     }

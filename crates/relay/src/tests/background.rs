@@ -67,7 +67,7 @@ async fn a_serving_node_keeps_half_its_link_unless_a_reader_waits_here_or_downst
     let dir = TempDir::new().unwrap();
     let (relay, fill) = holder(&dir).await;
     let version = fill.manifest().digest();
-    fill.tie_to_process(std::process::id()).unwrap();
+    let _lease = fill.offer_lease(None).unwrap();
     assert_eq!(relay.background.fetch_limit(version), Some(500_000.0));
 
     let awaited = relay.whole.awaited(version);
@@ -88,7 +88,7 @@ async fn a_serving_node_keeps_half_its_link_unless_a_reader_waits_here_or_downst
 async fn a_reader_ends_the_wait_of_every_fetch_that_is_held_back() {
     let dir = TempDir::new().unwrap();
     let ((relay, fill), next) = (holder(&dir).await, Digest::of(b"next"));
-    fill.tie_to_process(std::process::id()).unwrap();
+    let _lease = fill.offer_lease(None).unwrap();
     tokio::time::pause();
     let began = tokio::time::Instant::now();
     let fetches = futures::future::join_all((0..50).map(|_| relay.background.pace_fetch(next, 500_000)));
@@ -104,7 +104,7 @@ async fn a_reader_ends_the_wait_of_every_fetch_that_is_held_back() {
 async fn a_serving_node_keeps_half_its_link_before_it_has_seen_it_busy() {
     let dir = TempDir::new().unwrap();
     let (relay, fill) = holder(&dir).await;
-    fill.tie_to_process(std::process::id()).unwrap();
+    let _lease = fill.offer_lease(None).unwrap();
     let restarted = Background::new(relay.cache.clone(), Arc::default());
     chainload_abilities::known_bug("P4b", "takes the whole link", || {
         assert!(restarted.fetch_limit(Digest::of(b"next")).is_some(), "a prefetch takes the whole link")

@@ -3,6 +3,7 @@
 use std::{
     io,
     os::{
+        fd::{AsFd, AsRawFd, OwnedFd, RawFd},
         linux::net::SocketAddrExt,
         unix::net::{SocketAddr, UnixDatagram},
     },
@@ -12,7 +13,6 @@ use std::{
     time::Duration,
 };
 
-use chainload_cache::Signs;
 use chainload_client::{Error, Lease};
 use chainload_paths::unguessable;
 use rustix::{fs::statfs, io::Errno};
@@ -24,17 +24,21 @@ const FOR_A_GATE: Duration = Duration::from_secs(5);
 
 pub struct Held {
     pub leases: Vec<Lease>,
-    /// By which a keeper knows whom it holds them for.
-    pub signs: Signs,
-    /// While there is one, the first lease is ours alone, and the command may end it.
+    /// While there is one, the command has no copy of the first lease, and may end it.
     pub release: Option<Release>,
 }
 
 impl Held {
-    pub fn release_if_told(&mut self) {
-        if self.release.take_if(|it| it.has_come()).is_some() {
+    pub fn release(&mut self) {
+        if self.release.take().is_some() {
             self.leases.remove(0);
         }
+    }
+
+    /// For the lease with this descriptor.
+    pub fn lost_gate(&self, lease: RawFd) -> Error {
+        let lease = self.leases.iter().find(|it| it.as_fd().as_raw_fd() == lease);
+        Error::GateLost { path: lease.map(|it| it.path().into()).unwrap_or_default() }
     }
 
     /// Never blocks.
@@ -81,7 +85,16 @@ impl Release {
         Ok(Self { address, word: unguessable()?, socket })
     }
 
-    fn has_come(&self) -> bool {
+    /// Its descriptor and its word, for the keeper, which does the listening.
+    pub fn order(&self) -> (RawFd, String) {
+        (self.socket.as_raw_fd(), self.word.clone())
+    }
+
+    pub fn adopt(socket: OwnedFd, word: String) -> Self {
+        Self { address: String::new(), word, socket: socket.into() }
+    }
+
+    pub fn has_come(&self) -> bool {
         let mut said = [0; 64];
         let is_the_word =
             |_| self.socket.recv(&mut said).ok().map(|len| said[..len] == *self.word.as_bytes());

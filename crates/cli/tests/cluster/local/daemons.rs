@@ -3,6 +3,7 @@
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
+use crate::supervisor::RUNS_PID;
 
 const LOADERS: u32 = 61_031;
 /// Reads what the test writes to `run`, and ends when that is closed.
@@ -11,7 +12,9 @@ const AS_SU_DOES: &str = "ulimit -Sx unlimited -Sm unlimited";
 
 /// In the background, once `run` has exited.
 fn later(script: &str) -> String {
-    format!("exec 100<&-; {{ while [ -e /proc/$PPID/exe ]; do sleep 0.1; done; {script}; }} <&0 &")
+    format!(
+        "exec 100<&-; run={RUNS_PID}; {{ while [ -e /proc/$run/exe ]; do sleep 0.1; done; {script}; }} <&0 &"
+    )
 }
 
 /// With the daemon's pid, once the command has ended.
@@ -52,18 +55,6 @@ fn a_daemon_keeps_the_lease_through_a_restart_of_the_agent_and_ends_it() -> Resu
 }
 
 #[test]
-fn a_daemon_that_a_run_of_0_2_0_has_left_keeps_the_lease() -> Result<()> {
-    let host = Host::new()?;
-    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
-    let mut run = leases::tied_reader(&host, &[&model, "daemon"])?;
-    let input = run.0.stdin.take();
-    assert_eq!(run.exit_code()?, 0);
-    assert!(is_leased(&host, &model)?);
-    drop(input);
-    wait_until("the lease ends", || !is_leased(&host, &model).unwrap())
-}
-
-#[test]
 fn leases_in_a_tier_that_the_agent_has_left_end_with_their_readers() -> Result<()> {
     let (host, accel) = (Host::new()?, ["--accel-dir", "home/accel", "--accel-size", "3MB"]);
     let (model, other) = (host.publish("a", &[2_000_000; 2])?, host.publish("b", &[2_000_000])?);
@@ -78,7 +69,7 @@ fn leases_in_a_tier_that_the_agent_has_left_end_with_their_readers() -> Result<(
 }
 
 #[test]
-fn a_daemon_that_has_lost_the_mark_keeps_the_lease() -> Result<()> {
+fn a_daemon_keeps_the_lease_whatever_it_changes_and_however_it_is_started() -> Result<()> {
     let Some(host) = Host::for_root()? else { return Ok(()) };
     let (model, draft, _agent) = (host.publish("a", &[10])?, host.publish("b", &[11])?, host.agent(&[])?);
     let evict = || host.connect().and_then(|mut it| it.ask("evict", &model)).unwrap();
@@ -87,9 +78,9 @@ fn a_daemon_that_has_lost_the_mark_keeps_the_lease() -> Result<()> {
         format!("ulimit -x 1024; {DAEMON}"),
         format!("ulimit -Sx unlimited; setpriv --reuid={STRANGER} {DAEMON}"),
         format!("{AS_SU_DOES}; {DAEMON}"),
-        // These lose their signs, and their parents, only once `run` has gone.
+        // These start only once `run` has gone.
         later(&format!("ulimit -x 1024; {DAEMON}")),
-        later(&format!("env -u _CHAINLOAD_READERS {BINARY} run {draft} -- {DAEMON}")),
+        later(&format!("{BINARY} run {draft} -- {DAEMON}")),
         later(&format!("{AS_SU_DOES}; {}", DAEMON.replace("env -i", ""))),
     ] {
         let daemon = leave_a_daemon(&host, &model, &script)?;
@@ -105,19 +96,71 @@ fn a_daemon_that_has_lost_the_mark_keeps_the_lease() -> Result<()> {
 fn a_daemon_that_sheds_every_sign_after_run_has_gone_keeps_the_lease() -> Result<()> {
     let host = Host::new()?;
     let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
-    // Several times over, since the keeper may happen to look during one.
     let script = later(&format!("{AS_SU_DOES}; {}{DAEMON}", "env -i setsid -f ".repeat(20)));
-    let _daemon = leave_a_daemon(&host, &model, &script)?;
-    let has_ended = wait_until("the lease ends", || !is_leased(&host, &model).unwrap()).is_ok();
-    chainload_abilities::known_bug("C2a", "no lease", || assert!(!has_ended, "no lease"));
+    let (run, input, pid) = leave_a_daemon(&host, &model, &script)?;
+    std::thread::sleep(15 * chainload_client::BETWEEN_CHECKS);
+    assert_eq!(host.connect()?.ask("list", &model)?["versions"][0]["holders"][0]["pid"], pid);
+    drop((run, input));
+    wait_until("the lease ends", || !is_leased(&host, &model).unwrap())
+}
+
+#[test]
+fn a_daemon_keeps_the_lease_when_runs_whole_group_is_killed() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let script = format!("{DAEMON}; exec sleep 600");
+    let mut run = host.command(&["run", &model, "--", "bash", "-c", &script]);
+    let mut run = Background::start(run.process_group(0))?;
+    let (input, _pid) = (run.0.stdin.take(), run.lines().next().unwrap());
+    rustix::process::kill_process_group(Pid::from_child(&run.0), Signal::KILL)?;
+    run.0.wait()?;
+    assert_eq!(host.connect()?.ask("evict", &model)?["kind"], "in_use");
+    drop(input);
+    wait_until("the lease ends", || !is_leased(&host, &model).unwrap())
+}
+
+#[test]
+fn nothing_runs_on_without_its_keeper_while_run_is_there() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let script = format!("echo $PPID; {DAEMON}; exec sleep 600");
+    let mut run = Background::start(&mut host.command(&["run", &model, "--", "bash", "-c", &script]))?;
+    let (_input, mut lines) = (run.0.stdin.take(), run.lines());
+    let (keeper, _daemon) = (lines.next().unwrap().parse()?, lines.next().unwrap());
+    kill_process(Pid::from_raw(keeper).unwrap(), Signal::KILL)?;
+    assert_eq!((run.exit_code()?, lines.next()), (1, None));
+    assert!(!is_leased(&host, &model)?);
     Ok(())
+}
+
+#[test]
+fn a_command_has_its_callers_limits_and_variables() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    let (script, mut plain) = ("ulimit -a; env | grep -c ^_CHAINLOAD; true", host.program(None, "bash"));
+    plain.args(["-c", script]);
+    assert_eq!(succeeds(host.command(&["run", &model, "--", "bash", "-c", script]))?, succeeds(plain)?);
+    Ok(())
+}
+
+#[test]
+fn a_daemon_keeps_the_lease_where_there_is_no_proc() -> Result<()> {
+    let Some(host) = Host::for_root()?.filter(|_| chainload_abilities::can_mount()) else { return Ok(()) };
+    let (model, _agent, mut run) =
+        (host.publish("a", &[10])?, host.agent(&[])?, host.program(None, "unshare"));
+    let launcher = r#"mount -t tmpfs none /proc && exec "$0" run $1 -- bash -c "$2; exit 3""#;
+    let mut run = Background::start(run.args(["--mount", "sh", "-c", launcher, BINARY, &model, DAEMON]))?;
+    let (input, _pid) = (run.0.stdin.take(), run.lines().next().unwrap());
+    assert_eq!((run.exit_code()?, is_leased(&host, &model)?), (3, true));
+    drop(input);
+    wait_until("the lease ends", || !is_leased(&host, &model).unwrap())
 }
 
 #[test]
 fn a_server_with_no_sign_whose_run_is_killed_keeps_the_lease() -> Result<()> {
     let host = Host::new()?;
     let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
-    // Its parent has the signs, and outlives the command.
+    // Its parent outlives the command.
     let script =
         format!("exec 100<&-; ( ({AS_SU_DOES}; exec env -i /bin/sh -c 'echo $PPID; read _'); true ); true");
     let mut run = Background::start(&mut host.command(&["run", &model, "--", "bash", "-c", &script]))?;
@@ -131,76 +174,6 @@ fn a_server_with_no_sign_whose_run_is_killed_keeps_the_lease() -> Result<()> {
     assert!(is_leased(&host, &model)?);
     drop(input);
     wait_until("the lease ends", || !is_leased(&host, &model).unwrap())
-}
-
-#[test]
-fn a_child_that_has_given_up_the_lease_does_not_regain_it_by_another_run() -> Result<()> {
-    let host = Host::new()?;
-    let (model, next, _agent) = (host.publish("a", &[10])?, host.publish("b", &[11])?, host.agent(&[])?);
-    let script = format!("exec 100<&-; ulimit -Sx unlimited; {BINARY} run {next} -- {DAEMON}");
-    let _daemon = leave_a_daemon(&host, &model, &script)?;
-    assert_eq!(host.connect()?.ask("evict", &model)?["event"], "done");
-    assert_eq!(host.connect()?.ask("evict", &next)?["kind"], "in_use");
-    Ok(())
-}
-
-#[test]
-fn a_child_can_give_up_the_lease() -> Result<()> {
-    let host = Host::new()?;
-    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
-    let _daemon = leave_a_daemon(&host, &model, &format!("ulimit -Sx unlimited; {DAEMON}"))?;
-    assert!(!is_leased(&host, &model)?);
-    Ok(())
-}
-
-#[test]
-fn a_child_can_give_up_the_lease_under_a_hard_limit_on_memory() -> Result<()> {
-    let host = Host::new()?;
-    let (model, next, _agent) = (host.publish("a", &[10])?, host.publish("b", &[11])?, host.agent(&[])?);
-    for (script, keeps) in [
-        (format!("ulimit -Sx unlimited; {DAEMON}"), false),
-        (format!("exec 100<&-; ulimit -Sx unlimited; {BINARY} run {next} -- {DAEMON}"), false),
-        (format!("ulimit -Sx unlimited -Sm hard; {DAEMON}"), true),
-        (format!("exec 100<&-; {BINARY} run {next} -- {DAEMON}"), true),
-        (format!("exec 100<&-; env -u _CHAINLOAD_READERS {BINARY} run {next} -- {DAEMON}"), true),
-        (DAEMON.into(), true),
-    ] {
-        let mut run = host.program(None, "bash");
-        run.args(["-c", r#"ulimit -m 10000000; exec "$0" run $1 -- bash -c "$2""#, BINARY, &model, &script]);
-        let mut run = Background::start(&mut run)?;
-        let input = run.0.stdin.take();
-        run.lines().next().unwrap();
-        assert_eq!(run.exit_code()?, 0);
-        assert_eq!(is_leased(&host, &model)?, keeps, "{script}");
-        drop(input);
-        wait_until("the lease ends", || !is_leased(&host, &model).unwrap())?;
-    }
-    Ok(())
-}
-
-#[test]
-fn a_copy_of_the_mark_is_no_lease_for_one_who_may_not_load() -> Result<()> {
-    let Some(host) = Host::for_root()? else { return Ok(()) };
-    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&["--socket-group", &LOADERS.to_string()])?);
-    for (flags, counts) in [
-        (format!("--reuid={STRANGER}"), false),
-        (format!("--regid={STRANGER} --keep-groups"), false),
-        (format!("--groups={STRANGER}"), false),
-        (format!("--reuid={STRANGER} --egid={LOADERS} --keep-groups"), false),
-        (String::new(), true),
-    ] {
-        // It leaves a process with no lease, or `run` would not look for any.
-        let script = "ulimit -x; exec 100<&-; ulimit -Sx unlimited; sleep 5 & read _";
-        let mut run = Background::start(&mut host.command(&["run", &model, "--", "bash", "-c", script]))?;
-        let copy =
-            format!("ulimit -Sx {}; exec setpriv {flags} sh -c 'echo; read _'", run.lines().next().unwrap());
-        let mut copier = Background::start(Command::new("bash").args(["-c", &copy]))?;
-        copier.lines().next().unwrap();
-        run.0.stdin.take();
-        run.exit_code()?;
-        assert_eq!(is_leased(&host, &model)?, counts, "{flags}");
-    }
-    Ok(())
 }
 
 #[test]

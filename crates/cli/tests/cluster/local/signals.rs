@@ -5,6 +5,7 @@ use std::os::unix::process::ExitStatusExt;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
 use super::*;
+use crate::supervisor::RUNS_PID;
 
 /// Says which signals it gets, and ends at the last. They are real-time ones, so two never merge into one.
 const COUNTER: &str = "
@@ -88,7 +89,9 @@ fn the_commands_words_find_run_until_they_can_find_the_command() -> Result<()> {
         while !has_word(pid, "--early") || has_word(pid, "serve") {
             assert_eq!(run.0.try_wait()?, None);
         }
-        let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children"))?;
+        let children_of = |pid: &str| fs::read_to_string(format!("/proc/{pid}/task/{pid}/children"));
+        let children =
+            String::from_iter(children_of(&pid.to_string())?.split_whitespace().flat_map(children_of));
         let shell = fs::canonicalize("/bin/sh")?;
         let is_shell = |pid| fs::read_link(format!("/proc/{pid}/exe")).is_ok_and(|it| it == shell);
         assert!(children.split_whitespace().any(is_shell), "no process has the words");
@@ -151,7 +154,7 @@ fn a_late_compile_cache_takes_no_signal_from_the_command() -> Result<()> {
     let (cache, (model, _agent)) = (host.publish("k", &[40 * CHUNK])?, slow(&host)?);
     let flags = ["--compile-cache", &cache, "--compile-cache-wait=300ms", "--timeout=600"];
     // At once, while the thread that gave up on the cache is still there.
-    let script = "trap 'exit 42' TERM; kill $PPID; while :; do sleep 0.1; done";
+    let script = &format!("trap 'exit 42' TERM; kill {RUNS_PID}; while :; do sleep 0.1; done");
     let mut run = Background::start(&mut host.early(&model, &flags, script))?;
     assert_eq!(run.exit_code()?, 42);
     Ok(())
@@ -214,5 +217,16 @@ fn run_goes_on_watching_a_command_that_sigtstp_does_not_stop() -> Result<()> {
     run.lines().next();
     kill_process_group(Pid::from_child(&run.0), Signal::TSTP)?;
     assert_eq!(run.exit_code()?, 3);
+    Ok(())
+}
+
+/// As under `docker run -t` or `ssh -t`, where no shell could resume it.
+#[test]
+fn sigtstp_stops_no_command_whose_run_leads_its_session() -> Result<()> {
+    let host = Host::new()?;
+    let (model, _agent, mut run) =
+        (host.publish("a", &[10])?, host.agent(&[])?, host.program(None, "setsid"));
+    run.args(["env", "--default-signal", BINARY, "run", &model, "--", "sh", "-c", "kill -TSTP $$; exit 3"]);
+    assert_eq!(Background::start(&mut run)?.exit_code()?, 3);
     Ok(())
 }

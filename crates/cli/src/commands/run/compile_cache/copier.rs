@@ -72,7 +72,7 @@ pub fn oversee(
 
 /// Where no helper can start, as without `/proc`, a thread does its work.
 fn start() -> io::Result<UnixStream> {
-    Helper::start(NAME, |command| command).map(|it| it.detach().into()).or_else(|_| {
+    Helper::start(NAME).map(|it| it.detach().into()).or_else(|_| {
         let (ours, theirs) = UnixStream::pair()?;
         signals::spawn_deaf(move || obey(theirs)).map(|()| ours)
     })
@@ -81,7 +81,6 @@ fn start() -> io::Result<UnixStream> {
 pub fn serve(line: Line) -> io::Result<()> {
     // The place may be named through one, as `/dev/fd/7/cache` is.
     let _folders = inherited::close_all_but_folders();
-    chainload_cache::drop_marks();
     obey(line.into())
 }
 

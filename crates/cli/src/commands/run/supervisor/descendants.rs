@@ -22,6 +22,8 @@ const ROUNDS_OF_KILLS: usize = 4;
 pub struct Descendants {
     /// What a script had started before it became `run`, such as a `tee` of its log. They are not the command's.
     older: Vec<Process>,
+    /// Those among a keeper's children are an inner `run`'s, and so the command's.
+    has_helpers: bool,
 }
 
 /// Numbered as /proc numbers it, which may be for an outer PID namespace.
@@ -33,10 +35,15 @@ struct Process {
 }
 
 impl Descendants {
-    /// Orphans become our children from now on, so none can slip away.
+    /// For `run`. Orphans become our children from now on, so none can slip away.
     pub fn from_now_on() -> Self {
+        Self { older: Self::all().list().unwrap_or_default(), has_helpers: true }
+    }
+
+    /// The same for a keeper, whose command is there already.
+    pub fn all() -> Self {
         _ = set_child_subreaper(Some(getpid()));
-        Self { older: Self { older: Vec::new() }.list().unwrap_or_default() }
+        Self { older: Vec::new(), has_helpers: false }
     }
 
     pub fn remain(&self) -> io::Result<bool> {
@@ -68,16 +75,17 @@ impl Descendants {
         let mut children = HashMap::<_, Vec<_>>::new();
         for (_, process, parent) in fs::read_dir("/proc")?.filter_map(|it| inspect(pid_in(&it.ok()?.path())?))
         {
-            let is_ours = process.is_helper && parent == us;
-            if !is_ours && !self.older.contains(&process) {
+            if !self.older.contains(&process) {
                 children.entry(parent).or_default().push(process);
             }
         }
         let (mut found, mut next) = (children.remove(&us).unwrap_or_default(), 0);
+        let ours = Vec::from_iter(found.iter().copied().filter(|it| it.is_helper && self.has_helpers));
         while let Some(parent) = found.get(next) {
             found.extend(children.remove(&parent.pid).unwrap_or_default());
             next += 1;
         }
+        found.retain(|it| !ours.contains(it));
         Ok(found)
     }
 }
@@ -92,7 +100,7 @@ impl Process {
 }
 
 /// Whatever the command has left is among them, or beneath one.
-pub fn have_children() -> bool {
+fn have_children() -> bool {
     waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok()
 }
 

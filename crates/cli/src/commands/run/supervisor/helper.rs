@@ -1,38 +1,42 @@
 //! The supervisor's two idle processes: this program again, in disguise, so that `pkill chainload` and its like miss them.
 //!
 //! A helper's standard input is a socket. It is sent numbers, of which the first is the command's pid, and echoes
-//! each once it has told all that it knew before. The command does without a helper that cannot start.
-//! A compile cache's [`copier`] and the agent's [`tie_keeper`] are started in the same way.
+//! each once it has told all that it knew before. A compile cache's [`copier`] is started in the same way.
+
+#![expect(unsafe_code, reason = "the standard library allocates when it execs")]
 
 use std::{
     env,
-    ffi::CString,
+    ffi::{CString, OsString},
     fs::{self, File},
     io::{self, Read},
     os::{
         fd::{AsFd, OwnedFd},
-        unix::{net::UnixStream, process::CommandExt},
+        unix::{ffi::OsStringExt, net::UnixStream, process::CommandExt},
     },
     path::Path,
     process::{Child, Command, Stdio},
     time::Duration,
 };
 
-use nix::sys::signal::SigSet;
+use nix::{libc, sys::signal::SigSet};
 use rustix::{
     net::{SendFlags, send},
     process::{Pid, Signal, kill_process},
+    stdio::{dup2_stderr, dup2_stdin, dup2_stdout},
 };
 
 use super::{keeper, witness};
-use crate::commands::{agent::tie_keeper, run::compile_cache::copier};
+use crate::commands::run::compile_cache::copier;
 
-pub const NAMES: [&str; 4] = [keeper::NAME, witness::NAME, copier::NAME, tie_keeper::NAME];
+pub const NAMES: [&str; 3] = [keeper::NAME, witness::NAME, copier::NAME];
 /// The variable that has a helper's name.
 const ROLE: &str = "_CHAINLOAD_HELPER";
 const OUR_PROGRAM: &str = "/proc/self/exe";
+/// The loader reads the program from standard output.
+const FOR_THE_LOADER: &str = "/proc/self/fd/1";
 /// A helper answers at once, unless the machine is starved.
-const PATIENCE: Duration = Duration::from_secs(5);
+pub const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Dropping it ends the process.
 pub struct Helper {
@@ -43,7 +47,21 @@ pub struct Helper {
 /// Killed when it is dropped.
 struct Process(Child);
 
-/// Each message is two numbers: a signal and its sender, or [`ECHO`] and what is echoed.
+/// All that it takes to turn a fork into a helper, made beforehand since the fork may not allocate.
+pub struct Image {
+    program: CString,
+    words: Strings,
+    variables: Strings,
+    output: OwnedFd,
+}
+
+/// With the list of their addresses that `execve` takes.
+struct Strings {
+    _strings: Vec<CString>,
+    addresses: Vec<usize>,
+}
+
+/// Each message is two numbers: [`ECHO`] and what is echoed, or two that have a meaning for that helper.
 pub struct Line(UnixStream);
 
 pub const ECHO: u32 = 0;
@@ -57,10 +75,9 @@ pub fn serve_if_started_as_one() -> bool {
     _ = SigSet::all().thread_block();
     _ = CString::new(name).map(|name| rustix::thread::set_name(&name));
     let serve = match name {
-        keeper::NAME => keeper::serve,
+        keeper::NAME => keeper::process::serve,
         witness::NAME => witness::serve,
-        copier::NAME => copier::serve,
-        _ => tie_keeper::serve,
+        _ => copier::serve,
     };
     _ = io::stdin().as_fd().try_clone_to_owned().and_then(|line| serve(Line(line.into())));
     true
@@ -68,15 +85,14 @@ pub fn serve_if_started_as_one() -> bool {
 
 impl Helper {
     /// It inherits the leases, as the command does.
-    pub fn start(name: &str, prepare: impl FnOnce(&mut Command) -> &mut Command) -> io::Result<Self> {
-        let (ours, theirs) = UnixStream::pair()?;
-        ours.set_read_timeout(Some(PATIENCE))?;
-        ours.set_write_timeout(Some(PATIENCE))?;
-        let mut command = through_the_loader().unwrap_or_else(|| Command::new(OUR_PROGRAM));
-        command.arg0(name).env(ROLE, name).stdin(OwnedFd::from(theirs));
-        // The loader reads the program from standard output.
-        command.stdout(File::open(OUR_PROGRAM)?).stderr(Stdio::null());
-        Ok(Self { process: Process(prepare(&mut command).spawn()?), line: Line(ours) })
+    pub fn start(name: &str) -> io::Result<Self> {
+        let (line, theirs) = Line::pair()?;
+        line.0.set_read_timeout(Some(PATIENCE))?;
+        let loader = loader();
+        let mut command = Command::new(loader.as_deref().unwrap_or(OUR_PROGRAM));
+        command.args(loader.map(|_| FOR_THE_LOADER)).arg0(name).env(ROLE, name);
+        command.stdin(OwnedFd::from(theirs.0)).stdout(File::open(OUR_PROGRAM)?).stderr(Stdio::null());
+        Ok(Self { process: Process(command.spawn()?), line })
     }
 
     /// Lets it outlive us.
@@ -93,6 +109,43 @@ impl Helper {
     }
 }
 
+impl Image {
+    pub fn new(name: &str, variable: (&str, &str)) -> io::Result<Self> {
+        let (program, word, output) = match loader().zip(File::open(OUR_PROGRAM).ok()) {
+            Some((loader, file)) => (CString::new(loader)?, Some(FOR_THE_LOADER), file.into()),
+            None if Path::new(OUR_PROGRAM).exists() => {
+                (CString::new(OUR_PROGRAM)?, None, io::pipe()?.0.into())
+            }
+            // Without `/proc`, the path that we were started by.
+            None => (rustix::param::linux_execfn().into(), None, io::pipe()?.0.into()),
+        };
+        // Of two with one name, the first counts.
+        let ours = [(ROLE, name), variable].map(|(name, value)| (name.into(), value.into()));
+        let join = |(name, value): (OsString, OsString)| [name.into_vec(), value.into_vec()].join(&b'=');
+        let variables = Strings::of(ours.into_iter().chain(env::vars_os()).map(join))?;
+        Ok(Self { program, words: Strings::of([name].into_iter().chain(word))?, variables, output })
+    }
+
+    /// Makes only system calls. The helper keeps none of our standard streams.
+    pub fn exec(&self, line: &Line) -> io::Error {
+        if let Err(error) = dup2_stdin(line).and(dup2_stdout(&self.output)).and(dup2_stderr(&self.output)) {
+            return error.into();
+        }
+        let [words, variables] = [&self.words, &self.variables].map(|it| it.addresses.as_ptr().cast());
+        // SAFETY: each list has the addresses of C strings that we own, and then a null.
+        unsafe { libc::execve(self.program.as_ptr(), words, variables) };
+        io::Error::last_os_error()
+    }
+}
+
+impl Strings {
+    fn of(texts: impl Iterator<Item = impl Into<Vec<u8>>>) -> io::Result<Self> {
+        let strings = texts.map(CString::new).collect::<Result<Vec<_>, _>>()?;
+        let addresses = strings.iter().map(|it| it.as_ptr().expose_provenance()).chain([0]).collect();
+        Ok(Self { _strings: strings, addresses })
+    }
+}
+
 impl Process {
     fn is_unreaped(&mut self) -> bool {
         matches!(self.0.try_wait(), Ok(None))
@@ -101,17 +154,14 @@ impl Process {
 
 /// A static build has no loader to hide behind.
 pub fn can_be_disguised() -> bool {
-    through_the_loader().is_some()
+    loader().is_some()
 }
 
-/// So the dynamic loader is the helper's executable, by which `pidof` and `killall` also choose processes.
-fn through_the_loader() -> Option<Command> {
+/// The dynamic loader stands in as a helper's executable, by which `pidof` and `killall` also choose processes.
+fn loader() -> Option<String> {
     let maps = fs::read_to_string("/proc/self/maps").ok()?;
     let is_loader = |file: &&str| file.contains("/ld-linux") && Path::new(file).is_file();
-    let mut command =
-        Command::new(maps.lines().filter_map(|line| Some(&line[line.find('/')?..])).find(is_loader)?);
-    command.arg("/proc/self/fd/1");
-    Some(command)
+    maps.lines().filter_map(|line| Some(&line[line.find('/')?..])).find(is_loader).map(Into::into)
 }
 
 impl Drop for Process {
@@ -124,6 +174,13 @@ impl Drop for Process {
 
 /// None of these allocates, so they may be used between a fork and an exec.
 impl Line {
+    /// Our end, and the helper's.
+    pub fn pair() -> io::Result<(Self, Self)> {
+        let (ours, theirs) = UnixStream::pair()?;
+        ours.set_write_timeout(Some(PATIENCE))?;
+        Ok((Self(ours), Self(theirs)))
+    }
+
     pub fn try_clone(&self) -> io::Result<Self> {
         self.0.try_clone().map(Self)
     }

@@ -12,11 +12,11 @@ use std::{
 use nix::libc;
 use rustix::fs::{AtFlags, FileType, StatxFlags, statx};
 
-/// Closes all but the standard streams and the leases, which it returns with their paths. Those of an outer `run`
-/// are among them. Call it once, while nothing here owns a descriptor that an exec would keep.
-pub fn close_all_but_leases() -> Vec<(PathBuf, File)> {
+/// Closes all but the standard streams and the leases, which it returns. Those of an outer `run`
+/// are among them. Call it while nothing here owns a descriptor that an exec would keep.
+pub fn close_all_but_leases() -> Vec<File> {
     let as_lease =
-        |(link, file)| Some((fs::read_link(link).ok().filter(|path| chainload_cache::is_lease(path))?, file));
+        |(link, file)| fs::read_link(link).is_ok_and(|it| chainload_cache::is_lease(&it)).then_some(file);
     take_all().filter_map(as_lease).collect()
 }
 
@@ -32,13 +32,17 @@ pub fn close_all_but_folders() -> Vec<File> {
 /// Each comes with its link in `/proc`.
 fn take_all() -> impl Iterator<Item = (PathBuf, File)> {
     let listed = Vec::from_iter(fs::read_dir("/proc/self/fd").into_iter().flatten().flatten());
-    let take = |entry: fs::DirEntry| {
-        let number: RawFd = entry.file_name().to_str()?.parse().ok().filter(|&it| it > 2)?;
-        // SAFETY: it takes only numbers.
-        let is_inherited = unsafe { libc::fcntl(number, libc::F_GETFD) } == 0;
-        // SAFETY: it is open, and it is nobody's, since whatever Rust opens is closed by an exec.
-        let file = is_inherited.then(|| unsafe { File::from_raw_fd(number) })?;
-        Some((entry.path(), file))
-    };
-    listed.into_iter().filter_map(take)
+    listed.into_iter().filter_map(|it| Some((it.path(), take(it.file_name().to_str()?.parse().ok()?)?)))
+}
+
+/// One that is inherited, is no standard stream, and has not been taken yet.
+pub fn take(number: RawFd) -> Option<File> {
+    // SAFETY: they take only numbers.
+    let is_ours = number > 2
+        && unsafe {
+            libc::fcntl(number, libc::F_GETFD) == 0
+                && libc::fcntl(number, libc::F_SETFD, libc::FD_CLOEXEC) == 0
+        };
+    // SAFETY: it is open, and was nobody's, since whatever Rust opens or we take is closed by an exec.
+    is_ours.then(|| unsafe { File::from_raw_fd(number) })
 }

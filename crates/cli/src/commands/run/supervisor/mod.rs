@@ -1,11 +1,10 @@
-//! `run` stays as its command's parent. It holds the leases, and ends the command if its weights never come, or its
-//! files prove spoilt.
+//! `run` stays beside its command, and ends that if its weights never come, or its files prove spoilt. The command's
+//! parent is a [`keeper`].
 //!
 //! It takes one thread, one more for each version until that is whole, and two idle [`helper`] processes.
 
 mod child;
 mod descendants;
-mod gates;
 pub mod helper;
 pub mod inherited;
 mod keeper;
@@ -19,11 +18,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Context;
-use chainload_client::{Arriving, BETWEEN_CHECKS};
+use anyhow::{Context, anyhow};
+use chainload_client::{Arriving, BETWEEN_CHECKS, Error};
 use rustix::process::Signal;
 
-use self::{child::Child, descendants::Descendants, gates::Gates};
+use self::{
+    child::{Child, Trouble},
+    descendants::Descendants,
+};
 use super::{CannotStart, detail, explain, held::Held, readiness::Readiness};
 use crate::{exit, output, progress::Meter};
 
@@ -35,24 +37,21 @@ const AFTER_KILL: Duration = Duration::from_secs(4);
 const LATE_NEWS: Duration = Duration::from_millis(250);
 /// The command shares our standard error, and may have filled it.
 const FOR_THE_LOG: Duration = Duration::from_millis(250);
+const CHANGED: &str = "stopping the command, because its model has changed";
 
 /// Returns only if the command cannot be started. `words_given` of its words are on our own command line.
 pub fn supervise(
-    mut command: Command,
+    command: Command,
     words_given: usize,
     mut held: Held,
     versions: Vec<Arriving>,
     timeout: Option<Duration>,
     readiness: Option<Readiness>,
 ) -> anyhow::Error {
-    let (descendants, mut gates) = (Descendants::from_now_on(), Gates::of(&held.leases));
-    // One that has died by now had no device to give.
-    if let Err(error @ chainload_client::Error::GateLost { .. }) = held.check() {
-        return error.into();
-    }
-    let mut child = match Child::spawn(&mut command, &held) {
+    let (descendants, program) = (Descendants::from_now_on(), command.get_program().into());
+    let mut child = match Child::spawn(command, &held) {
         Ok(child) => child,
-        Err(source) => return CannotStart { program: command.get_program().into(), source }.into(),
+        Err(source) => return CannotStart { program, source }.into(),
     };
     // No sooner, or for a moment no process would have them.
     _ = title::drop_the_commands_words(words_given);
@@ -76,44 +75,40 @@ pub fn supervise(
         let wait = if child.has_ended() { LATE_NEWS } else { Duration::ZERO };
         let news = failures.recv_timeout(wait);
         let is_arriving = matches!(news, Err(RecvTimeoutError::Timeout));
-        if !is_arriving {
-            held.release_if_told();
+        if !is_arriving && child.has_released {
+            held.release();
         }
         // What the command has left is watched until its weights are there, or else it is stopped now.
-        // No keeper could take over a lease that is ours alone.
+        // A launcher's server that follows a tag is waited for until its first swap.
         let needs_us = is_arriving || held.release.is_some() && child.is_done();
         let has_left_others = child.has_ended() && needs_us && descendants.remain().unwrap_or(false);
         let is_leaving = child.has_ended() && !(has_left_others && child.is_done());
         let is_success = child.has_succeeded() && (is_leaving || !is_arriving);
-        if is_success {
-            gates.release();
-        }
-        // Before the check, so that each is judged before it is let go of.
-        let dead_gates = gates.take_the_dead();
-        let failure = match news {
-            Ok(error) => Err(error.context("stopping the command, because its model cannot be had")),
-            Err(_) if is_success => held.look_last().context("the command may have read a wrong model"),
-            Err(_) => held.check().context("stopping the command, because its model has changed"),
+        let failure = match (child.trouble, news) {
+            (Some(Trouble::KeeperKilled), _) => {
+                Err(anyhow!("stopping the command, because its {} was killed", keeper::NAME))
+            }
+            (Some(Trouble::GateLost { lease }), _) => Err(held.lost_gate(lease)).context(CHANGED),
+            (_, Ok(error)) => Err(error.context("stopping the command, because its model cannot be had")),
+            _ if is_success => held.look_last().context("the command may have read a wrong model"),
+            _ => held.check().context(CHANGED),
         };
         if let Err(error) = failure {
-            // With no grace, since it would spend that taking every file for absent.
-            if let Some(chainload_client::Error::GateLost { .. }) = error.downcast_ref() {
+            // With no grace, since it would spend that taking every file for absent, or with nobody to outlast us.
+            if child.trouble.is_some() || matches!(error.downcast_ref(), Some(Error::GateLost { .. })) {
                 descendants.kill().unwrap_or_else(|_| child.signal(Signal::KILL.as_raw()));
             }
-            drop((gates, dead_gates));
             let report = || output::can_note_within(FOR_THE_LOG).then(|| exit::report(&error));
             let reported = report();
             stop(&mut child, &descendants);
-            child.leave(&held);
+            child.leave();
             process::exit(reported.or_else(report).unwrap_or_else(|| exit::code(&error)).into());
         }
-        drop(dead_gates);
         if is_leaving {
-            drop(gates);
             if has_left_others {
                 stop(&mut child, &descendants);
             }
-            child.exit_alike(&held, has_left_others);
+            child.exit_alike(has_left_others);
         }
         child.wait(Instant::now() + BETWEEN_CHECKS);
     }

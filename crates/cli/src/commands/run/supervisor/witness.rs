@@ -50,7 +50,7 @@ pub struct Witness {
 impl Witness {
     pub fn start() -> Self {
         // One that `killall` finds along with `run` would swallow that signal, which is worse than passing one twice.
-        let helper = can_be_disguised().then(|| Helper::start(NAME, |command| command).ok()).flatten();
+        let helper = can_be_disguised().then(|| Helper::start(NAME).ok()).flatten();
         Self { helper, ours: Vec::new(), theirs: Vec::new(), question: u32::MAX }
     }
 
@@ -113,7 +113,6 @@ impl Witness {
 
 pub fn serve(line: Line) -> io::Result<()> {
     drop(inherited::close_all_but_leases());
-    chainload_cache::drop_marks();
     let signals = SignalFd::with_flags(&SigSet::all(), SfdFlags::SFD_NONBLOCK)?;
     loop {
         let mut sources = [PollFd::new(&line, PollFlags::IN), PollFd::new(&signals, PollFlags::IN)];

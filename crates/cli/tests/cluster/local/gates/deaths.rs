@@ -81,7 +81,7 @@ pub(super) fn await_outcome(waiter: u32, mark: &Path) -> Result<()> {
     })
 }
 
-/// `run` is paused, which draws out the moment before it acts.
+/// `run` and its keeper are paused, which draws out the moment before they act.
 fn does_a_call_fail_before_the_kill(rig: &Rig) -> Result<bool> {
     let mut shell = rig.early()?;
     let waiter = shell.begin("{ true <$M/late.bin || true >absent; }")?;
@@ -90,11 +90,12 @@ fn does_a_call_fail_before_the_kill(rig: &Rig) -> Result<bool> {
         "0",
         "it passes for a gate"
     );
-    signal(shell.run.0.id(), Signal::STOP)?;
+    let watchers = [shell.run.0.id(), shell.ask("echo $PPID")?.parse()?];
+    watchers.into_iter().try_for_each(|pid| signal(pid, Signal::STOP))?;
     kill(&rig.gate()?)?;
     wait_until("the agent has noticed", || rig.host.log().contains("a gate has died"))?;
     await_outcome(waiter, &rig.host.path("absent"))?;
-    signal(shell.run.0.id(), Signal::CONT)?;
+    watchers.into_iter().try_for_each(|pid| signal(pid, Signal::CONT))?;
     assert_eq!(shell.run.exit_code()?, 1);
     rig.leaves_no_mount().map(|()| rig.host.path("absent").exists())
 }
@@ -188,10 +189,12 @@ fn a_daemon_is_ended_if_the_gate_of_its_spread_version_dies() -> Result<()> {
     let Some(rig) = Rig::new(&SPREAD)? else { return Ok(()) };
     rig.let_the_weights_go()?;
     let mut shell = rig.shell(&[], &[])?;
-    shell.say("{ trap 'echo ended; exit' TERM; echo up; sleep 90 & wait; } & exit")?;
+    shell.say(
+        "{ trap '' TERM; echo up; while set -- $M/*.bin; [ -e $1 ]; do :; done; echo absent; } & exit",
+    )?;
     assert_eq!((&*shell.hear()?, shell.run.exit_code()?), ("up", 0));
     kill(&rig.gate()?)?;
-    assert_eq!(shell.hear()?, "ended");
+    assert_eq!(shell.lines.recv_timeout(Duration::from_secs(60)), Err(mpsc::RecvTimeoutError::Disconnected));
     Ok(())
 }
 
@@ -381,6 +384,27 @@ fn a_daemon_in_a_dead_gate_is_ended_while_there_is_no_agent() -> Result<()> {
     rig.agent = None;
     kill(&gate)?;
     assert!(happens_promptly(|| fs::read_link(format!("/proc/{daemon}/exe")).is_err()), "it lives on");
+    Ok(())
+}
+
+/// The keeper is paused, which draws out the moment before it acts.
+#[test]
+fn a_daemon_is_killed_before_a_call_fails_in_a_dead_gate() -> Result<()> {
+    for kind in KINDS {
+        let Some(mut rig) = Rig::new(&[kind])? else { return Ok(()) };
+        let (mut shell, gate) = (rig.early()?, rig.gate()?);
+        let (keeper, absent) = (shell.ask("echo $PPID")?.parse()?, rig.host.path("absent"));
+        let script = format!("while set -- *.bin; [ $1 = late.bin ]; do :; done; true >{absent:?}");
+        let daemon = shell.ask(&format!("cd $M; setsid sh -c '{script}' >/dev/null & echo $!"))?.parse()?;
+        rig.let_the_weights_go()?;
+        assert_eq!(shell.end()?, 0);
+        rig.agent = None;
+        signal(keeper, Signal::STOP)?;
+        let waited = kill(&gate).and_then(|()| await_outcome(daemon, &absent));
+        signal(keeper, Signal::CONT).and(waited)?;
+        wait_until("it has gone", || fs::read_link(format!("/proc/{daemon}/exe")).is_err())?;
+        assert!(!absent.exists(), "{kind}");
+    }
     Ok(())
 }
 

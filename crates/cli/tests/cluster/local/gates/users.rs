@@ -60,7 +60,10 @@ fn as_process_1_run_ends_all_that_its_command_started_at_the_timeout() -> Result
         until [ -S gate.sock ]; do sleep 0.01; done; exec "$@""#;
     let container = ["unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-c", with_a_gate, "sh"];
     let mut shell = rig.shell(&container, &["--early", "--timeout=5"])?;
-    assert_eq!(shell.ask("echo $PPID").with_context(|| rig.notes())?, "1");
+    assert_eq!(
+        shell.ask(&format!("echo {}", crate::supervisor::RUNS_PID)).with_context(|| rig.notes())?,
+        "1"
+    );
     shell.say(r#"bash -c 'trap "echo worker told; exit" TERM; sleep 100 & wait' & wait"#)?;
     assert_eq!((&*shell.hear()?, shell.run.exit_code()?), ("worker told", 124));
     Ok(())

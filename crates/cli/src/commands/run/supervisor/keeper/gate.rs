@@ -1,6 +1,6 @@
-//! Makes the calls into a dead gate wait, where they would fail, until the command has been killed.
+//! Makes the calls into a dead gate wait, where they would fail, until its readers have been killed.
 //!
-//! That takes [a copy of the gate's device](copy_device), which only root can get. Whoever has these must
+//! That takes [a copy of the gate's device](copy_device), which only root can get. Whoever has one must
 //! make no call into a gate, since it would wait for itself.
 
 use std::{
@@ -15,7 +15,7 @@ use std::{
 };
 
 use chainload_client::{
-    Lease,
+    Check,
     device::{copy_device, may_copy_device},
 };
 use rustix::{
@@ -23,36 +23,20 @@ use rustix::{
     net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg},
 };
 
-pub struct Gates(Vec<Gate>);
-
-struct Gate {
+pub struct Gate {
     alive: File,
     mount: (PathBuf, (u32, u32)),
     /// Where its device is [parked](park).
     _device: UnixStream,
 }
 
-impl Gates {
-    pub fn of(leases: &[Lease]) -> Self {
-        Self(leases.iter().filter(|_| may_copy_device()).filter_map(Gate::of).collect())
-    }
-
-    pub fn take_the_dead(&mut self) -> Self {
-        Self(self.0.extract_if(.., |it| it.has_died()).collect())
-    }
-
-    pub fn release(&mut self) {
-        self.0.clear();
-    }
-}
-
 impl Gate {
-    fn of(lease: &Lease) -> Option<Self> {
-        let alive = lease.gates_sign_of_life()?.try_clone().ok()?;
+    pub fn of(lease: &Check) -> Option<Self> {
+        let alive = lease.gates_sign_of_life().filter(|_| may_copy_device())?.try_clone().ok()?;
         Some(Self { _device: park(copy_device(&alive)?)?, mount: lease.gates_mount()?, alive })
     }
 
-    fn has_died(&self) -> bool {
+    pub fn has_died(&self) -> bool {
         matches!((&self.alive).read(&mut [0]), Ok(0))
     }
 }

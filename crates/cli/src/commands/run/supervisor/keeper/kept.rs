@@ -1,0 +1,43 @@
+//! One lease, as its keeper holds it.
+
+use std::{fs::File, os::fd::AsRawFd};
+
+use chainload_cache::keeper_locks;
+use chainload_client::{Check, CheckOrder, Error};
+
+use super::gate::Gate;
+
+pub struct Kept {
+    lock: File,
+    check: Check,
+    gate: Option<Gate>,
+}
+
+impl Kept {
+    pub fn new(lock: File, order: &CheckOrder) -> Self {
+        let check = order.accept();
+        keeper_locks::take(&lock);
+        Self { lock, gate: Gate::of(&check), check }
+    }
+
+    /// Its descriptor, which is the same in `run`.
+    pub fn number(&self) -> u32 {
+        self.lock.as_raw_fd() as u32
+    }
+
+    pub fn check(&self) -> Result<(), Error> {
+        self.check.make(&self.lock)
+    }
+
+    pub fn take_gate(&mut self) -> Option<Gate> {
+        self.gate.take()
+    }
+
+    pub fn take_gate_if_dead(&mut self) -> Option<Gate> {
+        self.gate.take_if(|it| it.has_died())
+    }
+
+    pub fn say_that_we_stay(&self) {
+        keeper_locks::stay(&self.lock);
+    }
+}
