@@ -145,12 +145,17 @@ impl Store {
         is_wanted: impl Fn(&str) -> bool,
         damage: &mut Vec<StoreError>,
     ) -> Result<BTreeMap<ModelRef, Vec<String>>, StoreError> {
-        let mut tags = BTreeMap::new();
+        let mut heads = BTreeMap::new();
         for entry in self.entries("tags").await? {
             let [name, label, ..] = Vec::from_iter(entry.split('@'))[..] else { continue };
             let tag = format!("{name}:{label}").parse::<Tag>().ok().filter(|_| is_wanted(name));
-            tags.extend(tag.map(|tag| (format!("{OWN_FOLDER}/tags/{name}@{label}"), tag)));
+            let Some(tag) = tag else { continue };
+            let has_moves = format!("{OWN_FOLDER}/tags/{entry}").starts_with(&tag.moves_path());
+            let head = if has_moves { tag.moves_path() } else { tag.path() };
+            let known = heads.entry(tag.path()).or_insert((head.clone(), tag));
+            known.0 = head.max(known.0.clone());
         }
+        let tags = BTreeMap::from_iter(heads.into_values());
         let reads = tags.iter().map(|(path, tag)| self.unless_absent(path, move || self.resolve(tag)));
         let mut labels = BTreeMap::<_, Vec<_>>::new();
         for (tag, found) in tags.values().zip(sort_out(reads, damage).await?) {

@@ -9,8 +9,8 @@
 //! .chainload/versions/NAME@DIGEST.KIND-* a confirmation: when it was published or restored
 //! .chainload/versions/NAME@DIGEST.MARK-* one of `gc`'s marks: it has closed or freed the version
 //! .chainload/trails/NAME@DIGEST.tDIGITS  markers that lead to the notes without a listing
-//! .chainload/tags/NAME@TAG               the digest that a tag points to
-//! .chainload/tags/NAME@TAG@...           its numbered moves
+//! .chainload/tags/NAME@TAG@moves@...     a tag's numbered moves
+//! .chainload/tags/NAME@TAG               the tag as releases before 0.4.0 kept it
 //! .chainload/attributes/DIGEST           the times of the version's files
 //! .chainload/origins/HASH                what was published from a hub's or a registry's URL, in numbered moves too
 //! .chainload/sweeps/                     what `gc` is changing, or lately has

@@ -114,7 +114,7 @@ impl<'a> Origin<'a> {
     }
 
     fn at(store: &'a Store, hash: Digest) -> Self {
-        let files = Moves { store, head: format!("{OWN_FOLDER}/origins/{hash}") };
+        let files = Moves::new(store, format!("{OWN_FOLDER}/origins/{hash}"));
         Self(Series::new(files, |path, cause| StoreError::damaged(path, cause)))
     }
 
@@ -122,16 +122,12 @@ impl<'a> Origin<'a> {
     async fn set(&self, model: Option<&ModelRef>) -> Result<(), StoreError> {
         let files = &self.0.files;
         let number = files.contend(|| Box::pin(self.try_to_set(model))).await?;
-        files.store.write(&files.head, format!("{number}\n").into()).await
+        self.0.set_start(number).await
     }
 
     async fn models(&self) -> Result<Vec<ModelRef>, StoreError> {
-        let Some(known) = self.head().await? else { return Ok(Vec::new()) };
-        if let Some(last) = self.0.last_above(known).await? {
-            return Ok(last.value);
-        }
-        let path = self.0.files.path(known);
-        self.0.read(&path, Value::decode).await?.ok_or(StoreError::Missing(path))
+        let Some(known) = self.0.start().await? else { return Ok(Vec::new()) };
+        Ok(self.0.last_from(known).await?.unwrap_or_default())
     }
 
     /// Returns the move's number, or `None` if a rival was in the way.
@@ -140,7 +136,7 @@ impl<'a> Origin<'a> {
     /// moves only afterwards, and so carries this one's lines on.
     async fn try_to_set(&self, model: Option<&ModelRef>) -> Result<Option<u64>, StoreError> {
         let files = &self.0.files;
-        let known = match self.head().await {
+        let known = match self.0.start().await {
             Err(StoreError::Damaged { .. }) => 0,
             known => known?.unwrap_or(0),
         };
@@ -156,6 +152,7 @@ impl<'a> Origin<'a> {
     async fn last_sound(&self, known: u64, number: u64) -> Result<Option<Move<Vec<ModelRef>>>, StoreError> {
         let (mut later, trouble) = self.0.readable_between(known, number).await?;
         trouble.filter(|it| !matches!(it, StoreError::Damaged { .. })).map_or(Ok(()), Err)?;
+        later.retain(|it| it.unix_nanos.is_some());
         if !later.is_empty() {
             return Ok(later.pop());
         }
@@ -167,11 +164,6 @@ impl<'a> Origin<'a> {
             }
         }
         Ok(None)
-    }
-
-    async fn head(&self) -> Result<Option<u64>, StoreError> {
-        let decode = |text: &str| text.trim().parse::<u32>().map(u64::from).map_err(|it| it.to_string());
-        self.0.read(&self.0.files.head, decode).await
     }
 
     async fn url(&self) -> Option<String> {

@@ -39,14 +39,6 @@ impl<'a> Turn<'a> {
         Ok(Self { store, path, mode, _lock })
     }
 
-    /// For a file that people write too. They take no lock, so in a directory there is no turn to be had.
-    pub async fn take_in_bucket(store: &'a Store, path: &str) -> Result<Option<Self>, StoreError> {
-        match &*store.backend {
-            Backend::Directory(_) => Ok(None),
-            Backend::Remote(_) => Self::take(store, path).await.map(Some),
-        }
-    }
-
     /// One attempt. If another has written first, it calls `on_overtaken`, and fails as in an outage.
     pub async fn write(&self, bytes: Vec<u8>, on_overtaken: impl FnOnce()) -> Result<(), StoreError> {
         let (path, payload) = (&self.path, PutPayload::from(bytes));

@@ -254,7 +254,7 @@ def test_an_answer_with_no_length_that_is_cut_short_is_tried_again(cluster, part
     with Server(answer) as server:
         assert cluster.command("resolve", "m:prod", "--store", server.url).stdout.strip() == ref
         assert load(cluster.add_agent(store=server.url), ref) == {"w": b"weights"}
-        (cluster.store / ".chainload/tags/m@prod").write_text("cut")
+        (cluster.store / ".chainload/tags/m@prod@moves@1").write_text("cut")
         assert_fails(cluster.command("resolve", "m:prod", "--store", server.url), BAD_REQUEST, "damaged")
 
 

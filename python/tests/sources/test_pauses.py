@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from checks import assert_fails, load, read_folder
 from conftest import BINARY, Cluster, wait_until
-from test_tags import resolve, tag
+from test_tags import tag
 
 FILES = {"config": b"small", "weights": b"the largest"}
 
@@ -81,14 +81,14 @@ def move_config_aside(folder: Path) -> None:
     (folder / "config").rename(folder / f".chainload-b756e64ea90c4036{0:016}")
 
 
-def test_the_last_write_of_a_tag_leaves_a_later_rollback_by_hand(cluster: Cluster) -> None:
+def test_the_last_write_of_a_tag_hides_no_rollback_by_hand(cluster: Cluster) -> None:
     old = cluster.publish("m", FILES)
     cluster.publish("next", {"weights": b"newer"})
     new, head = cluster.index("next"), cluster.store / ".chainload/tags/m@prod"
     tag(cluster, old, cluster.store)
     meanwhile = f"[ $($CL resolve m:prod) = {new} ]; echo {old[2:]} >{head}"
-    assert_fails(run_paused(cluster, "tag", new, "prod", at="m@prod#", meanwhile=meanwhile), 0)
-    assert resolve(cluster, cluster.store) == old
+    assert_fails(run_paused(cluster, "tag", new, "prod", at="m@prod@moves#", meanwhile=meanwhile), 0)
+    assert_fails(cluster.command("resolve", "m:prod", "--store", cluster.store), 2, "in doubt")
     assert not list(cluster.store.rglob("*#*"))
 
 

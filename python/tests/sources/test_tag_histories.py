@@ -3,16 +3,18 @@
 import json
 import random
 import time
+from pathlib import Path
 from urllib.parse import unquote
 
 import pytest
 from bucket import Bucket
-from checks import DENIED, assert_fails
-from conftest import known_bug
+from checks import BAD_REQUEST, DENIED, assert_fails
 from server import Server
 from test_tags import FOLDERS, publish_all, resolve, tag, writes_tag
 
 HEAD = ".chainload/tags/m@prod"
+# For each release, what it wrote on tagging versions 0 and then 1 of `FOLDERS`.
+OLD_TAGS = json.loads((Path(__file__).parent / "old-tags.json").read_text())
 
 
 class Rig:
@@ -44,7 +46,7 @@ class Rig:
 
         def stale(method, key):
             written.update([key] if method == "PUT" else [])
-            if key.startswith(HEAD) and key not in written:
+            if key.startswith(f"{HEAD}@") and key not in written:
                 return (200, self.bucket.headers(key), view[key]) if key in view else (403, {}, b"")
 
         assert_fails(self.tag_through(stale, version), 0)
@@ -52,17 +54,12 @@ class Rig:
     def write_by_hand(self, version):
         self.bucket.objects[HEAD] = self.refs[version][-64:].encode()
 
-    def tag_as_55530738(self, *versions: int) -> None:
-        """That build writes the same head, but a bare move and mark, and digits as its turn."""
-        for version in versions:
-            if (by_hand := self.bucket.objects.get(HEAD)) and by_hand == by_hand.strip():
-                del self.bucket.objects[HEAD]
-            before = self.files()
-            self.tag(version)
-            self.bucket.objects |= {
-                key: it.strip() + b"\n" for key, it in self.files().items() if key not in {*before, HEAD}
-            }
-            self.bucket.objects[f"{HEAD}@turn"] = b"%d" % random.getrandbits(128)
+    def tag_as(self, release: str, step: int) -> None:
+        self.bucket.objects |= {key: it.encode() for key, it in OLD_TAGS[release][step].items()}
+
+    def assert_refused(self, phrase: str) -> None:
+        found = self.cluster.command("resolve", "m:prod", "--store", f"{self.bucket.url}/bucket")
+        assert_fails(found, BAD_REQUEST, phrase)
 
     def files(self):
         return {key: it for key, it in self.bucket.objects.items() if key.startswith(HEAD)}
@@ -109,7 +106,10 @@ def test_a_tag_is_always_what_was_last_confirmed(rig, seed):
         elif act == 1:
             assert_fails(rig.tag_through(deny_nth_write(draw.randrange(5)), version), DENIED)
         elif act == 2:
-            rig.write_by_hand(confirmed := version)
+            if rig.files().get(HEAD) != rig.refs[version][-64:].encode():
+                rig.write_by_hand(version)
+                rig.assert_refused("in doubt")
+            rig.tag(confirmed := version)
         elif act == 3:
             rig.tag_by_view(draw.choice(views), confirmed := version)
         else:
@@ -129,78 +129,68 @@ def test_filling_a_store_from_an_older_one_moves_no_tag(rig):
     assert [version for version, _ in rig.history()] == [0, 2]
 
 
-def moves_of_55530738(rig, *versions):
-    moves = {f"{HEAD}@{at + 1}": rig.refs[it][-64:].encode() for at, it in enumerate(versions)}
-    return moves | {f"{key}.taken": b"\n" for key in moves}
-
-
-def test_filling_a_store_that_began_as_a_copy_moves_no_tag(rig):
-    rig.bucket.objects |= moves_of_55530738(rig, 0)
+@pytest.mark.parametrize("release", OLD_TAGS)
+def test_an_earlier_releases_tag_resolves_moves_on_and_keeps_its_history(rig: Rig, release: str) -> None:
+    for step in 0, 1:
+        rig.tag_as(release, step)
+        assert rig.version() == step
+    old = rig.files()
+    for write in range(5):
+        assert_fails(rig.tag_through(deny_nth_write(write), 2), DENIED)
+        assert rig.version() == 1
     rig.tag(2)
-    rig.bucket.objects = moves_of_55530738(rig, 0, 1, 0) | rig.bucket.objects
-    assert rig.version() == 2, "the tag went back"
+    assert rig.version() == 2
+    history = [version for version, _ in rig.history()]
+    assert history[:2] == [2, 1] and history[-1] == (1 if release == "0.2.0" else 0)
+    assert rig.files()[HEAD] == old[HEAD]
+    assert not [it for it in rig.bucket.log if it.method == "PUT" and unquote(it.path).endswith(HEAD)]
 
 
-def test_a_new_tags_moves_begin_where_55530738_looks_for_them(rig: Rig) -> None:
+@pytest.mark.parametrize("release", OLD_TAGS)
+@pytest.mark.parametrize("had_tagged", [False, True])
+def test_a_move_by_an_earlier_release_fails_resolve_until_the_next_tag(
+    rig: Rig, release: str, had_tagged: bool
+) -> None:
+    if had_tagged:
+        rig.tag_as(release, 0)
+    rig.tag(2)
+    rig.tag_as(release, 1)
+    rig.assert_refused("in doubt")
+    assert_fails(rig.cluster.command("versions", "--store", rig.bucket.store), 1, "in doubt")
+    assert_fails(rig.tag_through(deny_nth_write(3), 0), DENIED)
+    rig.assert_refused("in doubt")
     rig.tag(0)
-    assert f"{HEAD}@1" in rig.files()
+    assert rig.version() == 0
 
 
-def test_an_earlier_head_undoes_no_move_of_either_release(rig: Rig) -> None:
-    rig.tag(0)
-    early_head = rig.bucket.objects[HEAD]
-    rig.write_by_hand(2)
-    for move, version in (rig.tag_as_55530738, 1), (rig.tag, 2):
-        move(version)
-        rig.bucket.objects[HEAD] = early_head
-        assert rig.version() == version
-    assert [version for version, _ in rig.history()] == [2, 1, 0]
+@pytest.mark.parametrize("release", ["55530738", "0.3.0"])
+def test_a_reader_of_only_the_old_files_fails_once_the_tag_has_moved(rig: Rig, release: str) -> None:
+    rig.tag_as(release, 0)
+    rig.tag(2)
+    rig.bucket.objects |= {key: it for key, it in rig.start_afresh().items() if "@moves" not in key}
+    rig.assert_refused("damaged")
 
 
-def test_filling_a_store_with_moves_that_55530738_made_of_a_new_tag_moves_no_tag(rig: Rig) -> None:
-    rig.tag(0)
-    rig.tag_as_55530738(0, 1)
+@pytest.mark.parametrize("release", OLD_TAGS)
+def test_an_earlier_copy_of_all_of_a_tags_files_undoes_no_move(rig: Rig, release: str) -> None:
+    rig.tag_as(release, 0)
+    backups = [rig.files()]
     rig.tag(1)
-    old = rig.start_afresh()
+    backups.append(rig.files())
     rig.tag(2)
-    rig.bucket.objects = old | rig.bucket.objects
-    for write in range(4):
-        assert rig.version() == 2, "the tag went back"
-        assert_fails(rig.tag_through(deny_nth_write(write), 0), DENIED)
+    for backup in backups:
+        rig.bucket.objects |= backup
+        assert rig.version() == 2
+
+
+@pytest.mark.parametrize("release", ["55530738", "0.3.0"])
+def test_a_move_that_may_be_another_stores_fails_resolve(rig: Rig, release: str) -> None:
+    """A backup over a later move by 55530738 leaves the same files as a fill from a store that it has moved."""
+    rig.tag_as("55530738", 1)
+    rig.tag_as(release, 0)
+    rig.assert_refused("another store")
+    rig.tag(2)
     assert rig.version() == 2
-    rig.tag(0)
-    assert [version for version, _ in rig.history()] == [0, 2]
-
-
-def test_nor_does_it_if_55530738_made_the_last_of_them(rig: Rig) -> None:
-    rig.tag(0)
-    rig.tag_as_55530738(1)
-    old = rig.start_afresh()
-    rig.tag(2)
-    rig.bucket.objects = old | rig.bucket.objects
-    assert rig.version() == 2, "the tag went back"
-
-
-def test_an_earlier_copy_of_all_of_a_tags_files_undoes_no_move(rig: Rig) -> None:
-    rig.tag(0)
-    backup = rig.files()
-    rig.tag_as_55530738(1)
-    later = rig.files()
-    rig.tag(2)
-    rig.bucket.objects |= backup
-    assert rig.version() == 2
-    rig.start_afresh()
-    # A fill from `later` leaves the same in a store that is `backup`, and there the tag must stay at 0.
-    rig.bucket.objects |= later | backup
-    with known_bug("B4e", "went back"):
-        assert rig.version() == 1, "the tag went back"
-
-
-def test_filling_a_store_with_moves_that_name_no_forerunner_moves_no_tag(rig):
-    old = moves_of_55530738(rig, 0, 1)
-    rig.tag(2)
-    rig.bucket.objects = old | rig.bucket.objects
-    assert rig.version() == 2, "the tag went back"
 
 
 @pytest.mark.parametrize("seen", [0, 1], ids=["another login", "a stale mount"])
@@ -213,62 +203,48 @@ def test_a_writer_that_misses_later_moves_still_moves_the_tag(rig, seen):
 
 
 @pytest.mark.parametrize("by_hand", [False, True])
-def test_a_guarded_head_holds_the_tag_at_every_moment(rig, by_hand):
+def test_guarded_files_hold_the_tag_at_every_moment(rig, by_hand):
     (rig.write_by_hand if by_hand else rig.tag)(0)
     seen = set()
 
     def guard(method, key):
         seen.add(rig.version())
-        return (method, key) == ("PUT", HEAD) and (403, {}, b"")
+        return method == "PUT" and key.startswith(f"{HEAD}@") and (403, {}, b"")
 
     assert_fails(rig.tag_through(guard, 1), DENIED)
     assert_fails(rig.run_through(guard, "untag", "m:prod"), DENIED)
     assert seen == {rig.version()} == {0}
 
 
-def roll_back_by_hand_before(rig, request):
-    """Once a move has shown, and just before its writer makes that request for the head."""
+@pytest.mark.parametrize("has_conditions", [False, True])
+def test_no_write_of_a_tag_hides_a_rollback_by_hand(rig: Rig, has_conditions: bool) -> None:
+    rig.bucket.has_conditions = has_conditions
     rig.tag(0)
 
-    def roll_back(method, key):
-        if key == HEAD and method in request and rig.version() == 1:
+    def roll_back(method: str, key: str) -> None:
+        if method == "PUT" and HEAD not in rig.files() and rig.version() == 1:
             rig.write_by_hand(0)
 
     assert_fails(rig.tag_through(roll_back, 1), 0)
-    assert rig.version() == 0, "the rollback was undone"
-
-
-def test_a_paused_tag_leaves_a_later_rollback_by_hand(rig):
-    roll_back_by_hand_before(rig, ["GET", "PUT"])
-
-
-def test_where_writes_take_a_condition_none_undoes_a_rollback_by_hand(rig):
-    rig.bucket.has_conditions = True
-    roll_back_by_hand_before(rig, ["PUT"])
     for write in list(filter(writes_tag, rig.bucket.log)):
+        rig.assert_refused("in doubt")
         rig.bucket.answer(write)
-    assert rig.version() == 0
-
-
-def test_the_last_write_of_a_tag_leaves_a_later_rollback_by_hand(rig):
-    with known_bug("B7a", "was undone"):
-        roll_back_by_hand_before(rig, ["PUT"])
+    rig.assert_refused("in doubt")
 
 
 def test_the_history_has_each_change_once_with_its_own_time(rig):
     """This bucket dates every object in 1970."""
     began = int(time.time())
-    rig.tag(0, 1, 1)
     rig.write_by_hand(2)
-    rig.tag(0, 0)
+    rig.tag(0, 1, 1, 0, 0)
     history = rig.history()
-    assert [version for version, _ in history] == [0, 2, 1, 0]
+    assert [version for version, _ in history] == [0, 1, 0, 2]
     assert all(began <= since <= time.time() for version, since in history if version != 2)
 
 
 def test_a_login_that_may_neither_read_nor_write_the_head_leaves_the_tag(rig):
     rig.tag(0)
-    assert_fails(rig.tag_through(lambda method, key: key == HEAD and (403, {}, b""), 1), DENIED)
+    assert_fails(rig.tag_through(lambda method, key: key == f"{HEAD}@moves" and (403, {}, b""), 1), DENIED)
     assert rig.version() == 0
 
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from bucket import Bucket
-from checks import NO_SUCH_VERSION, assert_fails, load, read_folder
+from checks import BAD_REQUEST, assert_fails, load, read_folder
 from conftest import BINARY, Cluster, wait_until
 from server import Exchange, Server, served
 
@@ -114,27 +114,11 @@ def test_the_versions_and_tags_of_0_2_0_carry_over(cluster: Cluster) -> None:
             assert again.stdout.strip() == refs[folder]
 
         head = ".chainload/tags/org/m@prod"
-        for _ in range(2):
-            tag(cluster, refs["tensors"], cluster.store)
-            assert resolve(cluster, web.url, "org/m:prod") == refs["tensors"]
-            # 0.2.0 reads this file, and writes it when it moves the tag.
-            assert "org/m@" + (cluster.store / head).read_text().strip() == refs["tensors"]
-            shutil.copy(OLD_STORE / head, cluster.store / head)
-            assert resolve(cluster, web.url, "org/m:prod") == refs["plain"]
+        tag(cluster, refs["tensors"], cluster.store)
+        assert resolve(cluster, web.url, "org/m:prod") == refs["tensors"]
+        assert (cluster.store / head).read_bytes() == (OLD_STORE / head).read_bytes()
         (cluster.store / head).unlink()
-        assert_fails(cluster.command("resolve", "org/m:prod", "--store", web.url), NO_SUCH_VERSION)
-
-
-def test_a_tag_that_is_copied_over_another_moves_it(cluster: Cluster) -> None:
-    with Bucket(dict(FOLDERS)) as bucket:
-        refs = publish_all(cluster, bucket)
-        for ref in refs[:2]:
-            tag(cluster, ref, bucket.store)
-        cluster.command("tag", refs[2], "staging", "--store", bucket.store, check=True)
-        bucket.objects[".chainload/tags/m@prod"] = bucket.objects[".chainload/tags/m@staging"]
-        assert resolve(cluster, bucket.store) == refs[2]
-        tag(cluster, refs[0], bucket.store)
-        assert resolve(cluster, bucket.store) == refs[0]
+        assert_fails(cluster.command("resolve", "org/m:prod", "--store", web.url), BAD_REQUEST, "in doubt")
 
 
 def test_what_is_left_of_a_deleted_tag_undoes_no_new_move(cluster: Cluster) -> None:
@@ -143,7 +127,7 @@ def test_what_is_left_of_a_deleted_tag_undoes_no_new_move(cluster: Cluster) -> N
         for ref in refs:
             tag(cluster, ref, bucket.store)
         for part in "", "@1", "@1.taken", "@2", "@2.taken":
-            del bucket.objects[f".chainload/tags/m@prod{part}"]
+            del bucket.objects[f".chainload/tags/m@prod@moves{part}"]
         for ref in refs[:2] * 2:
             tag(cluster, ref, bucket.store)
             assert resolve(cluster, bucket.store) == ref

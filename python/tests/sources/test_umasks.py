@@ -21,7 +21,7 @@ def publish(cluster, folder, umask):
     store = ["--store", cluster.store]
     ref = cluster.command("publish", folder, "--name=m", *store, umask=umask, check=True).stdout.strip()
     cluster.command("tag", ref, "prod", *store, umask=umask, check=True)
-    names = [f"manifests/{ref[2:]}", f"versions/{ref}", "tags/m@prod"]
+    names = [f"manifests/{ref[2:]}", f"versions/{ref}", "tags/m@prod@moves"]
     return [cluster.store / ".chainload" / name for name in names]
 
 
@@ -68,7 +68,7 @@ def test_the_old_group_does_not_get_the_new_groups_right_to_write(cluster):
 
 def can_read_tag(cluster: Cluster, user: int, group: int) -> bool:
     as_them = {"user": user, "group": group, "extra_groups": [], "capture_output": True}
-    return not subprocess.run(["cat", "m@prod"], cwd=cluster.store / ".chainload/tags", **as_them).returncode
+    return not subprocess.run(["cat", "m@prod@moves", "m@prod@moves@2"], cwd=cluster.store / ".chainload/tags", **as_them).returncode
 
 
 def test_the_new_group_can_read_too(cluster):
@@ -83,10 +83,13 @@ def test_a_publisher_who_may_not_chown_locks_no_owner_out(cluster, mode):
     assert [can_read_tag(cluster, *it) for it in readers] == [True, mode == 0o640, False]
 
 
-def test_a_publisher_in_a_group_that_may_write_can_still_write_a_tag_by_hand(cluster: Cluster) -> None:
-    assert tag_again(cluster, 0o660, umask=0o007, launcher=POWERLESS)[0].returncode == 0
-    as_owner = {"user": OTHER, "group": os.getegid(), "extra_groups": []}
-    subprocess.run(["sh", "-c", ": >>m@prod"], cwd=cluster.store / ".chainload/tags", check=True, **as_owner)
+def test_the_first_move_keeps_the_readers_of_an_earlier_releases_tag(cluster: Cluster) -> None:
+    ref, tags = cluster.publish("m", {"w": b"weights"}), cluster.store / ".chainload/tags"
+    tags.mkdir()
+    (tags / "m@prod").write_text(ref[2:])
+    (tags / "m@prod").chmod(0o640)
+    cluster.command("tag", ref, "prod", "--store", cluster.store, umask=0o077, check=True)
+    assert {stat.S_IMODE(it.stat().st_mode) for it in tags.glob("m@prod@*")} == {0o640}
 
 
 def test_where_there_are_no_acls_such_a_publisher_leaves_the_old_entry(cluster):

@@ -21,7 +21,7 @@ use super::{
     inside::{open_inside, real_root},
     modes::Access,
     mount::{Mount, STALL_TIMEOUT},
-    replace::{remove_drafts, replace, replace_unless, replace_with},
+    replace::{remove_drafts, replace, replace_with},
 };
 use crate::{ManifestBuffer, StoreError, blocking};
 
@@ -195,20 +195,6 @@ impl Directory {
         let (place, forerunner) = (path.clone(), forerunner.clone());
         self.write_by(path, move |root| {
             replace(&root.join(place.as_ref()), &bytes, &root.join(forerunner.as_ref()))
-        })
-        .await
-    }
-
-    /// The same, unless the file that it would replace `must_stay`. Gives whether it has written, and tries again after an outage.
-    pub async fn write_unless(
-        &self,
-        path: &Path,
-        text: &str,
-        must_stay: impl Fn(&[u8]) -> bool + Clone + Send + Sync + 'static,
-    ) -> Result<bool, StoreError> {
-        crate::retrying(|| {
-            let (place, text, must_stay) = (path.clone(), text.to_owned(), must_stay.clone());
-            self.write_by(path, move |root| replace_unless(&root.join(place.as_ref()), &text, must_stay))
         })
         .await
     }

@@ -12,8 +12,7 @@ use std::{
 
 use object_store::PutPayload;
 use rustix::{
-    fs::{CWD, RenameFlags, XattrFlags, fgetxattr, fsetxattr, lgetxattr, renameat_with},
-    io::Errno,
+    fs::{XattrFlags, fgetxattr, fsetxattr, lgetxattr},
 };
 
 use super::{
@@ -32,35 +31,6 @@ const ALL_LIST: u32 = 0o055;
 /// The file keeps the readers of `forerunner`, which is usually `path` itself. The caller syncs the folders.
 pub fn replace(path: &Path, bytes: &PutPayload, forerunner: &Path) -> io::Result<()> {
     through_draft(path, bytes, |draft| create_for_readers_of(forerunner, draft))
-}
-
-/// The same for a file that people write too. They take no lock, so the old file is exchanged for the new one, looked at,
-/// and put back if it `must_stay`. Gives whether the new one stays.
-pub fn replace_unless(path: &Path, text: &str, must_stay: impl Fn(&[u8]) -> bool) -> io::Result<bool> {
-    let install = |draft: &Path| {
-        let rename = |flags| renameat_with(CWD, draft, CWD, path, flags);
-        let is_ours = |it: &Path| fs::read(it).is_ok_and(|bytes| bytes == text.as_bytes());
-        let is_new = fs::symlink_metadata(path).is_err();
-        let flags = if is_new { RenameFlags::NOREPLACE } else { RenameFlags::EXCHANGE };
-        match (is_new || path.is_file()).then(|| rename(flags)) {
-            Some(Ok(())) if is_new => return Ok(true),
-            Some(Ok(())) => {}
-            Some(Err(Errno::EXIST)) => return Ok(false),
-            // NFS, for one, has neither kind of rename.
-            _ => return fs::rename(draft, path).map(|()| true).map_err(explain),
-        }
-        let goes_back = fs::read(draft).is_ok_and(|old| must_stay(&old)) && is_ours(path);
-        if goes_back {
-            rename(RenameFlags::EXCHANGE)?;
-            if !is_ours(draft) {
-                // A third has written since, and is later than both.
-                rename(RenameFlags::EXCHANGE)?;
-            }
-        }
-        _ = fs::remove_file(draft);
-        Ok(!goes_back)
-    };
-    install_draft(path, &text.to_owned().into(), |draft| create_for_readers_of(path, draft), install)
 }
 
 fn create_for_readers_of(forerunner: &Path, draft: &Path) -> io::Result<File> {
@@ -104,19 +74,10 @@ fn through_draft(
     bytes: &PutPayload,
     create: impl FnOnce(&Path) -> io::Result<File>,
 ) -> io::Result<()> {
-    install_draft(path, bytes, create, |draft| fs::rename(draft, path).map_err(explain))
-}
-
-fn install_draft<T>(
-    path: &Path,
-    bytes: &PutPayload,
-    create: impl FnOnce(&Path) -> io::Result<File>,
-    install: impl FnOnce(&Path) -> io::Result<T>,
-) -> io::Result<T> {
     let mut draft = path.as_os_str().to_owned();
     draft.push(format!("{DRAFT_MARK}{}", fastrand::u32(..)));
     let filled = create(draft.as_ref()).and_then(|file| fill(file, bytes));
-    let outcome = filled.and_then(|()| install(draft.as_ref()));
+    let outcome = filled.and_then(|()| fs::rename(&draft, path).map_err(explain));
     outcome.inspect_err(|_| _ = fs::remove_file(&draft))
 }
 

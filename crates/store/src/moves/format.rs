@@ -1,5 +1,4 @@
-//! A move's file. Its readers in every release trim white space. So numbers follow its value on lines of their own, in
-//! binary, as spaces and tabs.
+//! A move's file. Numbers follow its value on lines of their own, in binary, as spaces and tabs.
 
 /// What a move sets.
 pub trait Value: Sized + Send + Sync {
@@ -65,7 +64,7 @@ pub fn encode_numbers(numbers: impl IntoIterator<Item = u64>) -> String {
     numbers.into_iter().map(|it| format!("{it:b}\n").replace('0', " ").replace('1', "\t")).collect()
 }
 
-pub fn decode_numbers<'a>(lines: impl Iterator<Item = &'a str>) -> Vec<u64> {
+fn decode_numbers<'a>(lines: impl Iterator<Item = &'a str>) -> Vec<u64> {
     lines.map_while(|line| u64::from_str_radix(&line.replace(' ', "0").replace('\t', "1"), 2).ok()).collect()
 }
 

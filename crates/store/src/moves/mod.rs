@@ -12,11 +12,10 @@
 
 pub mod format;
 pub mod series;
-mod word;
 
-use std::{fmt, ops::Range, time::Duration};
+use std::{fmt, time::Duration};
 
-use self::word::Word;
+use self::format::encode_numbers;
 use crate::{Store, StoreError, backend::Backend, retry::retrying};
 
 const MAX_MARK_BYTES: usize = 4096;
@@ -30,9 +29,15 @@ pub struct Moves<'a> {
     pub store: &'a Store,
     /// The head's path.
     pub head: String,
+    /// In a directory, new files keep this one's readers.
+    pub forerunner: String,
 }
 
-impl Moves<'_> {
+impl<'a> Moves<'a> {
+    pub fn new(store: &'a Store, head: String) -> Self {
+        Self { store, forerunner: head.clone(), head }
+    }
+
     pub fn path(&self, part: impl fmt::Display) -> String {
         format!("{}@{part}", self.head)
     }
@@ -78,20 +83,10 @@ impl Moves<'_> {
         while self.is_taken(number + 1).await? {
             number = self.last_taken(number + 1).await? + 1;
         }
-        let word = Word::new(number, self.not_won_by_earlier_builds().await?).encode();
+        // All white space, which is how a mark is told from a web server's page for what it lacks.
+        let word = encode_numbers([(); 2].map(|()| u64::from_le_bytes(crate::random())));
         self.write_once("turn", word.clone()).await?;
         Ok((!self.is_taken(number).await?).then_some((number, word)))
-    }
-
-    /// Under these numbers, a move with no time has come from another store. One attempt.
-    pub async fn not_won_by_earlier_builds(&self) -> Result<Range<u64>, StoreError> {
-        let Some(last) = self.read_word("turn").await? else { return Ok(0..0) };
-        Ok(last.not_won(self.read_word(&taken(last.number)).await?))
-    }
-
-    async fn read_word(&self, part: &str) -> Result<Option<Word>, StoreError> {
-        let read = self.store.read_whole(&self.path(part), MAX_MARK_BYTES).await;
-        series::unless_unreadable(read.map(|bytes| Word::decode(&bytes)))
     }
 
     /// For a file that this text may reach twice, or late.
@@ -100,9 +95,12 @@ impl Moves<'_> {
     }
 
     async fn write_once(&self, part: impl fmt::Display, text: String) -> Result<(), StoreError> {
-        let path = self.path(part);
-        self.store.write_once(&path, text.into(), &self.head).await?;
-        self.store.sync(&path).await
+        self.write_at(&self.path(part), text).await
+    }
+
+    async fn write_at(&self, path: &str, text: String) -> Result<(), StoreError> {
+        self.store.write_once(path, text.into(), &self.forerunner).await?;
+        self.store.sync(path).await
     }
 
     pub async fn last_taken(&self, known: u64) -> Result<u64, StoreError> {

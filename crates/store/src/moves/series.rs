@@ -2,16 +2,18 @@
 //!
 //! The head is believed. A higher move counts unless it comes from another history: it names a forerunner that is not
 //! the one which the store has under that number, or one that does not count. What cannot be read contradicts nothing,
-//! and rivals may name the same forerunner. A move by 55530738 names none, and counts unless that build cannot have won
-//! its number here.
+//! and rivals may name the same forerunner. A move by 55530738 names none, so above the head nothing tells whether
+//! it was made here or copied in. That is an error.
 
-use std::{collections::BTreeMap, marker::PhantomData};
+use std::{collections::BTreeSet, marker::PhantomData, ops::ControlFlow};
+
+use object_store::ObjectStoreExt;
 
 use super::{
     Moves,
     format::{Move, Value},
 };
-use crate::{StoreError, retry::retrying};
+use crate::{StoreError, backend::parse_path, retry::retrying};
 
 /// Makes the error for a file that cannot be decoded, from its path and the cause.
 type Damaged<'a> = Box<dyn Fn(&str, String) -> StoreError + Send + Sync + 'a>;
@@ -27,9 +29,72 @@ impl<'a, V: Value> Series<'a, V> {
         Self { files, damaged: Box::new(damaged), values: PhantomData }
     }
 
+    /// The number in a head that holds nothing else.
+    pub async fn start(&self) -> Result<Option<u64>, StoreError> {
+        let decode = |text: &str| text.trim().parse::<u32>().map(u64::from).map_err(|it| it.to_string());
+        self.read(&self.files.head, decode).await
+    }
+
+    pub async fn set_start(&self, number: u64) -> Result<(), StoreError> {
+        retrying(|| self.files.write_at(&self.files.head, format!("{number}\n"))).await
+    }
+
+    /// What the last move set, given that move `known` was made.
+    pub async fn last_from(&self, known: u64) -> Result<Option<V>, StoreError> {
+        match self.last_above(known).await? {
+            None if known > 0 => {
+                let path = self.files.path(known);
+                self.read(&path, |text| V::decode(text.trim()))
+                    .await?
+                    .ok_or(StoreError::Missing(path))
+                    .map(Some)
+            }
+            last => Ok(last.map(|it| it.value)),
+        }
+    }
+
     /// The last move that counts, if that is above `known`.
     pub async fn last_above(&self, known: u64) -> Result<Option<Move<V>>, StoreError> {
-        Ok(self.between(known, self.end(known).await?).await?.pop())
+        let mut moves = self.between(known, self.end(known).await?).await?;
+        if let Some(undated) = moves.iter().find(|it| it.unix_nanos.is_none()) {
+            let cause = "a move that has no date may have been copied from another store".into();
+            return Err((self.damaged)(&self.files.path(undated.number), cause));
+        }
+        Ok(moves.pop())
+    }
+
+    /// Shows what each move that counts has set, and when, from the last to the first.
+    pub async fn walk_back(
+        &self,
+        known: u64,
+        mut visit: impl FnMut(V, u64) -> ControlFlow<()>,
+    ) -> Result<ControlFlow<()>, StoreError> {
+        let (mut from, mut to) = (known, self.end(known).await?);
+        loop {
+            let first = unless_unreadable(self.read_move(from).await)?;
+            let is_last = from == 0 || first.is_none() && !retrying(|| self.files.is_taken(from)).await?;
+            let next =
+                first.as_ref().and_then(|it| it.follows).map_or(from.saturating_sub(1), |it| it.number);
+            for step in self.readable_between(from, to).await?.0.into_iter().rev().chain(first) {
+                let time = match step.unix_nanos {
+                    Some(time) => time,
+                    None => self.time_of(&self.files.path(step.number)).await?,
+                };
+                if visit(step.value, time).is_break() {
+                    return Ok(ControlFlow::Break(()));
+                }
+            }
+            if is_last {
+                return Ok(ControlFlow::Continue(()));
+            }
+            (from, to) = (next, from);
+        }
+    }
+
+    pub async fn time_of(&self, path: &str) -> Result<u64, StoreError> {
+        let (objects, path) = (self.files.store.objects()?, parse_path(path)?);
+        let look = async || objects.head(&path).await.map_err(|it| StoreError::from_objects(&path, it));
+        Ok(retrying(look).await?.last_modified.timestamp_nanos_opt().unwrap_or(0).max(0) as u64)
     }
 
     /// The moves strictly between two numbers that count if the lower does, in order.
@@ -44,13 +109,11 @@ impl<'a, V: Value> Series<'a, V> {
         low: u64,
         high: u64,
     ) -> Result<(Vec<Move<V>>, Option<StoreError>), StoreError> {
-        let (mut own, mut foreign, mut damage) = (Vec::new(), BTreeMap::new(), None);
+        let (mut own, mut foreign, mut damage) = (Vec::new(), BTreeSet::new(), None);
         for number in low + 1..high {
             match self.read_move(number).await {
                 Ok(None) => {}
-                Ok(Some(step)) if self.is_foreign(&step, low, &foreign).await? => {
-                    _ = foreign.insert(number, step)
-                }
+                Ok(Some(step)) if self.is_foreign(&step, &foreign).await? => _ = foreign.insert(number),
                 Ok(Some(step)) => {
                     own.push(step);
                     damage = None;
@@ -62,25 +125,10 @@ impl<'a, V: Value> Series<'a, V> {
         Ok((own, damage))
     }
 
-    async fn is_foreign(
-        &self,
-        step: &Move<V>,
-        low: u64,
-        foreign: &BTreeMap<u64, Move<V>>,
-    ) -> Result<bool, StoreError> {
-        if step.unix_nanos.is_none() {
-            return Ok(retrying(|| self.files.not_won_by_earlier_builds()).await?.contains(&step.number));
-        }
+    async fn is_foreign(&self, step: &Move<V>, foreign: &BTreeSet<u64>) -> Result<bool, StoreError> {
         let Some(named) = step.follows else { return Ok(false) };
-        let read = |number| async move { unless_unreadable(self.read_move(number).await) };
-        Ok(match foreign.get(&named.number) {
-            None => read(named.number).await?.is_some_and(|it| it.id() != named),
-            // A backup that is copied over the folder brings back an old `@turn` too. That must not cost every move since.
-            Some(undated @ Move { unix_nanos: None, .. }) => {
-                undated.id() != named || read(low).await?.is_some_and(|it| it.unix_nanos > step.unix_nanos)
-            }
-            Some(_) => true,
-        })
+        Ok(foreign.contains(&named.number)
+            || unless_unreadable(self.read_move(named.number).await)?.is_some_and(|it| it.id() != named))
     }
 
     /// The first number above `known` that is free.

@@ -1,6 +1,7 @@
-//! Tags. Each is a series of moves, whose head is `tags/NAME@TAG`. A move holds a digest, and the head a recent one too.
+//! Tags. Each is a series of moves, whose head is `tags/NAME@TAG@moves`. No release before 0.4.0 writes under that name,
+//! and whatever rights cover `tags/NAME@TAG*` cover it.
 
-mod format;
+mod old;
 mod pointer;
 
 use std::{fmt, str::FromStr, time::Duration};
@@ -8,8 +9,12 @@ use std::{fmt, str::FromStr, time::Duration};
 use chainload_model::{Digest, ModelRef, check_name};
 use serde::Serialize;
 
-use self::{format::Head, pointer::Pointer};
-use crate::{Store, StoreError, backend::OWN_FOLDER};
+use self::pointer::Pointer;
+use crate::{
+    Store, StoreError,
+    backend::OWN_FOLDER,
+    moves::{Moves, format::Value, series::Series},
+};
 
 /// `NAME:TAG`: a movable pointer to one version of that name.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,7 +52,10 @@ impl Store {
 
     /// Its latest moves, newest first.
     pub async fn history(&self, tag: &Tag, most: usize) -> Result<Vec<TagMove>, StoreError> {
-        let changes = Pointer::of(tag, self).changes(self.head_of(tag).await?, most).await?;
+        let changes = Pointer::of(tag, self).changes(most).await?;
+        if changes.is_empty() {
+            self.resolve(tag).await?;
+        }
         let describe = |(digest, unix_nanos): (Option<_>, _)| TagMove {
             model: digest.map(|it| tag.version(it)),
             unix_seconds: Duration::from_nanos(unix_nanos).as_secs(),
@@ -56,25 +64,34 @@ impl Store {
     }
 
     pub async fn resolve(&self, tag: &Tag) -> Result<ModelRef, StoreError> {
-        let digest = Pointer::of(tag, self).last_word(self.head_of(tag).await?).await?;
-        digest.map(|it| tag.version(it)).ok_or_else(|| StoreError::UnknownTag(tag.to_string()))
-    }
-
-    async fn head_of(&self, tag: &Tag) -> Result<Head, StoreError> {
-        match Pointer::of(tag, self).head().await? {
-            Some(head) => Ok(head),
+        match Box::pin(Pointer::of(tag, self).digest()).await? {
+            Some(digest) => Ok(tag.version(digest)),
             None => self.check_is_mounted().await.and(Err(StoreError::UnknownTag(tag.to_string()))),
         }
     }
 }
 
 impl Tag {
+    const MAX_LABEL_BYTES: usize = 64;
+
     fn version(&self, digest: Digest) -> ModelRef {
         ModelRef { name: self.name.clone(), digest }
     }
 
-    fn path(&self) -> String {
+    pub(crate) fn path(&self) -> String {
         format!("{OWN_FOLDER}/tags/{}@{}", self.name, self.label)
+    }
+
+    pub(crate) fn moves_path(&self) -> String {
+        self.path() + "@moves"
+    }
+
+    fn series<'a, V: Value>(&'a self, store: &'a Store, head: String) -> Series<'a, V> {
+        Series::new(Moves::new(store, head), move |_, cause| self.damaged(cause))
+    }
+
+    fn damaged(&self, cause: String) -> StoreError {
+        StoreError::Invalid(format!("the tag {self} is damaged ({cause}); set it with `chainload tag`"))
     }
 }
 
@@ -82,7 +99,12 @@ impl FromStr for Tag {
     type Err = StoreError;
 
     fn from_str(text: &str) -> Result<Self, StoreError> {
-        let is_label = |label: &str| check_name(label).is_ok() && label.len() <= 64 && !label.contains('/');
+        let is_label = |label: &str| {
+            check_name(label).is_ok()
+                && label.len() <= Self::MAX_LABEL_BYTES
+                && !label.contains('/')
+                && !label.ends_with(old::FENCE)
+        };
         match text.split_once(':') {
             Some((name, label)) if check_name(name).is_ok() && is_label(label) => {
                 Ok(Self { name: name.to_owned(), label: label.to_owned() })

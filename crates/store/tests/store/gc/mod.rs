@@ -430,7 +430,7 @@ async fn the_next_run_finishes_what_a_killed_one_began() {
 #[tokio::test]
 async fn a_late_untag_does_not_undo_a_later_tag_and_the_history_has_both() {
     let root = tempfile::tempdir().unwrap();
-    let (head, store) = (root.path().join(".chainload/tags/m@prod"), &open(root.path()));
+    let (head, store) = (root.path().join(".chainload/tags/m@prod@moves"), &open(root.path()));
     let old = publish_step(store, root.path(), "a", "m", 1).await;
     let new = publish_step(store, root.path(), "b", "m", 2).await;
     let tag = store.tag(&old, "prod").await.unwrap();
