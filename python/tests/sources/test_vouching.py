@@ -90,9 +90,13 @@ def test_tag_sees_a_lost_folder_where_the_denial_is_for_not_listing(cluster):
         assert_fails(tag(), BAD_DATA, "is missing")
 
 
-def test_a_denied_file_fails_tag(cluster):
+def test_a_denied_file_fails_tag_and_hides_no_loss(cluster):
     with tagging(cluster, lambda path, status: path.endswith(("/m/a", "/m/b"))) as (objects, tag):
         assert_fails(tag(), DENIED, "may be gone")
+        objects["m/c"] = b"x"
+        for _ in range(10):
+            assert_fails(tag(), BAD_DATA, "m/c has changed")
+        assert not [it for it in objects if "/tags/" in it]
 
 
 @pytest.mark.parametrize(
@@ -140,6 +144,8 @@ def test_the_names_in_crowded_headers_are_not_kept(cluster):
 def test_a_login_that_may_read_only_the_configuration_cannot_tag(cluster):
     with tagging(cluster, lambda path, status: status == 404 or path[:-1].endswith("/m/")) as (objects, tag):
         assert_fails(tag(), DENIED, "may be gone")
+        objects["m/d.json"] = b"x" * len(objects["m/d.json"])
+        assert_fails(tag(), BAD_DATA, "m/d.json has changed")
 
 
 def test_tag_hashes_all_of_a_file_that_was_written_since(cluster: Cluster) -> None:

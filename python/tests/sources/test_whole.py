@@ -148,3 +148,11 @@ def test_an_index_that_names_an_absent_tensor_is_refused(cluster: Cluster) -> No
     index["weight_map"]["lost"] = FIRST
     write(cluster.store / "m", WHOLE | {INDEX: json.dumps(index).encode()})
     assert_fails(cluster.try_index("m"), BAD_DATA, '"lost"')
+
+
+@pytest.mark.parametrize("name", ["pytorch_model.bin", "flax_model.msgpack", "protocol-2.pkl", "protocol-5.pkl"])
+def test_a_cut_pickle_or_msgpack_file_is_refused(cluster: Cluster, name: str) -> None:
+    whole = (Path(__file__).parents[3] / "crates/store/tests/fixtures/walked" / name).read_bytes()
+    cluster.publish("m", {name: whole})
+    (cluster.store / "m" / name).write_bytes(whole[:-1])
+    assert_fails(cluster.try_index("m"), BAD_DATA, f"{name} is cut short")

@@ -11,9 +11,7 @@ use std::{
 };
 
 use object_store::PutPayload;
-use rustix::{
-    fs::{XattrFlags, fgetxattr, fsetxattr, lgetxattr},
-};
+use rustix::fs::{XattrFlags, fgetxattr, fsetxattr, lgetxattr};
 
 use super::{
     ACL, NFS4_ACL,

@@ -75,7 +75,7 @@ impl<'a> Ends<'a> {
     pub fn claim(&self) -> Result<Claim, Need> {
         let is_index = names::is_index(self.path);
         let has_format = is_index || names::is_weights(self.path);
-        if !(has_format || names::may_be_weights(self.path) || POINTER_BYTES.contains(&self.size)) {
+        if !(has_format || names::may_be_pickle(self.path) || POINTER_BYTES.contains(&self.size)) {
             return Ok(Claim::Silent);
         }
         let head = self.head(GLANCE_BYTES)?;
@@ -94,7 +94,7 @@ impl<'a> Ends<'a> {
             "gguf" => Ok(Claim::Foreign),
             _ if head.starts_with(b"PK\x03\x04") => self.zip(),
             _ if head.starts_with(b"\x89HDF\r\n\x1a\n") => Ok(self.hdf5()),
-            // PyTorch's older format is a bare pickle. A file that begins with zeros was allocated and not yet written.
+            // A file that begins with zeros was allocated and not yet written.
             _ if has_format && head.iter().all(|&byte| byte == 0) => Ok(Claim::Foreign),
             _ => Ok(Claim::Silent),
         }

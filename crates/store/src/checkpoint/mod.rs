@@ -4,11 +4,14 @@
 
 mod claim;
 mod gguf;
+mod msgpack;
 mod names;
 mod onnx;
+mod pickle;
 mod rule;
 mod safetensors;
 pub mod stamps;
 #[cfg(test)]
 mod tests;
 mod vouch;
+mod walk;

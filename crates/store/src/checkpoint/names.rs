@@ -32,6 +32,10 @@ pub fn may_be_weights(path: &str) -> bool {
     is_weights(path) || MAYBE_WEIGHTS.contains(&ending(path))
 }
 
+pub fn may_be_pickle(path: &str) -> bool {
+    may_be_weights(path) || ["pkl", "pickle", "pdparams"].contains(&ending(path))
+}
+
 /// Such as `model.safetensors.index.json`, or `pytorch_model.bin.index.fp16.json`.
 pub fn is_index(path: &str) -> bool {
     let parts = || split(path).1.split('.').skip(1);

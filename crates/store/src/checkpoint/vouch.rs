@@ -8,6 +8,7 @@ use super::{
     claim::{Claim, Ends, Need},
     rule::{Files, Verdict, judge},
     stamps::Stamps,
+    walk::Walk,
 };
 use crate::{
     Location, Selection, Store, StoreError, VersionRecord,
@@ -16,6 +17,8 @@ use crate::{
     retry::retrying,
 };
 
+/// A walk makes one request for each tensor that is larger.
+const WINDOW_BYTES: u64 = 256 << 10;
 const FILES_AT_ONCE: usize = 16;
 /// Of faults, and of warnings.
 const MAX_SHOWN: usize = 10;
@@ -88,9 +91,16 @@ impl Store {
         let mut ends = Ends::new(&file.path, file.size);
         loop {
             match ends.claim() {
+                Ok(Claim::Silent) => break,
                 Ok(claim) => return Ok(claim),
                 Err(Need::Head(bytes)) => ends.head.extend(read(ends.head.len() as u64, bytes).await?),
                 Err(Need::Tail(bytes)) => ends.tail = read(file.size - bytes, file.size).await?,
+            }
+        }
+        let Some(mut walk) = Walk::of(&file.path, file.size, &ends.head) else { return Ok(Claim::Silent) };
+        loop {
+            if let Some(claim) = walk.advance(&read(walk.at, file.size.min(walk.at + WINDOW_BYTES)).await?) {
+                return Ok(claim);
             }
         }
     }
@@ -108,7 +118,15 @@ impl Store {
             Ok((file, self.find_file(record, manifest, at, stamps, turn).await?))
         });
         let at_once = FILES_AT_ONCE.min((MAX_BYTES_IN_FLIGHT / manifest.chunk_bytes()) as usize);
-        looks.buffer_unordered(at_once).try_collect().await
+        let (mut looks, mut found, mut denial) = (looks.buffer_unordered(at_once), Vec::new(), None);
+        while let Some(look) = looks.next().await {
+            match look {
+                // Its advice is to skip the check, so it must not hide a loss.
+                Err(error @ StoreError::Denied { .. }) => _ = denial.get_or_insert(error),
+                look => found.push(look?),
+            }
+        }
+        denial.map_or(Ok(found), Err)
     }
 
     /// The first place that has file number `at`. Its last chunk is always read, and all of it unless it has its stamp.
