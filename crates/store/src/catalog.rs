@@ -125,6 +125,16 @@ pub fn manifest_path(digest: Digest) -> String {
     format!("{OWN_FOLDER}/manifests/{digest}")
 }
 
+/// The manifest of the version whose folders or files the entry at `path` names.
+pub fn manifest_behind(path: &str) -> Option<String> {
+    let digest = match path.strip_prefix(OWN_FOLDER)?.strip_prefix('/')?.split_once('/')? {
+        ("attributes", name) => name,
+        ("versions", name) => name.split_once('@')?.1,
+        _ => return None,
+    };
+    digest.split('.').next()?.parse().ok().map(manifest_path)
+}
+
 pub fn unknown(model: &ModelRef) -> impl Fn(StoreError) -> StoreError {
     |error| if error.is_not_found() { StoreError::UnknownVersion(model.clone()) } else { error }
 }

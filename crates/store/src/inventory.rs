@@ -200,7 +200,7 @@ enum Found<T> {
     Damaged,
 }
 
-/// One bad entry does not hide the rest.
+/// One bad or private entry does not hide the rest.
 async fn sort_out<T>(
     reads: impl Iterator<Item = impl Future<Output = Result<Option<T>, StoreError>>>,
     damage: &mut Vec<StoreError>,
@@ -208,7 +208,7 @@ async fn sort_out<T>(
     let (mut reads, mut all) = (stream::iter(reads).buffered(RECORDS_IN_FLIGHT), Vec::new());
     while let Some(read) = reads.next().await {
         all.push(match read {
-            Err(error @ (StoreError::Damaged { .. } | StoreError::Invalid(_))) => {
+            Err(error @ (StoreError::Damaged { .. } | StoreError::Invalid(_) | StoreError::Denied { .. })) => {
                 damage.push(error);
                 Found::Damaged
             }

@@ -17,6 +17,7 @@ use crate::{
         format::{Move, Value},
         series::Series,
     },
+    record::record_path,
     retry::retrying,
     source::canonical,
 };
@@ -72,7 +73,9 @@ impl Store {
     pub(crate) async fn note_origin(&self, url: &str, model: &ModelRef) -> Result<(), StoreError> {
         let url = canonical(url)?;
         let origin = Origin::new(self, &url);
-        origin.0.files.write("url", url + "\n").await?;
+        let as_private_as_record =
+            Moves { store: self, head: origin.0.files.head.clone(), forerunner: record_path(model) };
+        as_private_as_record.write("url", url + "\n").await?;
         origin.set(Some(model)).await?;
         self.keep_named(model).await
     }

@@ -105,7 +105,8 @@ def test_only_the_chosen_files_are_read(hub, cluster):
         "hf://org/llama", "--include", "*.json", "--include", "*.pth", "--exclude", "config.*x"
     )
     del files["model.safetensors"]
-    assert hub.site.file_bytes() + hub.cdn.file_bytes() == size(files) + GLANCE_BYTES
+    # One byte shows that the model is public.
+    assert hub.site.file_bytes() + hub.cdn.file_bytes() == size(files) + GLANCE_BYTES + 1
     assert load(cluster.add_agent(), ref) == files
 
 

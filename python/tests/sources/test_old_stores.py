@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from checks import NO_SUCH_VERSION, assert_fails, load, read_folder
+from checks import BAD_REQUEST, NO_SUCH_VERSION, assert_fails, load, read_folder
 from conftest import Cluster
 from test_tags import resolve, tag
 
@@ -55,4 +55,6 @@ def test_the_urls_removals_packs_and_differences_of_55530738_hold(cluster: Clust
 def test_filling_a_new_store_from_one_of_55530738_moves_no_tag(cluster: Cluster) -> None:
     tag(cluster, ref := cluster.publish("m", {"w": b"new"}), cluster.store)
     fill(cluster, "55530738")
+    assert_fails(cluster.command("resolve", "m:prod", "--store", cluster.store), BAD_REQUEST, "in doubt", ref[2:])
+    tag(cluster, ref, cluster.store)
     assert resolve(cluster, cluster.store) == ref

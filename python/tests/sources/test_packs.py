@@ -159,6 +159,26 @@ def test_an_upload_is_open_only_if_its_original_is_or_its_folder_is_said_to_be_g
             assert bool(bucket.objects) == is_open
 
 
+@pytest.mark.parametrize("guard", ["none", "gated", "private", "registry"])
+def test_what_describes_a_model_at_a_source_is_open_only_if_that_is_or_by_the_publishers_word(
+    hub, registry, cluster, monkeypatch, guard
+):
+    hub.push("org/llama", files := {"README.md": b"a card", "secret.w": bf16(199_998)})
+    monkeypatch.setenv("HF_TOKEN", "hf_member")
+    monkeypatch.setenv("DOCKER_CONFIG", str(cluster.dir))
+    getattr(hub, guard, set()).add("org/llama")
+    registry.layers, registry.login = [(None, archive(files))], "user:secret"
+    log_in(registry.host, registry.login)
+    publish = ["publish", registry.artifact if guard == "registry" else "hf://org/llama", "--name=m"]
+    for flags, is_open in ([], guard == "none"), (["--manifests-guarded"], True):
+        assert_fails(cluster.command(*publish, *flags, "--store", cluster.store, umask=0o022), 0)
+        found = [it for part in ("manifests/*", "versions/*", "origins/*@url") for it in cluster.store.glob(f".chainload/{part}")]
+        assert {stat.S_IMODE(it.stat().st_mode) for it in found if it.stat().st_size} == {0o644 if is_open else 0o600}
+        with Bucket({}) as bucket:
+            assert_fails(cluster.command(*publish, *flags, "--store", bucket.store), 0 if is_open else BAD_REQUEST)
+            assert bool(bucket.objects) == is_open
+
+
 @pytest.mark.parametrize("flag", ["--pack", "--base={}"])
 def test_a_directory_keeps_nothing_derived_unless_guarded(cluster: Cluster, flag: str) -> None:
     base, ref = (cluster.publish(name, {"w": bf16(99_998)}) for name in "am")

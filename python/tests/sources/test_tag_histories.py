@@ -13,6 +13,8 @@ from server import Server
 from test_tags import FOLDERS, publish_all, resolve, tag, writes_tag
 
 HEAD = ".chainload/tags/m@prod"
+# Of a move: the turn, the mark, the move and the head.
+WRITES = 4
 # For each release, what it wrote on tagging versions 0 and then 1 of `FOLDERS`.
 OLD_TAGS = json.loads((Path(__file__).parent / "old-tags.json").read_text())
 
@@ -104,7 +106,7 @@ def test_a_tag_is_always_what_was_last_confirmed(rig, seed):
         if act == 0:
             rig.bucket.objects = other_store | rig.bucket.objects
         elif act == 1:
-            assert_fails(rig.tag_through(deny_nth_write(draw.randrange(5)), version), DENIED)
+            assert_fails(rig.tag_through(deny_nth_write(draw.randrange(5) % WRITES), version), DENIED)
         elif act == 2:
             if rig.files().get(HEAD) != rig.refs[version][-64:].encode():
                 rig.write_by_hand(version)

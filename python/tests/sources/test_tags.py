@@ -54,7 +54,7 @@ def test_a_tag_stays_though_any_earlier_request_lands_late(
         assert resolve(cluster, bucket.store) == refs[1]
 
 
-@pytest.mark.parametrize("held", range(5))
+@pytest.mark.parametrize("held", range(4))
 def test_the_request_of_a_killed_command_undoes_no_later_one(cluster: Cluster, held: int) -> None:
     is_held, may_land, writes = threading.Event(), threading.Event(), []
 

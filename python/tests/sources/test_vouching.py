@@ -4,6 +4,7 @@ import os
 import resource
 import subprocess
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 from bucket import Bucket
@@ -178,17 +179,40 @@ def test_tag_hashes_all_of_an_object_only_if_its_etag_has_changed(cluster: Clust
         assert_fails(cluster.command("tag", ref, "prod", "--store", bucket.store), BAD_DATA, "has changed")
 
 
+def descriptions(cluster: Cluster) -> list[Path]:
+    return [it for part in ("manifests", "versions", "attributes") for it in (cluster.store / ".chainload" / part).iterdir()]
+
+
+def test_a_private_record_stays_so_when_it_is_retired_and_hides_no_other(cluster: Cluster) -> None:
+    require("root", os.geteuid() == 0)
+    for step in "ab":
+        (cluster.store / step).mkdir(0o700)
+        (cluster.store / step / "w").write_text(step)
+        cluster.command("publish", step, "--name=m", "--store", cluster.store, umask=0o022, check=True)
+    gc = ["gc", "--keep=0", "--without-fleet", "--store", cluster.store]
+    assert_fails(cluster.command(*gc, umask=0o022), 0)
+    assert any(b"retired" in it.read_bytes() for it in descriptions(cluster))
+    assert {it.stat().st_mode & 0o777 for it in descriptions(cluster)} == {0o600}
+    for path in descriptions(cluster):
+        os.chown(path, 4001, 4001)
+    public = cluster.publish("open", {"w": b"weights"})
+    powerless = ["setpriv", "--inh-caps=-all", "--bounding-set=-all"]
+    listed = subprocess.run([*powerless, BINARY, "versions", "--store", cluster.store], capture_output=True, text=True)
+    assert_fails(listed, DENIED, "versions/m@")
+    assert public in listed.stdout
+
+
 @pytest.mark.parametrize(
     ("closed", "mode", "expected"), [("m", 0o700, 0o600), ("m/w", 0o640, 0o640), ("m/w", 0o644, 0o644)]
 )
-def test_a_manifest_is_as_private_as_its_files(
+def test_what_describes_a_version_is_as_private_as_its_files(
     cluster: Cluster, closed: str, mode: int, expected: int
 ) -> None:
     (cluster.store / "m").mkdir()
     (cluster.store / "m/w").write_text("weights")
     (cluster.store / closed).chmod(mode)
     cluster.command("publish", "m", "--name=m", "--store", cluster.store, umask=0o022, check=True)
-    assert [it.stat().st_mode & 0o777 for it in cluster.store.glob(".chainload/manifests/*")] == [expected]
+    assert {it.stat().st_mode & 0o777 for it in descriptions(cluster)} == {expected}
 
 
 def test_the_owner_of_private_files_can_read_their_manifest(cluster: Cluster) -> None:
@@ -197,7 +221,7 @@ def test_the_owner_of_private_files_can_read_their_manifest(cluster: Cluster) ->
     (cluster.store / "w").write_text("weights")
     os.chown(cluster.store / "w", 4001, 4001)
     cluster.command("publish", "w", "--name=m", "--store", cluster.store, umask=0o022, check=True)
-    [manifest] = cluster.store.glob(".chainload/manifests/*")
     for user, code in (4001, 0), (4002, 1):
         as_user = {"user": user, "group": user, "extra_groups": [], "capture_output": True}
-        assert subprocess.run(["cat", manifest.name], cwd=manifest.parent, **as_user).returncode == code
+        for it in descriptions(cluster):
+            assert subprocess.run(["cat", it.name], cwd=it.parent, **as_user).returncode == code, it

@@ -61,11 +61,19 @@ pub struct Args {
     /// Vouch that whoever may read chainload-uploads/ may read this model; otherwise a copy from a private source is yours alone, and a bucket refuses all that is private
     #[arg(long, env = "CHAINLOAD_UPLOADS_GUARDED", value_parser = BoolishValueParser::new())]
     uploads_guarded: bool,
+    // The same for what describes a private model. See journal/stamps-and-private-manifests.md.
+    /// Vouch that whoever may read .chainload/ may see this model's file names, hashes and headers; otherwise those of a model that needs a login are yours alone, and a bucket refuses them
+    #[arg(long, env = "CHAINLOAD_MANIFESTS_GUARDED", value_parser = BoolishValueParser::new())]
+    manifests_guarded: bool,
 }
 
 impl Args {
     fn with_store<T>(&self, work: impl AsyncFnOnce(Store) -> Result<T, StoreError>) -> anyhow::Result<T> {
-        let guarded = Guarded { packs: self.packs_guarded, uploads: self.uploads_guarded };
+        let guarded = Guarded {
+            manifests: self.manifests_guarded,
+            packs: self.packs_guarded,
+            uploads: self.uploads_guarded,
+        };
         self.store.with(async |store| {
             work(store.with_incomplete_allowed(self.allow_incomplete).with_guarded(guarded)).await
         })

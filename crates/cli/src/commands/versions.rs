@@ -1,4 +1,4 @@
-use chainload_store::{Catalog, PublishedVersion};
+use chainload_store::{Catalog, PublishedVersion, StoreError};
 use clap::builder::BoolishValueParser;
 
 use super::StoreLocation;
@@ -33,7 +33,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         output::line(output::table(header, versions.iter().map(row)))?;
     }
     let causes = String::from_iter(damage.iter().map(|cause| format!("\n  {cause}")));
-    anyhow::ensure!(damage.is_empty(), "this listing is not whole:{causes}");
+    let (is_whole, gaps) = (damage.is_empty(), format!("this listing is not whole:{causes}"));
+    if let Some(denial) = damage.into_iter().find(|it| matches!(it, StoreError::Denied { .. })) {
+        return Err(anyhow::Error::new(denial).context(gaps));
+    }
+    anyhow::ensure!(is_whole, gaps);
     Ok(())
 }
 

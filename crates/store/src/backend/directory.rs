@@ -193,8 +193,10 @@ impl Directory {
     /// One of our own files, in one attempt. [`Self::sync`] makes its name last.
     pub async fn write(&self, path: &Path, bytes: PutPayload, forerunner: &Path) -> Result<(), StoreError> {
         let (place, forerunner) = (path.clone(), forerunner.clone());
+        let manifest = crate::catalog::manifest_behind(forerunner.as_ref());
         self.write_by(path, move |root| {
-            replace(&root.join(place.as_ref()), &bytes, &root.join(forerunner.as_ref()))
+            let manifest = manifest.map(|it| root.join(it));
+            replace(&root.join(place.as_ref()), &bytes, &root.join(forerunner.as_ref()), manifest.as_deref())
         })
         .await
     }

@@ -105,7 +105,7 @@ impl Access {
             drop(file);
             _ = fs::remove_file(path);
             let cause = "it keeps no modes, so the copy would be more open than its original; once whoever may read \
-                there may read this model, say so with --uploads-guarded or --packs-guarded";
+                there may read this model, say so with --uploads-guarded, --packs-guarded or --manifests-guarded";
             return Err(io::Error::new(io::ErrorKind::Unsupported, cause));
         }
         Ok(file)

@@ -26,20 +26,34 @@ const GROUP_WRITES: u32 = 0o020;
 const ALL_READ: u32 = 0o044;
 const ALL_LIST: u32 = 0o055;
 
-/// The file keeps the readers of `forerunner`, which is usually `path` itself. The caller syncs the folders.
-pub fn replace(path: &Path, bytes: &PutPayload, forerunner: &Path) -> io::Result<()> {
-    through_draft(path, bytes, |draft| create_for_readers_of(forerunner, draft))
-}
-
-fn create_for_readers_of(forerunner: &Path, draft: &Path) -> io::Result<File> {
-    draft.parent().map_or(Ok(()), fs::create_dir_all)?;
-    let draft = File::create_new(draft)?;
-    match fs::symlink_metadata(forerunner) {
-        Ok(old) if old.is_file() => keep_readers(forerunner, &old, &draft)?,
-        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-        _ => {}
-    }
-    Ok(draft)
+/// The file keeps the readers of `forerunner`, which is usually `path` itself. If it tells of a version whose `manifest`
+/// is private, it gets that one's readers in place of the umask's. The caller syncs the folders.
+pub fn replace(
+    path: &Path,
+    bytes: &PutPayload,
+    forerunner: &Path,
+    manifest: Option<&Path>,
+) -> io::Result<()> {
+    let look = |path: &Path| match fs::symlink_metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        found => found.map(|it| it.is_file().then_some(it)),
+    };
+    through_draft(path, bytes, |draft| {
+        let private = match manifest {
+            Some(path) => look(path)?.filter(|it| it.mode() & ALL_READ != ALL_READ).map(|it| (path, it)),
+            None => None,
+        };
+        let file = if private.is_some() {
+            Access::PRIVATE.or_at_most(Access::PUBLIC).create_in_same_store(draft)?
+        } else {
+            draft.parent().map_or(Ok(()), fs::create_dir_all)?;
+            File::create_new(draft)?
+        };
+        for (path, old) in private.into_iter().chain(look(forerunner)?.map(|it| (forerunner, it))) {
+            keep_readers(path, &old, &file)?;
+        }
+        Ok(file)
+    })
 }
 
 /// The same for a copy of other files' bytes, whose readers it gets instead.

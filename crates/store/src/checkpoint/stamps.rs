@@ -20,6 +20,9 @@ pub type Stamps = BTreeSet<u64>;
 
 impl Store {
     pub(crate) async fn keep_stamps(&self, version: Digest, files: &[ListedFile]) -> Result<(), StoreError> {
+        if files.is_empty() {
+            return Ok(());
+        }
         let stamps = Stamps::from_iter(files.iter().map(stamp));
         match self.write(&stamps_path(version), serde_json::to_vec(&stamps).expect("they are numbers")).await
         {

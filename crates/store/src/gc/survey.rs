@@ -73,8 +73,10 @@ impl<'a> Surveyor<'a> {
     async fn survey(&mut self) -> Result<(), StoreError> {
         self.store.check_is_mounted().await?;
         let (Catalog { versions, damage }, entries) = self.store.inventory(None).await?;
-        if let Some(damage) = damage.first() {
-            return Err(StoreError::Invalid(format!("cannot tell what must be kept: {damage}")));
+        match damage.into_iter().next() {
+            Some(denial @ StoreError::Denied { .. }) => return Err(denial),
+            Some(damage) => return Err(StoreError::Invalid(format!("cannot tell what must be kept: {damage}"))),
+            None => {}
         }
         let urls = self.store.urls().await?;
         // The fleet is asked about just what is judged, by one reading of the clock.

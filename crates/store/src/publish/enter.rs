@@ -9,12 +9,26 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use chainload_model::{Manifest, ModelRef};
+use chainload_model::{Attributes, Manifest, ModelRef};
 
 use crate::{
-    Location, Store, StoreError, VersionRecord, catalog::manifest_path, pack::FLOATS, record::record_path,
-    retry::retrying, sweep::Lookout, turn::Turn,
+    Location, Store, StoreError, VersionRecord,
+    backend::{ListedFile, modes::Access},
+    catalog::manifest_path,
+    pack::FLOATS,
+    record::record_path,
+    retry::retrying,
+    sweep::Lookout,
+    turn::Turn,
 };
+
+/// What is known of a version's files besides their manifest.
+pub struct Beside<'a> {
+    /// Who may read them at their hub or registry.
+    pub source: Access,
+    pub listed: &'a [ListedFile],
+    pub attributes: &'a Attributes,
+}
 
 impl Store {
     /// The record goes last, so an interruption leaves only files that nothing names.
@@ -25,6 +39,7 @@ impl Store {
         manifest: &Manifest,
         location: Location,
         fallbacks: Vec<Location>,
+        Beside { source, listed, attributes }: Beside<'_>,
     ) -> Result<ModelRef, StoreError> {
         let model = ModelRef { name: name.to_owned(), digest: manifest.digest() };
         let confirmation = self.date_publishing(&model).await?;
@@ -45,7 +60,11 @@ impl Store {
         let mut needed = vec![record_path(&model), manifest_path(model.digest)];
         needed.extend(manifest.files().iter().map(|file| own.location.path_of(&file.path)));
         let stake_claim = async {
-            self.write_entries(&model, manifest, &own).await?;
+            // It goes first, since the rest take its readers.
+            Box::pin(self.write_manifest(&model, manifest, &own.location, source)).await?;
+            self.keep_stamps(model.digest, listed).await?;
+            self.keep_attributes(model.digest, attributes).await?;
+            self.write_notes(&model, &own).await?;
             self.confirm(&model, &confirmation).await
         };
         // `gc` heeds those already, so a publisher that must give way does so before the version is listed.
@@ -57,13 +76,7 @@ impl Store {
         Ok(model)
     }
 
-    async fn write_entries(
-        &self,
-        model: &ModelRef,
-        manifest: &Manifest,
-        own: &VersionRecord,
-    ) -> Result<(), StoreError> {
-        Box::pin(self.write_manifest(model, manifest, &own.location)).await?;
+    async fn write_notes(&self, model: &ModelRef, own: &VersionRecord) -> Result<(), StoreError> {
         let mut new_notes = Vec::from_iter(own.places().map(|place| place.note(model)));
         new_notes.extend(self.missing_notes(model).await?);
         for (path, bytes) in &new_notes {

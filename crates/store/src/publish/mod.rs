@@ -16,14 +16,14 @@ use chainload_model::{Digest, FileEntry, MAX_CHUNKS, Manifest, ModelRef, check_n
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 
-use self::upload::Upload;
+use self::{enter::Beside, upload::Upload};
 pub use self::{
     privacy::Guarded,
     upload::{doomed_upload, is_upload, upload_began},
 };
 use crate::{
     Location, Selection, Store, StoreError,
-    backend::{Backend, ListedFile, OWN_FOLDER, parse_path},
+    backend::{Backend, ListedFile, OWN_FOLDER, modes::Access, parse_path},
     blocking, is_source,
     retry::{Job, retrying},
     sweep::Lookout,
@@ -180,9 +180,8 @@ impl Store {
             }
             (None, Backend::Remote(_)) => Default::default(),
         };
-        job.run(self.keep_stamps(manifest.digest(), &listed)).await?;
-        job.run(self.keep_attributes(manifest.digest(), &attributes)).await?;
-        job.run(self.enter(&lookout, name, &manifest, location, by_links.collect())).await
+        let beside = Beside { source: Access::PUBLIC, listed: &listed, attributes: &attributes };
+        job.run(self.enter(&lookout, name, &manifest, location, by_links.collect(), beside)).await
     }
 
     async fn publish_from_source(
@@ -203,13 +202,18 @@ impl Store {
         check(&files, selection, chunk_bytes)?;
         let job = job_for(&files);
         job.run(self.vouch_for_files(&files, &location, selection)).await?;
+        let source = match listing.blobs.iter().max_by_key(|blob| blob.size) {
+            Some(largest) if largest.size > 0 => job.run(self.access_to_entries(url, &largest.path)).await?,
+            _ => Access::PUBLIC,
+        };
         self.try_a_write(&job).await?;
         let hashes = job.run(self.sources.hash(&listing, chunk_bytes, progress)).await?;
         let manifest = Manifest::new(chunk_bytes, files, hashes)
             .map_err(|cause| StoreError::Invalid(format!("cannot index {url}: {cause}")))?;
         let manifest = job.run(self.add_headers(manifest, &location)).await?;
         let lookout = job.run(Lookout::post(self)).await?;
-        let model = job.run(self.enter(&lookout, name, &manifest, location, Vec::new())).await?;
+        let beside = Beside { source, listed: &[], attributes: &Default::default() };
+        let model = job.run(self.enter(&lookout, name, &manifest, location, Vec::new(), beside)).await?;
         for url in [url, &listing.folder] {
             job.run(self.note_origin(url, &model)).await?;
         }

@@ -9,7 +9,7 @@ use object_store::PutPayload;
 use crate::{
     Location, Store, StoreError,
     backend::{
-        Backend,
+        Backend, OWN_FOLDER,
         modes::{Access, admit_readers},
         parse_path,
     },
@@ -21,6 +21,7 @@ use crate::{
 /// The folders whose readers may all read the model, by the operator's word.
 #[derive(Clone, Copy, Default)]
 pub struct Guarded {
+    pub manifests: bool,
     pub packs: bool,
     pub uploads: bool,
 }
@@ -59,6 +60,23 @@ impl Store {
         Ok(Access::PRIVATE)
     }
 
+    /// For the manifest of a model that stays at `url`.
+    pub(super) async fn access_to_entries(&self, url: &str, largest: &str) -> Result<Access, StoreError> {
+        if self.guarded.manifests || self.sources.is_public(largest).await? {
+            return Ok(Access::PUBLIC);
+        }
+        let Backend::Directory(_) = &*self.backend else {
+            return Err(StoreError::Invalid(format!(
+                "{url} needs a login, and a bucket cannot keep its files' names, hashes and headers as private; once \
+                 whoever may read .chainload/ may see those, say so with --manifests-guarded"
+            )));
+        };
+        tracing::warn!(
+            "{url} needs a login, so only you can read its manifest; if agents run as another user, give --manifests-guarded"
+        );
+        Ok(Access::PRIVATE)
+    }
+
     /// A manifest has headers, and hashes of small files. So in a directory it is for those who can read the files at
     /// `place`. One that is there already keeps its readers, who may be loading from another place.
     pub(super) async fn write_manifest(
@@ -66,17 +84,21 @@ impl Store {
         model: &ModelRef,
         manifest: &Manifest,
         place: &Location,
+        source: Access,
     ) -> Result<(), StoreError> {
         let path = manifest_path(model.digest);
         let Backend::Directory(directory) = &*self.backend else {
             return self.write(&path, manifest.encode()).await;
         };
         let files = Vec::from_iter(manifest.files().iter().map(|it| place.path_of(&it.path)));
-        let root = directory.root().to_owned();
+        let (root, is_guarded) = (directory.root().to_owned(), self.guarded.manifests);
         let (access, root, files) = blocking(move || {
             let local = files.iter().filter(|it| !is_source(it));
             let each = local.map(|it| Access::below(&root, it).unwrap_or(Access::PRIVATE));
-            (each.fold(Access::PUBLIC, Access::and), root, files)
+            let access = each.fold(source, Access::and);
+            // Then a mount that keeps no modes does no harm.
+            let is_shielded = is_guarded || Access::below(&root, OWN_FOLDER).is_ok_and(|it| !it.is_public());
+            (if is_shielded { access.or_at_most(Access::PUBLIC) } else { access }, root, files)
         })
         .await;
         if access.is_public() {
@@ -85,8 +107,7 @@ impl Store {
         match retrying(|| self.manifest(model)).await {
             Err(StoreError::UnknownVersion(_) | StoreError::Damaged { .. }) => {
                 let (path, bytes) = (parse_path(&path)?, PutPayload::from(manifest.encode()));
-                retrying(|| directory.write_with(&path, bytes.clone(), access.or_at_most(Access::PUBLIC)))
-                    .await?;
+                retrying(|| directory.write_with(&path, bytes.clone(), access)).await?;
             }
             found => _ = found?,
         }

@@ -41,11 +41,22 @@ impl<'a> OldTag<'a> {
 
     /// Changes whenever the head does. It is 0 while that says nothing, as when a web server has a page for what it lacks.
     pub async fn fingerprint(&self) -> Result<u64, StoreError> {
-        match self.head().await {
-            Ok(head) => Ok(head.map_or(0, |it| hash(&encode(&it.digest, it.number)))),
-            Err(StoreError::Invalid(_) | StoreError::Damaged { .. }) => Ok(0),
+        match fingerprint(self.head().await) {
             Err(error) if self.series.files.may_mean_absent(&error) => Ok(0),
-            Err(error) => Err(error),
+            found => found,
+        }
+    }
+
+    /// For a writer, whose mistake would last. A head that is denied is not absent if the store lists it.
+    pub async fn sure_fingerprint(&self) -> Result<u64, StoreError> {
+        let files = &self.series.files;
+        match fingerprint(self.head().await) {
+            Err(error) if files.may_mean_absent(&error) => {
+                let (folder, name) = files.head.rsplit_once('/').expect("it is in our folder");
+                let names = files.store.names_in(folder).await.unwrap_or_default();
+                if names.iter().any(|it| it == name) { Err(error) } else { Ok(0) }
+            }
+            found => found,
         }
     }
 
@@ -74,6 +85,13 @@ impl<'a> OldTag<'a> {
             return Ok(());
         }
         files.write(files.contend(|| files.take_number(known)).await?, NOTICE.into()).await
+    }
+}
+
+fn fingerprint(head: Result<Option<OldHead>, StoreError>) -> Result<u64, StoreError> {
+    match head {
+        Err(StoreError::Invalid(_) | StoreError::Damaged { .. }) => Ok(0),
+        head => Ok(head?.map_or(0, |it| hash(&encode(&it.digest, it.number)))),
     }
 }
 

@@ -100,7 +100,7 @@ impl<'a> Pointer<'a> {
         // A rival may soon make the old tag unreadable.
         let old = unless_unreadable(self.old_setting(known).await)?;
         let number = files.contend(|| files.take_number(known)).await?;
-        let setting = Setting { digest, replaces: self.old.fingerprint().await? };
+        let setting = Setting { digest, replaces: self.old.sure_fingerprint().await? };
         let step = Move::after(self.last_below(known, number).await?.as_ref(), number, setting);
         let moved = async {
             files.write(number, step.encode()).await?;
@@ -109,16 +109,21 @@ impl<'a> Pointer<'a> {
             self.old.stop_older_readers().await
         };
         let Err(failure) = moved.await else { return Ok(()) };
-        if let Err(error) = Box::pin(self.take_back(known, number, old)).await {
+        if let Err(error) = Box::pin(self.take_back(known, &step, old)).await {
             let cause = format!("{failure}; and then {error}");
             return Err(StoreError::OutcomeUnknown { tag: self.tag.to_string(), cause });
         }
         Err(failure)
     }
 
-    /// Follows move `number` with what came before it, unless another has followed it already.
-    async fn take_back(&self, known: u64, number: u64, old: Option<Setting>) -> Result<(), StoreError> {
-        let files = &self.series.files;
+    /// Follows `failed`, landed or not, with what came before it, unless another has followed it already.
+    async fn take_back(
+        &self,
+        known: u64,
+        failed: &Move<Setting>,
+        old: Option<Setting>,
+    ) -> Result<(), StoreError> {
+        let (files, number) = (&self.series.files, failed.number);
         let before = match self.series.between(known, number).await?.pop() {
             None => self.series.read_move(known).await?,
             last => last,
@@ -129,8 +134,7 @@ impl<'a> Pointer<'a> {
         if !self.series.between(number, next).await?.is_empty() {
             return Ok(());
         }
-        let last = self.last_below(known, next).await?;
-        files.write(next, Move::after(last.as_ref(), next, before).encode()).await
+        files.write(next, Move::after(Some(failed), next, before).encode()).await
     }
 
     /// The move that would leave the old tag in force, if it may still be.
@@ -138,9 +142,9 @@ impl<'a> Pointer<'a> {
         if known > 0 {
             return Ok(None);
         }
-        let replaces = self.old.fingerprint().await?;
+        let replaces = self.old.sure_fingerprint().await?;
         match self.old.digest().await {
-            Err(error) if self.series.files.may_mean_absent(&error) => {
+            Err(error) if replaces == 0 && self.series.files.may_mean_absent(&error) => {
                 Ok(Some(Setting { digest: None, replaces }))
             }
             digest => Ok(Some(Setting { digest: digest?, replaces })),

@@ -87,7 +87,8 @@ async fn a_pack_is_no_more_open_than_the_most_private_of_its_files() {
         let root = tempfile::tempdir().unwrap();
         write(root.path(), &[("m/a", weights(5000)), ("m/b", weights(5000))]);
         fs::set_permissions(root.path(), PermissionsExt::from_mode(0o755)).unwrap();
-        let store = open(root.path()).with_guarded(chainload_store::Guarded { packs: true, uploads: false });
+        let store =
+            open(root.path()).with_guarded(chainload_store::Guarded { packs: true, ..Default::default() });
         let model = publish(&store, "m", "m").await;
         let mode_of_pack = async || {
             store.pack(&model, |_, _| {}).await.unwrap();
