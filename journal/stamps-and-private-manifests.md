@@ -8,7 +8,18 @@ A write through a mapping in a tmpfs may change no time, and is then missed.
 **Manifests.** One had its publisher's umask, and showed a private checkpoint's headers. It now gets the mode that a pack would.
 By itself that would lock out agents that read the files by an ACL, or as their owner while root publishes, so an ACL names those.
 One that exists is not narrowed, since agents may load that version from another place.
-The same was built for gated hubs and registries, and taken out: it cost every such `publish` an anonymous login and a read, and locked out agents of another user.
+Records, notes, attributes, stamps and a source's URL take a private manifest's readers in the one function that writes them, so `gc` cannot widen a record by rewriting it.
+
+**Gated hubs and registries** were first left open, to save an anonymous login and a read at each `publish`. That was a leak. The options:
+
+| option | why |
+| --- | --- |
+| Leave the headers out | The version's digest would depend on where it lies, and names and hashes would still show. |
+| Refuse without a flag | Every first use of a gated model would fail, even for one user on one machine. |
+| **As for uploads: private in a directory, refused in a bucket, and `--manifests-guarded` lifts both** | Chosen. Agents of another user are denied until the flag is given, and `publish` says so. |
+
+**A cut pickle or MessagePack file** is found by walking its items and skipping their payloads. A look at the last byte would pass one cut pickle in 256, and says nothing of PyTorch's older format, which ends in raw storages.
+Their sizes come from the fourth pickle. The fixtures were written by `torch.save`, `pickle` and `msgpack`, and are tested at every length from 16 bytes.
 
 **An index that names an absent tensor** is refused. Some name a tied tensor that was never saved, and those now need `--allow-incomplete`.
 

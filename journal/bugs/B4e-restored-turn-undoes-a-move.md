@@ -1,5 +1,5 @@
 # B4e. A backup that is copied over a tag's files undoes a later move by 55530738
-Status: open
+Status: fixed
 
 **Found by** a model, while fixing B4c, whose fix bred it.
 
@@ -16,4 +16,6 @@ But a store whose tag this release began has no move under that number either. B
 
 To undo B4c's fix would be worse. There a fill that overwrites nothing moves the tag to another store's version. Here a backup overwrites the tag's file, and the tag is then what that file says.
 
-**Test.** `python/tests/sources/test_tag_histories.py::test_an_earlier_copy_of_all_of_a_tags_files_undoes_no_move`, whose second half is expected to fail.
+**Fix.** The two cases cannot be told apart, so a move with no date above the head is an error, for tags and URLs. The next `tag` or `publish` ends it. See [the design](../one-writer-of-tags.md).
+
+**Test.** `python/tests/sources/test_tag_histories.py::test_a_move_that_may_be_another_stores_fails_resolve`.

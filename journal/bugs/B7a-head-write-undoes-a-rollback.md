@@ -1,5 +1,5 @@
 # B7a. A write of the head that is under way undoes a rollback by 0.2.0 or by hand
-Status: open
+Status: fixed
 
 **Found by** reading the fix of B7, by a model.
 
@@ -14,4 +14,6 @@ Status: open
 **Narrowed again.** That was wrong for a directory. There the new head is exchanged for the old one, which is then read, and put back if a person has written it since the last look.
 That leaves NFS and other mounts with no `RENAME_EXCHANGE`, buckets that ignore conditions, and a `tag` that is killed between the two exchanges. A plain overwrite destroys the only trace of the rollback, and the head must be written, since 0.2.0 and scripts read the digest there.
 
-**Test.** `test_the_last_write_of_a_tag_leaves_a_later_rollback_by_hand` passes in `python/tests/sources/test_pauses.py`, for a directory. Its namesake in `test_tag_histories.py`, for such a bucket, is expected to fail.
+**Fix.** Nothing writes that file any more, and a change to it fails `resolve`. See [the design](../one-writer-of-tags.md).
+
+**Test.** `python/tests/sources/test_tag_histories.py::test_no_write_of_a_tag_hides_a_rollback_by_hand`.

@@ -208,7 +208,9 @@ async fn sort_out<T>(
     let (mut reads, mut all) = (stream::iter(reads).buffered(RECORDS_IN_FLIGHT), Vec::new());
     while let Some(read) = reads.next().await {
         all.push(match read {
-            Err(error @ (StoreError::Damaged { .. } | StoreError::Invalid(_) | StoreError::Denied { .. })) => {
+            Err(
+                error @ (StoreError::Damaged { .. } | StoreError::Invalid(_) | StoreError::Denied { .. }),
+            ) => {
                 damage.push(error);
                 Found::Damaged
             }

@@ -75,7 +75,9 @@ impl<'a> Surveyor<'a> {
         let (Catalog { versions, damage }, entries) = self.store.inventory(None).await?;
         match damage.into_iter().next() {
             Some(denial @ StoreError::Denied { .. }) => return Err(denial),
-            Some(damage) => return Err(StoreError::Invalid(format!("cannot tell what must be kept: {damage}"))),
+            Some(damage) => {
+                return Err(StoreError::Invalid(format!("cannot tell what must be kept: {damage}")));
+            }
             None => {}
         }
         let urls = self.store.urls().await?;

@@ -1,9 +1,10 @@
 //! Which of an entry's moves count.
 //!
-//! The head is believed. A higher move counts unless it comes from another history: it names a forerunner that is not
-//! the one which the store has under that number, or one that does not count. What cannot be read contradicts nothing,
-//! and rivals may name the same forerunner. A move by 55530738 names none, so above the head nothing tells whether
-//! it was made here or copied in. That is an error.
+//! The head is believed. A writer names its move there only if the next number was still free once that move had landed.
+//! So every later writer has seen it, and a higher move counts only if it descends from it. Any other comes from another
+//! history: a copy of another store, or what a writer's stale view hid from it. Rivals may name the same forerunner.
+//!
+//! A move by 55530738 names none, so above the head nothing tells whether it was made here. That is an error.
 
 use std::{collections::BTreeSet, marker::PhantomData, ops::ControlFlow};
 
@@ -20,13 +21,15 @@ type Damaged<'a> = Box<dyn Fn(&str, String) -> StoreError + Send + Sync + 'a>;
 
 pub struct Series<'a, V> {
     pub files: Moves<'a>,
+    /// Not so for the tags of earlier releases, where a move counts unless the store contradicts it.
+    pub has_seen_head: bool,
     damaged: Damaged<'a>,
     values: PhantomData<V>,
 }
 
 impl<'a, V: Value> Series<'a, V> {
     pub fn new(files: Moves<'a>, damaged: impl Fn(&str, String) -> StoreError + Send + Sync + 'a) -> Self {
-        Self { files, damaged: Box::new(damaged), values: PhantomData }
+        Self { files, has_seen_head: true, damaged: Box::new(damaged), values: PhantomData }
     }
 
     /// The number in a head that holds nothing else.
@@ -75,7 +78,14 @@ impl<'a, V: Value> Series<'a, V> {
             let is_last = from == 0 || first.is_none() && !retrying(|| self.files.is_taken(from)).await?;
             let next =
                 first.as_ref().and_then(|it| it.follows).map_or(from.saturating_sub(1), |it| it.number);
-            for step in self.readable_between(from, to).await?.0.into_iter().rev().chain(first) {
+            for step in self
+                .scan(from, to, self.has_seen_head && from == known)
+                .await?
+                .0
+                .into_iter()
+                .rev()
+                .chain(first)
+            {
                 let time = match step.unix_nanos {
                     Some(time) => time,
                     None => self.time_of(&self.files.path(step.number)).await?,
@@ -109,26 +119,46 @@ impl<'a, V: Value> Series<'a, V> {
         low: u64,
         high: u64,
     ) -> Result<(Vec<Move<V>>, Option<StoreError>), StoreError> {
-        let (mut own, mut foreign, mut damage) = (Vec::new(), BTreeSet::new(), None);
+        self.scan(low, high, self.has_seen_head).await
+    }
+
+    /// Unless `is_head`, a rival may have passed over move `low`.
+    pub async fn scan(
+        &self,
+        low: u64,
+        high: u64,
+        is_head: bool,
+    ) -> Result<(Vec<Move<V>>, Option<StoreError>), StoreError> {
+        let (mut own, mut foreign, mut damage) = (Vec::<Move<V>>::new(), BTreeSet::new(), None);
         for number in low + 1..high {
-            match self.read_move(number).await {
-                Ok(None) => {}
-                Ok(Some(step)) if self.is_foreign(&step, &foreign).await? => _ = foreign.insert(number),
-                Ok(Some(step)) => {
-                    own.push(step);
-                    damage = None;
+            let step = match self.read_move(number).await {
+                Ok(None) => continue,
+                Ok(Some(step)) => step,
+                Err(error) if error.is_permanent() => {
+                    damage = Some(error);
+                    continue;
                 }
-                Err(error) if error.is_permanent() => damage = Some(error),
                 Err(error) => return Err(error),
+            };
+            let counts = match step.follows {
+                None => true,
+                Some(named) if own.iter().rev().any(|it| it.id() == named) => true,
+                Some(named) if foreign.contains(&named.number) || is_head && named.number < low => false,
+                Some(named) => match self.read_move(named.number).await {
+                    Ok(Some(found)) => found.id() == named,
+                    Ok(None) => !is_head || named.number == low,
+                    Err(error) if error.is_permanent() => true,
+                    Err(error) => return Err(error),
+                },
+            };
+            if counts {
+                own.push(step);
+                damage = None;
+            } else {
+                foreign.insert(number);
             }
         }
         Ok((own, damage))
-    }
-
-    async fn is_foreign(&self, step: &Move<V>, foreign: &BTreeSet<u64>) -> Result<bool, StoreError> {
-        let Some(named) = step.follows else { return Ok(false) };
-        Ok(foreign.contains(&named.number)
-            || unless_unreadable(self.read_move(named.number).await)?.is_some_and(|it| it.id() != named))
     }
 
     /// The first number above `known` that is free.

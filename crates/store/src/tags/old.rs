@@ -8,6 +8,7 @@ use super::Tag;
 use crate::{
     Store, StoreError,
     moves::{
+        Moves,
         format::{Value, decode, encode, hash},
         series::Series,
     },
@@ -32,7 +33,9 @@ pub struct OldHead {
 
 impl<'a> OldTag<'a> {
     pub fn of(tag: &'a Tag, store: &'a Store) -> Self {
-        Self { tag, series: tag.series(store, tag.path()) }
+        let mut series = tag.series(store, tag.path());
+        series.has_seen_head = false;
+        Self { tag, series }
     }
 
     pub async fn head(&self) -> Result<Option<OldHead>, StoreError> {
@@ -41,7 +44,7 @@ impl<'a> OldTag<'a> {
 
     /// Changes whenever the head does. It is 0 while that says nothing, as when a web server has a page for what it lacks.
     pub async fn fingerprint(&self) -> Result<u64, StoreError> {
-        match fingerprint(self.head().await) {
+        match self.read_fingerprint().await {
             Err(error) if self.series.files.may_mean_absent(&error) => Ok(0),
             found => found,
         }
@@ -50,13 +53,25 @@ impl<'a> OldTag<'a> {
     /// For a writer, whose mistake would last. A head that is denied is not absent if the store lists it.
     pub async fn sure_fingerprint(&self) -> Result<u64, StoreError> {
         let files = &self.series.files;
-        match fingerprint(self.head().await) {
+        match self.read_fingerprint().await {
             Err(error) if files.may_mean_absent(&error) => {
                 let (folder, name) = files.head.rsplit_once('/').expect("it is in our folder");
                 let names = files.store.names_in(folder).await.unwrap_or_default();
                 if names.iter().any(|it| it == name) { Err(error) } else { Ok(0) }
             }
             found => found,
+        }
+    }
+
+    async fn read_fingerprint(&self) -> Result<u64, StoreError> {
+        let files = &self.series.files;
+        let series =
+            Series::<Option<Digest>>::new(Moves::new(files.store, files.head.clone()), |path, cause| {
+                StoreError::damaged(path, cause)
+            });
+        match series.read(&files.head, |text| OldHead::decode(text, self.tag)).await {
+            Err(StoreError::Damaged { .. }) => Ok(0),
+            head => Ok(head?.map_or(0, |it| hash(&encode(&it.digest, it.number)))),
         }
     }
 
@@ -85,13 +100,6 @@ impl<'a> OldTag<'a> {
             return Ok(());
         }
         files.write(files.contend(|| files.take_number(known)).await?, NOTICE.into()).await
-    }
-}
-
-fn fingerprint(head: Result<Option<OldHead>, StoreError>) -> Result<u64, StoreError> {
-    match head {
-        Err(StoreError::Invalid(_) | StoreError::Damaged { .. }) => Ok(0),
-        head => Ok(head?.map_or(0, |it| hash(&encode(&it.digest, it.number)))),
     }
 }
 

@@ -11,6 +11,7 @@ use crate::{
         format::{Move, Value},
         series::{Series, unless_unreadable},
     },
+    retry::retrying,
 };
 
 pub struct Pointer<'a> {
@@ -104,26 +105,23 @@ impl<'a> Pointer<'a> {
         let step = Move::after(self.last_below(known, number).await?.as_ref(), number, setting);
         let moved = async {
             files.write(number, step.encode()).await?;
-            self.series.set_start(number).await?;
+            if !retrying(|| files.is_taken(number + 1)).await? {
+                self.series.set_start(number).await?;
+            }
             confirm.await?;
             self.old.stop_older_readers().await
         };
         let Err(failure) = moved.await else { return Ok(()) };
-        if let Err(error) = Box::pin(self.take_back(known, &step, old)).await {
+        if let Err(error) = Box::pin(self.take_back(known, number, old)).await {
             let cause = format!("{failure}; and then {error}");
             return Err(StoreError::OutcomeUnknown { tag: self.tag.to_string(), cause });
         }
         Err(failure)
     }
 
-    /// Follows `failed`, landed or not, with what came before it, unless another has followed it already.
-    async fn take_back(
-        &self,
-        known: u64,
-        failed: &Move<Setting>,
-        old: Option<Setting>,
-    ) -> Result<(), StoreError> {
-        let (files, number) = (&self.series.files, failed.number);
+    /// Follows move `number` with what came before it, unless another has followed it already.
+    async fn take_back(&self, known: u64, number: u64, old: Option<Setting>) -> Result<(), StoreError> {
+        let files = &self.series.files;
         let before = match self.series.between(known, number).await?.pop() {
             None => self.series.read_move(known).await?,
             last => last,
@@ -131,10 +129,11 @@ impl<'a> Pointer<'a> {
         let before = before.map(|it| it.value).or(old);
         let before = before.ok_or_else(|| StoreError::Invalid("what it was before cannot be read".into()))?;
         let next = files.contend(|| files.take_number(number)).await?;
-        if !self.series.between(number, next).await?.is_empty() {
+        if !self.series.scan(number, next, false).await?.0.is_empty() {
             return Ok(());
         }
-        files.write(next, Move::after(Some(failed), next, before).encode()).await
+        let last = self.last_below(known, next).await?;
+        files.write(next, Move::after(last.as_ref(), next, before).encode()).await
     }
 
     /// The move that would leave the old tag in force, if it may still be.
