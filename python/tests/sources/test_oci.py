@@ -243,7 +243,9 @@ def test_tokens_expire_blobs_redirect_and_rates_are_limited_as_at_public_registr
         agent.command("evict", ref, check=True)
         state["token"] = "second"
         assert load(agent, ref) == files
-        assert [it.status for it in tokens.log] == [200, 401, 200, 200], "publish, as a stranger too; two loads"
+        assert [it.status for it in tokens.log] == [200, 401, 200, 200], (
+            "publish, as a stranger too; two loads"
+        )
 
         log_in(front.host, "me:wrong")
         assert_fails(cluster.try_index(f"oci://{front.host}/models/llama:v1"), DENIED, "does not accept")

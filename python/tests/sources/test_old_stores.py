@@ -55,6 +55,8 @@ def test_the_urls_removals_packs_and_differences_of_55530738_hold(cluster: Clust
 def test_filling_a_new_store_from_one_of_55530738_moves_no_tag(cluster: Cluster) -> None:
     tag(cluster, ref := cluster.publish("m", {"w": b"new"}), cluster.store)
     fill(cluster, "55530738")
-    assert_fails(cluster.command("resolve", "m:prod", "--store", cluster.store), BAD_REQUEST, "in doubt", ref[2:])
+    assert_fails(
+        cluster.command("resolve", "m:prod", "--store", cluster.store), BAD_REQUEST, "in doubt", ref[2:]
+    )
     tag(cluster, ref, cluster.store)
     assert resolve(cluster, cluster.store) == ref

@@ -172,10 +172,18 @@ def test_what_describes_a_model_at_a_source_is_open_only_if_that_is_or_by_the_pu
     publish = ["publish", registry.artifact if guard == "registry" else "hf://org/llama", "--name=m"]
     for flags, is_open in ([], guard == "none"), (["--manifests-guarded"], True):
         assert_fails(cluster.command(*publish, *flags, "--store", cluster.store, umask=0o022), 0)
-        found = [it for part in ("manifests/*", "versions/*", "origins/*@url") for it in cluster.store.glob(f".chainload/{part}")]
-        assert {stat.S_IMODE(it.stat().st_mode) for it in found if ".published-" not in it.name} == {0o644 if is_open else 0o600}
+        found = [
+            it
+            for part in ("manifests/*", "versions/*", "origins/*@url")
+            for it in cluster.store.glob(f".chainload/{part}")
+        ]
+        assert {stat.S_IMODE(it.stat().st_mode) for it in found if ".published-" not in it.name} == {
+            0o644 if is_open else 0o600
+        }
         with Bucket({}) as bucket:
-            assert_fails(cluster.command(*publish, *flags, "--store", bucket.store), 0 if is_open else BAD_REQUEST)
+            assert_fails(
+                cluster.command(*publish, *flags, "--store", bucket.store), 0 if is_open else BAD_REQUEST
+            )
             assert bool(bucket.objects) == is_open
 
 

@@ -180,7 +180,11 @@ def test_tag_hashes_all_of_an_object_only_if_its_etag_has_changed(cluster: Clust
 
 
 def descriptions(cluster: Cluster) -> list[Path]:
-    return [it for part in ("manifests", "versions", "attributes") for it in (cluster.store / ".chainload" / part).iterdir()]
+    return [
+        it
+        for part in ("manifests", "versions", "attributes")
+        for it in (cluster.store / ".chainload" / part).iterdir()
+    ]
 
 
 def test_a_private_record_stays_so_when_it_is_retired_and_hides_no_other(cluster: Cluster) -> None:
@@ -197,7 +201,9 @@ def test_a_private_record_stays_so_when_it_is_retired_and_hides_no_other(cluster
         os.chown(path, 4001, 4001)
     public = cluster.publish("open", {"w": b"weights"})
     powerless = ["setpriv", "--inh-caps=-all", "--bounding-set=-all"]
-    listed = subprocess.run([*powerless, BINARY, "versions", "--store", cluster.store], capture_output=True, text=True)
+    listed = subprocess.run(
+        [*powerless, BINARY, "versions", "--store", cluster.store], capture_output=True, text=True
+    )
     assert_fails(listed, DENIED, "versions/m@")
     assert public in listed.stdout
 

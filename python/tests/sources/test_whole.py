@@ -150,7 +150,9 @@ def test_an_index_that_names_an_absent_tensor_is_refused(cluster: Cluster) -> No
     assert_fails(cluster.try_index("m"), BAD_DATA, '"lost"')
 
 
-@pytest.mark.parametrize("name", ["pytorch_model.bin", "flax_model.msgpack", "protocol-2.pkl", "protocol-5.pkl"])
+@pytest.mark.parametrize(
+    "name", ["pytorch_model.bin", "flax_model.msgpack", "protocol-2.pkl", "protocol-5.pkl"]
+)
 def test_a_cut_pickle_or_msgpack_file_is_refused(cluster: Cluster, name: str) -> None:
     whole = (Path(__file__).parents[3] / "crates/store/tests/fixtures/walked" / name).read_bytes()
     cluster.publish("m", {name: whole})
