@@ -13,7 +13,13 @@ fn forge(host: &Host, file: &str, filler: &str) -> Result<String> {
 
 fn store(host: &Host, manifest: Manifest) -> Result<String> {
     fs::write(host.path(&format!("store/.chainload/manifests/{}", manifest.digest())), manifest.encode())?;
-    Ok(format!("a@{}", manifest.digest()))
+    // Its name needs a record, and that of the true `a` will do.
+    let (records, model) = (host.path("store/.chainload/versions"), format!("a@{}", manifest.digest()));
+    let is_record = |name: &str| name.starts_with("a@") && name.len() == model.len();
+    let mut names = fs::read_dir(&records)?.flatten().map(|it| it.file_name());
+    let record = names.find(|it| it.to_str().is_some_and(is_record)).expect("`a` is published");
+    fs::copy(records.join(record), records.join(&model))?;
+    Ok(model)
 }
 
 /// Returns the start of the answer, and leaves the rest unread.
