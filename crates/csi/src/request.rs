@@ -9,7 +9,7 @@ use chainload_model::{AnyRef, Selection};
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
-use crate::grpc::messages::Publish;
+use crate::grpc::messages::{Publish, READ_ONLY_MANY};
 
 /// Begins the attributes that the kubelet adds. It overwrites any that a pod has given.
 const KUBELETS: &str = "csi.storage.k8s.io/";
@@ -25,6 +25,9 @@ pub struct Request {
     pub wanted: String,
     #[serde(default)]
     pub part: Option<Selection>,
+    /// The pod does not say `readOnly`, so a container's runtime may make our mount writable again.
+    #[serde(default)]
+    pub may_be_writable: bool,
     /// Whether no other pod must have the same version.
     #[serde(skip)]
     is_whole_replica: bool,
@@ -66,7 +69,14 @@ impl Request {
             .get(WHOLE_REPLICA)
             .map_or(Ok(false), |it| it.parse())
             .map_err(|_| Status::invalid_argument(r#"`wholeReplica` is "true" or "false""#))?;
-        Ok(Self { target: asked.target_path.into(), pod, wanted, part, is_whole_replica })
+        Ok(Self {
+            target: asked.target_path.into(),
+            pod,
+            wanted,
+            part,
+            may_be_writable: !asked.readonly,
+            is_whole_replica,
+        })
     }
 
     /// Each pod resolves a tag by itself, and nothing in the cluster tells which pods must agree. This is asked only
@@ -105,8 +115,9 @@ fn model_of(asked: &Publish) -> Result<String, String> {
     if !mount.is_some_and(|it| it.mount_flags.is_empty()) {
         return Err("a model is a folder, and takes neither `volumeMode: Block` nor `mountOptions`".into());
     }
-    // The container's runtime would make it writable again.
-    if !asked.readonly {
+    // Only the immutable flag protects such a mount, and a part's folders never have that.
+    let mode = asked.volume_capability.as_ref().and_then(|it| it.access_mode.as_ref());
+    if !asked.readonly && (mode != Some(&READ_ONLY_MANY) || attributes.contains_key("only")) {
         return Err("set `readOnly: true` in the pod's `csi` or `persistentVolumeClaim`".into());
     }
     if !asked.target_path.starts_with('/') {
@@ -155,7 +166,7 @@ mod tests {
         let given = attributes.iter().map(|&(key, value)| (key.into(), value.into()));
         Publish {
             target_path: "/target".into(),
-            volume_capability: Some(Capability { mount: Some(MountVolume::default()) }),
+            volume_capability: Some(Capability { mount: Some(MountVolume::default()), access_mode: None }),
             readonly: true,
             volume_context: kubelets.into_iter().chain(given).collect(),
         }
@@ -165,7 +176,10 @@ mod tests {
     fn each_mistake_is_named() {
         let (tag, long) = (("model", "m:prod"), format!("m:{}", "x".repeat(9999)));
         let options = MountVolume { mount_flags: vec!["rw".into()] };
-        let with = |mount| Publish { volume_capability: Some(Capability { mount }), ..inline(&[tag]) };
+        let with = |mount| Publish {
+            volume_capability: Some(Capability { mount, access_mode: None }),
+            ..inline(&[tag])
+        };
         for (asked, words) in [
             (inline(&[tag, ("files", "*.json")]), "unknown attribute `files`"),
             (inline(&[tag, ("only", "*.json")]), "parts of two versions"),

@@ -53,7 +53,18 @@ pub struct Capability {
     /// `None` for a block device.
     #[prost(message, optional, tag = "2")]
     pub mount: Option<MountVolume>,
+    #[prost(message, optional, tag = "3")]
+    pub access_mode: Option<AccessMode>,
 }
+
+#[derive(Clone, PartialEq, Message)]
+pub struct AccessMode {
+    #[prost(int32, tag = "1")]
+    pub mode: i32,
+}
+
+/// `MULTI_NODE_READER_ONLY`.
+pub const READ_ONLY_MANY: AccessMode = AccessMode { mode: 3 };
 
 #[derive(Clone, Message)]
 pub struct MountVolume {

@@ -98,7 +98,7 @@ pub fn unless_absent(removal: io::Result<()>) -> io::Result<()> {
 #[test]
 fn a_record_of_an_earlier_release_opens() {
     let (folder, model) = (tempfile::tempdir().unwrap(), format!("m@{}", "ab".repeat(32)));
-    let written = serde_json::json!({
+    let mut written = serde_json::json!({
         "request": {
             "target": "/pods/1/mount",
             "pod": {"namespace": "team", "name": "a", "uid": "1"},
@@ -110,5 +110,6 @@ fn a_record_of_an_earlier_release_opens() {
         "shown": {"path": "/ram/m", "gate": 7},
     });
     fs::write(folder.path().join("a.json"), written.to_string()).unwrap();
+    written["request"]["may_be_writable"] = false.into();
     assert_eq!(serde_json::to_value(Record::all_in(folder.path()).unwrap()).unwrap()[0], written);
 }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::Result;
-use chainload_csi::grpc::messages::{Capability, MountVolume, Publish, Unpublish};
+use chainload_csi::grpc::messages::{Capability, MountVolume, Publish, READ_ONLY_MANY, Unpublish};
 use chainload_lab::wait_until;
 use nix::sched::{CloneFlags, unshare};
 use rustix::mount::{
@@ -27,6 +27,8 @@ pub struct Kubelet {
     pub rig: Rig,
     pub only: Option<&'static str>,
     pub is_whole_replica: bool,
+    /// The volume is `ReadOnlyMany`, and its pod does not say `readOnly`.
+    pub is_as_under_kserve: bool,
     api_server: String,
     /// Of the pod that its calls are about. Each is named `team/server`.
     uid: String,
@@ -55,6 +57,7 @@ impl Kubelet {
             plugin: None,
             only: None,
             is_whole_replica: false,
+            is_as_under_kserve: false,
             rig: Rig::on(host, flags)?,
             api_server,
             uid,
@@ -102,8 +105,11 @@ impl Kubelet {
         let ours = ours.map(|(key, value)| (format!("csi.storage.k8s.io/{key}"), value.to_owned()));
         let asked = Publish {
             target_path: self.target().display().to_string(),
-            volume_capability: Some(Capability { mount: Some(MountVolume::default()) }),
-            readonly: true,
+            volume_capability: Some(Capability {
+                mount: Some(MountVolume::default()),
+                access_mode: self.is_as_under_kserve.then_some(READ_ONLY_MANY),
+            }),
+            readonly: !self.is_as_under_kserve,
             volume_context: ours
                 .into_iter()
                 .chain([("model".into(), model.into())])

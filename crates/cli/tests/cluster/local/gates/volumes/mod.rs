@@ -348,3 +348,32 @@ fn a_target_whose_record_is_lost_is_removed_all_the_same() -> Result<()> {
     assert!(!node.target().exists());
     node.unpublish()
 }
+
+#[test]
+fn a_claim_that_its_pod_does_not_call_read_only_mounts_and_cannot_be_changed() -> Result<()> {
+    let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
+    (node.is_as_under_kserve, node.only) = (true, Some("late.bin"));
+    assert!(node.publish(&node.rig.model).unwrap_err().to_string().contains("readOnly"));
+    node.only = None;
+    assert!(node.publish_within(&node.rig.model, Duration::from_secs(1)).is_err(), "it started early");
+    node.rig.let_the_weights_go().and_then(|()| node.publish(&node.rig.model))?;
+    let mut container = node.container("private")?;
+    assert_eq!(container.ask("mount -o remount,bind,rw $M; echo $?")?, "0");
+    let changes = "touch $M/late.bin || touch $M/new || touch $M/sub/new || rm -f $M/config.json";
+    assert_eq!(container.ask(&format!("({changes}) 2>/dev/null || echo refused"))?, "refused");
+    assert_eq!(container.ask(SAME)?, "same");
+    Ok(())
+}
+
+#[test]
+fn such_a_claim_is_refused_where_nothing_is_immutable() -> Result<()> {
+    let Some(mut node) = Kubelet::new(&[])? else { return Ok(()) };
+    (node.is_as_under_kserve, node.rig.agent) = (true, None);
+    let mut agent = node.rig.host.program(None, "setpriv");
+    agent.args(["--bounding-set=-linux_immutable", crate::BINARY, "agent"]).args(&node.rig.flags);
+    node.rig.agent = Some(node.rig.host.start(agent, "home/socket")?);
+    node.rig.let_the_weights_go()?;
+    assert!(node.publish(&node.rig.model).unwrap_err().to_string().contains("immutable"));
+    assert!(!node.target().exists());
+    Ok(())
+}
