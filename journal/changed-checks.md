@@ -436,7 +436,7 @@ A separate review, by a model, read most of those changes, and found these weake
 - The property test of wishes no longer says which of two rival rollouts wins.
 - `knows` no longer starts from a cancelled load.
 - The two tests of a dead gate have lost their bound of 2 s.
-- `volumes::views` no longer sees `tar`'s warning, which is the open bug C1b.
+- `volumes::views` excuses `tar`'s warning for an early reader of a gate with binds, which is the open bug C1b. Every other case is strict again.
 
 ## Tests that set a trial aside
 

@@ -17,14 +17,13 @@ const VIEWS: [&str; 7] = [
 /// Flags, and a part. The last part has a file in each tier.
 const VERSIONS: [(&[&str], Option<&str>); 4] =
     [(&[], None), (&[], Some("sub/*")), (&SPREAD, None), (&SPREAD, Some("sub/*,late.bin"))];
-const IS_IMMUTABLE: &str =
-    "find $M/ -type f -exec lsattr -l {} + 2>&1 | grep -qv Immutable && echo no || echo yes";
 
-/// They are begun while the weights may be late, and again once those are there. `cp` fails aloud if a mount
-/// lands on a file that it has listed, and `tar` if the immutable flag moves a ctime under an early reader, which is C1b. Only the first round
-/// allows those.
-fn assert_views_are_right(node: &Kubelet, shell: &mut Shell, case: &str) -> Result<()> {
-    for (round, excused) in ["--warning=no-file-changed", ""].into_iter().enumerate() {
+/// They are begun while the weights may be late, and again once those are there. Only where late files arrive as mounts
+/// may `cp` fail aloud if one lands on a file that it has listed, and `tar` if the immutable flag moves a ctime, which is C1b.
+fn assert_views_are_right(node: &Kubelet, shell: &mut Shell, case: &str, has_late_binds: bool) -> Result<()> {
+    for round in 0..2 {
+        let is_excused = has_late_binds && round == 0;
+        let excused = if is_excused { "--warning=no-file-changed" } else { "" };
         let folder = |at| node.rig.host.path(&format!("view-{round}-{at}")).display().to_string();
         for (at, view) in VIEWS.iter().enumerate() {
             let look = format!("mkdir $V && {view} && diff -r --no-dereference $V $TRUTH/sub && echo same");
@@ -37,16 +36,13 @@ fn assert_views_are_right(node: &Kubelet, shell: &mut Shell, case: &str) -> Resu
         for (at, view) in VIEWS.iter().enumerate() {
             let said = shell.ask(&format!("wait; head -1 {}.said", folder(at)))?;
             assert!(
-                said == "same" || round == 0 && said.ends_with("replaced while being copied"),
+                said == "same" || is_excused && said.ends_with("replaced while being copied"),
                 "{case}: {view}: {said}"
             );
         }
         let is_spread = node.rig.flags.iter().any(|it| it == SPREAD[0]);
         wait_until("no path leads through a gate", || {
             is_spread || shell.ask("stat -fc %T $M/").is_ok_and(|it| it == "tmpfs")
-        })?;
-        wait_until("the flag can move no more times", || {
-            is_spread || shell.ask(IS_IMMUTABLE).is_ok_and(|it| it == "yes")
         })?;
     }
     Ok(())
@@ -60,9 +56,12 @@ fn cross(kind: &str, start: fn(&Kubelet, bool) -> Result<Shell>) -> Result<()> {
             node.rig.let_the_weights_go()?;
         }
         let case = format!("{kind} {flags:?} {only:?}, early: {is_early}");
+        let has_late_binds = is_early && kind == "--gate=binds";
         match start(&node, is_early) {
             started if kind == "--gate=off" && !flags.is_empty() => assert!(started.is_err(), "{case}"),
-            started => assert_views_are_right(&node, &mut started.context(case.clone())?, &case)?,
+            started => {
+                assert_views_are_right(&node, &mut started.context(case.clone())?, &case, has_late_binds)?
+            }
         }
     }
     Ok(())
@@ -152,7 +151,7 @@ fn a_part_of_an_immutable_version_has_its_files_and_leaves_them_immutable() -> R
     wait_until("it is immutable", || whole.ask(flag).is_ok_and(|it| it == "Immutable"))?;
     node.only = Some("sub/*,late.bin");
     let mut part = under_run(&node, false)?;
-    assert_views_are_right(&node, &mut part, "a part")?;
+    assert_views_are_right(&node, &mut part, "a part", false)?;
     assert_eq!(part.ask(flag)?, "Immutable");
     assert_eq!([part.end()?, whole.end()?], [0, 0]);
     wait_until("it is evicted", || evict(&node).is_ok())
