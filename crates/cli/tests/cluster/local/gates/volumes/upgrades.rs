@@ -12,6 +12,9 @@ fn a_volume_of_a_release_carries_over_under_its_container() -> Result<()> {
         (node.plugin, node.rig.agent, node.rig.host.binary) = (None, None, File::open(binary)?);
         node.rig.start_agent().and_then(|()| node.replace_plugin())
     };
+    // No release starts on a tier that this build has had.
+    node.rig.agent = None;
+    fs::remove_dir_all(node.rig.host.path("home/ram"))?;
     change_to(&mut node, &std::env::var("CHAINLOAD_TEST_OLD_BINARY")?)?;
     succeeds(node.rig.host.command(&["tag", &node.rig.model, "prod"]))?;
     node.publish("m:prod")?;
