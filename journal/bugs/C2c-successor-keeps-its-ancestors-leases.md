@@ -1,5 +1,5 @@
 # C2c. A Python server's successor keeps its dead ancestors' leases
-Status: open
+Status: fixed
 
 **Found by.** A separate test of the readers' fixes, by a model.
 
@@ -14,6 +14,10 @@ This cured the symptom, but twice had a live server's model evicted, and was und
 Two wider rules were not built, since each would do the same. To count only those that have a file open misses a server that reads late. To let go for any descendant that opens a model misses an engine that is given one path and opens a draft model itself.
 
 **Why no sign will do.** Take a script that starts itself and exits, and whose second process opens another model. That may be the next version, and the first is then not needed. Or it is a draft model, and the process will later read the first one's path from a file.
-Until that read both have made the same calls, and they need opposite answers. Only the launcher knows, and it can say so by closing its model.
+Until that read both have made the same calls, and they need opposite answers. Only the launcher knows.
 
-**Test.** `test_a_successor_lets_go_of_its_dead_launchers_lease`, which is expected to fail.
+**Fix.** The launcher says so: a child has the lease only if it is given `fileno()`. See [the rule](../leases-by-ancestry.md).
+
+**Test.** `test_a_successor_lets_go_of_its_dead_launchers_lease`.
+
+**Cost.** A child that outlives its launcher, and is given only the path, has no lease.

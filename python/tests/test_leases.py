@@ -4,11 +4,10 @@ import os
 import signal
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, Agent, Cluster, known_bug, make_mutable, require, wait_until
+from conftest import BINARY, Agent, Cluster, make_mutable, require, wait_until
 
 import chainload
 
@@ -156,19 +155,19 @@ def test_so_is_a_server_that_it_has_started(node):
 @pytest.mark.parametrize(
     "launch",
     [
-        "subprocess.Popen(server, env={}, start_new_session=True)",
-        "subprocess.run(['setsid', '-f', *server]); os._exit(0)",
-        "os.wait() if os.fork() else os._exit(subprocess.run(['setsid', '-f', *server]).returncode)",
-        "import ctypes; ctypes.PyDLL(None).fork() or (os.closerange(3, 999), os.execv(server[0], server))",
+        "subprocess.Popen(server, env={}, start_new_session=True, pass_fds=lease)",
+        "subprocess.run(['setsid', '-f', *server], pass_fds=lease); os._exit(0)",
+        "os.wait() if os.fork() else os._exit(subprocess.call(['setsid', '-f', *server], pass_fds=lease))",
+        "import ctypes; ctypes.PyDLL(None).fork() or os.execv(server[0], server)",
     ],
 )
 @pytest.mark.parametrize("is_spoilt", [False, True])
-def test_a_server_that_outlives_its_launcher_keeps_the_lease_and_is_watched(
+def test_a_server_that_outlives_its_launcher_with_the_descriptor_keeps_the_lease_and_is_watched(
     node: tuple[str, Agent], launch: str, is_spoilt: bool
 ) -> None:
     ref, agent = node
     server = "['/bin/sh', '-c', 'echo $0; read _', model.path]"
-    reader = start(node, f"import subprocess; server = {server}; {launch}")
+    reader = start(node, f"import subprocess; server, lease = {server}, [model.fileno()]; {launch}")
     folder = reader.stdout.readline().strip()
     assert reader.wait() == 0
     assert agent.command("evict", ref).returncode == IN_USE
@@ -182,74 +181,39 @@ def test_a_server_that_outlives_its_launcher_keeps_the_lease_and_is_watched(
     wait_until(lambda: not os.path.lexists(folder))
 
 
-def test_a_server_with_no_token_keeps_the_lease_of_a_killed_launcher(node: tuple[str, Agent]) -> None:
+@pytest.mark.parametrize("is_given_it", [False, True])
+def test_a_killed_launchers_server_has_the_lease_only_by_its_descriptor(
+    node: tuple[str, Agent], is_given_it: bool
+) -> None:
     ref, agent = node
-    launch = "import subprocess; subprocess.Popen(['/bin/cat'], env={}, stderr=subprocess.DEVNULL)"
-    reader = start(node, f"{launch}; print(model._keeper._process._pid); signal.pause()")
-    status = Path("/proc", reader.stdout.readline().strip(), "status")
-
-    def checks() -> int:
-        return int(status.read_text().partition("\nvoluntary_ctxt_switches:")[2].split()[0])
-
-    enough, not_before = checks() + 30, time.monotonic() + 3
-    wait_until(lambda: checks() > enough and time.monotonic() > not_before)
-    reader.terminate()
-    assert (reader.wait(), reader.stderr.read()) == (-signal.SIGTERM, "")
-    assert agent.command("evict", ref).returncode == IN_USE
-    reader.stdin.close()
-    wait_until(lambda: agent.command("evict", ref).returncode == 0)
+    launch = f"subprocess.Popen(['/bin/cat'], env={{}}, pass_fds=[model.fileno()] * {is_given_it})"
+    reader = start(node, f"import subprocess; {launch}; print(); signal.pause()")
+    with reader.stdin:
+        reader.stdout.readline()
+        reader.kill()
+        reader.wait()
+        assert agent.command("evict", ref).returncode == (IN_USE if is_given_it else 0)
+    wait_until(lambda: agent.command("evict", ref).returncode != IN_USE)
 
 
 SERVER = """
 import chainload, subprocess, sys
 socket, ours, *rest = sys.argv[1:]
 model = chainload.open(ours, socket=socket)
-if rest[1:]:
-    subprocess.Popen([sys.executable, "-u", rest[0], socket, rest[1], rest[2].format(model.path)])
+if rest:
+    subprocess.Popen([sys.executable, "-u", __file__, socket, *rest])
 else:
     subprocess.run(["sh", "-c", "echo up; read _"])
 """
 
 
-def hand_over(cluster: Cluster, node: tuple[str, Agent], program: str, given: str) -> subprocess.Popen[str]:
-    """`old.py` opens the node's model, starts `program`, which opens another, and exits."""
-    (ref, agent), other, folder = node, cluster.publish("next", {"w": b"others"}), cluster.dir / "programs"
-    for name in "old.py", program:
-        (folder / name).parent.mkdir(exist_ok=True)
-        (folder / name).write_text(SERVER + "pass" * ("namesake" in name))
-    argv = [sys.executable, folder / "old.py", agent.socket, ref, folder / program, other, given]
-    return subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-
-
-@pytest.mark.parametrize(
-    ("program", "given"),
-    [
-        ("old.py", ""),
-        ("old.py", "--model={}"),
-        ("new.py", ""),
-        ("release/old.py", ""),
-        ("namesake/old.py", ""),
-    ],
-)
-def test_a_server_that_opens_another_model_keeps_its_dead_launchers_lease(
-    cluster: Cluster, node: tuple[str, Agent], program: str, given: str
-) -> None:
-    ref, agent = node
-    with hand_over(cluster, node, program, given) as first:
-        assert (first.stdout.readline(), first.wait()) == ("up\n", 0)
-        time.sleep(2)  # Long enough for a keeper to let go, if it would.
-        assert agent.command("evict", ref).returncode == IN_USE
-        first.stdin.close()
-        wait_until(lambda: agent.command("evict", ref).returncode == 0)
-
-
 def test_a_successor_lets_go_of_its_dead_launchers_lease(cluster: Cluster, node: tuple[str, Agent]) -> None:
-    ref, agent = node
-    with hand_over(cluster, node, "old.py", "") as first:
+    (ref, agent), other = node, cluster.publish("next", {"w": b"others"})
+    (program := cluster.dir / "server.py").write_text(SERVER)
+    argv = [sys.executable, program, agent.socket, ref, other]
+    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as first:
         assert (first.stdout.readline(), first.wait()) == ("up\n", 0)
-        time.sleep(2)
-        with known_bug("C2c", "it is still leased"):
-            assert agent.command("evict", ref).returncode != IN_USE, "it is still leased"
+        assert [agent.command("evict", it).returncode for it in (ref, other)] == [0, IN_USE]
 
 
 def test_a_part_that_only_an_inherited_lease_keeps_out_is_refused(cluster: Cluster) -> None:
@@ -290,18 +254,19 @@ def test_os_exit_keeps_its_code_if_nothing_has_changed(node: tuple[str, Agent], 
 
 
 def test_a_launchers_caller_does_not_wait_for_its_server(node: tuple[str, Agent]) -> None:
-    reader = start(node, "import subprocess; subprocess.Popen(['cat'], stderr=subprocess.DEVNULL)")
+    reader = start(
+        node, "import subprocess; subprocess.Popen(['cat'], stderr=subprocess.DEVNULL, close_fds=False)"
+    )
     with reader.stdin:
         assert reader.stderr.read() == ""
 
 
 def test_a_forks_keeper_ends_with_the_fork(node: tuple[str, Agent]) -> None:
     script = """
-import subprocess
 ours, theirs = os.pipe()
 if not os.fork():
     os.dup2(theirs, 2)
-    os._exit(subprocess.call(["true"]))
+    os.execlp("true", "true")
 os.close(theirs)
 print(os.read(ours, 1))
 """

@@ -1,9 +1,9 @@
-"""How a keeper will know what this process starts from now on, even once that is an orphan."""
+"""How a keeper will find what this process starts from now on, to end that with it."""
 
 import os
 import time
 
-# A word for each reader that a process descends from. `chainload run` adds to it too.
+# A word for each reader that a process descends from.
 TOKENS_VARIABLE = "_CHAINLOAD_READERS"
 
 # By pid: ours, and those of the processes that we are a fork of.

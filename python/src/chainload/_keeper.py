@@ -1,7 +1,7 @@
 """An idle process for each open model, which needs neither the agent nor a thread of the reader's.
 
-It holds the lease until the model is closed or this process ends, with all that it has started since,
-whatever those exec or close. If the model's files prove spoilt, it ends them all: SIGTERM, and SIGKILL
+It holds the lease until the model is closed or this process ends, whatever that execs or closes. If the
+model's files prove spoilt, it ends this process and all that it has started since: SIGTERM, and SIGKILL
 10 s later.
 """
 
@@ -277,11 +277,11 @@ def _prepare_a_worker() -> None:
 
 
 def _listen_for_exec() -> None:
-    """A fork has its lease by a mapping, and so needs a keeper of its own only if it starts a program."""
+    """A fork has its lease by a mapping, and so needs a keeper of its own only if it execs."""
     global _hears_of_exec
 
     def hear(event: str, arguments: tuple[Any, ...]) -> None:
-        if event == "os.exec" or (event == "subprocess.Popen" and _keeper_main.__file__ not in arguments[1]):
+        if event == "os.exec":
             for keeper in list(_open):
                 keeper.start()
 

@@ -22,11 +22,6 @@ GRACE_SECONDS = 10
 BETWEEN_NOTES_SECONDS = 1
 # For whoever deletes a whole tier to get from the path to the lease's file.
 FOR_A_DELETION_SECONDS = 2
-# What is found sooner may be no server, but only on its way out.
-FOR_STRAGGLERS_SECONDS = 1
-RLIMIT_LOCKS = 10
-# As a limit on resident memory, it tells `chainload run` that this process is no reader.
-NOBODYS_MARK = 1 << 62
 LAST_SIGNAL = signal.SIGRTMAX - 1
 # What a reader says to its keeper.
 CLOSED, EXITING = b".", b"?"
@@ -38,28 +33,18 @@ _roots: dict[str, str] = {}
 
 
 class Heirs:
-    """What a reader has started since it opened a model, known by its parent or by an inherited token."""
+    """What a reader has started since it opened a model, known by its parent or by an inherited token.
 
-    def __init__(self, token: str, since_ticks: int, closed: str = "") -> None:
+    They are ended with the reader. That gives them no lease.
+    """
+
+    def __init__(self, token: str, since_ticks: int) -> None:
         self._token, self._since_ticks = token.encode(), since_ticks
         self._known: dict[int, int] = {}
-        self._closed = closed.encode()
-        self._holders: dict[int, int] = {}
-        """Those that need the lease: all but a fork with the sign `closed`, and what it has started."""
-
-    def remain(self) -> bool:
-        is_any_alive = any(
-            _birth(pid)[1] == at and not _is_a_helper(pid) for pid, at in self._holders.items()
-        )
-        # Twice, since a search misses a process that forks and exits meanwhile.
-        return is_any_alive or any(self.search() and self._holders for _ in range(2))
 
     def note_births(self, readers: list[int]) -> None:
         """Takes in children while their parents still show whose they are. It looks at no stranger."""
         family, new = set[int](), {*readers, *self._known}
-        # Whoever has ended may have left orphans, which only a search finds.
-        if not readers and any(_birth(pid)[1] != started for pid, started in self._known.items()):
-            new = self.search()
         while new and _is_our_proc():
             family |= new
             new = {child for pid in new for child in _children(pid)} - family
@@ -71,7 +56,6 @@ class Heirs:
     def _choose(self, among: Iterable[int], readers: Iterable[int]) -> set[int]:
         children: dict[int, list[int]] = {}
         born, elders = {}, list(readers)
-        has_readers = bool(elders)
         for pid in among:
             parent, started = _birth(pid)
             if started >= self._since_ticks:
@@ -80,32 +64,21 @@ class Heirs:
                 if self._known.get(pid) == started or self._token in _read(pid, "environ"):
                     elders.append(pid)
 
-        def with_descendants(pids: list[int]) -> set[int]:
-            unseen, found = dict(children), set[int]()
-            for pid in pids:
-                if pid not in born or not _is_a_helper(pid):
-                    found.add(pid)
-                    pids += unseen.pop(pid, [])
-            return born.keys() & found
-
-        heirs = with_descendants(elders)
-        self._known = {pid: born[pid] for pid in heirs}
-        closers = [pid for pid in heirs if self._closed and not has_readers and _has_open(pid, self._closed)]
-        self._holders = {pid: born[pid] for pid in heirs - with_descendants(closers)}
-        return heirs
-
-
-def sign_of_closing(lease: os.stat_result) -> str:
-    return f"chainload-closed-{lease.st_dev}-{lease.st_ino}."
+        found = set[int]()
+        for pid in elders:
+            if pid not in born or not _is_a_helper(pid):
+                found.add(pid)
+                elders += children.pop(pid, [])
+        self._known = {pid: born[pid] for pid in born.keys() & found}
+        return set(self._known)
 
 
 def keep(reader: int, state: int, lease: int, path: str, heirs: Heirs, is_fork: bool, name: str) -> None:
-    is_closed, has_heirs, line, seen = False, True, [0], time.monotonic()
+    is_closed, line, noted = False, [0], time.monotonic()
     # A record lock tells the agent that, once the reader has ended, the lease is about to.
     fcntl.lockf(lease, fcntl.LOCK_SH)
-    noted = seen
     while True:
-        if has_heirs and not is_closed and time.monotonic() > noted + BETWEEN_NOTES_SECONDS:
+        if name and not is_closed and time.monotonic() > noted + BETWEEN_NOTES_SECONDS:
             heirs.note_births([] if has_ended(state) else [reader])
             noted = time.monotonic()
         said = b""
@@ -126,16 +99,13 @@ def keep(reader: int, state: int, lease: int, path: str, heirs: Heirs, is_fork: 
             return end_readers(None if is_closed else reader, state, lease, heirs)
         is_closed |= said == CLOSED
         if said == EXITING:
-            heirs.search([reader])
-        if not is_closed and not has_ended(state):
-            seen = time.monotonic()
-        elif not is_closed and (has_heirs := has_heirs and heirs.remain()):
+            heirs.note_births([reader])
+        if has_ended(state):
             # Or whoever reads the launcher's standard error would wait for its servers.
             with open(os.devnull, "wb") as nowhere:
                 os.dup2(nowhere.fileno(), 2)
-            if time.monotonic() > seen + FOR_STRAGGLERS_SECONDS:
-                fcntl.lockf(lease, fcntl.LOCK_UN)
-        elif is_fork or not is_shared(lease):  # The opener's keeper stays for the other forks.
+        # The opener's keeper stays to watch those that share the lease.
+        if (is_closed or has_ended(state)) and (is_fork or not is_shared(lease)):
             return None
         if said:
             say_that_we_stay()
@@ -329,17 +299,12 @@ def _read(pid: int, name: str) -> bytes:
 if __name__ == "__main__":
     for number in signal.SIGTERM, signal.SIGHUP, signal.SIGINT:
         signal.signal(number, signal.SIG_IGN)
-    # Or an outer `chainload run` would take it for a daemon.
-    most = resource.getrlimit(RLIMIT_LOCKS)[1]
-    resource.setrlimit(RLIMIT_LOCKS, (most, most))
-    with suppress(ValueError):
-        resource.setrlimit(resource.RLIMIT_RSS, (NOBODYS_MARK, resource.getrlimit(resource.RLIMIT_RSS)[1]))
     reader, state, lease, path, token, since_ticks, is_fork, name = sys.argv[1:]
     leads_astray(path)  # Learns where it leads, before the reader goes on.
     # As an orphan, it holds up no `wait` of the reader's.
     if keeper := os.fork():
         os.write(0, b"%d" % keeper)
     else:
-        heirs = Heirs(token, int(since_ticks), sign_of_closing(os.fstat(int(lease))))
+        heirs = Heirs(token, int(since_ticks))
         keep(int(reader), int(state), int(lease), path, heirs, is_fork == "True", name)
     os._exit(0)

@@ -9,15 +9,13 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from ._keeper_main import sign_of_closing
-
 BEYOND_SHELL_REDIRECTIONS = 100
 PROT_NONE, MAP_PRIVATE = 0, 2
 
 
 class Lock:
     def __init__(self, path: Path) -> None:
-        self._path, self._opener = path, os.getpid()
+        self._path = path
         self._open()
         self._unmap = _map(self._descriptor)
 
@@ -31,10 +29,6 @@ class Lock:
         self._unmap()
         if self._is_open():
             os.close(self._descriptor)
-        if os.getpid() != self._opener:
-            # A fork has no line to the opener's keeper, which would otherwise stay for it.
-            with suppress(OSError, AttributeError):
-                os.memfd_create(sign_of_closing(self._file))
 
     def _open(self) -> None:
         descriptor = os.open(self._path, os.O_RDONLY)
