@@ -42,6 +42,9 @@ pub struct FleetStatus {
     /// That is only that some node's labels are unknown, which no wait ends.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lacks_only_labels: bool,
+    /// Only in answer to a question about uses, and only with a registry: for how long that has kept them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uses_kept_seconds: Option<f64>,
 }
 
 #[derive(Clone, Debug, Eq, Serialize, Deserialize)]

@@ -12,6 +12,7 @@
 //! hang, so one thread of its own does the reading, and each change that must be synced gets another.
 
 mod recent;
+mod uses;
 
 use std::{
     fs::{self, File, TryLockError},

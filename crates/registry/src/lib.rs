@@ -12,6 +12,7 @@ mod publisher;
 mod roll_call;
 mod rollouts;
 mod roster;
+mod uses;
 mod witness;
 
 use std::{collections::HashSet, io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};

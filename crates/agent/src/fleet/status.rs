@@ -10,6 +10,7 @@ use std::{
 };
 
 use chainload_client::status::{FleetStatus, Member, NodeStatus, Targets};
+use chainload_model::Digest;
 use chainload_registry::Registry;
 use chainload_relay::Relay;
 use futures::{
@@ -27,7 +28,10 @@ use super::{
     packing::{Quotas, Ration, pack},
     question::{MAX_QUESTIONS_AT_ONCE, Question, Scope},
 };
-use crate::report::{Detail, Reporter};
+use crate::{
+    history::CopiedUses,
+    report::{Detail, Reporter},
+};
 
 /// An answer may queue behind chunks on a full link.
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -65,12 +69,27 @@ impl Surveyor {
         self.survey_except(targets, detail, &[]).await
     }
 
-    pub async fn survey_except(
-        &self,
-        targets: &Targets,
-        detail: &Detail,
-        except: &[SocketAddr],
-    ) -> FleetStatus {
+    /// Our own answer includes the uses that the registry knows of.
+    pub async fn survey_uses(&self, versions: Vec<(Digest, f64)>, except: &[SocketAddr]) -> FleetStatus {
+        let (everyone, detail) = (Targets::default(), Detail::Uses(versions.clone()));
+        let survey = self.survey_except(&everyone, &detail, except);
+        let (mut status, copied) = tokio::join!(survey, CopiedUses::among(&self.registry, &versions));
+        let own = status.nodes.iter_mut().find(|it| it.member == self.me).and_then(|it| it.history.as_mut());
+        match (copied, own) {
+            (Ok((used, seconds)), Some(own)) => {
+                own.used.extend(used);
+                status.uses_kept_seconds = self.registry.is_shared().then_some(seconds);
+            }
+            (copied, _) => {
+                status
+                    .registry_error
+                    .get_or_insert(copied.err().unwrap_or("this agent was not asked".into()));
+            }
+        }
+        status
+    }
+
+    async fn survey_except(&self, targets: &Targets, detail: &Detail, except: &[SocketAddr]) -> FleetStatus {
         let Fleet { members, lapsed, ended, away, rollouts, doubt, lacks_only_labels } =
             Fleet::find(&self.me, &self.registry, &self.relay, targets, false).await;
         let mut status = FleetStatus {

@@ -3,6 +3,7 @@
 //! It takes no samples of its own, but is shown those that a load takes anyway.
 
 mod choice;
+mod copied_uses;
 mod course;
 mod file;
 mod last_uses;
@@ -33,13 +34,13 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-pub use self::uses::Uses;
 use self::{
     choice::is_companion,
     last_uses::LastUses,
     lookups::{Lookups, Try},
     open::Open,
 };
+pub use self::{copied_uses::CopiedUses, uses::Uses};
 
 /// [`Recorder::beat`] is called each second. A gap this long means that the agent did not run.
 const LEAST_PAUSE: Duration = Duration::from_secs(2);

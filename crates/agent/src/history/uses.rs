@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use super::{
-    file,
+    CopiedUses, file,
     last_uses::{Boot, LastUses},
     seal::{Found, Seal},
 };
@@ -32,6 +32,7 @@ const BETWEEN_WRITES: Duration = Duration::from_millis(100);
 const AFTER_A_FAILURE: Duration = Duration::from_secs(1);
 
 pub struct Uses {
+    pub copied: Arc<CopiedUses>,
     last: Mutex<LastUses>,
     was_stored: bool,
     cache: Cache,
@@ -87,6 +88,7 @@ impl Uses {
         let last = last.unwrap_or_else(|| LastUses::unknown_until(unix_seconds()));
         let places = own_files.into_iter().map(Place::OwnFile).chain(folder.map(Place::StateFolder));
         let uses = Arc::new(Self {
+            copied: Arc::default(),
             was_stored: last.was_stored(),
             last: last.into(),
             cache,
@@ -117,6 +119,7 @@ impl Uses {
 
     pub fn note(&self, version: Digest) {
         self.last().handle_use(version, unix_seconds());
+        self.copied.note(version);
         self.note_change();
     }
 

@@ -216,9 +216,7 @@ impl Session<'_> {
                 return Err(bad_request("ask about fewer versions at once").into());
             }
             Request::Uses { versions, except } => {
-                return Ok(Some(Reply::Status(
-                    agent.surveyor.survey_except(&Default::default(), &Detail::Uses(versions), &except).await,
-                )));
+                return Ok(Some(Reply::Status(agent.surveyor.survey_uses(versions, &except).await)));
             }
             Request::EngineStarting { model } => agent.loader.recorder.note_engine_starting(model.digest),
             Request::EngineReady { model, seconds_ago } => {

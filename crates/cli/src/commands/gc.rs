@@ -2,7 +2,7 @@ mod uses;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use chainload_client::ShortRef;
 use chainload_store::{Fate, Policy, Reason, Verdict};
 use clap::builder::BoolishValueParser;
@@ -34,6 +34,11 @@ pub struct Args {
     /// Do not ask the fleet what it uses
     #[arg(long, env = "CHAINLOAD_WITHOUT_FLEET", value_parser = BoolishValueParser::new())]
     without_fleet: bool,
+    // Lets it run beside an agent with no registry. Off, since such an agent cannot know what other servers use. Turn it on
+    // where one server has the store to itself. See journal/gc-vanished-nodes.md.
+    /// Vouch that the agent here, which has no registry, is the only one that uses the store
+    #[arg(long, env = "CHAINLOAD_SINGLE_AGENT", value_parser = BoolishValueParser::new())]
+    single_agent: bool,
     /// Only undo this version's retirement
     #[arg(long, env = "CHAINLOAD_RESTORE", value_name = "NAME@DIGEST", conflicts_with = "name")]
     restore: Option<ShortRef>,
@@ -63,6 +68,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         keep_newest: args.keep,
         in_use: BTreeSet::new(),
         grace: Some(args.grace),
+        is_too_soon: false,
         deletes_files: args.delete_files,
     };
     let mut is_known = Ok(());
@@ -76,7 +82,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         match asker.ask(&args.socket.client(), plan, args.grace) {
             Ok(uses) => {
                 is_known = uses.ensure_whole(args.share);
+                if uses.is_alone && !args.single_agent {
+                    is_known = Err(anyhow!(
+                        "this agent has no registry, so it cannot know what other servers use; \
+                         give the agents a registry, or give --single-agent if there is no other"
+                    ));
+                }
                 policy.in_use.extend(uses.versions);
+                let is_due = |it: &Verdict| it.fate == Fate::Free;
+                if uses.is_registry_new && !policy.is_too_soon && plan.iter().any(is_due) {
+                    output::note(
+                        "nothing is freed yet: the registry has recorded uses for less than the grace",
+                    );
+                }
+                policy.is_too_soon |= uses.is_registry_new;
             }
             Err(error) => is_reached = Err(error),
         }

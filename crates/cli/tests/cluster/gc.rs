@@ -80,7 +80,7 @@ fn a_version_stays_if_it_was_loaded_within_the_grace_or_its_readers_agent_is_sto
     }
     assert!(cluster.cli(1, &["run", &models[0].reference, "--", "true"])?.status.success());
     wait_until("its lease has ended", || cached(&cluster, 1, &models[0])["leased"] == false)?;
-    wait_until("all answer", || in_store(&cluster, &["gc", "--keep=0"]).is_ok())?;
+    wait_until("all answer", || in_store(&cluster, &["gc", "--keep=0", "--grace=0"]).is_ok())?;
     let left = in_store(&cluster, &["versions"])?;
     assert!(left.contains("nightly@") && !left.contains("idle@"), "{left}");
 
@@ -160,6 +160,7 @@ fn script(text: &str) -> Result<()> {
     bash.args(["-exc", &format!("{start}{text}"), BINARY]).current_dir(&top);
     let output = bash
         .env("CHAINLOAD_STORE", top.path().join("store"))
+        .env("CHAINLOAD_SINGLE_AGENT", "true")
         .env("CHAINLOAD_SOCKET", top.path().join("s"))
         .output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
@@ -307,10 +308,52 @@ fn a_store_that_is_out_of_inodes_is_cleared_each_time() -> Result<()> {
 }
 
 #[test]
-fn a_load_counts_though_its_node_has_lost_everything() {
-    let outcome = script(
-        "retire; up; cl run $V -- true; cl evict $V; down; rm -rf state s.state ram; up; gc
-         cl resolve $V || { echo $V is deleted >&2; exit 1; }",
-    );
-    chainload_abilities::known_bug("A17b", "is deleted", || outcome.unwrap());
+fn an_agent_with_no_registry_does_not_speak_for_other_servers() -> Result<()> {
+    script(
+        "retire; up; if CHAINLOAD_SINGLE_AGENT=false gc 2>said; then exit 1; fi; grep 'has no registry' said
+         cl resolve $V; gc | grep ' freed '",
+    )
+}
+
+#[test]
+fn a_load_counts_though_its_node_has_lost_everything() -> Result<()> {
+    script(
+        "echo 2 > store/b; B=$(cl publish b --name=idle); retire; V=$B retire; export CHAINLOAD_REGISTRY_DIR=registry
+         up; cl run $V -- true; cl evict $V; down; chattr -Rf -i ram || true; rm -rf state s.state ram; up
+         gc --at-least=1% > said; grep 'm@.*restored: in use' said; grep 'idle@.* freed ' said",
+    )
+}
+
+#[test]
+fn a_new_registry_frees_nothing_for_one_grace() -> Result<()> {
+    script(
+        "retire; up --registry-dir=registry; cl gc --keep=0 2>&1 | grep 'nothing is freed yet'; cl resolve $V
+         touch -d '6 days ago' registry/uses/since; cl gc --keep=0; cl resolve $V
+         touch -d '8 days ago' registry/uses/since; cl gc --keep=0 | grep ' freed '",
+    )
+}
+
+#[test]
+fn a_registry_that_has_gone_back_to_a_backup_counts_as_new() -> Result<()> {
+    script(
+        "echo 2 > store/b; B=$(cl publish b --name=b); retire; up --registry-dir=registry; cl gc --keep=0
+         touch -d '8 days ago' registry/uses/since; cl gc m --keep=0 --dry-run | grep 'would be freed'
+         use() { cl run $1 -- true; until [ -e registry/uses/${1#b@} ]; do [ $SECONDS -lt 60 ]; sleep 0.05; done; }
+         use $B; rm registry/uses/${B#b@}; echo 3 > store/c; use $(cl publish c --name=b)
+         cl gc --keep=0 2>&1 | grep 'nothing is freed yet'",
+    )
+}
+
+#[test]
+fn etcd_keeps_the_uses_of_a_node_that_has_vanished() -> Result<()> {
+    let mut spec = spec(&[2]);
+    spec.registry = chainload_lab::Registry::Etcd;
+    let cluster = start_joined(spec)?;
+    let models = [cluster.publish("used", Shape::of(100_000))?, cluster.publish("idle", Shape::of(100_000))?];
+    models.iter().try_for_each(|it| retire_long_ago(&cluster, it))?;
+    assert!(cluster.cli(1, &["run", &models[0].reference, "--", "true"])?.status.success());
+    cluster.nodes[1].signal(Signal::TERM)?;
+    wait_until("it has stopped", || cluster.nodes[1].exit_status().is_some())?;
+    assert_eq!(fates(&cluster, &models, &["--at-least=50%"])?, ["restore", "free"]);
+    Ok(())
 }

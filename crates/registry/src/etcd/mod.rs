@@ -15,6 +15,7 @@ mod repair;
 mod requests;
 mod roster;
 mod session;
+mod uses;
 mod wishes;
 
 use std::{

@@ -57,6 +57,7 @@ impl Store {
         let Some(path) = mark.path(model, stored) else { return Ok(false) };
         match self.read_whole(&path, 1).await {
             Ok(_) | Err(StoreError::Shrunk(_)) => Ok(true),
+            Err(StoreError::Denied { .. }) if matches!(&*self.backend, Backend::Directory(_)) => Ok(true),
             // For what it lacks, a server may also give 403, or a page.
             Err(error) if error.is_permanent() => Ok(false),
             Err(error) => Err(error),

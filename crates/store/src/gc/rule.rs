@@ -21,6 +21,8 @@ pub struct Policy {
     pub in_use: BTreeSet<Digest>,
     /// How long a version stays retired. `None` if `in_use` may lack something, and then nothing is retired or freed.
     pub grace: Option<Duration>,
+    /// `in_use` does not reach back a whole grace, so nothing is freed.
+    pub is_too_soon: bool,
     pub deletes_files: bool,
 }
 
@@ -90,6 +92,7 @@ pub fn judge(
             (None, None, Some(_)) => Fate::Retire,
             // Only its record leads to a copy that we made, so the two go together.
             (None, Some(_), _) if record.has_upload() && !policy.deletes_files => Fate::Wait,
+            (None, Some(_), _) if policy.is_too_soon => Fate::Wait,
             (None, Some(since), Some(grace)) if since.saturating_add(grace.as_secs()) <= now => Fate::Free,
             (None, Some(_), _) => Fate::Wait,
         }

@@ -55,6 +55,10 @@ impl Asker {
 #[derive(Default)]
 pub struct Uses {
     pub versions: BTreeSet<Digest>,
+    /// The agent has no registry, so it knows of no other.
+    pub is_alone: bool,
+    /// The registry has kept uses for less than the grace.
+    pub is_registry_new: bool,
     /// Of all the questions together. A node is silent if it missed any, or cannot vouch for its answer.
     attendance: FleetStatus,
 }
@@ -77,6 +81,8 @@ impl Uses {
             let asked = versions.iter().map(|it| (it.model.digest, seconds(it.record.retired_unix_seconds)));
             let fleet = client.uses(&Vec::from_iter(asked), except)?;
             uses.versions.extend(fleet.nodes.iter().flat_map(|it| &it.history).flat_map(|it| &it.used));
+            uses.is_alone |= fleet.uses_kept_seconds.is_none() && fleet.registry_error.is_none();
+            uses.is_registry_new |= fleet.uses_kept_seconds.is_some_and(|it| it < grace.as_secs_f64());
             uses.add(fleet);
         }
         Ok(uses)
