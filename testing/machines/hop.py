@@ -55,17 +55,21 @@ class Case:
         return cls(**{name: type(getattr(cls, name))(value) for name, value in changes})
 
 
+def address(number: int) -> str:
+    return f"127.0.0.{number + 1}"
+
+
 class Agent:
-    def __init__(self, binary: str, work: Path, number: int, case: Case) -> None:
+    def __init__(self, binary: str, work: Path, number: int, case: Case, cores: list[int]) -> None:
         self.binary, self.home = binary, work / "nodes" / str(number)
         self.tier = work / "tiers" / str(number)
         for folder in (self.home, self.tier):
             folder.mkdir(parents=True, exist_ok=True)
-        self.metrics = f"127.0.0.{number + 1}:{PORT + 1}"
+        self.metrics = f"{address(number)}:{PORT + 1}"
         flags = {
             "node": f"node-{number}",
             "domain": "rack",
-            "listen": f"127.0.0.{number + 1}:{PORT}",
+            "listen": f"{address(number)}:{PORT}",
             "metrics-listen": self.metrics,
             "socket": self.home / "socket",
             "state-dir": self.home / "state",
@@ -77,15 +81,10 @@ class Agent:
             "disk-dir": work / "disk",
             "disk-size": "0" if case.followers else f"{case.mb * 2}MB",
             "coding": case.coding,
+            "encrypt": case.encrypt,
         }
-        if "--encrypt" in subprocess.check_output([binary, "agent", "--help"], text=True):
-            flags["encrypt"] = case.encrypt
-        elif case.encrypt == "true":
-            # For comparing with 0.2.0, which encrypts only with certificates.
-            files = {"tls-ca": "ca.pem", "tls-cert": "agent.pem", "tls-key": "agent.key"}
-            flags |= {flag: work / "tls" / name for flag, name in files.items()}
-        cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[: case.cores]))
-        self.command = ["taskset", "-c", cores, binary, "agent", *(f"--{k}={v}" for k, v in flags.items())]
+        pinned = ["taskset", "-c", ",".join(map(str, cores))]
+        self.command = [*pinned, binary, "agent", *(f"--{k}={v}" for k, v in flags.items())]
 
     @contextlib.contextmanager
     def running(self) -> Iterator["Agent"]:
@@ -130,11 +129,23 @@ def publish(binary: str, store: Path, name: str, case: Case) -> str:
     return published.stdout.split()[-1]
 
 
-def load_all(agents: list[Agent], ref: str) -> list[Path]:
-    printed = [run.communicate() for run in [agent.load(ref) for agent in agents]]
+def load_all(agents: list[Agent], ref: str, gap_s: float = 0) -> list[Path]:
+    runs = []
+    for agent in agents:
+        runs.append(agent.load(ref))
+        time.sleep(gap_s)
+    printed = [run.communicate() for run in runs]
     if failures := [errors for folder, errors in printed if not folder]:
         raise RuntimeError(failures)
     return [Path(folder.strip()) for folder, _ in printed]
+
+
+def compare(work: Path, ref: str, folders: list[Path]) -> None:
+    sources = list((work / "store" / ref.partition("@")[0]).iterdir())
+    copies = [folder / source.name for folder in folders for source in sources]
+    with ProcessPoolExecutor() as pool:
+        if not all(pool.map(filecmp.cmp, sources * len(folders), copies, [False] * len(copies))):
+            raise RuntimeError("a reader got wrong bytes")
 
 
 @contextlib.contextmanager
@@ -188,7 +199,8 @@ def limit_flows(agent: Agent, mbit: int) -> None:
 
 def measure(binary: str, work: Path, case: Case, ref: str) -> str:
     subprocess.run(["mount", "-o", f"remount,huge={case.huge}", work / "tiers"], check=True)
-    holder, *followers = agents = [Agent(binary, work, at, case) for at in range(case.followers + 1)]
+    cores = sorted(os.sched_getaffinity(0))[: case.cores]
+    holder, *followers = agents = [Agent(binary, work, at, case, cores) for at in range(case.followers + 1)]
     if not followers:
         with holder.running():
             load_all([holder], ref)
@@ -216,11 +228,7 @@ def measure(binary: str, work: Path, case: Case, ref: str) -> str:
             sum(agent.count(name) for agent in agents) / size
             for name in ("wire_sent_bytes", "forwarded_bytes")
         )
-        sources = list((work / "store" / ref.partition("@")[0]).iterdir())
-        copies = [folder / source.name for folder in folders for source in sources]
-        with ProcessPoolExecutor() as pool:
-            if not all(pool.map(filecmp.cmp, sources * len(folders), copies, [False] * len(copies))):
-                raise RuntimeError("a reader got wrong bytes")
+        compare(work, ref, folders)
     for folder in [work / "nodes", *(work / "disk").iterdir()]:
         shutil.rmtree(folder)
     speed, cost = case.mb / 1000 / took, spent / size * 1e9
@@ -230,10 +238,8 @@ def measure(binary: str, work: Path, case: Case, ref: str) -> str:
     return f"{speed:5.1f} GB/s, {cost:.2f} CPU-s/GB, {shares}, {memory // 1000} MB, {threads} threads"
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, epilog=f"The defaults: {Case()}")
-    parser.add_argument("binary", type=os.path.abspath)
-    parser.add_argument("cases", nargs="*", default=["cores=8", "cores=16", "cores=32"])
+def enter(parser: argparse.ArgumentParser) -> tuple[argparse.Namespace, Path]:
+    """Runs the script again in private namespaces. There it returns the arguments, and a folder in memory."""
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     args = parser.parse_args()
     if not (work := args.inside):
@@ -247,8 +253,14 @@ def main() -> None:
         subprocess.run(["mount", "-t", "tmpfs", "-o", options, "hop", folder], check=True)
     (work / "secret").touch(0o600)
     (work / "secret").write_text(os.urandom(32).hex())
-    make_certificates = Path(__file__).parents[2] / "deploy" / "make-certificates"
-    subprocess.run([make_certificates, work / "tls"], check=True, capture_output=True)
+    return args, work
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, epilog=f"The defaults: {Case()}")
+    parser.add_argument("binary", type=os.path.abspath)
+    parser.add_argument("cases", nargs="*", default=["cores=8", "cores=16", "cores=32"])
+    args, work = enter(parser)
     refs: dict[str, str] = {}
     for text in args.cases:
         case = Case.parse(text)

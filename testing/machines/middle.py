@@ -1,0 +1,117 @@
+"""Times a server in the middle of a chain: it takes a model in, verifies it, and sends it on. Needs root.
+
+A holder, the middle and a follower run in private namespaces, on loopback. The middle has cores of its own, and
+its neighbours have the rest. If that leaves them too few, all three share the cores, and do two servers' work.
+The holder's path to the follower is slow, so that any release sends the model through the middle.
+"""
+
+import argparse
+import contextlib
+import dataclasses
+import os
+import shutil
+import statistics
+import subprocess
+import time
+from pathlib import Path
+
+import hop
+
+HOLDER, MIDDLE, FOLLOWER = range(3)
+# Enough for control messages, and under a hundredth of a load.
+SIDE_PATH = "400mbit"
+# A chain is in order of arrival.
+HEAD_START_S = 0.005
+
+
+@dataclasses.dataclass
+class Result:
+    gb_per_s: float
+    cpu_s_per_gb: float
+    # Shares of the model: what the middle sent, and what it sent as it came.
+    sent: float
+    forwarded: float
+    own_mb: int
+    neighbours_cpu_s_per_gb: list[float]
+
+    def __str__(self) -> str:
+        holder, follower = self.neighbours_cpu_s_per_gb
+        return (
+            f"{self.gb_per_s:5.1f} GB/s, {self.cpu_s_per_gb:.2f} CPU-s/GB, {self.forwarded:4.0%} forwarded"
+            f" of {self.sent:4.0%} sent, {self.own_mb:3} MB (holder {holder:.2f}, follower {follower:.2f})"
+        )
+
+
+def slow_the_side_path() -> None:
+    """Only these packets pass through a queue, whose lock would otherwise be the limit."""
+    ends = f"match ip src {hop.address(HOLDER)} match ip dst {hop.address(FOLLOWER)}"
+    for command in (
+        "ip link add side up mtu 65536 type ifb",
+        f"tc qdisc add dev side root tbf rate {SIDE_PATH} burst 256k limit 64m",
+        "tc qdisc add dev lo clsact",
+        f"tc filter add dev lo egress protocol ip u32 {ends} action mirred egress redirect dev side",
+    ):
+        subprocess.run(command.split(), check=True)
+
+
+def share_out(count: int) -> list[list[int]]:
+    """The holder's cores, the middle's and the follower's."""
+    cores = sorted(os.sched_getaffinity(0))
+    own, rest = cores[:count], cores[count:]
+    return [rest, own, rest] if len(rest) >= count else [cores, own, cores]
+
+
+def measure(binary: str, work: Path, case: hop.Case, ref: str) -> Result:
+    agents = [hop.Agent(binary, work, at, case, cores) for at, cores in enumerate(share_out(case.cores))]
+    holder, middle, follower = agents
+    size = case.mb * 10**6
+    with contextlib.ExitStack() as stack:
+        for agent in agents:
+            stack.enter_context(agent.running())
+        hop.load_all([holder], ref)
+        sampling = hop.sampled([middle], work / "samples") if case.account else contextlib.nullcontext()
+        with sampling, hop.warm_memory(work, 2 * size):
+            began, before = time.monotonic(), [agent.cpu_seconds() for agent in agents]
+            folders = hop.load_all([middle, follower], ref, HEAD_START_S)
+            took = time.monotonic() - began
+            costs = [(it.cpu_seconds() - was) / size * 1e9 for it, was in zip(agents, before, strict=True)]
+        sent, forwarded = (middle.count(name) / size for name in ("sent_bytes", "forwarded_bytes"))
+        own_mb = middle.status("RssAnon") // 1000
+        hop.compare(work, ref, folders)
+    shutil.rmtree(work / "nodes")
+    if case.account:
+        print(hop.costliest(work / "samples", case.account, costs[MIDDLE]))
+    return Result(size / 1e9 / took, costs[MIDDLE], sent, forwarded, own_mb, costs[::2])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binaries", nargs="+", type=os.path.abspath, help="run in turn; the first publishes")
+    parser.add_argument("--cores", nargs="+", type=int, default=[8], help="the middle's")
+    parser.add_argument("--weights", nargs="+", choices=["bf16", "fp8", "random"], default=["bf16", "random"])
+    parser.add_argument("--mb", type=int, default=4000, help="the run needs six times as much memory")
+    parser.add_argument("--runs", type=int, default=1)
+    parser.add_argument("--encrypt", choices=["true", "false"], default="true")
+    parser.add_argument(
+        "--account", type=int, default=0, help="list the middle's costliest functions, by perf"
+    )
+    args, work = hop.enter(parser)
+    slow_the_side_path()
+    for weights in args.weights:
+        case = hop.Case(weights=weights, mb=args.mb, encrypt=args.encrypt, account=args.account)
+        ref = hop.publish(args.binaries[0], work / "store", weights, case)
+        for case.cores in args.cores:
+            results: dict[str, list[Result]] = {binary: [] for binary in args.binaries}
+            for binary in args.binaries * args.runs:
+                load = os.getloadavg()[0]
+                results[binary].append(result := measure(binary, work, case, ref))
+                print(f"{result}: {weights}, {case.cores} cores, load {load:.0f}, {binary}", flush=True)
+            for binary, runs in results.items() if args.runs > 1 else []:
+                rate = statistics.median(run.gb_per_s for run in runs)
+                cost = statistics.median(run.cpu_s_per_gb for run in runs)
+                print(f"{rate:5.1f} GB/s, {cost:.2f} CPU-s/GB: the medians of {binary}")
+        shutil.rmtree(work / "store" / weights)
+
+
+if __name__ == "__main__":
+    main()
