@@ -4,11 +4,12 @@ import json
 import random
 import time
 from pathlib import Path
+from subprocess import CompletedProcess
 from urllib.parse import unquote
 
 import pytest
 from bucket import Bucket
-from checks import BAD_REQUEST, DENIED, assert_fails
+from checks import BAD_DATA, BAD_REQUEST, DENIED, NO_SUCH_VERSION, assert_fails
 from server import Server
 from test_tags import FOLDERS, publish_all, resolve, tag, writes_tag
 
@@ -187,7 +188,7 @@ def test_an_earlier_copy_of_all_of_a_tags_files_undoes_no_move(rig: Rig, release
 
 @pytest.mark.parametrize("release", ["55530738", "0.3.0"])
 def test_a_move_that_may_be_another_stores_fails_resolve(rig: Rig, release: str) -> None:
-    """A backup over a later move by 55530738 leaves the same files as a fill from a store that it has moved."""
+    """A backup over a later move by 55530738 leaves the same files as a fill from another store."""
     rig.tag_as("55530738", 1)
     rig.tag_as(release, 0)
     rig.assert_refused("another store")
@@ -254,4 +255,22 @@ def test_a_tag_that_cannot_be_moved_back_says_that_its_outcome_is_unknown(rig: R
     rig.tag(0)
     failed = rig.tag_through(lambda method, _: method == "PUT" and rig.version() == 1 and (403, {}, b""), 1)
     assert_fails(failed, 74, "may have moved")
+    assert rig.version() == 1
+
+
+def test_back_goes_to_the_last_other_version_and_passes_over_failures_and_removals(rig: Rig) -> None:
+    def back() -> CompletedProcess[str]:
+        return rig.cluster.command("tag", "--back", "m:prod", "--store", rig.bucket.store)
+
+    assert_fails(back(), NO_SUCH_VERSION)
+    rig.tag_as("0.3.0", 0)
+    assert_fails(back(), BAD_REQUEST, "no earlier version")
+    rig.tag(1, 1)
+    assert_fails(rig.tag_through(deny_nth_write(WRITES - 1), 2), DENIED)
+    for version in 0, 1:
+        assert (back().stdout.strip(), rig.version()) == (rig.refs[version], version)
+    rig.cluster.command("untag", "m:prod", "--store", rig.bucket.store, check=True)
+    assert back().stdout.strip() == rig.refs[1]
+    del rig.bucket.objects["0/w"]
+    assert_fails(back(), BAD_DATA, "0/w")
     assert rig.version() == 1

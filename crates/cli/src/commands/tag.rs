@@ -1,4 +1,5 @@
 use chainload_model::ShortRef;
+use chainload_store::Tag;
 use clap::builder::BoolishValueParser;
 
 use super::StoreLocation;
@@ -7,10 +8,14 @@ use crate::output;
 #[derive(clap::Args)]
 pub struct Args {
     /// A published version
-    #[arg(value_name = "NAME@DIGEST")]
-    model: ShortRef,
+    #[arg(value_name = "NAME@DIGEST", required_unless_present = "back")]
+    model: Option<ShortRef>,
     /// The tag to set or move, such as prod
-    tag: String,
+    #[arg(required_unless_present = "back")]
+    tag: Option<String>,
+    /// Move this tag to the version that it named before, and print that; doing it twice returns to the present one
+    #[arg(long, env = "CHAINLOAD_BACK", value_name = "NAME:TAG", conflicts_with_all = ["model", "tag"])]
+    back: Option<Tag>,
     #[command(flatten)]
     store: StoreLocation,
     // Saves a read or two of each file. Off, since servers would be sent to a version that they cannot start from. Turn it on
@@ -21,8 +26,15 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let model = args.store.lengthen(&args.model)?;
-    let label = args.tag.strip_prefix(&format!("{}:", model.name)).unwrap_or(&args.tag);
+    let (Some(model), Some(label)) = (&args.model, &args.tag) else {
+        let tag = args.back.as_ref().expect("the parser demands one or the other");
+        let model = args
+            .store
+            .with(async |store| store.with_incomplete_allowed(args.allow_incomplete).tag_back(tag).await)?;
+        return Ok(output::line(model)?);
+    };
+    let model = args.store.lengthen(model)?;
+    let label = label.strip_prefix(&format!("{}:", model.name)).unwrap_or(label);
     let tag = args
         .store
         .with(async |store| store.with_incomplete_allowed(args.allow_incomplete).tag(&model, label).await)?;

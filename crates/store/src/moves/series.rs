@@ -66,11 +66,11 @@ impl<'a, V: Value> Series<'a, V> {
         Ok(moves.pop())
     }
 
-    /// Shows what each move that counts has set, and when, from the last to the first.
+    /// Shows each move that counts, and its time, from the last to the first.
     pub async fn walk_back(
         &self,
         known: u64,
-        mut visit: impl FnMut(V, u64) -> ControlFlow<()>,
+        mut visit: impl FnMut(Move<V>, u64) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, StoreError> {
         let (mut from, mut to) = (known, self.end(known).await?);
         loop {
@@ -90,7 +90,7 @@ impl<'a, V: Value> Series<'a, V> {
                     Some(time) => time,
                     None => self.time_of(&self.files.path(step.number)).await?,
                 };
-                if visit(step.value, time).is_break() {
+                if visit(step, time).is_break() {
                     return Ok(ControlFlow::Break(()));
                 }
             }

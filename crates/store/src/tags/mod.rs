@@ -16,6 +16,9 @@ use crate::{
     moves::{Moves, format::Value, series::Series},
 };
 
+/// The present version, a removal, and the version before.
+const MOVES_BACK: usize = 3;
+
 /// `NAME:TAG`: a movable pointer to one version of that name.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tag {
@@ -40,6 +43,26 @@ impl Store {
         Ok(tag)
     }
 
+    /// Points it at the version that it named before its last change, and gives that. A failed command is no change.
+    pub async fn tag_back(&self, tag: &Tag) -> Result<ModelRef, StoreError> {
+        self.objects()?;
+        let pointer = Pointer::of(tag, self);
+        let now = pointer.digest().await?;
+        let earlier = pointer
+            .changes(MOVES_BACK, false)
+            .await?
+            .into_iter()
+            .filter_map(|it| it.0)
+            .find(|&it| Some(it) != now);
+        let Some(model) = earlier.map(|it| tag.version(it)) else {
+            self.resolve(tag).await?;
+            return Err(StoreError::Invalid(format!(
+                "{tag} has no earlier version; see `chainload tag-history {tag}`"
+            )));
+        };
+        self.tag(&model, &tag.label).await.map(|_| model)
+    }
+
     /// Gives what it pointed to, unless it was damaged.
     pub async fn untag(&self, tag: &Tag) -> Result<Option<ModelRef>, StoreError> {
         self.objects()?;
@@ -52,7 +75,7 @@ impl Store {
 
     /// Its latest moves, newest first.
     pub async fn history(&self, tag: &Tag, most: usize) -> Result<Vec<TagMove>, StoreError> {
-        let changes = Pointer::of(tag, self).changes(most).await?;
+        let changes = Pointer::of(tag, self).changes(most, true).await?;
         if changes.is_empty() {
             self.resolve(tag).await?;
         }

@@ -26,6 +26,8 @@ struct Setting {
     digest: Option<Digest>,
     /// The old tag's fingerprint. Once that changes, two writers disagree, and nothing says which was the later.
     replaces: u64,
+    /// The number of the move that this takes back, since its command failed.
+    undoes: Option<u64>,
 }
 
 impl<'a> Pointer<'a> {
@@ -35,7 +37,7 @@ impl<'a> Pointer<'a> {
 
     pub async fn digest(&self) -> Result<Option<Digest>, StoreError> {
         let last = async || self.last(self.start().await?).await;
-        let Setting { digest, replaces } = match last().await? {
+        let Setting { digest, replaces, .. } = match last().await? {
             Some(setting) => setting,
             None => match self.old.digest().await {
                 // The first move may have been made meanwhile, and have stopped the old tag's readers.
@@ -56,7 +58,11 @@ impl<'a> Pointer<'a> {
     }
 
     /// What it has pointed to and since when, newest first. A move to where it was already is none.
-    pub async fn changes(&self, most: usize) -> Result<Vec<(Option<Digest>, u64)>, StoreError> {
+    pub async fn changes(
+        &self,
+        most: usize,
+        with_failed: bool,
+    ) -> Result<Vec<(Option<Digest>, u64)>, StoreError> {
         let (known, mut changes, mut first_replaced) = (self.start().await?, Vec::new(), None);
         if self.last(known).await?.is_none() {
             self.old.digest().await?;
@@ -66,8 +72,12 @@ impl<'a> Pointer<'a> {
             changes.push((digest, time));
             if changes.len() > most { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
-        let walk = self.series.walk_back(known, |it, time| {
+        let mut undone = None;
+        let walk = self.series.walk_back(known, |Move { number, value: it, .. }, time| {
             first_replaced = Some(it.replaces);
+            if std::mem::replace(&mut undone, it.undoes) == Some(number) && !with_failed {
+                return ControlFlow::Continue(());
+            }
             note(it.digest, time)
         });
         let has_room = walk.await?.is_continue();
@@ -80,7 +90,7 @@ impl<'a> Pointer<'a> {
             if head.number.is_none() {
                 _ = note(head.digest, old.time_of(&old.files.head).await?);
             }
-            _ = old.walk_back(head.number.unwrap_or(0), note).await?;
+            _ = old.walk_back(head.number.unwrap_or(0), |it, time| note(it.value, time)).await?;
         }
         changes.truncate(most);
         Ok(changes)
@@ -101,7 +111,7 @@ impl<'a> Pointer<'a> {
         // A rival may soon make the old tag unreadable.
         let old = unless_unreadable(self.old_setting(known).await)?;
         let number = files.contend(|| files.take_number(known)).await?;
-        let setting = Setting { digest, replaces: self.old.sure_fingerprint().await? };
+        let setting = Setting { digest, replaces: self.old.sure_fingerprint().await?, undoes: None };
         let step = Move::after(self.last_below(known, number).await?.as_ref(), number, setting);
         let moved = async {
             files.write(number, step.encode()).await?;
@@ -133,7 +143,12 @@ impl<'a> Pointer<'a> {
             return Ok(());
         }
         let last = self.last_below(known, next).await?;
-        files.write(next, Move::after(last.as_ref(), next, before).encode()).await
+        files
+            .write(
+                next,
+                Move::after(last.as_ref(), next, Setting { undoes: Some(number), ..before }).encode(),
+            )
+            .await
     }
 
     /// The move that would leave the old tag in force, if it may still be.
@@ -144,9 +159,9 @@ impl<'a> Pointer<'a> {
         let replaces = self.old.sure_fingerprint().await?;
         match self.old.digest().await {
             Err(error) if replaces == 0 && self.series.files.may_mean_absent(&error) => {
-                Ok(Some(Setting { digest: None, replaces }))
+                Ok(Some(Setting { digest: None, replaces, undoes: None }))
             }
-            digest => Ok(Some(Setting { digest: digest?, replaces })),
+            digest => Ok(Some(Setting { digest: digest?, replaces, undoes: None })),
         }
     }
 
@@ -179,13 +194,15 @@ impl Value for Setting {
     const MAX_FILE_BYTES: usize = 4096;
 
     fn encode(&self) -> String {
-        format!("{} {:016x}.", self.digest.encode(), self.replaces)
+        let undoes = self.undoes.map(|it| format!(" {it}")).unwrap_or_default();
+        format!("{} {:016x}{undoes}.", self.digest.encode(), self.replaces)
     }
 
     fn decode(text: &str) -> Result<Self, String> {
-        let words = text.strip_suffix('.').and_then(|it| it.split_once(' '));
-        let (digest, replaces) = words.ok_or("a move is cut short")?;
-        let replaces = u64::from_str_radix(replaces, 16).map_err(|it| it.to_string())?;
-        Ok(Self { digest: Value::decode(digest)?, replaces })
+        let words = Vec::from_iter(text.strip_suffix('.').unwrap_or_default().split(' '));
+        let [digest, replaces, undoes @ ..] = &words[..] else { return Err("a move is cut short".into()) };
+        let number = |word: &str, radix| u64::from_str_radix(word, radix).map_err(|it| it.to_string());
+        let undoes = undoes.first().map(|it| number(it, 10)).transpose()?;
+        Ok(Self { digest: Value::decode(digest)?, replaces: number(replaces, 16)?, undoes })
     }
 }
