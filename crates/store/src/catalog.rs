@@ -1,7 +1,6 @@
 //! Reading, writing and listing a store's own files.
 
 use chainload_model::{DifferenceName, Digest, Manifest, ManifestError, ModelRef, ShortRef};
-use futures::TryStreamExt;
 use object_store::{ObjectStoreExt, PutPayload};
 
 use crate::{
@@ -53,7 +52,15 @@ impl Store {
     /// The published versions that `short` could mean. One attempt, and it takes a store that can be listed.
     pub async fn candidates(&self, short: &ShortRef) -> Result<Vec<ModelRef>, StoreError> {
         let parent = short.name().rfind('/').map_or("", |at| &short.name()[..=at]);
-        let names = self.names_in(&format!("{OWN_FOLDER}/versions/{parent}")).await?;
+        let names = match &*self.backend {
+            Backend::Directory(_) => self.names_in(&format!("{OWN_FOLDER}/versions/{parent}")).await?,
+            Backend::Remote(remote) => {
+                let (start, name) =
+                    (format!("{OWN_FOLDER}/versions/{}", short.short()), &short.short()[parent.len()..]);
+                let rests = all_pages(|token| remote.page(&start, token)).await?;
+                rests.iter().map(|rest| format!("{name}{rest}")).collect()
+            }
+        };
         if names.is_empty() {
             self.check_is_mounted().await?;
         }
@@ -104,21 +111,31 @@ impl Store {
 
     /// The sorted paths under one of our folders, relative to it.
     pub(crate) async fn entries(&self, folder: &str) -> Result<Vec<String>, StoreError> {
-        let (objects, folder) = (self.objects()?, parse_path(&format!("{OWN_FOLDER}/{folder}"))?);
-        let list = || async {
-            if let Backend::Directory(directory) = &*self.backend {
-                return directory.files_under(&folder).await;
+        self.objects()?;
+        let folder = parse_path(&format!("{OWN_FOLDER}/{folder}"))?;
+        let mut entries = match &*self.backend {
+            Backend::Directory(directory) => retrying(|| directory.files_under(&folder)).await?,
+            Backend::Remote(remote) => {
+                let start = &format!("{folder}/");
+                all_pages(|token| retrying(move || remote.page(start, token.clone()))).await?
             }
-            let found = objects.list(Some(&folder)).try_collect::<Vec<_>>().await;
-            let (found, prefix) =
-                (found.map_err(|it| StoreError::from_objects(&folder, it))?, format!("{folder}/"));
-            let entries = found.iter().filter_map(|object| object.location.as_ref().strip_prefix(&prefix));
-            Ok(entries.map(str::to_owned).collect())
         };
-        let mut entries = retrying(list).await?;
         entries.sort();
         Ok(entries)
     }
+}
+
+async fn all_pages<F>(page: impl Fn(Option<String>) -> F) -> Result<Vec<String>, StoreError>
+where
+    F: Future<Output = Result<(Vec<String>, Option<String>), StoreError>>,
+{
+    let (mut all, mut token) = page(None).await?;
+    while token.is_some() {
+        let more;
+        (more, token) = page(token).await?;
+        all.extend(more);
+    }
+    Ok(all)
 }
 
 pub fn manifest_path(digest: Digest) -> String {

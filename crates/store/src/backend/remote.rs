@@ -9,7 +9,7 @@ use futures::{
 };
 use object_store::{
     GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, http::HttpBuilder,
-    multipart::MultipartStore, path::Path,
+    list::PaginatedListOptions, multipart::MultipartStore, path::Path,
 };
 use url::Url;
 
@@ -231,6 +231,22 @@ impl Remote {
         Ok(found.iter().filter_map(|object| object.location.filename().map(str::to_owned)).collect())
     }
 
+    /// One request for the paths that begin with `start`, less that. Also gives the token of the next page.
+    pub async fn page(
+        &self,
+        start: &str,
+        page_token: Option<String>,
+    ) -> Result<(Vec<String>, Option<String>), StoreError> {
+        self.objects()?;
+        let (bucket, folder) = self.client.pages.as_ref().expect("a store that can be listed is a bucket");
+        let prefix = if folder.as_ref().is_empty() { start.to_owned() } else { format!("{folder}/{start}") };
+        let page =
+            bucket.list_paginated(Some(&prefix), PaginatedListOptions { page_token, ..Default::default() });
+        let page = page.await.map_err(|error| StoreError::from_objects(start, error))?;
+        let rests = page.result.objects.iter().filter_map(|it| it.location.as_ref().strip_prefix(&prefix));
+        Ok((rests.map(str::to_owned).collect(), page.page_token.filter(|it| !it.is_empty())))
+    }
+
     /// Where `given` lies in the bucket. It is relative to the store, or begins with the store's URL.
     pub fn find(&self, given: &str) -> Result<Path, StoreError> {
         let name = self.name.trim_end_matches('/');
@@ -333,6 +349,7 @@ fn open_http(url: &Url, credential: Option<Credential>) -> Outcome<Client> {
     Ok(Client {
         objects: Arc::new(builder.with_retry(one_attempt()).build()?),
         multipart: None,
+        pages: None,
         single_deletes: None,
         login: None,
     })

@@ -16,7 +16,8 @@ use std::sync::{Arc, LazyLock};
 
 pub use login::LoginError;
 use object_store::{
-    ObjectStore, aws::AmazonS3Builder, multipart::MultipartStore, path::Path, prefix::PrefixStore,
+    ObjectStore, aws::AmazonS3Builder, list::PaginatedListStore, multipart::MultipartStore, path::Path,
+    prefix::PrefixStore,
 };
 use url::Url;
 
@@ -34,6 +35,8 @@ pub struct Client {
     pub objects: Arc<dyn ObjectStore>,
     /// The same one, if it is a bucket's.
     pub multipart: Option<Arc<dyn MultipartStore>>,
+    /// The whole bucket, and the store's folder in it.
+    pub pages: Option<(Arc<dyn PaginatedListStore>, Path)>,
     /// For S3: the same, but it deletes by `DELETE`, where the other sends `DeleteObjects`.
     pub single_deletes: Option<Arc<Lazily>>,
     pub login: Option<Arc<dyn login::Renew>>,
@@ -67,8 +70,10 @@ pub fn open(url: &Url) -> Outcome<(Connect, String)> {
             let builder = builder.with_credentials(login.clone());
             let can_change = identity != settings::NO_LOGIN && !identity.starts_with(FIXED_KEY);
             let connect = move || {
-                let objects = Arc::new(PrefixStore::new(builder.clone().build()?, prefix.clone()));
+                let whole = builder.clone().build()?;
+                let objects = Arc::new(PrefixStore::new(whole.clone(), prefix.clone()));
                 Ok(Client {
+                    pages: Some((Arc::new(whole), prefix.clone())),
                     multipart: Some(objects.clone()),
                     objects,
                     single_deletes: $for_single_deletes(&builder, &prefix),
