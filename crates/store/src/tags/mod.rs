@@ -16,9 +16,6 @@ use crate::{
     moves::{Moves, format::Value, series::Series},
 };
 
-/// The present version, a removal, and the version before.
-const MOVES_BACK: usize = 3;
-
 /// `NAME:TAG`: a movable pointer to one version of that name.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tag {
@@ -48,12 +45,10 @@ impl Store {
         self.objects()?;
         let pointer = Pointer::of(tag, self);
         let now = pointer.digest().await?;
-        let earlier = pointer
-            .changes(MOVES_BACK, false)
-            .await?
-            .into_iter()
-            .filter_map(|it| it.0)
-            .find(|&it| Some(it) != now);
+        let other = |changes: &[(Option<Digest>, u64)]| {
+            changes.iter().filter_map(|it| it.0).find(|&it| Some(it) != now)
+        };
+        let earlier = other(&pointer.changes(|found| other(found).is_some(), false).await?);
         let Some(model) = earlier.map(|it| tag.version(it)) else {
             self.resolve(tag).await?;
             return Err(StoreError::Invalid(format!(
@@ -75,7 +70,7 @@ impl Store {
 
     /// Its latest moves, newest first.
     pub async fn history(&self, tag: &Tag, most: usize) -> Result<Vec<TagMove>, StoreError> {
-        let changes = Pointer::of(tag, self).changes(most, true).await?;
+        let changes = Pointer::of(tag, self).changes(|found| found.len() > most, true).await?;
         if changes.is_empty() {
             self.resolve(tag).await?;
         }
@@ -83,7 +78,7 @@ impl Store {
             model: digest.map(|it| tag.version(it)),
             unix_seconds: Duration::from_nanos(unix_nanos).as_secs(),
         };
-        Ok(changes.into_iter().map(describe).collect())
+        Ok(changes.into_iter().take(most).map(describe).collect())
     }
 
     pub async fn resolve(&self, tag: &Tag) -> Result<ModelRef, StoreError> {

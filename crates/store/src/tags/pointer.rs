@@ -57,10 +57,10 @@ impl<'a> Pointer<'a> {
         )))
     }
 
-    /// What it has pointed to and since when, newest first. A move to where it was already is none.
+    /// What it has pointed to and since when, newest first, until that `is_enough`. A move to where it was already is none.
     pub async fn changes(
         &self,
-        most: usize,
+        is_enough: impl Fn(&[(Option<Digest>, u64)]) -> bool,
         with_failed: bool,
     ) -> Result<Vec<(Option<Digest>, u64)>, StoreError> {
         let (known, mut changes, mut first_replaced) = (self.start().await?, Vec::new(), None);
@@ -70,7 +70,7 @@ impl<'a> Pointer<'a> {
         let mut note = |digest, time| {
             changes.pop_if(|(later, _)| *later == digest);
             changes.push((digest, time));
-            if changes.len() > most { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            if is_enough(&changes) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
         let mut undone = None;
         let walk = self.series.walk_back(known, |Move { number, value: it, .. }, time| {
@@ -92,7 +92,6 @@ impl<'a> Pointer<'a> {
             }
             _ = old.walk_back(head.number.unwrap_or(0), |it, time| note(it.value, time)).await?;
         }
-        changes.truncate(most);
         Ok(changes)
     }
 
