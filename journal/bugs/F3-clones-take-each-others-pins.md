@@ -9,6 +9,6 @@ Status: fixed
 
 **Fix.** No other name's list is deleted. Any list in a folder that only this machine has gives its pins. Where there is no such folder, the node looks exactly like a new one, so `status` names the list that was passed over.
 
-**Test.** `a_node_with_no_disk_keeps_its_pins_through_reboots_under_other_names_and_at_another_socket` and `a_machine_with_a_new_name_and_card_keeps_its_pins_or_says_that_it_cannot_tell`.
+**Test.** That fix and its tests have given way to [one owner for a state folder](../one-state-folder.md). See [F3e](F3e-neighbour-takes-the-pin-of-an-emptied-node.md).
 
 **Cost.** A node with no tier folder that gets a former name back gets that name's pins too. Each former name leaves two small files.

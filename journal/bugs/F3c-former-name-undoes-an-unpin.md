@@ -10,6 +10,6 @@ Status: fixed
 **Fix.** A list with our machine and socket is joined whole if two of three signs agree: the machine has a card, the host name is ours, and the spare is in a local folder.
 One sign is too few, since clones may share a host name, and containers a card or a folder. With fewer, the files are exactly those of F3's clones, so the pin is kept, as the manual says.
 
-**Test.** `a_node_with_no_disk_keeps_its_pins_...` and `a_host_that_gets_its_former_name_back_...` in `crates/cli/tests/cluster/local/disks/pin_lists.rs`.
+**Test.** That fix and its tests have given way to [one owner for a state folder](../one-state-folder.md). See [F3e](F3e-neighbour-takes-the-pin-of-an-emptied-node.md).
 
 **Cost.** See [F3d](F3d-neighbour-takes-a-pin.md).

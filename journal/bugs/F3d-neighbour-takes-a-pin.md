@@ -9,7 +9,7 @@ Status: fixed
 
 **Fix.** The other list must also have taken over all of ours. Ours must have no tier folder left, and the two must not have had different folders in an earlier boot.
 
-**Test.** `agents_that_differ_only_in_name_and_keep_their_own_tiers_do_not_undo_each_others_pins`.
+**Test.** That fix and its tests have given way to [one owner for a state folder](../one-state-folder.md). See [F3e](F3e-neighbour-takes-the-pin-of-an-emptied-node.md).
 
 **Cost.** One case still leaves the files of a renamed node: the neighbour inherited the pin and ended it, and this agent then loses every tier folder with no reboot.
 

@@ -1,5 +1,5 @@
 # F3e. A neighbour's `unpin` ends the pin of an agent that has lost its tiers
-Status: open
+Status: fixed
 
 **Found by** a test of what the fix of F3d left, by a model.
 
@@ -14,8 +14,6 @@ The first then started with no tier folder, in the same boot, and had no pin. Wi
 - A running agent now shows itself by an abstract socket (`pins/presence.rs`), and a neighbour that sees it takes only its pins. That mends it for two that have run side by side.
   A lock beside the list would keep its disk from being unmounted.
 
-**What is left cannot be fixed.** The first agent stops, the second runs and stops, and the first starts with no tier. They have one machine, socket path and state folder.
-Those are the very commands of `a_node_with_no_disk_keeps_its_pins_through_reboots_under_other_names_and_at_another_socket`, which needs the opposite answer by promise 136.
-Only the operator knows whether two names are one node. Keeping the pin would reopen F3c, whose trigger is the plainer one.
+**Fix.** Only the operator knows whether two names are one node, so the agent no longer guesses: [a state folder has one owner](../one-state-folder.md), and refuses any other.
 
-**Test.** `test_a_neighbours_unpin_leaves_the_pin_of_an_agent_that_lost_its_tiers`, which is expected to fail. `test_it_does_if_the_two_have_run_side_by_side` fails without the socket.
+**Test.** `another_agent_in_a_state_folder_loads_but_neither_gets_nor_changes_its_pins`, and `a_renamed_node_is_handed_its_pins_and_a_former_name_brings_none_back` for F3c.

@@ -26,4 +26,4 @@ And with the clock set back an hour it dropped a pin that had been confirmed sin
 
 **Review,** by a separate review. With `--state-dir` on the tier's disk, an `unpin` at once after the unmount, or before a late mount, held through the mount and a reboot, where the earlier build undid it. A pin made after it held too. Loads, pins and evictions ran through 64 unmounts and 74 power cuts of ext4 with no confirmed pin or copy lost.
 
-**Closed** with [pins in one file](../pins-in-one-file.md). A spare copy of the list lies off that disk, and the later of the two counts. The expected failure passes, and `what_is_confirmed_while_the_disk_with_the_list_is_not_mounted_outlasts_the_mount` uses a real mount.
+**Closed** with [pins in one file](../pins-in-one-file.md). A spare copy of the list lies off that disk, and the later of the two counts. The expected failure passes, and `what_is_confirmed_while_the_disk_is_not_mounted_outlasts_the_mount` uses a real mount.

@@ -9,6 +9,6 @@ Status: fixed
 
 **Fix.** The home folder is bound at a lasting path in the agent's own mount namespace.
 
-**Test.** `clones_that_share_a_home_folder_keep_their_own_pins_even_once_it_is_read_only`.
+**Test.** `a_home_folder_keeps_the_first_hosts_pins_even_once_it_is_read_only`.
 
 **Cost.** None.

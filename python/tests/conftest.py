@@ -13,6 +13,7 @@ import pytest
 from held_store import HeldStore
 
 BINARY = os.environ.get("CHAINLOAD_TEST_BINARY", "chainload")
+os.environ["CHAINLOAD_ALLOW_VOLATILE_PINS"] = "true"  # The agents' state folders are in memory.
 
 CLONE_NEWNS = 0x20000
 

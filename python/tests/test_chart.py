@@ -185,7 +185,7 @@ def test_peers_are_remembered_on_the_hosts_disk_with_the_disk_tier_off():
     assert any(it["name"] == "disk" and "hostPath" in it for it in agents["volumes"])
 
 
-def test_the_spare_copy_of_the_pins_is_on_the_host_and_not_on_the_disk_tiers_volume():
+def test_the_pins_are_on_the_host_and_not_on_the_disk_tiers_volume():
     agents = pod(render(LEAST | {"tiers": {"ram": {"hostPath": "/opt/chainload/ram"}}})["DaemonSet"])
     [agent] = agents["containers"]
     [name] = (it["name"] for it in agent["volumeMounts"] if it["mountPath"] == "/var/lib/chainload/state")

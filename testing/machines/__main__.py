@@ -27,7 +27,7 @@ def here(args):
     # Every process, link and file is now in namespaces that end with this one.
     args.results = (args.results or Path(tempfile.mkdtemp(prefix="chainload-machines-"))).resolve()
     subprocess.run("mount -t tmpfs -o size=90%,huge=within_size scratch /run".split(), check=True)
-    # An agent whose socket is under /run would keep a spare list of pins in one of these.
+    # An agent whose socket is under /run would keep its pins in one of these.
     subprocess.run("mount -t tmpfs state /var/lib".split(), check=True)
     os.environ["XDG_STATE_HOME"] = "/run"
     args.work, args.memory = Path("/run/work"), Path("/run/memory")

@@ -25,7 +25,6 @@ use crate::{
     pods::Pods,
     refusal,
     rollout::Rollouts,
-    state_dir::is_lost_in_a_reboot,
 };
 
 /// Each takes a thread, and may wait for the disk.
@@ -90,7 +89,10 @@ impl Manager {
             let kind = match error {
                 ManageError::NotCached => RefusalKind::NotCached,
                 ManageError::Leased(_) | ManageError::Loading | ManageError::Pinned => RefusalKind::InUse,
+                ManageError::OutcomeUnknown(..) => RefusalKind::OutcomeUnknown,
                 ManageError::DiskHangs
+                | ManageError::StateIsAnothers(..)
+                | ManageError::StateIsVolatile(_)
                 | ManageError::DiskFails(_)
                 | ManageError::DiskAway(_)
                 | ManageError::PinsUnknown(..)
@@ -177,12 +179,10 @@ impl Manager {
         let is_wanted = move || loads.states().iter().any(|load| load.model.digest == digest);
         let done = |what| move |()| (what, Outcome::Done);
         let act = move || match action {
-            Action::Pin => {
-                cache.manage().pin(digest).map(|()| match is_lost_in_a_reboot(&cache.manage().pins_file()) {
-                    false => ("pinned", Outcome::Done),
-                    true => ("pinned until a reboot", Outcome::DoneUntilReboot),
-                })
-            }
+            Action::Pin => cache.manage().pin(digest).map(|()| match cache.manage().pins_are_volatile() {
+                false => ("pinned", Outcome::Done),
+                true => ("pinned until a reboot", Outcome::DoneUntilReboot),
+            }),
             Action::Unpin => cache.manage().unpin(digest).map(done("unpinned")),
             Action::EvictDryRun => match check_evictable(&cache, digest, is_wanted) {
                 found @ (Ok(()) | Err(ManageError::NotCached)) => {

@@ -77,18 +77,10 @@ impl Reporter {
             advice: self
                 .disk_advice()
                 .or_else(|| self.relay.lacking_lender())
-                .or_else(|| self.loader.slow_disk.advice())
-                .or_else(|| self.pins_advice()),
+                .or_else(|| self.loader.slow_disk.advice()),
             cannot_vouch: self.cache.manage().cannot_vouch(),
             lacks_only_memory: self.cache.manage().lacks_only_memory(),
         }
-    }
-
-    fn pins_advice(&self) -> Option<String> {
-        Some(format!(
-            "it began with no pins; if {} has those of its former name, pin them again; `chainload forget` ends this note",
-            self.cache.manage().pins_passed_over()?.display()
-        ))
     }
 
     fn disk_advice(&self) -> Option<String> {

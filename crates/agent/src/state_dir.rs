@@ -5,46 +5,60 @@ use std::{
     ffi::OsStr,
     fs, io,
     os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
+    path::{Path, PathBuf, absolute},
+    time::Duration,
 };
 
-use chainload_cache::PinFiles;
+use chainload_cache::{PinFiles, is_lost_in_a_reboot};
 use chainload_model::Digest;
 use rustix::{fs::statfs, process::geteuid, system::uname};
 
-const TMPFS: u32 = 0x0102_1994;
-const RAMFS: u32 = 0x8584_58f6;
+const OVERLAY: u32 = 0x794c_7630;
+/// A disk that takes longer to say what it is hangs, and so is no tmpfs.
+const DISK_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The state folder, and the files for pins. `disk_dir` is set if that tier is on.
+/// The folder for what can be learnt again, and the files for pins.
 pub fn state_places(
     given: Option<&Path>,
-    disk_dir: Option<&Path>,
+    (disk_dir, is_disk_on): (&Path, bool),
     socket: &Path,
     node: &str,
+    may_be_volatile: bool,
 ) -> io::Result<(PathBuf, PinFiles)> {
-    let (fixed, name) = (lasting_state_dir(socket), name_for(&std::path::absolute(socket)?));
-    let dir = given.map(PathBuf::from).or(disk_dir.map(|it| it.join("state"))).unwrap_or(fixed.clone());
-    // Machines may share a folder. Any one part may also change, and the cache finds the list by the other two.
-    let mut machine = machine();
-    // A home folder follows its user from host to host, so there another host name is another machine.
-    let is_at_home = users_state_dir().is_some_and(|it| fixed.starts_with(it));
-    if given.is_none() && is_at_home {
+    let (fixed, socket) = (absolute(lasting_state_dir(socket))?, absolute(socket)?);
+    let dir = absolute(
+        given.map(PathBuf::from).or(is_disk_on.then(|| disk_dir.join("state"))).unwrap_or(fixed.clone()),
+    )?;
+    // A disk tier may come back late, empty or old, so the pins lie there only for want of a place that lasts.
+    let is_with_the_tier = dir == absolute(disk_dir.join("state"))?;
+    let folder = if is_with_the_tier && !outlasts(&dir, &fixed) { &fixed } else { &dir };
+
+    let (name, mut machine) = (name_for(&socket), machine());
+    if given.is_none() && users_state_dir().is_some_and(|it| fixed.starts_with(it)) {
         machine += &uname().nodename().to_string_lossy();
     }
-    let list = format!("pins-{name}-{}-{}.json", name_for(&machine), name_for(&node));
+    let old_list = format!("pins-{name}-{}-{}.json", name_for(&machine), name_for(&node));
     let pins = PinFiles {
-        list: std::path::absolute(dir.join(&list))?,
-        spare: std::path::absolute(fixed.join(format!("spare-{list}")))?,
-        spare_is_local: !is_at_home && (given.is_none() || fixed.starts_with("/var/lib")),
-        has_card: card().is_some(),
-        old_notes: std::path::absolute(given.unwrap_or(&fixed).join(format!("unpins-{name}")))?,
+        list: folder.join("pins.json"),
+        owner: format!("node {node} at {}", socket.display()),
+        may_be_volatile,
+        old_lists: [fixed.join(format!("spare-{old_list}")), dir.join(&old_list)],
+        old_notes: absolute(given.unwrap_or(&fixed).join(format!("unpins-{name}")))?,
     };
     Ok((dir, pins))
 }
 
+/// Whether `dir` lasts, while `other` goes with a reboot or with its container.
+fn outlasts(dir: &Path, other: &Path) -> bool {
+    let (dir, kind) =
+        (dir.to_owned(), other.ancestors().find_map(|it| statfs(it).ok()).map(|it| it.f_type as u32));
+    (is_lost_in_a_reboot(other) || kind == Some(OVERLAY))
+        && chainload_watchdog::within(DISK_TIMEOUT, move || !is_lost_in_a_reboot(&dir)).unwrap_or(true)
+}
+
 /// Tells this agent from any other of its name.
 pub(crate) fn home(socket: &Path) -> io::Result<String> {
-    Ok(name_for(&(name_for(&std::path::absolute(socket)?) + &machine())))
+    Ok(name_for(&(name_for(&absolute(socket)?) + &machine())))
 }
 
 /// A folder that no flag but `--socket` moves. If the socket is under `/run`, as by default, this is in the
@@ -52,7 +66,7 @@ pub(crate) fn home(socket: &Path) -> io::Result<String> {
 /// a machine. Otherwise it is beside the socket, so that a trial in a scratch folder leaves nothing elsewhere.
 fn lasting_state_dir(socket: &Path) -> PathBuf {
     let beside = socket.with_added_extension("state");
-    let socket = std::path::absolute(socket).unwrap_or_else(|_| socket.into());
+    let socket = absolute(socket).unwrap_or_else(|_| socket.into());
     if !is_under_run(&socket) {
         return beside;
     }
@@ -87,13 +101,6 @@ fn card() -> Option<PathBuf> {
 
 fn name_for(it: &impl AsRef<OsStr>) -> String {
     Digest::of(it.as_ref().as_encoded_bytes()).short()
-}
-
-/// The folder need not exist yet. `/run` and `/tmp` are emptied at boot even where they are on a disk.
-pub(crate) fn is_lost_in_a_reboot(dir: &Path) -> bool {
-    let dir = std::path::absolute(dir).unwrap_or_else(|_| dir.into());
-    let kind = dir.ancestors().find_map(|it| statfs(it).ok()).map(|it| it.f_type as u32);
-    matches!(kind, Some(TMPFS | RAMFS)) || is_under_run(&dir) || dir.starts_with("/tmp")
 }
 
 fn is_under_run(path: &Path) -> bool {

@@ -2,7 +2,6 @@
 
 use std::{
     io,
-    path::PathBuf,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -101,13 +100,9 @@ impl Manager {
         self.ledger.lock().tiers.disk_trouble.clone()
     }
 
-    pub fn pins_file(&self) -> PathBuf {
-        self.pins.files.list.clone()
-    }
-
-    /// A list of pins that this node may have had under another name, and has not taken over.
-    pub fn pins_passed_over(&self) -> Option<PathBuf> {
-        self.pins.view.lock().passed_over.clone()
+    /// Whether a reboot would lose the pins.
+    pub fn pins_are_volatile(&self) -> bool {
+        self.pins.view.lock().is_volatile
     }
 
     /// Why `pin` and `unpin` would fail.
@@ -143,6 +138,9 @@ impl Manager {
     /// Keeps a version in the tiers where it is, or is later loaded, until it is unpinned. Blocks, but not for long.
     pub fn pin(&self, digest: Digest) -> Result<(), ManageError> {
         self.require_pins()?;
+        if self.pins_are_volatile() && !self.pins.files.may_be_volatile {
+            return Err(ManageError::StateIsVolatile(self.pins.files.list.clone()));
+        }
         let mut ledger = self.ledger.lock();
         let was_pinned = ledger.pins.contains_key(&digest);
         // First, or it might be evicted while the list is written.
@@ -169,7 +167,6 @@ impl Manager {
         if self.disk.root().is_none() {
             self.pins.view.lock().here.remove(&Tier::Disk);
         }
-        self.pins.view.lock().passed_over = None;
         self.change_pins(List::forget_all_but).map(|()| self.pins.hold_in(&mut self.ledger.lock()))
     }
 
@@ -247,7 +244,7 @@ impl Manager {
     fn require_pins(&self) -> Result<(), ManageError> {
         _ = self.pins.settle();
         self.pins.hold_in(&mut self.ledger.lock());
-        self.pins.trouble().filter(|it| matches!(it, ManageError::PinsUnknown(..))).map_or(Ok(()), Err)
+        self.pins.trouble().filter(|it| !matches!(it, ManageError::StateFails(..))).map_or(Ok(()), Err)
     }
 
     fn change_pins<T: Send + 'static>(

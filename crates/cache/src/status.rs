@@ -87,6 +87,19 @@ pub enum ManageError {
     )]
     PinsUnknown(PathBuf, String),
     #[error(
+        "the state folder belongs to {}; give this agent a --state-dir of its own, or, if it is that one under a new \
+         name, delete {}",
+        .1, .0.display()
+    )]
+    StateIsAnothers(PathBuf, String),
+    #[error(
+        "a reboot would lose the list of pins, {}; give the agent a --state-dir on a disk, or --allow-volatile-pins",
+        .0.display()
+    )]
+    StateIsVolatile(PathBuf),
+    #[error("it may or may not take effect, since {} was not safely written: {}; repeat it", .0.display(), .1)]
+    OutcomeUnknown(PathBuf, String),
+    #[error(
         "it has left memory, but the disk tier is slow or hangs, and is still writing it; evict it again later"
     )]
     StillOnDisk,

@@ -95,6 +95,7 @@ fn classify(error: &anyhow::Error) -> Failure {
             RefusalKind::BadManifest | RefusalKind::BadSource => Failure::BadData,
             RefusalKind::UnknownVersion | RefusalKind::NotCached => Failure::NoSuchVersion,
             RefusalKind::TooLarge => Failure::TooLarge,
+            RefusalKind::OutcomeUnknown => Failure::OutcomeUnknown,
             RefusalKind::NoRoom => Failure::NoRoom,
             RefusalKind::InUse => Failure::InUse,
             RefusalKind::Denied => Failure::Denied,

@@ -506,9 +506,16 @@ impl Client {
     fn ask_within(&self, timeout: Duration, request: Request) -> Result<Reply, Error> {
         let deadline = self.deadline.into_iter().chain([Instant::now() + timeout]).min();
         let mut connection = Connection::open(&self.socket, deadline)?;
+        let is_pin = matches!(request, Request::Pin { .. } | Request::Unpin { .. });
         connection.send(request)?;
         let silent = || Error::NoAgent { socket: self.socket.clone(), source: ErrorKind::TimedOut.into() };
-        connection.receive(deadline)?.ok_or_else(silent)
+        match connection.receive(deadline).and_then(|reply| reply.ok_or_else(silent)) {
+            Err(Error::NoAgent { .. }) if is_pin => {
+                let cause = "the agent took the command and gave no answer, so it may or may not take effect; repeat it";
+                Err(Refusal::new(RefusalKind::OutcomeUnknown, cause).into())
+            }
+            reply => reply,
+        }
     }
 
     /// The first reply that is not a report of progress. `None` at the deadline.

@@ -29,6 +29,8 @@ pub enum RefusalKind {
     Denied,
     /// The store cannot be reached just now, so it is worth asking again.
     Unavailable,
+    /// The command failed, but may have taken effect.
+    OutcomeUnknown,
     #[serde(other)]
     Failed,
 }
@@ -41,6 +43,7 @@ impl RefusalKind {
             Self::BadManifest | Self::BadSource => 65,
             Self::UnknownVersion | Self::NotCached => 66,
             Self::TooLarge => 73,
+            Self::OutcomeUnknown => 74,
             Self::NoRoom => 75,
             Self::InUse => 76,
             Self::Denied => 77,

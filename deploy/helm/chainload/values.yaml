@@ -41,7 +41,7 @@ tiers:
     # An upgrade may raise this only by what every node has free: see resources.mayPreempt.
     gibibytes: 700
     # A privileged init container mounts a tmpfs here, on the host, whenever there is none.
-    # Set mount to false if the node does that itself. A spare copy of the pins goes in `state`, beside this folder.
+    # Set mount to false if the node does that itself. The pins go in `state`, beside this folder.
     hostPath: /var/lib/chainload/ram
     mount: true
     # Add noswap on Linux 6.4 and later, if nodes have swap.

@@ -88,6 +88,7 @@ def test_a_node_vouches_for_its_uses_just_if_it_lost_none(
     end(agent, ending)
     reboot(agent)
     agent.argv = [it.replace("--node=", "--node=new-") for it in map(str, agent.argv)]
+    (agent.dir / "state/owner").unlink()
     (agent.dir / "state/uses.json").unlink(missing_ok=True)
     (agent.dir / "state/loads.json").unlink(missing_ok=True)
     agent.start()

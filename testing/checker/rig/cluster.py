@@ -128,7 +128,8 @@ class Node:
     def start(self, env=None):
         with open(self.cluster.logs / f"{self.name}.log", "a", buffering=1) as log:
             log.write(f"--- started at t={self.record.now()}\n")
-            self.agent = subprocess.Popen(self.command(), stdout=log, stderr=log, env=os.environ | (env or {}))
+            env = os.environ | {"CHAINLOAD_ALLOW_VOLATILE_PINS": "true"} | (env or {})  # Its disk is a scratch folder.
+            self.agent = subprocess.Popen(self.command(), stdout=log, stderr=log, env=env)
 
     def wait_until_up(self):
         wait_until(lambda: self.ask("ls").returncode == 0, 60)

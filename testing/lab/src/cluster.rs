@@ -208,6 +208,8 @@ impl Cluster {
                 command.env_remove(name);
             }
         }
+        // The nodes' disks are in a scratch folder.
+        command.env("CHAINLOAD_ALLOW_VOLATILE_PINS", "true");
         // `run --early` would write there.
         command.env_remove("HOME").envs(self.spec.env.iter().cloned());
         command

@@ -73,14 +73,14 @@ enum Place {
 }
 
 impl Uses {
-    /// Agents may share a state folder, and it may move or be restored. So the uses are also kept beside both lists of
-    /// pins, under this agent's own name. Blocks.
+    /// Agents may share a state folder, and it may move or be restored. So the uses are also kept where 0.3.0 kept its two
+    /// lists of pins, under this agent's own name. Blocks.
     pub fn own_files(pins: &PinFiles) -> Vec<PathBuf> {
         let beside = |list: &PathBuf| {
             let folder = crate::agent::make_own_dir(list.parent()?).ok()?;
             Some(folder.join(list.file_name()?.to_str()?.replacen("pins", "uses", 1)))
         };
-        [&pins.spare, &pins.list].into_iter().filter_map(beside).collect()
+        pins.old_lists.iter().filter_map(beside).collect()
     }
 
     pub fn start(cache: Cache, stored: Option<(PathBuf, LastUses)>, own_files: Vec<PathBuf>) -> Arc<Self> {

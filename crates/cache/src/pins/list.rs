@@ -26,9 +26,6 @@ pub(crate) struct List {
     /// The same in all copies of one list.
     began: Option<Time>,
     clock: Time,
-    /// The clock of the last list that it took over from another name.
-    #[serde(default)]
-    took_over: Time,
     /// Each version's last `pin`, with its name, or `unpin`.
     commands: BTreeMap<Digest, (Time, Option<String>)>,
     evictions: BTreeMap<Digest, Time>,
@@ -51,8 +48,6 @@ pub(crate) struct Folder {
     pub mount: String,
     /// A folder in memory ends with this boot.
     pub boot: String,
-    #[serde(default)]
-    pub host: String,
 }
 
 #[derive(Clone, Debug)]
@@ -90,46 +85,8 @@ impl List {
         keep_later(&mut self.folders, other.folders);
         self.began = self.began.max(other.began);
         self.clock = self.clock.max(other.clock);
-        self.took_over = self.took_over.max(other.took_over);
         self.evictions_from = self.evictions_from.max(other.evictions_from);
         self.folders_from = self.folders_from.max(other.folders_from);
-    }
-
-    pub fn take_over(&mut self, other: Self) {
-        self.took_over = self.took_over.max(other.clock);
-        self.join(other);
-    }
-
-    /// Whether the other took this list over and went on alone. One that ran beside it is another node's.
-    pub fn was_succeeded_by(&self, other: &Self, here: &Here) -> bool {
-        let ran_beside = self.folders.iter().any(|(id, (_, own))| {
-            let is_of_an_earlier_boot = here.values().all(|it| it.folder.boot != own.boot);
-            is_of_an_earlier_boot
-                && !other.folders.contains_key(id)
-                && other.folders.values().any(|(_, it)| it.tier != Tier::Disk && it.boot == own.boot)
-        });
-        let stamp = |list: &Self, id| list.folders.get(&id).map(|(at, _)| *at);
-        let has_passed_on = |it: &Seen| it.heard == 0 || stamp(other, it.id) > stamp(self, it.id);
-        other.took_over >= self.clock && !ran_beside && here.values().all(has_passed_on)
-    }
-
-    pub fn began_with(&self, other: &Self) -> bool {
-        self.began == other.began
-    }
-
-    /// For a list that may be another node's. It also explains those of the `folders` that it has stamped.
-    pub fn take_pins_of(&mut self, mut other: Self, folders: &[&Seen]) {
-        other.commands.retain(|_, (at, name)| name.is_some() && *at >= self.unpins_from);
-        keep_later(&mut self.commands, other.commands);
-        self.clock = self.clock.max(other.clock);
-        if self.is_blank() {
-            self.tick(0);
-            // They may be ours, and away.
-            let disks = other.folders.iter().filter(|(_, (_, it))| it.tier == Tier::Disk);
-            self.folders.extend(disks.map(|(&id, (_, it))| (id, (0, it.clone()))));
-        }
-        other.folders.retain(|id, _| folders.iter().any(|it| it.id == *id));
-        keep_later(&mut self.folders, other.folders);
     }
 
     /// Pins a version under this name, or with none unpins it.
@@ -198,13 +155,6 @@ impl List {
         self.evictions.retain(|_, at| *at >= self.evictions_from);
         self.evicted_ids.retain(|digest, _| self.evictions.contains_key(digest));
         self.folders.retain(|_, (at, _)| *at >= self.folders_from);
-    }
-
-    pub fn was_last_on_the_host_of(&self, here: &Here) -> bool {
-        self.folders
-            .values()
-            .max()
-            .is_some_and(|(_, last)| here.values().any(|it| it.folder.host == last.host))
     }
 
     /// Whether the list has all that this folder has heard.

@@ -1,19 +1,17 @@
 //! Pins are one synced file in the state folder. [`list`] has the rules, and this runs them on files.
 //!
-//! A spare copy lies where no flag moves it. That carries the list over a change of flags, and over a disk that comes
-//! back late, empty, old or damaged. A change is written before it counts, so a crash loses nothing that was confirmed.
+//! The folder has one [`owner`]. A change is written before it counts, so a crash loses nothing that was confirmed.
 
 mod file;
 mod import;
-mod inherit;
 pub(crate) mod list;
-mod presence;
+mod old_lists;
+mod owner;
 mod stamp;
 
 use std::{
     collections::BTreeMap,
     io,
-    os::unix::net::UnixDatagram,
     path::PathBuf,
     sync::Arc,
     thread,
@@ -23,6 +21,7 @@ use std::{
 use chainload_model::{Digest, ModelRef, Tier};
 use parking_lot::Mutex;
 
+pub use self::file::is_lost_in_a_reboot;
 use self::list::{Here, List, Time};
 use crate::{
     ManageError, PinFiles,
@@ -42,7 +41,6 @@ pub(crate) struct Pins {
     turn: Mutex<()>,
     /// Never held for I/O.
     pub view: Mutex<View>,
-    _presence: Option<UnixDatagram>,
 }
 
 #[derive(Default)]
@@ -54,12 +52,33 @@ pub(crate) struct View {
     /// Of the copies of each version that the folders had when they were taken up.
     lowest_ids: BTreeMap<Digest, u64>,
     /// Why the last look at the file failed.
-    trouble: Option<String>,
-    /// Other names' lists have been looked for.
-    has_searched: bool,
-    /// Another name's list with pins, which was there when this node began its own.
-    pub passed_over: Option<PathBuf>,
+    trouble: Option<Trouble>,
+    /// A reboot would lose the file.
+    pub is_volatile: bool,
     ticks: u64,
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) enum Trouble {
+    /// The folder's owner is another agent.
+    Foreign(String),
+    /// The file is missing, old or damaged.
+    Lost(String),
+    /// Nothing has changed. With the error's number.
+    Fails(String, Option<i32>),
+    /// A change may have been written.
+    Unsure(String),
+}
+
+impl From<io::Error> for Trouble {
+    fn from(error: io::Error) -> Self {
+        let is_damage = error.kind() == io::ErrorKind::InvalidData;
+        if is_damage {
+            Self::Lost(error.to_string())
+        } else {
+            Self::Fails(error.to_string(), error.raw_os_error())
+        }
+    }
 }
 
 impl View {
@@ -72,8 +91,7 @@ impl View {
 impl Pins {
     pub fn new(files: PinFiles, tiers: &Tiers) -> Arc<Self> {
         let memory = Tier::MEMORY.into_iter().filter_map(|it| Some((it, tiers.root(it)?.clone()))).collect();
-        let _presence = presence::announce(&files.list);
-        Arc::new(Self { files, memory, _presence, turn: Mutex::default(), view: Mutex::default() })
+        Arc::new(Self { files, memory, turn: Mutex::default(), view: Mutex::default() })
     }
 
     /// The first step in taking up a folder. Then [`Self::settle`], and [`Self::catch_up`]. Blocks, on a disk for ever.
@@ -99,7 +117,7 @@ impl Pins {
     }
 
     /// Reads the list, and lists the folders that have been seen. Blocks, but not for long.
-    pub fn settle(self: &Arc<Self>) -> io::Result<()> {
+    pub fn settle(self: &Arc<Self>) -> Result<(), Trouble> {
         self.rewrite_within(STALL_TIMEOUT, |_, _, _| ())
     }
 
@@ -133,12 +151,15 @@ impl Pins {
         root.renew_root().and_then(|()| stamp::write(&root, id, heard, has_pins)).ok()
     }
 
-    /// Makes a change durable, or else does not make it. Blocks, but not for long.
+    /// Makes a change durable. If it fails, it has changed nothing, unless it says that it may have. Blocks, but not for long.
     pub fn change<T: Send + 'static>(
         self: &Arc<Self>,
         edit: impl FnOnce(&mut List, &Here, Time) -> T + Send + 'static,
     ) -> Result<T, ManageError> {
-        self.rewrite_within(SYNC_TIMEOUT, edit).map_err(|it| self.failure(it.to_string()))
+        self.rewrite_within(SYNC_TIMEOUT, edit).map_err(|trouble| match trouble {
+            Trouble::Unsure(cause) => ManageError::OutcomeUnknown(self.files.list.clone(), cause),
+            trouble => self.failure(trouble),
+        })
     }
 
     /// What an operator should hear of.
@@ -170,11 +191,17 @@ impl Pins {
         }
     }
 
-    fn failure(&self, cause: String) -> ManageError {
-        let View { list, here, .. } = &*self.view.lock();
-        match cause == file::DAMAGED || here.values().any(|it| list.is_behind(it)) {
-            true => ManageError::PinsUnknown(self.files.list.clone(), cause),
-            false => ManageError::StateFails(self.files.list.clone(), cause),
+    fn failure(&self, trouble: Trouble) -> ManageError {
+        let (View { list, here, .. }, path) = (&*self.view.lock(), self.files.list.clone());
+        let is_behind = here.values().any(|it| list.is_behind(it));
+        match trouble {
+            Trouble::Foreign(owner) => ManageError::StateIsAnothers(path.with_file_name(owner::OWNER), owner),
+            Trouble::Fails(cause, _) | Trouble::Unsure(cause) if !is_behind => {
+                ManageError::StateFails(path, cause)
+            }
+            Trouble::Lost(cause) | Trouble::Fails(cause, _) | Trouble::Unsure(cause) => {
+                ManageError::PinsUnknown(path, cause)
+            }
         }
     }
 
@@ -183,13 +210,15 @@ impl Pins {
         self: &Arc<Self>,
         timeout: Duration,
         edit: impl FnOnce(&mut List, &Here, Time) -> T + Send + 'static,
-    ) -> io::Result<T> {
+    ) -> Result<T, Trouble> {
         let pins = self.clone();
         let work = move || {
-            pins.turn.try_lock_for(timeout / 2).ok_or_else(hangs).and_then(|_turn| pins.rewrite(edit))
+            let _turn = pins.turn.try_lock_for(timeout / 2).ok_or_else(hangs)?;
+            pins.rewrite(edit)
         };
-        let outcome = chainload_watchdog::within(timeout, work).unwrap_or_else(|| Err(hangs()));
-        let trouble = outcome.as_ref().err().map(io::Error::to_string);
+        let outcome = chainload_watchdog::within(timeout, work)
+            .unwrap_or_else(|| Err(Trouble::Unsure(hangs().to_string())));
+        let trouble = outcome.as_ref().err().cloned();
         let is_news = std::mem::replace(&mut self.view.lock().trouble, trouble.clone()) != trouble;
         if let Some(error) = self.trouble().filter(|_| is_news) {
             tracing::warn!("{error}");
@@ -198,47 +227,69 @@ impl Pins {
         outcome
     }
 
-    fn rewrite<T>(&self, edit: impl FnOnce(&mut List, &Here, Time) -> T) -> io::Result<T> {
+    fn rewrite<T>(&self, edit: impl FnOnce(&mut List, &Here, Time) -> T) -> Result<T, Trouble> {
+        let PinFiles { list: path, owner: me, old_lists, .. } = &self.files;
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as Time;
-        let read = |path| file::read(path).inspect(|found| self.view.lock().list.join(found.clone()));
-        // The spare first, so that the pins are known even if the state folder hangs.
-        let (spare, stored) = (read(&self.files.spare).unwrap_or_default(), read(&self.files.list));
-        let mut view = self.view.lock();
-        // After a failure, what is stored may not have been synced.
-        let (mut list, here, is_sound) = (view.list.clone(), view.here.clone(), view.trouble.is_none());
-        let is_starting = !std::mem::replace(&mut view.has_searched, true);
-        drop(view);
-        let passed_over = inherit::inherit(&self.files, &mut list, &here, is_starting);
-        let mut view = self.view.lock();
-        view.list.join(list.clone());
-        view.passed_over = passed_over.or(view.passed_over.take());
-        drop(view);
+        let read =
+            |path: &PathBuf| file::read(path).inspect(|found| self.view.lock().list.join(found.clone()));
+        let (is_volatile, here) = (is_lost_in_a_reboot(path), self.view.lock().here.clone());
+        self.view.lock().is_volatile = is_volatile;
 
+        let owner = owner::claim(file::folder_of(path), me);
+        let is_ours = owner.as_ref().is_ok_and(|it| it == me);
+        let mut stored = if is_ours { read(path) } else { Ok(List::default()) };
+        let is_missing = stored.as_ref().is_ok_and(List::is_blank);
+        let view = self.view.lock();
+        let is_new = view.list.is_blank();
+        // A disk that comes late may bring 0.3.0's list.
+        let migrates = is_missing || here.values().any(|it| !view.list.explains(it));
+        drop(view);
+        let mut migrated = Vec::new();
+        if migrates {
+            // Before any failure below, so that these pins hold meanwhile.
+            let [_spare, old] = old_lists.each_ref().map(|it| read(it).inspect(|_| migrated.push(it)));
+            if is_new && is_missing {
+                let has_none = self.view.lock().list.is_blank();
+                for found in old_lists::under_other_names(old_lists, &here, has_none) {
+                    self.view.lock().list.join(found);
+                }
+            }
+            if is_missing && self.view.lock().list.is_blank() {
+                stored = old;
+            }
+        }
+        if !is_ours {
+            return Err(Trouble::Foreign(owner?));
+        }
+
+        let view = self.view.lock();
+        // After a failure, what is stored may not have been synced.
+        let (mut list, is_sound) = (view.list.clone(), view.trouble.is_none());
+        drop(view);
         let answer = edit(&mut list, &here, now);
         let stored = match stored {
-            Err(error) if error.to_string() == file::DAMAGED && !list.is_blank() => List::default(),
+            Err(error) if error.kind() == io::ErrorKind::InvalidData && !list.is_blank() => List::default(),
             stored => stored?,
         };
         if let Some(seen) = here.values().find(|it| list.is_behind(it)) {
             let path = &seen.folder.path;
-            return Err(io::Error::other(format!(
+            return Err(Trouble::Lost(format!(
                 "it is missing, or not the one that {path} was last used with"
             )));
         }
         list.meet(&here, now);
         list.give_ids_to_evictions(&self.view.lock().lowest_ids, &here);
-
-        let draft =
-            |path, found: &List| (!is_sound || *found != list).then(|| file::draft(path, &list)).transpose();
-        let main = draft(&self.files.list, &stored)?;
-        // A node can do without a spare, but an old one would mislead the next agent.
-        let spare =
-            draft(&self.files.spare, &spare).or_else(|it| spare.is_blank().then_some(None).ok_or(it))?;
-        [spare, main].into_iter().flatten().try_for_each(|put_in_place| put_in_place())?;
+        if !is_sound || stored != list {
+            file::write(path, &list)?;
+        }
         let mut view = self.view.lock();
         // Not replaced, since a disk may have brought 0.2.0's pins meanwhile.
         view.list.join(list);
         view.list.meet(&here, now);
+        drop(view);
+        if !is_volatile {
+            migrated.into_iter().for_each(|it| old_lists::remove(it));
+        }
         Ok(answer)
     }
 }

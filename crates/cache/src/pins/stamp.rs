@@ -1,18 +1,14 @@
 //! A tier's folder is stamped with an empty file, `folder.ID.TIME.HAS_PINS`. It takes no room, and cannot be half
 //! written. All of this blocks, on a disk for ever.
 
-use std::{
-    fs::{self, File},
-    io,
-    path::Path,
-};
+use std::{fs::File, io, path::Path};
 
 use chainload_model::Tier;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags, openat, statx, unlinkat};
 
 use super::{
     import,
-    list::{Folder, List, Seen, Time},
+    list::{Folder, Seen, Time},
 };
 use crate::tiers::{record::BOOT, root::TierPath};
 
@@ -22,8 +18,7 @@ const PREFIX: &str = "folder.";
 pub(super) fn read(tier: Tier, root: &TierPath, names: &[String]) -> Seen {
     let (path, mount) = (root.shown_root().display().to_string(), mount_of(root.shown_root()));
     let (heard, id, has_pins) = latest(names).unwrap_or((0, fastrand::u64(..), false));
-    let host = rustix::system::uname().nodename().to_string_lossy().into();
-    Seen { id, folder: Folder { tier, path, mount, boot: BOOT.clone(), host }, heard, has_pins }
+    Seen { id, folder: Folder { tier, path, mount, boot: BOOT.clone() }, heard, has_pins }
 }
 
 /// It replaces 0.2.0's pins, which the list has by now. A thread that comes late takes no stamp back.
@@ -42,13 +37,6 @@ pub(super) fn write(root: &TierPath, id: u64, heard: Time, has_pins: bool) -> io
         unlinkat(&folder, name, AtFlags::empty())?;
     }
     root.sync_root()
-}
-
-/// Whether one of the list's memory tiers is still on this machine.
-pub(super) fn is_in_memory(list: &List) -> bool {
-    let folders = list.folders.values().filter(|(_, it)| it.tier != Tier::Disk);
-    let entries = folders.flat_map(|(_, it)| fs::read_dir(&it.path)).flatten().flatten();
-    entries.filter_map(|it| parse(it.file_name().to_str()?)).any(|(_, id, _)| list.folders.contains_key(&id))
 }
 
 fn latest(names: &[String]) -> Option<(Time, u64, bool)> {

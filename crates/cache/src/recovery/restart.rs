@@ -113,7 +113,9 @@ fn consult_list(tiers: &Tiers, pins: &Arc<Pins>) -> io::Result<io::Result<()>> {
     };
     memory().try_for_each(|(tier, root)| unless_shortage(pins.look(tier, root)).map(drop))?;
     let looked = on_disk(Pins::look);
-    unless_shortage(pins.settle())?;
+    if let Err(crate::pins::Trouble::Fails(_, Some(number))) = pins.settle() {
+        unless_shortage::<()>(Err(io::Error::from_raw_os_error(number)))?;
+    }
     memory().try_for_each(|(tier, root)| unless_shortage(pins.catch_up(tier, root)).map(drop))?;
     Ok(looked.and_then(|()| on_disk(Pins::catch_up)))
 }

@@ -31,8 +31,6 @@ enum Event {
     Restore {
         is_whole: bool,
     },
-    /// A clone takes this node's list and disk, unpins and evicts a version, and hands the disk back.
-    Clone(Digest),
 }
 
 /// The folders that the disk tier's path can lead to, and memory's.
@@ -50,14 +48,12 @@ struct Contents {
     has_pins: bool,
     copies: BTreeSet<Digest>,
     ids: BTreeMap<Digest, u64>,
-    /// By default the state folder lies on the disk tier's mount.
-    list: List,
 }
 
 #[derive(Default)]
 struct Node {
     places: BTreeMap<Place, Contents>,
-    spare: List,
+    stored: List,
     backup: Contents,
     now: Time,
     boots: u64,
@@ -78,13 +74,8 @@ impl Node {
         let mount = if matches!(place, Place::Disk | Place::SpareDisk) { "/mnt" } else { "/" };
         let &mut Contents { stamp, has_pins, .. } = self.places.entry(place).or_default();
         self.ids += 1;
-        let folder = Folder {
-            tier,
-            path: tier.to_string(),
-            mount: mount.into(),
-            host: String::new(),
-            boot: self.boots.to_string(),
-        };
+        let folder =
+            Folder { tier, path: tier.to_string(), mount: mount.into(), boot: self.boots.to_string() };
         let (id, heard) = stamp.unwrap_or((self.ids, 0));
         self.seen.insert(tier, (place, Seen { id, folder, heard, has_pins }));
     }
@@ -94,8 +85,7 @@ impl Node {
     }
 
     fn settle(&mut self) {
-        let on_disk = self.seen.get(&Tier::Disk).map(|(place, _)| self.places[place].list.clone());
-        [self.spare.clone()].into_iter().chain(on_disk).for_each(|found| self.held.join(found));
+        self.held.join(self.stored.clone());
         self.save();
     }
 
@@ -103,10 +93,7 @@ impl Node {
         let (here, now) = (self.here(), self.now);
         let Some(list) = self.list() else { return };
         list.meet(&here, now);
-        self.spare.clone_from(&self.held);
-        if let Some((place, _)) = self.seen.get(&Tier::Disk) {
-            self.places.get_mut(place).unwrap().list.clone_from(&self.held);
-        }
+        self.stored.clone_from(&self.held);
     }
 
     fn catch_up(&mut self) {
@@ -191,8 +178,7 @@ impl Node {
                 self.boots += u64::from(reboots);
                 self.places.retain(|place, _| !(reboots && matches!(place, Place::Memory(_))));
                 if loses_list {
-                    self.spare = List::default();
-                    self.places.values_mut().for_each(|it| it.list = List::default());
+                    self.stored = List::default();
                 }
                 let all = [Place::Memory(Tier::Accel), Place::Memory(Tier::Ram), disk];
                 self.start(all.into_iter().zip(on).filter_map(|(place, is_on)| is_on.then_some(place)));
@@ -206,7 +192,7 @@ impl Node {
                 self.settle();
             }
             Event::Mount(_) => {}
-            Event::BackUp | Event::Restore { .. } | Event::Clone(_) if !places.contains(&Place::Disk) => {}
+            Event::BackUp | Event::Restore { .. } if !places.contains(&Place::Disk) => {}
             Event::BackUp => self.backup = self.places[&Place::Disk].clone(),
             Event::Restore { is_whole } => {
                 let disk = self.places.get_mut(&Place::Disk).unwrap();
@@ -219,15 +205,6 @@ impl Node {
                     disk.clone_from(&self.backup);
                 }
                 self.start(places);
-            }
-            Event::Clone(digest) => {
-                let mut theirs = self.held.clone();
-                theirs.command(digest, None, now);
-                theirs.evict(digest, u64::MAX, &here, now).unwrap();
-                theirs.meet(&here, now);
-                let (_, seen) = self.seen.get_mut(&Tier::Disk).unwrap();
-                seen.heard = theirs.folders[&seen.id].0;
-                self.held.take_pins_of(theirs, &[seen]);
             }
             Event::Date(now) => self.now = now,
         }
@@ -258,7 +235,6 @@ fn histories() -> impl Strategy<Value = Vec<Event>> {
         digest().prop_map(Event::Evict),
         select(&[Event::Pressure, Event::FalseStart]),
         select(&[Event::BackUp, Event::Restore { is_whole: true }, Event::Restore { is_whole: false }]),
-        digest().prop_map(Event::Clone),
         disk().prop_map(Event::Mount),
         (0..100u64).prop_map(Event::Date),
         restart.clone(),
@@ -300,7 +276,7 @@ proptest! {
 #[test]
 fn the_list_stops_growing_while_a_folder_stays_away_and_still_no_eviction_is_undone() {
     let (mut node, digest) = (Node::default(), |number: usize| Digest::of(&number.to_le_bytes()));
-    let size = |node: &Node| serde_json::to_vec(&node.spare).unwrap().len();
+    let size = |node: &Node| serde_json::to_vec(&node.stored).unwrap().len();
     [FIRST_START, Event::Load(digest(0)), Event::Mount(Place::SpareDisk)]
         .iter()
         .for_each(|it| node.handle(it));

@@ -36,10 +36,9 @@ async fn a_pin_outlasts_a_reboot_with_no_disk_tier() {
 #[tokio::test]
 async fn a_pin_or_unpin_that_cannot_be_written_fails_and_changes_nothing() {
     let (node, mut cache, model) = loaded().await;
-    let PinFiles { list, spare, .. } = node.config().pins;
-    for (pins, file) in [(true, &list), (false, &list), (true, &spare), (false, &spare)] {
+    for pins in [true, false] {
         let command = if pins { Manager::pin } else { Manager::unpin };
-        let mend = block_writes(file);
+        let mend = block_writes(&node.config().pins.list);
         assert!(matches!(command(&cache.manage(), model.digest()), Err(ManageError::StateFails(..))));
         assert_eq!(is_pinned(&cache, &model), !pins);
         cache = node.reboot(cache);
@@ -95,8 +94,9 @@ async fn a_lost_or_damaged_list_stops_evictions_until_it_is_back_or_given_up() {
         drop(cache);
         let list = node.config().pins.list;
         let backup = fs::read(&list).unwrap();
-        fs::remove_file(node.config().pins.spare).unwrap();
-        if is_damaged { fs::write(&list, &backup[..9]) } else { fs::remove_file(&list) }.unwrap();
+        let mut rotten = backup.clone();
+        rotten[backup.len() - 2] ^= 1;
+        if is_damaged { fs::write(&list, rotten) } else { fs::remove_file(&list) }.unwrap();
 
         drop(node.open());
         let cache = node.open();
@@ -122,7 +122,7 @@ async fn loads_go_on_without_the_list_if_it_had_no_pins_or_the_node_has_rebooted
         let (node, cache, model) = loaded().await;
         pins.then(|| cache.manage().pin(model.digest()).unwrap());
         drop(cache);
-        [node.config().pins.list, node.config().pins.spare].iter().try_for_each(fs::remove_file).unwrap();
+        fs::remove_file(node.config().pins.list).unwrap();
         let cache = if pins { node.reboot(node.open()) } else { node.open() };
         for other in ["b", "c"].map(Model::new) {
             other.load(&cache).await;
@@ -163,50 +163,13 @@ async fn a_copy_with_no_record_gets_one_again_unless_it_was_evicted() {
 }
 
 #[tokio::test]
-async fn either_file_is_mended_from_the_other_if_it_is_deleted_old_or_has_one_wrong_digit() {
-    let (node, mut cache, model) = loaded().await;
-    let PinFiles { list, spare, .. } = node.config().pins;
-    let old = fs::read_to_string(&list).unwrap();
-    cache.manage().pin(model.digest()).unwrap();
-    for file in [&list, &spare] {
-        for damage in ["deleted", "old", "rotten"] {
-            drop(cache);
-            let (sound, digest) = (fs::read_to_string(file).unwrap(), model.digest().to_string());
-            let wrong = format!("{}{}", u8::from(digest.starts_with('0')), &digest[1..]);
-            match damage {
-                "deleted" => fs::remove_file(file),
-                "old" => fs::write(file, &old),
-                _ => fs::write(file, sound.replace(&digest, &wrong)),
-            }
-            .unwrap();
-            cache = node.open();
-            assert!(
-                is_pinned(&cache, &model) && cache.manage().pins_trouble().is_none(),
-                "{file:?} {damage}"
-            );
-            assert_eq!(fs::read_to_string(file).unwrap(), sound);
-        }
-    }
-}
-
-#[tokio::test]
-async fn a_node_with_no_place_for_a_spare_keeps_its_pins_all_the_same() {
+async fn a_list_that_is_old_is_noticed_and_stops_evictions() {
     let (node, cache, model) = loaded().await;
-    let spare = node.config().pins.spare;
-    let _mend = block_writes(&spare);
-    fs::remove_file(spare).unwrap();
-    cache.manage().pin(model.digest()).unwrap();
-    assert!(is_pinned(&node.reboot(cache), &model));
-}
-
-#[tokio::test]
-async fn a_list_that_is_old_in_both_places_is_noticed_and_stops_evictions() {
-    let (node, cache, model) = loaded().await;
-    let PinFiles { list, spare, .. } = node.config().pins;
+    let list = node.config().pins.list;
     let old = fs::read(&list).unwrap();
     cache.manage().pin(model.digest()).unwrap();
     drop(cache);
-    [list, spare].iter().try_for_each(|file| fs::write(file, &old)).unwrap();
+    fs::write(list, old).unwrap();
     let cache = node.open();
     assert!(matches!(cache.manage().evict(model.digest()), Err(ManageError::PinsUnknown(..))));
     let (_, reason) = queue(&cache, Model::new("b").request(Placement::Memory)).await;
@@ -221,14 +184,38 @@ async fn a_node_cannot_vouch_while_its_list_or_a_tier_is_away_until_that_is_forg
         assert_eq!(node.reboot(cache).manage().cannot_vouch(), None);
         match away {
             Some(tier) => node.caps[tier as usize] = 0,
-            None => [node.config().pins.list, node.config().pins.spare]
-                .iter()
-                .try_for_each(fs::remove_file)
-                .unwrap(),
+            None => fs::remove_file(node.config().pins.list).unwrap(),
         }
         let cache = node.open();
         assert!(cache.manage().cannot_vouch().is_some(), "{away:?}");
         cache.manage().forget().unwrap();
         assert_eq!(cache.manage().cannot_vouch(), None);
+    }
+}
+
+#[tokio::test]
+async fn a_list_of_0_3_0_is_taken_up_once_if_it_is_this_nodes() {
+    for (name, keeps_a_tier, is_ours) in [
+        ("pins-0-0-0.json", false, true),
+        ("spare-pins-0-0-0.json", false, true),
+        ("spare-pins-0-0-renamed.json", false, true),
+        ("pins-1-1-1.json", true, true),
+        ("pins-0-1-1.json", false, false),
+    ] {
+        let (mut node, model) = (Node::new([0, ONE, 0]), Model::new("a"));
+        node.disk = tempfile::TempDir::new_in("/var/tmp").unwrap();
+        let (cache, list) = (node.open(), node.config().pins.list);
+        model.load(&cache).await;
+        cache.manage().pin(model.digest()).unwrap();
+        drop(cache);
+        fs::rename(&list, list.with_file_name(name)).unwrap();
+        if !keeps_a_tier {
+            crate::tiers::files::remove_tree(&node.root(Tier::Ram)).unwrap();
+        }
+        let cache = node.open();
+        assert_eq!(model.status(&cache).is_some_and(|it| it.pinned), is_ours, "{name}");
+        assert!(!node.config().pins.old_lists.iter().any(|it| it.exists()), "{name}");
+        assert_eq!(cache.manage().unpin(model.digest()).is_ok(), is_ours, "{name}");
+        assert!(model.status(&node.reboot(cache)).is_none(), "{name}");
     }
 }

@@ -43,12 +43,12 @@ pub struct Config {
 #[derive(Clone, Debug)]
 pub struct PinFiles {
     pub list: PathBuf,
-    /// A copy of the list. No flag of a tier or of the state folder should move it.
-    pub spare: PathBuf,
-    /// No other machine has the spare's folder, so any list there is of this one, or of the image that it came from.
-    pub spare_is_local: bool,
-    /// The machine's part of these names includes a network card's address, which no clone shares.
-    pub has_card: bool,
+    /// Names this agent, which uses the list only if its folder is nobody else's.
+    pub owner: String,
+    /// Whether `pin` goes ahead though a reboot would lose the list.
+    pub may_be_volatile: bool,
+    /// Where 0.3.0 kept its spare list, and its list.
+    pub old_lists: [PathBuf; 2],
     /// The folder in which 0.2.0 noted unpins and evictions. It is only read.
     pub old_notes: PathBuf,
 }
@@ -71,9 +71,9 @@ impl PinFiles {
     pub fn all_in(dir: &Path) -> Self {
         Self {
             list: dir.join("pins.json"),
-            spare: dir.join("spare-pins.json"),
-            spare_is_local: false,
-            has_card: false,
+            owner: String::new(),
+            may_be_volatile: true,
+            old_lists: ["spare-pins-0-0-0.json", "pins-0-0-0.json"].map(|it| dir.join(it)),
             old_notes: dir.join("unpins"),
         }
     }

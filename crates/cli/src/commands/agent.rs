@@ -59,9 +59,12 @@ pub struct Args {
     /// Where to listen for this node's readers
     #[arg(long, env = "CHAINLOAD_SOCKET", value_name = "PATH", default_value = DEFAULT_SOCKET)]
     socket: PathBuf,
-    /// Where to remember pins and peers across reboots [default: under --disk-dir, in /var/lib/chainload/state for a socket under /run, or beside the socket]
+    /// This node's own folder, which keeps its pins and peers across reboots [default: in /var/lib/chainload/state for a socket under /run, or beside the socket; with a disk tier, peers go under --disk-dir]
     #[arg(long, env = "CHAINLOAD_STATE_DIR", value_name = "DIR")]
     state_dir: Option<PathBuf>,
+    /// Let `pin` succeed though a reboot will lose the state folder, as on a node that has no disk at all
+    #[arg(long, env = "CHAINLOAD_ALLOW_VOLATILE_PINS", value_parser = clap::builder::BoolishValueParser::new())]
+    allow_volatile_pins: bool,
     #[command(flatten)]
     tiers: Tiers,
     #[command(flatten)]
@@ -255,10 +258,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let Args { tiers, transfers, access, monitoring, .. } = args;
     monitoring.start_logs();
     let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
-    let disk_dir = (tiers.disk_size > 0).then_some(&*tiers.disk_dir);
+    let disk = (&*tiers.disk_dir, tiers.disk_size > 0);
     let node = args.node.unwrap_or_else(host_name);
-    let (state_dir, pins) =
-        chainload_agent::state_places(args.state_dir.as_deref(), disk_dir, &args.socket, &node)?;
+    let (state_dir, pins) = chainload_agent::state_places(
+        args.state_dir.as_deref(),
+        disk,
+        &args.socket,
+        &node,
+        args.allow_volatile_pins,
+    )?;
     let private_files = [
         &access.secret_file,
         &access.tls_key,

@@ -75,7 +75,7 @@ pub enum Command {
     Ls(ls::Args),
     /// Keep a cached version where it is, even while nobody reads it
     ///
-    /// The pin is kept in the agent's --state-dir, so it outlasts a reboot, and holds for the version's next load.
+    /// The pin is kept in the agent's --state-dir, so it outlasts a reboot, and holds for the version's next load. It is refused if a reboot would lose that folder.
     Pin(manage::Args),
     /// Let a pinned version be evicted again
     Unpin(manage::Args),

@@ -161,6 +161,7 @@ fn script(text: &str) -> Result<()> {
     let output = bash
         .env("CHAINLOAD_STORE", top.path().join("store"))
         .env("CHAINLOAD_SINGLE_AGENT", "true")
+        .env("CHAINLOAD_ALLOW_VOLATILE_PINS", "true")
         .env("CHAINLOAD_SOCKET", top.path().join("s"))
         .output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
@@ -220,9 +221,9 @@ fn a_load_counts_though_another_agent_shares_the_state_folder() -> Result<()> {
         r#"echo 2 > store/b; B=$(cl publish b --name=b); retire
            "$0" agent --node=other --socket=t --listen=127.0.0.1:0 --ram-dir=ram2 --ram-size=9MB --state-dir=state --gate=off >log2 2>&1 &
            other=$!; until cl ls --socket=t; do kill -0 $other; sleep 0.05; done
-           up; cl run $V -- true; cl evict $V; down
+           up; cl run $V -- true; down; chattr -Rf -i ram || true; rm -rf ram
            cl run $B --socket=t -- true; cl evict $B --socket=t; kill $other; wait $other
-           rm -rf s.state; up; gc m | grep 'restored: in use'"#,
+           rm -rf s.state state/owner; up; cl forget; gc m | grep 'restored: in use'"#,
     )
 }
 

@@ -101,7 +101,7 @@ spec:
             - --ram-size={{ int $ram.gibibytes }}GiB
             - --disk-dir=/var/cache/chainload
             - --disk-size={{ int $disk.gibibytes }}GiB
-            # On the host's disk even if that tier is off, so that pins and peers are remembered through a reboot.
+            # On the host's disk even if that tier is off, so that peers are remembered through a reboot.
             - --state-dir=/var/cache/chainload/state
             - --log-format=json
             {{- range .Values.extraArgs }}
@@ -143,8 +143,8 @@ spec:
             - { name: gate, mountPath: /run/chainload-gate, readOnly: true }
             {{- end }}
             - { name: disk, mountPath: /var/cache/chainload }
-            # The agent's default place for the spare copy of its pins.
-            - { name: spare, mountPath: /var/lib/chainload/state }
+            # The agent's default place for its pins.
+            - { name: pins, mountPath: /var/lib/chainload/state }
             - { name: config, mountPath: /config, readOnly: true }
             # Only links, which name the pods that hold leases. The logs to which they lead stay out of sight.
             - { name: pod-names, mountPath: /var/log/containers, readOnly: true }
@@ -161,7 +161,7 @@ spec:
         - { name: gate, hostPath: { path: {{ .Values.gate.hostPath }}, type: DirectoryOrCreate } }
         {{- end }}
         - { name: disk, hostPath: { path: {{ $disk.hostPath }}, type: DirectoryOrCreate } }
-        - { name: spare, hostPath: { path: {{ dir $ram.hostPath }}/state/{{ .Release.Name }}, type: DirectoryOrCreate } }
+        - { name: pins, hostPath: { path: {{ dir $ram.hostPath }}/state/{{ .Release.Name }}, type: DirectoryOrCreate } }
         - { name: config, emptyDir: {} }
         - { name: pod-names, hostPath: { path: /var/log/containers, type: DirectoryOrCreate } }
         {{- range $use, $name := $secrets }}{{ if $name }}

@@ -130,6 +130,7 @@ impl Host {
         for (variable, name) in [("STORE", "store"), ("SOCKET", "home/socket"), ("RAM_DIR", "home/ram")] {
             command.env(format!("CHAINLOAD_{variable}"), self.path(name));
         }
+        command.env("CHAINLOAD_ALLOW_VOLATILE_PINS", "true");
         command.env("CHAINLOAD_RAM_SIZE", "3MB").env("CHAINLOAD_TIMEOUT", "30").env_remove("HOME");
         user.inspect(|&user| _ = command.uid(user).gid(user));
         command

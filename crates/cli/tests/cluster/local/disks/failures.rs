@@ -239,7 +239,7 @@ fn evict_fails_for_as_long_as_the_disk_keeps_the_version() -> Result<()> {
     }
     drop(agent);
     volume.remount("rw")?;
-    let _agent = host.boot(&[])?;
+    let _agent = host.boot(&["--state-dir", "home/state"])?;
     host.must(&["evict", &model]).map(drop)
 }
 

@@ -1,4 +1,4 @@
-//! Copies of the list of pins that have gone separate ways.
+//! The list of pins among other nodes, backups and earlier releases.
 
 use std::fs;
 
@@ -7,54 +7,45 @@ use anyhow::Result;
 use super::{Host, pins::is_pinned};
 use crate::local::CHUNK;
 
+const OWNER: &str = "home/socket.state/owner";
+
+/// A clone, a container on the same host, or a machine that mounts the same folder.
 #[test]
-fn what_each_copy_was_told_while_the_other_was_away_holds() -> Result<()> {
-    let host = Host::new()?;
-    let [a, b, c, d] = ["a", "b", "c", "d"].map(|it| host.publish(it, &[CHUNK]));
-    let (models, agent) = ([a?, b?, c?, d?], host.boot(&[])?);
-    models.iter().try_for_each(|model| host.load(model).map(drop))?;
-    models[..2].iter().try_for_each(|model| host.must(&["pin", model]).map(drop))?;
-    drop(agent);
-    let move_pin = |flags: &[&str], from: &str, to: &str| {
-        let agent = host.boot(flags)?;
-        host.must(&["unpin", from]).and_then(|_| host.must(&["pin", to]))?;
-        // Or memory would show that the next agent's list is old, and that agent would refuse commands.
-        host.power_off(agent)
-    };
-    move_pin(&["--disk-size", "0"], &models[0], &models[2])?;
-    let (spare, away) = (host.path("home/socket.state"), host.path("home/away"));
-    fs::rename(&spare, &away)?;
-    move_pin(&[], &models[1], &models[3])?;
-    fs::remove_dir_all(&spare).and_then(|()| fs::rename(&away, &spare))?;
-    for _ in 0..2 {
-        let _agent = host.boot(&[])?;
-        assert_eq!(models.each_ref().map(|model| is_pinned(&host, model)), [false, false, true, true]);
+fn another_agent_in_a_state_folder_loads_but_neither_gets_nor_changes_its_pins() -> Result<()> {
+    for (name, socket) in [("two", "home/socket"), ("one", "home/other")] {
+        let (host, state) = (Host::new()?, "--state-dir=home/state");
+        let (model, agent) = (host.publish("m", &[CHUNK])?, host.agent(&[state, "--node=one"])?);
+        host.load(&model).and_then(|_| host.must(&["pin", &model]))?;
+        host.power_off(agent)?;
+
+        let other =
+            host.start(host.command(&["agent", state, "--node", name, "--socket", socket]), socket)?;
+        host.must(&["run", "--socket", socket, &model, "--", "true"])?;
+        assert!(!host.must(&["ls", "--socket", socket])?.contains("pinned"));
+        for command in [&["pin", &model][..], &["unpin", &model], &["evict", &model], &["forget"]] {
+            assert!(host.fails(&[command, &["--socket", socket]].concat())?.contains("belongs to node one"));
+        }
+        assert!(host.must(&["status", "--socket", socket])?.contains("belongs to node one"));
+        let _agent = host.power_off(other).and_then(|()| host.agent(&[state, "--node=one"]))?;
+        assert!(is_pinned(&host, &model));
     }
     Ok(())
 }
 
 #[test]
-fn an_agent_that_gave_its_disk_to_another_no_longer_reaches_that_ones_pins() -> Result<()> {
-    let (host, state) = (Host::new()?, ["--state-dir", "home/state"]);
-    let giver = |flags: &[&str]| {
-        let own = ["--socket", "home/other", "--ram-dir", "home/other-ram"];
-        host.start(host.disk_agent(&[&state[..], &own, flags].concat()), "home/other")
-    };
-    let model = host.publish("m", &[CHUNK])?;
-    drop(giver(&[])?);
-    let agent = host.boot(&state)?;
-    host.load(&model)?;
-    host.must(&["pin", &model])?;
-    drop(agent);
-
-    let agent = giver(&["--disk-size", "0"])?;
-    host.must(&["run", "--socket", "home/other", &model, "--", "true"])?;
-    for command in ["pin", "unpin"].repeat(2) {
-        host.must(&[command, &model, "--socket", "home/other"])?;
+fn a_renamed_node_is_handed_its_pins_and_a_former_name_brings_none_back() -> Result<()> {
+    let host = Host::new()?;
+    let (model, mut agent) = (host.publish("m", &[CHUNK])?, host.agent(&["--node", "one"])?);
+    for (command, name) in [("pin", "two"), ("unpin", "one"), ("pin", "three"), ("unpin", "two")] {
+        host.load(&model).and_then(|_| host.must(&[command, &model]))?;
+        agent = host.power_off(agent).and_then(|()| host.agent(&["--node", name]))?;
+        assert!(host.fails(&["forget"])?.contains(OWNER) && !is_pinned(&host, &model));
+        fs::remove_file(host.path(OWNER))?;
+        chainload_lab::wait_until("it owns the folder", || {
+            host.must(&["evict", &model, "--fleet"]).is_ok() || is_pinned(&host, &model)
+        })?;
+        assert_eq!(is_pinned(&host, &model), command == "pin", "as {name}");
     }
-    drop(agent);
-    let _agent = host.boot(&state)?;
-    assert!(is_pinned(&host, &model));
     Ok(())
 }
 
@@ -77,72 +68,6 @@ fn an_unpin_reaches_a_disk_of_0_2_0_that_comes_later() -> Result<()> {
 }
 
 #[test]
-fn a_node_with_no_disk_keeps_its_pins_through_reboots_under_other_names_and_at_another_socket() -> Result<()>
-{
-    let host = Host::new()?;
-    let (model, mut agent) = (host.publish("m", &[CHUNK])?, host.agent(&["--node", "one"])?);
-    let steps = [
-        ("pin", "two", true),
-        ("unpin", "one", false),
-        ("pin", "two", true),
-        ("unpin", "three", false),
-        ("pin", "two", true),
-    ];
-    for (command, name, stays_pinned) in steps {
-        host.load(&model)?;
-        host.must(&[command, &model])?;
-        agent = host.power_off(agent).and_then(|()| host.agent(&["--node", name]))?;
-        assert_eq!(is_pinned(&host, &model), stays_pinned, "as {name}");
-    }
-    host.power_off(agent)?;
-    let flags = ["--node", "two", "--socket", "home/other", "--disk-size", "0"];
-    let _agent = host.start(host.disk_agent(&flags), "home/other")?;
-    assert!(host.must(&["ls", "--socket", "home/other"])?.contains("pinned"));
-    Ok(())
-}
-
-#[test]
-fn a_host_that_gets_its_former_name_back_keeps_what_it_was_told_under_the_other() -> Result<()> {
-    if !chainload_abilities::can_mount() {
-        return Ok(());
-    }
-    let host = Host::new()?;
-    let boot = |name: &str| {
-        let script = r#"hostname $1 && mkdir -p net/eth0/device && echo card >net/eth0/address &&
-            mount --bind net /sys/class/net && exec "$0" agent"#;
-        let mut agent = host.program(None, "unshare");
-        agent.args(["--mount", "--uts", "sh", "-c", script, crate::BINARY, name]);
-        host.start(agent, "home/socket")
-    };
-    let model = host.publish("m", &[CHUNK])?;
-    for (name, command) in [("one", "pin"), ("two", "unpin"), ("one", "pin"), ("two", "unpin")] {
-        let agent = boot(name)?;
-        host.load(&model)?;
-        assert_eq!(is_pinned(&host, &model), command == "unpin", "as {name}");
-        host.must(&[command, &model])?;
-        host.power_off(agent)?;
-    }
-    Ok(())
-}
-
-/// As two containers on the host's network do, with tiers of their own at one path.
-#[test]
-fn agents_that_differ_only_in_name_and_keep_their_own_tiers_do_not_undo_each_others_pins() -> Result<()> {
-    let host = Host::new()?;
-    let (model, ram) = (host.publish("m", &[CHUNK])?, host.path("home/ram"));
-    for (name, command) in [("one", "pin"), ("two", "unpin")] {
-        let agent = host.agent(&["--node", name])?;
-        host.load(&model).and_then(|_| host.must(&[command, &model]))?;
-        drop(agent);
-        fs::rename(&ram, host.path(name))?;
-    }
-    fs::rename(host.path("one"), &ram)?;
-    let _agent = host.agent(&["--node", "one"])?;
-    assert!(is_pinned(&host, &model));
-    Ok(())
-}
-
-#[test]
 fn a_second_agent_of_the_same_name_on_a_machine_inherits_nothing() -> Result<()> {
     let host = Host::new()?;
     let (model, _first) = (host.publish("m", &[CHUNK])?, host.agent(&[])?);
@@ -151,60 +76,6 @@ fn a_second_agent_of_the_same_name_on_a_machine_inherits_nothing() -> Result<()>
     let flags = ["--socket", "home/other", "--ram-dir", "home/other-ram", "--disk-size", "0"];
     let _second = host.start(host.disk_agent(&flags), "home/other")?;
     assert!(!host.must(&["ls", "--socket", "home/other"])?.contains("pinned"));
-    Ok(())
-}
-
-#[test]
-fn machines_that_share_a_state_folder_and_a_socket_path_do_not_undo_each_others_pins() -> Result<()> {
-    if !chainload_abilities::can_mount() {
-        return Ok(());
-    }
-    let host = Host::new()?;
-    let boot = |name: &str| {
-        let script = r#"echo $1 >id && mount --bind id /etc/machine-id && exec "$0" agent --node $1 --state-dir home/state"#;
-        let mut agent = host.program(None, "unshare");
-        agent.args(["--mount", "sh", "-c", script, crate::BINARY, name]);
-        host.start(agent, "home/socket")
-    };
-    let model = host.publish("m", &[CHUNK])?;
-    for (name, was_pinned, command) in
-        [("one", false, "pin"), ("two", false, "unpin"), ("one", true, "pin"), ("two", false, "pin")]
-    {
-        let agent = boot(name)?;
-        host.load(&model)?;
-        assert_eq!(is_pinned(&host, &model), was_pinned, "on {name}");
-        host.must(&[command, &model])?;
-        host.power_off(agent)?;
-    }
-    Ok(())
-}
-
-#[test]
-fn containers_with_one_machine_id_and_one_state_folder_lose_no_pin() -> Result<()> {
-    if !chainload_abilities::can_mount() {
-        return Ok(());
-    }
-    for card in ["none", "device"] {
-        let host = Host::new()?;
-        let boot = |name: &str| {
-            let script = r#"hostname $1 && mkdir -p net/eth0/$2 && echo $1 >net/eth0/address &&
-                mount --bind net /sys/class/net && exec "$0" agent --state-dir home/state"#;
-            let mut agent = host.program(None, "unshare");
-            agent.args(["--mount", "--uts", "sh", "-c", script, crate::BINARY, name, card]);
-            host.start(agent, "home/socket")
-        };
-        // With no card, the second may as well be the first, made anew.
-        let (model, inherits) = (host.publish("m", &[CHUNK])?, card == "none");
-        for (name, was_pinned, command) in
-            [("one", false, "pin"), ("two", inherits, "unpin"), ("one", true, "pin"), ("two", false, "pin")]
-        {
-            let agent = boot(name)?;
-            host.load(&model)?;
-            assert_eq!(is_pinned(&host, &model), was_pinned, "on {name}, with {card}");
-            host.must(&[command, &model])?;
-            host.power_off(agent)?;
-        }
-    }
     Ok(())
 }
 
@@ -302,27 +173,6 @@ fn a_neighbours_disk_brings_neither_its_unpins_nor_its_evictions() -> Result<()>
 }
 
 #[test]
-fn a_machine_with_a_new_name_and_card_keeps_its_pins_or_says_that_it_cannot_tell() -> Result<()> {
-    for flags in ["", "--state-dir home/state"].into_iter().filter(|_| chainload_abilities::can_mount()) {
-        let host = Host::new()?;
-        let boot = |name: &str| {
-            let script = r#"mkdir -p net/eth0/device && echo $1 >net/eth0/address &&
-                mount --bind net /sys/class/net && exec "$0" agent --node $1 $2"#;
-            let mut agent = host.program(None, "unshare");
-            agent.args(["--mount", "sh", "-c", script, crate::BINARY, name, flags]);
-            host.start(agent, "home/socket")
-        };
-        let (model, agent) = (host.publish("m", &[CHUNK])?, boot("one")?);
-        host.load(&model)?;
-        host.must(&["pin", &model])?;
-        let _agent = host.power_off(agent).and_then(|()| boot("two"))?;
-        let says_so = host.must(&["status"])?.contains("began with no pins");
-        assert_eq!((is_pinned(&host, &model), says_so), (flags.is_empty(), !flags.is_empty()));
-    }
-    Ok(())
-}
-
-#[test]
 fn old_commands_spare_what_is_newer_in_a_folder_with_no_stamp() -> Result<()> {
     let host = Host::new()?;
     let (pinned, cached) = (host.publish("pinned", &[CHUNK])?, host.publish("cached", &[CHUNK])?);
@@ -345,16 +195,17 @@ fn old_commands_spare_what_is_newer_in_a_folder_with_no_stamp() -> Result<()> {
 fn commands_are_refused_and_change_nothing_while_only_an_old_copy_of_the_list_is_at_hand() -> Result<()> {
     let host = Host::new()?;
     let (model, agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);
+    let (list, old) = (host.path("home/socket.state/pins.json"), host.path("home/old"));
     host.load(&model)?;
+    fs::copy(&list, &old)?;
+    host.must(&["pin", &model])?;
     drop(agent);
-    host.boot(&["--disk-size", "0"]).and_then(|_agent| host.must(&["pin", &model]))?;
-    fs::rename(host.path("home/socket.state"), host.path("home/away"))?;
+    fs::rename(&list, host.path("home/away")).and_then(|()| fs::rename(old, &list))?;
     let _agent = host.boot(&[])?;
     for command in ["pin", "unpin", "evict"] {
         assert!(host.fails(&[command, &model])?.contains("chainload forget"));
     }
-    _ = fs::remove_dir_all(host.path("home/socket.state"));
-    fs::rename(host.path("home/away"), host.path("home/socket.state"))?;
+    fs::rename(host.path("home/away"), list)?;
     chainload_lab::wait_until("the pin is back", || is_pinned(&host, &model))?;
     host.must(&["unpin", &model])?;
     Ok(())
@@ -362,8 +213,17 @@ fn commands_are_refused_and_change_nothing_while_only_an_old_copy_of_the_list_is
 
 #[test]
 fn the_pins_and_disk_copies_of_55530738_carry_over() -> Result<()> {
+    check_carry_over("55530738")
+}
+
+#[test]
+fn the_pins_and_disk_copies_of_0_3_0_carry_over() -> Result<()> {
+    check_carry_over("0.3.0")
+}
+
+fn check_carry_over(release: &str) -> Result<()> {
     let (host, archive) =
-        (Host::new()?, concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/pins-55530738.tar.gz"));
+        (Host::new()?, &format!("{}/tests/fixtures/pins-{release}.tar.gz", env!("CARGO_MANIFEST_DIR")));
     assert!(host.program(None, "tar").args(["--no-same-owner", "-xzf", archive]).status()?.success());
     let (versions, _agent) = (fs::read_to_string(host.path("versions"))?, host.boot_without_storage(&[])?);
     let pins = Vec::from_iter(versions.lines().map(|it| host.listed(it).map(|it| it.pinned)));
@@ -383,10 +243,12 @@ fn a_former_name_with_a_backup_of_the_disk_undoes_no_later_command() -> Result<(
     host.stage(&model).and_then(|_| host.must(&["pin", &model]))?;
     drop(agent);
     assert!(host.program(None, "cp").args(["-a", "disk", "old"]).status()?.success());
+    fs::remove_file(host.path(OWNER))?;
     let agent = host.boot(&["--node", "two"])?;
     host.must(&["unpin", &model]).and_then(|_| host.must(&["evict", &model]))?;
     host.power_off(agent)?;
     fs::remove_dir_all(host.path("disk")).and_then(|()| fs::rename(host.path("old"), host.path("disk")))?;
+    fs::remove_file(host.path(OWNER))?;
     let _agent = host.boot(&["--node", "one"])?;
     assert!(host.listed(&model).is_none());
     Ok(())

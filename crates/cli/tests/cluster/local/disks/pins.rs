@@ -80,6 +80,58 @@ fn with_its_state_in_memory_a_pin_outlasts_its_copy_and_says_that_a_reboot_ends_
 }
 
 #[test]
+fn by_default_pin_refuses_just_where_a_reboot_would_lose_it() -> Result<()> {
+    let (disk, scratch) = (tempfile::TempDir::new_in("/var/tmp")?, tempfile::TempDir::new_in("/tmp")?);
+    let [disk, scratch] = [&disk, &scratch].map(|it| it.path().to_str().expect("it is ASCII"));
+    for (flags, lasts) in [
+        (&[][..], false),
+        (&["--state-dir", scratch], false),
+        (&["--state-dir", disk], true),
+        (&["--disk-dir", disk, "--disk-size=9MB"], true),
+    ] {
+        let host = Host::new()?;
+        let boot = || {
+            let mut agent = host.command(&[&["agent"], flags].concat());
+            agent.env_remove("CHAINLOAD_ALLOW_VOLATILE_PINS");
+            host.start(agent, "home/socket")
+        };
+        let (model, agent) = (host.publish("m", &[CHUNK])?, boot()?);
+        host.load(&model)?;
+        if lasts {
+            host.must(&["pin", &model])?;
+            host.power_off(agent).and_then(|()| Ok(fs::remove_dir_all(host.path("home/socket.state"))?))?;
+            assert!(boot().map(|_agent| is_pinned(&host, &model))?);
+        } else {
+            assert!(host.fails(&["pin", &model])?.contains("a reboot would lose"));
+            assert!(!host.ask(&["pin", &model, "--fleet"])?.status.success() && !is_pinned(&host, &model));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_pin_whose_write_hangs_or_whose_agent_dies_exits_with_74() -> Result<()> {
+    for dies in [false, true] {
+        let host = Host::new()?;
+        let (model, agent) = (host.publish("m", &[CHUNK])?, host.agent(&[])?);
+        host.load(&model)?;
+        // To open a pipe that nobody reads takes for ever.
+        let draft = host.path("home/socket.state/pins.json.next");
+        fs::remove_file(&draft)?;
+        ensure!(Command::new("mkfifo").arg(draft).status()?.success());
+        let mut pin = host.command(&["pin", &model]).spawn()?;
+        let _agent = if dies {
+            wait_until("it is under way", || is_pinned(&host, &model)).map(|()| drop(agent))?;
+            None
+        } else {
+            Some(agent)
+        };
+        assert_eq!(pin.wait()?.code(), Some(74));
+    }
+    Ok(())
+}
+
+#[test]
 fn with_default_flags_a_pin_outlasts_all_that_is_in_the_tiers() -> Result<()> {
     let host = Host::new()?;
     let (model, agent) = (host.publish("m", &[CHUNK])?, host.agent(&[])?);
@@ -171,9 +223,8 @@ fn evict_fails_until_a_late_disk_is_mounted_and_then_holds_on_both_sides_of_the_
     Ok(())
 }
 
-/// That is where the list is by default.
 #[test]
-fn what_is_confirmed_while_the_disk_with_the_list_is_not_mounted_outlasts_the_mount() -> Result<()> {
+fn what_is_confirmed_while_the_disk_is_not_mounted_outlasts_the_mount() -> Result<()> {
     let host = Host::new()?;
     let Some(plug) = Plug::mounted(&host)? else { return Ok(()) };
     let (model, mut agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);
@@ -228,7 +279,7 @@ fn a_node_that_comes_back_with_a_wiped_or_old_disk_keeps_its_pins_and_needs_no_o
 }
 
 #[test]
-fn with_the_list_and_its_spare_lost_loads_go_on_and_commands_fail() -> Result<()> {
+fn with_the_list_lost_loads_go_on_and_commands_fail() -> Result<()> {
     let host = Host::new()?;
     let (model, agent) = (host.publish("m", &[CHUNK])?, host.agent(&[])?);
     drop(agent);
@@ -244,21 +295,7 @@ fn with_the_list_and_its_spare_lost_loads_go_on_and_commands_fail() -> Result<()
 }
 
 #[test]
-fn a_list_that_was_begun_while_the_disk_was_off_does_not_replace_the_disks() -> Result<()> {
-    let host = Host::new()?;
-    let (model, agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);
-    host.load(&model)?;
-    host.must(&["pin", &model])?;
-    host.power_off(agent)?;
-    fs::remove_dir_all(host.path("home/socket.state"))?;
-    drop(host.agent(&[])?);
-    let _agent = host.boot(&[])?;
-    assert!(is_pinned(&host, &model));
-    Ok(())
-}
-
-#[test]
-fn clones_that_share_a_home_folder_keep_their_own_pins_even_once_it_is_read_only() -> Result<()> {
+fn a_home_folder_keeps_the_first_hosts_pins_even_once_it_is_read_only() -> Result<()> {
     let (host, home) = (Host::new()?, tempfile::TempDir::new_in(env!("CARGO_TARGET_TMPDIR"))?);
     symlink(host.folder("run", 0o755)?.join("trial.sock"), host.path("home/socket"))?;
     let boot = |name: &str, access: &str| {
@@ -286,7 +323,7 @@ fn clones_that_share_a_home_folder_keep_their_own_pins_even_once_it_is_read_only
         assert_eq!(is_pinned(&host, &model), name == "one", "on {name}, {access}");
         if name == "two" {
             host.load(&model)?;
-            host.must(&["unpin", &model])?;
+            assert!(host.fails(&["unpin", &model])?.contains("belongs to node one"));
         }
     }
     assert!(host.fails(&["unpin", &model])?.contains("Read-only"));
@@ -294,21 +331,23 @@ fn clones_that_share_a_home_folder_keep_their_own_pins_even_once_it_is_read_only
 }
 
 #[test]
-fn the_list_follows_a_change_of_flags() -> Result<()> {
+fn no_flag_of_the_disk_tier_moves_the_list() -> Result<()> {
     let host = Host::new()?;
     let (model, mut agent) = (host.publish("m", &[CHUNK])?, host.boot(&[])?);
     host.load(&model)?;
-    let changes: [&[&str]; 4] = [&["--disk-size", "0"], &[], &["--state-dir", "home/state"], &[]];
+    let changes: [&[&str]; 4] =
+        [&["--disk-size", "0"], &[], &["--disk-dir", "disk/other"], &["--state-dir", "disk/cache/state"]];
     for (flags, command) in changes.into_iter().zip(["pin", "unpin"].repeat(2)) {
         host.must(&[command, &model])?;
-        drop(agent);
-        agent = host.boot(flags)?;
+        agent = host.power_off(agent).and_then(|()| host.boot(flags))?;
+        host.load(&model)?;
         assert_eq!(is_pinned(&host, &model), command == "pin", "with {flags:?}");
     }
     host.must(&["pin", &model])?;
     host.power_off(agent)?;
+    // The socket does move it, and the disk shows that.
     let _agent = host.start(host.disk_agent(&["--socket", "home/other"]), "home/other")?;
-    assert!(host.must(&["ls", "--socket", "home/other"])?.contains("pinned"));
+    assert!(host.fails(&["evict", &model, "--socket", "home/other"])?.contains("it is missing"));
     Ok(())
 }
 
@@ -378,7 +417,7 @@ fn the_pins_notes_and_disk_copies_of_0_2_0_carry_over() -> Result<()> {
 }
 
 #[test]
-fn no_evicted_copy_returns_from_beneath_the_mount_that_has_the_list() -> Result<()> {
+fn no_evicted_copy_returns_from_beneath_the_mount() -> Result<()> {
     for restarts in [false, true] {
         let host = Host::new()?;
         let Some(plug) = Plug::mounted(&host)? else { return Ok(()) };
