@@ -9,6 +9,6 @@ Status: fixed
 
 **Fix.** A load in `loads.json` that `uses.json` lacks shows that. The agent then vouches for nothing before its own start. A build that recorded no load is [A17e](A17e-gap-in-the-record-of-uses.md).
 
-**Test.** `a_use_counts_though_55530738_ran_the_node_meanwhile`.
+**Closed by design.** [An older agent now refuses these tiers](../no-downgrades.md), so that fix and its test have gone.
 
 **Cost.** After such a second upgrade, `gc` keeps every version for one more grace.

@@ -10,6 +10,6 @@ Status: fixed
 **Fix.** Each copy has its own writer. An agent also leaves an empty file, the seal, at `SOCKET.new`, which 0.2.0 and 55530738 clear as they start. It clears that itself while every writer is over half a second late. An agent that finds a record and the socket's lock, but no seal, vouches for nothing before its own start.
 To doubt after every kill or reboot would stop `gc` for good in a large fleet. So a gap is still missed if the socket's folder is emptied after it, which is part of [A17b](A17b-use-lost-without-trace.md).
 
-**Test.** `a_use_counts_though_0_2_0_ran_the_node_meanwhile` and `a_use_counts_though_some_or_all_of_its_records_hung`. The real 0.2.0 and a frozen FUSE mount were run too.
+**Test.** `a_use_counts_though_the_seal_was_deleted` and `a_use_counts_though_some_or_all_of_its_records_hung`. The real 0.2.0 and a frozen FUSE mount were run too.
 
 **Cost.** After a gap, `gc` keeps every version for one more grace.

@@ -285,3 +285,16 @@ def test_each_node_of_a_mixed_fleet_loads(
         node.become(NEW)
     wait_until(lambda: nodes[0].ask("evict", version, "--fleet").returncode == 0)
     assert not any(node.has(version) for node in nodes)
+
+
+@pytest.mark.parametrize("holder", [OLD, NEW], ids=["old-holds", "new-holds"])
+def test_old_and_new_agents_do_not_relay(cluster: Cluster, holder: str) -> None:
+    version, nodes = publish(cluster, "m"), {OLD: Node(cluster), NEW: Node(cluster)}
+    nodes[NEW].become(NEW)
+    finish(nodes.pop(holder).read(holder, version))
+    [other] = nodes.values()
+    weights = cluster.store / "m/a.bin"
+    weights.rename(cluster.dir / "away")
+    assert other.ask("run", version, "--timeout=10s", "--", "true").returncode in (65, 124)
+    (cluster.dir / "away").rename(weights)
+    finish(other.read(other.binary, version))

@@ -1,4 +1,4 @@
-"""A fleet goes to another build of its protocol and back, while it loads. Then the two builds share a storm."""
+"""A fleet goes to another build of its protocol, while it loads. Then the two builds share a storm."""
 
 import contextlib
 import signal
@@ -20,13 +20,12 @@ def run(cluster, rng):
     with fleet(cluster, RACKS, shape=(0, 64, 0), **own_registry(cluster, "upgrade")) as nodes:
         served = cluster.models.fresh("served")
         servers = [Load(node, served.ref, hold=None) for node in nodes]
-        for binary, way in ((cluster.next_binary, "an upgrade"), (cluster.binary, "a rollback")):
-            order = rng.sample(nodes, len(nodes))
-            roll(nodes, order[:4], binary, f"the first half of {way}", rng)
-            expect(nodes[0], f"status shows two builds in {way}", 2, builds(nodes[0]))
-            shares_one_copy(nodes, f"halfway through {way}")
-            roll(nodes, order[4:], binary, f"the second half of {way}", rng)
-        finish(servers, "through an upgrade and a rollback")
+        order = rng.sample(nodes, len(nodes))
+        roll(nodes, order[:4], cluster.next_binary, "the first half of an upgrade", rng)
+        expect(nodes[0], "status shows two builds in an upgrade", 2, builds(nodes[0]))
+        shares_one_copy(nodes, "halfway through an upgrade")
+        roll(nodes, order[4:], cluster.next_binary, "the second half of an upgrade", rng)
+        finish(servers, "through an upgrade")
     MixedStorm(cluster, rng).run(STORM_SECONDS)
     for node in cluster.nodes:
         swap(node, cluster.binary)

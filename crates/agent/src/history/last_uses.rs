@@ -54,11 +54,6 @@ impl LastUses {
             Ok(bytes) if File::options().append(true).open(&path).is_ok() => Self::parse(&bytes, &path),
             _ => Self::unknown_until(unix_seconds()),
         };
-        let is_news = |it: &LoadRecord| it.asked_unix_seconds > uses.of(it.model.digest) + LEAST_STEP_SECONDS;
-        if !uses.is_empty() && loads.iter().any(|it| it.course.last_byte_at.is_some() && is_news(it)) {
-            // Such a build has run here since ours did.
-            uses.others = unix_seconds();
-        }
         loads.iter().for_each(|it| uses.handle_use(it.model.digest, it.asked_unix_seconds));
         uses
     }

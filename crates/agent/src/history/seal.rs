@@ -18,7 +18,7 @@ pub enum Found {
     Whole,
     /// The last agent ended with a use that it had not written.
     Broken,
-    /// An earlier build ran last.
+    /// Somebody has deleted it, or the last agent was older than 0.3.0.
     Missing,
 }
 

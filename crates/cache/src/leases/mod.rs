@@ -131,11 +131,6 @@ impl Leases<'_> {
         Ok(())
     }
 
-    /// The link by which 0.2.0, after a rollback, counts the leases on one of this replica's parts as the replica's.
-    pub fn link_to_part(self, part: Leases) -> PathBuf {
-        self.0.join(format!("{HEIR_PREFIX}{}", part.0.file_name().unwrap_or_default().display()))
-    }
-
     /// If nobody holds a lease, makes sure that nobody ever will.
     pub fn end(self) -> bool {
         let ended = !self.are_held() && (fs::remove_file(self.0.join(LEASE)).is_ok() || self.have_ended());
@@ -202,7 +197,7 @@ impl Leases<'_> {
     }
 
     fn predecessors(self) -> io::Result<Vec<PathBuf>> {
-        // A lease on a part is none on the whole.
+        // 0.3.0 linked to its parts in this way too, but a lease on a part is none on the whole.
         let is_own_part = |name: &str| name.contains('-') && self.0.join(MARKS).exists();
         let mut folders = Vec::new();
         for entry in fs::read_dir(self.0)? {

@@ -380,15 +380,14 @@ proptest! {
 }
 
 #[tokio::test]
-async fn a_parts_lease_lies_where_0_2_0_looks_and_is_none_on_the_whole() {
+async fn a_parts_lease_is_none_on_the_whole_though_0_3_0_linked_to_it() {
     let (node, model) = (Node::new([0, room(20), 0]), model("m"));
     let cache = node.open();
     let reader = PartReader::load(&cache, &model, part(&model, [0], &[])).await;
     let replica = cache.ledger().entries().next().unwrap().1.replica.clone();
-    let inherited = fs::read_dir(replica.home()).unwrap().flatten().filter_map(|link| {
-        Some(fs::read_link(link.path()).ok()?.join(link.file_name().to_str()?.strip_prefix("heir-of-")?))
-    });
-    assert_eq!(Vec::from_iter(inherited), [reader.lease.path.parent().unwrap()]);
+    let folder = reader.lease.path.parent().unwrap();
+    let link = replica.home().join(format!("heir-of-{}", folder.file_name().unwrap().display()));
+    std::os::unix::fs::symlink(folder.parent().unwrap(), link).unwrap();
     assert!(replica.is_leased() && !replica.is_leased_for(&replica.whole));
     assert!(replica.home().join("record").exists());
 }

@@ -5,12 +5,8 @@
 //! changes as the replica widens. Its file `part` tells the next agent which part that is.
 
 use std::{
-    fs,
-    io::{
-        self,
-        ErrorKind::{AlreadyExists, NotFound},
-    },
-    os::unix::fs::{DirBuilderExt, FileExt, symlink},
+    fs, io,
+    os::unix::fs::{DirBuilderExt, FileExt},
     sync::Arc,
     time::Instant,
 };
@@ -46,8 +42,6 @@ pub(crate) struct PartFolder {
     pub sealed: Mutex<Option<Instant>>,
     /// As many as there were leases at the last sweep, so that an offer costs the same however many there are.
     offers_until_sweep: Mutex<usize>,
-    /// The replica's own folder.
-    home: TierPath,
     /// The root of the first memory tier.
     top: Option<TierPath>,
 }
@@ -71,7 +65,6 @@ impl PartFolder {
                 .then(|| PartLinks::new(contents.clone(), folders.clone(), part.clone(), &dir)),
             sealed: Mutex::default(),
             offers_until_sweep: Mutex::default(),
-            home: folders.home().clone(),
             part,
             dir,
             top,
@@ -96,11 +89,7 @@ impl PartFolder {
         self.leases().unlock_folder();
         crash::point("part's folder made");
         open_for_writing(&self.dir.join(PART))?.write_all_at(&self.part.encode(), 0)?;
-        let link = Leases(&self.home).link_to_part(self.leases());
-        match symlink(self.dir.shown_root(), link) {
-            Err(error) if ![AlreadyExists, NotFound].contains(&error.kind()) => Err(error),
-            _ => self.leases().begin(),
-        }
+        self.leases().begin()
     }
 
     pub fn leases(&self) -> Leases<'_> {
@@ -136,7 +125,6 @@ impl PartFolder {
     pub fn remove(&self) -> io::Result<()> {
         remove_link_to(&self.dir, self.stable_path().links);
         remove_mount_point(&self.dir);
-        _ = fs::remove_file(Leases(&self.home).link_to_part(self.leases()));
         remove_tree(&self.dir)
     }
 }

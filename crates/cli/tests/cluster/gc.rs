@@ -227,21 +227,8 @@ fn a_load_counts_though_another_agent_shares_the_state_folder() -> Result<()> {
     )
 }
 
-/// It keeps a record of its latest loads, and none of uses.
 #[test]
-fn a_use_counts_though_55530738_ran_the_node_meanwhile() -> Result<()> {
-    script(
-        "echo 2 > store/b; echo 3 > store/c; B=$(cl publish b --name=b); C=$(cl publish c --name=c); retire
-         up; cl run $B -- true; down; tar cf uses state/uses* s.state/spare-uses*
-         up; cl prefetch $V; cl prefetch --cancel $V; cl evict $V; cl run $C -- true
-         until grep $C state/loads.json; do sleep 0.05; done; down; tar xf uses
-         up; gc m | grep 'restored: in use'",
-    )
-}
-
-/// It records nothing, but clears the socket's draft as it starts.
-#[test]
-fn a_use_counts_though_0_2_0_ran_the_node_meanwhile() -> Result<()> {
+fn a_use_counts_though_the_seal_was_deleted() -> Result<()> {
     script(
         "echo 2 > store/b; B=$(cl publish b --name=b); retire; up; cl run $B -- true; down
          up; kill -9 $agent; wait $agent || true; up; gc m --dry-run | grep 'would be freed'; down
