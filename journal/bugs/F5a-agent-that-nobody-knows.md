@@ -1,5 +1,5 @@
 # F5a. `evict --fleet` misses an agent that nobody knows
-Status: open
+Status: fixed
 
 **Found by** a review of weakened tests, by a model.
 
@@ -7,11 +7,8 @@ Status: open
 
 **Cause.** No record of that node is within reach.
 
-**Fix.** A lost directory is mended: each running agent now puts back the marks of the peers that it has seen. It does not keep them through a restart.
-For the rest none is possible. A fleet with such a node and one without it send the asked agent the same messages, and `evict` must succeed in the second. `--nodes` fails for a name that is absent.
-A run confirmed it: while such an agent started and loaded the version, nothing changed in etcd, in the store, or in what the asked agent remembers.
-Nor can the case be refused. Promise 4 has that agent load without etcd, and agents may not write to the store.
+**Tried.** No check can find such a node: a fleet with it and one without it send the asked agent the same messages. Nor can the agent be refused, since it must load without etcd.
 
-**Test.** `an_absent_node_counts_though_the_registrys_directory_is_lost`. `evict_does_not_pass_over_an_agent_that_has_never_reached_etcd` is expected to fail.
+**Fix.** [The promise has changed](../the-fleets-record.md). An eviction is recorded, and every node carries it out when it reaches the registry, known or not. The command says that it checked only registered nodes.
 
-**Cost.** In a directory, one small read at each poll for each absent peer.
+**Test.** `an_agent_that_has_never_reached_etcd_is_not_vouched_for_and_obeys_once_it_does`.

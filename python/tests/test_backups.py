@@ -52,7 +52,6 @@ def test_a_restored_snapshot_gets_every_later_change(cluster: Cluster, moves: bo
         subprocess.run(["etcdctl", f"--endpoints={host}:12379", "snapshot", "save", snapshot], check=True)
         agent.command("prefetch", ended, "--cancel", check=True)
         agent.command("prefetch", later, check=True)
-        wait_until(lambda: (file := agent.dir / "state/registry").exists() and later in file.read_text())
 
     if moves:
         host = draw_host()

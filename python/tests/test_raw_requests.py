@@ -25,7 +25,7 @@ def reply(client: socket.socket) -> dict[str, Any]:
 def test_a_mistyped_target_is_not_the_whole_fleet(cluster: Cluster) -> None:
     agent, ref = cluster.add_agent(), cluster.publish("m", {"w": b"weights"})
     agent.command("run", ref, "--", "true", check=True)
-    for op in "command_fleet", "prefetch", "status", "history", "forget_nodes":
+    for op in "command_fleet", "prefetch", "status", "history":
         said = reply(
             send(agent, op=op, action="evict", model=ref, lifetime_seconds=9, targets={"node": ["b"]})
         )

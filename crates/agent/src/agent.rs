@@ -20,7 +20,7 @@ use crate::{
     Config,
     access::{Access, find_group},
     doctor::{Doctor, tiers_that_fit},
-    fleet::{Commander, Surveyor},
+    fleet::{Commander, Orders, Surveyor},
     history::Recorder,
     loads::{LinkRates, Loader, SlowDisk, early::EarlyLoads},
     manage::Manager,
@@ -75,7 +75,7 @@ impl Agent {
         let registry = Registry::start(RegistryConfig {
             me: Peer { node: node.clone(), domain: domain.clone(), addr },
             labels: config.labels.clone(),
-            home: crate::state_dir::home(&config.socket)?,
+            security: config.security.clone(),
             backend: config.registry.clone(),
             state_dir: state_dir.as_ref().ok().map(|(dir, _)| dir.clone()),
         });
@@ -145,12 +145,20 @@ impl Agent {
             ration: Default::default(),
             spare_calls: Default::default(),
         };
+        let orders = Orders::new(
+            me.clone(),
+            security.clone(),
+            registry.clone(),
+            cache.clone(),
+            manager.clone(),
+            &config.tiers.pins.list,
+        );
         let commander = Commander {
             me: me.clone(),
             security: security.clone(),
             registry: registry.clone(),
             relay: relay.clone(),
-            manager: manager.clone(),
+            orders: Arc::new(orders),
         };
         let doctor = Doctor {
             state_trouble,

@@ -24,6 +24,7 @@ mod socket;
 mod start;
 mod state_dir;
 mod upkeep;
+mod wanted;
 
 use std::{fmt::Display, time::Duration};
 

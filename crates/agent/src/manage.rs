@@ -209,7 +209,7 @@ impl Manager {
 }
 
 /// Gives a command afresh if it was overtaken. Its client must be seen to be there before each step of this.
-pub async fn until_in_order<E, F>(give: impl Fn() -> F) -> Result<Outcome, E>
+async fn until_in_order<E, F>(give: impl Fn() -> F) -> Result<Outcome, E>
 where
     F: Future<Output = Result<Outcome, E>>,
 {

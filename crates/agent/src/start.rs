@@ -113,6 +113,7 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
     tokio::select! {
         () = Socket::serve(&agent, listener) => {}
         () = agent.rollouts.follow() => {}
+        () = agent.commander.orders.follow() => {}
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }

@@ -56,11 +56,6 @@ fn outlasts(dir: &Path, other: &Path) -> bool {
         && chainload_watchdog::within(DISK_TIMEOUT, move || !is_lost_in_a_reboot(&dir)).unwrap_or(true)
 }
 
-/// Tells this agent from any other of its name.
-pub(crate) fn home(socket: &Path) -> io::Result<String> {
-    Ok(name_for(&(name_for(&absolute(socket)?) + &machine())))
-}
-
 /// A folder that no flag but `--socket` moves. If the socket is under `/run`, as by default, this is in the
 /// machine's or the user's place for state, in a folder that is named for the socket, since several agents may share
 /// a machine. Otherwise it is beside the socket, so that a trial in a scratch folder leaves nothing elsewhere.

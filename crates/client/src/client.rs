@@ -9,14 +9,14 @@ use std::{
 use crate::{
     AnyRef, Attributes, CachedVersion, Error, Lease, ModelRef, Progress, Refusal, RefusalKind, Selection,
     ShortRef, Stage, Tier,
-    command::{Action, Forgotten, Outcome, Report},
+    command::{Action, Outcome, Report},
     connection::Connection,
     doctor::Diagnosis,
     early::gate::Sight,
     own_leases,
     protocol::{Offer, Reply, Request},
     ranges::{Ranges, shortened},
-    status::{FleetStatus, Rollout, Targets},
+    status::{Declaration, FleetStatus, Rollout, Targets},
 };
 
 /// An absent agent is tried again after a tenth of the time that it has been absent, within these
@@ -298,14 +298,6 @@ impl Client {
         self.command(Request::Forget).map(drop)
     }
 
-    /// Takes those of the targets that are absent out of the fleet, so that they fail no command.
-    pub fn forget_nodes(&self, targets: &Targets) -> Result<Forgotten, Error> {
-        match self.ask(Request::ForgetNodes { targets: targets.clone() })? {
-            Reply::Forgotten(forgotten) => Ok(forgotten),
-            other => Err(unexpected(&other)),
-        }
-    }
-
     /// Pins, unpins or evicts a version on this node. One that is in use is not evicted.
     pub fn manage(&self, action: Action, model: &ModelRef) -> Result<Outcome, Error> {
         let model = model.clone();
@@ -406,6 +398,14 @@ impl Client {
         let (model, targets, lifetime_seconds) = (model.clone(), targets.clone(), lifetime.as_secs());
         match self.ask(Request::Prefetch { model, tier, targets, lifetime_seconds, only })? {
             Reply::Rollout(rollout) => Ok(rollout),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// Has the fleet keep these models warm, in place of those that it was last given. Returns at once.
+    pub fn apply(&self, models: Vec<Declaration>) -> Result<Vec<Rollout>, Error> {
+        match self.ask(Request::Apply { models })? {
+            Reply::Applied { rollouts } => Ok(rollouts),
             other => Err(unexpected(&other)),
         }
     }

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CachedVersion, Progress, Refusal,
-    command::{Action, Forgotten, Report},
+    command::{Action, Report},
     doctor::Diagnosis,
-    status::{FleetStatus, Rollout, Server, Targets},
+    status::{Declaration, FleetStatus, Rollout, Server, Targets},
 };
 
 /// Changes only when an old client would misunderstand a new agent. Unknown fields are ignored.
@@ -124,10 +124,6 @@ pub enum Request {
     },
     /// Gives up the tier folders that are away, and the list of pins if that is lost.
     Forget,
-    /// Takes those of the targets that are absent out of the fleet.
-    ForgetNodes {
-        targets: Targets,
-    },
     Evict {
         model: ModelRef,
         #[serde(default)]
@@ -180,6 +176,10 @@ pub enum Request {
         lifetime_seconds: u64,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         only: Vec<String>,
+    },
+    /// Replaces all that was declared.
+    Apply {
+        models: Vec<Declaration>,
     },
     CancelPrefetch {
         model: ModelRef,
@@ -237,7 +237,9 @@ pub enum Reply {
     Diagnosis(Diagnosis),
     Status(FleetStatus),
     Report(Report),
-    Forgotten(Forgotten),
+    Applied {
+        rollouts: Vec<Rollout>,
+    },
     Rollout(Rollout),
     Done {
         /// Of a pin, on a node that has no disk tier to keep it in.

@@ -2,7 +2,6 @@
 //! `#[serde(default)]`, since an older agent will not send it.
 
 use std::{
-    collections::BTreeSet,
     hash::{Hash, Hasher},
     net::SocketAddr,
     ops::AddAssign,
@@ -25,13 +24,10 @@ pub struct FleetStatus {
     pub nodes: Vec<NodeStatus>,
     /// Members that did not answer in time.
     pub silent: Vec<Member>,
-    /// Agents that were stopped within the last ten minutes. Their nodes may still have copies.
+    /// Agents that have left or vanished within the last ten minutes. Their nodes may still have copies.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stopped: Vec<Member>,
-    /// Agents that have been absent for longer, and have not been forgotten.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub away: Vec<Member>,
-    /// Members whose registration has run out. Those that answer are alive, but hear of no rollout.
+    /// Those of the `nodes` that are not registered. They hear of no change to the record.
     #[serde(default)]
     pub lapsed: Vec<Member>,
     /// Members that turned a caller away, as for having another secret, and why. Some are among the silent.
@@ -195,7 +191,7 @@ pub struct Rollout {
     pub tier: Option<Tier>,
     #[serde(deserialize_with = "stored_targets")]
     pub targets: Targets,
-    /// By the clock of the agent that started it. etcd ends it by a lease instead.
+    /// By the clock of the agent that started it. It lasts longer if for a while no agent runs.
     pub expires_unix_seconds: u64,
     /// The version that it replaced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -205,6 +201,28 @@ pub struct Rollout {
     /// Higher than that of any rollout that was there when it started.
     #[serde(default)]
     pub number: u64,
+    /// What `apply` called it by. It then lasts until the next `apply`, and follows its tag.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub declared: Option<String>,
+    /// It is pinned for as long as it is declared.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub pin: bool,
+}
+
+/// One of the models that a fleet is to keep warm.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Declaration {
+    /// An exact version, or a tag or URL to follow.
+    pub name: String,
+    /// What that stands for now.
+    pub model: ModelRef,
+    #[serde(default)]
+    pub only: Vec<String>,
+    pub tier: Option<Tier>,
+    #[serde(default)]
+    pub targets: Targets,
+    #[serde(default)]
+    pub pin: bool,
 }
 
 /// The nodes that are named, and those of the named domains and sites. If both are empty, the whole fleet.
@@ -259,36 +277,6 @@ impl Targets {
     fn are_everywhere(&self) -> bool {
         self.domains.is_empty() && self.nodes.is_empty()
     }
-
-    /// Whether they [include](Self::include) any of those members.
-    pub fn include_any(&self, places: &Places) -> bool {
-        if !self.select.is_empty() {
-            return places.members.iter().any(|it| self.include(it));
-        }
-        (self.are_everywhere() && !places.nodes.is_empty())
-            || self.domains.iter().any(|path| places.has_one_within(path))
-            || self.nodes.iter().any(|node| places.nodes.contains(&**node))
-    }
-}
-
-/// The names and domains of many members, for comparing with many targets.
-pub struct Places<'a> {
-    members: &'a [Member],
-    nodes: BTreeSet<&'a str>,
-    domains: BTreeSet<&'a str>,
-}
-
-impl<'a> Places<'a> {
-    pub fn of(members: &'a [Member]) -> Self {
-        let (nodes, domains) = members.iter().map(|it| (&*it.node, &*it.domain)).unzip();
-        Self { members, nodes, domains }
-    }
-
-    fn has_one_within(&self, path: &str) -> bool {
-        let site = format!("{}/", path.strip_suffix('/').unwrap_or(path));
-        self.domains.contains(path)
-            || self.domains.range(&*site..).next().is_some_and(|it| it.starts_with(&site))
-    }
 }
 
 impl Member {
@@ -341,24 +329,5 @@ mod tests {
         };
         let paths = ["zone-a", "zone-a/", "zone-a/rack-17", "zone", "zone-a/rack-1", "rack-17"];
         assert_eq!(paths.map(|path| member.is_within(path)), [true, true, true, false, false, false]);
-    }
-}
-
-#[test]
-fn targets_include_any_of_many_just_if_they_include_one() {
-    let member = |domain: &str| Member {
-        node: "n".into(),
-        domain: domain.into(),
-        addr: ([127, 0, 0, 1], 1).into(),
-        labels: Labels::new(),
-    };
-    let names = ["", "/", "a", "a/", "a-", "a/b", "a/b/", "a//b", "a/bc", "/a", "n"];
-    for (name, domain) in names.iter().flat_map(|name| names.map(|domain| (name, domain))) {
-        let (members, names) = ([member(domain), member("a-b")], vec![name.to_string()]);
-        for (domains, nodes) in [(names.clone(), vec![]), (vec![], names), (vec![], vec![])] {
-            let targets = Targets { domains, nodes, select: Vec::new() };
-            let expected = members.iter().any(|it| targets.include(it));
-            assert_eq!(targets.include_any(&Places::of(&members)), expected, "{targets:?}, {domain}");
-        }
     }
 }

@@ -28,7 +28,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let registry = Registry::start(RegistryConfig {
             me,
             labels: Default::default(),
-            home: String::new(),
+            security: Default::default(),
             backend,
             state_dir: None,
         })

@@ -1,37 +1,43 @@
-//! Who is in the fleet, and in what order of seniority: in etcd or, on one machine, in a directory.
+//! Who is in the fleet, in what order of seniority, and what the fleet should hold: in etcd or in a directory.
 //!
 //! Seniority is the election. The longest-standing member of a domain holds that domain's seat, and
 //! a few seats, the council, are ranked in turn. A [`View`] is advice: it may be stale, and when the
 //! registry is down the last one stands for ever, across restarts too.
 
+mod alone;
 mod directory;
+mod driver;
 mod etcd;
-mod fleet_id;
-mod memory;
+mod keeper;
+pub mod memory;
 mod publisher;
-mod roll_call;
-mod rollouts;
-mod roster;
-mod uses;
-mod witness;
+mod record;
 
-use std::{collections::HashSet, io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
-
-pub use etcd::{EtcdConfig, EtcdLogin};
-pub use fleet_id::FleetId;
-pub use roll_call::Echo;
-pub use rollouts::{Choice, NewRollout, Rollouts};
-pub use roster::{Labels, Roster, Trace};
-use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::{mpsc, oneshot, watch},
-    task::AbortHandle,
+use std::{
+    collections::HashSet,
+    io,
+    net::SocketAddr,
+    path::PathBuf,
+    sync::{Arc, Weak},
+    time::Duration,
 };
 
+use chainload_wire::Security;
+use serde::{Deserialize, Serialize};
+use tokio::{sync::watch, task::AbortHandle, time::timeout};
+
 use crate::{
+    alone::Alone,
     directory::Directory,
+    driver::Driver,
     etcd::Etcd,
+    keeper::Keeper,
     publisher::{Reporter, Term},
+};
+pub use crate::{
+    driver::{Labels, Roster},
+    etcd::{EtcdConfig, EtcdLogin},
+    record::{Edit, FleetId, Wishes},
 };
 
 /// The most members of its domain that an agent follows, and the most seats. A fleet of 10,000 may be all in one domain.
@@ -57,21 +63,20 @@ pub struct View {
     pub seats: Vec<Peer>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct RegistryConfig {
     pub me: Peer,
     pub labels: Labels,
-    /// Tells this agent from another of its name, and outlasts a restart at another address.
-    pub home: String,
+    /// Its secret seals the record.
+    pub security: Security,
     pub backend: Backend,
-    /// Where the last view is remembered across restarts.
+    /// Where the last view and the record are remembered across restarts.
     pub state_dir: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug)]
 pub enum Backend {
     Etcd(EtcdConfig),
-    /// Shared by the agents of one machine.
     Directory(PathBuf),
     Alone,
 }
@@ -84,8 +89,8 @@ pub enum RegistryError {
     File { path: PathBuf, cause: io::Error },
     #[error("etcd is unavailable: {0}")]
     Etcd(String),
-    #[error("its answer was lost, and the rollouts have been changed since; see `chainload status`")]
-    Overtaken,
+    #[error("the change may or may not have been recorded, so repeat it: {0}")]
+    Unconfirmed(Box<Self>),
 }
 
 /// One agent's membership. Dropping the last clone ends it as a crash would.
@@ -94,65 +99,58 @@ pub struct Registry(Arc<Inner>);
 
 /// Brings the view up to date on demand. It does not keep the membership alive.
 #[derive(Clone)]
-pub struct Refresher(mpsc::UnboundedSender<oneshot::Sender<()>>);
+pub struct Refresher(Weak<dyn Driver>);
 
 struct Inner {
     me: Peer,
-    service: Service,
+    driver: Arc<dyn Driver>,
+    keeper: Arc<Keeper>,
     reporter: Reporter,
     view: watch::Receiver<Option<View>>,
-    refresher: Refresher,
-    membership: Option<AbortHandle>,
-}
-
-enum Service {
-    Etcd(Arc<Etcd>),
-    Directory(Arc<Directory>),
-    Alone,
+    membership: AbortHandle,
 }
 
 impl Registry {
     /// Joins in the background, on the current runtime. Fails only for a bad configuration.
     pub fn start(config: RegistryConfig) -> Result<Self, RegistryError> {
-        let RegistryConfig { me, labels, home, backend, state_dir } = config;
+        let RegistryConfig { me, labels, security, backend, state_dir } = config;
         check_label("a node's name", &me.node)?;
         check_label("a domain's name", &me.domain)?;
-        let state_dir = state_dir.filter(|_| matches!(backend, Backend::Etcd(_)));
-        let (reporter, view) = publisher::start(me.clone(), labels, home, state_dir.clone());
-        let (refresher, requests) = mpsc::unbounded_channel();
-        let (service, task) = match backend {
-            Backend::Etcd(config) => {
-                if let Some(dir) = state_dir.clone() {
-                    tokio::spawn(reporter.allegiance.clone().remember_in(dir, config.endpoints.clone()));
-                }
-                let etcd = Arc::new(Etcd::new(config, state_dir)?);
-                let task = tokio::spawn(etcd.clone().take_part(me.clone(), reporter.clone()));
-                (Service::Etcd(etcd), Some(task))
-            }
-            Backend::Directory(path) => {
-                let directory = Arc::new(Directory::open(path)?);
-                let task =
-                    tokio::spawn(directory.clone().stay_registered(me.clone(), reporter.clone(), requests));
-                (Service::Directory(directory), Some(task))
-            }
+        let state_dir = state_dir.filter(|_| !matches!(backend, Backend::Alone));
+        // A directory answers at once, or not at all.
+        let peers_dir = state_dir.clone().filter(|_| !matches!(backend, Backend::Directory(_)));
+        let (reporter, view) = publisher::start(me.clone(), labels, peers_dir);
+        let driver: Arc<dyn Driver> = match backend {
+            Backend::Etcd(config) => Arc::new(Etcd::new(config)?),
+            Backend::Directory(path) => Arc::new(Directory::open(path)?),
             Backend::Alone => {
-                reporter.allegiance.tell(FleetId::random());
                 reporter.listed(View::alone(&me), Term::default());
-                reporter.set_rollouts(Rollouts::new());
-                (Service::Alone, None)
+                Arc::new(Alone { me: me.clone(), stored: Default::default() })
             }
         };
-        let membership = task.map(|task| task.abort_handle());
-        Ok(Self(Arc::new(Inner { me, service, reporter, view, refresher: Refresher(refresher), membership })))
+        let keeper = Arc::new(Keeper::new(driver.clone(), security, state_dir.as_ref()));
+        let membership = tokio::spawn({
+            let (me, driver, keeper, reporter) =
+                (me.clone(), driver.clone(), keeper.clone(), reporter.clone());
+            async move { tokio::join!(driver.take_part(&me, &reporter), keeper.run(&reporter, state_dir)) }
+        });
+        Ok(Self(Arc::new(Inner {
+            me,
+            driver,
+            keeper,
+            reporter,
+            view,
+            membership: membership.abort_handle(),
+        })))
     }
 
-    /// `None` only at the start, for at most 15 s.
+    /// `None` only at the start, for at most 30 s.
     pub fn view(&self) -> watch::Receiver<Option<View>> {
         self.0.view.clone()
     }
 
     pub fn refresher(&self) -> Refresher {
-        self.0.refresher.clone()
+        Refresher(Arc::downgrade(&self.0.driver))
     }
 
     /// Whether the view is being kept up to date.
@@ -160,9 +158,9 @@ impl Registry {
         self.0.reporter.is_current() && !self.0.reporter.is_stalled()
     }
 
-    /// `None` until this agent has reached the registry that it now has, in this life or an earlier one.
+    /// `None` until this agent has seen a record.
     pub fn fleet_id(&self) -> Option<FleetId> {
-        self.0.reporter.allegiance.get()
+        self.0.keeper.fleet()
     }
 
     /// Whether the registry has lost this agent, or gone back to a backup, so lately that others may have yet to register.
@@ -172,23 +170,20 @@ impl Registry {
 
     /// The whole fleet. This is for people; it grows with the fleet.
     pub async fn roster(&self) -> Result<Roster, RegistryError> {
-        let only = |registered, rollouts| Roster { registered, rollouts, ..Roster::default() };
-        let mut roster = match &self.0.service {
-            Service::Etcd(etcd) => etcd.roster(&self.0.reporter).await?,
-            // The kernel keeps these entries, so none lapses while its agent lives.
-            Service::Directory(directory) => {
-                let roster = only(directory.all_members().await?, directory.rollouts().await?);
-                let present = HashSet::<_>::from_iter(&roster.registered);
-                let mut marked = directory.recent().await?;
-                marked.absent.retain(|(peer, _)| !present.contains(peer));
-                Roster { absent: marked.absent, labels: marked.labels, homes: marked.homes, ..roster }
-            }
-            Service::Alone => {
-                only(vec![self.0.me.clone()], self.watch_rollouts().borrow().clone().unwrap_or_default())
-            }
+        // A registry that was emptied has forgotten these.
+        let known = {
+            let view = self.0.view.borrow();
+            let views = view.iter().chain(self.0.reporter.lately_remembered());
+            Vec::from_iter(views.flat_map(|view| view.members.iter().chain(&view.seats)).cloned())
         };
+        let mut roster = self.0.driver.roster(&self.0.reporter).await?;
         roster.labels.insert(self.0.me.clone(), self.0.reporter.labels.clone());
         roster.registered.sort_by(|a, b| a.domain.cmp(&b.domain));
+        // An agent may come back at another address.
+        let name = |it: &Peer| (it.domain.clone(), it.node.clone());
+        let mut named = HashSet::<_>::from_iter(roster.registered.iter().chain([&self.0.me]).map(name));
+        roster.absent.extend(known);
+        roster.absent.retain(|it| named.insert(name(it)));
         Ok(roster)
     }
 
@@ -197,82 +192,58 @@ impl Registry {
         Ok(self.roster().await?.registered)
     }
 
-    /// The peers that this agent knows without asking, which a registry that was emptied may have forgotten.
-    pub fn known_peers(&self) -> Vec<Peer> {
-        let view = self.0.view.borrow();
-        let views = view.iter().chain(self.0.reporter.lately_remembered());
-        views.flat_map(|view| view.members.iter().chain(&view.seats)).cloned().collect()
+    /// `None` until the registry has answered. The last value stands while it is down.
+    pub fn watch_wishes(&self) -> watch::Receiver<Option<Wishes>> {
+        self.0.keeper.wishes.subscribe()
     }
 
-    /// Whether this peer is registered, or else on the roster. Only etcd can have a copy with the same [`FleetId`].
-    pub async fn knows(&self, peer: &Peer, as_registered: bool) -> Result<bool, RegistryError> {
-        match &self.0.service {
-            Service::Etcd(etcd) if !self.known_peers().contains(peer) => {
-                etcd.knows(peer, as_registered).await
-            }
-            _ => Ok(true),
-        }
+    /// With every edit that was confirmed before this call, and that the registry or this agent still has.
+    pub async fn read_wishes(&self) -> Result<Wishes, RegistryError> {
+        self.0.keeper.read().await
+    }
+
+    /// Changes the record. `plan` may be called many times, and the last counts: it has seen every edit before it.
+    pub async fn edit<T>(&self, plan: impl Fn(&mut Edit) -> T) -> Result<T, RegistryError> {
+        self.0.keeper.edit(plan).await
+    }
+
+    /// Returns once the state folder has all that has been heard of the record, or has failed to take it.
+    pub async fn remember(&self) {
+        self.0.keeper.remember().await
+    }
+
+    /// If not, no time of use is kept.
+    pub fn is_shared(&self) -> bool {
+        !self.0.driver.addresses().is_empty()
+    }
+
+    /// Times that are kept for `gc`, so that they outlast the node that knew them. In Unix seconds.
+    pub async fn times_of_use(&self, names: &[String]) -> Result<Vec<Option<f64>>, RegistryError> {
+        self.0.driver.times_of_use(names).await
+    }
+
+    /// Sets it to `time`, unless it is `enough` already. `name` is made of letters and digits.
+    pub async fn raise_time_of_use(&self, name: &str, time: f64, enough: f64) -> Result<(), RegistryError> {
+        self.0.driver.raise_time_of_use(name, time, enough).await
     }
 
     /// An agent whose login loses that right stays registered, since to renew a lease takes none.
     pub async fn check_may_write(&self) -> Result<(), RegistryError> {
-        match &self.0.service {
-            Service::Etcd(etcd) => etcd.check_may_write().await,
-            Service::Directory(_) | Service::Alone => Ok(()),
-        }
-    }
-
-    /// Whether an agent can be missing from it while it lives.
-    pub fn has_roster(&self) -> bool {
-        matches!(self.0.service, Service::Etcd(_))
-    }
-
-    /// Puts an agent that cannot register on the roster.
-    pub async fn enrol(&self, peer: &Peer) -> Result<(), RegistryError> {
-        check_label("a node's name", &peer.node)?;
-        check_label("a domain's name", &peer.domain)?;
-        match &self.0.service {
-            Service::Etcd(etcd) => etcd.enrol(peer).await,
-            Service::Directory(_) | Service::Alone => {
-                Err(RegistryError::Invalid("there is no roster".into()))
-            }
-        }
-    }
-
-    /// Takes members that no longer count off the roster, unless they have been registered lately.
-    pub async fn strike(&self, gone: &[Peer]) -> Result<(), RegistryError> {
-        match &self.0.service {
-            Service::Etcd(etcd) => etcd.strike(gone).await,
-            Service::Directory(_) | Service::Alone => self.forget(gone).await,
-        }
-    }
-
-    /// These count no longer, until they register again.
-    pub async fn forget(&self, gone: &[Peer]) -> Result<(), RegistryError> {
-        match &self.0.service {
-            Service::Etcd(etcd) => etcd.forget(gone).await,
-            Service::Directory(directory) => directory.forget(gone.into()).await,
-            Service::Alone => Ok(()),
-        }
+        self.0.driver.check_may_write().await
     }
 
     /// Gives up membership and seat now, instead of when the lease runs out. Takes at most 3 s.
     pub async fn leave(&self) {
-        if let Some(task) = &self.0.membership {
-            task.abort();
-        }
-        self.0.reporter.failed();
-        match &self.0.service {
-            Service::Etcd(etcd) => etcd.leave(&self.0.me).await,
-            Service::Directory(directory) => {
-                // Our places go with the task, or with the poll that it had begun.
-                while self.0.membership.as_ref().is_some_and(|task| !task.is_finished()) {
-                    tokio::task::yield_now().await;
-                }
-                directory.finish_poll().await;
+        let leave = async {
+            _ = timeout(LEAVE_TIMEOUT / 3, self.remember()).await;
+            self.0.membership.abort();
+            while !self.0.membership.is_finished() {
+                tokio::task::yield_now().await;
             }
-            Service::Alone => {}
-        }
+            self.0.reporter.failed();
+            self.0.driver.leave().await
+        };
+        _ = timeout(LEAVE_TIMEOUT, leave).await;
     }
 }
 
@@ -280,17 +251,15 @@ impl Refresher {
     /// A directory is read again now, and not at its next poll. etcd sends each change as it happens,
     /// so with that this ends at once.
     pub async fn refresh(&self) {
-        let (done, refreshed) = oneshot::channel();
-        _ = self.0.send(done);
-        _ = tokio::time::timeout(REFRESH_TIMEOUT, refreshed).await;
+        if let Some(driver) = self.0.upgrade() {
+            _ = timeout(REFRESH_TIMEOUT, driver.refresh()).await;
+        }
     }
 }
 
 impl Drop for Inner {
     fn drop(&mut self) {
-        if let Some(task) = &self.membership {
-            task.abort();
-        }
+        self.membership.abort();
     }
 }
 

@@ -1,4 +1,4 @@
-//! Turns what a backend hears, or fails to hear, into the view that the agent acts on.
+//! Turns what a driver hears, or fails to hear, into the view that the agent acts on.
 
 use std::{
     collections::HashSet,
@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{MAX_PEERS, Peer, Rollouts, View, fleet_id::Allegiance, memory};
+use crate::{MAX_PEERS, Peer, View, memory};
 
 /// Remembered peers are nearly always right, so there is little to gain by waiting for better.
 const WAIT_WITH_MEMORY: Duration = Duration::from_secs(1);
@@ -25,15 +25,14 @@ const WAIT_WITHOUT: Duration = Duration::from_secs(30);
 /// After the registry has forgotten everyone, peers get three leases' time to come back.
 const LINGER: Duration = Duration::from_secs(30);
 
-/// A backend's way to tell the publisher.
+/// A driver's way to tell the publisher.
 #[derive(Clone)]
 pub struct Reporter {
     /// Unbounded, because its reader never waits for anything else and a backend waits between reports.
     reports: mpsc::UnboundedSender<Report>,
-    rollouts: watch::Sender<Option<Rollouts>>,
-    pub allegiance: Allegiance,
+    /// The text of the record, once the registry has answered.
+    stored: watch::Sender<Option<String>>,
     pub labels: crate::Labels,
-    pub home: String,
     current: Arc<AtomicBool>,
     /// We are registered, but hear no news.
     stalled: Arc<AtomicBool>,
@@ -63,7 +62,6 @@ pub struct Term {
 pub fn start(
     me: Peer,
     labels: crate::Labels,
-    home: String,
     state_dir: Option<PathBuf>,
 ) -> (Reporter, watch::Receiver<Option<View>>) {
     let (reports, inbox) = mpsc::unbounded_channel();
@@ -74,21 +72,8 @@ pub fn start(
     }
     tokio::spawn(run(Publisher::new(me, remembered.clone(), Instant::now()), inbox, views));
     let remembered = Arc::new((remembered.unwrap_or_default(), Instant::now() + LINGER));
-    let (rollouts, current, stalled, forgotten) = Default::default();
-    (
-        Reporter {
-            allegiance: Allegiance::default(),
-            labels,
-            home,
-            reports,
-            rollouts,
-            current,
-            stalled,
-            forgotten,
-            remembered,
-        },
-        view,
-    )
+    let (stored, current, stalled, forgotten) = Default::default();
+    (Reporter { labels, reports, stored, current, stalled, forgotten, remembered }, view)
 }
 
 async fn run(
@@ -157,13 +142,14 @@ impl Reporter {
         self.current.load(Relaxed)
     }
 
-    pub fn rollouts(&self) -> &watch::Sender<Option<Rollouts>> {
-        &self.rollouts
+    pub fn watch_stored(&self) -> watch::Receiver<Option<String>> {
+        self.stored.subscribe()
     }
 
-    pub fn set_rollouts(&self, rollouts: Rollouts) {
-        if self.rollouts.borrow().as_ref() != Some(&rollouts) {
-            self.rollouts.send_replace(Some(rollouts));
+    /// Takes the stored record's text, which is empty if there is none.
+    pub fn stored(&self, text: &str) {
+        if self.stored.borrow().as_deref() != Some(text) {
+            self.stored.send_replace(Some(text.into()));
         }
     }
 }

@@ -87,6 +87,14 @@ impl Security {
             .map_or(0, |Secret { keys: [one, other], .. }| 1 + u8::from(one != other))
     }
 
+    /// Shows that a holder of the secret wrote the fleet's record: one for each secret. With none, anybody can make it.
+    pub fn seals(&self, record: &[u8]) -> Vec<String> {
+        let mut seals =
+            Vec::from(self.current().keys().map(|key| key.prove("record", &[record]).to_string()));
+        seals.dedup();
+        seals
+    }
+
     pub(crate) fn current(&self) -> Arc<Credentials> {
         self.0.lock().clone()
     }

@@ -65,6 +65,19 @@ def withdraw(asker, guests, version, why):
     expect(asker, f"evict exits with 0 only once all have obeyed, {why}", [True, []], [is_done, left])
 
 
+def withdraw_without(asker, guests, version, why):
+    """The first of the guests is not registered."""
+    answer = asker.ask("evict", version.ref, *RACK, seconds=SECONDS)
+    left = names(node for node in guests[1:] if version.ref in node.versions())
+    found = [answer.returncode, guests[0].name in answer.stdout, left]
+    expect(asker, f"evict succeeds and names the absent node, {why}", [0, True, []], found)
+
+
+def obeys_on_return(asker, node, version, why):
+    has_obeyed = wait_until(lambda: is_registered(node) and version.ref not in node.versions(), 60)
+    expect(asker, f"an absent node obeys on its return, {why}", True, has_obeyed)
+
+
 def meet_leases_and_pins(cluster, asker, guests, rng):
     version, (leased, kept, free) = staged(cluster, asker, guests), guests
     holder = Load(leased, version.ref, hold=None)
@@ -93,8 +106,8 @@ def one_loses_etcd(cluster, asker, guests, rng):
         listings_are_whole_or_warn(asker, guests, why)
         expect(asker, f"prefetch waits, {why}", 124, order(asker, "prefetch", unheard, "--timeout", "4"))
         asker.ask("prefetch", unheard.ref, "--cancel")
-        withdraw(asker, guests, version, why)
-    wait_until(lambda: is_registered(guests[0]), 60)
+        withdraw_without(asker, guests, version, why)
+    obeys_on_return(asker, guests[0], version, why)
 
 
 def one_is_frozen(cluster, asker, guests, rng):
@@ -102,8 +115,8 @@ def one_is_frozen(cluster, asker, guests, rng):
     with faults.freeze(cluster, guests[0], rng, []):
         wait_until(lambda: not is_registered(guests[0]), 60)
         listings_are_whole_or_warn(asker, guests, "when one is frozen")
-        expect(asker, "evict fails when one is frozen for longer than its lease", 1, order(asker, "evict", version))
-    withdraw(asker, guests, version, "when one was frozen")
+        withdraw_without(asker, guests, version, "when one is frozen")
+    obeys_on_return(asker, guests[0], version, "when it was frozen")
 
 
 def etcd_hangs(cluster, asker, guests, rng):
@@ -132,8 +145,8 @@ def target_restarts(cluster, asker, guests, rng):
         waiting = asker.begin("prefetch", version.ref, *RACK, "--timeout", str(SECONDS))
         wait_until(lambda: guests[1].has(version) and guests[2].has(version), 60)
     target.stop(rng.choice([signal.SIGTERM, signal.SIGKILL]))
-    wait_until(lambda: waiting.poll() is not None, 3)
+    code = waiting.wait()
     target.start()
-    found = [waiting.wait(), target.has(version)]
-    expect(asker, "prefetch waits for a target that restarts", [0, True], found)
+    found = [code, wait_until(lambda: target.has(version), 60)]
+    expect(asker, "prefetch does without a target that has left, which stages it on its return", [0, True], found)
     asker.ask("prefetch", version.ref, "--cancel")

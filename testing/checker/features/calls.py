@@ -49,9 +49,16 @@ def next_looks(history: History, call: dict, before: float = NEVER["t"]) -> list
     return list({it["node"]: it for it in reversed(later) if it["node"] in call["targets"]}.values())
 
 
+def absent(call: dict) -> list[str]:
+    """The targets that a command names as absent. They obey only once they are back."""
+    lines = [it for it in call["out"].splitlines() if it.lower().startswith("absent") and "on return" in it]
+    return [name for line in lines for name in line.split()[-1].split(",")]
+
+
 def false_share(call: dict, others: list[str]) -> Iterator[str]:
     """The command succeeded, though `others` of its targets were then seen not to have obeyed."""
-    if (len(call["targets"]) - len(others)) * 100 < len(call["targets"]) * call["share"]:
+    live, others = ([it for it in nodes if it not in absent(call)] for nodes in (call["targets"], others))
+    if (len(live) - len(others)) * 100 < len(live) * call["share"]:
         yield f"{told(call)}: too few obeyed, since {others} did not"
     elif unnamed := [node for node in others if node not in call["out"] + call["err"]]:
         yield f"{told(call)}: it did not name {unnamed}"

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from features.bustle import Bustle, any_node, label, scopes
 from features.calls import LIES as COMMON_LIES
-from features.calls import Write, calls, confirmed, false_share, next_looks, possible, told, was_struck
+from features.calls import Write, absent, calls, confirmed, false_share, next_looks, possible, told, was_struck
 from judge import NEVER, History
 from rig.cluster import Cluster, Node
 from rig.console import call, look
@@ -48,7 +48,8 @@ def turn(cluster: Cluster, ref: str, rng: random.Random) -> None:
 
 def orders(history: History, node: str, ref: str, *verbs: str) -> list[Write]:
     mine = [it for it in calls(history, *verbs) if it["ref"] == ref and node in it["targets"]]
-    return [Write(it["since"], it["t"], it["verb"], it["code"] == 0 and it["share"] == 100) for it in mine]
+    obeyed = [it["code"] == 0 and it["share"] == 100 and node not in absent(it) for it in mine]
+    return [Write(it["since"], it["t"], it["verb"], is_confirmed) for it, is_confirmed in zip(mine, obeyed)]
 
 
 def subjects(history: History) -> Iterator[tuple[str, str, list[dict]]]:

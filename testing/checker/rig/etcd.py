@@ -24,7 +24,7 @@ def members(url, domain):
 
 
 def dismiss(url, node):
-    """What an operator does about a machine that has died for good. It needs etcd to be up."""
+    """What ten minutes do to a machine that has died for good. It needs etcd to be up."""
     key = f"/chainload/recent/{node.rack}/{node.name}"
     keys = {"key": key + "\t", "range_end": key + "\n"}
     query = json.dumps({name: base64.b64encode(key.encode()).decode() for name, key in keys.items()})

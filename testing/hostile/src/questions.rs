@@ -8,7 +8,7 @@ use std::{cell::RefCell, net::SocketAddr};
 use chainload_agent::Config;
 use chainload_client::{
     command::{Action, Outcome},
-    status::{Member, NodeStatus},
+    status::NodeStatus,
 };
 use chainload_model::ModelRef;
 use chainload_registry::Backend;
@@ -25,7 +25,6 @@ pub const QUESTIONS: Target = Target { name: "questions", seeds, run };
 // The kinds of question, as the agent numbers them.
 const STATUS: u32 = 0;
 const COMMAND: u32 = 1;
-const IDENTITY: u32 = 2;
 /// An input that names more is cut short, which keeps runs quick and local ports from running out.
 const MAX_OTHERS: usize = 3;
 
@@ -116,18 +115,12 @@ fn run(bytes: &[u8]) -> bool {
             let others = vec![rig.member.local_addr(); others.len().min(MAX_OTHERS)];
             question = [&encode(&(STATUS, others)), rest].concat();
         }
-        // Or it would obey none.
-        if let Ok(((COMMAND, Some(0)), rest)) = postcard::take_from_bytes::<(u32, Option<u64>)>(&question) {
-            let identity = serde_json::from_slice::<serde_json::Value>(&rig.ask(encode(&IDENTITY), b""));
-            question = [&encode(&(COMMAND, identity.expect("JSON")["fleet"].as_u64())), rest].concat();
-        }
         rig.ask(question, answer)
     });
     match kind {
         _ if said.is_empty() => return false,
         Ok(STATUS) => assert_eq!(unpack(&said).last().map(|own| &*own.member.node), Some("n")),
         Ok(COMMAND) => _ = serde_json::from_slice::<Outcome>(&said).expect("an outcome"),
-        Ok(IDENTITY) => _ = serde_json::from_slice::<Member>(&said).expect("a member"),
         _ => panic!("a kind of question that has no seed was answered"),
     }
     true
@@ -146,9 +139,9 @@ fn encode(question: &impl serde::Serialize) -> Vec<u8> {
 fn seeds() -> Vec<Vec<u8>> {
     let others: [SocketAddr; 2] = ["127.0.0.1:1", "[::1]:1"].map(|it| it.parse().expect("an address"));
     let model = ModelRef { name: "m".into(), digest: sample::manifest().digest() };
-    let mut seeds = vec![encode(&encode(&IDENTITY))];
-    for action in [Action::Pin, Action::Unpin, Action::Evict] {
-        seeds.push(encode(&encode(&(COMMAND, Some(0u64), action, &model, "n", "d"))));
+    let mut seeds = Vec::new();
+    for action in [Action::Pin, Action::Unpin, Action::Evict, Action::EvictDryRun] {
+        seeds.push(encode(&encode(&(COMMAND, 0u64, action, &model, "n", "d"))));
     }
     for answer in status_seeds() {
         for (with_versions, answer) in [(true, compress_to_vec(&answer, 6)), (false, answer)] {
@@ -165,6 +158,6 @@ fn the_agent_passes_on_what_it_is_told_and_knows_no_other_question() {
     RIG.with_borrow_mut(|rig| {
         let question = encode(&(STATUS, vec![rig.member.local_addr()], false));
         assert_eq!(unpack(&rig.ask(question, &seed)).len(), 2);
-        assert_eq!(rig.ask([encode(&(IDENTITY + 1)), vec![0; 64]].concat(), b""), b"");
+        assert_eq!(rig.ask([encode(&(COMMAND + 1)), vec![0; 64]].concat(), b""), b"");
     });
 }

@@ -1,11 +1,7 @@
 use std::net::SocketAddr;
 
-use chainload_client::{
-    ModelRef,
-    command::Action,
-    labels::{Condition, Labels},
-};
-use chainload_registry::{FleetId, Peer};
+use chainload_client::{ModelRef, command::Action};
+use chainload_registry::FleetId;
 use serde::{Deserialize, Serialize};
 
 use crate::report::Detail;
@@ -20,36 +16,9 @@ const MAX_BYTES: usize = 64 << 10;
 pub enum Question {
     /// Answered with a packed `Vec<NodeStatus>`: the asked agent's own, and those of `others` that answered it.
     Status { others: Vec<SocketAddr>, detail: Detail },
-    /// Answered with an `Outcome`, in JSON. It names its fleet and node, since another may have taken the address.
-    Command { fleet: Option<FleetId>, action: Action, model: ModelRef, node: String, domain: String },
-    /// Answered with the asked agent's `Identity`, in JSON.
-    Identity,
-    /// Its sender cannot register. Answered with `ENROLLED` once it is on the roster, or else with nothing.
-    Enrol { node: String, domain: String, addr: SocketAddr },
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Identity {
-    #[serde(flatten)]
-    pub peer: Peer,
-    /// Only while it is in touch with its registry, and so can be sure.
-    pub fleet: Option<FleetId>,
-}
-
-/// An [`Identity`] with more fields, in JSON.
-#[derive(Serialize, Deserialize)]
-pub struct Introduction {
-    #[serde(flatten)]
-    pub identity: Identity,
-    pub labels: Option<Labels>,
-}
-
-/// What the target of a command checks for itself. It follows the question, in JSON.
-#[derive(Serialize, Deserialize)]
-pub struct Terms {
-    pub caller: Peer,
-    pub is_registered: bool,
-    pub select: Vec<Condition>,
+    /// What has come of the order with this number. Answered with an `Outcome`, in JSON. It names its node, since another
+    /// may have taken the address.
+    Command { number: u64, action: Action, model: ModelRef, node: String, domain: String },
 }
 
 /// Whose status is wanted, since a node may move to another fleet and keep its address. It follows the question, in JSON.

@@ -90,19 +90,20 @@ impl Surveyor {
     }
 
     async fn survey_except(&self, targets: &Targets, detail: &Detail, except: &[SocketAddr]) -> FleetStatus {
-        let Fleet { members, lapsed, ended, away, rollouts, doubt, lacks_only_labels } =
-            Fleet::find(&self.me, &self.registry, &self.relay, targets, false).await;
+        let Fleet { members, absent, rollouts, doubt, lacks_only_labels } =
+            Fleet::find(&self.me, &self.registry, targets).await;
         let mut status = FleetStatus {
             asked: self.me.node.clone(),
-            lapsed,
-            away,
             registry_error: doubt,
             lacks_only_labels,
             ..FleetStatus::default()
         };
-        let asked: HashSet<_> = members.iter().map(|member| member.addr).collect();
+        // One that has only lost the registry still answers, unless another has its address.
+        let mut taken: HashSet<_> = members.iter().map(|member| member.addr).collect();
+        let lapsed = absent.iter().filter(|it| taken.insert(it.addr));
+        let called = Vec::from_iter(members.iter().chain(lapsed));
         let mut domains = BTreeMap::<_, Vec<_>>::new();
-        for member in members.iter().filter(|it| !except.contains(&it.addr)) {
+        for member in called.iter().filter(|it| !except.contains(&it.addr)) {
             domains.entry(&member.domain).or_default().push(member.addr);
         }
         let groups = domains.values().flat_map(|addrs| addrs.chunks(MAX_NODES_PER_DELEGATE));
@@ -110,16 +111,14 @@ impl Surveyor {
         let questions: Vec<_> = groups.map(|group| self.ask_group(group, detail, &quotas)).collect();
         status.nodes = stream::iter(questions).buffer_unordered(MAX_QUESTIONS_AT_ONCE).concat().await;
         // An address may lead to another node than the one that registered it.
-        let mut unheard: HashSet<_> = members.iter().collect();
+        let mut unheard: HashSet<_> = members.iter().chain(&absent).collect();
         status.nodes.retain(|node| unheard.remove(&node.member));
         status.nodes.sort_by_cached_key(|it| (it.member.domain.clone(), it.member.node.clone()));
-        let unheard = members.iter().filter(|member| unheard.contains(member)).cloned();
-        (status.stopped, status.silent) = unheard.partition(|member| ended.contains(member));
-        let stopped: HashSet<_> = status.stopped.iter().collect();
-        status.lapsed.retain(|member| !stopped.contains(member));
+        status.silent = members.iter().filter(|it| unheard.contains(it)).cloned().collect();
+        (status.stopped, status.lapsed) = absent.iter().cloned().partition(|it| unheard.contains(it));
         status.rollouts = rollouts;
         let heard = status.nodes.iter().flat_map(|node| node.refusals.clone()).chain(self.relay.refusals());
-        let refusals: BTreeMap<_, _> = heard.filter(|(peer, _)| asked.contains(peer)).collect();
+        let refusals: BTreeMap<_, _> = heard.filter(|(peer, _)| taken.contains(peer)).collect();
         status.refusals = refusals.into_iter().collect();
         status
     }
@@ -130,7 +129,10 @@ impl Surveyor {
         detail: &Detail,
         scope: Scope,
     ) -> Vec<u8> {
-        // As for a command. One that has yet to learn its fleet may have left the caller's.
+        if self.registry.fleet_id().is_none() && self.registry.is_connected() {
+            _ = timeout(NODE_TIMEOUT / 2, self.registry.read_wishes()).await;
+        }
+        // One that has yet to learn its fleet may have left the caller's.
         if scope.fleet.is_some() && scope.fleet != self.registry.fleet_id() {
             return Vec::new();
         }

@@ -36,6 +36,12 @@ pub fn render(agent: &Agent) -> String {
         domain: &status.member.domain,
         ended_loads: &agent.loader.metrics,
         registry_connected: agent.registry.is_connected(),
+        wanted: agent
+            .rollouts
+            .readiness()
+            .into_iter()
+            .map(|(model, is_ready)| (model.name, is_ready))
+            .collect(),
         storage_failing: status.storage_trouble.is_some(),
         is_disk_off: agent.cache.manage().disk_trouble().is_some(),
         tiers: &status.tiers,
@@ -53,6 +59,8 @@ struct Readings<'a> {
     domain: &'a str,
     ended_loads: &'a LoadMetrics,
     registry_connected: bool,
+    /// By name, and whether it is ready.
+    wanted: Vec<(String, bool)>,
     storage_failing: bool,
     is_disk_off: bool,
     tiers: &'a [TierUsage],
@@ -95,6 +103,18 @@ fn expose(now: &Readings) -> String {
     scrape.gauge("uptime_seconds", "How long the counters have been counting", uptime);
     let connected = [(Vec::new(), now.registry_connected.into())];
     scrape.gauge("registry_connected", "Whether the view of the fleet is kept up to date", connected);
+    let mut wanted = std::collections::BTreeMap::<_, u64>::new();
+    for (model, is_ready) in &now.wanted {
+        for (state, counts) in [("ready", *is_ready), ("missing", !is_ready)] {
+            *wanted.entry(vec![("model", escape(model)), ("state", state.into())]).or_default() +=
+                u64::from(counts);
+        }
+    }
+    scrape.gauge(
+        "wanted_versions",
+        "What rollouts and declarations want on this node, as ready or missing",
+        wanted,
+    );
     let failing = [(Vec::new(), now.storage_failing.into())];
     scrape.gauge("storage_failing", "Whether this node has lately failed to read storage", failing);
     let off = [(Vec::new(), now.is_disk_off.into())];

@@ -2,14 +2,17 @@
 //! a [plan](plan::plan) from the wishes that concern it, makes its cache follow that, and is asked how far it has come.
 //! A restart forgets what was tried, so every live rollout is tried again.
 
+mod declared;
 mod plan;
 mod standing;
 mod start;
-mod stored;
 
 use std::{
     collections::HashMap,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -29,7 +32,6 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 
-pub use self::stored::decode;
 use self::{
     plan::{Caps, Step, plan},
     standing::{Standing, State},
@@ -37,6 +39,7 @@ use self::{
 use crate::{
     loads::{Load, Loader},
     order::{Order, Subject, Wish},
+    wanted::Wanted,
 };
 
 /// Between looks at a staged copy. One takes a `stat` for each file, and all get a hundredth of a core.
@@ -67,6 +70,8 @@ pub struct Rollouts {
 struct Ours {
     rollout: Rollout,
     heard: Instant,
+    /// The fleet has been told to evict its version since.
+    is_withdrawn: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -100,9 +105,22 @@ impl Rollouts {
         self.standings(&ours).into_iter().map(staging).collect()
     }
 
+    /// Each version that a rollout wants here, and whether it is staged.
+    pub fn readiness(&self) -> Vec<(ModelRef, bool)> {
+        let mut ours = self.ours.lock().clone();
+        ours.retain(|it| !it.is_withdrawn.load(Relaxed));
+        let is_staged = |it: &Standing| matches!(it.staging(&self.me), Staging::Staged);
+        self.standings(&ours).iter().map(|it| (it.rollout.model.clone(), is_staged(it))).collect()
+    }
+
     /// The version of a rollout that would stage it here after a restart, as far as this node has heard.
     pub fn would_stage(&self, digest: Digest) -> Option<ModelRef> {
-        self.ours.lock().iter().map(|it| &it.rollout.model).find(|it| it.digest == digest).cloned()
+        let ours = self.ours.lock();
+        ours.iter()
+            .filter(|it| !it.is_withdrawn.load(Relaxed))
+            .map(|it| &it.rollout.model)
+            .find(|it| it.digest == digest)
+            .cloned()
     }
 
     /// Ends the attempts that had yet to begin, or the room that an eviction frees could bring its version back.
@@ -120,14 +138,18 @@ impl Rollouts {
 
     /// Makes the cache follow the plan. Never returns.
     pub async fn follow(self: &Arc<Self>) {
-        let (mut changes, mut tasks) = (self.registry.watch_rollouts(), HashMap::new());
+        tokio::join!(self.follow_the_plan(), self.follow_tags());
+    }
+
+    async fn follow_the_plan(self: &Arc<Self>) {
+        let (mut changes, mut tasks) = (self.registry.watch_wishes(), HashMap::new());
         changes.mark_changed();
         loop {
             let has_any = !self.ours.lock().is_empty();
             tokio::select! {
                 changed = changes.changed() => {
                     changed.expect("the agent keeps its registry");
-                    let wanted = changes.borrow_and_update().as_ref().map(decode);
+                    let wanted = changes.borrow_and_update().as_ref().map(Wanted::of);
                     self.take_up(wanted.unwrap_or_default());
                 }
                 () = self.news.notified() => {}
@@ -143,15 +165,17 @@ impl Rollouts {
         }
     }
 
-    fn take_up(&self, mut wanted: Vec<Rollout>) {
-        wanted.retain(|it| it.targets.include(&self.me));
+    fn take_up(&self, wanted: Wanted) {
         let mut ours = self.ours.lock();
         let mut known: HashMap<_, _> = ours.drain(..).map(|it| (it.rollout.id.clone(), it)).collect();
-        ours.extend(wanted.into_iter().map(|rollout| {
-            known
-                .remove(&rollout.id)
-                .unwrap_or_else(|| Arc::new(Ours { rollout, heard: Instant::now(), state: Mutex::default() }))
-        }));
+        for rollout in wanted.rollouts.iter().filter(|it| it.targets.include(&self.me)) {
+            let (is_withdrawn, state) = Default::default();
+            let new =
+                || Arc::new(Ours { rollout: rollout.clone(), heard: Instant::now(), is_withdrawn, state });
+            let it = known.remove(&rollout.id).unwrap_or_else(new);
+            it.is_withdrawn.store(wanted.has_withdrawn(rollout, &self.me), Relaxed);
+            ours.push(it);
+        }
     }
 
     /// Tells the cache the plan's order, and returns the rollouts to stage or to keep.
@@ -161,6 +185,12 @@ impl Rollouts {
             let states = ours.iter().map(|it| it.state.lock());
             states.filter(|it| it.awaits_the_disk).for_each(|mut it| *it = State::default());
         }
+        for it in ours.iter().filter(|it| it.is_withdrawn.load(Relaxed)) {
+            let cause = "it was withdrawn by a later `evict`; prefetch it again";
+            let withdrawn = crate::refusal(&self.me, RefusalKind::Failed, &it.rollout.model, cause);
+            *it.state.lock() = State { outcome: Some(Err(withdrawn)), ..State::default() };
+        }
+        self.bring_one_back(&ours);
         self.retry_one(&ours);
         let steps = Vec::from_iter(ours.iter().zip(self.steps(&ours)));
         for &(it, step) in &steps {
@@ -178,6 +208,21 @@ impl Rollouts {
         }));
         let active = steps.into_iter().filter(|(_, step)| matches!(step, Step::Stage | Step::Keep));
         active.map(|(it, _)| it.clone()).collect()
+    }
+
+    /// A declared version that was displaced comes back once that evicts nothing, so it never fights a reader.
+    fn bring_one_back(&self, ours: &[Arc<Ours>]) {
+        if ours.iter().all(|it| it.rollout.declared.is_none()) {
+            return;
+        }
+        let (standings, usage) = (self.standings(ours), self.cache.manage().usage());
+        let granules = self.cache.manage().capacity().granules;
+        let is_due = |it: &Standing| {
+            it.rollout.declared.is_some() && it.is_displaced() && it.has_room(&usage, granules)
+        };
+        if let Some(place) = standings.iter().position(is_due) {
+            ours[place].state.lock().outcome = None;
+        }
     }
 
     /// One whose size is unknown may fetch its manifest, and is judged then.
@@ -274,7 +319,7 @@ impl Rollouts {
         }
         // Someone may be counting on this copy, for as long as the plan keeps it.
         let mut took = Duration::ZERO;
-        loop {
+        while ours.state.lock().outcome.is_some() {
             if *tier == Some(Tier::Disk) {
                 self.cache.keep_staged(model.digest);
             }
@@ -287,6 +332,8 @@ impl Rollouts {
 
     async fn load(&self, ours: &Ours) -> Result<(), Refusal> {
         let model = &ours.rollout.model;
+        // An `evict` that has begun would take the copy that we are about to find.
+        self.order.turn(Subject::Copy(model.digest), Wish::Keep, ours.heard).await;
         if self.loader.is_new(model) {
             let search = self.searches.clone().acquire_owned().await.expect("it is never closed");
             // In a task, so that the rollout's end does not give it back.

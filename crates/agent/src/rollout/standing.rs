@@ -107,6 +107,9 @@ impl<'a> Standing<'a> {
             |cause: &str| Staging::Failed(refusal(me, RefusalKind::Failed, &self.rollout.model, cause));
         match (&self.state.outcome, &self.state.yields_to) {
             (Some(Ok(())), _) if self.is_whole() => Staging::Staged,
+            (Some(Ok(())), _) if self.rollout.declared.is_some() => {
+                failed("it has been displaced, and comes back once there is room; pin it to keep it")
+            }
             (Some(Ok(())), _) => failed(
                 "it was staged, but has been evicted since, or has lost files; prefetch it again, and pin it",
             ),
@@ -116,6 +119,10 @@ impl<'a> Standing<'a> {
                 self.state.retry.as_ref().map_or(Staging::Running, |it| Staging::Failed(it.failure.clone()))
             }
         }
+    }
+
+    pub fn is_displaced(&self) -> bool {
+        matches!(self.state.outcome, Some(Ok(()))) && !self.is_whole()
     }
 
     pub fn want(&self) -> Want<'_> {

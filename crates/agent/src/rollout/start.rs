@@ -12,17 +12,19 @@ use chainload_client::{
     status::{NodeStatus, Rollout, Targets},
 };
 use chainload_model::{Manifest, Part, Selection};
-use chainload_registry::{NewRollout, RegistryError};
+use chainload_registry::RegistryError;
 use chainload_store::StoreError;
-use serde::Deserialize;
-use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::{
-    Rollouts, decode,
-    stored::{encode, key_of},
+use super::Rollouts;
+use crate::{
+    blocking,
+    fleet::Surveyor,
+    loads::Load,
+    refusal,
+    report::Detail,
+    wanted::{self, Verb, Wanted},
 };
-use crate::{blocking, fleet::Surveyor, loads::Load, refusal, report::Detail};
 
 /// Together, these are inside the time for which a client awaits an answer.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -41,9 +43,37 @@ impl Rollouts {
         lifetime_seconds: u64,
         surveyor: &Surveyor,
     ) -> Result<Rollout, Refusal> {
-        // A typing mistake must not replace a good rollout, or send the whole fleet looking for it.
         let asked = Instant::now();
-        let lookup = self.loader.look_up(&model, asked);
+        let (mut wish, manifest, part) = self.check_wish(model, only, tier, targets).await?;
+        wish.expires_unix_seconds = unix_seconds().saturating_add(lifetime_seconds);
+        let storage_trouble = self.check_published(&wish.model).await?;
+        let lifetime = Duration::from_secs(lifetime_seconds.max(1));
+        // Where it would do no harm, it is left to each target to try.
+        if let Some(started) = self.record(&wish, lifetime, false).await? {
+            return Ok(started);
+        }
+        if let Err((kind, why)) =
+            self.check_can_work(&wish, &manifest, part, &storage_trouble, surveyor, asked).await
+        {
+            let cause = format!(
+                "{why}, so it does not replace the rollout that `chainload status` lists; cancel that to insist"
+            );
+            return Err(refusal(&self.me, kind, &wish.model, cause));
+        }
+        let lost =
+            || refusal(&self.me, RefusalKind::Failed, &wish.model, "its record was written over; try again");
+        self.record(&wish, lifetime, true).await?.ok_or_else(lost)
+    }
+
+    /// A typing mistake must not replace a good rollout, or send the whole fleet looking for it.
+    pub(super) async fn check_wish(
+        &self,
+        model: ModelRef,
+        only: Vec<String>,
+        tier: Option<Tier>,
+        targets: Targets,
+    ) -> Result<(Rollout, Arc<Manifest>, Arc<Part>), Refusal> {
+        let lookup = self.loader.look_up(&model, Instant::now());
         let manifest = timeout(LOOKUP_TIMEOUT, lookup).await.map_err(|_| {
             refusal(
                 &self.me,
@@ -64,27 +94,13 @@ impl Rollouts {
             previous_only: Vec::new(),
             tier,
             targets,
-            expires_unix_seconds: 0,
+            expires_unix_seconds: u64::MAX,
             previous: None,
             number: 0,
+            declared: None,
+            pin: false,
         };
-        let storage_trouble = self.check_published(&wish.model).await?;
-        let lifetime = Duration::from_secs(lifetime_seconds);
-        // Where it would do no harm, it is left to each target to try.
-        if let Some(started) = self.record(&wish, lifetime, false).await? {
-            return Ok(started);
-        }
-        if let Err((kind, why)) =
-            self.check_can_work(&wish, &manifest, part, &storage_trouble, surveyor, asked).await
-        {
-            let cause = format!(
-                "{why}, so it does not replace the rollout that `chainload status` lists; cancel that to insist"
-            );
-            return Err(refusal(&self.me, kind, &wish.model, cause));
-        }
-        let lost =
-            || refusal(&self.me, RefusalKind::Failed, &wish.model, "its record was written over; try again");
-        self.record(&wish, lifetime, true).await?.ok_or_else(lost)
+        Ok((wish, manifest, part))
     }
 
     /// `None` if another version has its place, and it may not replace that.
@@ -94,28 +110,8 @@ impl Rollouts {
         lifetime: Duration,
         may_replace: bool,
     ) -> Result<Option<Rollout>, Refusal> {
-        let key = &key_of(wish);
-        let value = &|live: &chainload_registry::Rollouts| {
-            let (previous, previous_only) = match decode(live).into_iter().find(|old| key_of(old) == *key) {
-                None => (None, Vec::new()),
-                Some(old) if (&old.model, &old.only) == (&wish.model, &wish.only) => {
-                    (old.previous, old.previous_only)
-                }
-                Some(old) if may_replace => (Some(old.model), old.only),
-                Some(_) => return None,
-            };
-            let highest = live.values().filter_map(|it| it["number"].as_u64()).max();
-            let number = highest.unwrap_or(0).saturating_add(1);
-            let expires_unix_seconds = unix_seconds().saturating_add(lifetime.as_secs());
-            let mut value =
-                encode(&Rollout { expires_unix_seconds, previous, previous_only, number, ..wish.clone() });
-            value["lifetime_seconds"] = lifetime.as_secs().into();
-            Some(value)
-        };
-        let replaces = &|old: &Value| Rollout::deserialize(old).is_ok_and(|old| key_of(&old) == *key);
-        let written = self.registry.start_rollout(NewRollout { key, lifetime, value, replaces }).await;
-        let written = written.map_err(|error| self.registry_refusal(&wish.model, &error))?;
-        Ok(written.and_then(|value| Rollout::deserialize(value).ok()))
+        let written = self.registry.edit(|edit| wanted::start(edit, wish, lifetime, may_replace)).await;
+        written.map_err(|error| self.registry_refusal(&wish.model, &error))
     }
 
     async fn check_can_work(
@@ -159,7 +155,7 @@ impl Rollouts {
     }
 
     /// A manifest has no name, and outlasts its version's withdrawal. Returns why storage cannot tell, if so.
-    async fn check_published(&self, model: &ModelRef) -> Result<Option<String>, Refusal> {
+    pub(super) async fn check_published(&self, model: &ModelRef) -> Result<Option<String>, Refusal> {
         match timeout(RECORD_TIMEOUT, self.store.locate(model)).await {
             Ok(Ok(_)) => Ok(None),
             Ok(Err(StoreError::UnknownVersion(_))) => {
@@ -177,13 +173,17 @@ impl Rollouts {
     }
 
     pub async fn cancel(&self, model: &ModelRef) -> Result<(), Refusal> {
-        let meant = json!(model);
-        let cancelled = self.registry.cancel_rollouts(&|value| value["model"] == meant, Some(&meant)).await;
-        if cancelled.map_err(|error| self.registry_refusal(model, &error))? == 0 {
-            let cause = "it has no rollout; `chainload status` lists those that there are";
-            return Err(refusal(&self.me, RefusalKind::BadRequest, model, cause));
-        }
-        Ok(())
+        let cancel = self.registry.edit(|edit| {
+            wanted::order(edit, Verb::Cancel, model, &Targets::default());
+            Vec::from_iter(Wanted::of(&edit.wishes).rollouts.into_iter().filter(|it| it.model == *model))
+        });
+        let found = cancel.await.map_err(|error| self.registry_refusal(model, &error))?;
+        let cause = match found.iter().any(|it| it.declared.is_some()) {
+            true => "it is declared, and stays until you `chainload apply` a file without it",
+            false if found.is_empty() => "it has no rollout; `chainload status` lists those that there are",
+            false => return Ok(()),
+        };
+        Err(refusal(&self.me, RefusalKind::BadRequest, model, cause))
     }
 
     fn registry_refusal(&self, model: &ModelRef, error: &RegistryError) -> Refusal {

@@ -178,17 +178,18 @@ impl Session<'_> {
                 return Ok(Some(Reply::Diagnosis(agent.doctor.diagnose(model.as_ref(), link_speed).await)));
             }
             Request::Pin { model } => {
+                self.obey(agent.commander.orders.make_way_for(Action::Pin, model.digest)).await?;
                 let outcome = self.obey(agent.manager.manage(Action::Pin, &model)).await??;
                 return Ok(Some(Reply::Done {
                     until_reboot: outcome == Outcome::DoneUntilReboot,
                     rollout: None,
                 }));
             }
-            Request::Unpin { model } => _ = self.obey(agent.manager.manage(Action::Unpin, &model)).await??,
-            Request::Forget => self.obey(agent.manager.forget()).await??,
-            Request::ForgetNodes { targets } => {
-                return Ok(Some(Reply::Forgotten(self.obey(agent.commander.forget(&targets)).await??)));
+            Request::Unpin { model } => {
+                self.obey(agent.commander.orders.make_way_for(Action::Unpin, model.digest)).await?;
+                self.obey(agent.manager.manage(Action::Unpin, &model)).await??;
             }
+            Request::Forget => self.obey(agent.manager.forget()).await??,
             Request::Evict { model, dry_run } => {
                 let action = if dry_run { Action::EvictDryRun } else { Action::Evict };
                 self.obey(agent.manager.manage(action, &model)).await??;
@@ -197,7 +198,7 @@ impl Session<'_> {
             }
             Request::CommandFleet { action, model, targets } => {
                 return Ok(Some(Reply::Report(
-                    self.obey(agent.commander.command(action, &model, &targets)).await?,
+                    self.obey(agent.commander.command(action, &model, &targets)).await??,
                 )));
             }
             Request::Status { targets, with_versions } => {
@@ -226,6 +227,11 @@ impl Session<'_> {
                 let start =
                     agent.rollouts.start(model, only, tier, targets, lifetime_seconds, &agent.surveyor);
                 return Ok(Some(Reply::Rollout(self.obey(start).await??)));
+            }
+            Request::Apply { models } => {
+                return Ok(Some(Reply::Applied {
+                    rollouts: self.obey(agent.rollouts.apply(models)).await??,
+                }));
             }
             Request::CancelPrefetch { model } => self.obey(agent.rollouts.cancel(&model)).await??,
         }

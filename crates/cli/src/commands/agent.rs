@@ -135,7 +135,7 @@ struct Membership {
     /// A file with that user's password
     #[arg(long, env = "CHAINLOAD_ETCD_PASSWORD_FILE", value_name = "PATH")]
     etcd_password_file: Option<PathBuf>,
-    /// Instead of etcd, a directory that one user's agents on one machine share
+    /// Instead of etcd, a directory that one user's agents share, on one machine or on a shared file system
     #[arg(long, env = "CHAINLOAD_REGISTRY_DIR", value_name = "DIR")]
     registry_dir: Option<PathBuf>,
 }
@@ -211,7 +211,7 @@ struct Access {
     /// The socket's group, by name or number [default: the agent's]
     #[arg(long, env = "CHAINLOAD_SOCKET_GROUP", value_name = "GROUP")]
     socket_group: Option<String>,
-    /// Who may pin, unpin, evict, prefetch, forget and run doctor, besides root and the agent's user
+    /// Who may pin, unpin, evict, prefetch, apply, forget and run doctor, besides root and the agent's user
     #[arg(long, env = "CHAINLOAD_ADMIN_GROUP", value_name = "GROUP")]
     admin_group: Option<String>,
 }

@@ -1,6 +1,6 @@
 //! `pin`, `unpin` and `evict`, on this node or on many.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::bail;
 use chainload_client::{
@@ -63,7 +63,16 @@ pub fn run(args: Args, action: Action) -> anyhow::Result<()> {
             "on {fleeting} of them the pin lasts only until a reboot, for want of a lasting --state-dir"
         ));
     }
-    judge(&report, action, &targets, args.share)
+    judge(&report, action, &targets, args.share)?;
+    if action != Action::EvictDryRun {
+        output::note(match report.is_recorded {
+            true => "only registered nodes were checked; any other obeys when it joins or returns",
+            false => {
+                "only registered nodes were told, since agents without --secret-file obey no recorded order"
+            }
+        });
+    }
+    Ok(())
 }
 
 /// Nodes that obeyed are only counted.
@@ -78,13 +87,12 @@ fn render(report: &Report, action: Action) -> String {
         let names = if is_obeyed(outcome, action) { "-".into() } else { nodes.join(",") };
         format!("{}\t{}\t{names}", describe(outcome, action), nodes.len())
     });
-    let mut text = output::table("OUTCOME\tNODES\tWHICH", rows);
-    if let (Action::Evict | Action::EvictDryRun, Some(rollout)) = (action, report.rollouts.first()) {
-        text += "\nA rollout would bring it back to nodes that restart or join.";
-        // In full, since this node may no longer know what a short digest means.
-        text += &format!(" End it with `chainload prefetch {} --cancel`.", rollout.model);
-    }
-    text
+    let absent = BTreeSet::from_iter(report.absent.iter().map(|it| &*it.node));
+    let absent = (!absent.is_empty()).then(|| {
+        let what = if report.is_recorded { "absent: obeys on return" } else { "absent" };
+        format!("{what}\t{}\t{}", absent.len(), Vec::from_iter(absent).join(","))
+    });
+    output::table("OUTCOME\tNODES\tWHICH", rows.chain(absent))
 }
 
 fn describe(outcome: &Outcome, action: Action) -> &str {
@@ -107,31 +115,33 @@ fn is_obeyed(outcome: &Outcome, action: Action) -> bool {
         || (*outcome == Outcome::NotCached && action != Action::Pin)
 }
 
-/// Succeeds only if every node that was meant is known to have obeyed.
+/// Succeeds only if every node that was meant has obeyed, or is absent and will.
 fn judge(report: &Report, action: Action, targets: &Targets, share: Share) -> anyhow::Result<()> {
     if let Some(why) = &report.registry_error {
         bail!("this may have reached only part of the fleet, so repeat it later: {why}");
     }
     if let Some(names) = absent(targets, report.outcomes.iter().map(|(member, _)| member)) {
-        bail!("the fleet has no {names}; check the name, or repeat this once it is back");
+        bail!("the fleet has no {names} that is running; check the name");
     }
+    let missed = if report.is_recorded || action == Action::EvictDryRun { 0 } else { report.absent.len() };
     let outcomes = report.outcomes.iter().map(|(_, outcome)| outcome);
-    let failures: Vec<_> = outcomes.filter(|outcome| !is_obeyed(outcome, action)).collect();
+    let failures = Vec::from_iter(outcomes.filter(|outcome| !is_obeyed(outcome, action)));
     let (kind, advice) = match failures.iter().max() {
-        None => return Ok(()),
-        Some(Outcome::NotCached) => (RefusalKind::NotCached, "prefetch the version there first"),
+        None if missed == 0 => return Ok(()),
+        Some(Outcome::NotCached) => (RefusalKind::NotCached, "prefetch the version there"),
         Some(Outcome::Leased | Outcome::Pinned | Outcome::Loading) => {
-            (RefusalKind::InUse, "stop its readers or unpin it there, and repeat this")
+            (RefusalKind::InUse, "stop its readers or unpin it there")
         }
-        Some(Outcome::NoAnswer) => (
-            RefusalKind::Failed,
-            "repeat this once they can, or use `chainload forget --nodes` for those that have gone for good",
-        ),
-        Some(_) => (RefusalKind::Failed, "nothing is remembered, so repeat this once they can"),
+        _ => (RefusalKind::Failed, "see to those nodes"),
     };
-    let (count, nodes) = (failures.len(), report.outcomes.len());
+    let then = match action {
+        Action::EvictDryRun => "",
+        _ if report.is_recorded => "; it is recorded, so they obey once they can",
+        _ => ", and repeat this",
+    };
+    let (count, nodes) = (failures.len() + missed, report.outcomes.len() + missed);
     let verb = if action == Action::EvictDryRun { "would" } else { "did" };
-    let cause = format!("{count} of {nodes} nodes {verb} not obey; {advice}");
+    let cause = format!("{count} of {nodes} nodes {verb} not obey; {advice}{then}");
     if share.excuses_the_rest(nodes - count, nodes) {
         output::note(cause);
         return Ok(());

@@ -1,6 +1,7 @@
 //! One file for each subcommand.
 
 mod agent;
+mod apply;
 mod completions;
 mod csi;
 mod doctor;
@@ -65,6 +66,10 @@ pub enum Command {
     Resolve(resolve::Args),
     /// Stage a version on many nodes before any reader asks for it
     Prefetch(prefetch::Args),
+    /// Have the fleet keep a file's list of models warm, in place of the last list
+    ///
+    /// Nodes that join stage them too, and a tag is followed as it moves.
+    Apply(apply::Args),
     /// Show what the fleet is loading, from where, and who is slow
     Status(status::Args),
     /// Show the fleet's last restart, its slowest servers, and why they were slow
@@ -81,14 +86,11 @@ pub enum Command {
     Unpin(manage::Args),
     /// Drop a version from every tier of this node, or of the fleet
     ///
-    /// A copy that is leased, pinned or loading stays.
+    /// A copy that is leased, pinned or loading stays. With --fleet or other targets, it goes once it no longer is.
     Evict(manage::EvictArgs),
-    /// Give up nodes or a disk that have gone for good, or a lost list of pins
+    /// Give up a disk that has gone for good, or a lost list of pins
     ///
-    /// A node that is absent may come back with its copies, so it fails `evict` until you forget it
-    /// with --nodes or --domains. It counts again if it returns.
-    ///
-    /// Without those, this is about the local node. While a disk tier that it has used is off or not mounted, `evict` fails. While its list of pins is
+    /// While a disk tier that it has used is off or not mounted, `evict` fails. While its list of pins is
     /// missing, `pin` and `unpin` fail too, and nothing that may be pinned is evicted. If you cannot bring them back,
     /// run this, and pin again what `ls` no longer shows as pinned. It deletes no copy, and no pin that is known.
     Forget(forget::Args),
@@ -115,6 +117,7 @@ impl Command {
             Self::Gc(args) => gc::run(args),
             Self::Resolve(args) => resolve::run(args),
             Self::Prefetch(args) => prefetch::run(args),
+            Self::Apply(args) => apply::run(args),
             Self::Status(args) => status::run(args),
             Self::History(args) => history::run(args),
             Self::Doctor(args) => doctor::run(args),

@@ -84,13 +84,13 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
         client.cancel_prefetch(&model).map_err(explain)?;
         return Ok(output::line(format_args!("{label}: cancelled; what was staged stays as cache"))?);
     }
-    let mut rollout = client
+    let rollout = client
         .prefetch_only(&model, args.only, args.tier, &args.targets.into(), args.lifetime)
         .map_err(explain)?;
     if args.detach {
         if rollout.targets != Targets::default() {
             let fleet = status::poll(&client, &rollout.targets)?;
-            let unheard = fleet.silent.iter().chain(&fleet.stopped).chain(&fleet.away);
+            let unheard = fleet.silent.iter().chain(&fleet.stopped);
             match (
                 absent(&rollout.targets, fleet.nodes.iter().map(|it| &it.member).chain(unheard)),
                 fleet.registry_error,
@@ -104,13 +104,29 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
         }
         return Ok(output::line(format_args!("{label}: rollout started"))?);
     }
-    let (fleet, lost) = watch(&client, &mut rollout, args.share, deadline)?;
+    await_staging(&client, rollout, args.share, deadline)
+}
+
+/// Succeeds once the targets that are running have staged it.
+pub fn await_staging(
+    client: &Client,
+    mut rollout: Rollout,
+    share: Share,
+    deadline: Option<Instant>,
+) -> anyhow::Result<()> {
+    let (fleet, lost) = watch(client, &mut rollout, share, deadline)?;
+    let (model, label) = (&rollout.model, rollout.declared.clone().unwrap_or(rollout.model.short()));
     if fleet.nodes.iter().any(|it| it.retired.contains(&model.digest)) {
-        super::warn_of_retirement(&model);
+        super::warn_of_retirement(model);
     }
     let tally = status::Tally::of(&rollout, &fleet);
     output::line(format_args!("{label}: {tally}"))?;
-    if args.share.excuses_the_rest(tally.staged, tally.nodes) {
+    if let Some(names) =
+        fleet.stopped.iter().map(|it| it.node.clone()).reduce(|all, next| format!("{all},{next}"))
+    {
+        output::line(format_args!("Absent, and will stage it on return: {names}"))?;
+    }
+    if share.excuses_the_rest(tally.staged, tally.nodes) {
         name_the_rest(&fleet, &rollout)?;
     } else if let Some(&refusal) = tally.failures.first() {
         if let Some(command) = way_back(&rollout) {
@@ -121,15 +137,16 @@ false => "the agent to start the rollout; the start is withdrawn, and `chainload
         let failed = format!("{} of {} nodes could not stage it", tally.failures.len(), tally.nodes);
         return Err(Error::Refused(refusal.clone())).context(failed);
     } else if let Some(names) = lost {
-        bail!("{names} dropped out, or cannot hear the registry; the rollout goes on, for any that return");
+        bail!("{names} did not answer, or cannot hear the registry; the rollout goes on");
     }
     if let Some(why) = &fleet.registry_error {
         bail!("the rollout goes on, but may have more targets: {why}");
     }
-    if let Some(names) =
-        absent(&rollout.targets, fleet.nodes.iter().map(|node| &node.member).chain(&fleet.silent))
-    {
-        return Err(no_such_target(&names));
+    match absent(&rollout.targets, fleet.nodes.iter().map(|node| &node.member).chain(&fleet.silent)) {
+        // A declared pool may have been scaled to nothing.
+        Some(names) if rollout.declared.is_some() => output::note(no_such_target(&names)),
+        Some(names) => return Err(no_such_target(&names)),
+        None => {}
     }
     Ok(())
 }
@@ -165,7 +182,7 @@ fn way_back(Rollout { previous, previous_only, tier, targets, .. }: &Rollout) ->
     Some(command)
 }
 
-/// Until enough targets have staged the version, or every one has, or has failed to, or stayed away. Also names the last kind.
+/// Until enough targets have staged the version, or every one has, or has failed to, or stayed silent. Also names the last kind.
 /// If someone repeats the same command meanwhile, `rollout` becomes theirs.
 fn watch(
     client: &Client,
@@ -184,16 +201,11 @@ fn watch(
         if let Some(repeat) = fleet.rollouts.iter().find(|other| repeats(other, rollout)) {
             *rollout = repeat.clone();
         }
-        attendance.take(&mut fleet, rollout, Instant::now());
+        let lost = attendance.take(&fleet, rollout, Instant::now());
         let tally = status::Tally::of(rollout, &fleet);
         if fleet.registry_error.is_none() {
             let stands = fleet.rollouts.iter().any(|other| other.id == rollout.id);
-            ensure!(
-                stands,
-                "the rollout of {} was cancelled or replaced, or expired, or the registry lost it",
-                rollout.model.short()
-            );
-            let lost = attendance.lost(Instant::now());
+            ensure!(stands, "the rollout of {} was cancelled or replaced, or expired", rollout.model.short());
             if tally.pending() == lost.len() || share.excuses_the_rest(tally.staged, tally.nodes) {
                 fleet.registry_error = lasting_doubt;
                 return Ok((fleet, (!lost.is_empty()).then(|| lost.join(","))));

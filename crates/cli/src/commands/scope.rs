@@ -48,7 +48,7 @@ pub fn resolve_among(
             let held = copies.flat_map(|it| it.also.iter().chain([&it.model]));
             let found = short.choose(held.chain(fleet.rollouts.iter().map(|it| &it.model)).cloned())?;
             let is_whole = fleet.registry_error.is_none()
-                && [&fleet.silent, &fleet.stopped, &fleet.away].iter().all(|it| it.is_empty());
+                && [&fleet.silent, &fleet.stopped].iter().all(|it| it.is_empty());
             anyhow::ensure!(
                 found.is_some() || is_whole,
                 "{refusal}. Not every node has answered, so give the whole digest"

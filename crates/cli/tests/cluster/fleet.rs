@@ -54,14 +54,14 @@ fn the_documented_rollout_and_withdrawal_go_word_for_word() -> Result<()> {
     servers.truncate(1);
     let restarted = cluster.load_on([0, 2, 3, 4, 5], &new)?;
     all_served(&restarted)?;
-    let down = cluster.strike(Fault::Crash, &[5])?;
-    assert_eq!(replay(&cluster, withdraw, &old, &new)?, [1, 1, 1]);
+    cluster.nodes[5].signal(rustix::process::Signal::TERM)?;
+    wait_until("it has stopped", || cluster.nodes[5].exit_status().is_some())?;
+    assert_eq!(replay(&cluster, withdraw, &old, &new)?, [76, 76]);
     all_served(&servers)?;
 
-    down.heal()?;
-    assert_eq!(cached(&cluster, 5, &old)["ready"], true, "the command was stored nowhere");
-    assert_eq!(outcome(&cluster, &["evict", &old.reference, "--nodes", "node-0-1"])?.0, 76);
+    cluster.start_agents([5])?;
     drop(servers);
+    wait_until("both have obeyed", || [1, 5].iter().all(|&node| cached(&cluster, node, &old).is_null()))?;
     assert_eq!(replay(&cluster, finish, &old, &new)?, [0]);
     assert!(cluster.all().all(|node| cached(&cluster, node, &old).is_null()));
     all_served(&restarted)
@@ -80,7 +80,7 @@ fn commands_reach_only_their_targets_and_evict_names_what_keeps_a_version() -> R
     assert_eq!(listing["versions"][0]["pinned"], json!(["node-0-0", "node-1-0"]));
 
     let (code, said) = on("evict", "--domains=rack-1")?;
-    assert!(code == 76 && said.contains("kept: pinned") && said.contains("--cancel"), "{said}");
+    assert!(code == 76 && said.contains("kept: pinned"), "{said}");
     assert_eq!(on("unpin", "--domains=rack-1")?.0, 0);
     assert_eq!(on("evict", "--domains=rack-1")?.0, 0);
     printed(&cluster, 1, &["evict", &model.reference, "--dry-run"])?;
@@ -127,19 +127,20 @@ fn a_node_that_only_starts_a_rollout_for_others_is_not_loading() -> Result<()> {
 }
 
 #[test]
-fn a_paused_node_does_not_obey_on_waking_and_no_success_is_claimed_without_etcd() -> Result<()> {
+fn a_paused_node_obeys_on_waking_and_no_success_is_claimed_without_etcd() -> Result<()> {
     let cluster = start_joined(Spec { registry: Registry::Etcd, ..Spec::new(BINARY, &[1, 2]) })?;
     let model = cluster.publish("llama", Shape::of(100_000))?;
     printed(&cluster, 0, &["prefetch", &model.reference])?;
     let pause = cluster.strike(Fault::Freeze, &[1])?;
     assert_eq!(outcome(&cluster, &["pin", &model.reference, "--fleet"])?.0, 1);
     pause.heal()?;
-    printed(&cluster, 0, &["ls", "--fleet"])?;
-    assert_eq!([0, 1, 2].map(|node| cached(&cluster, node, &model)["pinned"] == true), [true, false, true]);
+    wait_until("all have pinned it", || {
+        cluster.all().all(|node| cached(&cluster, node, &model)["pinned"] == true)
+    })?;
 
     let _outage = cluster.strike(Fault::NoEtcd, &[])?;
     let (code, said) = outcome(&cluster, &["unpin", &model.reference, "--fleet"])?;
-    assert!(code == 1 && said.contains("only part of the fleet"), "{said}");
+    assert!(code == 1 && said.contains("need the registry"), "{said}");
     Ok(())
 }
 
@@ -170,18 +171,6 @@ fn no_success_is_claimed_while_agents_return_to_an_etcd_that_forgot_them() -> Re
     wait_until("the first is back", || registrations() > before)?;
     let (code, said) = outcome(&cluster, &["evict", &model.reference, "--fleet"])?;
     assert!(code == 1 && said.contains("only part of the fleet"), "{said}");
-    Ok(())
-}
-
-#[test]
-fn the_command_that_evict_suggests_works_once_the_version_is_gone() -> Result<()> {
-    let cluster = start_joined(Spec::new(BINARY, &[1]))?;
-    let model = cluster.publish("llama", Shape::of(100_000))?;
-    printed(&cluster, 0, &["prefetch", &model.reference])?;
-    let said = printed(&cluster, 0, &["evict", &model.reference, "--fleet"])?;
-    let suggested = said.split('`').nth(1).context("it suggests nothing")?;
-    let (code, said) = outcome(&cluster, &suggested.split(' ').skip(1).collect::<Vec<_>>())?;
-    assert!(code == 0 && said.contains("cancelled"), "{said}");
     Ok(())
 }
 

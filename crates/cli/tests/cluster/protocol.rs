@@ -17,8 +17,7 @@ const SOURCES: [&str; 8] = [
     "transport/src",
 ];
 /// Serialized, but never sent to a peer in postcard.
-const NOT_SENT: [&str; 8] =
-    ["Attributes", "Introduction", "ShortRef", "Status", "Terms", "Tier", "TransferStatus", "UpstreamStatus"];
+const NOT_SENT: [&str; 6] = ["Attributes", "ShortRef", "Status", "Tier", "TransferStatus", "UpstreamStatus"];
 
 const ADVICE: &str = "If this version has been released, raise PROTOCOL_VERSION and follow docs/guides/upgrading.md. \
     Then accept the change with `INSTA_UPDATE=always cargo test --test cluster protocol::`.";

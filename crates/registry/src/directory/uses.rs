@@ -11,12 +11,12 @@ use super::Directory;
 use crate::RegistryError;
 
 impl Directory {
-    pub async fn times_of_use(&self, names: Vec<String>) -> Result<Vec<Option<f64>>, RegistryError> {
-        self.read(move |root| names.iter().map(|it| time_of(&root.join("uses").join(it))).collect()).await
+    pub(super) async fn read_times(&self, names: Vec<String>) -> Result<Vec<Option<f64>>, RegistryError> {
+        self.look(move |root| names.iter().map(|it| time_of(&root.join("uses").join(it))).collect()).await
     }
 
-    pub async fn raise_time_of_use(&self, name: String, time: f64, enough: f64) -> Result<(), RegistryError> {
-        self.read(move |root| {
+    pub(super) async fn raise_time(&self, name: String, time: f64, enough: f64) -> Result<(), RegistryError> {
+        self.look(move |root| {
             let folder = root.join("uses");
             if time_of(&folder.join(&name))?.is_some_and(|it| it >= enough) {
                 return Ok(());

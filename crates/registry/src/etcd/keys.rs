@@ -5,49 +5,25 @@
 //! /chainload/seats/DOMAIN           ADDRESS NODE           under the lease of the domain's senior member
 //! /chainload/council/NUMBER         ADDRESS DOMAIN/NODE    under the lease of a seat's holder
 //! /chainload/sites/SITE/NUMBER      ADDRESS DOMAIN/NODE    likewise, for the council of one site
-//! /chainload/rollouts/KEY           JSON                   under a lease of its lifetime
-//! /chainload/rollout-log            JSON                   which rollouts have been started
-//! /chainload/turn                                          written by each start or cancellation of a rollout
-//! /chainload/fleet                  CLUSTER ID             which fleet this is
-//! /chainload/origins/ID                                    for a day, the fleet whose etcd this is a copy of
-//! /chainload/roster/DOMAIN/NODE     ADDRESS                until the agent is found gone
-//! /chainload/recent/DOMAIN/NODE     MARK                   under the agent's long lease
-//! /chainload/recent/DOMAIN/NODE known    LABELS            until an operator forgets the node
-//! /chainload/lives/DOMAIN/NODE      JSON                   until a month after that
-//! /chainload/repair                                        held by the agent that is putting lost rollouts back
+//! /chainload/recent/DOMAIN/NODE     LABELS                 under the agent's long lease
+//! /chainload/record                 SEALS JSON             what the fleet should hold
 //! ```
 //!
 //! After NODE may come a tab, and something that tells two agents of one name apart.
 //! Entries that do not parse are passed over.
 
-use super::{
-    messages::{KeyValue, Put},
-    wishes::{Log, Wishes},
-};
-use crate::{FleetId, Labels, Peer, escape, rollouts::has_expired, unescape, witness::Life};
+use super::messages::{KeyValue, Put};
+use crate::{Labels, Peer, escape, unescape};
 
 pub const MEMBERS: &str = "/chainload/members/";
 pub const SEATS: &str = "/chainload/seats/";
 const COUNCIL: &str = "/chainload/council/";
 const SITES: &str = "/chainload/sites/";
-pub const ROLLOUTS: &str = "/chainload/rollouts/";
-pub const LOG: &str = "/chainload/rollout-log";
-/// One watch must bring both, or a rollout might be seen in the log alone, as if it had ended.
-pub const ROLLOUTS_AND_LOG: &str = "/chainload/rollout";
-/// The lists that make up [`Wishes`].
-pub const WISHES: [&str; 3] = [ROLLOUTS, LOG, TURN];
-pub const TURN: &str = "/chainload/turn";
-pub const FLEET: &str = "/chainload/fleet";
-pub const ROSTER: &str = "/chainload/roster/";
 pub const RECENT: &str = "/chainload/recent/";
-pub const LIVES: &str = "/chainload/lives/";
-pub const REPAIR: &str = "/chainload/repair";
-pub const PER_AGENT: usize = 4;
-/// The marks under [`RECENT`].
-pub const RUNNING: &str = "running";
-/// It runs beside another agent of its name, which is therefore not its successor.
-pub const NAMESAKE: &str = "namesake";
-pub const STOPPED: &str = "stopped";
+pub const RECORD: &str = "/chainload/record";
+/// Up to 0.3.0.
+pub const EARLIER_ROLLOUTS: &str = "/chainload/rollouts/";
+pub const EARLIER_LOG: &str = "/chainload/rollout-log";
 /// Nothing lies here.
 pub const NOTHING: &str = "/chainload/nothing/";
 
@@ -65,63 +41,12 @@ pub fn put_namesake(peer: &Peer, lease: i64) -> Put {
     Put { key: format!("{}\t{lease:x}", member.key), ..member }
 }
 
-/// `list` is [`ROSTER`], [`RECENT`] or [`LIVES`].
-pub fn on(list: &str, Peer { node, domain, addr }: &Peer) -> String {
-    format!("{list}{}/{node}\t{addr}", escape(domain))
-}
-
-pub fn put_on_roster(peer: &Peer) -> Put {
-    Put { key: on(ROSTER, peer), value: peer.addr.to_string(), lease: 0 }
-}
-
-pub fn put_mark(peer: &Peer, mark: &str, lease: i64) -> Put {
-    Put { key: on(RECENT, peer), value: mark.to_owned(), lease }
-}
-
-/// It lies beside the mark, so one prefix forgets a node.
-pub fn put_known(peer: &Peer) -> Put {
-    Put { key: on(RECENT, peer) + "\tknown", ..Put::default() }
-}
-
-pub fn put_labels(peer: &Peer, labels: &Labels) -> Put {
-    Put { value: serde_json::json!(labels).to_string(), ..put_known(peer) }
-}
-
-pub fn of_rollout(key: &str) -> String {
-    format!("{ROLLOUTS}{key}")
-}
-
-pub fn put_life(peer: &Peer, life: &Life, lease: i64) -> Put {
-    Put { key: on(LIVES, peer), value: serde_json::json!(life).to_string(), lease }
-}
-
-/// The keys that outlast its membership: its entry on the roster, its mark, its labels and its life.
-pub fn of_agent(peer: &Peer) -> [String; PER_AGENT] {
-    [on(ROSTER, peer), on(RECENT, peer), put_known(peer).key, on(LIVES, peer)]
-}
-
-pub fn of_origin(FleetId(id): FleetId) -> String {
-    format!("/chainload/origins/{id:x}")
-}
-
-pub fn put_log(log: &Log) -> Put {
-    Put { key: LOG.to_owned(), value: serde_json::json!(log).to_string(), lease: 0 }
-}
-
-pub fn put_turn() -> Put {
-    Put { key: TURN.to_owned(), ..Put::default() }
-}
-
-pub fn wishes<'a>(entries: impl Iterator<Item = &'a KeyValue>) -> Wishes {
-    let mut wishes = Wishes::default();
-    for entry in entries {
-        wishes.rollouts.extend(live_rollout(entry));
-        wishes.has_turn |= entry.key == TURN.as_bytes();
-        if entry.key == LOG.as_bytes() {
-            wishes.log = serde_json::from_slice(&entry.value).unwrap_or_default();
-        }
+pub fn put_mark(Peer { node, domain, addr }: &Peer, labels: &Labels, lease: i64) -> Put {
+    Put {
+        key: format!("{RECENT}{}/{node}\t{addr}", escape(domain)),
+        value: serde_json::json!(labels).to_string(),
+        lease,
     }
-    wishes
 }
 
 pub fn put_seat(peer: &Peer, lease: i64) -> Put {
@@ -150,23 +75,14 @@ pub fn put_councillor(chair: String, peer: &Peer, lease: i64) -> Put {
 }
 
 pub fn member(entry: &KeyValue) -> Option<Peer> {
-    agent(entry, MEMBERS)
-}
-
-pub fn on_roster(entry: &KeyValue) -> Option<Peer> {
-    agent(entry, ROSTER)
-}
-
-/// The agent whose labels these are.
-pub fn known(entry: &KeyValue) -> Option<Peer> {
-    let (name, addr) = text(entry, RECENT)?.0.strip_suffix("\tknown")?.split_once('\t')?;
-    let (domain, node) = name.split_once('/')?;
+    let (key, addr) = text(entry, MEMBERS)?;
+    let (domain, node) = key.split('\t').next()?.split_once('/')?;
     Some(Peer { node: node.to_owned(), domain: unescape(domain), addr: addr.parse().ok()? })
 }
 
-fn agent(entry: &KeyValue, prefix: &str) -> Option<Peer> {
-    let (key, addr) = text(entry, prefix)?;
-    let (domain, node) = key.split('\t').next()?.split_once('/')?;
+pub fn marked(entry: &KeyValue) -> Option<Peer> {
+    let (name, addr) = text(entry, RECENT)?.0.split_once('\t')?;
+    let (domain, node) = name.split_once('/')?;
     Some(Peer { node: node.to_owned(), domain: unescape(domain), addr: addr.parse().ok()? })
 }
 
@@ -182,27 +98,9 @@ pub fn councillor(entry: &KeyValue) -> Option<Peer> {
     Some(Peer { node: node.to_owned(), domain: unescape(domain), addr: addr.parse().ok()? })
 }
 
-/// One under a lease lives for as long as its key does, whatever our clock says.
-pub fn live_rollout(entry: &KeyValue) -> Option<(String, serde_json::Value)> {
-    let (id, json) = text(entry, ROLLOUTS)?;
-    let value = serde_json::from_str(json).ok()?;
-    (entry.lease != 0 || !has_expired(&value)).then(|| (id.to_owned(), value))
-}
-
-/// A rollout that an earlier build has left behind. It may be large, so nothing of it is kept in finding that out.
-pub fn is_left_over(entry: &KeyValue) -> bool {
-    #[derive(serde::Deserialize)]
-    struct Times {
-        expires_unix_seconds: u64,
-        deadline: Option<serde::de::IgnoredAny>,
-    }
-    let is_over = |it: Times| {
-        it.deadline.is_none()
-            && has_expired(&serde_json::json!({"expires_unix_seconds": it.expires_unix_seconds}))
-    };
-    entry.lease == 0
-        && entry.key.starts_with(ROLLOUTS.as_bytes())
-        && serde_json::from_slice(&entry.value).is_ok_and(is_over)
+pub fn earlier_rollout(entry: &KeyValue) -> Option<(String, serde_json::Value)> {
+    let (key, json) = text(entry, EARLIER_ROLLOUTS)?;
+    Some((key.to_owned(), serde_json::from_str(json).ok()?))
 }
 
 fn text<'a>(entry: &'a KeyValue, prefix: &str) -> Option<(&'a str, &'a str)> {

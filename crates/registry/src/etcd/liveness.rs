@@ -15,7 +15,7 @@ use crate::publisher::Reporter;
 
 /// Nothing urgent waits for this: agents bypass a dead peer long before etcd forgets it.
 const MEMBER_SECONDS: i64 = 10;
-const RECENT_SECONDS: i64 = crate::roster::LATELY.as_secs() as i64;
+const RECENT_SECONDS: i64 = crate::driver::LATELY.as_secs() as i64;
 const RENEW_EVERY: Duration = Duration::from_secs(3);
 /// The long lease is renewed with one in this many renewals of the short.
 const LONG_EVERY: usize = 20;

@@ -7,8 +7,6 @@ use super::mirror::MAX_LISTED;
 
 #[derive(Clone, Message)]
 pub struct Header {
-    #[prost(uint64, tag = "1")]
-    pub cluster_id: u64,
     #[prost(int64, tag = "3")]
     pub revision: i64,
 }
@@ -60,13 +58,6 @@ impl Range {
         }
     }
 
-    /// The first `limit` keys under `prefix` that follow `last`, in their own order.
-    pub fn page(prefix: &str, last: Option<&[u8]>, limit: usize) -> Self {
-        let (first, range_end) = bounds(prefix);
-        let key = last.map_or(first, |last| [last, &[0]].concat());
-        Self { key, range_end, limit: limit as i64, ..Self::default() }
-    }
-
     pub fn only(key: &str) -> Self {
         Self { key: key.into(), ..Self::default() }
     }
@@ -111,8 +102,6 @@ pub struct Compare {
     create_revision: Option<i64>,
     #[prost(int64, optional, tag = "6")]
     mod_revision: Option<i64>,
-    #[prost(bytes, optional, tag = "7")]
-    value: Option<Vec<u8>>,
     #[prost(int64, optional, tag = "8")]
     lease: Option<i64>,
     #[prost(bytes, tag = "64")]
@@ -132,11 +121,6 @@ impl Compare {
         Self { target: MODIFICATION, key: key.into(), mod_revision: Some(revision), ..Self::default() }
     }
 
-    pub fn holds(key: &str, value: &str) -> Self {
-        const VALUE: i32 = 3;
-        Self { target: VALUE, key: key.into(), value: Some(value.into()), ..Self::default() }
-    }
-
     /// A key that is not there has lease 0.
     pub fn leased(key: &str, lease: i64) -> Self {
         const LEASE: i32 = 4;
@@ -146,7 +130,7 @@ impl Compare {
 
 #[derive(Clone, Message)]
 pub struct Step {
-    #[prost(oneof = "Action", tags = "1, 2, 3, 4")]
+    #[prost(oneof = "Action", tags = "1, 2, 4")]
     action: Option<Action>,
 }
 
@@ -156,8 +140,6 @@ enum Action {
     Range(Range),
     #[prost(message, tag = "2")]
     Put(Put),
-    #[prost(message, tag = "3")]
-    Delete(Delete),
     #[prost(message, tag = "4")]
     Txn(Txn),
 }
@@ -171,12 +153,6 @@ impl From<Range> for Step {
 impl From<Put> for Step {
     fn from(put: Put) -> Self {
         Self { action: Some(Action::Put(put)) }
-    }
-}
-
-impl From<Delete> for Step {
-    fn from(delete: Delete) -> Self {
-        Self { action: Some(Action::Delete(delete)) }
     }
 }
 
@@ -235,19 +211,13 @@ pub struct LeaseId {
     pub id: i64,
 }
 
-/// Answers a grant or a renewal. A lease that is gone has no time to live.
+/// Answers a grant, a renewal or a question about its terms. A lease that is gone has no time to live.
 #[derive(Clone, Message)]
 pub struct Lease {
     #[prost(int64, tag = "2")]
     pub id: i64,
     #[prost(int64, tag = "3")]
     pub ttl_seconds: i64,
-}
-
-#[derive(Clone, Message)]
-pub struct LeaseTerms {
-    #[prost(int64, tag = "4")]
-    pub granted_seconds: i64,
 }
 
 #[derive(Clone, Message)]

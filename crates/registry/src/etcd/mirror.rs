@@ -5,15 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use super::{
-    keys::{ROLLOUTS, is_left_over},
-    messages::KeyValue,
-};
-use crate::{MAX_PEERS, rollouts};
+use super::messages::KeyValue;
+use crate::MAX_PEERS;
 
 /// The least that an agent's entry counts for. A true one is always shorter.
 const PEER_BYTES: usize = 1 << 10;
-/// Of the whole fleet, with those who have left and are not yet struck off. No list has room for more.
+/// Of the whole fleet, with those who have lately left. No list has room for more.
 pub const MAX_LISTED: usize = 4 * MAX_PEERS;
 
 /// The lists that an agent follows.
@@ -29,13 +26,12 @@ pub struct List {
     entries: BTreeMap<Vec<u8>, KeyValue>,
     room_bytes: usize,
     used_bytes: usize,
-    least_bytes: usize,
     is_cut: bool,
 }
 
 impl Mirror {
     pub fn new(prefixes: impl Iterator<Item = String>, own: [String; 2]) -> Self {
-        let lists = prefixes.map(|prefix| (prefix.clone(), List::new(&prefix, MAX_PEERS))).collect();
+        let lists = prefixes.map(|prefix| (prefix, List::new(MAX_PEERS))).collect();
         Self { lists, own, is_stale: false }
     }
 
@@ -75,10 +71,6 @@ impl Mirror {
         self.is_stale
     }
 
-    pub fn is_cut(&self, prefix: &str) -> bool {
-        self.lists.iter().any(|(it, list)| it == prefix && list.is_cut)
-    }
-
     pub fn get(&self, key: &str) -> Option<&KeyValue> {
         self.lists.iter().find_map(|(_, list)| list.get(key))
     }
@@ -93,21 +85,15 @@ impl Mirror {
 }
 
 impl List {
-    /// What was listed under `prefix`, for the whole fleet.
-    pub fn of(prefix: &str, entries: Vec<KeyValue>) -> Self {
-        let mut list = Self { is_cut: is_cut_by_etcd(&entries), ..Self::new(prefix, MAX_LISTED) };
+    /// What was listed for the whole fleet.
+    pub fn of(entries: Vec<KeyValue>) -> Self {
+        let mut list = Self { is_cut: is_cut_by_etcd(&entries), ..Self::new(MAX_LISTED) };
         entries.into_iter().for_each(|entry| list.insert(entry, false));
         list
     }
 
-    fn new(prefix: &str, peers: usize) -> Self {
-        // A rollout's key is shorter than its value, and its value is over half of the least.
-        let (room_bytes, least_bytes) = if prefix == ROLLOUTS {
-            (2 * rollouts::MAX_BYTES, 256)
-        } else {
-            (peers * PEER_BYTES, PEER_BYTES)
-        };
-        Self { entries: BTreeMap::new(), room_bytes, used_bytes: 0, least_bytes, is_cut: false }
+    fn new(peers: usize) -> Self {
+        Self { entries: BTreeMap::new(), room_bytes: peers * PEER_BYTES, used_bytes: 0, is_cut: false }
     }
 
     pub fn is_cut(&self) -> bool {
@@ -127,9 +113,6 @@ impl List {
 
     pub fn insert(&mut self, entry: KeyValue, must_stay: bool) {
         self.remove(&entry.key);
-        if is_left_over(&entry) {
-            return;
-        }
         if self.used_bytes + self.cost(&entry) > self.room_bytes && !must_stay {
             self.is_cut = true;
             return;
@@ -145,11 +128,10 @@ impl List {
     }
 
     fn cost(&self, entry: &KeyValue) -> usize {
-        (entry.key.len() + entry.value.len()).max(self.least_bytes)
+        (entry.key.len() + entry.value.len()).max(PEER_BYTES)
     }
 }
 
-/// Entries that take no room here still count against the limit of a listing.
 pub fn is_cut_by_etcd(listing: &[KeyValue]) -> bool {
     listing.len() > MAX_LISTED
 }

@@ -1,38 +1,26 @@
 //! The registry in etcd: configuration and reconnection.
 
-mod arrivals;
 mod client;
-mod dating;
-mod identity;
+mod driver;
 mod keys;
 mod liveness;
 mod login;
 mod messages;
 mod mirror;
-mod once;
-mod recollection;
-mod repair;
 mod requests;
-mod roster;
 mod session;
 mod uses;
-mod wishes;
 
 use std::{
-    collections::HashSet,
     convert::Infallible,
     fmt,
     path::PathBuf,
-    sync::{
-        Arc,
-        atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
 use chainload_watchdog::Errand;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot, watch};
 use tonic::{
     Code, Status,
     transport::{Certificate, ClientTlsConfig, Endpoint, Identity},
@@ -42,10 +30,9 @@ use self::{
     client::{Client, describe, root_cause},
     liveness::Leases,
     login::Login,
-    recollection::Recollection,
     session::Session,
 };
-use crate::{Peer, RegistryError, memory::RECALL_TIMEOUT, publisher::Reporter};
+use crate::{Peer, RegistryError, publisher::Reporter};
 
 /// With a renewal every 3 s, this leaves 3 s of a 10 s lease in which to find another member.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -94,41 +81,17 @@ pub struct Etcd {
     created: AtomicI64,
     /// The last that etcd told us, or 0.
     revision: AtomicI64,
-    /// The peers that have come in this session, and have not been looked after since.
-    met: Mutex<HashSet<Peer>>,
-    dated: Mutex<arrivals::Dated>,
-    recollection: watch::Sender<Recollection>,
-    hurry: mpsc::UnboundedSender<oneshot::Sender<()>>,
-    /// What we remember of an etcd at other URLs, until this one has shown whether it was restored from that.
-    former: Mutex<Option<Recollection>>,
-    /// The peers in the last listing. Each registration counts as a change too.
-    present: watch::Sender<HashSet<Peer>>,
-    /// The last listing lacked something that we know of the rollouts.
-    is_behind: watch::Sender<bool>,
 }
 
 impl Etcd {
-    pub fn new(config: EtcdConfig, state_dir: Option<PathBuf>) -> Result<Self, RegistryError> {
+    pub fn new(config: EtcdConfig) -> Result<Self, RegistryError> {
         let endpoints = config.endpoints()?;
         if endpoints.is_empty() {
             return Err(RegistryError::Invalid("etcd needs at least one URL".to_owned()));
         }
         let favourite = fastrand::usize(..endpoints.len()).into();
         let login = config.login.clone().map(Login::new);
-        let (recollection, former) = Recollection::recall(state_dir.as_deref(), &config.endpoints);
-        let (recollection, changes) = watch::channel(recollection);
-        let (hurry, hurried) = mpsc::unbounded_channel();
-        if let Some(dir) = state_dir {
-            tokio::spawn(Recollection::keep(dir, changes, hurried));
-        }
         Ok(Self {
-            recollection,
-            hurry,
-            former: former.into(),
-            met: Mutex::default(),
-            dated: Mutex::default(),
-            present: watch::Sender::default(),
-            is_behind: watch::Sender::default(),
             config,
             endpoints,
             rereading: Errand::default(),
@@ -138,13 +101,6 @@ impl Etcd {
             created: AtomicI64::default(),
             revision: AtomicI64::default(),
         })
-    }
-
-    /// Before a change is confirmed. etcd has it by now, so a state folder that fails or hangs does not fail it.
-    async fn remember(&self) {
-        let (saved, is_saved) = oneshot::channel();
-        _ = self.hurry.send(saved);
-        _ = tokio::time::timeout(RECALL_TIMEOUT, is_saved).await;
     }
 
     /// Certificates are read for each connection, so that new ones need no restart.
@@ -172,20 +128,10 @@ impl Etcd {
         }
     }
 
-    pub async fn take_part(self: Arc<Self>, me: Peer, reporter: Reporter) {
-        tokio::join!(
-            self.repair_the_roster(&reporter),
-            self.repair_the_rollouts(),
-            self.stay_registered(&me, &reporter)
-        );
-    }
-
     async fn stay_registered(&self, me: &Peer, reporter: &Reporter) {
         let (mut backoff, mut patience, mut last_cause) = (FIRST_BACKOFF, PATIENCE, None);
         loop {
             let Err(status) = self.run_session(me, reporter, patience).await;
-            self.met.lock().clear();
-            self.present.send_modify(HashSet::clear);
             if reporter.is_current() {
                 (backoff, patience, last_cause) = (FIRST_BACKOFF, PATIENCE, None);
             } else if status.code() == Code::DeadlineExceeded {
@@ -214,9 +160,6 @@ impl Etcd {
         let mut admitted = self.admit(&mut client).await;
         if admitted.is_ok() && self.revision.load(Relaxed) > 0 {
             admitted = self.take_pulse(&client, reporter).await;
-        }
-        if admitted.is_ok() {
-            admitted = self.learn_the_fleet(&client, &reporter.allegiance).await;
         }
         let (failure, next) = match admitted {
             Err(refusal) => (refusal, at + 1),

@@ -10,19 +10,15 @@ use tonic::{Code, Status, Streaming};
 
 use super::{
     Etcd,
-    arrivals::Arrivals,
     client::{Client, RANGE, TXN, WATCH, ask, is_full},
-    dating::date_starts,
-    keys::{self, ROLLOUTS},
+    keys,
     liveness::{Leases, PROBE_EVERY},
     messages::*,
     mirror::{Mirror, is_cut_by_etcd},
-    recollection::date,
 };
 use crate::{
     Peer, View,
     publisher::{Reporter, Term},
-    witness::Life,
 };
 
 /// Changes come in bursts, and each new view costs time in proportion to its size.
@@ -42,9 +38,8 @@ pub struct Session<'a> {
     long_lease: i64,
     /// Our entry among the members.
     entry: Put,
-    /// Our domain's members, the councils, the rollouts and, if we are on a council, its seats.
+    /// Our domain's members, the councils, the record and, if we are on a council, its seats.
     mirror: Mirror,
-    arrivals: Arrivals<'a>,
     has_seat: bool,
     has_warned: bool,
 }
@@ -73,20 +68,16 @@ impl<'a> Session<'a> {
             }
         };
         tracing::info!(rank = session.rank(), "registered in etcd");
-        etcd.present.send_modify(|_| ());
         let following = async {
             loop {
                 session.follow(revision, reporter).await?;
                 revision = session.register(reporter).await?;
             }
         };
-        let failure = tokio::select! {
+        tokio::select! {
             failure = held.renew(client) => failure,
             failure = following => failure,
-        };
-        // Some may have come just before it.
-        session.arrivals.note(session.mirror.values());
-        failure
+        }
     }
 
     fn new(
@@ -104,7 +95,6 @@ impl<'a> Session<'a> {
             long_lease,
             entry,
             mirror: empty_mirror(me, lease),
-            arrivals: Arrivals::new(etcd),
             has_seat: false,
             has_warned: false,
         }
@@ -118,18 +108,8 @@ impl<'a> Session<'a> {
         let seat = keys::put_seat(self.me, self.lease).into();
         let chair = self.claim(keys::chair("", fastrand::usize(..council::SIZE)), 0).into();
         let lists: Vec<_> = prefixes(self.me).map(|prefix| Step::from(Range::under(&prefix))).collect();
-        let salt = self.etcd.recollection.borrow().salt.map(|it| format!("-{it:x}"));
-        let home = Some(reporter.home.clone() + &salt.unwrap_or_default());
-        // The last life may have had a faster clock, and 55530738 may have begun the one after it.
-        let last: Ranged = self.client.call(RANGE, Range::only(&keys::on(keys::LIVES, self.me))).await?;
-        let last = last.kvs.first().and_then(|it| serde_json::from_slice::<Life>(&it.value).ok());
-        let began = last.map_or(0, |it| it.began.saturating_add(2)).max(date().as_millis() as u64);
-        let join = [
-            keys::put_life(self.me, &Life { began, home }, 0).into(),
-            self.put_entry().into(),
-            keys::put_on_roster(self.me).into(),
-            keys::put_labels(self.me, &reporter.labels).into(),
-        ];
+        let join =
+            [self.put_entry().into(), keys::put_mark(self.me, &reporter.labels, self.long_lease).into()];
         let txn = Txn {
             condition: Some(Compare::nothing_under(&domain)),
             then: [&join, &[seat, chair][..], &lists].concat(),
@@ -179,35 +159,33 @@ impl<'a> Session<'a> {
 
     fn warn_of_fullness(&mut self) {
         if !std::mem::replace(&mut self.has_warned, true) {
-            tracing::error!("etcd is full: no agent can join, and no rollout start, until it is compacted");
+            tracing::error!(
+                "etcd is full: no agent can join, and no fleet command be recorded, until it is compacted"
+            );
         }
     }
 
     /// Once we have made way for a namesake, we never take the key back.
     fn put_entry(&self) -> Txn {
         let namesake = keys::put_namesake(self.me, self.lease);
-        let mark = |mark| Step::from(keys::put_mark(self.me, mark, self.long_lease));
         if self.entry.key == namesake.key {
-            return Txn::always(vec![namesake.into(), mark(keys::NAMESAKE)]);
+            return Txn::always(vec![namesake.into()]);
         }
-        let join = vec![self.entry.clone().into(), mark(keys::RUNNING)];
-        Txn::only_if(Compare::leased(&namesake.key, 0), join)
+        Txn::only_if(Compare::leased(&namesake.key, 0), vec![self.entry.clone().into()])
     }
 
     /// Returns when we should register again, or be watching other seats than we are.
     async fn follow(&mut self, revision: i64, reporter: &Reporter) -> Result<(), Status> {
         self.check_entry(reporter);
         let (watches, requests) = unbounded();
-        let watched = peer_prefixes(self.me).chain([keys::ROLLOUTS_AND_LOG, keys::TURN].map(String::from));
-        watched.for_each(|prefix| ask(&watches, Watch::under(&prefix, revision)));
+        prefixes(self.me).for_each(|prefix| ask(&watches, Watch::under(&prefix, revision)));
         let mut watched = self.take_office(None, &watches).await?;
-        self.report(reporter).await?;
+        self.report(reporter);
 
         let mut changes: Streaming<Watched> = self.client.stream(WATCH, requests).await?;
         let (mut move_at, list_at) = (Instant::now() + MOVE_EVERY, Instant::now() + LIST_EVERY);
         loop {
             let next_move = self.me.scopes().find_map(|scope| self.next_move(scope));
-            let next_read = self.arrivals.next_read();
             tokio::select! {
                 change = changes.message() => {
                     self.apply(change?)?;
@@ -220,11 +198,7 @@ impl<'a> Session<'a> {
                     let moved = self.try_for(next_move.unwrap_or_default()).await?.succeeded;
                     move_at = Instant::now() + if moved { MOVE_EVERY } else { MOVE_EVERY * 4 };
                 }
-                () = sleep_until(next_read.unwrap_or(move_at)), if next_read.is_some() => {
-                    self.arrivals.read_lives(self.client).await;
-                    continue;
-                }
-                // To try again for what a full etcd refused, and to drop a rollout that has no lease.
+                // To try again for what a full etcd refused.
                 () = sleep(PROBE_EVERY) => {}
             }
             self.check_entry(reporter);
@@ -233,9 +207,6 @@ impl<'a> Session<'a> {
                 let (node, addr) = (&self.me.node, String::from_utf8_lossy(&entry.value));
                 tracing::error!(node, %addr, "another agent has taken this node's name; give each its own");
                 self.entry = keys::put_namesake(self.me, self.lease);
-                self.etcd
-                    .recollection
-                    .send_modify(|it| _ = it.salt.get_or_insert(crate::FleetId::random().0));
                 self.etcd.created.store(0, Relaxed);
                 return Ok(());
             }
@@ -243,7 +214,7 @@ impl<'a> Session<'a> {
             if watched != self.widest_office() || (self.mirror.is_stale() && Instant::now() >= list_at) {
                 return Ok(());
             }
-            self.report(reporter).await?;
+            self.report(reporter);
         }
     }
 
@@ -379,32 +350,23 @@ impl<'a> Session<'a> {
         peers
     }
 
-    async fn report(&mut self, reporter: &Reporter) -> Result<(), Status> {
-        self.arrivals.note(self.mirror.values());
-        let mut found = keys::wishes(self.mirror.values());
-        let rivals = self.etcd.recollection.borrow().wishes.undated_rivals(&found);
-        date_starts(self.client, &mut found, |key| self.mirror.get(key), rivals).await?;
+    fn report(&self, reporter: &Reporter) {
         let peers = |parse: Parse| self.by_seniority("", parse).into_iter().map(|(peer, _)| peer);
         // The publisher drops the second mention of each councillor.
         let councils = self.me.scopes().flat_map(|scope| self.council(scope)).map(|(peer, _)| peer);
         let seats = councils.chain(peers(keys::seat)).collect();
         let view = View { members: peers(keys::member).collect(), seats };
         let entry = self.own_entry().map_or(0, |entry| entry.create_revision);
-        self.etcd.hear_peers(view.members.iter().chain(&view.seats).cloned().collect());
-        let rollouts = self.etcd.hear_wishes(&found, self.mirror.is_cut(ROLLOUTS));
         reporter.listed(view, Term { lease: self.lease, entry });
-        reporter.set_rollouts(rollouts);
-        Ok(())
+        reporter.stored(
+            &self.mirror.get(keys::RECORD).map(|it| String::from_utf8_lossy(&it.value)).unwrap_or_default(),
+        );
     }
 }
 
 /// What every agent of this domain follows.
 fn prefixes(me: &Peer) -> impl Iterator<Item = String> {
-    peer_prefixes(me).chain(keys::WISHES.map(String::from))
-}
-
-fn peer_prefixes(me: &Peer) -> impl Iterator<Item = String> {
-    me.scopes().map(keys::council_prefix).chain([keys::domain_prefix(&me.domain)])
+    me.scopes().map(keys::council_prefix).chain([keys::domain_prefix(&me.domain), keys::RECORD.into()])
 }
 
 fn empty_mirror(me: &Peer, lease: i64) -> Mirror {

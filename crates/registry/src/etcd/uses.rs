@@ -11,7 +11,7 @@ use crate::RegistryError;
 const READ_AT_ONCE: usize = 100;
 
 impl Etcd {
-    pub async fn times_of_use(&self, names: &[String]) -> Result<Vec<Option<f64>>, RegistryError> {
+    pub(super) async fn read_times(&self, names: &[String]) -> Result<Vec<Option<f64>>, RegistryError> {
         let mut times = Vec::new();
         for names in names.chunks(READ_AT_ONCE) {
             let reads = names.iter().map(|it| Range::only(&key(it)).into());
@@ -25,7 +25,7 @@ impl Etcd {
     }
 
     /// The write has a condition, so a late copy of it lowers nothing.
-    pub async fn raise_time_of_use(&self, name: &str, time: f64, enough: f64) -> Result<(), RegistryError> {
+    pub(super) async fn raise_time(&self, name: &str, time: f64, enough: f64) -> Result<(), RegistryError> {
         let key = key(name);
         loop {
             let Ranged { kvs, .. } = self.send(RANGE, Range::only(&key)).await?;

@@ -1,6 +1,6 @@
-mod both;
+mod conformance;
 mod council;
-mod lives;
+mod directory;
 mod outages;
 mod security;
 mod server;
@@ -8,7 +8,7 @@ mod server;
 use std::{net::SocketAddr, path::Path, time::Duration};
 
 use chainload_model::Digest;
-use chainload_registry::{Backend, NewRollout, Peer, Registry, RegistryConfig, View};
+use chainload_registry::{Backend, Peer, Registry, RegistryConfig, View};
 
 /// Only a broken registry takes this long.
 const DEADLINE: Duration = Duration::from_secs(60);
@@ -28,15 +28,13 @@ fn view(members: &[&str], seats: &[&str]) -> View {
     View { members: peers(members), seats: peers(seats) }
 }
 
+fn config(backend: &Backend, node: &str) -> RegistryConfig {
+    let (labels, security, state_dir) = Default::default();
+    RegistryConfig { me: peer(node), labels, security, backend: backend.clone(), state_dir }
+}
+
 fn start(backend: &Backend, node: &str, state_dir: Option<&Path>) -> Registry {
-    let config = RegistryConfig {
-        me: peer(node),
-        labels: Default::default(),
-        home: String::new(),
-        backend: backend.clone(),
-        state_dir: state_dir.map(Into::into),
-    };
-    Registry::start(config).unwrap()
+    Registry::start(RegistryConfig { state_dir: state_dir.map(Into::into), ..config(backend, node) }).unwrap()
 }
 
 async fn join(backend: &Backend, node: &str) -> Registry {
@@ -45,11 +43,12 @@ async fn join(backend: &Backend, node: &str) -> Registry {
     registry
 }
 
-/// Starts a rollout that lives for an hour, and replaces no other.
 async fn put(registry: &Registry, key: &str, value: &serde_json::Value) {
-    let lifetime = Duration::from_secs(3600);
-    let new = NewRollout { key, value: &|_| Some(value.clone()), lifetime, replaces: &|_| false };
-    registry.start_rollout(new).await.unwrap();
+    registry.edit(|edit| edit.put(key.into(), value.clone(), None)).await.unwrap();
+}
+
+async fn hears(registry: &Registry, wishes: &serde_json::Value) {
+    until("the record", || serde_json::json!(*registry.watch_wishes().borrow()) == *wishes).await;
 }
 
 async fn first_view(registry: &Registry) -> View {

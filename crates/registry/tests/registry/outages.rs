@@ -74,7 +74,7 @@ async fn an_agent_whose_entry_is_deleted_joins_again_at_the_back() {
 }
 
 #[tokio::test]
-async fn an_etcd_that_is_past_its_quota_keeps_its_members_and_lets_rollouts_be_cancelled() {
+async fn an_etcd_that_is_past_its_quota_keeps_its_members_and_its_record() {
     let mut etcd = Etcd::start().await;
     let a1 = join(&backend([&etcd]), "a1").await;
     put(&a1, "m", &json!(1)).await;
@@ -84,20 +84,19 @@ async fn an_etcd_that_is_past_its_quota_keeps_its_members_and_lets_rollouts_be_c
     until("its return", || a1.is_connected()).await;
     let roster = a1.roster().await.unwrap();
     assert!(roster.registered == [peer("a1")] && roster.alarm.is_some(), "{roster:?}");
-    assert_eq!(a1.cancel_rollouts(&|_| true, None).await.unwrap(), 1);
+    a1.edit(|it| it.end("m".into())).await.unwrap_err();
+    assert_eq!(json!(a1.read_wishes().await.unwrap()), json!({"m": 1}));
 }
 
 #[tokio::test]
 async fn a_rollout_whose_time_ran_out_while_etcd_was_down_is_ended_once_it_is_back() {
     let mut etcd = Etcd::start().await;
     let (a1, lifetime) = (join(&backend([&etcd]), "a1").await, Duration::from_secs(5));
-    let new = NewRollout { key: "m", value: &|_| Some(json!(1)), lifetime, replaces: &|_| false };
-    a1.start_rollout(new).await.unwrap();
-    until("it is seen", || a1.watch_rollouts().borrow().iter().flatten().count() == 1).await;
+    a1.edit(|it| it.put("m".into(), json!(1), Some(lifetime))).await.unwrap();
     etcd.kill();
     tokio::time::sleep(lifetime + Duration::from_secs(1)).await;
     etcd.spawn("http", &[]);
-    until("its end", || a1.watch_rollouts().borrow().iter().flatten().count() == 0).await;
+    hears(&a1, &json!({})).await;
 }
 
 #[tokio::test]
@@ -145,7 +144,7 @@ async fn agents_move_to_another_member_when_theirs_dies() {
     sees(&a1, &["a1", "a2"], &["a1", "b1"]).await;
     sees(&a2, &["a1", "a2"], &["a1", "b1"]).await;
     put(&a1, "m", &json!(1)).await;
-    assert_eq!(b1.roster().await.unwrap().rollouts.len(), 1);
+    assert_eq!(b1.read_wishes().await.unwrap().len(), 1);
 }
 
 #[tokio::test]

@@ -90,7 +90,7 @@ async fn certificates_are_never_silently_ignored() {
     let started = Registry::start(RegistryConfig {
         me: peer("a1"),
         labels: Default::default(),
-        home: String::new(),
+        security: Default::default(),
         backend: Backend::Etcd(config),
         state_dir: None,
     });

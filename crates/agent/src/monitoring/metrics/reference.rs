@@ -75,6 +75,7 @@ fn full_scrape() -> String {
         domain: "rack",
         ended_loads: &ended_loads,
         registry_connected: true,
+        wanted: vec![("llama".into(), true)],
         storage_failing: true,
         is_disk_off: true,
         tiers: &[TierUsage { tier: Tier::Ram, used_bytes: 1, cap_bytes: 1 }],

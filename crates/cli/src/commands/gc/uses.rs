@@ -23,6 +23,7 @@ use crate::{
 
 /// So that silent nodes take at most a quarter of a run.
 const REST_IN_ASKS: u32 = 3;
+const LEAST_GRACE_FOR_THE_ABSENT: Duration = Duration::from_secs(1800);
 /// A request must hold their addresses.
 const MOST_PASSED_OVER: usize = 256;
 
@@ -83,7 +84,7 @@ impl Uses {
             uses.versions.extend(fleet.nodes.iter().flat_map(|it| &it.history).flat_map(|it| &it.used));
             uses.is_alone |= fleet.uses_kept_seconds.is_none() && fleet.registry_error.is_none();
             uses.is_registry_new |= fleet.uses_kept_seconds.is_some_and(|it| it < grace.as_secs_f64());
-            uses.add(fleet);
+            uses.add(fleet, grace);
         }
         Ok(uses)
     }
@@ -91,7 +92,7 @@ impl Uses {
     fn find(client: &Client, plan: &[Verdict], grace: Duration) -> Result<Self, Error> {
         let (everyone, mut uses) = (Targets::default(), Self::recorded(client, plan, grace, &[])?);
         // In this order, since a load ends in a lease.
-        uses.add(client.status(&everyone)?);
+        uses.add(client.status(&everyone)?, grace);
         let mut fleet = client.list_fleet(&everyone)?;
         for node in &fleet.nodes {
             if let Some(why) = &node.cannot_vouch {
@@ -102,7 +103,7 @@ impl Uses {
                 fleet.silent.push(node.member.clone());
             }
         }
-        uses.add(fleet);
+        uses.add(fleet, grace);
         Ok(uses)
     }
 
@@ -111,17 +112,18 @@ impl Uses {
         if self.attendance.silent.is_empty() {
             return whole;
         }
-        whole.context(
-            "every node must vouch for what it uses, unless it is forgotten or --at-least excuses it",
-        )
+        whole.context("every node must vouch for what it uses, unless --at-least excuses it")
     }
 
-    fn add(&mut self, mut fleet: FleetStatus) {
+    fn add(&mut self, mut fleet: FleetStatus, grace: Duration) {
         let wanted = fleet.rollouts.iter().map(|it| &it.model);
         self.versions.extend(wanted.chain(fleet.nodes.iter().flat_map(in_use)).map(|it| it.digest));
 
-        // Readers outlive their agent, so one that is stopped is missed like any other, however long ago that was.
-        let missed = [&mut self.attendance.silent, &mut fleet.silent, &mut fleet.stopped, &mut fleet.away];
+        // What an absent node last used is in the registry, but only to within half an hour.
+        if grace < LEAST_GRACE_FOR_THE_ABSENT {
+            fleet.silent.append(&mut fleet.stopped);
+        }
+        let missed = [&mut self.attendance.silent, &mut fleet.silent];
         let missed: HashSet<_> = missed.into_iter().flat_map(std::mem::take).collect();
         fleet.nodes.retain(|it| !missed.contains(&it.member));
         let registry_error = self.attendance.registry_error.take().or(fleet.registry_error);

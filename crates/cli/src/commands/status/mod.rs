@@ -84,12 +84,10 @@ pub fn ensure_whole(fleet: &FleetStatus, targets: &Targets, share: Share) -> any
 
 /// Names the agents that an answer leaves out because they are not running.
 pub fn note_stopped(fleet: &FleetStatus) {
-    for (members, state) in [(&fleet.stopped, "lately stopped"), (&fleet.away, "away for over 10 minutes")] {
-        let mut names: Vec<_> = members.iter().map(|member| member.node.clone()).collect();
-        names.sort();
-        if !names.is_empty() {
-            output::note(format_args!("{state}, and not counted: {}", some_of(&names)));
-        }
+    let mut names: Vec<_> = fleet.stopped.iter().map(|member| member.node.clone()).collect();
+    names.sort();
+    if !names.is_empty() {
+        output::note(format_args!("absent, and not counted: {}", some_of(&names)));
     }
 }
 

@@ -171,6 +171,11 @@ impl Report<'_> {
             to.extend(rollout.targets.selector().map(|it| format!(", where {it}")));
             let tier = rollout.tier.map_or("memory".into(), |tier| tier.to_string());
             let part = if rollout.only.is_empty() { "" } else { ", in part" };
+            let name = rollout
+                .declared
+                .as_ref()
+                .map(|it| if it.contains('@') { ", declared".into() } else { format!(", declared as {it}") });
+            let part = name.unwrap_or_default() + part;
             format!("{}{part}\t{to}\t{tier}\t{}", rollout.model.short(), Tally::of(rollout, self.fleet))
         });
         section("ROLLOUT\tTO\tTIER\tSTATE", rows, MAX_ROWS)
@@ -183,7 +188,7 @@ impl Report<'_> {
         for member in self.unexplained_silences() {
             add(0, "not answering".into(), member.node.clone());
         }
-        for member in self.fleet.lapsed.iter().filter(|member| !self.fleet.silent.contains(member)) {
+        for member in &self.fleet.lapsed {
             add(0, "alive, but not registered; see its log".into(), member.node.clone());
         }
         for (addr, why) in &self.fleet.refusals {

@@ -1,7 +1,6 @@
 //! A command whose client has gone does not act later.
 
 use std::{
-    fs,
     io::{self, BufRead, BufReader},
     net::{Shutdown, TcpListener},
     os::unix::net::UnixStream,
@@ -26,21 +25,19 @@ fn send(cluster: &Cluster, node: NodeId, mut request: Value) -> Result<UnixStrea
 
 #[test]
 fn a_prefetch_that_is_interrupted_while_it_waits_replaces_no_rollout() -> Result<()> {
-    let cluster = Cluster::start(Spec::new(BINARY, &[1]))?;
-    let [confirmed, abandoned] = [(); 2].map(|()| cluster.publish("llama", Shape::of(1000)).unwrap());
-    start_for_nobody(&cluster, 0, &["prefetch", &confirmed.reference, "--detach", "--nodes=absent"])?;
-    let path = fs::canonicalize(flag(&cluster, 0, "--registry-dir"))?.join("turn");
-    let turn = fs::File::open(&path)?;
-    turn.lock()?;
-    let files = format!("/proc/{}/fd", cluster.nodes[0].pid().unwrap().as_raw_pid());
-    let is_starting =
-        || fs::read_dir(&files).unwrap().flatten().any(|it| it.path().read_link().is_ok_and(|it| it == path));
-    let client =
-        Background::start(&mut command(&cluster, 0, &["prefetch", &abandoned.reference, "--nodes=absent"]))?;
-    wait_until("it waits its turn", is_starting)?;
+    let cluster = Cluster::without_agents(with_etcd(&[1]))?;
+    let gate = gate::Gate::open(etcd_addr(&cluster))?;
+    let _agent = start_with(&cluster, 0, &[("--etcd", &gate.url)])?;
+    let [confirmed, abandoned] = ["llama", "other"].map(|it| cluster.publish(it, Shape::of(1000)).unwrap());
+    printed(&cluster, 0, &["prefetch", &confirmed.reference])?;
+    let reads = gate.count("/chainload/record");
+    gate.state().delay = Some(("/chainload/record", std::time::Duration::from_secs(3)));
+    let client = Background::start(&mut command(&cluster, 0, &["prefetch", &abandoned.reference]))?;
+    wait_until("it reads the record", || gate.count("/chainload/record") > reads)?;
     drop(client);
-    turn.unlock()?;
-    wait_until("it is done with", || !is_starting())?;
+    // Its answer has come by the time that this one's has.
+    wanted(&cluster, 0);
+    gate.state().delay = None;
     assert_eq!(wanted(&cluster, 0), [confirmed.reference]);
     Ok(())
 }
@@ -170,31 +167,6 @@ fn nor_does_such_an_evict_undo_a_later_prefetch() -> Result<()> {
     let held_up = HeldUp::new()?;
     let node = format!("--nodes={}", held_up.cluster.nodes[1].name);
     held_up.overtake("evict", &["prefetch", &node], |it| it["ready"] == true)
-}
-
-#[test]
-fn one_that_is_overtaken_while_its_client_waits_is_given_again() -> Result<()> {
-    let held_up = HeldUp::new()?;
-    let HeldUp { cluster, model, held, .. } = &held_up;
-    // The peer waits 3 s for the command, which a busy machine may miss.
-    for _ in 0..10 {
-        let client = held_up.give("unpin")?;
-        let command = held.recv_timeout(chainload_lab::PATIENCE)?;
-        printed(cluster, 1, &["pin", &model.reference])?;
-        command.deliver()?;
-        let reply = thread::spawn(|| BufReader::new(client).lines().next());
-        wait_until("it is answered", || {
-            held.try_iter().for_each(|command| command.deliver().unwrap());
-            reply.is_finished()
-        })?;
-        let reply = reply.join().unwrap().context("no reply")??;
-        if !reply.contains("no_answer") {
-            assert!(reply.contains("done"), "{reply}");
-            assert_eq!(cached(cluster, 1, model)["pinned"], false);
-            return Ok(());
-        }
-    }
-    anyhow::bail!("the peer never answered")
 }
 
 /// Passes a call on, but hands over a message that names the node, as only a command does.

@@ -9,7 +9,7 @@ use chainload_lab::{Shape, Tiers};
 use chainload_model::Digest;
 
 use super::*;
-use crate::{cli::printed, rollouts::start_joined};
+use crate::rollouts::start_joined;
 
 /// Of the agent's own work, so that a busy machine does not count. Each of these once took minutes.
 const MAX_STALL_SECONDS: f64 = 10.0;
@@ -38,13 +38,8 @@ pub(super) fn wipe(cluster: &Cluster, range: [&str; 2]) -> Result<()> {
 }
 
 fn rollout(id: &str, targets: Value) -> Value {
-    let model = format!("x@{}", Digest::of(id.as_bytes()));
+    let model = format!("x{id}@{}", Digest::of(id.as_bytes()));
     json!({"id": id, "model": model, "tier": null, "targets": targets, "expires_unix_seconds": u32::MAX})
-}
-
-fn put_rollouts(cluster: &Cluster, rollouts: impl IntoIterator<Item = Value>) -> Result<()> {
-    let entry = |it: Value| (format!("/chainload/rollouts/{}", it["id"].as_str().unwrap()), it.to_string());
-    put_all(cluster, rollouts.into_iter().map(entry))
 }
 
 /// Asks for the agent's health until `is_done`. It must never work for long without answering.
@@ -72,7 +67,7 @@ fn long_lists_in_a_rollout_and_its_ending_freeze_nobody() -> Result<()> {
     let mut new = rollout("new", json!({}));
     new["replaces"] = json!(vec!["a"; 100_000]);
     let ending = json!({"id": "e", "with": new["model"], "ends": vec!["b"; 100_000], "expires_unix_seconds": u32::MAX});
-    put_rollouts(&cluster, [new, ending])?;
+    record_by_hand(&cluster, [new, ending])?;
     answers_until(&cluster, || cluster.nodes[0].log().contains("cannot stage"))
 }
 
@@ -95,7 +90,7 @@ fn made_up_members_do_not_freeze_a_load() -> Result<()> {
 fn few_of_many_rollouts_are_begun_at_once() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1]))?;
     let (model, began) = (cluster.publish("m", Shape::of(1000))?, std::time::Instant::now());
-    put_rollouts(&cluster, (0..1000).map(|id| rollout(&id.to_string(), json!({}))))?;
+    record_by_hand(&cluster, (0..1000).map(|id| rollout(&id.to_string(), json!({}))))?;
     let failed = || cluster.nodes[0].log().matches("cannot stage").count() as u64;
     answers_until(&cluster, || failed() > 128)?;
     cluster.load(0, &model)?.served()?;
@@ -119,40 +114,8 @@ fn no_success_is_claimed_over_a_list_that_was_cut() -> Result<()> {
         wait_until("it works", || outcome(&cluster, 0, commands[0]).is_ok_and(|it| it.0 == 0))
     };
     let evict = ["evict", &model.reference, "--domains=rack-0"];
-    let long_name = "n".repeat(10_000);
-    put_rollouts(&cluster, (0..300).map(|id| rollout(&id.to_string(), json!({"nodes": [long_name]}))))?;
-    fail_until_wiped("rollouts", &[&["prefetch", &model.reference], &["status"], &evict])?;
     put_members(&cluster, "other", 66_000)?;
     fail_until_wiped("members/other", &[&["status", "--domains=rack-0"], &evict])
-}
-
-#[test]
-fn a_rollout_that_found_no_room_is_staged_once_there_is_some() -> Result<()> {
-    let cluster = start_joined(with_etcd(&[1]))?;
-    let (model, long_name) = (cluster.publish("m", Shape::of(1000))?, "n".repeat(10_000));
-    let mut real = rollout("real", json!({"nodes": [long_name, "node-0-0"]}));
-    real["model"] = json!(model.reference);
-    put_rollouts(
-        &cluster,
-        (0..300).map(|id| rollout(&id.to_string(), json!({"nodes": [long_name]}))).chain([real]),
-    )?;
-    wait_until("it warns", || cluster.nodes[0].log().contains("follows only the oldest"))?;
-    wipe(&cluster, ["rollouts/0", "rollouts/a"])?;
-    wait_until("it is staged", || cluster.nodes[0].log().contains("staged"))
-}
-
-#[test]
-fn expired_rollouts_that_fill_a_listing_do_not_pass_for_all_there_is() -> Result<()> {
-    let cluster = start_joined(with_etcd(&[1]))?;
-    let expired = json!({"expires_unix_seconds": 1}).to_string();
-    put_all(&cluster, (0..66_000).map(|id| (format!("/chainload/rollouts/{id}"), expired.clone())))?;
-    wait_until("`status` says that the list is too long", || {
-        let (code, said) = outcome(&cluster, 0, &["status"]).unwrap();
-        code != 0 && said.contains("than a fleet needs")
-    })?;
-    // This makes the agent list again.
-    wipe(&cluster, ["members/", "members0"])?;
-    wait_until("it warns", || cluster.nodes[0].log().contains("follows only the oldest"))
 }
 
 #[test]
@@ -168,7 +131,7 @@ fn an_agent_finds_its_own_entry_behind_more_than_a_listing_takes() -> Result<()>
     for round in 0..5 {
         let registrations = count("registered in etcd");
         for id in [2 * round, 2 * round + 1] {
-            put_rollouts(&cluster, [rollout(&id.to_string(), json!({}))])?;
+            record_by_hand(&cluster, [rollout(&id.to_string(), json!({}))])?;
             wait_until("it has seen the rollout", || count("cannot stage") > id)?;
         }
         if count("registered in etcd") == registrations {
@@ -186,77 +149,15 @@ fn a_rollout_that_needs_no_room_passes_128_that_wait_for_some() -> Result<()> {
     let server = cluster.load(0, &served)?;
     server.served()?;
     let large = cluster.publish("large", Shape::of(2_800_000))?;
-    let waiting = |id| {
-        let mut waiting = rollout(&format!("waiting-{id}"), json!({}));
+    let waiting = |id: u32| {
+        let mut waiting = rollout(&format!("waiting-{id}"), json!({"nodes": ["node-0-0", id.to_string()]}));
         waiting["model"] = json!(large.reference);
         waiting
     };
-    put_rollouts(&cluster, (0..128).map(waiting))?;
+    record_by_hand(&cluster, (0..128).map(waiting))?;
     wait_until("they wait for room", || cluster.nodes[0].log().contains("load queued"))?;
     // Longer than a search keeps its turn.
     let (code, said) = outcome(&cluster, 0, &["prefetch", &served.reference, "--timeout", "15"])?;
-    wipe(&cluster, ["rollouts/waiting-", "rollouts/waiting."])?;
-    printed(&cluster, 0, &["prefetch", &served.reference])?;
     assert!(code == 0, "it stands still: {said}");
-    Ok(())
-}
-
-#[test]
-fn a_rollout_can_be_cancelled_while_the_list_is_too_long() -> Result<()> {
-    let cluster = start_joined(with_etcd(&[1]))?;
-    let [old, model] = [(); 2].map(|()| cluster.publish("m", Shape::of(1000)).unwrap());
-    for it in [&old, &model] {
-        start_for_nobody(&cluster, 0, &["prefetch", &it.reference, "--detach", "--nodes=absent"])?;
-    }
-    // They sort before those, which are thus on the last page.
-    let long_name = "n".repeat(10_000);
-    put_rollouts(&cluster, (0..300).map(|id| rollout(&format!("-{id}"), json!({"nodes": [long_name]}))))?;
-    let (mut code, mut said) = (0, String::new());
-    wait_until("etcd answers", || {
-        (code, said) = outcome(&cluster, 0, &["prefetch", &model.reference, "--cancel"]).unwrap();
-        code == 0 || said.contains("than a fleet needs")
-    })?;
-    assert!(code == 0, "{said}");
-    wipe(&cluster, ["rollouts/-", "rollouts/."])?;
-    assert_eq!(super::rollouts::wanted(&cluster, 0), [""; 0]);
-    Ok(())
-}
-
-#[test]
-fn a_rollout_can_be_cancelled_while_etcd_compacts() -> Result<()> {
-    let cluster = start_joined(with_etcd(&[1]))?;
-    let model = cluster.publish("m", Shape::of(1000))?;
-    start_for_nobody(&cluster, 0, &["prefetch", &model.reference, "--detach", "--nodes=absent"])?;
-    put_rollouts(&cluster, (0..2000).map(|id| rollout(&format!("-{id}"), json!({"nodes": ["absent"]}))))?;
-    std::thread::scope(|scope| {
-        let cancel = scope.spawn(|| printed(&cluster, 0, &["prefetch", &model.reference, "--cancel"]));
-        while !cancel.is_finished() {
-            let put = etcd(&cluster, "kv/put", &json!({"key": STANDARD.encode("other")}))?;
-            etcd(&cluster, "kv/compaction", &json!({"revision": put["header"]["revision"]}))?;
-        }
-        cancel.join().unwrap()
-    })?;
-    wipe(&cluster, ["rollouts/-", "rollouts/."])?;
-    assert_eq!(super::rollouts::wanted(&cluster, 0), [""; 0]);
-    Ok(())
-}
-
-#[test]
-fn a_version_can_be_cancelled_whose_own_rollouts_make_the_list_too_long() -> Result<()> {
-    let cluster = start_joined(with_etcd(&[1]))?;
-    let model = cluster.publish("m", Shape::of(1000))?;
-    let of_model = |id: u32| {
-        let mut it = rollout(&id.to_string(), json!({"nodes": ["n".repeat(10_000)]}));
-        it["model"] = json!(model.reference);
-        it
-    };
-    put_rollouts(&cluster, (0..300).map(of_model))?;
-    let (mut code, mut said) = (0, String::new());
-    wait_until("etcd answers", || {
-        (code, said) = outcome(&cluster, 0, &["prefetch", &model.reference, "--cancel"]).unwrap();
-        code == 0 || said.contains("than a fleet needs")
-    })?;
-    assert!(code == 0, "{said}");
-    assert_eq!(super::rollouts::wanted(&cluster, 0), [""; 0]);
     Ok(())
 }

@@ -28,7 +28,7 @@ fn a_share_excuses_a_frozen_node_and_still_names_it() -> Result<()> {
 }
 
 #[test]
-fn commands_and_rollouts_reach_just_the_selected_nodes_and_miss_none_that_is_absent() -> Result<()> {
+fn commands_and_rollouts_reach_just_the_selected_nodes_and_name_those_that_are_absent() -> Result<()> {
     for registry in [Registry::Etcd, Registry::Embedded] {
         let cluster = Cluster::without_agents(Spec { registry, ..Spec::new(BINARY, &[2, 2]) })?;
         let start = |node, labels| {
@@ -48,6 +48,7 @@ fn commands_and_rollouts_reach_just_the_selected_nodes_and_miss_none_that_is_abs
         assert_eq!((run("evict", &["--select=pool=a", "--domains=rack-0"])?.0, holders()), (0, vec![2]));
         assert!(matches!(run("evict", &["--select=pool=b"])?, (1, said) if said.contains("node-1-1")));
 
+        assert_eq!(run("prefetch", &["--select=pool=a", "--domains=rack-1"])?.0, 0);
         let _relabelled = start(3, "pool=a")?;
         wait_until("it has joined the rollout", || holders() == [2, 3])?;
         assert_eq!((run("evict", &["--select=pool=a"])?.0, holders()), (0, vec![]));
@@ -56,18 +57,16 @@ fn commands_and_rollouts_reach_just_the_selected_nodes_and_miss_none_that_is_abs
 }
 
 #[test]
-fn a_node_whose_labels_are_unknown_is_neither_commanded_nor_passed_over() -> Result<()> {
+fn a_node_whose_labels_are_unknown_fails_a_command_that_selects() -> Result<()> {
     let cluster = start_joined(with_etcd(&[2]))?;
     let model = cluster.publish("llama", Shape::of(100_000))?;
-    cluster.load(1, &model)?.served()?;
-    let key = format!("/chainload/recent/rack-0/node-0-1\t{}\tknown", flag(&cluster, 1, "--advertise"));
+    let key = format!("/chainload/recent/rack-0/node-0-1\t{}", flag(&cluster, 1, "--advertise"));
     etcd(&cluster, "kv/deleterange", &json!({"key": STANDARD.encode(key)}))?;
     let (code, said) = outcome(&cluster, 0, &["evict", &model.reference, "--select=pool!=a"])?;
     assert!(code == 1 && said.contains("labels of node-0-1"), "{said}");
     let (code, said) =
         outcome(&cluster, 0, &["prefetch", &model.reference, "--select=pool!=a", "--timeout=100"])?;
     assert!(code == 1 && said.contains("labels of node-0-1"), "{said}");
-    assert_eq!(cached(&cluster, 1, &model)["ready"], true);
     Ok(())
 }
 

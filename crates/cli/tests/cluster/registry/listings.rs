@@ -72,8 +72,7 @@ fn a_rollout_in_etcd_cannot_command_a_terminal_that_shows_the_log() -> Result<()
     let cluster = start_joined(with_etcd(&[1]))?;
     let (model, id) = (cluster.publish("m", Shape::of(1000))?, "\x1b[2J\u{9b}");
     let rollout = json!({"id": id, "model": model.reference, "tier": null, "targets": {}, "expires_unix_seconds": u32::MAX});
-    let lease = etcd(&cluster, "lease/grant", &json!({"TTL": 3600}))?["ID"].take();
-    put(&cluster, &format!("/chainload/rollouts/{id}"), &rollout, &lease)?;
+    record_by_hand(&cluster, [rollout])?;
     wait_until("it is logged", || cluster.nodes[0].log().contains("[2J"))?;
     let log = cluster.nodes[0].log();
     assert!(!log.contains(['\x1b', '\u{9b}']), "{log:?}");

@@ -2,11 +2,7 @@
 
 use chainload_lab::Shape;
 
-use super::{
-    gate::Gate,
-    rollouts::{rollout_entries, wanted},
-    *,
-};
+use super::{gate::Gate, rollouts::wanted, *};
 use crate::cli::{command, printed};
 
 #[test]
@@ -19,15 +15,11 @@ fn neither_a_start_nor_a_cancellation_undoes_a_later_start() -> Result<()> {
         await_keys(&cluster, "members", 2)?;
         let [good, bad] = [(); 2].map(|()| cluster.publish("llama", Shape::of(1000)).unwrap().reference);
         printed(&cluster, 1, &["prefetch", &good, "--detach"])?;
-        let before = rollout_entries(&cluster)?;
-        let lease: u64 = before[0]["lease"].as_str().context("no lease")?.parse()?;
-        let (model, sign) = match flag {
-            "--detach" => (&bad, b"expires_unix_seconds".to_vec()),
-            _ => (&good, (0..7).map(|at| (lease >> (7 * at)) as u8 | 0x80).collect()),
-        };
-        gate.state().loses_answer_to = Some(sign);
+        let model = if flag == "--detach" { &bad } else { &good };
+        let sign = if flag == "--detach" { &*bad } else { r#""verb":"cancel""# };
+        gate.state().loses_answer_to = Some(sign.into());
         let mut first = Background::start(&mut command(&cluster, 0, &["prefetch", model, flag]))?;
-        wait_until("it has landed", || rollout_entries(&cluster).is_ok_and(|it| it != before))?;
+        wait_until("it has landed", || stored_record(&cluster).is_ok_and(|it| it.contains(sign)))?;
         printed(&cluster, 1, &["prefetch", &good, "--detach"])?;
         gate.state().is_held = false;
         first.exit_code()?;

@@ -3,6 +3,7 @@
 mod abandoned;
 mod backups;
 mod carried_over;
+mod declared;
 mod floods;
 mod gate;
 mod large_fleets;
@@ -87,6 +88,39 @@ fn etcd(cluster: &Cluster, method: &str, question: &Value) -> Result<Value> {
 fn put(cluster: &Cluster, key: &str, value: &Value, lease: &Value) -> Result<()> {
     let [key, value] = [key, &value.to_string()].map(|text| STANDARD.encode(text));
     etcd(cluster, "kv/put", &json!({"key": key, "value": value, "lease": lease})).map(drop)
+}
+
+/// The text of the record in etcd.
+fn stored_record(cluster: &Cluster) -> Result<String> {
+    let found = etcd(cluster, "kv/range", &json!({"key": STANDARD.encode("/chainload/record")}))?;
+    Ok(String::from_utf8(STANDARD.decode(found["kvs"][0]["value"].as_str().unwrap_or_default())?)?)
+}
+
+fn store_record(cluster: &Cluster, text: &str) -> Result<()> {
+    if cluster.agent_command(0).get_args().any(|it| it == "--etcd") {
+        let [key, value] = ["/chainload/record", text].map(|it| STANDARD.encode(it));
+        return etcd(cluster, "kv/put", &json!({"key": key, "value": value})).map(drop);
+    }
+    let folder = std::path::Path::new(&flag(cluster, 0, "--registry-dir")).join("record");
+    std::fs::create_dir_all(&folder)?;
+    std::fs::write(folder.join(".draft"), text)?;
+    // Above any that an agent is writing.
+    let numbers =
+        std::fs::read_dir(&folder)?.flatten().filter_map(|it| it.file_name().to_str()?.parse::<u64>().ok());
+    Ok(std::fs::rename(
+        folder.join(".draft"),
+        folder.join(format!("{:010}", numbers.max().unwrap_or(0) + 2)),
+    )?)
+}
+
+/// Gives the agents these values, under their ids. They put the rest of the record back.
+fn record_by_hand(cluster: &Cluster, wishes: impl IntoIterator<Item = Value>) -> Result<()> {
+    let entry = |it: Value| (it["id"].as_str().unwrap().to_owned(), json!({"number": 1, "wish": it}));
+    let entries = serde_json::Map::from_iter(wishes.into_iter().map(entry));
+    let record = json!({"fleet": u64::MAX, "addresses": [], "entries": entries, "floor": 0}).to_string();
+    let secret = chainload_wire::Secret::read(flag(cluster, 0, "--secret-file").as_ref())?;
+    let seals = chainload_wire::Security::new(Some(secret), None)?.seals(record.as_bytes());
+    store_record(cluster, &format!("{} {record}", seals[0]))
 }
 
 fn await_keys(cluster: &Cluster, kind: &str, count: usize) -> Result<()> {

@@ -31,8 +31,8 @@ fn in_a_directory_the_end_of_a_rollout_is_synced_before_it_is_confirmed() -> Res
     for flag in ["--detach", "--cancel"] {
         printed(&cluster, 0, &["prefetch", &cancelled.reference, flag])?;
         let calls = calls();
-        let last = calls.lines().rfind(|call| call.contains("/registry/rollouts")).unwrap_or_default();
-        assert!(last.starts_with("fsync") && last.ends_with("/rollouts"), "{calls}");
+        let last = calls.lines().rfind(|call| call.contains("/registry/record")).unwrap_or_default();
+        assert!(last.starts_with("fsync") && last.ends_with("/record"), "{calls}");
         assert!(
             calls.lines().any(|call| call.starts_with("fsync") && call.ends_with("/registry")),
             "{calls}"
@@ -53,20 +53,15 @@ fn in_a_directory_a_rollout_outlasts_a_jump_of_the_clock() -> Result<()> {
 }
 
 #[test]
-fn in_a_directory_a_rollout_outlasts_a_reboot_with_a_wrong_clock() -> Result<()> {
+fn in_a_directory_a_rollout_outlasts_a_restart_with_a_wrong_clock() -> Result<()> {
     let cluster = Cluster::without_agents(Spec::new(BINARY, &[1]))?;
-    let _agent = start_spied(&cluster, &[])?;
+    let agent = start_spied(&cluster, &[])?;
     let model = cluster.publish("llama", Shape::of(1000))?;
     printed(&cluster, 0, &["prefetch", &model.reference])?;
-    let folder = std::path::Path::new(&flag(&cluster, 0, "--registry-dir")).join("rollouts");
-    for file in fs::read_dir(folder)?.flatten() {
-        // As it looks after a reboot.
-        let mut rollout: Value = serde_json::from_slice(&fs::read(file.path())?)?;
-        rollout["uptime"]["at_start"]["secs"] = u32::MAX.into();
-        fs::write(file.path(), rollout.to_string())?;
-    }
+    drop(agent);
     fs::write(cluster.log_dir.join("spy.log.later"), "")?;
-    assert_ne!(json(&cluster, 0, "status")?["rollouts"], json!([]));
+    let _agent = start_spied(&cluster, &[])?;
+    assert_eq!(rollouts::wanted(&cluster, 0), [model.reference]);
     Ok(())
 }
 
@@ -77,8 +72,9 @@ fn in_a_directory_a_rollout_ends_on_time_without_the_agent_that_started_it() -> 
     printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--lifetime=2"])?;
     cluster.nodes[0].kill_agent();
     wait_until("it has ended", || json(&cluster, 1, "status").is_ok_and(|it| it["rollouts"] == json!([])))?;
-    let folder = std::path::Path::new(&flag(&cluster, 0, "--registry-dir")).join("rollouts");
-    wait_until("no reboot can bring it back", || fs::read_dir(&folder).unwrap().count() == 0)
+    let folder = std::path::Path::new(&flag(&cluster, 0, "--registry-dir")).join("record");
+    let latest = || fs::read_dir(&folder).unwrap().flatten().map(|it| it.path()).max().unwrap();
+    wait_until("no restart can bring it back", || !fs::read_to_string(latest()).unwrap().contains("llama"))
 }
 
 #[test]
@@ -95,10 +91,10 @@ fn an_agent_that_answers_is_in_its_registry_directory() -> Result<()> {
 fn a_registry_directory_that_hangs_holds_up_no_load() -> Result<()> {
     let cluster = crate::rollouts::start_joined(Spec::new(BINARY, &[1]))?;
     let model = cluster.publish("llama", Shape::of(1000))?;
-    let folder = std::path::Path::new(&flag(&cluster, 0, "--registry-dir")).join("rollouts");
+    let folder = std::path::Path::new(&flag(&cluster, 0, "--registry-dir")).join("seats");
     fs::create_dir_all(&folder)?;
     // Opening it never ends.
-    ensure!(Command::new("mkfifo").arg(folder.join("hangs")).status()?.success());
+    ensure!(Command::new("mkfifo").arg(folder.join("0")).status()?.success());
     wait_until("it notices", || cluster.nodes[0].log().contains("the registry directory failed"))?;
     cluster.load(0, &model)?.served()?;
     assert!(printed(&cluster, 0, &["status"])?.contains("only part of the fleet"));

@@ -1,6 +1,6 @@
 //! Where two rollouts do not both fit, the later one wins, though neither replaces the other.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::time::Duration;
 
 use chainload_lab::{Data, Fault, Model, Rates, Shape, Tiers};
 
@@ -118,9 +118,9 @@ fn a_new_rollout_is_later_than_one_that_is_over_but_still_recorded() -> Result<(
         printed(&cluster, 0, &["prefetch", &old.reference])?;
     }
     let id = &json(&cluster, 0, "status")?["rollouts"][0]["id"];
-    record(
+    record_by_hand(
         &cluster,
-        json!({"id": "e", "ends": [id], "with": new.reference, "expires_unix_seconds": u32::MAX}),
+        [json!({"id": "e", "ends": [id], "with": new.reference, "expires_unix_seconds": u32::MAX})],
     )?;
     printed(&cluster, 0, &["prefetch", &new.reference, "--domains=rack-0"]).map(drop)
 }
@@ -274,7 +274,8 @@ fn a_versions_later_rollout_lends_no_rank_to_its_earlier_one_to_the_accelerator(
     for tier in ["--tier=accel", "--tier=ram", "--tier=ram"] {
         printed(&cluster, 0, &["prefetch", &twice.reference, tier])?;
     }
-    record_to(&cluster, &between, Some("accel"), 2)?;
+    let first = json(&cluster, 0, "status")?["rollouts"][1]["number"].as_u64().context("no number")?;
+    record_to(&cluster, &between, Some("accel"), first + 1)?;
     wait_until("it is staged", || cached(&cluster, 0, &between)["ready"] == true)?;
     assert_eq!(cached(&cluster, 0, &twice)["ready"], true);
     Ok(())
@@ -303,14 +304,7 @@ fn a_waiting_prefetch_succeeds_though_someone_repeats_it() -> Result<()> {
     })
 }
 
-fn record(cluster: &Cluster, entry: Value) -> Result<()> {
-    let registry = PathBuf::from(flag(cluster, 0, "--registry-dir"));
-    fs::create_dir_all(registry.join("rollouts"))?;
-    fs::write(registry.join("draft"), entry.to_string())?;
-    Ok(fs::rename(registry.join("draft"), registry.join("rollouts").join(entry["id"].as_str().unwrap()))?)
-}
-
-pub fn record_numbered(cluster: &Cluster, model: &Model, number: u64) -> Result<()> {
+fn record_numbered(cluster: &Cluster, model: &Model, number: u64) -> Result<()> {
     record_to(cluster, model, None, number)
 }
 
@@ -319,7 +313,7 @@ fn record_to(cluster: &Cluster, model: &Model, tier: Option<&str>, number: u64) 
         "id": "by-hand", "model": model.reference, "tier": tier, "targets": {},
         "expires_unix_seconds": u32::MAX, "number": number,
     });
-    record(cluster, rollout)
+    record_by_hand(cluster, [rollout])
 }
 
 fn stage_numbered(cluster: &Cluster, model: &Model, number: u64) -> Result<()> {

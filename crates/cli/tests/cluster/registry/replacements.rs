@@ -4,11 +4,7 @@ use std::{fs, time::Duration};
 
 use chainload_lab::{Fault, Model, Shape, Tiers};
 
-use super::{
-    gate::Gate,
-    rollouts::{rollout_entries, wanted},
-    *,
-};
+use super::{gate::Gate, rollouts::wanted, *};
 use crate::{
     cli::{cached, printed},
     rollouts::start_joined,
@@ -37,17 +33,6 @@ pub fn spoil(spoilt: Model) -> Result<Model> {
         fs::write(file.path(), vec![7; file.metadata()?.len() as usize])?;
     }
     Ok(spoilt)
-}
-
-/// Deletes the keys of its rollouts, as their leases would.
-fn expire(cluster: &Cluster, model: &Model) -> Result<()> {
-    for entry in rollout_entries(cluster)? {
-        let value: Value = serde_json::from_slice(&STANDARD.decode(entry["value"].as_str().unwrap())?)?;
-        if value["model"] == *model.reference {
-            etcd(cluster, "kv/deleterange", &json!({"key": entry["key"]}))?;
-        }
-    }
-    Ok(())
 }
 
 #[test]
@@ -79,26 +64,21 @@ fn a_version_that_proves_spoilt_exits_with_65_and_gives_the_command_that_goes_ba
 
 #[test]
 fn a_version_that_was_mended_replaces_the_last_though_the_target_that_staged_it_dies() -> Result<()> {
-    for is_cancelled in [true, false] {
-        let (cluster, old) = rolled_out()?;
-        let next = publish_apart(&cluster, "next")?;
-        let file = fs::read_dir(next.source.join("experts"))?.next().unwrap()?.path();
-        let sound = fs::read(&file)?;
-        fs::write(&file, vec![7; sound.len()])?;
-        assert_eq!(outcome(&cluster, 0, &["prefetch", &next.reference])?.0, 65);
-        let recorded = rollout_entries(&cluster)?;
-        fs::write(&file, sound)?;
-        cluster.start_agents([1])?;
-        wait_until("a latecomer stages it", || cached(&cluster, 1, &next)["ready"] == true)?;
-        assert!(cached(&cluster, 1, &old).is_null());
-        cluster.nodes[1].kill_agent();
-        assert_eq!(rollout_entries(&cluster)?, recorded, "a target has written to the registry");
-        match is_cancelled {
-            true => _ = printed(&cluster, 0, &["prefetch", &next.reference, "--cancel"])?,
-            false => expire(&cluster, &next)?,
-        }
-        assert_eq!(wanted(&cluster, 0), [""; 0], "it is back");
-    }
+    let (cluster, old) = rolled_out()?;
+    let next = publish_apart(&cluster, "next")?;
+    let file = fs::read_dir(next.source.join("experts"))?.next().unwrap()?.path();
+    let sound = fs::read(&file)?;
+    fs::write(&file, vec![7; sound.len()])?;
+    assert_eq!(outcome(&cluster, 0, &["prefetch", &next.reference])?.0, 65);
+    let recorded = stored_record(&cluster)?;
+    fs::write(&file, sound)?;
+    cluster.start_agents([1])?;
+    wait_until("a latecomer stages it", || cached(&cluster, 1, &next)["ready"] == true)?;
+    assert!(cached(&cluster, 1, &old).is_null());
+    cluster.nodes[1].kill_agent();
+    assert_eq!(stored_record(&cluster)?, recorded, "a target has written to the registry");
+    printed(&cluster, 0, &["prefetch", &next.reference, "--cancel"])?;
+    assert_eq!(wanted(&cluster, 0), [""; 0], "it is back");
     Ok(())
 }
 
@@ -115,7 +95,7 @@ fn a_replaced_rollout_stays_ended_while_the_next_waits_and_if_that_is_cancelled(
     wait_until("a latecomer begins", || !staging()[0].is_null())?;
     assert_eq!(wanted(&cluster, 0), [&*next.reference]);
     printed(&cluster, 0, &["prefetch", &next.reference, "--cancel"])?;
-    await_keys(&cluster, "rollouts", 0)?;
+    assert_eq!(wanted(&cluster, 1), [""; 0]);
     assert!(cached(&cluster, 1, &old).is_null());
     Ok(())
 }
@@ -156,25 +136,6 @@ fn a_replaced_rollout_does_not_return_when_the_next_expires() -> Result<()> {
 }
 
 #[test]
-fn a_replaced_rollout_stays_ended_though_no_agent_saw_the_next_expire() -> Result<()> {
-    let cluster = Cluster::without_agents(with_etcd(&[2]))?;
-    cluster.start_agents([0])?;
-    let [old, next] = ["old", "next"].map(|folder| publish_apart(&cluster, folder).unwrap());
-    for (model, lifetime) in [(&old, "3h"), (&next, "1h")] {
-        let flags = ["--detach", "--nodes", &cluster.nodes[1].name, "--lifetime", lifetime];
-        start_for_nobody(&cluster, 0, &[&["prefetch", &model.reference], &flags[..]].concat())?;
-    }
-    cluster.nodes[0].kill_agent();
-    expire(&cluster, &next)?;
-    cluster.start_agents([1])?;
-    assert_eq!(wanted(&cluster, 1), [""; 0]);
-    assert!(cached(&cluster, 1, &old).is_null());
-    await_keys(&cluster, "rollouts", 0)?;
-    assert!(cached(&cluster, 1, &old).is_null(), "its ending was swept away first");
-    Ok(())
-}
-
-#[test]
 fn a_start_that_never_reaches_etcd_replaces_nothing() -> Result<()> {
     let cluster = Cluster::without_agents(with_etcd(&[1]))?;
     let gate = Gate::open(etcd_addr(&cluster))?;
@@ -188,38 +149,14 @@ fn a_start_that_never_reaches_etcd_replaces_nothing() -> Result<()> {
 }
 
 #[test]
-fn a_version_without_files_does_not_replace_a_rollout_that_was_started_while_it_waited_its_turn() -> Result<()>
-{
-    let cluster = Cluster::start(Spec::new(BINARY, &[1]))?;
-    let [good, gone] = ["good", "gone"].map(|folder| publish_apart(&cluster, folder).unwrap());
-    fs::remove_dir_all(gone.source.join("experts"))?;
-    let path = fs::canonicalize(flag(&cluster, 0, "--registry-dir"))?.join("turn");
-    let turn = fs::File::create(&path)?;
-    turn.lock()?;
-    let (code, said) = std::thread::scope(|scope| {
-        let late = scope.spawn(|| outcome(&cluster, 0, &["prefetch", &gone.reference, "--detach"]));
-        let files = format!("/proc/{}/fd", cluster.nodes[0].pid().unwrap().as_raw_pid());
-        wait_until("it waits its turn", || {
-            fs::read_dir(&files).unwrap().flatten().any(|it| it.path().read_link().is_ok_and(|it| it == path))
-        })?;
-        super::precedence::record_numbered(&cluster, &good, 1)?;
-        turn.unlock()?;
-        late.join().unwrap()
-    })?;
-    assert!(code == 65 && said.contains("does not replace"), "{said}");
-    assert_eq!(wanted(&cluster, 0), [good.reference]);
-    Ok(())
-}
-
-#[test]
 fn repeats_of_a_replacement_leave_one_key() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1]))?;
     let [old, next] = ["old", "next"].map(|folder| publish_apart(&cluster, folder).unwrap());
     for model in [&old, &next, &next, &next] {
         start_for_nobody(&cluster, 0, &["prefetch", &model.reference, "--detach", "--nodes=absent"])?;
     }
-    assert_eq!(rollout_entries(&cluster)?.len(), 1);
-    expire(&cluster, &next)?;
+    assert_eq!(stored_record(&cluster)?.matches("rollout/").count(), 1);
+    printed(&cluster, 0, &["prefetch", &next.reference, "--cancel"])?;
     assert_eq!(wanted(&cluster, 0), [""; 0]);
     Ok(())
 }
@@ -235,7 +172,7 @@ fn a_rollback_ends_the_rollout_that_it_takes_back() -> Result<()> {
     assert_eq!(wanted(&cluster, 0), [&*good.reference]);
     cluster.start_agents([1])?;
     wait_until("a latecomer stages it", || cached(&cluster, 1, &good)["ready"] == true)?;
-    await_keys(&cluster, "rollouts", 1)?;
+    assert_eq!(wanted(&cluster, 1), [&*good.reference]);
     assert!(cluster.all().all(|node| cached(&cluster, node, &bad).is_null()));
     Ok(())
 }

@@ -23,16 +23,10 @@ pub fn wanted(cluster: &Cluster, node: NodeId) -> Vec<String> {
     status["rollouts"].as_array().unwrap().iter().map(|it| it["model"].as_str().unwrap().into()).collect()
 }
 
-/// As an agent writes it.
+/// As an earlier release writes it.
 fn put_rollout(cluster: &Cluster, id: &str, model: &Model, expiry: u64, lease: &Value) -> Result<()> {
     let rollout = json!({"id": id, "model": model.reference, "tier": null, "targets": {}, "expires_unix_seconds": expiry});
     put(cluster, &format!("/chainload/rollouts/{id}"), &rollout, lease)
-}
-
-pub fn rollout_entries(cluster: &Cluster) -> Result<Vec<Value>> {
-    let [key, end] = ["/chainload/rollouts/", "/chainload/rollouts0"].map(|key| STANDARD.encode(key));
-    let found = etcd(cluster, "kv/range", &json!({"key": key, "range_end": end}))?;
-    Ok(found["kvs"].as_array().cloned().unwrap_or_default())
 }
 
 #[test]
@@ -43,22 +37,6 @@ fn a_copy_that_has_been_evicted_is_not_counted_as_staged() -> Result<()> {
     printed(&cluster, 1, &["evict", &model.reference])?;
     let said = printed(&cluster, 0, &["status"])?;
     assert!(said.contains("staged on 1 of 2") && said.contains("evicted since"), "{said}");
-    Ok(())
-}
-
-#[test]
-fn prefetch_does_not_say_staged_while_a_target_is_between_two_agents() -> Result<()> {
-    for registry in [Registry::Etcd, Registry::Embedded] {
-        let cluster = start_joined(Spec { registry, ..Spec::new(BINARY, &[2]) })?;
-        let model = cluster.publish("llama", Shape::of(1000))?;
-        rustix::process::kill_process(cluster.nodes[1].pid().unwrap(), rustix::process::Signal::TERM)?;
-        wait_until("it has left", || json(&cluster, 0, "status").is_ok_and(|it| it["nodes"][1].is_null()))?;
-        cluster.nodes[1].kill_agent();
-        let (code, said) = outcome(&cluster, 0, &["prefetch", &model.reference, "--timeout=5"])?;
-        assert!(code == 124 && said.contains("no answer from node-0-1"), "{said}");
-        cluster.start_agents([1])?;
-        assert!(printed(&cluster, 0, &["prefetch", &model.reference])?.contains("staged on 2 of 2"));
-    }
     Ok(())
 }
 
@@ -128,19 +106,6 @@ fn a_version_that_fits_no_target_replaces_no_rollout() -> Result<()> {
 }
 
 #[test]
-fn a_rollout_lives_by_its_lease_and_not_by_any_clock() -> Result<()> {
-    let cluster = start_joined(with_etcd(&[2]))?;
-    let [skewed, brief] = ["skewed", "brief"].map(|name| cluster.publish(name, Shape::of(1000)).unwrap());
-    let lease = etcd(&cluster, "lease/grant", &json!({"TTL": 3600}))?["ID"].take();
-    put_rollout(&cluster, "from-a-slow-clock", &skewed, 1, &lease)?;
-    printed(&cluster, 1, &["prefetch", &brief.reference, "--detach", "--lifetime=10"])?;
-    cluster.nodes[1].kill_agent();
-    assert!(wanted(&cluster, 0).contains(&skewed.reference));
-    wait_until("it is staged", || cached(&cluster, 0, &skewed)["ready"] == true)?;
-    await_keys(&cluster, "rollouts", 1)
-}
-
-#[test]
 fn a_restart_of_etcd_keeps_a_rollout_and_brings_back_none_that_was_cancelled() -> Result<()> {
     let cluster = Cluster::without_agents(with_etcd(&[2]))?;
     cluster.start_agents([0])?;
@@ -162,24 +127,25 @@ fn a_restart_of_etcd_keeps_a_rollout_and_brings_back_none_that_was_cancelled() -
 }
 
 #[test]
-fn a_rollout_lasts_at_least_its_lifetime_and_then_ends_though_etcd_restarts_and_every_agent_is_gone()
--> Result<()> {
+fn a_rollout_lasts_at_least_its_lifetime_and_then_ends_though_etcd_and_its_agent_restart() -> Result<()> {
     let cluster = start_joined(with_etcd(&[1]))?;
     let (model, started) = (cluster.publish("llama", Shape::of(1000))?, Instant::now());
     printed(&cluster, 0, &["prefetch", &model.reference, "--detach", "--lifetime=10"])?;
     cluster.nodes[0].kill_agent();
     cluster.strike(Fault::NoEtcd, &[])?.heal()?;
-    await_keys(&cluster, "rollouts", 0)?;
+    cluster.start_agents([0])?;
+    wait_until("it ends", || !stored_record(&cluster).unwrap().contains("llama"))?;
     assert!(started.elapsed() >= Duration::from_secs(10), "it ended early");
     Ok(())
 }
 
 #[test]
 fn a_rollout_from_before_leases_lives_until_its_stored_time() -> Result<()> {
-    let cluster = start_joined(with_etcd(&[1]))?;
+    let cluster = Cluster::without_agents(with_etcd(&[1]))?;
     let [expired, live] = ["expired", "live"].map(|name| cluster.publish(name, Shape::of(1000)).unwrap());
     put_rollout(&cluster, "expired", &expired, 1, &json!(0))?;
     put_rollout(&cluster, "live", &live, u64::MAX, &json!(0))?;
+    cluster.start_agents([0])?;
     wait_until("it is staged", || cached(&cluster, 0, &live)["ready"] == true)?;
     assert_eq!(wanted(&cluster, 0), [&*live.reference]);
     printed(&cluster, 0, &["prefetch", &live.reference, "--cancel"]).map(drop)
@@ -209,7 +175,7 @@ fn a_cancellation_that_reaches_etcd_again_ends_no_later_rollout_under_the_same_k
     for (node, flag) in [(1, "--detach"), (0, "--cancel"), (1, "--detach")] {
         printed(&cluster, node, &["prefetch", &model.reference, flag])?;
     }
-    repeat(&cluster, &gate, "/chainload/rollouts/")?;
+    repeat(&cluster, &gate, r#""verb":"cancel""#)?;
     assert_eq!(wanted(&cluster, 1), [model.reference]);
     Ok(())
 }

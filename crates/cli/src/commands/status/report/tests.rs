@@ -85,6 +85,8 @@ fn fleet(racks: u8, rack_nodes: u8) -> FleetStatus {
     let mut nodes: Vec<_> = places.map(|(rack, place)| node(rack, place)).collect();
     let silent = vec![nodes.pop().unwrap().member];
     let rollout = Rollout {
+        declared: None,
+        pin: false,
         only: Vec::new(),
         previous_only: Vec::new(),
         id: "id".into(),

@@ -2,17 +2,15 @@
 
 mod absent;
 mod ailing_etcd;
-mod lost_data;
 mod moved;
 mod namesakes;
-mod unregistered;
 
 use chainload_lab::{Fault, Model, Shape, Tiers};
 use rustix::process::Signal;
 
 use super::{gate::Gate, *};
 use crate::{
-    cli::{cached, command, json, printed},
+    cli::{cached, json, printed},
     rollouts::start_joined,
 };
 
@@ -30,12 +28,6 @@ pub fn evict_everywhere(cluster: &Cluster, model: &Model) -> Result<(i32, String
         !last.1.contains("only part") && !last.1.contains("kept: loading")
     })?;
     Ok(last)
-}
-
-/// Forgets every node, as `etcdctl` can.
-fn delete_the_marks(cluster: &Cluster) -> Result<()> {
-    let [key, end] = ["/chainload/recent/", "/chainload/recent0"].map(|key| STANDARD.encode(key));
-    etcd(cluster, "kv/deleterange", &json!({"key": key, "range_end": end})).map(drop)
 }
 
 pub fn stop(cluster: &Cluster, node: NodeId) -> Result<()> {

@@ -20,7 +20,8 @@ fn an_agent_that_has_moved_to_another_etcd_neither_obeys_its_former_fleet_nor_co
         ensure!(!cached(&cluster, node, &model).is_null(), "it was evicted: {said}");
         Ok(said)
     };
-    assert!(evict(0, 1)?.contains("another fleet"));
+    let said = evict(0, 1)?;
+    assert!(said.contains("no such order") || said.contains("fleet has no"), "{said}");
     evict(1, 0).map(drop)
 }
 
@@ -50,8 +51,7 @@ fn nor_does_one_that_has_moved_to_a_folder_to_no_registry_or_to_an_etcd_that_it_
     let _moved = start_with(&cluster, 1, &in_folder)?;
     wait_until("it knows where it is", || is_connected(&cluster, 1))?;
     await_keys(&cluster, "members", 1)?;
-    delete_the_marks(&cluster)?;
     assert_eq!(evict_everywhere(&cluster, &model)?.0, 0);
     assert!(!cached(&cluster, 1, &model).is_null());
-    await_keys(&cluster, "roster", 1)
+    Ok(())
 }

@@ -16,7 +16,7 @@ fn two_agents_with_one_name_are_both_listed_and_commanded() -> Result<()> {
 }
 
 #[test]
-fn either_of_two_agents_with_one_name_fails_a_command_while_it_is_frozen() -> Result<()> {
+fn either_of_two_agents_with_one_name_obeys_once_it_is_no_longer_frozen() -> Result<()> {
     // The first of a pair makes way for the second.
     let cluster = Cluster::without_agents(with_etcd(&[1, 2, 2]))?;
     cluster.start_agents([0, 1])?;
@@ -26,32 +26,13 @@ fn either_of_two_agents_with_one_name_fails_a_command_while_it_is_frozen() -> Re
     await_keys(&cluster, "members", 4)?;
     cluster.start_agents([4])?;
     await_keys(&cluster, "members", 5)?;
-    let model = held_by(&cluster, &[0])?;
-    let _pause = cluster.strike(Fault::Freeze, &[1, 4])?;
+    let model = held_by(&cluster, &[1, 4])?;
+    let pause = cluster.strike(Fault::Freeze, &[1, 4])?;
     await_keys(&cluster, "members", 3)?;
     let (code, said) = evict_everywhere(&cluster, &model)?;
-    assert!(code == 1 && said.contains("node-1-0,node-2-1"), "{said}");
-    Ok(())
-}
-
-#[test]
-fn a_frozen_agent_whose_name_is_then_taken_fails_a_command_until_it_is_forgotten() -> Result<()> {
-    let cluster = Cluster::without_agents(with_etcd(&[1, 2]))?;
-    cluster.start_agents([0])?;
-    let first = start_with(&cluster, 1, &[])?;
-    await_keys(&cluster, "members", 2)?;
-    rustix::process::kill_process(rustix::process::Pid::from_child(&first.0), Signal::STOP)?;
-    await_keys(&cluster, "members", 1)?;
-    let _second = start_with(&cluster, 2, &[("--node", &cluster.nodes[1].name)])?;
-    await_keys(&cluster, "members", 2)?;
-    let (code, said) = evict_everywhere(&cluster, &held_by(&cluster, &[0])?)?;
-    assert!(code == 1 && said.contains("node-1-0"), "{said}");
-    drop(first);
-    assert_eq!(evict_everywhere(&cluster, &held_by(&cluster, &[0])?)?.0, 1);
-    printed(&cluster, 0, &["forget", "--nodes=node-1-0"])?;
-    let (code, said) = evict_everywhere(&cluster, &held_by(&cluster, &[0])?)?;
     assert_eq!(code, 0, "{said}");
-    Ok(())
+    pause.heal()?;
+    wait_until("both have obeyed", || [1, 4].iter().all(|&node| cached(&cluster, node, &model).is_null()))
 }
 
 #[test]
@@ -82,19 +63,5 @@ fn a_command_is_refused_by_a_node_that_has_taken_the_address_of_its_target() -> 
     let (code, said) = outcome(&cluster, 0, &["evict", &model.reference, "--nodes=old"])?;
     assert!(code == 1 && said.contains("leads to node-0-1"), "{said}");
     assert_eq!(cached(&cluster, 1, &model)["ready"], true);
-    Ok(())
-}
-
-#[test]
-fn an_agent_of_the_same_name_at_another_socket_is_no_successor() -> Result<()> {
-    for registry in [Registry::Etcd, Registry::Embedded] {
-        let cluster = Cluster::without_agents(Spec { registry, ..Spec::new(BINARY, &[2]) })?;
-        cluster.start_agents([1])?;
-        wait_until("it has joined", || is_connected(&cluster, 1))?;
-        let model = held_by(&cluster, &[1])?;
-        stop(&cluster, 1)?;
-        let _namesake = start_with(&cluster, 0, &[("--node", "node-0-1")])?;
-        assert!(matches!(evict_everywhere(&cluster, &model)?, (1, said) if said.contains("not answering")));
-    }
     Ok(())
 }

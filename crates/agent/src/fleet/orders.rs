@@ -1,0 +1,269 @@
+//! Makes this node carry out its [duties](crate::wanted::duties): by itself, and at once when a peer asks how one went.
+//!
+//! An order is only ever taken from this agent's own registry, so an agent of a copy of that registry commands nobody.
+
+use std::{
+    collections::HashMap,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
+
+use chainload_cache::{Cache, ManageError, VersionStatus};
+use chainload_client::{
+    ModelRef,
+    command::{Action, Outcome},
+    status::Member,
+};
+use chainload_model::Digest;
+use chainload_registry::{Registry, Wishes, memory};
+use chainload_wire::Security;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    manage::Manager,
+    wanted::{
+        Wanted,
+        duties::{Duty, Obeyed},
+    },
+};
+
+const FILE: &str = "obeyed";
+/// Readers and operators change the cache without a word to us.
+const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
+const AFTER_A_FAILURE: Duration = Duration::from_secs(15);
+/// For news to arrive by itself, or a whole fleet would read the registry. A withdrawn rollout lets go in this time too.
+const MOMENT: Duration = Duration::from_millis(300);
+/// A local command needs no registry.
+const LOCAL_TIMEOUT: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Orders {
+    me: Member,
+    security: Security,
+    registry: Registry,
+    cache: Cache,
+    manager: Manager,
+    /// That of the pins, so that what was obeyed is lost only with them.
+    folder: Option<PathBuf>,
+    obeyed: Mutex<Obeyed>,
+    /// The last try at each version's duty of each kind. It is locked during a try.
+    tries: tokio::sync::Mutex<HashMap<(Digest, Action), Try>>,
+    /// What the folder has, once it has been read. It is locked during a read or a write.
+    saved: Arc<tokio::sync::Mutex<Option<Obeyed>>>,
+}
+
+struct Try {
+    number: u64,
+    ended: Instant,
+    outcome: Outcome,
+}
+
+impl Orders {
+    /// With no registry, its orders end with the agent.
+    pub fn new(
+        me: Member,
+        security: Security,
+        registry: Registry,
+        cache: Cache,
+        manager: Manager,
+        pins: &Path,
+    ) -> Self {
+        let folder = pins.parent().filter(|_| registry.is_shared()).map(PathBuf::from);
+        let (obeyed, tries, saved) = Default::default();
+        Self { me, security, registry, cache, manager, folder, obeyed, tries, saved }
+    }
+
+    /// Without a secret anybody could have written an order, so only those count that a peer asks about.
+    pub fn obeys_by_itself(&self) -> bool {
+        self.security.secret_count() > 0
+    }
+
+    /// Never returns.
+    pub async fn follow(&self) {
+        while !self.sync().await {
+            sleep(BETWEEN_LOOKS).await;
+        }
+        let (mut changes, mut wanted) = (self.registry.watch_wishes(), None);
+        changes.mark_changed();
+        loop {
+            if changes.has_changed().unwrap_or(false) {
+                wanted =
+                    changes.borrow_and_update().as_ref().filter(|_| self.obeys_by_itself()).map(Wanted::of);
+            }
+            let duties =
+                wanted.as_ref().map(|it| self.obeyed.lock().review(it, &self.me)).unwrap_or_default();
+            let is_ordered =
+                |digest| wanted.iter().flat_map(|it| &it.orders).any(|it| it.model.digest == digest);
+            self.tries
+                .lock()
+                .await
+                .retain(|key, it| is_ordered(key.0) || it.ended.elapsed() < AFTER_A_FAILURE);
+            let copies = if duties.is_empty() { Vec::new() } else { self.cache.manage().versions() };
+            for duty in &duties {
+                let copy = copies.iter().find(|it| it.model.digest == duty.model.digest);
+                let mut tries = self.tries.lock().await;
+                if changes.has_changed().unwrap_or(false) {
+                    break;
+                }
+                let last = tries.get(&(duty.model.digest, duty.action)).filter(|it| it.number == duty.number);
+                let rests = last.is_some_and(|it| it.ended.elapsed() < rest_after(&it.outcome));
+                let is_release = duty.is_declared && duty.action == Action::Unpin;
+                if is_possible(duty, copy) && !rests && (is_release || !self.obeyed.lock().has(duty)) {
+                    self.carry_out(duty, copy.is_some_and(|it| it.pinned), &mut tries).await;
+                }
+            }
+            self.sync().await;
+            tokio::select! {
+                _ = changes.changed() => changes.mark_changed(),
+                () = sleep(BETWEEN_LOOKS), if !duties.is_empty() => {}
+            }
+        }
+    }
+
+    /// What has come of the order with this number, or of a later one like it.
+    pub async fn outcome_of(&self, action: Action, model: &ModelRef, number: u64) -> Outcome {
+        if action == Action::EvictDryRun {
+            return self.act(action, model, Instant::now()).await;
+        }
+        let has_it = |wishes: &Option<Wishes>| {
+            let orders = wishes.as_ref().map(Wanted::of).unwrap_or_default().orders;
+            orders.iter().any(|it| {
+                it.model.digest == model.digest && it.number >= number && it.targets.include(&self.me)
+            })
+        };
+        let mut changes = self.registry.watch_wishes();
+        if timeout(MOMENT, changes.wait_for(has_it)).await.is_err() {
+            _ = timeout(TIMEOUT, self.registry.read_wishes()).await;
+        }
+        if !has_it(&changes.borrow()) {
+            return Outcome::Failed("its registry is out of reach, or has no such order for it".into());
+        }
+        tokio::join!(self.registry.remember(), self.sync());
+        let mut tries = self.tries.lock().await;
+        let duties = changes.borrow().as_ref().map(Wanted::of).unwrap_or_default().duties(&self.me);
+        let duty = duties
+            .iter()
+            .find(|it| (it.model.digest, it.action) == (model.digest, action) && it.number >= number);
+        let overtaken =
+            || Outcome::Failed("a later command overtook it; run it again if it is still meant".into());
+        let Some(duty) = duty else { return overtaken() };
+        if self.obeyed.lock().has(duty) {
+            let last = tries
+                .get(&(model.digest, action))
+                .filter(|it| it.number == duty.number && is_final(action, &it.outcome));
+            return last.map_or_else(overtaken, |it| it.outcome.clone());
+        }
+        self.carry_out(duty, false, &mut tries).await
+    }
+
+    /// Before a local `pin` or `unpin`, which overrides the orders so far. Out of touch with the registry, only the date
+    /// can tell which those are.
+    pub async fn make_way_for(&self, action: Action, digest: Digest) {
+        if action == Action::Pin && self.cache.manifest(digest).is_none() {
+            return;
+        }
+        let is_current = self.registry.is_connected()
+            && matches!(timeout(LOCAL_TIMEOUT, self.registry.read_wishes()).await, Ok(Ok(_)));
+        let wanted = self.registry.watch_wishes().borrow().as_ref().map(Wanted::of);
+        let date = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let unheard = (!is_current).then_some(date);
+        let duties =
+            wanted.unwrap_or_default().duties(&self.me).into_iter().filter(|it| it.model.digest == digest);
+        if let Some(number) = duties.map(|it| it.number).chain(unheard).max() {
+            self.obeyed.lock().handle_local(action, digest, number);
+            self.sync().await;
+        }
+    }
+
+    async fn carry_out(
+        &self,
+        duty: &Duty,
+        was_pinned: bool,
+        tries: &mut HashMap<(Digest, Action), Try>,
+    ) -> Outcome {
+        let given = Instant::now();
+        let mut outcome = self.act(duty.action, &duty.model, given).await;
+        if outcome == Outcome::Loading {
+            sleep(MOMENT).await;
+            outcome = self.act(duty.action, &duty.model, given).await;
+        }
+        let last = Try { number: duty.number, ended: Instant::now(), outcome: outcome.clone() };
+        tries.insert((duty.model.digest, duty.action), last);
+        if is_final(duty.action, &outcome) {
+            self.obeyed.lock().handle_done(duty, was_pinned);
+            self.sync().await;
+        }
+        outcome
+    }
+
+    /// It yields to whatever has been wished on this node since it was `given`.
+    async fn act(&self, action: Action, model: &ModelRef, given: Instant) -> Outcome {
+        match self.manager.act(action, model, given).await {
+            Ok(outcome) => outcome,
+            Err(ManageError::NotCached) => Outcome::NotCached,
+            Err(ManageError::Leased(_)) => Outcome::Leased,
+            Err(ManageError::Pinned) => Outcome::Pinned,
+            Err(ManageError::Loading) => Outcome::Loading,
+            Err(error) => Outcome::Failed(error.to_string()),
+        }
+    }
+
+    /// Reads what was obeyed before a restart, and writes what has been since. Returns whether the former is known.
+    /// If a write fails, those orders are carried out again after a restart.
+    async fn sync(&self) -> bool {
+        let Some(dir) = self.folder.clone() else { return true };
+        let sync = async {
+            let mut saved = self.saved.clone().lock_owned().await;
+            // The folder may be away, or another agent's.
+            if self.cache.manage().pins_trouble().is_some() {
+                return saved.is_some();
+            }
+            if saved.is_none() {
+                let dir = dir.clone();
+                let Ok(Some(found)) = chainload_cache::apart(move || memory::read(&dir, FILE)).await else {
+                    return false;
+                };
+                self.obeyed
+                    .lock()
+                    .take_in(saved.insert(found.and_then(|it| memory::decode(&it)).unwrap_or_default()));
+            }
+            let obeyed = self.obeyed.lock().clone();
+            if saved.as_ref() != Some(&obeyed) {
+                // In a task, so that a write that we stop waiting for is not overtaken.
+                let write = async move {
+                    memory::save(dir, FILE, memory::encode(&obeyed)).await.map(|()| *saved = Some(obeyed))
+                };
+                if let Ok(Err(error)) = tokio::spawn(write).await {
+                    tracing::warn!(%error, "cannot remember which fleet commands were carried out");
+                }
+            }
+            true
+        };
+        timeout(TIMEOUT, sync).await.unwrap_or(false)
+    }
+}
+
+fn is_possible(duty: &Duty, copy: Option<&VersionStatus>) -> bool {
+    match duty.action {
+        Action::Pin => copy.is_some(),
+        Action::Unpin => true,
+        Action::Evict | Action::EvictDryRun => copy.is_none_or(|it| !it.leased && !it.pinned && !it.loading),
+    }
+}
+
+fn is_final(action: Action, outcome: &Outcome) -> bool {
+    match outcome {
+        Outcome::Leased | Outcome::Pinned | Outcome::Loading | Outcome::Failed(_) | Outcome::NoAnswer => {
+            false
+        }
+        Outcome::NotCached => action != Action::Pin,
+        _ => true,
+    }
+}
+
+/// The listing shows when a lease or a pin has ended. It does not show when anything else has.
+fn rest_after(outcome: &Outcome) -> Duration {
+    if matches!(outcome, Outcome::Leased | Outcome::Pinned) { Duration::ZERO } else { AFTER_A_FAILURE }
+}

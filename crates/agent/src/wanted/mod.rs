@@ -1,0 +1,191 @@
+//! What the fleet's record says, and how each command edits it. No I/O.
+//!
+//! ```text
+//! rollout/HASH    a rollout: one for each model name, tier and set of targets
+//! order/HASH      the last pin or unpin, eviction or cancellation, for one version and set of targets
+//! declared        the rollouts of the last `apply`
+//! tag/NAME        where a declared tag has moved since
+//! ```
+
+pub mod duties;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, HashSet},
+    time::Duration,
+};
+
+use chainload_client::{
+    ModelRef,
+    status::{Rollout, Targets},
+};
+use chainload_model::Digest;
+use chainload_registry::{Edit, Wishes};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+const DECLARED: &str = "declared";
+/// Of the orders that only absent nodes still need. They take about 70 kB.
+const MOST_SPENT: usize = 256;
+
+/// Each list has the newest first.
+#[derive(Default)]
+pub struct Wanted {
+    pub rollouts: Vec<Rollout>,
+    pub orders: Vec<Order>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Order {
+    pub verb: Verb,
+    pub model: ModelRef,
+    pub targets: Targets,
+    pub number: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verb {
+    Pin,
+    Unpin,
+    Evict,
+    /// Ends the earlier rollouts of its version, also those that its writer had yet to hear of.
+    Cancel,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Moved {
+    model: ModelRef,
+    number: u64,
+}
+
+impl Wanted {
+    /// What does not parse is passed over.
+    pub fn of(wishes: &Wishes) -> Self {
+        let mut orders = Vec::from_iter(wishes.values().filter_map(|it| Order::deserialize(it).ok()));
+        orders.sort_by_key(|it| Reverse(it.number));
+        // 0.2.0 kept a replaced rollout for a while, beside a longer-lived entry that `ends` it.
+        let ended = wishes.values().filter_map(|value| value["ends"].as_array()).flatten();
+        let ended: HashSet<_> = ended.filter_map(Value::as_str).collect();
+        let is_cancelled = |it: &Rollout| {
+            orders.iter().any(|order| {
+                order.verb == Verb::Cancel && order.model == it.model && order.number > it.number
+            })
+        };
+        let mut rollouts = Vec::from_iter(wishes.values().filter_map(|it| Rollout::deserialize(it).ok()));
+        rollouts.retain(|it| !ended.contains(&*it.id) && !is_cancelled(it));
+        rollouts.sort_by_key(|it| Reverse(it.number));
+        // An earlier release's lies under another key than the one that replaces it.
+        let mut keys = HashSet::new();
+        rollouts.retain(|it| keys.insert(key_of(it)));
+        let declared = wishes.get(DECLARED).and_then(|it| Vec::<Rollout>::deserialize(it).ok());
+        rollouts.extend(declared.into_iter().flatten().map(|it| follow_tag(it, wishes)));
+        rollouts.sort_by_key(|it| Reverse(it.number));
+        Self { rollouts, orders }
+    }
+}
+
+fn follow_tag(declared: Rollout, wishes: &Wishes) -> Rollout {
+    let moved = declared
+        .declared
+        .as_ref()
+        .and_then(|name| Moved::deserialize(wishes.get(&format!("tag/{name}"))?).ok());
+    match moved.filter(|it| it.number > declared.number) {
+        Some(Moved { model, number }) => {
+            Rollout { id: format!("{}-{number}", declared.id), model, number, ..declared }
+        }
+        None => declared,
+    }
+}
+
+/// Replaces the rollout that has its key. Gives `None`, and does nothing, if that is of another version and it may not.
+pub fn start(edit: &mut Edit, wish: &Rollout, lifetime: Duration, may_replace: bool) -> Option<Rollout> {
+    let key = key_of(wish);
+    let mut rollouts = Wanted::of(&edit.wishes).rollouts.into_iter();
+    let (previous, previous_only) = match rollouts.find(|old| old.declared.is_none() && key_of(old) == key) {
+        None => (None, Vec::new()),
+        Some(old) if (&old.model, &old.only) == (&wish.model, &wish.only) => {
+            (old.previous, old.previous_only)
+        }
+        Some(old) if may_replace => (Some(old.model), old.only),
+        Some(_) => return None,
+    };
+    end_rollouts(edit, |old| key_of(old) == key);
+    let started = Rollout { previous, previous_only, number: edit.number, ..wish.clone() };
+    edit.put(key, json!(started), Some(lifetime));
+    Some(started)
+}
+
+/// Replaces all that was declared.
+pub fn declare(edit: &mut Edit, rollouts: &[Rollout]) -> Vec<Rollout> {
+    let tags = Vec::from_iter(edit.wishes.keys().filter(|it| it.starts_with("tag/")).cloned());
+    tags.into_iter().for_each(|key| edit.end(key));
+    let rollouts = Vec::from_iter(rollouts.iter().map(|it| Rollout { number: edit.number, ..it.clone() }));
+    edit.put(DECLARED.into(), json!(rollouts), None);
+    rollouts
+}
+
+/// Under a key of its own, so that an agent that has yet to hear of a later `apply` cannot undo that.
+pub fn move_tag(edit: &mut Edit, declared: &Rollout, model: &ModelRef) {
+    let stands = Wanted::of(&edit.wishes).rollouts.iter().any(|it| it.id == declared.id);
+    if let Some(name) = declared.declared.as_ref().filter(|_| stands) {
+        edit.put(format!("tag/{name}"), json!(Moved { model: model.clone(), number: edit.number }), None);
+    }
+}
+
+/// Returns its number.
+pub fn order(edit: &mut Edit, verb: Verb, model: &ModelRef, targets: &Targets) -> u64 {
+    let new = Order { verb, model: model.clone(), targets: targets.clone(), number: edit.number };
+    let Wanted { rollouts, mut orders } = Wanted::of(&edit.wishes);
+    let is_replaced = |old: &mut Order| {
+        old.subject() == new.subject() && (old.targets == *targets || *targets == Targets::default())
+    };
+    orders.extract_if(.., is_replaced).for_each(|old| edit.end(old.key()));
+    // One that holds back an earlier pin or rollout is needed for as long as that lasts.
+    let is_spent = |it: &&Order| {
+        let is_earlier = |model: &ModelRef, number| model.digest == it.model.digest && number < it.number;
+        it.verb != Verb::Pin
+            && !orders.iter().any(|old| old.verb == Verb::Pin && is_earlier(&old.model, old.number))
+            && !rollouts.iter().any(|old| is_earlier(&old.model, old.number))
+    };
+    orders.iter().filter(is_spent).skip(MOST_SPENT - 1).for_each(|old| edit.end(old.key()));
+    if verb == Verb::Cancel {
+        end_rollouts(edit, |old| old.model == *model);
+    }
+    edit.put(new.key(), json!(new), None);
+    new.number
+}
+
+fn end_rollouts(edit: &mut Edit, is_meant: impl Fn(&Rollout) -> bool) {
+    let meant = edit.wishes.iter().filter(|it| Rollout::deserialize(it.1).is_ok_and(|it| is_meant(&it)));
+    Vec::from_iter(meant.map(|it| it.0.clone())).into_iter().for_each(|key| edit.end(key));
+}
+
+impl Order {
+    /// Orders with one subject undo or repeat each other.
+    fn subject(&self) -> Value {
+        match self.verb {
+            Verb::Pin | Verb::Unpin => json!([Verb::Pin, self.model.digest]),
+            Verb::Evict => json!([Verb::Evict, self.model.digest]),
+            Verb::Cancel => json!([Verb::Cancel, self.model]),
+        }
+    }
+
+    fn key(&self) -> String {
+        key("order", self.subject(), &self.targets)
+    }
+}
+
+/// Rollouts with one key replace each other.
+fn key_of(rollout: &Rollout) -> String {
+    key("rollout", json!([rollout.model.name, rollout.tier]), &rollout.targets)
+}
+
+/// Stored entries rest on it, so it must never change.
+fn key(kind: &str, subject: Value, Targets { domains, nodes, select }: &Targets) -> String {
+    let domains = BTreeSet::from_iter(domains.iter().map(|it| it.strip_suffix('/').unwrap_or(it)));
+    let place = json!([subject, domains, BTreeSet::from_iter(nodes), BTreeSet::from_iter(select)]);
+    format!("{kind}/{}", &Digest::of(place.to_string().as_bytes()).to_string()[..32])
+}

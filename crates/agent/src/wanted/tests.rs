@@ -1,0 +1,200 @@
+//! Random commands, and a node that comes and goes, restarts, and has readers.
+
+use chainload_client::{command::Action, status::Member};
+use proptest::{collection::vec, prelude::*};
+
+use super::{duties::Obeyed, *};
+
+fn model(version: u8) -> ModelRef {
+    ModelRef { name: "m".into(), digest: Digest([version; 32]) }
+}
+
+fn me() -> Member {
+    Member {
+        node: "me".into(),
+        domain: "d".into(),
+        addr: ([127, 0, 0, 1], 1).into(),
+        labels: Default::default(),
+    }
+}
+
+/// The whole fleet, this node, or another.
+fn targets(which: usize) -> Targets {
+    Targets {
+        nodes: Vec::from_iter([None, Some("me"), Some("other")][which].map(String::from)),
+        ..Targets::default()
+    }
+}
+
+fn rollout(version: u8, which: usize) -> Rollout {
+    let rollout = json!({"id": fastrand::u64(..).to_string(), "model": model(version), "targets": targets(which), "expires_unix_seconds": 0});
+    Rollout::deserialize(rollout).unwrap()
+}
+
+#[derive(Default)]
+struct Record {
+    wishes: Wishes,
+    number: u64,
+}
+
+impl Record {
+    fn edit(&mut self, plan: impl FnOnce(&mut Edit)) {
+        self.number += 1;
+        let mut edit = Edit::new(self.number, self.wishes.clone());
+        plan(&mut edit);
+        self.wishes = edit.outcome();
+    }
+
+    fn wanted(&self) -> Wanted {
+        Wanted::of(&self.wishes)
+    }
+}
+
+/// What it has of version 0.
+#[derive(Default)]
+struct Node {
+    obeyed: Obeyed,
+    is_cached: bool,
+    is_leased: bool,
+    is_pinned: bool,
+}
+
+impl Node {
+    /// Returns how many duties it carried out.
+    fn settle(&mut self, record: &Record) -> usize {
+        let mut count = 0;
+        for _ in 0..2 {
+            for duty in self.obeyed.review(&record.wanted(), &me()).iter().filter(|it| it.model == model(0)) {
+                let was_pinned = self.is_pinned;
+                match duty.action {
+                    Action::Pin if self.is_cached => self.is_pinned = true,
+                    Action::Unpin => self.is_pinned = false,
+                    Action::Evict if !self.is_leased && !self.is_pinned => self.is_cached = false,
+                    _ => continue,
+                }
+                self.obeyed.handle_done(duty, was_pinned);
+                count += 1;
+            }
+        }
+        count
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Event {
+    Order(Verb, usize),
+    Prefetch(usize),
+    Local(Action),
+    Lease(bool),
+    /// Between these, it is absent.
+    Settle,
+    Restart,
+}
+
+fn event() -> impl Strategy<Value = Event> {
+    let verb = prop::sample::select(&[Verb::Pin, Verb::Unpin, Verb::Evict]);
+    prop_oneof![
+        5 => (verb, 0..3usize).prop_map(|(verb, which)| Event::Order(verb, which)),
+        1 => (0..3usize).prop_map(Event::Prefetch),
+        1 => prop::sample::select(&[Action::Pin, Action::Unpin]).prop_map(Event::Local),
+        2 => any::<bool>().prop_map(Event::Lease),
+        4 => prop::sample::select(&[Event::Settle, Event::Settle, Event::Restart]),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1000))]
+
+    #[test]
+    fn a_node_ends_as_the_last_commands_for_it_say_however_long_it_is_absent(history in vec(event(), 0..30)) {
+        let (mut record, mut node) = (Record::default(), Node { is_cached: true, ..Node::default() });
+        let (mut should_be_pinned, mut should_go, mut may_go) = (false, false, false);
+        for event in history.into_iter().chain([Event::Lease(false), Event::Settle]) {
+            match event {
+                Event::Order(verb, which) => {
+                    record.edit(|it| _ = order(it, verb, &model(0), &targets(which)));
+                    match verb {
+                        _ if which == 2 => {}
+                        Verb::Pin => (should_be_pinned, should_go) = (true, false),
+                        Verb::Unpin => should_be_pinned = false,
+                        _ => (should_go, may_go) = (true, true),
+                    }
+                }
+                Event::Prefetch(which) => {
+                    record.edit(|it| _ = start(it, &rollout(0, which), Duration::MAX, true));
+                    (should_go, may_go) = (should_go && which == 2, may_go && which == 2);
+                }
+                Event::Local(action) if node.is_cached => {
+                    (node.is_pinned, should_be_pinned) = (action == Action::Pin, action == Action::Pin);
+                    (should_go, may_go) = (should_go && !node.is_pinned, may_go && !node.is_pinned);
+                    node.obeyed.handle_local(action, model(0).digest, record.number);
+                }
+                Event::Local(_) => {}
+                Event::Lease(is_leased) => (node.is_leased, node.is_cached) = (is_leased, node.is_cached || is_leased),
+                Event::Restart => node.obeyed = serde_json::from_value(json!(node.obeyed)).unwrap(),
+                Event::Settle => {
+                    let was_cached = node.is_cached;
+                    node.settle(&record);
+                    prop_assert_eq!(node.settle(&record), 0, "an order is carried out twice");
+                    prop_assert!(node.is_cached || !was_cached || may_go, "it went unasked, or after it was wanted again");
+                    prop_assert_eq!(node.is_pinned, should_be_pinned && node.is_cached);
+                    if !node.is_leased && !node.is_pinned {
+                        prop_assert!(!should_go || !node.is_cached, "it has stayed");
+                        (should_go, may_go) = (false, false);
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_declared_pin_follows_its_tag_and_ends_with_its_declaration_unless_it_was_there_before() {
+    for was_pinned in [false, true] {
+        let (mut record, mut node) =
+            (Record::default(), Node { is_cached: true, is_pinned: was_pinned, ..Node::default() });
+        record.edit(|it| {
+            _ = declare(it, &[Rollout { declared: Some("m:prod".into()), pin: true, ..rollout(0, 0) }])
+        });
+        let first = record.wanted().rollouts.remove(0);
+        for (version, is_pinned) in [(0, true), (1, was_pinned), (0, true)] {
+            let declared = record.wanted().rollouts.remove(0);
+            record.edit(|it| move_tag(it, &declared, &model(version)));
+            node.settle(&record);
+            assert_eq!((&record.wanted().rollouts[0].model, node.is_pinned), (&model(version), is_pinned));
+        }
+        record.edit(|it| _ = declare(it, &[]));
+        record.edit(|it| move_tag(it, &first, &model(1)));
+        node.settle(&record);
+        assert_eq!((record.wanted().rollouts.len(), node.is_pinned), (0, was_pinned));
+    }
+}
+
+#[test]
+fn old_orders_are_dropped_but_not_one_that_holds_back_a_pin_or_a_rollout() {
+    let mut record = Record::default();
+    record.edit(|it| _ = start(it, &rollout(1, 0), Duration::MAX, true));
+    for (verb, version, which) in [(Verb::Pin, 0, 0), (Verb::Unpin, 0, 1), (Verb::Evict, 1, 0)] {
+        record.edit(|it| _ = order(it, verb, &model(version), &targets(which)));
+    }
+    for (version, verb) in (2..200).flat_map(|it| [(it, Verb::Evict), (it, Verb::Unpin)]) {
+        record.edit(|it| _ = order(it, verb, &model(version), &targets(0)));
+    }
+    let wanted = record.wanted();
+    assert_eq!(wanted.orders.len(), MOST_SPENT + 3);
+    assert!(wanted.has_withdrawn(&wanted.rollouts[0], &me()));
+    assert!(wanted.duties(&me()).iter().all(|it| it.action != Action::Pin));
+}
+
+#[test]
+fn keys_never_change_and_ignore_order_and_a_sites_slash() {
+    let to = |domains: [&str; 2]| Rollout {
+        targets: Targets { domains: domains.map(String::from).into(), ..targets(0) },
+        ..rollout(0, 0)
+    };
+    let hash = Digest::of(br#"[["m",null],["y","z"],[],[]]"#).to_string();
+    assert_eq!(
+        [["z/", "y"], ["y", "z"]].map(|it| key_of(&to(it))),
+        [(); 2].map(|()| format!("rollout/{}", &hash[..32]))
+    );
+}

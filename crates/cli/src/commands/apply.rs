@@ -1,0 +1,89 @@
+//! `apply`: makes a file's list of models the one that the fleet keeps warm.
+
+use std::{
+    fs,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+use chainload_client::{
+    AnyRef, Error, Refusal, RefusalKind, Tier,
+    labels::Condition,
+    status::{Declaration, Targets},
+};
+use clap::builder::BoolishValueParser;
+use serde::Deserialize;
+
+use super::{Share, Socket, note_choice, prefetch};
+use crate::{output, units::parse_duration};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A TOML file with a list of `models`
+    file: PathBuf,
+    #[command(flatten)]
+    socket: Socket,
+    #[command(flatten)]
+    share: Share,
+    // As for `prefetch`: off, so that exit code 0 means staged.
+    /// Return once it is recorded; `chainload status` shows the progress
+    #[arg(long, env = "CHAINLOAD_DETACH", value_parser = BoolishValueParser::new())]
+    detach: bool,
+    /// Give up after this time, and exit with 124; the nodes go on if it has been recorded
+    #[arg(long, env = "CHAINLOAD_TIMEOUT", value_name = "TIME", value_parser = parse_duration)]
+    timeout: Option<Duration>,
+}
+
+/// A file without the list is a mistake, and must not end every declaration.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    models: Vec<Model>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Model {
+    model: String,
+    tier: Option<Tier>,
+    #[serde(default)]
+    only: Vec<String>,
+    #[serde(default)]
+    domains: Vec<String>,
+    #[serde(default)]
+    nodes: Vec<String>,
+    #[serde(default)]
+    select: Vec<Condition>,
+    #[serde(default)]
+    pin: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let deadline = args.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+    let (client, path) = (args.socket.client().until(deadline), args.file.display());
+    let bad = |cause: String| {
+        Error::Refused(Refusal::new(RefusalKind::BadRequest, format_args!("{path}: {cause}")))
+    };
+    let text = fs::read_to_string(&args.file).with_context(|| format!("cannot read {path}"))?;
+    let mut declarations = Vec::new();
+    for Model { model: name, tier, only, domains, nodes, select, pin } in
+        toml::from_str::<File>(&text).map_err(|it| bad(it.to_string()))?.models
+    {
+        let given = name.parse::<AnyRef>().map_err(|it| bad(it.to_string()))?;
+        let model = client.resolve_any(&given)?;
+        note_choice(&given, &model);
+        declarations.push(Declaration {
+            name,
+            model,
+            only,
+            tier,
+            targets: Targets { domains, nodes, select },
+            pin,
+        });
+    }
+    let rollouts = client.apply(declarations)?;
+    output::line(format_args!("models declared: {}", rollouts.len()))?;
+    let mut awaited = rollouts.into_iter().filter(|_| !args.detach);
+    awaited.try_for_each(|rollout| prefetch::await_staging(&client, rollout, args.share, deadline))
+}

@@ -1,0 +1,216 @@
+//! Members in a directory. On its own machine an entry lives while it is locked, which the kernel ends however its
+//! process dies. To other machines it lives while it is being renewed, by the file system's clock.
+
+use std::{
+    cell::OnceCell,
+    collections::HashSet,
+    fs::{self, File, TryLockError},
+    io::{self, Read, Write},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::LazyLock,
+    time::{Duration, Instant, SystemTime},
+};
+
+use chainload_model::Digest;
+use serde::{Deserialize, Serialize};
+
+use super::{if_there, new_draft, number_of, paths_in};
+use crate::{
+    Labels, Peer, Roster, View,
+    driver::LATELY,
+    escape,
+    publisher::{Reporter, Term},
+};
+
+const RENEW_EVERY: Duration = Duration::from_secs(3);
+/// A renewal waits for a poll, and a poll may take seconds.
+const LIFE: Duration = Duration::from_secs(15);
+const MARK_EVERY: Duration = Duration::from_secs(60);
+/// A directory has no council. This many of a domain's most senior members read every seat: its planner, and two
+/// to succeed it.
+const SEAT_WATCHERS: usize = 3;
+/// The others read only this many of the most senior seats: enough to find the fleet's planner.
+const SEATS_FOR_JUNIORS: usize = 8;
+
+static MACHINE: LazyLock<String> =
+    LazyLock::new(|| fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default());
+
+/// What an entry or a mark says.
+#[derive(Serialize, Deserialize)]
+struct Card {
+    #[serde(flatten)]
+    peer: Peer,
+    #[serde(default)]
+    labels: Labels,
+    /// Earlier releases name none, and have only one.
+    machine: Option<String>,
+}
+
+/// Ours, held until this is dropped.
+#[derive(Default)]
+pub struct Places {
+    member: Option<Entry>,
+    seat: Option<Entry>,
+    marked: Option<Instant>,
+    pub term: Term,
+}
+
+struct Entry {
+    path: PathBuf,
+    lock: File,
+    renewed: Instant,
+}
+
+/// One look at the directory.
+pub struct Look<'a> {
+    root: &'a Path,
+    now: OnceCell<SystemTime>,
+}
+
+impl Places {
+    pub fn renew(&mut self, look: &Look, me: &Peer, reporter: &Reporter) -> io::Result<View> {
+        let (domain, seats) = (look.root.join("members").join(escape(&me.domain)), look.root.join("seats"));
+        let card = Card { peer: me.clone(), labels: reporter.labels.clone(), machine: Some(MACHINE.clone()) };
+        let is_member = look.renew(&mut self.member, me)?;
+        if !is_member || self.marked.is_none_or(|it| it.elapsed() > MARK_EVERY) {
+            mark(look.root, &card)?;
+            self.marked = Some(Instant::now());
+        }
+        if !is_member {
+            if self.member.is_some() {
+                reporter.forgotten();
+            }
+            self.term.entry += 1;
+            self.member = Some(look.add(&domain, &card)?);
+        }
+        let members = look.living(&domain, usize::MAX)?;
+        let rank = members.iter().position(|peer| peer == me).unwrap_or(usize::MAX);
+        if rank > 0 {
+            self.seat = None;
+        } else if !look.renew(&mut self.seat, me)? {
+            self.seat = Some(look.add(&seats, &card)?);
+        }
+        let seats = look.living(&seats, if rank < SEAT_WATCHERS { usize::MAX } else { SEATS_FOR_JUNIORS })?;
+        Ok(View { members, seats })
+    }
+}
+
+impl Drop for Entry {
+    /// So that other machines need not wait. The file stays, since the highest number must.
+    fn drop(&mut self) {
+        _ = self.lock.set_modified(SystemTime::UNIX_EPOCH);
+    }
+}
+
+impl<'a> Look<'a> {
+    pub fn at(root: &'a Path) -> Self {
+        Self { root, now: OnceCell::new() }
+    }
+
+    pub fn has_met_other_machines(&self) -> bool {
+        self.now.get().is_some()
+    }
+
+    pub fn roster(&self) -> io::Result<Roster> {
+        let mut roster = Roster::default();
+        for domain in paths_in(&self.root.join("members"))? {
+            roster.registered.extend(self.living(&domain, usize::MAX)?);
+        }
+        let registered = HashSet::<_>::from_iter(roster.registered.clone());
+        for path in paths_in(&self.root.join("marks"))? {
+            let Some((file, Card { peer, labels, .. })) = open(&path)? else { continue };
+            if !registered.contains(&peer) && self.age(&file)? > LATELY {
+                _ = fs::remove_file(path);
+                continue;
+            }
+            roster.labels.insert(peer.clone(), labels);
+            roster.absent.push(peer);
+        }
+        Ok(roster)
+    }
+
+    /// Takes the number after the last. No lock is held across the steps, so a process that is
+    /// frozen between them holds up nobody.
+    fn add(&self, folder: &Path, card: &Card) -> io::Result<Entry> {
+        let (draft, mut lock) = new_draft(folder)?;
+        lock.lock()?;
+        lock.write_all(&serde_json::to_vec(card)?)?;
+        let mut number = 0;
+        let (path, earlier) = loop {
+            let earlier = paths_in(folder)?;
+            // Another machine's entry may be missing from a cached listing.
+            number = earlier.iter().filter_map(|it| number_of(it)).fold(number, u64::max) + 1;
+            let path = folder.join(format!("{number:010}"));
+            match fs::hard_link(&draft, &path) {
+                Ok(()) => break (path, earlier),
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                Err(error) => return Err(error),
+            }
+        };
+        fs::remove_file(draft)?;
+        // The highest number is never swept, so numbers keep rising.
+        for dead in earlier.iter().filter(|path| matches!(self.read_living(path), Ok(None))) {
+            _ = fs::remove_file(dead);
+        }
+        Ok(Entry { path, lock, renewed: Instant::now() })
+    }
+
+    /// Returns whether it still shows us. It is read as the others do, since it may have been deleted or written over.
+    fn renew(&self, entry: &mut Option<Entry>, me: &Peer) -> io::Result<bool> {
+        let Some(entry) = entry else { return Ok(false) };
+        if self.read_living(&entry.path)?.as_ref() != Some(me) {
+            return Ok(false);
+        }
+        if entry.renewed.elapsed() > RENEW_EVERY {
+            // A write takes the file system's time, and closing any descriptor sends it to a file server.
+            entry.lock.try_clone()?.write_all_at(b"{", 0)?;
+            entry.renewed = Instant::now();
+        }
+        Ok(true)
+    }
+
+    /// The `limit` most senior live peers in a folder.
+    fn living(&self, folder: &Path, limit: usize) -> io::Result<Vec<Peer>> {
+        paths_in(folder)?.iter().filter_map(|path| self.read_living(path).transpose()).take(limit).collect()
+    }
+
+    fn read_living(&self, path: &Path) -> io::Result<Option<Peer>> {
+        let Some((file, Card { peer, machine, .. })) = open(path)? else { return Ok(None) };
+        let is_alive = match machine.is_none_or(|it| it == *MACHINE).then(|| file.try_lock_shared()) {
+            None => self.age(&file)? < LIFE,
+            Some(Ok(())) => false,
+            Some(Err(TryLockError::WouldBlock)) => true,
+            Some(Err(TryLockError::Error(error))) => return Err(error),
+        };
+        Ok(is_alive.then_some(peer))
+    }
+
+    /// Against a file that is made for the purpose, so that no machine's clock need be right.
+    fn age(&self, file: &File) -> io::Result<Duration> {
+        if self.now.get().is_none() {
+            let (draft, probe) = new_draft(self.root)?;
+            let now = probe.metadata()?.modified()?;
+            drop(probe);
+            fs::remove_file(draft)?;
+            _ = self.now.set(now);
+        }
+        let modified = file.metadata()?.modified()?;
+        Ok(self.now.get().and_then(|now| now.duration_since(modified).ok()).unwrap_or_default())
+    }
+}
+
+/// `None` if it has gone, or does not parse.
+fn open(path: &Path) -> io::Result<Option<(File, Card)>> {
+    let (Some(mut file), mut bytes) = (if_there(File::open(path))?, Vec::new()) else { return Ok(None) };
+    file.read_to_end(&mut bytes)?;
+    Ok(serde_json::from_slice(&bytes).ok().map(|card| (file, card)))
+}
+
+/// It outlasts us.
+fn mark(root: &Path, card: &Card) -> io::Result<()> {
+    let (draft, mut file) = new_draft(&root.join("marks"))?;
+    let path = draft.with_file_name(Digest::of(&serde_json::to_vec(&card.peer)?).to_string());
+    let written = file.write_all(&serde_json::to_vec(card)?).and_then(|()| fs::rename(&draft, path));
+    written.inspect_err(|_| _ = fs::remove_file(draft))
+}

@@ -1,0 +1,218 @@
+//! Keeps an agent's [`Replica`] in step with the registry and with its state folder.
+//!
+//! There is one way to write: read, merge, edit, and swap. With no edit, that puts back whatever the registry has lost.
+
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use chainload_wire::Security;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    RegistryError,
+    driver::Driver,
+    memory::{self, RECALL_TIMEOUT},
+    publisher::Reporter,
+    record::{EarlierMemory, Edit, FleetId, Memory, Record, Replica, Wishes, seal},
+};
+
+const FILE: &str = "record";
+const EARLIER_FILE: &str = "registry";
+const TICK: Duration = Duration::from_secs(1);
+/// Before an agent writes by itself. The first of a large fleet spares the rest.
+const MOST_REST: Duration = Duration::from_secs(2);
+const AFTER_A_FAILURE: Duration = Duration::from_secs(10);
+/// Each lost race is another's write that went through.
+const MOST_RACES: u64 = 200;
+
+pub struct Keeper {
+    driver: Arc<dyn Driver>,
+    security: Security,
+    state: Mutex<State>,
+    /// `None` until the registry has answered, since what we remember may have been ended meanwhile.
+    pub wishes: watch::Sender<Option<Wishes>>,
+    changes: watch::Sender<u64>,
+    /// How many of the changes the state folder has, or has failed to take.
+    saved: watch::Sender<u64>,
+}
+
+struct State {
+    replica: Replica,
+    counted: Instant,
+    /// What the registry last had under all of our secrets, which are known by their seals of nothing.
+    stored: Option<(Record, Vec<String>)>,
+}
+
+impl Keeper {
+    /// Blocks, but not for long.
+    pub fn new(driver: Arc<dyn Driver>, security: Security, state_dir: Option<&PathBuf>) -> Self {
+        let recall = |dir: &PathBuf| {
+            let earlier = || serde_json::from_slice::<EarlierMemory>(&memory::read(dir, EARLIER_FILE)??).ok();
+            let found = memory::read(dir, FILE)?;
+            found.map_or_else(|| Some(earlier()?.into_memory(date())), |it| memory::decode::<Memory>(&it))
+        };
+        let replica = Replica::recall(&driver.addresses(), state_dir.and_then(recall));
+        let state = State { replica, counted: Instant::now(), stored: None }.into();
+        let (wishes, changes, saved) = Default::default();
+        Self { driver, security, state, wishes, changes, saved }
+    }
+
+    pub fn fleet(&self) -> Option<FleetId> {
+        self.state.lock().replica.fleet()
+    }
+
+    /// Never returns.
+    pub async fn run(&self, reporter: &Reporter, state_dir: Option<PathBuf>) {
+        tokio::join!(self.listen(reporter), self.repair(reporter), self.keep_saved(state_dir));
+    }
+
+    pub async fn read(&self) -> Result<Wishes, RegistryError> {
+        if self.fleet().is_none() {
+            // There may be an earlier release's to take over.
+            self.edit(|_| ()).await?;
+        } else {
+            self.hear(&self.driver.read().await?.text);
+        }
+        Ok(self.state().replica.record().wishes())
+    }
+
+    /// An edit is planned again only if it surely was not written, or it might undo a later one.
+    pub async fn edit<T>(&self, plan: impl Fn(&mut Edit) -> T) -> Result<T, RegistryError> {
+        for race in 1..=MOST_RACES {
+            let stored = self.driver.read().await?;
+            let found = self.hear(&stored.text);
+            let earlier =
+                if self.fleet().is_none() { Some(self.driver.earlier_rollouts().await?) } else { None };
+            let mut record = self.state().replica.proposal(date(), fastrand::u32(..));
+            earlier.inspect(|it| record.merge(it));
+            let mut edit = record.begin_edit(date());
+            let outcome = plan(&mut edit);
+            record.apply(&edit);
+            if found.is_some_and(|it| !record.is_ahead_of(&it)) {
+                return Ok(outcome);
+            }
+            let text = seal::close(&record, &stored.text, &self.security);
+            if text.len() > seal::MAX_BYTES {
+                let cause = "the fleet's record has no room; end some rollouts or pins, or name domains instead of nodes";
+                return Err(RegistryError::Invalid(cause.into()));
+            }
+            match self.driver.swap(&stored.revision, text.clone()).await {
+                Ok(true) => _ = self.hear(&text),
+                Ok(false) => {
+                    sleep(Duration::from_millis(fastrand::u64(..10 * race.min(50)))).await;
+                    continue;
+                }
+                Err(error) => {
+                    let found = self.driver.read().await.ok().and_then(|it| self.hear(&it.text));
+                    if !found.is_some_and(|it| it.shows(&edit) && !self.is_behind()) {
+                        return Err(RegistryError::Unconfirmed(error.into()));
+                    }
+                }
+            }
+            self.remember().await;
+            return Ok(outcome);
+        }
+        Err(RegistryError::Invalid("too many are changing the fleet's record at once; try again".into()))
+    }
+
+    /// The registry has it all by now, so a state folder that fails or hangs fails nothing.
+    pub async fn remember(&self) {
+        let changes = *self.changes.borrow();
+        _ = timeout(RECALL_TIMEOUT, self.saved.subscribe().wait_for(|&it| it >= changes)).await;
+    }
+
+    /// Returns the stored record, unless it must be written whatever it says.
+    fn hear(&self, text: &str) -> Option<Record> {
+        let (opened, mut state) = (seal::open(text, &self.security), self.state());
+        opened.as_ref().inspect(|it| state.replica.hear(&it.record));
+        let stored = opened.filter(|it| it.is_fully_sealed).map(|it| (it.record, self.security.seals(b"")));
+        if state.stored != stored || self.wishes.borrow().is_none() {
+            state.stored = stored;
+            self.publish(&state.replica);
+        }
+        state.stored.as_ref().map(|it| it.0.clone())
+    }
+
+    fn publish(&self, replica: &Replica) {
+        let wishes = replica.fleet().map(|_| replica.record().wishes());
+        self.wishes.send_if_modified(|old| std::mem::replace(old, wishes.clone()) != wishes);
+        self.changes.send_modify(|it| *it += 1);
+    }
+
+    /// With its countdowns brought up to date.
+    fn state(&self) -> MutexGuard<'_, State> {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        let passed = now - std::mem::replace(&mut state.counted, now);
+        if state.replica.pass(passed) && self.wishes.borrow().is_some() {
+            self.publish(&state.replica);
+        }
+        state
+    }
+
+    fn is_behind(&self) -> bool {
+        let state = self.state();
+        let is_current = |(stored, seals): &(Record, _)| {
+            *seals == self.security.seals(b"") && !state.replica.record().is_ahead_of(stored)
+        };
+        !state.stored.as_ref().is_some_and(is_current)
+    }
+
+    async fn listen(&self, reporter: &Reporter) {
+        let mut texts = reporter.watch_stored();
+        texts.mark_changed();
+        while texts.changed().await.is_ok() {
+            let text = texts.borrow_and_update().clone();
+            text.inspect(|it| _ = self.hear(it));
+        }
+    }
+
+    async fn repair(&self, reporter: &Reporter) {
+        _ = reporter.watch_stored().wait_for(Option::is_some).await;
+        let mut has_warned = false;
+        loop {
+            if self.is_behind() {
+                sleep(MOST_REST.mul_f64(fastrand::f64())).await;
+            }
+            if self.is_behind()
+                && reporter.is_current()
+                && let Err(error) = self.edit(|_| ()).await
+            {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(%error, "cannot bring the registry's copy of the fleet's record up to date");
+                }
+                sleep(AFTER_A_FAILURE).await;
+            }
+            sleep(TICK).await;
+        }
+    }
+
+    async fn keep_saved(&self, dir: Option<PathBuf>) {
+        let (mut changes, mut has_warned) = (self.changes.subscribe(), false);
+        loop {
+            let count = *changes.borrow_and_update();
+            let bytes = self.state().replica.memory().filter(|_| count > 0).map(memory::encode);
+            let mut pause = Duration::MAX;
+            if let Some((dir, bytes)) = dir.clone().zip(bytes)
+                && let Err(error) = memory::save(dir, FILE, bytes).await
+            {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(%error, "cannot keep the fleet's record for a restart");
+                }
+                pause = AFTER_A_FAILURE;
+            }
+            self.saved.send_replace(count);
+            _ = timeout(pause, changes.changed()).await;
+        }
+    }
+}
+
+pub(crate) fn date() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}

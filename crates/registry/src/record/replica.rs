@@ -1,0 +1,72 @@
+//! One agent's copy of the record: all that it has heard, merged. No I/O.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use chainload_model::Digest;
+use serde::{Deserialize, Serialize};
+
+use super::{FleetId, Record};
+
+pub struct Replica {
+    own: Memory,
+    /// From a registry at other addresses, until this one has shown whether it was restored from that.
+    former: Option<Memory>,
+}
+
+/// What outlasts a restart.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Memory {
+    /// Hashes of the addresses that this agent was given.
+    addresses: BTreeSet<String>,
+    record: Record,
+}
+
+impl Memory {
+    pub fn new(addresses: &[String], record: Record) -> Self {
+        Self { addresses: addresses.iter().map(|it| Digest::of(it.as_bytes()).short()).collect(), record }
+    }
+}
+
+impl Replica {
+    pub fn recall(addresses: &[String], memory: Option<Memory>) -> Self {
+        let (mut own, mut former) = (Memory::new(addresses, Record::default()), memory);
+        own.record.addresses.clone_from(&own.addresses);
+        if let Some(memory) = former.take_if(|it| !it.addresses.is_disjoint(&own.addresses)) {
+            own.record.merge(&memory.record);
+        }
+        Self { own, former }
+    }
+
+    pub fn record(&self) -> &Record {
+        &self.own.record
+    }
+
+    pub fn fleet(&self) -> Option<FleetId> {
+        self.own.record.fleet
+    }
+
+    /// `None` while there is nothing to lose.
+    pub fn memory(&self) -> Option<&Memory> {
+        Some(&self.own).filter(|it| !it.record.entries.is_empty())
+    }
+
+    /// A backup names the addresses at which it was taken, while the original knows none of its copies' addresses. So an
+    /// agent brings what it knows to a restored registry, and never from a drill to the real one.
+    pub fn hear(&mut self, stored: &Record) {
+        let is_restored =
+            |it: &Memory| it.record.fleet == stored.fleet && !it.addresses.is_disjoint(&stored.addresses);
+        self.former.take().filter(is_restored).inspect(|it| self.own.record.merge(&it.record));
+        self.own.record.merge(stored);
+    }
+
+    /// Returns whether any entry has ended.
+    pub fn pass(&mut self, time: Duration) -> bool {
+        self.own.record.pass(time)
+    }
+
+    /// What the registry should hold. An id that is drawn for it counts only once it has been heard.
+    pub fn proposal(&self, date: Duration, random: u32) -> Record {
+        let drawn = FleetId(date.as_secs() << 24 | u64::from(random >> 8));
+        Record { fleet: self.fleet().or(Some(drawn)), ..self.own.record.clone() }
+    }
+}

@@ -1,0 +1,162 @@
+//! Random histories of three agents and a registry that loses answers, applies writes late, and goes back to backups.
+
+use proptest::{collection::vec, prelude::*};
+use serde_json::json;
+
+use super::*;
+
+#[derive(Clone, Debug)]
+enum Event {
+    /// An agent reads, and plans to put or end a key.
+    Plan(usize, u8, bool),
+    /// Its write reaches the registry. The answer may be lost.
+    Write(usize, bool),
+    Hear(usize),
+    Repair(usize),
+    Restart(usize),
+    /// It gets the state folder that it, or one that it is cloned from, had at the last backup.
+    OldState(usize, usize),
+    BackUp,
+    Restore,
+    Empty,
+}
+
+fn event() -> impl Strategy<Value = Event> {
+    let who = || 0..3usize;
+    prop_oneof![
+        5 => (who(), 0..3u8, any::<bool>()).prop_map(|(who, key, puts)| Event::Plan(who, key, puts)),
+        5 => (who(), any::<bool>()).prop_map(|(who, is_answered)| Event::Write(who, is_answered)),
+        2 => who().prop_map(Event::Hear),
+        1 => who().prop_map(Event::Repair),
+        1 => who().prop_map(Event::Restart),
+        1 => (who(), who()).prop_map(|(who, whose)| Event::OldState(who, whose)),
+        3 => prop::sample::select(&[Event::BackUp, Event::Restore, Event::Empty]),
+    ]
+}
+
+fn at(address: &str, memory: Option<&Memory>) -> Replica {
+    Replica::recall(&[address.into()], memory.cloned())
+}
+
+/// As the agent's one writer does, with nobody in between.
+fn write(agent: &mut Replica, stored: &mut Option<Record>, date: u64, plan: impl FnOnce(&mut Edit)) {
+    stored.iter().for_each(|it| agent.hear(it));
+    let mut record = agent.proposal(Duration::from_millis(date), date as u32 * 256);
+    let mut edit = record.begin_edit(Duration::from_millis(date));
+    plan(&mut edit);
+    record.apply(&edit);
+    agent.hear(stored.insert(record));
+}
+
+fn has(record: &Record, key: &str, entry: &Entry) -> bool {
+    record.entries.get(key).is_some_and(|it| !entry.beats(it))
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn no_confirmed_edit_is_lost_or_undone_while_anyone_knows_it(
+        history in vec(event(), 0..60),
+        skews in [0..5000u64, 0..5000u64, 0..5000u64],
+    ) {
+        let mut agents = [(); 3].map(|()| at("etcd", None));
+        let (mut stored, mut revision) = (None::<Record>, 0);
+        let mut backup = (None, 0, [None, None, None]);
+        let (mut plans, mut confirmed) = ([None, None, None], Vec::<(String, Entry)>::new());
+        for (step, event) in (1..).zip(history) {
+            let date = |who: usize| 1000 * step + skews[who];
+            let before = agents.each_ref().map(|it| it.record().clone());
+            let mut forgetful = None;
+            match event {
+                Event::Plan(who, key, puts) => {
+                    stored.iter().for_each(|it| agents[who].hear(it));
+                    let mut record = agents[who].proposal(Duration::from_millis(date(who)), 0);
+                    let mut edit = record.begin_edit(Duration::from_millis(date(who)));
+                    if puts { edit.put(key.to_string(), json!(step), None) } else { edit.end(key.to_string()) }
+                    let entry = &edit.changes[&key.to_string()];
+                    prop_assert!(record.entries.values().all(|it| entry.beats(it)), "it is no later than what it saw");
+                    record.apply(&edit);
+                    plans[who] = Some((revision, record, edit));
+                }
+                Event::Write(who, is_answered) => {
+                    if let Some((_, record, edit)) = plans[who].take().filter(|it| it.0 == revision) {
+                        (stored, revision) = (Some(record.clone()), revision + 1);
+                        if is_answered {
+                            agents[who].hear(&record);
+                            confirmed.extend(edit.changes);
+                        }
+                    }
+                }
+                Event::Hear(who) => stored.iter().for_each(|it| agents[who].hear(it)),
+                Event::Repair(who) => {
+                    write(&mut agents[who], &mut stored, date(who), |_| {});
+                    revision += 1;
+                }
+                Event::Restart(who) => agents[who] = at("etcd", agents[who].memory()),
+                Event::OldState(who, whose) => (agents[who], forgetful) = (at("etcd", backup.2[whose].as_ref()), Some(who)),
+                Event::BackUp => backup = (stored.clone(), revision, agents.each_ref().map(|it| it.memory().cloned())),
+                Event::Restore => (stored, revision) = (backup.0.clone(), backup.1),
+                Event::Empty => (stored, revision) = (None, 0),
+            }
+            for (who, old) in before.iter().enumerate().filter(|it| Some(it.0) != forgetful) {
+                prop_assert!(old.entries.iter().all(|(key, it)| has(agents[who].record(), key, it)), "it was set back");
+            }
+            if forgetful.is_some() {
+                confirmed.retain(|(key, entry)| agents.iter().any(|it| has(it.record(), key, entry)));
+            }
+        }
+        for who in [0, 1, 2, 0, 1] {
+            write(&mut agents[who], &mut stored, 0, |_| {});
+        }
+        let stored = stored.unwrap();
+        prop_assert!(confirmed.iter().all(|(key, entry)| has(&stored, key, entry)));
+        prop_assert!(agents.iter().all(|it| *it.record() == stored && !it.record().is_ahead_of(&stored)));
+    }
+}
+
+#[test]
+fn an_ended_entry_stays_so_after_it_has_been_dropped_and_a_live_one_is_never_dropped() {
+    let (mut agent, mut stored) = (at("etcd", None), None);
+    write(&mut agent, &mut stored, 1, |it| {
+        ["ended", "live"].map(|key| it.put(key.into(), json!(1), None)).into_iter().collect()
+    });
+    let (backup, mut absent) = (stored.clone(), at("etcd", agent.memory()));
+    write(&mut agent, &mut stored, 2, |it| it.end("ended".into()));
+    (0..2 * MOST_ENDED).for_each(|key| write(&mut agent, &mut stored, 3, |it| it.end(key.to_string())));
+    assert_eq!(agent.record().entries.len(), MOST_ENDED + 1);
+    write(&mut absent, &mut stored, 4, |_| {});
+    write(&mut agent, &mut backup.clone(), 4, |_| {});
+    assert!([agent, absent].iter().all(|it| json!(it.record().wishes()) == json!({"live": 1})));
+}
+
+#[test]
+fn a_lifetime_is_counted_once_however_many_count_it_and_a_backup_does_not_renew_it() {
+    let ([mut one, mut other], mut stored) = ([(); 2].map(|()| at("etcd", None)), None);
+    write(&mut one, &mut stored, 1, |it| it.put("m".into(), json!(1), Some(MOST_LAG * 3)));
+    let backup = stored.clone().unwrap();
+    other.hear(&backup);
+    for is_last in [false, false, true] {
+        assert_eq!([one.pass(MOST_LAG), other.pass(MOST_LAG)], [is_last; 2]);
+        assert!(one.record().is_ahead_of(stored.as_ref().unwrap()));
+        write(&mut one, &mut stored, 1, |_| {});
+        [stored.as_ref().unwrap(), &backup].into_iter().for_each(|it| other.hear(it));
+        assert_eq!(other.record().wishes().is_empty(), is_last);
+    }
+}
+
+#[test]
+fn edits_follow_an_agent_to_a_restored_registry_but_not_from_a_drill_or_to_another_fleet() {
+    let (mut agent, mut real, mut foreign) = (at("real", None), None, None);
+    write(&mut at("foreign", None), &mut foreign, 1, |_| {});
+    write(&mut agent, &mut real, 2, |it| it.put("before".into(), json!(1), None));
+    let mut copy = real.clone();
+    write(&mut agent, &mut real, 3, |it| it.end("before".into()));
+    let mut moved = at("copy", agent.memory());
+    write(&mut moved, &mut copy, 4, |it| it.put("drill".into(), json!(1), None));
+    assert_eq!(json!(moved.record().wishes()), json!({"drill": 1}));
+    for (address, stored) in [("real", &mut real), ("foreign", &mut foreign), ("new", &mut None)] {
+        write(&mut at(address, moved.memory()), stored, 5, |_| {});
+        assert_eq!(stored.as_ref().unwrap().wishes(), Wishes::new(), "{address}");
+    }
+}

@@ -1,0 +1,87 @@
+//! What only a directory has to cope with.
+
+use std::{fs, time::SystemTime};
+
+use serde_json::json;
+
+use crate::*;
+
+#[tokio::test]
+async fn in_a_directory_an_agent_that_leaves_in_mid_poll_has_left() {
+    let dir = tempfile::tempdir().unwrap();
+    let backend = &Backend::Directory(dir.path().into());
+    let (a1, b1) = (join(backend, "a1").await, join(backend, "b1").await);
+    // A poll stops at this pipe, for as long as it is held open.
+    let pipe = dir.path().join("members/a/pipe");
+    b1.leave().await;
+    hears(&a1, &json!({})).await;
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let open = move || {
+        let writer = std::fs::File::options().write(true).open(&pipe).unwrap();
+        std::fs::remove_file(pipe).map(|()| writer).unwrap()
+    };
+    let writer = tokio::task::spawn_blocking(open).await.unwrap();
+    tokio::spawn(async move {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        drop(writer);
+    });
+    a1.leave().await;
+    tokio::task::yield_now().await;
+    assert_eq!(b1.all_members().await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn agents_register_again_in_a_directory_that_is_replaced_or_written_over() {
+    let home = tempfile::tempdir().unwrap();
+    let [dir, aside] = ["registry", "aside"].map(|name| home.path().join(name));
+    let backend = &Backend::Directory(dir.clone());
+    let a1 = join(backend, "a1").await;
+    std::fs::rename(&dir, aside).unwrap();
+    let b1 = join(backend, "b1").await;
+    until("its seat", || b1.view().borrow().iter().any(|it| it.seats.contains(&peer("a1")))).await;
+    assert_eq!(b1.all_members().await.unwrap(), ["a1", "b1"].map(peer));
+    assert!(a1.was_lately_forgotten());
+
+    // As when a backup is copied in, which has another agent under that number.
+    let entry = dir.join("members/a/0000000001");
+    std::fs::write(&entry, serde_json::to_vec(&peer("a2")).unwrap()).unwrap();
+    let began = tokio::time::Instant::now();
+    while b1.all_members().await.unwrap() != ["a1", "b1"].map(peer) {
+        assert!(began.elapsed() < DEADLINE, "it has not registered again");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+#[tokio::test]
+async fn in_a_directory_juniors_know_eight_seats_until_they_are_promoted() {
+    let dir = tempfile::tempdir().unwrap();
+    let backend = &Backend::Directory(dir.path().into());
+    let seats = ["a1", "b1", "c1", "d1", "e1", "f1", "g1", "h1", "i1", "j1"];
+    let mut agents = Vec::new();
+    for node in ["a1", "a2", "a3", "a4"].iter().chain(&seats[1..]) {
+        agents.push(join(backend, node).await);
+    }
+    sees(&agents[2], &["a1", "a2", "a3", "a4"], &seats).await;
+    sees(&agents[3], &["a1", "a2", "a3", "a4"], &seats[..8]).await;
+    sees(&join(backend, "j2").await, &["j1", "j2"], &seats).await;
+    agents[1].leave().await;
+    sees(&agents[3], &["a1", "a3", "a4"], &seats).await;
+}
+
+#[tokio::test]
+async fn another_machines_entry_lives_while_it_is_renewed_and_is_named_for_ten_minutes() {
+    let dir = tempfile::tempdir().unwrap();
+    let a1 = join(&Backend::Directory(dir.path().into()), "a1").await;
+    let mut card = json!(peer("a2"));
+    card["machine"] = "another".into();
+    let files = ["members/a/0000000002", "marks/a2"].map(|it| dir.path().join(it));
+    files.iter().for_each(|it| fs::write(it, card.to_string()).unwrap());
+    sees(&a1, &["a1", "a2"], &["a1"]).await;
+    let own = || dir.path().join("members/a/0000000001").metadata().unwrap().modified().unwrap();
+    let first = own();
+    sees(&a1, &["a1"], &["a1"]).await;
+    assert!(own() > first, "other machines would take it for dead");
+    assert_eq!(a1.roster().await.unwrap().absent, [peer("a2")]);
+    fs::File::open(&files[1]).unwrap().set_modified(SystemTime::now() - Duration::from_secs(660)).unwrap();
+    assert_eq!(a1.roster().await.unwrap().absent, []);
+}

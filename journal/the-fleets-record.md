@@ -1,0 +1,27 @@
+# One record says what the fleet should hold
+
+## The problem
+
+A fleet command acted once and was stored nowhere. To be true, it had to know every node that might hold a copy, for ever. That took a roster, lives, witnesses, enrolment, `forget`, and the repair of all of them after a restore of etcd.
+Rollouts had a second kind of repair, with a log. Together they had 45 bugs in one release, and two stayed open: a node that nobody knows cannot be asked (F5a), and a restore undid `forget` (F10e).
+One node that an autoscaler had removed made `prefetch` wait 60 s and fail. Five arrivals after 500 departures cost etcd 81,000 reads.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Serve nothing before the first registration, and have an operator confirm the roster after a loss | It breaks the promise that an agent serves with etcd down, and keeps all the code. |
+| One number for the whole record, and the higher copy wins | A change that reaches a restored registry first forks it, and one side's changes are lost. |
+| The record in the store, passed on by peers | It outlasts the loss of every agent. But commands would need a writable store, agents would have to poll it, and a drill that shares the store would command the fleet. |
+| **A number under each key, merged by every agent** | Chosen. A write and a repair are the same four steps: read, merge, edit, swap. A backend needs only compare-and-swap. |
+
+## Smaller choices
+
+- **Numbers are dates, unless that would go backwards.** Plain counts cannot order the two sides of a restore. After one fast clock they are counts again until that date, and a change that is made through an ignorant agent just after a restore can then lose to an earlier one.
+- **A peer's call carries no command,** only the number of one. The first draft pushed the record with the call, which would have let a drill command real agents again. The price is that a node which has lost the registry no longer obeys until it is back.
+- **An order is carried out once, and is no standing ban.** A ban would have to refuse a `run`, or evict after each. Going through the local `pin` and `evict` also leaves one list of pins, which a local command can still change.
+- **Lifetimes are countdowns, and the lowest wins.** etcd's leases have no like in a directory or in Kubernetes. Dates would let one wrong clock end a rollout everywhere. The price is that time with no agent running does not count, and that a full etcd now refuses a cancellation.
+- **Each secret has its own line.** With one line, an agent with a wrong secret either destroys the record or fights over it. A rule that the higher claimed number may overwrite still let one misconfigured member lock out the rest.
+- **A copy goes only to a registry that names its former address.** That lets agents repair a backup at other URLs, and keeps a drill's changes out of the original. A second move, to a backup from before the first, loses the changes in between.
+- **A moved tag has its own key.** If the senior agent rewrote the declaration, one that had yet to hear of a later `apply` could undo it.
+- **A shared directory goes by renewals between machines, and by locks within one.** Many cluster file systems are mounted with local locks, where every other machine would look dead. No real one has been tried.
