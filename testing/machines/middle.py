@@ -1,7 +1,7 @@
 """Times a server in the middle of a chain: it takes a model in, verifies it, and sends it on. Needs root.
 
-A holder, the middle and a follower run in private namespaces, on loopback. The middle has cores of its own, and
-its neighbours have the rest. If that leaves them too few, all three share the cores, and do two servers' work.
+A holder, the middle and a follower run in private namespaces, on loopback. The middle has cores of its own,
+and its neighbours have the rest. If those are too few, all three share the cores, and do two servers' work.
 The holder's path to the follower is slow, so that any release sends the model through the middle.
 """
 
