@@ -44,12 +44,14 @@ class Result:
 
 def slow_the_side_path() -> None:
     """Only these packets pass through a queue, whose lock would otherwise be the limit."""
-    ends = f"match ip src {hop.address(HOLDER)} match ip dst {hop.address(FOLLOWER)}"
+    side = f"protocol ip u32 match ip src {hop.address(HOLDER)} match ip dst {hop.address(FOLLOWER)}"
     for command in (
         "ip link add side up mtu 65536 type ifb",
         f"tc qdisc add dev side root tbf rate {SIDE_PATH} burst 256k limit 64m",
         "tc qdisc add dev lo clsact",
-        f"tc filter add dev lo egress protocol ip u32 {ends} action mirred egress redirect dev side",
+        # Packets of under 1 KiB skip the queue.
+        f"tc filter add dev lo egress prio 1 {side} match u16 0 0xfc00 at 2 flowid 1:1",
+        f"tc filter add dev lo egress prio 2 {side} action mirred egress redirect dev side",
     ):
         subprocess.run(command.split(), check=True)
 
