@@ -114,6 +114,14 @@ class Agent:
             lines = connection.getresponse().read().decode().splitlines()
         return sum(float(line.split()[-1]) for line in lines if line.startswith(f"chainload_{name}_total"))
 
+    def own_mb(self) -> int:
+        """Its heap and stacks, and the files in which it keeps codings."""
+        kept = 0
+        for descriptor in Path(f"/proc/{self.pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                kept += descriptor.stat().st_blocks * 512 * ("memfd:" in str(descriptor.readlink()))
+        return (self.status("RssAnon") * 1024 + kept) // 10**6
+
     def status(self, field: str) -> int:
         return int(Path(f"/proc/{self.pid}/status").read_text().split(f"{field}:")[1].split()[0])
 
@@ -223,7 +231,7 @@ def measure(binary: str, work: Path, case: Case, ref: str) -> str:
             began, spent = time.monotonic(), sum(agent.cpu_seconds() for agent in agents)
             folders = load_all(loaders, ref)
             took, spent = time.monotonic() - began, sum(agent.cpu_seconds() for agent in agents) - spent
-        memory, threads = (max(agent.status(field) for agent in agents) for field in ("RssAnon", "Threads"))
+        memory, threads = max(it.own_mb() for it in agents), max(it.status("Threads") for it in agents)
         wire, forwarded = (
             sum(agent.count(name) for agent in agents) / size
             for name in ("wire_sent_bytes", "forwarded_bytes")
@@ -235,7 +243,7 @@ def measure(binary: str, work: Path, case: Case, ref: str) -> str:
     shares = f"{wire:.2f} on the wire, {forwarded:.2f} forwarded"
     if case.account:
         print(costliest(work / "samples", case.account, cost))
-    return f"{speed:5.1f} GB/s, {cost:.2f} CPU-s/GB, {shares}, {memory // 1000} MB, {threads} threads"
+    return f"{speed:5.1f} GB/s, {cost:.2f} CPU-s/GB, {shares}, {memory} MB, {threads} threads"
 
 
 def enter(parser: argparse.ArgumentParser) -> tuple[argparse.Namespace, Path]:

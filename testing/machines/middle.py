@@ -78,7 +78,7 @@ def measure(binary: str, work: Path, case: hop.Case, ref: str) -> Result:
             took = time.monotonic() - began
             costs = [(it.cpu_seconds() - was) / size * 1e9 for it, was in zip(agents, before, strict=True)]
         sent, forwarded = (middle.count(name) / size for name in ("sent_bytes", "forwarded_bytes"))
-        own_mb = middle.status("RssAnon") // 1000
+        own_mb = middle.own_mb()
         hop.compare(work, ref, folders)
     shutil.rmtree(work / "nodes")
     if case.account:
