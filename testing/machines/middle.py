@@ -68,9 +68,11 @@ def measure(binary: str, work: Path, case: hop.Case, ref: str) -> Result:
     holder, middle, follower = agents
     size = case.mb * 10**6
     with contextlib.ExitStack() as stack:
-        for agent in agents:
+        hop.load_all([stack.enter_context(holder.running())], ref)
+        # Any sooner, and they would help it to read storage.
+        for agent in (middle, follower):
             stack.enter_context(agent.running())
-        hop.load_all([holder], ref)
+        time.sleep(1)
         sampling = hop.sampled([middle], work / "samples") if case.account else contextlib.nullcontext()
         with sampling, hop.warm_memory(work, 2 * size):
             began, before = time.monotonic(), [agent.cpu_seconds() for agent in agents]
