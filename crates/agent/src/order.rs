@@ -1,7 +1,7 @@
 //! Keeps a late command from undoing a later one.
 //!
 //! Each command has a time, by this node's clock, after which its client was still there: when this node read it from
-//! the socket, or picked up the peer's call that brought it. So one that was given up before another was given has the
+//! the socket, or found it in the fleet's record. So one that was given up before another was given has the
 //! earlier time, however late it arrives. A restart forgets the times, and also ends every call.
 
 use std::{collections::HashMap, sync::Arc, time::Instant};

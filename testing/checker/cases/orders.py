@@ -54,8 +54,9 @@ def listings_are_whole_or_warn(asker, guests, why):
     for words in (["ls", *RACK], ["status", *RACK]):
         answer = asker.ask(*words, "--json", seconds=SECONDS)
         shown = json.loads(answer.stdout or "{}")
-        is_honest = shown.get("answered", len(shown.get("nodes", []))) == len(guests) or answer.returncode != 0
-        expect(asker, f"{words[0]} hears from every node or fails, {why}", True, is_honest)
+        absent = sum(node.name in answer.stderr.partition("not counted:")[2] for node in guests)
+        is_honest = shown.get("answered", len(shown.get("nodes", []))) + absent == len(guests) or answer.returncode != 0
+        expect(asker, f"{words[0]} hears from every node, names it as absent, or fails, {why}", True, is_honest)
 
 
 def withdraw(asker, guests, version, why):

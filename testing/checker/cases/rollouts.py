@@ -44,7 +44,7 @@ def late_joiner(cluster):
     codes += [prefetch(operator, version, "--detach") for version in (cancelled, replaced, wanted)]
     codes += [operator.ask("prefetch", elsewhere.ref, "--detach", "--domains", "rack8").returncode]
     codes += [operator.ask("prefetch", cancelled.ref, "--cancel").returncode]
-    expect(operator, "rollouts are accepted and cancelled, and one to nobody fails", [0, 0, 0, 0, 1, 0], codes)
+    expect(operator, "rollouts to nobody fail, and are recorded all the same", [1, 1, 1, 1, 1, 0], codes)
     time.sleep(SETTLE_SECONDS)
     with cluster.guest() as node:
         stages(node, wanted, "by a node that joins later")

@@ -111,7 +111,11 @@ impl Obeyed {
         }
         let ordered = HashSet::<_>::from_iter(wanted.orders.iter().map(|it| it.model.digest));
         let is_pinned = |digest: &Digest| standing.contains(&(*digest, Action::Pin));
-        self.0.retain(|digest, it| ordered.contains(digest) || is_pinned(digest) || it.declared.is_some());
+        // A local command that is dated after all of these may yet meet an order that we have not heard of.
+        let newest = wanted.orders.first().map_or(0, |it| it.number);
+        self.0.retain(|digest, it| {
+            ordered.contains(digest) || is_pinned(digest) || it.declared.is_some() || it.pin > newest
+        });
         duties.retain(|it| !self.has(it));
         for (_, done) in self.0.iter().filter(|it| !is_pinned(it.0)) {
             let number = done.pin;

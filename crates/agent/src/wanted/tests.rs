@@ -171,6 +171,19 @@ fn a_declared_pin_follows_its_tag_and_ends_with_its_declaration_unless_it_was_th
 }
 
 #[test]
+fn a_local_pin_outlasts_an_earlier_order_that_is_heard_only_afterwards() {
+    let (mut record, mut node) =
+        (Record::default(), Node { is_cached: true, is_pinned: true, ..Node::default() });
+    node.obeyed.handle_local(Action::Pin, model(0).digest, 2);
+    node.settle(&record);
+    for is_pinned in [true, true, false] {
+        record.edit(|it| _ = order(it, Verb::Unpin, &model(0), &targets(0)));
+        node.settle(&record);
+        assert_eq!(node.is_pinned, is_pinned);
+    }
+}
+
+#[test]
 fn old_orders_are_dropped_but_not_one_that_holds_back_a_pin_or_a_rollout() {
     let mut record = Record::default();
     record.edit(|it| _ = start(it, &rollout(1, 0), Duration::MAX, true));

@@ -3,7 +3,6 @@
 use std::{error::Error, time::Duration};
 
 use futures::{Stream, channel::mpsc::UnboundedSender};
-use hyper_util::client::legacy::connect::{HttpConnector, dns::Name};
 use prost::Message;
 use tonic::{
     Code, Request, Status, Streaming,
@@ -14,6 +13,7 @@ use tonic::{
 use tonic_prost::ProstCodec;
 
 use super::{
+    dial::{HEAD_START, dial},
     keys,
     messages::{KeyValue, Range, Ranged},
 };
@@ -29,10 +29,6 @@ pub const WATCH: &str = "/etcdserverpb.Watch/Watch";
 pub const ALARMS: &str = "/etcdserverpb.Maintenance/Alarm";
 pub const AUTHENTICATE: &str = "/etcdserverpb.Auth/Authenticate";
 
-/// Long enough for a lost SYN to be sent again, and for TLS after it.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
-/// A member that has not accepted by now is raced against the next.
-const HEAD_START: Duration = Duration::from_millis(250);
 /// An answer that we refused would shut us out for as long as its cause stayed, so this is far beyond need.
 const MAX_ANSWER_BYTES: usize = 256 << 20;
 
@@ -60,11 +56,7 @@ impl Client {
                 }
                 let at = (first + turn) % endpoints.len();
                 let failed = |cause: String| Status::unavailable(format!("{}: {cause}", endpoints[at].uri()));
-                match tokio::time::timeout(CONNECT_TIMEOUT, dial(&endpoints[at])).await {
-                    Ok(Ok(channel)) => Ok((channel, at)),
-                    Ok(Err(error)) => Err(failed(root_cause(&error))),
-                    Err(_) => Err(failed("connecting timed out".to_owned())),
-                }
+                dial(&endpoints[at]).await.map(|channel| (channel, at)).map_err(failed)
             })
         };
         let ((channel, at), _) = futures::future::select_ok((0..endpoints.len()).map(attempt)).await?;
@@ -138,14 +130,6 @@ impl Client {
         }
         request
     }
-}
-
-async fn dial(endpoint: &Endpoint) -> Result<Channel, tonic::transport::Error> {
-    let look_up = async |name: Name| chainload_watchdog::look_up(name.as_str()).await.map(Vec::into_iter);
-    let mut connector = HttpConnector::new_with_resolver(tower::service_fn(look_up));
-    connector.enforce_http(false);
-    connector.set_nodelay(true);
-    endpoint.connect_with_connector(connector).await
 }
 
 /// If the stream has ended, its answers say so.

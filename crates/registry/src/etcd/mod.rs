@@ -1,6 +1,7 @@
 //! The registry in etcd: configuration and reconnection.
 
 mod client;
+mod dial;
 mod driver;
 mod keys;
 mod liveness;

@@ -25,7 +25,7 @@ pub(crate) use self::{
 
 /// Of the entries that have ended. They take up to 40 kB, which every agent is sent at each change.
 const MOST_ENDED: usize = 512;
-const MOST_ADDRESSES: usize = 64;
+const MOST_ADDRESSES: usize = 32;
 /// The stored countdowns may be this far behind, so an entry lasts up to this much longer for each restart of all agents.
 const MOST_LAG: Duration = Duration::from_secs(600);
 
@@ -146,7 +146,9 @@ impl Record {
             let lag = it.left.unwrap_or_default().saturating_sub(ours.left.unwrap_or_default());
             (key, ours.number, &ours.wish) == (its_key, it.number, &it.wish) && lag < MOST_LAG
         };
-        (self.fleet, &self.addresses, self.floor) != (older.fleet, &older.addresses, older.floor)
+        // Agents may each have an address of their own, and must not all write.
+        (self.addresses != older.addresses && older.addresses.len() < MOST_ADDRESSES)
+            || (self.fleet, self.floor) != (older.fleet, older.floor)
             || self.entries.len() != older.entries.len()
             || !self.entries.iter().zip(&older.entries).all(is_alike)
     }

@@ -87,3 +87,32 @@ fn rollouts_of_55530738_carry_over_in_etcd() -> Result<()> {
 fn rollouts_of_55530738_carry_over_in_a_directory() -> Result<()> {
     check_in_a_directory("55530738")
 }
+
+#[test]
+fn what_0_3_0_ended_stays_so_whether_etcd_or_an_agent_is_behind() -> Result<()> {
+    for (in_etcd, remembered) in [("before", "after"), ("after", "before")] {
+        let cluster = Cluster::without_agents(with_etcd(&[2]))?;
+        let [kept, _, later] =
+            ["kept", "ended", "later"].map(|it| publish(&cluster, it, it).unwrap().reference);
+        wait_until("etcd answers", || etcd(&cluster, "lease/leases", &json!({})).is_ok())?;
+        let lease = etcd(&cluster, "lease/grant", &json!({"TTL": 3600}))?["ID"].take();
+        let listing = fs::read_to_string(format!("{FIXTURES}-0.3.0/etcd-{in_etcd}.txt"))?;
+        for entry in Vec::from_iter(listing.lines()).chunks(2) {
+            put(&cluster, entry[0], &serde_json::from_str(entry[1])?, &lease)?;
+        }
+        let memory = fs::read_to_string(format!("{FIXTURES}-0.3.0/memory-{remembered}.json"))?;
+        let state = flag(&cluster, 1, "--state-dir");
+        fs::create_dir_all(&state)?;
+        fs::write(
+            state + "/registry",
+            memory.replace("http://127.0.0.1:2379", &flag(&cluster, 1, "--etcd")),
+        )?;
+
+        cluster.start_agents([0])?;
+        assert_eq!(wanted(&cluster, 0).len(), 2);
+        cluster.start_agents([1])?;
+        assert_eq!(wanted(&cluster, 1), [&*later, &kept]);
+        wait_until("the other has heard", || wanted(&cluster, 0) == [&*later, &kept])?;
+    }
+    Ok(())
+}
