@@ -43,6 +43,13 @@ fn refusal(me: &Member, kind: RefusalKind, model: &ModelRef, cause: impl Display
     Refusal::new(kind, format_args!("{} on {}: {cause}", model.short(), me.node))
 }
 
+fn kind_of(error: &chainload_registry::RegistryError) -> RefusalKind {
+    match error {
+        chainload_registry::RegistryError::Unconfirmed(_) => RefusalKind::OutcomeUnknown,
+        _ => RefusalKind::Failed,
+    }
+}
+
 /// Keeps long work off the agent's one thread. Cached loads need this pool, so what may wait for a disk goes through
 /// [`chainload_cache::apart`] instead.
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

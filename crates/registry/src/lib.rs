@@ -89,7 +89,7 @@ pub enum RegistryError {
     File { path: PathBuf, cause: io::Error },
     #[error("etcd is unavailable: {0}")]
     Etcd(String),
-    #[error("the change may or may not have been recorded, so repeat it: {0}")]
+    #[error("it did not confirm the change, which may yet take effect ({0})")]
     Unconfirmed(Box<Self>),
 }
 

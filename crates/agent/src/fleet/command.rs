@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use chainload_client::{
-    ModelRef, Refusal, RefusalKind,
+    ModelRef, Refusal,
     command::{Action, Outcome, Report},
     status::{Member, Targets},
 };
@@ -56,7 +56,7 @@ impl Commander {
                 |error| {
                     crate::refusal(
                         &self.me,
-                        RefusalKind::Failed,
+                        crate::kind_of(&error),
                         model,
                         format_args!("fleet commands need the registry, but {error}"),
                     )

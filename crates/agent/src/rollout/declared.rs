@@ -30,7 +30,7 @@ impl Rollouts {
         }
         let declared = self.registry.edit(|edit| wanted::declare(edit, &rollouts)).await;
         declared.map_err(|error| {
-            Refusal::new(RefusalKind::Failed, format_args!("apply needs the registry, but {error}"))
+            Refusal::new(crate::kind_of(&error), format_args!("apply needs the registry, but {error}"))
         })
     }
 

@@ -187,7 +187,12 @@ impl Rollouts {
     }
 
     fn registry_refusal(&self, model: &ModelRef, error: &RegistryError) -> Refusal {
-        refusal(&self.me, RefusalKind::Failed, model, format_args!("rollouts need the registry, but {error}"))
+        refusal(
+            &self.me,
+            crate::kind_of(error),
+            model,
+            format_args!("rollouts need the registry, but {error}"),
+        )
     }
 }
 

@@ -143,7 +143,7 @@ fn a_start_that_never_reaches_etcd_replaces_nothing() -> Result<()> {
     let [old, next] = ["old", "next"].map(|folder| publish_apart(&cluster, folder).unwrap());
     printed(&cluster, 0, &["prefetch", &old.reference, "--detach"])?;
     gate.state().delay = Some(("expires_unix_seconds", Duration::MAX));
-    assert_eq!(outcome(&cluster, 0, &["prefetch", &next.reference, "--detach"])?.0, 1);
+    assert_eq!(outcome(&cluster, 0, &["prefetch", &next.reference, "--detach"])?.0, 74);
     assert_eq!(wanted(&cluster, 0), [old.reference]);
     Ok(())
 }

@@ -32,7 +32,8 @@ fn a_full_etcd_drops_nobody_and_is_reported() -> Result<()> {
         [&["status"][..], &["doctor"], &["unpin", &format!("m@{}", "0".repeat(64)), "--nodes=node-0-0"]]
     {
         let (code, said) = outcome(&cluster, 0, args)?;
-        assert!((said.contains("NOSPACE") || said.contains("space exceeded")) && code == 1, "{said}");
+        let (sign, expected) = if args[0] == "unpin" { ("space exceeded", 74) } else { ("NOSPACE", 1) };
+        assert!(said.contains(sign) && code == expected, "{said}");
     }
     alarm("DEACTIVATE")?;
     await_keys(&cluster, "seats", 1)
