@@ -46,6 +46,8 @@ pub struct Keeper {
 struct State {
     replica: Replica,
     counted: Instant,
+    /// The last text that was read, written or reported.
+    heard: String,
     /// What the registry last had under all of our secrets, which are known by their seals of nothing.
     stored: Option<(Record, Vec<String>)>,
 }
@@ -59,7 +61,7 @@ impl Keeper {
             found.map_or_else(|| Some(earlier()?.into_memory(date())), |it| memory::decode::<Memory>(&it))
         };
         let replica = Replica::recall(&driver.addresses(), state_dir.and_then(recall));
-        let state = State { replica, counted: Instant::now(), stored: None }.into();
+        let state = State { replica, counted: Instant::now(), heard: String::new(), stored: None }.into();
         let (wishes, changes, saved) = Default::default();
         Self { driver, security, state, wishes, changes, saved }
     }
@@ -131,6 +133,7 @@ impl Keeper {
     /// Returns the stored record, unless it must be written whatever it says.
     fn hear(&self, text: &str) -> Option<Record> {
         let (opened, mut state) = (seal::open(text, &self.security), self.state());
+        text.clone_into(&mut state.heard);
         opened.as_ref().inspect(|it| state.replica.hear(&it.record));
         let stored = opened.filter(|it| it.is_fully_sealed).map(|it| (it.record, self.security.seals(b"")));
         if state.stored != stored || self.wishes.borrow().is_none() {
@@ -174,9 +177,14 @@ impl Keeper {
     }
 
     async fn repair(&self, reporter: &Reporter) {
-        _ = reporter.watch_stored().wait_for(Option::is_some).await;
-        let mut has_warned = false;
+        let (mut reported, mut has_warned) = (reporter.watch_stored(), false);
+        _ = reported.wait_for(Option::is_some).await;
         loop {
+            // A restore may undo what we have read or written before the driver sees it, and so leave it nothing to report.
+            let text = reported.borrow().as_ref().filter(|it| **it != self.state.lock().heard).cloned();
+            if let Some(text) = text.filter(|_| !self.driver.addresses().is_empty()) {
+                self.hear(&text);
+            }
             if self.is_behind() {
                 sleep(MOST_REST.mul_f64(fastrand::f64())).await;
             }

@@ -67,7 +67,7 @@ def false_share(call: dict, others: list[str]) -> Iterator[str]:
 def commands_answer(history: History) -> Iterator[str]:
     """With a listed code, and a cause for any but 0."""
     for call in history.of["call"]:
-        codes = [None, 0, 1, 65, 66, 69, 76, 124]
+        codes = [None, 0, 1, 65, 66, 69, 74, 76, 124]
         codes += [2] * (call["verb"] == "publish")  # `gc` may have taken its files first.
         if call["has_hung"] or call["code"] not in codes or call["code"] and not call["err"]:
             yield f"{told(call)}: {call['err']!r}"

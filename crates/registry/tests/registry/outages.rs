@@ -114,6 +114,20 @@ async fn an_etcd_that_has_gone_back_to_a_backup_is_doubted() {
 }
 
 #[tokio::test]
+async fn an_edit_is_put_back_though_etcd_is_restored_before_any_watch_has_shown_it() {
+    let mut etcd = Etcd::start().await;
+    let a1 = join(&backend([&etcd]), "a1").await;
+    put(&a1, "m", &json!(1)).await;
+    let backup = etcd.back_up();
+    let b1 = join(&backend([&etcd]), "b1").await;
+    sees(&a1, &["a1"], &["a1", "b1"]).await;
+    drop(b1);
+    put(&a1, "m", &json!(2)).await;
+    etcd.restore(backup);
+    hears(&join(&backend([&etcd]), "c1").await, &json!({"m": 2})).await;
+}
+
+#[tokio::test]
 async fn a_silent_etcd_is_noticed() {
     let etcd = Etcd::start().await;
     let backend = backend([&etcd]);
