@@ -1,12 +1,14 @@
 //! The slowest healthy wait over its host's own floor, for many shapes of fleet and fault. All simulated.
 //! Run it before and after changing how chunks are scheduled: `cargo run --release --example shapes`.
-//! Part of a name chooses shapes. A whole name and a seed trace that run.
+//! Parts of names, between bars, choose shapes. A whole name and a seed trace that run.
+//! Those whose names begin with "large" take minutes, and are played only if that word is given.
 
-use std::{env, thread};
+use std::{env, time::Instant};
 
-use chainload_sim::{Fault, Fleet, Model, Scenario, Step, Time, Who, run};
+use chainload_sim::{Fault, Fleet, Model, Scenario, Sites, Step, Time, Who, ms, run};
+use rayon::prelude::*;
 
-const SEEDS: u64 = 8;
+const SEEDS: u64 = 3;
 const MODEL: Model = Model { bytes: 240_000_000, files: 120, chunk_bytes: 128 << 10 };
 
 fn fleet(racks: &[usize]) -> Scenario {
@@ -101,30 +103,142 @@ fn shapes(seed: u64) -> Vec<(&'static str, Scenario)> {
     ]
 }
 
-fn main() {
-    let part = env::args().nth(1).unwrap_or_default();
-    if let Some(seed) = env::args().nth(2) {
-        let mut shapes = shapes(seed.parse().expect("a seed is a number")).into_iter();
-        let (_, scenario) = shapes.find(|(name, _)| *name == part).expect("no such shape");
-        return println!("{:?}", run(&scenario, true).map(|report| report.slowest(false)));
-    }
-    let measure = |shape: usize| {
-        let play = |seed| {
-            let (_, scenario) = &shapes(seed)[shape];
-            let report = run(scenario, false).map_err(|violation| format!("seed {seed}: {violation}"))?;
-            Ok([report.over_floor(scenario), report.storage_copies, report.uplink_copies])
+/// The referee's scenarios that are about forwarding, and 4 MiB chunks at true rates.
+fn restarts(seed: u64) -> Vec<(&'static str, Scenario)> {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let sized =
+        |racks: &[usize], [link, uplink, storage, storage_per_node]: [f64; 4], mb: u64, files, kib: u32| {
+            let fleet =
+                Fleet { link, uplink, storage, storage_per_node, ..Fleet::larkspur(racks.into(), 1.0) };
+            Scenario::new(fleet, Model { bytes: mb * 1_000_000, files, chunk_bytes: kib << 10 })
         };
-        let figures = (0..SEEDS).map(play).collect::<Result<Vec<_>, String>>().map(|runs| {
-            let mean = runs.iter().map(|run| run[0]).sum::<f64>() / SEEDS as f64;
-            let [wait, storage, uplink] =
-                [0, 1, 2].map(|n| runs.iter().map(|run| run[n]).fold(0.0, f64::max));
-            format!("mean {mean:.3}, worst {wait:.3} (storage {storage:.2}, uplink {uplink:.2})")
-        });
-        format!("{:24}{}", shapes(0)[shape].0, figures.unwrap_or_else(|violation| violation))
+    let strike = |scenario: Scenario, at, who, fault, seconds| {
+        scenario.at(at, Step::Strike(who, fault, Some(Time::from_secs(seconds))))
     };
-    thread::scope(|scope| {
-        let chosen = (0..shapes(0).len()).filter(|&shape| shapes(0)[shape].0.contains(&part));
-        let runs: Vec<_> = chosen.map(|shape| scope.spawn(move || measure(shape))).collect();
-        runs.into_iter().for_each(|run| println!("{}", run.join().expect("a run does not panic")));
-    });
+    let mut scattered = vec![0; 150];
+    (0..400).for_each(|_| scattered[rng.usize(..150)] += 1);
+    scattered.retain(|&size| size > 0);
+    let larkspur = |racks: &[usize]| sized(racks, [1.25e6, 2.5e6, 4e6, 0.2e6], 64, 1200, 32);
+    let bad_night = |racks: &[usize]| {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut some = |count| Who::Hosts(rng.choose_multiple(0..400, count));
+        let faults = [
+            (6.1, some(8), Fault::Slow(0.05), 20),
+            (10.2, some(8), Fault::Freeze, 20),
+            (15.4, Who::Heads(4), Fault::Crash, 5),
+            (42.0, some(4), Fault::Slow(0.05), 20),
+            (44.0, some(4), Fault::Crash, 5),
+            (46.1, some(4), Fault::Freeze, 20),
+        ];
+        let early = Scenario { ingest: Some(3e6), ..load(larkspur(racks), 0, 0.1, seed) };
+        faults.into_iter().fold(early, |it, (at, who, fault, seconds)| strike(it, at, who, fault, seconds))
+    };
+    let uplinks = |share| {
+        let all = load(sized(&[2; 24], [2.5e6, 5e6, 2e6, 0.1e6], 32, 16, 32), 0, 0.1, seed);
+        let slow = |it, (at, rack)| strike(it, at, Who::Rack(rack), Fault::SlowUplink(share), 60);
+        [(2.0, 7), (6.0, 12), (10.0, 19)].into_iter().fold(all, slow)
+    };
+    let busy_mate = |share| {
+        let held = Step::Hold(Who::Hosts([0, 2, 4, 6].into_iter().chain(10..16).collect()), 0, 1.0);
+        let all = Scenario { seed, ..sized(&[2; 8], [2.5e6, 5e6, 4e6, 1e6], 20, 10, 32) }.at(0.0, held);
+        strike(all, 0.0, Who::Hosts(vec![0, 2, 4]), Fault::Slow(share), 99)
+            .at(1.0, Step::Load(Who::Host(1), 0))
+    };
+    let trickle = |ingest| {
+        let all = Scenario { seed, ingest, ..sized(&[4; 12], [2.5e6, 5e6, 4e6, 1e6], 32, 64, 32) };
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let hosts = rng.choose_multiple(0..48, 30).into_iter();
+        hosts.fold(all, |it, host| it.at(rng.f64() * 23.0, Step::Load(Who::Host(host), 0)))
+    };
+    let thin = |spread| {
+        let mut all = sized(&[6, 6, 6, 6, 5, 5, 5, 5, 3, 3, 2, 1], [16e6, 10e6, 40e6, 2e6], 160, 80, 128);
+        all.fleet.set_queues(ms(100), false);
+        Scenario { ingest: Some(25e6), ..load(all, 0, spread, seed) }
+    };
+    let true_rates =
+        |racks: &[usize], gb: u64| sized(racks, [50e9, 100e9, 200e9, 25e9], gb * 1000, 120, 4096);
+    let mut sites = load(fleet(&[4; 12]), 0, 0.1, seed);
+    sites.fleet.sites = Sites::new(&[&[4, 4, 4]], 18e6, ms(20));
+    sites.fleet.set_queues(ms(100), true);
+    let crowd = fleet(&[8; 8]).at(0.0, Step::Hold(Who::Hosts(vec![0, 1, 2]), 0, 1.0));
+    let frozen_planner = |who| strike(load(fleet(&[8; 6]), 0, 0.1, seed), 3.0, who, Fault::Freeze, 30);
+    let mut few = load(fleet(&[12, 8, 3, 3, 3, 2, 2, 2, 2, 1, 1, 1]), 0, 0.1, seed);
+    few.models[0] = Model { bytes: 8_000_000, files: 1, chunk_bytes: 256 << 10 };
+    vec![
+        ("uplinks: all sound", uplinks(1.0)),
+        ("uplinks: three at 5%", uplinks(0.05)),
+        ("uplinks: three at 20%", uplinks(0.2)),
+        ("busy mate: idle", busy_mate(1.0)),
+        ("busy mate: a quarter", busy_mate(0.25)),
+        ("busy mate: a tenth", busy_mate(0.1)),
+        ("trickle: plain", trickle(None)),
+        ("trickle: early", trickle(Some(20e6))),
+        ("thin: together", thin(0.1)),
+        ("thin: trickling", thin(7.0)),
+        ("three sites", sites),
+        ("three holders", load(crowd, 3, 0.1, seed)),
+        ("few chunks", few),
+        ("frozen fleet planner", frozen_planner(Who::FleetPlanner)),
+        ("frozen rack planner", frozen_planner(Who::DomainPlanner(3))),
+        ("true rates", load(true_rates(&[8, 4, 2, 1, 1], 80), 0, 0.01, seed)),
+        ("large packed", load(larkspur(&[16; 25]), 0, 0.1, seed)),
+        ("large packed, faults", bad_night(&[16; 25])),
+        ("large packed, trickle", load(larkspur(&[16; 25]), 0, 18.0, seed)),
+        ("large scattered", load(larkspur(&scattered), 0, 0.1, seed)),
+        ("large scattered, faults", bad_night(&scattered)),
+        ("large scattered, trickle", load(larkspur(&scattered), 0, 18.0, seed)),
+        ("large count, a quarter", load(true_rates(&[4, 4], 160), 0, 0.1, seed)),
+        ("large count", load(true_rates(&[4, 4], 640), 0, 0.1, seed)),
+        ("large count, trickle", load(true_rates(&[4, 4], 640), 0, 8.0, seed)),
+    ]
+}
+
+fn main() {
+    let all = |seed| shapes(seed).into_iter().chain(restarts(seed));
+    let parts = env::args().nth(1).unwrap_or_default();
+    if let Some(seed) = env::args().nth(2) {
+        let mut shapes = all(seed.parse().expect("a seed is a number"));
+        let (_, scenario) = shapes.find(|(name, _)| *name == parts).expect("no such shape");
+        return match run(&scenario, true) {
+            Ok(report) => println!("{:?}\n{report}", report.waits),
+            Err(violation) => println!("{violation}"),
+        };
+    }
+    let is_chosen = |name: &str| {
+        parts
+            .split('|')
+            .any(|part| name.contains(part) && name.starts_with("large") == part.starts_with("large"))
+    };
+    let measure = |name: &str| {
+        let play = |seed| {
+            let (_, scenario) = all(seed).find(|it| it.0 == name).expect("every seed has every shape");
+            let began = Instant::now();
+            let report = run(&scenario, false).map_err(|violation| format!("seed {seed}: {violation}"))?;
+            let hops = report.waits.len() as f64 * scenario.models[0].bytes as f64
+                / f64::from(scenario.models[0].chunk_bytes);
+            let messages = report.traffic.iter().map(|it| it.messages).sum::<u64>() as f64 / 2.0;
+            let engines = report.waits.iter().filter(|it| !it.was_struck).map(|it| it.ingested).max();
+            Ok([
+                report.over_floor(&scenario),
+                engines.unwrap_or_default().as_secs_f64() / scenario.floor(),
+                report.storage_copies,
+                report.uplink_copies,
+                report.chained,
+                messages / hops,
+                began.elapsed().as_secs_f64() * 1e6 / hops,
+            ])
+        };
+        let figures = (0..SEEDS).into_par_iter().map(play).collect::<Result<Vec<_>, String>>().map(|runs| {
+            let mean = runs.iter().map(|run| run[0]).sum::<f64>() / SEEDS as f64;
+            let [wait, engine, storage, uplink, chain, messages, micros] =
+                [0, 1, 2, 3, 4, 5, 6].map(|n| runs.iter().map(|run| run[n]).fold(0.0, f64::max));
+            format!(
+                "{mean:7.3}{wait:7.3}{engine:7.2}{storage:8.2}{uplink:7.2}{chain:6.2}{messages:9.1}{micros:6.0}"
+            )
+        });
+        format!("{name:26}{}", figures.unwrap_or_else(|violation| violation))
+    };
+    let names = Vec::from_iter(all(0).map(|(name, _)| name).filter(|name| is_chosen(name)));
+    println!("{:26}   mean  worst engine storage uplink chain messages    us", "");
+    names.par_iter().map(|name| measure(name)).collect::<Vec<_>>().iter().for_each(|line| println!("{line}"));
 }

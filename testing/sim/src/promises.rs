@@ -255,6 +255,9 @@ impl World<'_> {
         self.report.uplink_copies = self.uplink_bytes.iter().copied().max().unwrap_or(0) as f64 / bytes;
         self.report.site_copies = self.site_bytes.iter().copied().max().unwrap_or(0) as f64 / bytes;
         self.report.received = self.received_bytes as f64 / self.kept_bytes.max(1) as f64;
+        let from_mates = || self.hosts.iter().map(|host| host.bytes_from_mates.values());
+        let from_one = from_mates().filter_map(Iterator::max).sum::<u64>();
+        self.report.chained = from_one as f64 / from_mates().flatten().sum::<u64>().max(1) as f64;
 
         let in_flight = self.manifests.iter().map(|m| 16.0 * f64::from(m.chunk_bytes())).sum::<f64>() / bytes;
         let needless_copies = self.report.needless_copies;

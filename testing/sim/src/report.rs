@@ -23,6 +23,8 @@ pub struct Report {
     pub site_copies: f64,
     /// Bytes that hosts took in, over the bytes that they kept.
     pub received: f64,
+    /// Of the bytes that hosts sent their rack-mates, the share that came from each receiver's main source.
+    pub chained: f64,
     /// Control traffic in and out, for each host.
     pub traffic: Vec<Traffic>,
     /// Control connections that were dialled.

@@ -46,6 +46,8 @@ pub struct Host {
     pub cache: Option<Cache>,
     pub sent_bytes: u64,
     pub landed_bytes: u64,
+    /// What each of its rack-mates has sent it.
+    pub bytes_from_mates: FxHashMap<HostId, u64>,
     /// The same, with the parts of chunks that are on their way or were given up.
     pub arrived_bytes: u64,
     pub meter: Meter,

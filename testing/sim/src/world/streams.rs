@@ -438,6 +438,8 @@ impl<'a> World<'a> {
             self.hosts[from].sent_bytes += bytes as u64;
             if self.network.rack_of[from] != self.network.rack_of[to] && chunk.is_some() {
                 self.uplink_bytes[self.network.rack_of[to]] += bytes as u64;
+            } else if chunk.is_some() {
+                *self.hosts[to].bytes_from_mates.entry(from).or_default() += bytes as u64;
             }
             if self.rng.f64()
                 < self.share_of(from, |f| if let Fault::Corrupt(share) = f { share } else { 0.0 })
