@@ -28,19 +28,18 @@ const BURST: usize = 1000;
 #[derive(Default)]
 pub struct Burst {
     since: Time,
-    by_model: FxHashMap<ModelId, usize>,
+    excused: usize,
     excess: usize,
 }
 
 impl Burst {
-    /// Returns how many messages no chunks account for. A model's chunks account only for messages about that model.
-    fn count(&mut self, model: ModelId, allowance: usize, now: Time) -> usize {
+    /// Returns how many messages no chunks account for. The host has one allowance, and a message may use as much
+    /// of that as its own model's chunks explain.
+    fn count(&mut self, allowance: usize, now: Time) -> usize {
         if self.since + ms(100) < now {
             *self = Self { since: now, ..Self::default() };
         }
-        let sent = self.by_model.entry(model).or_default();
-        *sent += 1;
-        self.excess += usize::from(*sent > allowance);
+        *if self.excused < allowance { &mut self.excused } else { &mut self.excess } += 1;
         self.excess
     }
 }
@@ -70,7 +69,7 @@ impl World<'_> {
     pub fn check_message(&mut self, host: HostId, model: ModelId, message: &Message) {
         let (now, racks) = (self.agenda.now, self.uplink_bytes.len());
         let allowance = if model == INDEX { 0 } else { self.manifests[model].chunk_count() as usize / 10 };
-        if self.hosts[host].burst.count(model, allowance, now) > BURST + 20 * racks {
+        if self.hosts[host].burst.count(allowance, now) > BURST + 20 * racks {
             self.violate("keeping quiet", format!("host {host} is flooding its peers with {message:?}"));
         }
         if let Message::Offer(offer) = message
@@ -304,13 +303,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn one_models_chunks_excuse_no_message_about_another() {
+    fn the_allowances_of_several_models_do_not_add_up() {
         let mut burst = Burst::default();
-        let mut send =
-            |count, model, allowance| (0..count).map(|_| burst.count(model, allowance, ms(1))).max();
-        assert_eq!(send(500, 0, 600), Some(0));
-        assert_eq!(send(12, 1, 2), Some(10));
-        assert_eq!(send(105, 0, 600), Some(15));
-        assert_eq!(burst.count(1, 2, ms(101)), 0);
+        let mut send = |count, allowance| (0..count).map(|_| burst.count(allowance, ms(1))).max();
+        assert_eq!(send(500, 600), Some(0));
+        assert_eq!(send(12, 2), Some(12));
+        assert_eq!(send(105, 600), Some(17));
+        assert_eq!(burst.count(2, ms(101)), 0);
     }
 }
