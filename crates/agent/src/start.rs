@@ -100,9 +100,8 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
     // Whoever waited for this agent may start a load at once, whose roll call must not miss it.
     agent.registry.refresher().refresh().await;
     let listener = socket.listen(config.socket_mode, config.socket_group.as_deref())?;
-    let copied_uses = uses.copied.clone();
-    tokio::spawn(copied_uses.clone().keep_sent(agent.registry.clone(), agent.cache.clone()));
-    uses.keep_sealed(socket.seal());
+    let copied_uses = crate::history::CopiedUses::start(uses.clone(), agent.registry.clone());
+    uses.clone().keep_sealed(socket.seal());
     tokio::spawn(crate::doctor::warn_of_setup(config.clone()));
     early::resume(&agent.loader);
     tokio::spawn(crate::loads::mend_leased(agent.loader.clone()));
@@ -124,8 +123,10 @@ async fn serve(config: Config, tier_locks: &mut Option<TierLocks>) -> anyhow::Re
         _ = interrupt.recv() => {}
     }
     agent.cache.sentinel().stand_down();
+    // Readers outlive their agent, so what they hold is in use now.
+    uses.note_held();
     tokio::join!(
-        copied_uses.send_before_exit(&agent.registry, &agent.cache),
+        copied_uses.send_before_exit(),
         agent.registry.leave(),
         agent.loader.recorder.save_before_exit()
     );

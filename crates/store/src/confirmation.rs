@@ -37,6 +37,11 @@ impl Confirmation {
         self.0.split('-').nth(1).and_then(|it| it.parse().ok()).unwrap_or(0)
     }
 
+    /// Whether it undoes this retirement.
+    pub(crate) fn overrules(&self, retired: &VersionRecord) -> bool {
+        retired.clone().in_view_of(&[self.clone()].into()).retired_unix_seconds.is_none()
+    }
+
     fn is_of_publishing(&self) -> bool {
         self.0.starts_with(PUBLISHED)
     }

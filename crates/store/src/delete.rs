@@ -1,6 +1,6 @@
 //! Deleting from either kind of store. What is gone already is no error, and no link is followed at a path's end.
 
-use std::{collections::BTreeMap, fs, io};
+use std::{collections::BTreeMap, fs, io, os::unix::fs::MetadataExt};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectMeta, ObjectStoreExt};
@@ -14,10 +14,15 @@ use crate::{
 
 const FILES_AT_ONCE: usize = 32;
 
+pub struct FoundFile {
+    pub size: u64,
+    pub written_unix_seconds: u64,
+}
+
 impl Store {
     pub(crate) async fn delete_folder(&self, folder: &str) -> Result<(), StoreError> {
         let folder = format!("{folder}/");
-        let files = self.sizes_at(&folder).await?;
+        let files = self.files_at(&folder).await?;
         let deletions = stream::iter(files.keys()).map(|file| retrying(|| self.delete_once(file)));
         deletions.buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
         self.delete_empty_tree(&folder);
@@ -36,36 +41,40 @@ impl Store {
     }
 
     /// The file at `path`, or all those under it if it ends in a slash.
-    pub(crate) async fn sizes_at(&self, path: &str) -> Result<BTreeMap<String, u64>, StoreError> {
+    pub(crate) async fn files_at(&self, path: &str) -> Result<BTreeMap<String, FoundFile>, StoreError> {
         let parsed = parse_path(path)?;
         if let Backend::Directory(directory) = &*self.backend {
             let root = directory.root().to_owned();
-            let sizes = blocking(move || {
-                let mut sizes = BTreeMap::new();
+            let files = blocking(move || {
+                let mut files = BTreeMap::new();
                 for entry in walkdir::WalkDir::new(root.join(parsed.as_ref())).follow_root_links(false) {
                     let found = entry.and_then(|it| Ok((it.metadata()?, it.into_path()))).map_err(Into::into);
                     if let Some((meta, place)) =
                         unless_gone(parsed.as_ref(), found)?.filter(|it| !it.0.is_dir())
                     {
-                        sizes.extend(
-                            place.strip_prefix(&root).map(|it| (it.display().to_string(), meta.len())),
-                        );
+                        let found =
+                            FoundFile { size: meta.len(), written_unix_seconds: meta.mtime().max(0) as u64 };
+                        files.extend(place.strip_prefix(&root).map(|it| (it.display().to_string(), found)));
                     }
                 }
-                Ok(sizes)
+                Ok(files)
             });
-            return sizes.await;
+            return files.await;
         }
+        let found = |it: &ObjectMeta| FoundFile {
+            size: it.size,
+            written_unix_seconds: it.last_modified.timestamp().max(0) as u64,
+        };
         if !path.ends_with('/') {
             return Ok(retrying(|| self.head(path))
                 .await?
-                .map(|it| (path.into(), it.size))
+                .map(|it| (path.into(), found(&it)))
                 .into_iter()
                 .collect());
         }
         let objects = self.objects()?;
         let list = || objects.list(Some(&parsed)).map_err(|it| StoreError::from_objects(path, it));
-        retrying(|| list().map_ok(|it| (it.location.into(), it.size)).try_collect()).await
+        retrying(|| list().map_ok(|it| (it.location.to_string(), found(&it))).try_collect()).await
     }
 
     /// One attempt. For a file in a bucket.

@@ -16,6 +16,7 @@ use crate::{
     gc::Mark,
     record::{is_note, record_path},
     retry::retrying,
+    sweep::{LIFE_SECONDS, unix_seconds},
 };
 
 const RECORDS_IN_FLIGHT: usize = 16;
@@ -55,16 +56,22 @@ pub struct Entries {
 impl Entries {
     /// The record of a freed version of which `gc` may have more to delete.
     pub fn unfinished(&self) -> Option<&VersionRecord> {
-        self.freed.as_ref().filter(|_| self.is_closed)
+        self.freed.as_ref().filter(|_| self.is_closed && self.contested().is_none())
+    }
+
+    /// The record of a freed version that somebody may yet write anew, having looked just before the mark landed.
+    /// Such a one has left a confirmation first, and is waited for as long as a sweep is.
+    pub fn contested(&self) -> Option<&VersionRecord> {
+        let is_recent = |it: &&Confirmation| unix_seconds().saturating_sub(it.unix_seconds()) < LIFE_SECONDS;
+        let mut recent = self.confirmations.iter().filter(is_recent);
+        self.freed.as_ref().filter(|stored| recent.any(|it| it.overrules(stored)))
     }
 
     /// The paths of the notes and confirmations that tell nothing new to a retired record. Any other is a later publisher's.
     pub fn known_to(&self, model: &ModelRef, stored: &VersionRecord) -> Vec<String> {
         let notes = stored.places().map(|it| it.note(model).0).filter(|it| self.notes.contains(it));
-        let is_known = |it: &&Confirmation| {
-            stored.clone().in_view_of(&[(*it).clone()].into()).retired_unix_seconds.is_some()
-        };
-        notes.chain(self.confirmations.iter().filter(is_known).map(|it| it.path(model))).collect()
+        let known = self.confirmations.iter().filter(|it| !it.overrules(stored));
+        notes.chain(known.map(|it| it.path(model))).collect()
     }
 
     /// Such versions pile up, so their records are not read. A publisher would have left a note and a confirmation.

@@ -53,7 +53,7 @@ pub use buffer::ManifestBuffer;
 pub use confirmation::Confirmation;
 pub use difference::Difference;
 pub use error::StoreError;
-pub use gc::{Fate, Policy, Reason, Verdict};
+pub use gc::{Fate, Policy, Reason, Unneeded, Verdict};
 pub use inventory::{Catalog, PublishedVersion};
 use object_store::ObjectStore;
 pub use pack::{PackIndex, Unpacker, pack_chunk};

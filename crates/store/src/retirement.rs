@@ -1,7 +1,7 @@
 //! A retired version is one that `gc` will free. Until then it differs only by a time in its record.
 //!
-//! Whoever undoes that first leaves a [`Confirmation`], then looks for sweeps, and only then clears the time. So no `gc`
-//! is freeing a version whose record has none, and to rely on such a one takes neither a listing nor a write.
+//! Whoever undoes that first leaves a [`Confirmation`], then looks for marks and sweeps, and only then clears the time.
+//! So no `gc` is freeing a version whose record has none, and to rely on such a one takes neither a listing nor a write.
 
 use chainload_model::ModelRef;
 

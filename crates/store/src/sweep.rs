@@ -25,7 +25,7 @@ use crate::{
 
 /// Publishers take an older sweep for that of a `gc` that died. `gc` stops at half of this, so their clocks may differ.
 /// A request may be later still, so a sweep that nobody has ended bars the uploads that it names for good.
-const LIFE_SECONDS: u64 = 3600;
+pub const LIFE_SECONDS: u64 = 3600;
 const BETWEEN_RENEWALS: Duration = Duration::from_secs(600);
 /// Longer than any `publish` takes.
 const KEPT_SECONDS: u64 = 7 * 24 * 3600;

@@ -122,8 +122,7 @@ def test_a_load_or_a_tag_just_before_its_version_is_freed_fails(cluster: Cluster
 def test_a_mark_that_is_hours_late_undoes_no_publish(cluster: Cluster, mark: str) -> None:
     ref = cluster.publish("m", FILES)
     gc = [*retire(cluster, ref), "--without-fleet"]
-    again = f"$CL publish m --name m --chunk-size 256KiB | grep {ref}"
-    meanwhile = f"rm -rf $CHAINLOAD_STORE/.chainload/sweeps; {again}"
+    meanwhile = f"$CL publish m --name m --chunk-size 256KiB | grep {ref}"
     run_paused(cluster, *gc, at=mark, meanwhile=meanwhile, seconds=7200)
     assert load(cluster.add_agent(), ref) == FILES
 

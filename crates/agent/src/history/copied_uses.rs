@@ -2,18 +2,18 @@
 //!
 //! It has one time for each version, whoever used it, and one for when it began to be kept. An emptied registry has lost
 //! that too, so `gc` waits a grace.
+//!
+//! Nothing is queued. An agent raises the registry to its own lasting record, so a restart only costs it a read.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use chainload_cache::Cache;
 use chainload_client::history::unix_seconds;
 use chainload_model::Digest;
 use chainload_registry::{Registry, RegistryError};
 use parking_lot::Mutex;
-use tokio::{
-    sync::Notify,
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
+
+use super::{Uses, last_uses::key};
 
 /// No use before this time is known.
 const SINCE: &str = "since";
@@ -27,85 +27,92 @@ const MOST_DELAY: Duration = Duration::from_secs(3);
 const AFTER_A_FAILURE: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
 pub struct CopiedUses {
-    unsent: Mutex<HashMap<Digest, f64>>,
-    /// With the times of those uses.
-    lately_sent: Mutex<HashMap<Digest, f64>>,
-    /// With the least time that the registry then had.
-    last_sent: Mutex<Option<(Digest, f64)>>,
-    news: Notify,
+    uses: Arc<Uses>,
+    registry: Registry,
+    /// The use of each version that the registry was last raised to, within a [`STEP`]. It only saves requests.
+    copied: Mutex<HashMap<u64, f64>>,
 }
 
 impl CopiedUses {
-    pub fn note(&self, version: Digest) {
-        let now = unix_seconds();
-        if !self.lately_sent.lock().get(&version).is_some_and(|&it| is_recent(it, now)) {
-            self.unsent.lock().insert(version, now);
-            self.news.notify_one();
-        }
+    pub fn start(uses: Arc<Uses>, registry: Registry) -> Arc<Self> {
+        let copy = Arc::new(Self { uses, registry, copied: Mutex::default() });
+        tokio::spawn(copy.clone().keep_sent());
+        copy
     }
 
-    pub async fn keep_sent(self: Arc<Self>, registry: Registry, cache: Cache) {
+    async fn keep_sent(self: Arc<Self>) {
         let send = async {
+            let mut seen = None;
             loop {
-                self.news.notified().await;
+                seen = Some(self.uses.until_changed(seen).await);
                 sleep(MOST_DELAY.mul_f64(fastrand::f64())).await;
-                while let Err(error) = self.send(&registry).await {
-                    tracing::debug!(%error, "cannot copy the record of uses to the registry");
-                    sleep(AFTER_A_FAILURE.mul_f64(1.0 + fastrand::f64())).await;
-                }
+                self.send_until_taken().await;
             }
         };
         let renew = async {
             sleep(STEP.mul_f64(0.5 + fastrand::f64() / 2.0)).await;
             loop {
-                self.lately_sent.lock().retain(|_, it| is_recent(*it, unix_seconds()));
-                self.note_held(&cache);
-                _ = self.notice_loss(&registry).await;
+                self.uses.note_held();
+                if self.notice_loss().await.is_ok_and(|is_lost| is_lost) {
+                    self.send_until_taken().await;
+                }
                 sleep(STEP).await;
             }
         };
         tokio::join!(send, renew);
     }
 
-    /// Readers outlive their agent, so what they hold is in use now.
-    pub async fn send_before_exit(&self, registry: &Registry, cache: &Cache) {
-        self.note_held(cache);
-        if registry.is_connected() {
-            _ = timeout(MOST_DELAY, self.send(registry)).await;
+    async fn send_until_taken(&self) {
+        while let Err(error) = self.send().await {
+            tracing::debug!(%error, "cannot copy the record of uses to the registry");
+            sleep(AFTER_A_FAILURE.mul_f64(1.0 + fastrand::f64())).await;
         }
     }
 
-    fn note_held(&self, cache: &Cache) {
-        let held = cache.manage().versions().into_iter().filter(|it| it.leased || it.pinned);
-        held.for_each(|it| self.note(it.model.digest));
+    pub async fn send_before_exit(&self) {
+        if self.registry.is_connected() {
+            _ = timeout(MOST_DELAY, self.send()).await;
+        }
     }
 
-    async fn send(&self, registry: &Registry) -> Result<(), RegistryError> {
-        let unsent = self.unsent.lock().clone();
-        if !unsent.is_empty() {
-            self.notice_loss(registry).await?;
+    async fn send(&self) -> Result<(), RegistryError> {
+        if !self.registry.is_shared() || self.due().is_empty() {
+            return Ok(());
         }
-        for (version, time) in unsent {
-            let enough = time - STEP.as_secs_f64();
-            registry.raise_time_of_use(&version.to_string(), time, enough).await?;
-            *self.last_sent.lock() = Some((version, enough));
-            self.lately_sent.lock().insert(version, time);
-            self.unsent.lock().retain(|other, latest| *other != version || !is_recent(time, *latest));
+        self.notice_loss().await?;
+        let due = self.due();
+        let found = self.registry.times_of_use(&Vec::from_iter(due.iter().map(|it| name(it.0)))).await?;
+        for ((key, time), found) in due.into_iter().zip(found) {
+            if !suffices(found, time) {
+                self.registry.raise_time_of_use(&name(key), time, time - STEP.as_secs_f64()).await?;
+            }
+            self.copied.lock().insert(key, time);
         }
         Ok(())
     }
 
-    /// A registry that lacks what we last sent has gone back to a backup, and may lack any other use.
-    async fn notice_loss(&self, registry: &Registry) -> Result<(), RegistryError> {
-        let Some((version, least)) = *self.last_sent.lock() else { return Ok(()) };
-        if registry.times_of_use(&[version.to_string()]).await?[0].is_none_or(|it| it < least) {
+    /// The latest first.
+    fn due(&self) -> Vec<(u64, f64)> {
+        let (last, copied, now) = (self.uses.last(), self.copied.lock(), unix_seconds());
+        // No use lies ahead, whatever our clock once said.
+        let known = last.known().map(|(key, time)| (key, time.min(now)));
+        let mut due = Vec::from_iter(known.filter(|(key, time)| !suffices(copied.get(key).copied(), *time)));
+        due.sort_by(|a, b| b.1.total_cmp(&a.1));
+        due
+    }
+
+    /// A registry that lacks our latest copy has gone back to a backup, and may lack any other use.
+    async fn notice_loss(&self) -> Result<bool, RegistryError> {
+        let latest = self.copied.lock().iter().map(|it| (*it.0, *it.1)).max_by(|a, b| a.1.total_cmp(&b.1));
+        let Some((key, time)) = latest else { return Ok(false) };
+        let is_lost = !suffices(self.registry.times_of_use(&[name(key)]).await?[0], time);
+        if is_lost {
             let now = unix_seconds();
-            registry.raise_time_of_use(SINCE, now, now).await?;
-            *self.last_sent.lock() = None;
+            self.registry.raise_time_of_use(SINCE, now, now).await?;
+            self.copied.lock().clear();
         }
-        Ok(())
+        Ok(is_lost)
     }
 
     /// Takes versions, each with how many seconds to look back. Gives those that were used, and for how many seconds the
@@ -115,7 +122,7 @@ impl CopiedUses {
         versions: &[(Digest, f64)],
     ) -> Result<(Vec<Digest>, f64), String> {
         let now = unix_seconds();
-        let names = Vec::from_iter(versions.iter().map(|it| it.0.to_string()).chain([SINCE.into()]));
+        let names = Vec::from_iter(versions.iter().map(|it| name(key(it.0))).chain([SINCE.into()]));
         let read = async {
             registry.raise_time_of_use(SINCE, now, 0.0).await?;
             registry.times_of_use(&names).await
@@ -131,8 +138,13 @@ impl CopiedUses {
     }
 }
 
-fn is_recent(time: f64, now: f64) -> bool {
-    (0.0..STEP.as_secs_f64()).contains(&(now - time))
+/// The start of the digest, which is all that a node's record has.
+fn name(key: u64) -> String {
+    format!("{:016x}", key.swap_bytes())
+}
+
+fn suffices(copy: Option<f64>, time: f64) -> bool {
+    copy.is_some_and(|it| it >= time - STEP.as_secs_f64())
 }
 
 /// A span that is shorter than the error is taken as it is, or nothing could be freed at once.

@@ -164,6 +164,11 @@ impl LastUses {
         self.known.is_empty()
     }
 
+    /// Each known use, by its version's [`key`].
+    pub fn known(&self) -> impl Iterator<Item = (u64, f64)> {
+        self.known.iter().map(|(&key, &time)| (key, time))
+    }
+
     /// It was not used after this.
     pub fn of(&self, version: Digest) -> f64 {
         self.known.get(&key(version)).map_or(self.others, |it| it.max(self.others))
@@ -178,7 +183,7 @@ impl Boot {
     }
 }
 
-fn key(version: Digest) -> u64 {
+pub fn key(version: Digest) -> u64 {
     u64::from_le_bytes(*version.0.first_chunk().expect("a digest is longer"))
 }
 

@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use super::{
-    CopiedUses, file,
+    file,
     last_uses::{Boot, LastUses},
     seal::{Found, Seal},
 };
@@ -32,7 +32,6 @@ const BETWEEN_WRITES: Duration = Duration::from_millis(100);
 const AFTER_A_FAILURE: Duration = Duration::from_secs(1);
 
 pub struct Uses {
-    pub copied: Arc<CopiedUses>,
     last: Mutex<LastUses>,
     was_stored: bool,
     cache: Cache,
@@ -88,7 +87,6 @@ impl Uses {
         let last = last.unwrap_or_else(|| LastUses::unknown_until(unix_seconds()));
         let places = own_files.into_iter().map(Place::OwnFile).chain(folder.map(Place::StateFolder));
         let uses = Arc::new(Self {
-            copied: Arc::default(),
             was_stored: last.was_stored(),
             last: last.into(),
             cache,
@@ -119,8 +117,19 @@ impl Uses {
 
     pub fn note(&self, version: Digest) {
         self.last().handle_use(version, unix_seconds());
-        self.copied.note(version);
         self.note_change();
+    }
+
+    /// A lease or a pin is a use for as long as it lasts.
+    pub fn note_held(&self) {
+        let held = self.cache.manage().versions().into_iter().filter(|it| it.leased || it.pinned);
+        held.for_each(|it| self.note(it.model.digest));
+    }
+
+    /// Gives the number of changes so far, once that is no longer `seen`.
+    pub async fn until_changed(&self, seen: Option<u64>) -> u64 {
+        let mut progress = self.progress.subscribe();
+        progress.wait_for(|it| Some(it.changes) != seen).await.expect("we have the sender").changes
     }
 
     /// Takes what the last agent left. Before this build's first record, the record of loads stands in.
@@ -226,7 +235,7 @@ impl Uses {
         }
     }
 
-    fn last(&self) -> MutexGuard<'_, LastUses> {
+    pub(super) fn last(&self) -> MutexGuard<'_, LastUses> {
         let mut last = self.last.lock();
         last.handle_clock(Boot::now());
         last

@@ -117,13 +117,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     } else {
         let rows = verdicts.iter().map(|it| row(it, &args));
         output::line(output::table("VERSION\tSIZE\tPUBLISHED\tFOLDER\tFATE", rows))?;
-        let folders = BTreeSet::from_iter(verdicts.iter().flat_map(|it| &it.unneeded_folders));
-        if !folders.is_empty() {
+        let unneeded = verdicts.iter().flat_map(|it| it.unneeded.folders.iter().chain(&it.unneeded.files));
+        let paths = BTreeSet::from_iter(unneeded);
+        if !paths.is_empty() {
             let need = if args.dry_run { "would need" } else { "needs" };
             output::line(format_args!(
-                "\nNo version {need} these folders. They were published in place, so gc leaves them:"
+                "\nNo version {need} these paths. They were published in place, so gc leaves them:"
             ))?;
-            folders.into_iter().try_for_each(output::line)?;
+            paths.into_iter().try_for_each(output::line)?;
         }
     }
     is_reached

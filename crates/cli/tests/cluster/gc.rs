@@ -178,6 +178,17 @@ fn a_dry_run_names_every_folder_that_would_go() -> Result<()> {
 }
 
 #[test]
+fn gc_lists_nothing_that_was_never_published() -> Result<()> {
+    script(
+        r#"(cd store; mkdir -p one run/step reused resized; for it in one/{old,other} run/{w,step/w} {reused,resized}/w; do echo $it > $it; done)
+           for it in one/old reused resized; do cl publish $it --name=m; done; cl publish run --exclude='step/*' --name=m
+           touch -d '1 minute' store/reused/w; echo 1 > store/resized/w; gc --without-fleet
+           listed() { gc --without-fleet "$@" | sed '1,/^No version/d' | xargs; }
+           [ "$(listed --dry-run)" = "a one/old run/w" ]; [ "$(listed)" = "a one/old run/w" ]"#,
+    )
+}
+
+#[test]
 fn gc_fails_and_retires_nothing_while_a_node_cannot_vouch_for_what_it_holds() -> Result<()> {
     script(
         "up --disk-dir=disk --disk-size=9MB; cl run $V -- true; cl pin $V; down; up
@@ -313,6 +324,15 @@ fn a_load_counts_though_its_node_has_lost_everything() -> Result<()> {
 }
 
 #[test]
+fn a_use_that_the_registry_has_missed_is_copied_after_a_restart() -> Result<()> {
+    script(
+        "up; cl run $V -- true; cl evict $V; down; retire; export CHAINLOAD_REGISTRY_DIR=registry
+         up; until [ -n \"$(ls registry/uses)\" ]; do [ $SECONDS -lt 60 ]; sleep 0.05; done
+         down; chattr -Rf -i ram || true; rm -rf state s.state ram; up; gc --at-least=1% | grep 'restored: in use'",
+    )
+}
+
+#[test]
 fn a_new_registry_frees_nothing_for_one_grace() -> Result<()> {
     script(
         "retire; up --registry-dir=registry; cl gc --keep=0 2>&1 | grep 'nothing is freed yet'; cl resolve $V
@@ -326,8 +346,8 @@ fn a_registry_that_has_gone_back_to_a_backup_counts_as_new() -> Result<()> {
     script(
         "echo 2 > store/b; B=$(cl publish b --name=b); retire; up --registry-dir=registry; cl gc --keep=0
          touch -d '8 days ago' registry/uses/since; cl gc m --keep=0 --dry-run | grep 'would be freed'
-         use() { cl run $1 -- true; until [ -e registry/uses/${1#b@} ]; do [ $SECONDS -lt 60 ]; sleep 0.05; done; }
-         use $B; rm registry/uses/${B#b@}; echo 3 > store/c; use $(cl publish c --name=b)
+         use() { cl run $1 -- true; until [ -e registry/uses/${1:2:16} ]; do [ $SECONDS -lt 60 ]; sleep 0.05; done; }
+         use $B; rm registry/uses/${B:2:16}; echo 3 > store/c; use $(cl publish c --name=b)
          cl gc --keep=0 2>&1 | grep 'nothing is freed yet'",
     )
 }

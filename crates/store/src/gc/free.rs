@@ -2,6 +2,7 @@
 //!
 //! An agent notes a use before it reads the record. So either the reader finds the version closed, or the question that
 //! follows finds the use. After the second [`Mark`] any run finishes the work, whatever has used the version since.
+//! Only then is a [`Sweep`] posted, so a run that is killed sooner stands in nobody's way.
 //! Of a version's files only uploads are deleted, whose folders are never reused.
 
 use std::collections::BTreeMap;
@@ -38,9 +39,20 @@ impl Store {
         &self,
         surveyor: &mut Surveyor<'_>,
     ) -> Result<BTreeMap<ModelRef, Verdict>, StoreError> {
-        let going = surveyor.going().map(|it| (&it.model, &it.record));
-        let leaving =
-            BTreeMap::from_iter(going.chain(surveyor.unfinished()).map(|it| (it.0.clone(), it.1.clone())));
+        let due = Vec::from_iter(surveyor.going().map(|it| it.model.clone()));
+        for model in &due {
+            surveyor.keep_fresh().await?;
+            if surveyor.is_going(model)
+                && surveyor.entries(model).is_closed
+                && let Err(error) = self.set_mark(Mark::Freed, model, surveyor).await
+            {
+                surveyor.give_up(model, &error);
+            }
+        }
+        if !due.is_empty() {
+            surveyor.look_at_what_is_freed().await?;
+        }
+        let leaving = BTreeMap::from_iter(surveyor.unfinished().map(|it| (it.0.clone(), it.1.clone())));
         let (mut paths, mut freed) = (Vec::new(), BTreeMap::new());
         for (model, record) in &leaving {
             // A record stands for what lies beside it, and a manifest for all that goes by its digest.
@@ -54,17 +66,6 @@ impl Store {
         let work = async |sweep: &Sweep<'_>| {
             let trails = self.entries("trails").await?;
             surveyor.look_again().await?;
-            for model in leaving.keys() {
-                surveyor.keep_fresh().await?;
-                if surveyor.is_going(model)
-                    && surveyor.entries(model).is_closed
-                    && let Err(error) =
-                        sweep.delete(&record_path(model), self.set_mark(Mark::Freed, model, surveyor)).await
-                {
-                    surveyor.give_up(model, &error);
-                }
-            }
-            surveyor.look_at_what_is_freed().await?;
             for (model, record) in surveyor.unfinished().filter(|it| leaving.contains_key(it.0)) {
                 let outcome = self.clear(model, record, &trails, surveyor, sweep).await;
                 let verdict = Verdict {
@@ -76,7 +77,7 @@ impl Store {
                     urls: Vec::new(),
                     fate: Fate::Free,
                     freed_bytes: *outcome.as_ref().unwrap_or(&0),
-                    unneeded_folders: surveyor.claims().unneeded_folders(record),
+                    unneeded: Default::default(),
                     error: outcome.err().map(|it| it.to_string()),
                 };
                 freed.insert(model.clone(), verdict);
@@ -109,10 +110,10 @@ impl Store {
     ) -> Result<u64, StoreError> {
         let (record, manifest) = (record_path(model), manifest_path(model.digest));
         let delete = async |path: &str, announced: &str| {
-            let files = self.sizes_at(path).await?;
+            let files = self.files_at(path).await?;
             sweep.delete_all(files.keys(), announced).await?;
             self.delete_empty_tree(path);
-            Ok::<u64, StoreError>(files.values().sum())
+            Ok::<u64, StoreError>(files.values().map(|it| it.size).sum())
         };
         let files = self.uploaded_files(model, freed, surveyor).await?;
         let deletions = stream::iter(files.iter().filter(|it| sweep.has(it))).map(|it| delete(it, it));

@@ -1,6 +1,6 @@
 //! Clears old versions away. One run retires a version, which only marks its record, and a later one frees it.
 //!
-//! A run fixes its candidates, and posts a [`Sweep`]. Each decision then rests on a recent [`survey`], which can only take
+//! A run first fixes its candidates. Each decision then rests on a recent [`survey`], which can only take
 //! candidates away. Only what Chainload wrote is ever deleted: see [`free`].
 
 mod aside;
@@ -9,6 +9,7 @@ mod marks;
 mod places;
 mod rule;
 mod survey;
+mod unneeded;
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
@@ -16,8 +17,11 @@ use chainload_model::ModelRef;
 use serde::Serialize;
 
 pub(crate) use self::marks::Mark;
-pub use self::rule::{Fate, Policy, Reason};
 use self::survey::Surveyor;
+pub use self::{
+    rule::{Fate, Policy, Reason},
+    unneeded::Unneeded,
+};
 use crate::{
     PublishedVersion, Store, StoreError,
     retry::retrying,
@@ -35,9 +39,8 @@ pub struct Verdict {
     #[serde(flatten)]
     pub fate: Fate,
     pub freed_bytes: u64,
-    /// Where a freed version was published in place, and no other version has a file. Their owner may delete them.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub unneeded_folders: Vec<String>,
+    #[serde(flatten)]
+    pub unneeded: Unneeded,
     /// Why that could not be done. The next run tries again.
     pub error: Option<String>,
 }
@@ -52,7 +55,10 @@ impl Store {
     }
 
     pub async fn plan_gc_asking(&self, policy: &Policy, ask: Ask<'_>) -> Result<Vec<Verdict>, StoreError> {
-        Ok(Surveyor::start(self, policy, ask).await?.verdicts().to_vec())
+        let surveyor = Surveyor::start(self, policy, ask).await?;
+        let mut verdicts = surveyor.verdicts().to_vec();
+        Box::pin(self.list_unneeded(verdicts.iter_mut(), surveyor.claims())).await;
+        Ok(verdicts)
     }
 
     pub async fn gc(&self, policy: &Policy) -> Result<Vec<Verdict>, StoreError> {
@@ -67,6 +73,7 @@ impl Store {
         let mut done = BTreeMap::new();
         self.mark_all(&mut surveyor, &mut done, |it| matches!(it, Fate::Restore(_))).await?;
         done.extend(Box::pin(self.free_all(&mut surveyor)).await?);
+        Box::pin(self.list_unneeded(done.values_mut(), surveyor.claims())).await;
         self.mark_all(&mut surveyor, &mut done, |it| matches!(it, Fate::Retire | Fate::Restore(_))).await?;
         if done.values().any(|it| !it.fate.is_kept() && it.error.is_none()) {
             Sweep::keep_spare(self).await;

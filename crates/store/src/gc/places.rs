@@ -30,7 +30,8 @@ impl Claims {
             claims.root = Some(directory.root().canonicalize().map_err(|it| StoreError::from_io(store, it))?);
         }
         for (model, entries) in staying {
-            let mut places = Vec::from_iter(entries.record.iter().flat_map(|it| it.places()).cloned());
+            let record = entries.record.as_ref().or(entries.contested());
+            let mut places = Vec::from_iter(record.into_iter().flat_map(VersionRecord::places).cloned());
             let freed = entries.unfinished().into_iter().flat_map(VersionRecord::places);
             let named = BTreeSet::from_iter(places.iter().chain(freed).map(|it| it.note(model).0));
             for note in entries.notes.difference(&named) {
@@ -59,18 +60,12 @@ impl Claims {
         Ok(claims)
     }
 
-    /// Those that were published in place.
-    pub fn unneeded_folders(&self, record: &VersionRecord) -> Vec<String> {
-        let folders = self.unneeded(record).map(|it| it.folder.clone()).filter(|it| !is_upload(it));
-        BTreeSet::from_iter(folders).into_iter().collect()
-    }
-
     pub fn unneeded_uploads<'a>(&self, record: &'a VersionRecord) -> impl Iterator<Item = &'a Location> {
         self.unneeded(record).filter(|it| is_upload(&it.folder))
     }
 
     /// Leaves out the store's root, and any path with a link, which may lead to another checkpoint by now.
-    fn unneeded<'a>(&self, record: &'a VersionRecord) -> impl Iterator<Item = &'a Location> {
+    pub fn unneeded<'a>(&self, record: &'a VersionRecord) -> impl Iterator<Item = &'a Location> {
         record.places().filter(|Location { folder, .. }| {
             let path = Path::new(folder);
             !folder.is_empty()

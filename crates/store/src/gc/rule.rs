@@ -102,7 +102,7 @@ pub fn judge(
         urls: urls.get(&version.model).cloned().unwrap_or_default(),
         fate: fate(version),
         freed_bytes: 0,
-        unneeded_folders: Vec::new(),
+        unneeded: Default::default(),
         error: None,
     };
     let is_judged = |it: &&PublishedVersion| policy.name.as_ref().is_none_or(|only| *only == it.model.name);

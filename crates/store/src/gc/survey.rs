@@ -116,9 +116,6 @@ impl<'a> Surveyor<'a> {
             return Ok(());
         }
         self.claims = Claims::of(self.store, self.entries.iter().filter(|it| !going.contains(it.0))).await?;
-        for verdict in self.verdicts.iter_mut().filter(|it| it.fate == Fate::Free && it.error.is_none()) {
-            verdict.unneeded_folders = self.claims.unneeded_folders(&verdict.version.record);
-        }
         Ok(())
     }
 

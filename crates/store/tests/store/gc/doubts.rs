@@ -249,8 +249,7 @@ async fn a_version_that_is_closed_comes_back_if_the_fleet_then_used_it_or_is_in_
     for reason in [Reason::InUse, Reason::Doubt] {
         let (root, store, model) = with_one_retired().await;
         let mut ask = |_: &[Verdict], policy: &mut Policy| {
-            let mut names = root.path().join(".chainload/versions").read_dir().unwrap().flatten();
-            if names.any(|it| it.file_name().to_string_lossy().contains(".closed-")) {
+            if has_file(root.path(), ".closed-") {
                 policy.in_use.extend((reason == Reason::InUse).then_some(model.digest));
                 policy.grace.take_if(|_| reason == Reason::Doubt);
             }

@@ -83,6 +83,12 @@ fn bytes_in(root: &Path) -> u64 {
     all.flat_map(|it| it.metadata()).filter(|it| it.is_file()).map(|it| it.len()).sum()
 }
 
+/// Beside a record, with this in its name.
+fn has_file(root: &Path, part: &str) -> bool {
+    let mut names = root.join(".chainload/versions").read_dir().unwrap().flatten();
+    names.any(|it| it.file_name().to_string_lossy().contains(part))
+}
+
 /// Makes them look many years old.
 fn age_sweeps(root: &Path) {
     for sweep in Vec::from_iter(root.join(".chainload/sweeps").read_dir().into_iter().flatten().flatten()) {
@@ -253,7 +259,7 @@ async fn checkpoints_published_in_place_stay_and_their_folders_are_listed_unless
     fates(store, &ruthless()).await;
     for verdicts in [store.plan_gc(&ruthless()).await.unwrap(), store.gc(&ruthless()).await.unwrap()] {
         assert_eq!(verdicts.iter().filter(|it| it.fate == Fate::Free).count(), folders.len());
-        assert_eq!(Vec::from_iter(verdicts.iter().flat_map(|it| &it.unneeded_folders)), ["old"]);
+        assert_eq!(Vec::from_iter(verdicts.iter().flat_map(|it| &it.unneeded.folders)), ["old"]);
     }
     assert!(folders.iter().all(|it| bytes_in(&root.join(it)) >= 2510));
 }
@@ -288,8 +294,6 @@ async fn a_version_that_is_pinned_after_a_run_was_killed_is_restored_whole_or_fr
         if gateway.until_held(Box::pin(gateway.store.gc(&ruthless()))).await.is_some() {
             break;
         }
-        // As an hour later.
-        age_sweeps(root);
         let fates = fates(store, &Policy { in_use: [model.digest].into(), ..ruthless() }).await;
         let left = (loads(store, &model).await, bytes_in(&root.join("chainload-uploads")));
         assert_eq!(
@@ -297,6 +301,54 @@ async fn a_version_that_is_pinned_after_a_run_was_killed_is_restored_whole_or_fr
             if fates.values().any(|it| it.is_kept()) { (true, 5020) } else { (false, 0) },
             "at request {at}"
         );
+    }
+}
+
+#[tokio::test]
+async fn a_version_that_a_killed_run_has_only_closed_can_be_published_again_at_once() {
+    for at in 0.. {
+        let bucket = gateway::Bucket::new();
+        let (root, store, gateway) = (&bucket.root(), &open(&bucket.root()), bucket.gateway().await);
+        publish_step(store, root, UPLOAD, "m", 1).await;
+        fates(store, &ruthless()).await;
+        let mut numbers = 0..;
+        gateway.plan(gateway::Fault::Hold, move |_, _| numbers.next() == Some(at));
+        gateway.until_held(Box::pin(gateway.store.gc(&ruthless()))).await;
+        if has_file(root, ".freed-") {
+            break;
+        }
+        assert!(loads(store, &publish(store, UPLOAD, "m").await).await, "at request {at}");
+    }
+}
+
+/// One run is held just before its final mark, and a rival that has not seen that mark just before it writes the record.
+#[tokio::test]
+async fn a_final_mark_that_crosses_a_restoring_or_a_publish_deletes_nothing() {
+    for is_publish in [false, true] {
+        let bucket = gateway::Bucket::new();
+        let (root, store) = (&bucket.root(), &open(&bucket.root()));
+        let (first, second) = (bucket.gateway().await, bucket.gateway().await);
+        let model = publish_step(store, root, UPLOAD, "m", 1).await;
+        let (policy, digest) = (ruthless(), model.digest);
+        fates(store, &policy).await;
+        first.plan(gateway::Fault::Hold, |method, url| method == "PUT" && url.contains(".freed-"));
+        second.plan(gateway::Fault::Hold, move |method, url| {
+            method == "PUT" && url.contains("/versions/") && url.ends_with(&digest.to_string())
+        });
+        let mut gc = Box::pin(first.store.gc(&policy));
+        let mut rival = Box::pin(async {
+            match is_publish {
+                true => _ = publish(&second.store, UPLOAD, "m").await,
+                false => _ = fates(&second.store, &Policy { in_use: [digest].into(), ..ruthless() }).await,
+            }
+        });
+        assert!(first.until_held(&mut gc).await.is_none() && second.until_held(&mut rival).await.is_none());
+        first.release().await;
+        gc.await.unwrap();
+        fates(store, &policy).await;
+        second.release().await;
+        rival.await;
+        assert!(loads(store, &model).await);
     }
 }
 
