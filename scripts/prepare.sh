@@ -30,6 +30,19 @@ unpack() {
 tools=$target/tools
 PATH=$PATH:$tools/usr/bin
 
+# Debian has none.
+fetch_api_server() {
+    kube-apiserver --version &>/dev/null && return
+    command -v micromamba >/dev/null || { echo "Please install kube-apiserver, or micromamba to fetch it." >&2; exit 1; }
+    step "fetching kube-apiserver into $tools"
+    local scratch=$tools/conda
+    rm -rf "$scratch"
+    CONDA_PKGS_DIRS=$scratch/pkgs micromamba create -q -y --no-deps -r "$scratch/root" -p "$scratch/env" \
+        -c conda-forge kubernetes-server=1.34
+    install -D "$scratch/env/bin/kube-apiserver" "$tools/usr/bin/kube-apiserver"
+    rm -r "$scratch"
+}
+
 unpack_nginx() {
     PATH=$PATH:/usr/sbin
     local echo=lib/nginx/modules/ngx_http_echo_module.so

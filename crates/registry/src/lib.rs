@@ -1,4 +1,4 @@
-//! Who is in the fleet, in what order of seniority, and what the fleet should hold: in etcd or in a directory.
+//! Who is in the fleet, in what order of seniority, and what the fleet should hold: in Kubernetes, etcd or a directory.
 //!
 //! Seniority is the election. The longest-standing member of a domain holds that domain's seat, and
 //! a few seats, the council, are ranked in turn. A [`View`] is advice: it may be stale, and when the
@@ -9,6 +9,7 @@ mod directory;
 mod driver;
 mod etcd;
 mod keeper;
+mod kubernetes;
 pub mod memory;
 mod publisher;
 mod record;
@@ -32,11 +33,13 @@ use crate::{
     driver::Driver,
     etcd::Etcd,
     keeper::Keeper,
+    kubernetes::Kubernetes,
     publisher::{Reporter, Term},
 };
 pub use crate::{
     driver::{Labels, Roster},
     etcd::{EtcdConfig, EtcdLogin},
+    kubernetes::KubernetesConfig,
     record::{Edit, FleetId, Wishes},
 };
 
@@ -77,6 +80,7 @@ pub struct RegistryConfig {
 #[derive(Clone, Debug)]
 pub enum Backend {
     Etcd(EtcdConfig),
+    Kubernetes(KubernetesConfig),
     Directory(PathBuf),
     Alone,
 }
@@ -89,6 +93,8 @@ pub enum RegistryError {
     File { path: PathBuf, cause: io::Error },
     #[error("etcd is unavailable: {0}")]
     Etcd(String),
+    #[error("the Kubernetes API is unavailable: {0}")]
+    Kubernetes(String),
     #[error("it did not confirm the change, which may yet take effect ({0})")]
     Unconfirmed(Box<Self>),
 }
@@ -122,6 +128,7 @@ impl Registry {
         let (reporter, view) = publisher::start(me.clone(), labels, peers_dir);
         let driver: Arc<dyn Driver> = match backend {
             Backend::Etcd(config) => Arc::new(Etcd::new(config)?),
+            Backend::Kubernetes(config) => Arc::new(Kubernetes::new(config, &me)?),
             Backend::Directory(path) => Arc::new(Directory::open(path)?),
             Backend::Alone => {
                 reporter.listed(View::alone(&me), Term::default());

@@ -18,12 +18,12 @@ pub struct Report {
 }
 
 pub async fn examine(doctor: &Doctor) -> Report {
-    let check = "etcd";
+    let check = if matches!(doctor.config.registry, Backend::Kubernetes(_)) { "kubernetes" } else { "etcd" };
     let lost = |cause: String| {
         Finding::fail(
             check,
             cause,
-            "check --etcd and its credentials; meanwhile only remembered peers are used",
+            format!("check --{check} and its credentials; meanwhile only remembered peers are used"),
         )
     };
     // An agent that has just started is still registering.
@@ -81,7 +81,10 @@ fn judge_roster(check: &str, roster: &Roster, refusal: Option<String>, doctor: &
             "run `etcdctl alarm list` as the agents' user; if it is full, compact and defragment etcd, then disarm the alarm",
         )
     } else if let Some(cause) = refusal {
-        let advice = "check etcd's health, and let this agent's login write under /chainload/";
+        let advice = match doctor.config.registry {
+            Backend::Kubernetes(_) => "check the Role of this agent's account, and its namespace's quota",
+            _ => "check etcd's health, and let this agent's login write under /chainload/",
+        };
         Finding::fail(check, format!("{listed}, but takes no write from this one ({cause})"), advice)
     } else if let Some((a, b)) = roster.shared_addresses().first() {
         let found = format!("{} and {} have both registered {}", a.node, b.node, a.addr);

@@ -84,13 +84,14 @@ fn rights(group: Option<u32>, path: &Path) -> u32 {
 fn forgetfulness(config: &Config) -> Option<Finding> {
     let dir = &config.state_dir;
     let why = match config.registry {
-        Backend::Etcd(_) if chainload_cache::is_lost_in_a_reboot(dir) => "does not last",
-        Backend::Etcd(_) if access(dir, Access::WRITE_OK).is_err() => "cannot be written",
+        Backend::Directory(_) | Backend::Alone => return None,
+        _ if chainload_cache::is_lost_in_a_reboot(dir) => "does not last",
+        _ if access(dir, Access::WRITE_OK).is_err() => "cannot be written",
         _ => return None,
     };
     Some(Finding::warn(
         "state",
         format!("{} {why}, so peers will not be remembered through a reboot", dir.display()),
-        "give a --state-dir on a disk, or each node that starts while etcd is down reads storage alone",
+        "give a --state-dir on a disk, or each node that starts while the registry is down reads storage alone",
     ))
 }

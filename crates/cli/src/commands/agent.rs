@@ -11,7 +11,7 @@ use anyhow::{Context, bail, ensure};
 use chainload_agent::{Config, RelayConfig};
 use chainload_cache::TierConfig;
 use chainload_client::{DEFAULT_SOCKET, labels};
-use chainload_registry::{Backend, EtcdConfig, EtcdLogin};
+use chainload_registry::{Backend, EtcdConfig, EtcdLogin, KubernetesConfig};
 use chainload_wire::{Secret, Security, TlsFiles};
 use clap::{ArgAction, builder::BoolishValueParser, value_parser};
 use tracing_subscriber::{Layer, filter::Targets, prelude::*};
@@ -115,8 +115,16 @@ struct Tiers {
 }
 
 #[derive(clap::Args)]
-#[command(next_help_heading = "Membership (with neither --etcd nor --registry-dir, the agent works alone)")]
+#[command(
+    next_help_heading = "Membership (with no --kubernetes, --etcd or --registry-dir, the agent works alone)"
+)]
 struct Membership {
+    /// Join the fleet of this name in the Kubernetes API, in the pod's namespace
+    #[arg(long, env = "CHAINLOAD_KUBERNETES", value_name = "FLEET")]
+    kubernetes: Option<String>,
+    /// Outside a pod, a file whose current context names that API server and namespace
+    #[arg(long, env = "CHAINLOAD_KUBECONFIG", value_name = "PATH")]
+    kubeconfig: Option<PathBuf>,
     /// etcd's members, joined by commas
     #[arg(long, env = "CHAINLOAD_ETCD", value_name = "URL", value_delimiter = ',')]
     etcd: Vec<String>,
@@ -270,6 +278,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let private_files = [
         &access.secret_file,
         &access.tls_key,
+        &args.membership.kubeconfig,
         &args.membership.etcd_key,
         &args.membership.etcd_password_file,
     ];
@@ -347,6 +356,14 @@ fn nameable(tier: TierConfig) -> io::Result<TierConfig> {
 
 impl Membership {
     fn backend(self) -> anyhow::Result<Backend> {
+        if let Some(fleet) = self.kubernetes {
+            ensure!(
+                self.etcd.is_empty() && self.registry_dir.is_none(),
+                "--kubernetes goes with neither --etcd nor --registry-dir"
+            );
+            return Ok(Backend::Kubernetes(KubernetesConfig { fleet, kubeconfig: self.kubeconfig }));
+        }
+        ensure!(self.kubeconfig.is_none(), "--kubeconfig needs --kubernetes");
         if self.etcd.is_empty() {
             return Ok(self.registry_dir.map_or(Backend::Alone, Backend::Directory));
         }

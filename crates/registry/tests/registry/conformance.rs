@@ -42,6 +42,33 @@ impl Service for server::Etcd {
     }
 }
 
+impl Service for api_server::ApiServer {
+    type Backup = TempDir;
+
+    async fn start() -> Self {
+        Self::start().await
+    }
+
+    fn backend(&self) -> Backend {
+        self.fleet("fleet")
+    }
+
+    async fn back_up(&mut self) -> TempDir {
+        let backup = Service::back_up(&mut self.etcd).await;
+        while self.get("/api/v1/namespaces/default").await.is_none() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        backup
+    }
+
+    /// Kubernetes has its API servers stopped for that.
+    async fn restore(&mut self, backup: Option<TempDir>) {
+        self.kill();
+        Service::restore(&mut self.etcd, backup).await;
+        self.spawn().await;
+    }
+}
+
 struct Directory(TempDir);
 
 impl Directory {
@@ -88,6 +115,11 @@ macro_rules! on_every_backend {
             #[tokio::test]
             async fn etcd() {
                 super::$test(<crate::server::Etcd as Service>::start().await).await;
+            }
+
+            #[tokio::test]
+            async fn kubernetes() {
+                super::$test(crate::api_server::ApiServer::start().await).await;
             }
 
             #[tokio::test]

@@ -1,6 +1,8 @@
+mod api_server;
 mod conformance;
 mod council;
 mod directory;
+mod kubernetes;
 mod outages;
 mod security;
 mod server;

@@ -1,0 +1,235 @@
+//! The registry in one namespace of the Kubernetes API.
+//!
+//! ```text
+//! ConfigMap FLEET-agent-HASH    a member; it changes only once, to take its domain's seat
+//! Lease     FLEET-agent-HASH    its heartbeat and labels; nobody watches it, and it outlasts the member
+//! ConfigMap FLEET-pulse         written by whoever sweeps out the dead, and so shows that a watch works
+//! ConfigMap FLEET-record        the fleet's record
+//! ConfigMap FLEET-uses-DIGIT    a sixteenth of the times of use
+//! ```
+
+mod entry;
+mod session;
+mod sweep;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    error::Error,
+    path::PathBuf,
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use chainload_model::Digest;
+use futures::future::try_join_all;
+use k8s_openapi::api::{coordination::v1::Lease, core::v1::ConfigMap};
+use kube::{
+    Api, Client, Config,
+    api::{DeleteParams, ListParams, ObjectMeta, PostParams},
+    config::Kubeconfig,
+};
+use tokio::time::timeout;
+
+use crate::{
+    Peer, RegistryError, Roster,
+    driver::{Driver, Stored},
+    publisher::Reporter,
+};
+
+/// For one request. A heartbeat that is lost leaves time for another.
+const PATIENCE: Duration = Duration::from_secs(8);
+const FLEET: &str = "chainload/fleet";
+/// Who watches an object: `EVERYONE`, or one domain.
+const AUDIENCE: &str = "chainload/audience";
+const EVERYONE: &str = "everyone";
+const RECORD: &str = "record";
+
+type Result<T> = std::result::Result<T, RegistryError>;
+
+#[derive(Clone, Debug)]
+pub struct KubernetesConfig {
+    /// Begins the names of its objects.
+    pub fleet: String,
+    /// Its current context names the server and the namespace. Without it, they are the pod's.
+    pub kubeconfig: Option<PathBuf>,
+}
+
+pub struct Kubernetes {
+    fleet: String,
+    address: String,
+    /// The name of our entry and of our heartbeat.
+    own: String,
+    maps: Api<ConfigMap>,
+    leases: Api<Lease>,
+}
+
+impl Kubernetes {
+    pub fn new(KubernetesConfig { fleet, kubeconfig }: KubernetesConfig, me: &Peer) -> Result<Self> {
+        let is_word = |it: &str| {
+            let is_plain = it.bytes().all(|it| matches!(it, b'a'..=b'z' | b'0'..=b'9' | b'-'));
+            is_plain && !it.is_empty() && it.trim_matches('-') == it
+        };
+        if fleet.len() > 63 || !fleet.split('.').all(is_word) {
+            let rule = "1 to 63 small letters and digits, with dashes or dots between them";
+            return Err(RegistryError::Invalid(format!("a fleet's name must be {rule}, not {fleet:?}")));
+        }
+        let connect = || -> std::result::Result<_, Box<dyn Error>> {
+            let mut config = match &kubeconfig {
+                // It waits for nothing.
+                Some(path) => futures::executor::block_on(Config::from_custom_kubeconfig(
+                    Kubeconfig::read_from(path)?,
+                    &Default::default(),
+                ))?,
+                None => {
+                    Config::incluster().map_err(|it| format!("outside a pod, give --kubeconfig ({it})"))?
+                }
+            };
+            // A write that is repeated may conflict with itself, and so seem not to have happened.
+            config.default_retry = false;
+            // The environment's proxy is for storage.
+            config.proxy_url = None;
+            Ok((
+                format!("{} {}/{fleet}", config.cluster_url, config.default_namespace),
+                Client::try_from(config)?,
+            ))
+        };
+        let (address, client) =
+            connect().map_err(|it| RegistryError::Invalid(format!("cannot use the Kubernetes API: {it}")))?;
+        let (maps, leases) = (Api::default_namespaced(client.clone()), Api::default_namespaced(client));
+        let own = format!("{fleet}-agent-{}", hash(&format!("{}\n{}\n{}", me.domain, me.node, me.addr)));
+        Ok(Self { fleet, address, own, maps, leases })
+    }
+
+    fn name(&self, part: &str) -> String {
+        format!("{}-{part}", self.fleet)
+    }
+
+    fn metadata(&self, name: &str, audience: Option<&str>) -> ObjectMeta {
+        let labels = [(FLEET, &*self.fleet)].into_iter().chain(audience.map(|it| (AUDIENCE, it)));
+        let labels = Some(labels.map(|(key, value)| (key.into(), value.into())).collect());
+        ObjectMeta { name: Some(name.into()), labels, ..Default::default() }
+    }
+
+    /// A ConfigMap with one key, which replaces that revision.
+    fn map(&self, name: &str, audience: &str, revision: &str, text: String) -> ConfigMap {
+        let resource_version = Some(revision.to_owned()).filter(|it| !it.is_empty());
+        let metadata = ObjectMeta { resource_version, ..self.metadata(name, Some(audience)) };
+        ConfigMap { metadata, data: Some([("text".into(), text)].into()), ..Default::default() }
+    }
+
+    /// Creates it if it names no revision. `false` means that it was refused, and is worth planning again.
+    async fn put(&self, map: &ConfigMap) -> Result<bool> {
+        let (params, ObjectMeta { name, resource_version, .. }) = (PostParams::default(), &map.metadata);
+        ask(async {
+            let outcome = match resource_version.as_ref().and(name.as_ref()) {
+                Some(name) => self.maps.replace(name, &params, map).await,
+                None => self.maps.create(&params, map).await,
+            };
+            match outcome {
+                Err(kube::Error::Api(it)) if it.code == 409 => Ok(false),
+                Err(kube::Error::Api(it)) if it.code == 404 && resource_version.is_some() => Ok(false),
+                outcome => outcome.map(|_| true),
+            }
+        })
+        .await
+    }
+
+    /// Every member, and then every heartbeat, since a member's heartbeat is the older.
+    async fn list_fleet(&self) -> Result<(Vec<ConfigMap>, Vec<Lease>)> {
+        let ours = format!("{FLEET}={}", self.fleet);
+        let but_record = format!("metadata.name!={}", self.name(RECORD));
+        let watched = ListParams::default().labels(&format!("{ours},{AUDIENCE}")).fields(&but_record);
+        let maps = ask(self.maps.list(&watched)).await?.items;
+        Ok((maps, ask(self.leases.list(&ListParams::default().labels(&ours))).await?.items))
+    }
+
+    fn shard(&self, name: &str) -> String {
+        self.name(&format!("uses-{}", &hash(name)[..1]))
+    }
+}
+
+#[async_trait]
+impl Driver for Kubernetes {
+    fn addresses(&self) -> Vec<String> {
+        vec![self.address.clone()]
+    }
+
+    async fn take_part(&self, me: &Peer, reporter: &Reporter) {
+        session::run(self, me, reporter).await
+    }
+
+    async fn leave(&self) {
+        _ = ask(self.maps.delete_opt(&self.own, &DeleteParams::default())).await;
+    }
+
+    async fn roster(&self, _: &Reporter) -> Result<Roster> {
+        let (maps, leases) = self.list_fleet().await?;
+        let mut entries = Vec::from_iter(maps.iter().filter_map(entry::Entry::of));
+        entries.sort();
+        let labels: std::collections::HashMap<_, _> = leases.iter().filter_map(entry::card_in).collect();
+        let (registered, absent) = (entries.into_iter().map(|it| it.peer).collect(), labels.keys().cloned());
+        Ok(Roster { registered, absent: absent.collect(), labels, ..Roster::default() })
+    }
+
+    async fn read(&self) -> Result<Stored> {
+        Ok(ask(self.maps.get_opt(&self.name(RECORD))).await?.as_ref().map(stored_in).unwrap_or_default())
+    }
+
+    async fn swap(&self, revision: &str, text: String) -> Result<bool> {
+        self.put(&self.map(&self.name(RECORD), EVERYONE, revision, text)).await
+    }
+
+    async fn times_of_use(&self, names: &[String]) -> Result<Vec<Option<f64>>> {
+        let shards = BTreeSet::from_iter(names.iter().map(|it| self.shard(it)));
+        let found = try_join_all(shards.iter().map(|it| ask(self.maps.get_opt(it)))).await?;
+        let times = BTreeMap::from_iter(found.into_iter().filter_map(|it| it?.data).flatten());
+        Ok(names.iter().map(|it| times.get(it)?.parse().ok()).collect())
+    }
+
+    async fn raise_time_of_use(&self, name: &str, time: f64, enough: f64) -> Result<()> {
+        let shard = self.shard(name);
+        loop {
+            let empty = ConfigMap { metadata: self.metadata(&shard, None), ..Default::default() };
+            let mut map = ask(self.maps.get_opt(&shard)).await?.unwrap_or(empty);
+            let before = map.data.get_or_insert_default().insert(name.into(), time.to_string());
+            if before.is_some_and(|it| it.parse().is_ok_and(|it: f64| it >= enough)) || self.put(&map).await?
+            {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn check_may_write(&self) -> Result<()> {
+        let params = PostParams { dry_run: true, ..Default::default() };
+        let probe = self.map(&self.name("probe"), EVERYONE, "", String::new());
+        ask(self.maps.create(&params, &probe)).await.map(drop)
+    }
+}
+
+async fn ask<T>(request: impl Future<Output = kube::Result<T>>) -> Result<T> {
+    timeout(PATIENCE, request).await.map_err(|_| unavailable("it does not answer"))?.map_err(describe)
+}
+
+fn describe(error: kube::Error) -> RegistryError {
+    match &error {
+        kube::Error::Api(status) => unavailable(&status.message),
+        _ => {
+            let causes = std::iter::successors(Some(&error as &dyn Error), |&it| it.source());
+            unavailable(&causes.last().unwrap_or(&error).to_string())
+        }
+    }
+}
+
+fn unavailable(cause: &str) -> RegistryError {
+    RegistryError::Kubernetes(cause.into())
+}
+
+fn stored_in(map: &ConfigMap) -> Stored {
+    let text = map.data.as_ref().and_then(|it| it.get("text")).cloned().unwrap_or_default();
+    Stored { text, revision: map.metadata.resource_version.clone().unwrap_or_default() }
+}
+
+/// Makes any text fit for a name or a label.
+fn hash(text: &str) -> String {
+    Digest::of(text.as_bytes()).to_string()[..24].into()
+}

@@ -1,0 +1,30 @@
+# Members and the record in the Kubernetes API
+
+Managed Kubernetes has no etcd to offer, so the chart needed one that somebody else ran. The API server has no leases that expire and no transactions, and it is shared:
+the aim was under 20 requests a second from 200 idle agents.
+
+## Who is alive?
+
+| option | cost at 200 agents | verdict |
+| --- | --- | --- |
+| Pods' readiness | no requests | A dead node's pod stays ready for 40 s or more, an agent outside a pod has none, and every status change of a pod reaches every watcher. |
+| A Lease each, renewed every 3 s as in etcd | 67 requests a second | Too many. |
+| A Lease each, watched by its domain | 13 requests, but 2,700 events a second in one domain | The server's work grows with the square of a domain. |
+| Each agent checks its neighbour's Lease | 27 requests a second | Too many, and a dead rack unravels one agent at a time. |
+| **Heartbeats that nobody watches, and one sweeper** | 15.3 requests a second, measured | Chosen. |
+
+All but the last are sums, and were not built. The sweeper compares revisions by its own clock, and forgets them whenever its session fails, so an outage expires nobody.
+It is chosen by writing one object, the pulse. Everyone hears that, so it also proves a watch alive, and carries the fleet's size, from which the heartbeats' period follows.
+
+## Seats
+
+A second object for each seat would need a transaction to go with its member. Instead the member's label changes from its domain's hash to `everyone`, and one selector,
+`in (everyone, OURS)`, serves the whole watch. There is no council: a member changes twice in its life, so to hear of every seat costs little. That was not measured beyond 200 agents.
+Seniority is the order of `resourceVersion`s, which are numbers in every server that uses etcd.
+
+Custom resources would have read better, but need a cluster-wide definition that Helm never upgrades.
+
+## Wrong guesses
+
+- The pulse at first held only the count. The server drops a write that changes nothing, so every watch seemed silent, sessions began again, and nobody ever expired.
+- `kube` repeats a request after 429, 503 and 504 by default. A repeated write can conflict with itself, which the record would take for "surely not written". That is off.
