@@ -26,6 +26,8 @@ pub enum Outcome {
     Pinned,
     Loading,
     Failed(String),
+    /// It failed, but may take effect.
+    Unsure(String),
     /// It may or may not have acted.
     NoAnswer,
 }

@@ -60,7 +60,7 @@ impl Keeper {
             let found = memory::read(dir, FILE)?;
             found.map_or_else(|| Some(earlier()?.into_memory(date())), |it| memory::decode::<Memory>(&it))
         };
-        let replica = Replica::recall(&driver.addresses(), state_dir.and_then(recall));
+        let replica = Replica::recall(&driver.addresses(), &security.seals(b""), state_dir.and_then(recall));
         let state = State { replica, counted: Instant::now(), heard: String::new(), stored: None }.into();
         let (wishes, changes, saved) = Default::default();
         Self { driver, security, state, wishes, changes, saved }
@@ -134,7 +134,10 @@ impl Keeper {
     fn hear(&self, text: &str) -> Option<Record> {
         let (opened, mut state) = (seal::open(text, &self.security), self.state());
         text.clone_into(&mut state.heard);
-        opened.as_ref().inspect(|it| state.replica.hear(&it.record));
+        match &opened {
+            Some(it) => state.replica.hear(&it.record),
+            None => seal::unchecked(text).for_each(|it| state.replica.glimpse(&it)),
+        }
         let stored = opened.filter(|it| it.is_fully_sealed).map(|it| (it.record, self.security.seals(b"")));
         if state.stored != stored || self.wishes.borrow().is_none() {
             state.stored = stored;
@@ -205,7 +208,8 @@ impl Keeper {
         let (mut changes, mut has_warned) = (self.changes.subscribe(), false);
         loop {
             let count = *changes.borrow_and_update();
-            let bytes = self.state().replica.memory().filter(|_| count > 0).map(memory::encode);
+            let known = self.state().replica.memory(self.security.seals(b""));
+            let bytes = known.filter(|_| count > 0).as_ref().map(memory::encode);
             let mut pause = Duration::MAX;
             if let Some((dir, bytes)) = dir.clone().zip(bytes)
                 && let Err(error) = memory::save(dir, FILE, bytes).await

@@ -80,6 +80,10 @@ impl Commander {
             outcomes.push(Some(answer).filter(|it| matches!(it.1, Outcome::NotCached | Outcome::NoAnswer))?);
         }
         drop(answers);
+        // They were told nothing, so their outcome is known.
+        for (_, outcome) in outcomes.iter_mut().filter(|it| it.1 == Outcome::NoAnswer) {
+            *outcome = Outcome::Failed("not answering".into());
+        }
         Some(Report { outcomes, absent: fleet.absent, is_recorded: false, registry_error: fleet.doubt })
     }
 

@@ -19,13 +19,16 @@ use chainload_model::Digest;
 use chainload_registry::{Registry, Wishes, memory};
 use chainload_wire::Security;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
 
 use crate::{
     manage::Manager,
     wanted::{
         Wanted,
-        duties::{Duty, Obeyed},
+        duties::{Duty, Local, Obeyed},
     },
 };
 
@@ -48,6 +51,8 @@ pub struct Orders {
     /// That of the pins, so that what was obeyed is lost only with them.
     folder: Option<PathBuf>,
     obeyed: Mutex<Obeyed>,
+    /// A load or a call has changed what is obeyed.
+    news: Notify,
     /// The last try at each version's duty of each kind. It is locked during a try.
     tries: tokio::sync::Mutex<HashMap<(Digest, Action), Try>>,
     /// What the folder has, once it has been read. It is locked during a read or a write.
@@ -71,8 +76,8 @@ impl Orders {
         pins: &Path,
     ) -> Self {
         let folder = pins.parent().filter(|_| registry.is_shared()).map(PathBuf::from);
-        let (obeyed, tries, saved) = Default::default();
-        Self { me, security, registry, cache, manager, folder, obeyed, tries, saved }
+        let (obeyed, news, tries, saved) = Default::default();
+        Self { me, security, registry, cache, manager, folder, obeyed, news, tries, saved }
     }
 
     /// Without a secret anybody could have written an order, so only those count that a peer asks about.
@@ -118,6 +123,8 @@ impl Orders {
             tokio::select! {
                 _ = changes.changed() => changes.mark_changed(),
                 () = sleep(BETWEEN_LOOKS), if !duties.is_empty() => {}
+                // Hundreds of adapters share a few writes.
+                () = async { self.news.notified().await; sleep(MOMENT).await } => {}
             }
         }
     }
@@ -142,7 +149,11 @@ impl Orders {
         }
         tokio::join!(self.registry.remember(), self.sync());
         let mut tries = self.tries.lock().await;
-        let duties = changes.borrow().as_ref().map(Wanted::of).unwrap_or_default().duties(&self.me);
+        let wanted = changes.borrow().as_ref().map(Wanted::of).unwrap_or_default();
+        self.obeyed.lock().hear(&wanted);
+        self.obeyed.lock().handle_call(action, model.digest, number);
+        self.news.notify_one();
+        let duties = wanted.duties(&self.me);
         let duty = duties
             .iter()
             .find(|it| (it.model.digest, it.action) == (model.digest, action) && it.number >= number);
@@ -158,23 +169,26 @@ impl Orders {
         self.carry_out(duty, false, &mut tries).await
     }
 
-    /// Before a local `pin` or `unpin`, which overrides the orders so far. Out of touch with the registry, only the date
-    /// can tell which those are.
-    pub async fn make_way_for(&self, action: Action, digest: Digest) {
-        if action == Action::Pin && self.cache.manifest(digest).is_none() {
+    /// Before a local `pin` or `unpin`, which overrides the orders so far.
+    pub async fn make_way_for(&self, act: Local, digest: Digest) {
+        if act == Local::Pin && self.cache.manifest(digest).is_none() {
             return;
         }
         let is_current = self.registry.is_connected()
             && matches!(timeout(LOCAL_TIMEOUT, self.registry.read_wishes()).await, Ok(Ok(_)));
         let wanted = self.registry.watch_wishes().borrow().as_ref().map(Wanted::of);
-        let date = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let unheard = (!is_current).then_some(date);
-        let duties =
-            wanted.unwrap_or_default().duties(&self.me).into_iter().filter(|it| it.model.digest == digest);
-        if let Some(number) = duties.map(|it| it.number).chain(unheard).max() {
-            self.obeyed.lock().handle_local(action, digest, number);
-            self.sync().await;
+        wanted.inspect(|it| self.obeyed.lock().hear(it));
+        if !is_current {
+            self.obeyed.lock().assume_heard(digest, date());
         }
+        self.obeyed.lock().handle_local(act, digest, date());
+        self.sync().await;
+    }
+
+    /// A reader's load overrides the evictions so far, unless one is waiting here. It does not wait for the disk.
+    pub fn note_load(&self, digest: Digest) {
+        self.obeyed.lock().handle_local(Local::Load, digest, date());
+        self.news.notify_one();
     }
 
     async fn carry_out(
@@ -187,7 +201,9 @@ impl Orders {
         let mut outcome = self.act(duty.action, &duty.model, given).await;
         if outcome == Outcome::Loading {
             sleep(MOMENT).await;
-            outcome = self.act(duty.action, &duty.model, given).await;
+            if !self.obeyed.lock().has(duty) {
+                outcome = self.act(duty.action, &duty.model, given).await;
+            }
         }
         let last = Try { number: duty.number, ended: Instant::now(), outcome: outcome.clone() };
         tries.insert((duty.model.digest, duty.action), last);
@@ -206,6 +222,7 @@ impl Orders {
             Err(ManageError::Leased(_)) => Outcome::Leased,
             Err(ManageError::Pinned) => Outcome::Pinned,
             Err(ManageError::Loading) => Outcome::Loading,
+            Err(error @ ManageError::OutcomeUnknown(..)) => Outcome::Unsure(error.to_string()),
             Err(error) => Outcome::Failed(error.to_string()),
         }
     }
@@ -245,6 +262,11 @@ impl Orders {
     }
 }
 
+/// On the scale of the record's numbers.
+fn date() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
 fn is_possible(duty: &Duty, copy: Option<&VersionStatus>) -> bool {
     match duty.action {
         Action::Pin => copy.is_some(),
@@ -255,11 +277,9 @@ fn is_possible(duty: &Duty, copy: Option<&VersionStatus>) -> bool {
 
 fn is_final(action: Action, outcome: &Outcome) -> bool {
     match outcome {
-        Outcome::Leased | Outcome::Pinned | Outcome::Loading | Outcome::Failed(_) | Outcome::NoAnswer => {
-            false
-        }
+        Outcome::Done | Outcome::DoneUntilReboot => true,
         Outcome::NotCached => action != Action::Pin,
-        _ => true,
+        _ => false,
     }
 }
 

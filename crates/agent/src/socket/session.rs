@@ -39,6 +39,7 @@ use crate::{
     loads::{Load, Offered, Reader, early},
     refusal,
     report::Detail,
+    wanted::duties::Local,
 };
 
 /// A name in a question is sent to every node.
@@ -178,7 +179,7 @@ impl Session<'_> {
                 return Ok(Some(Reply::Diagnosis(agent.doctor.diagnose(model.as_ref(), link_speed).await)));
             }
             Request::Pin { model } => {
-                self.obey(agent.commander.orders.make_way_for(Action::Pin, model.digest)).await?;
+                self.obey(agent.commander.orders.make_way_for(Local::Pin, model.digest)).await?;
                 let outcome = self.obey(agent.manager.manage(Action::Pin, &model)).await??;
                 return Ok(Some(Reply::Done {
                     until_reboot: outcome == Outcome::DoneUntilReboot,
@@ -186,7 +187,7 @@ impl Session<'_> {
                 }));
             }
             Request::Unpin { model } => {
-                self.obey(agent.commander.orders.make_way_for(Action::Unpin, model.digest)).await?;
+                self.obey(agent.commander.orders.make_way_for(Local::Unpin, model.digest)).await?;
                 self.obey(agent.manager.manage(Action::Unpin, &model)).await??;
             }
             Request::Forget => self.obey(agent.manager.forget()).await??,
@@ -313,6 +314,9 @@ impl Session<'_> {
             Some(Tier::Disk) => return Err(bad_request("readers are served only from memory").into()),
         };
         let (agent, asked, name) = (self.agent, Instant::now(), model.short());
+        if !has_lease {
+            with.iter().chain([&model]).for_each(|it| agent.commander.orders.note_load(it.digest));
+        }
         let _drawn =
             self.attend(self.share.draw(with.len()), behind_own_loads).await.context("it hung up")?;
         self.await_searches(&Vec::from_iter(with.iter().chain([&model]))).await?;

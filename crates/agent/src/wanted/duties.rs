@@ -2,6 +2,10 @@
 //!
 //! For a version's pin, and for its copy, only the newest order that concerns the node counts. The node carries it out
 //! once, as soon as it can. So a withdrawal ends no lease and refuses no load, and a later local command stands.
+//!
+//! One rule says what is later. A local `pin`, `unpin` or load comes after every order for its version that the node had
+//! heard of, whatever its targets, and after every order with an earlier date. An order that a peer asks about
+//! sets that date aside, so a wrong clock makes no node disobey that has kept in touch with the registry.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -15,6 +19,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Verb, Wanted};
 
+/// Of the versions that the record does not name. They take about 200 kB.
+pub(super) const MOST_UNORDERED: usize = 1024;
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Duty {
     pub action: Action,
@@ -24,17 +31,42 @@ pub struct Duty {
     pub is_declared: bool,
 }
 
-/// What a node has carried out. It outlasts a restart.
+/// Which orders are over for a node. It outlasts a restart, and no state of the record sets it back.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Obeyed(BTreeMap<Digest, Done>);
+pub struct Obeyed {
+    versions: BTreeMap<Digest, Done>,
+    /// The date that stands for every version which has been dropped for room.
+    floor: u64,
+}
 
-/// Orders up to these numbers are over.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Done {
-    pin: u64,
-    copy: u64,
+    pin: Mark,
+    copy: Mark,
+    /// The highest number that the record has had for it.
+    heard: u64,
+    /// The record names it, so it is not dropped.
+    is_named: bool,
+    /// An eviction is waiting for its readers, and a further one does not call that off.
+    is_leaving: bool,
     /// Only a declaration has pinned it.
     declared: Option<ModelRef>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Mark {
+    /// Orders up to this are over.
+    number: u64,
+    /// Of the last local act, in milliseconds as numbers are. Orders below this are over too.
+    date: u64,
+}
+
+/// What is done on the node itself.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Local {
+    Pin,
+    Unpin,
+    Load,
 }
 
 impl Wanted {
@@ -87,38 +119,61 @@ impl Wanted {
 impl Obeyed {
     /// Adds what was done before these.
     pub fn take_in(&mut self, earlier: &Self) {
-        for (digest, old) in &earlier.0 {
-            let done = self.0.entry(*digest).or_insert_with(|| old.clone());
-            (done.pin, done.copy) = (done.pin.max(old.pin), done.copy.max(old.copy));
+        for (digest, done) in &mut self.versions {
+            let old = earlier.of(digest);
+            if done.pin == Mark::default() {
+                done.declared = old.declared;
+            }
+            done.heard = done.heard.max(old.heard);
+            for (mark, before) in [(&mut done.pin, old.pin), (&mut done.copy, old.copy)] {
+                mark.raise(before.number, before.date);
+            }
+        }
+        for (digest, old) in &earlier.versions {
+            self.versions.entry(*digest).or_insert_with(|| old.clone());
+        }
+        self.floor = self.floor.max(earlier.floor);
+    }
+
+    /// Nobody asks how a declaration went, so a wrong date would hold it back for good.
+    pub fn has(&self, duty: &Duty) -> bool {
+        let mark = *self.of(&duty.model.digest).mark(duty.action);
+        duty.number <= mark.number || (duty.number < mark.date && !duty.is_declared)
+    }
+
+    pub fn hear(&mut self, wanted: &Wanted) {
+        self.versions.values_mut().for_each(|it| it.is_named = false);
+        let declared = wanted.rollouts.iter().filter(|it| it.pin).map(|it| (it.model.digest, it.number));
+        for (digest, number) in wanted.orders.iter().map(|it| (it.model.digest, it.number)).chain(declared) {
+            let done = self.entry(digest);
+            (done.heard, done.is_named) = (done.heard.max(number), true);
         }
     }
 
-    pub fn has(&self, duty: &Duty) -> bool {
-        let done = self.0.get(&duty.model.digest);
-        done.is_some_and(|it| duty.number <= if duty.action == Action::Evict { it.copy } else { it.pin })
+    /// For a command that could not read the record. A call about an order may be on its way, and outlive its client.
+    pub fn assume_heard(&mut self, digest: Digest, date: u64) {
+        let done = self.entry(digest);
+        done.heard = done.heard.max(date);
     }
 
     /// Takes in the record as it is now, and returns what is left to do.
     pub fn review(&mut self, wanted: &Wanted, me: &Member) -> Vec<Duty> {
+        self.hear(wanted);
         let mut duties = wanted.duties(me);
         let standing = HashSet::<_>::from_iter(duties.iter().map(|it| (it.model.digest, it.action)));
         // One that was overtaken must not come back when the later rollout ends.
         for order in wanted.orders.iter().filter(|it| it.verb == Verb::Evict && it.targets.include(me)) {
             if !standing.contains(&(order.model.digest, Action::Evict)) {
-                let done = self.0.entry(order.model.digest).or_default();
-                done.copy = done.copy.max(order.number);
+                self.entry(order.model.digest).copy.raise(order.number, 0);
             }
         }
-        let ordered = HashSet::<_>::from_iter(wanted.orders.iter().map(|it| it.model.digest));
         let is_pinned = |digest: &Digest| standing.contains(&(*digest, Action::Pin));
-        // A local command that is dated after all of these may yet meet an order that we have not heard of.
-        let newest = wanted.orders.first().map_or(0, |it| it.number);
-        self.0.retain(|digest, it| {
-            ordered.contains(digest) || is_pinned(digest) || it.declared.is_some() || it.pin > newest
-        });
         duties.retain(|it| !self.has(it));
-        for (_, done) in self.0.iter().filter(|it| !is_pinned(it.0)) {
-            let number = done.pin;
+        let evictions = duties.iter().filter(|it| it.action == Action::Evict);
+        let leaving = HashSet::<_>::from_iter(evictions.map(|it| it.model.digest));
+        self.versions.iter_mut().for_each(|(digest, it)| it.is_leaving = leaving.contains(digest));
+        for (_, done) in self.versions.iter().filter(|it| !is_pinned(it.0)) {
+            let number = done.pin.number;
             duties.extend(done.declared.clone().map(|model| Duty {
                 action: Action::Unpin,
                 model,
@@ -130,22 +185,80 @@ impl Obeyed {
     }
 
     pub fn handle_done(&mut self, duty: &Duty, was_pinned: bool) {
-        let done = self.0.entry(duty.model.digest).or_default();
-        if duty.action == Action::Evict {
-            done.copy = done.copy.max(duty.number);
+        let done = self.entry(duty.model.digest);
+        if duty.is_declared && duty.action == Action::Unpin {
+            // Its declaration counts again if it comes back, as it does after a loss of the registry.
+            if done.declared.take().is_some() {
+                done.pin.number = done.pin.number.saturating_sub(1);
+            }
             return;
         }
-        let is_ours =
-            duty.is_declared && duty.action == Action::Pin && (done.declared.is_some() || !was_pinned);
-        (done.pin, done.declared) = (done.pin.max(duty.number), is_ours.then(|| duty.model.clone()));
+        done.mark(duty.action).raise(duty.number, 0);
+        if duty.action == Action::Evict {
+            done.is_leaving = false;
+        } else {
+            let is_ours = duty.is_declared && (done.declared.is_some() || !was_pinned);
+            done.declared = is_ours.then(|| duty.model.clone());
+        }
     }
 
-    /// A local `pin` or `unpin` overrides the orders up to this number.
-    pub fn handle_local(&mut self, action: Action, digest: Digest, number: u64) {
-        let done = self.0.entry(digest).or_default();
-        (done.pin, done.declared) = (done.pin.max(number), None);
-        if action == Action::Pin {
-            done.copy = done.copy.max(number);
+    pub fn handle_local(&mut self, act: Local, digest: Digest, date: u64) {
+        let done = self.entry(digest);
+        if act != Local::Load {
+            done.pin.raise(done.heard, date);
+            done.declared = None;
         }
+        if act == Local::Pin || (act == Local::Load && !done.is_leaving) {
+            done.copy.raise(done.heard, date);
+            done.is_leaving = false;
+        }
+        self.make_room();
+    }
+
+    /// A peer asks about this order, so it is new: later than all that was done before we heard of it.
+    pub fn handle_call(&mut self, action: Action, digest: Digest, number: u64) {
+        let done = self.entry(digest);
+        let mark = done.mark(action);
+        if mark.number < number {
+            mark.date = mark.date.min(number);
+            done.is_leaving |= action == Action::Evict;
+        }
+    }
+
+    fn of(&self, digest: &Digest) -> Done {
+        let mark = Mark { number: 0, date: self.floor };
+        self.versions.get(digest).cloned().unwrap_or(Done { pin: mark, copy: mark, ..Done::default() })
+    }
+
+    fn entry(&mut self, digest: Digest) -> &mut Done {
+        let done = self.of(&digest);
+        self.versions.entry(digest).or_insert(done)
+    }
+
+    fn make_room(&mut self) {
+        let spare = self.versions.iter().filter(|(_, it)| !it.is_named && it.declared.is_none());
+        let mut spare = Vec::from_iter(spare.map(|(digest, it)| (it.pin.end().max(it.copy.end()), *digest)));
+        spare.sort_by_key(|it| std::cmp::Reverse(it.0));
+        for (end, digest) in spare.into_iter().skip(MOST_UNORDERED) {
+            self.versions.remove(&digest);
+            self.floor = self.floor.max(end);
+        }
+    }
+}
+
+impl Done {
+    fn mark(&mut self, action: Action) -> &mut Mark {
+        if action == Action::Evict { &mut self.copy } else { &mut self.pin }
+    }
+}
+
+impl Mark {
+    fn raise(&mut self, number: u64, date: u64) {
+        *self = Self { number: self.number.max(number), date: self.date.max(date) };
+    }
+
+    /// The lowest number that is not over.
+    fn end(self) -> u64 {
+        self.date.max(self.number.saturating_add(1))
     }
 }

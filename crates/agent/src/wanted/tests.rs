@@ -3,7 +3,10 @@
 use chainload_client::{command::Action, status::Member};
 use proptest::{collection::vec, prelude::*};
 
-use super::{duties::Obeyed, *};
+use super::{
+    duties::{Local, MOST_UNORDERED, Obeyed},
+    *,
+};
 
 fn model(version: u8) -> ModelRef {
     ModelRef { name: "m".into(), digest: Digest([version; 32]) }
@@ -39,7 +42,7 @@ struct Record {
 
 impl Record {
     fn edit(&mut self, plan: impl FnOnce(&mut Edit)) {
-        self.number += 1;
+        self.number += 2;
         let mut edit = Edit::new(self.number, self.wishes.clone());
         plan(&mut edit);
         self.wishes = edit.outcome();
@@ -60,6 +63,15 @@ struct Node {
 }
 
 impl Node {
+    /// Just after the record's last edit.
+    fn note(&mut self, act: Local, record: &Record) {
+        self.obeyed.handle_local(act, model(0).digest, record.number + 1);
+    }
+
+    fn would_evict(&mut self, wishes: &Wishes) -> bool {
+        self.obeyed.review(&Wanted::of(wishes), &me()).iter().any(|it| it.action == Action::Evict)
+    }
+
     /// Returns how many duties it carried out.
     fn settle(&mut self, record: &Record) -> usize {
         let mut count = 0;
@@ -84,11 +96,13 @@ impl Node {
 enum Event {
     Order(Verb, usize),
     Prefetch(usize),
-    Local(Action),
+    Local(Local),
     Lease(bool),
     /// Between these, it is absent.
     Settle,
     Restart,
+    /// It is shown the record as it was this many events ago, or empty, and does nothing about it.
+    Stale(usize),
 }
 
 fn event() -> impl Strategy<Value = Event> {
@@ -96,7 +110,8 @@ fn event() -> impl Strategy<Value = Event> {
     prop_oneof![
         5 => (verb, 0..3usize).prop_map(|(verb, which)| Event::Order(verb, which)),
         1 => (0..3usize).prop_map(Event::Prefetch),
-        1 => prop::sample::select(&[Action::Pin, Action::Unpin]).prop_map(Event::Local),
+        2 => prop::sample::select(&[Local::Pin, Local::Unpin]).prop_map(Event::Local),
+        2 => (0..8usize).prop_map(Event::Stale),
         2 => any::<bool>().prop_map(Event::Lease),
         4 => prop::sample::select(&[Event::Settle, Event::Settle, Event::Restart]),
     ]
@@ -109,7 +124,9 @@ proptest! {
     fn a_node_ends_as_the_last_commands_for_it_say_however_long_it_is_absent(history in vec(event(), 0..30)) {
         let (mut record, mut node) = (Record::default(), Node { is_cached: true, ..Node::default() });
         let (mut should_be_pinned, mut should_go, mut may_go) = (false, false, false);
+        let (mut past, mut is_waiting) = (vec![Wishes::new()], false);
         for event in history.into_iter().chain([Event::Lease(false), Event::Settle]) {
+            past.push(record.wishes.clone());
             match event {
                 Event::Order(verb, which) => {
                     record.edit(|it| _ = order(it, verb, &model(0), &targets(which)));
@@ -125,17 +142,25 @@ proptest! {
                     (should_go, may_go) = (should_go && which == 2, may_go && which == 2);
                 }
                 Event::Local(action) if node.is_cached => {
-                    (node.is_pinned, should_be_pinned) = (action == Action::Pin, action == Action::Pin);
+                    (node.is_pinned, should_be_pinned) = (action == Local::Pin, action == Local::Pin);
                     (should_go, may_go) = (should_go && !node.is_pinned, may_go && !node.is_pinned);
-                    node.obeyed.handle_local(action, model(0).digest, record.number);
+                    is_waiting &= !node.is_pinned;
+                    node.note(action, &record);
                 }
                 Event::Local(_) => {}
-                Event::Lease(is_leased) => (node.is_leased, node.is_cached) = (is_leased, node.is_cached || is_leased),
+                Event::Lease(false) => node.is_leased = false,
+                Event::Lease(true) => {
+                    (node.is_leased, node.is_cached) = (true, true);
+                    (should_go, may_go) = (should_go && is_waiting, may_go && is_waiting);
+                    node.note(Local::Load, &record);
+                }
+                Event::Stale(age) => is_waiting = node.would_evict(&past[past.len().saturating_sub(age + 1)]),
                 Event::Restart => node.obeyed = serde_json::from_value(json!(node.obeyed)).unwrap(),
                 Event::Settle => {
                     let was_cached = node.is_cached;
                     node.settle(&record);
                     prop_assert_eq!(node.settle(&record), 0, "an order is carried out twice");
+                    is_waiting = node.would_evict(&record.wishes);
                     prop_assert!(node.is_cached || !was_cached || may_go, "it went unasked, or after it was wanted again");
                     prop_assert_eq!(node.is_pinned, should_be_pinned && node.is_cached);
                     if !node.is_leased && !node.is_pinned {
@@ -174,11 +199,58 @@ fn a_declared_pin_follows_its_tag_and_ends_with_its_declaration_unless_it_was_th
 fn a_local_pin_outlasts_an_earlier_order_that_is_heard_only_afterwards() {
     let (mut record, mut node) =
         (Record::default(), Node { is_cached: true, is_pinned: true, ..Node::default() });
-    node.obeyed.handle_local(Action::Pin, model(0).digest, 2);
+    node.obeyed.handle_local(Local::Pin, model(0).digest, 5);
     node.settle(&record);
     for is_pinned in [true, true, false] {
         record.edit(|it| _ = order(it, Verb::Unpin, &model(0), &targets(0)));
         node.settle(&record);
+        assert_eq!(node.is_pinned, is_pinned);
+    }
+}
+
+#[test]
+fn with_any_clock_a_local_pin_outlasts_an_order_that_was_heard_and_yields_to_a_new_one() {
+    for date in [0, u64::MAX] {
+        let (mut record, mut node) =
+            (Record::default(), Node { is_cached: true, is_pinned: true, ..Node::default() });
+        record.edit(|it| _ = order(it, Verb::Unpin, &model(0), &targets(2)));
+        node.settle(&record);
+        node.obeyed.handle_local(Local::Pin, model(0).digest, date);
+        // It has become one of that order's targets.
+        assert_eq!(node.obeyed.review(&record.wanted(), &Member { node: "other".into(), ..me() }), []);
+        record.edit(|it| _ = order(it, Verb::Unpin, &model(0), &targets(0)));
+        node.obeyed.handle_call(Action::Unpin, model(0).digest, record.number);
+        node.settle(&record);
+        assert!(!node.is_pinned);
+    }
+}
+
+#[test]
+fn a_local_pin_that_is_dropped_for_room_still_outlasts_earlier_orders_and_an_open_one_stays_open() {
+    let (mut record, mut node) =
+        (Record::default(), Node { is_cached: true, is_pinned: true, ..Node::default() });
+    record.edit(|it| _ = order(it, Verb::Pin, &model(1), &targets(0)));
+    node.settle(&record);
+    record.edit(|it| _ = order(it, Verb::Unpin, &model(0), &targets(0)));
+    node.note(Local::Pin, &record);
+    for version in 0..=MOST_UNORDERED {
+        node.obeyed.handle_local(Local::Load, Digest::of(&version.to_le_bytes()), 100);
+    }
+    assert_eq!(json!(node.obeyed)["versions"].as_object().unwrap().len(), MOST_UNORDERED + 1);
+    let duties = node.obeyed.review(&record.wanted(), &me());
+    assert_eq!(Vec::from_iter(duties.into_iter().map(|it| it.model)), [model(1)]);
+}
+
+#[test]
+fn a_declared_pin_comes_back_with_a_record_that_was_lost_whatever_was_loaded_at_the_start() {
+    let (mut record, mut node) = (Record::default(), Node { is_cached: true, ..Node::default() });
+    record.edit(|it| _ = declare(it, &[Rollout { declared: Some("m".into()), pin: true, ..rollout(0, 0) }]));
+    node.settle(&record);
+    let saved = std::mem::take(&mut node.obeyed);
+    node.note(Local::Load, &record);
+    node.obeyed.take_in(&saved);
+    for (record, is_pinned) in [(&Record::default(), false), (&record, true)] {
+        node.settle(record);
         assert_eq!(node.is_pinned, is_pinned);
     }
 }

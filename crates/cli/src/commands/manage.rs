@@ -105,7 +105,7 @@ fn describe(outcome: &Outcome, action: Action) -> &str {
         (Outcome::Leased, _) => "kept: leased",
         (Outcome::Pinned, _) => "kept: pinned",
         (Outcome::Loading, _) => "kept: loading",
-        (Outcome::Failed(cause), _) => cause,
+        (Outcome::Failed(cause) | Outcome::Unsure(cause), _) => cause,
         (Outcome::NoAnswer, _) => "not answering",
     }
 }
@@ -131,6 +131,9 @@ fn judge(report: &Report, action: Action, targets: &Targets, share: Share) -> an
         Some(Outcome::NotCached) => (RefusalKind::NotCached, "prefetch the version there"),
         Some(Outcome::Leased | Outcome::Pinned | Outcome::Loading) => {
             (RefusalKind::InUse, "stop its readers or unpin it there")
+        }
+        Some(Outcome::Unsure(_) | Outcome::NoAnswer) if matches!(action, Action::Pin | Action::Unpin) => {
+            (RefusalKind::OutcomeUnknown, "see to those nodes")
         }
         _ => (RefusalKind::Failed, "see to those nodes"),
     };

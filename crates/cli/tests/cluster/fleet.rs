@@ -132,7 +132,7 @@ fn a_paused_node_obeys_on_waking_and_no_success_is_claimed_without_etcd() -> Res
     let model = cluster.publish("llama", Shape::of(100_000))?;
     printed(&cluster, 0, &["prefetch", &model.reference])?;
     let pause = cluster.strike(Fault::Freeze, &[1])?;
-    assert_eq!(outcome(&cluster, &["pin", &model.reference, "--fleet"])?.0, 1);
+    assert_eq!(outcome(&cluster, &["pin", &model.reference, "--fleet"])?.0, 74);
     pause.heal()?;
     wait_until("all have pinned it", || {
         cluster.all().all(|node| cached(&cluster, node, &model)["pinned"] == true)

@@ -9,7 +9,7 @@ use super::{FleetId, Record};
 
 pub struct Replica {
     own: Memory,
-    /// From a registry at other addresses, until this one has shown whether it was restored from that.
+    /// From other addresses or another secret, until the registry has shown whether it is still that fleet's.
     former: Option<Memory>,
 }
 
@@ -18,20 +18,31 @@ pub struct Replica {
 pub struct Memory {
     /// Hashes of the addresses that this agent was given.
     addresses: BTreeSet<String>,
+    /// Its secrets, by their seals of nothing. Earlier releases kept none.
+    secrets: Option<Vec<String>>,
     record: Record,
 }
 
 impl Memory {
     pub fn new(addresses: &[String], record: Record) -> Self {
-        Self { addresses: addresses.iter().map(|it| Digest::of(it.as_bytes()).short()).collect(), record }
+        Self {
+            addresses: addresses.iter().map(|it| Digest::of(it.as_bytes()).short()).collect(),
+            secrets: None,
+            record,
+        }
     }
 }
 
 impl Replica {
-    pub fn recall(addresses: &[String], memory: Option<Memory>) -> Self {
+    /// Two fleets may call their registries by one address, so the secret must be as before too.
+    pub fn recall(addresses: &[String], secrets: &[String], memory: Option<Memory>) -> Self {
         let (mut own, mut former) = (Memory::new(addresses, Record::default()), memory);
         own.record.addresses.clone_from(&own.addresses);
-        if let Some(memory) = former.take_if(|it| !it.addresses.is_disjoint(&own.addresses)) {
+        let is_ours = |it: &mut Memory| {
+            !it.addresses.is_disjoint(&own.addresses)
+                && it.secrets.as_ref().is_none_or(|old| old.iter().any(|it| secrets.contains(it)))
+        };
+        if let Some(memory) = former.take_if(is_ours) {
             own.record.merge(&memory.record);
         }
         Self { own, former }
@@ -46,17 +57,24 @@ impl Replica {
     }
 
     /// `None` while there is nothing to lose.
-    pub fn memory(&self) -> Option<&Memory> {
-        Some(&self.own).filter(|it| !it.record.entries.is_empty())
+    pub fn memory(&self, secrets: Vec<String>) -> Option<Memory> {
+        (!self.own.record.entries.is_empty()).then(|| Memory { secrets: Some(secrets), ..self.own.clone() })
     }
 
     /// A backup names the addresses at which it was taken, while the original knows none of its copies' addresses. So an
     /// agent brings what it knows to a restored registry, and never from a drill to the real one.
     pub fn hear(&mut self, stored: &Record) {
-        let is_restored =
-            |it: &Memory| it.record.fleet == stored.fleet && !it.addresses.is_disjoint(&stored.addresses);
-        self.former.take().filter(is_restored).inspect(|it| self.own.record.merge(&it.record));
+        self.glimpse(stored);
+        self.former = None;
         self.own.record.merge(stored);
+    }
+
+    /// For a record under another secret, while there is none under ours. If it is of the fleet that we remember, that
+    /// has changed its secret all at once. Nothing is taken from it.
+    pub fn glimpse(&mut self, stored: &Record) {
+        let is_restored =
+            |it: &mut Memory| it.record.fleet == stored.fleet && !it.addresses.is_disjoint(&stored.addresses);
+        self.former.take_if(is_restored).inspect(|it| self.own.record.merge(&it.record));
     }
 
     /// Returns whether any entry has ended.

@@ -24,6 +24,11 @@ pub fn open(text: &str, security: &Security) -> Option<Opened> {
     Some(Opened { record: serde_json::from_str(json).ok()?, is_fully_sealed })
 }
 
+/// Whoever has sealed them, if anybody.
+pub fn unchecked(text: &str) -> impl Iterator<Item = Record> {
+    text.lines().take(2 * MOST_OTHERS).filter_map(|line| serde_json::from_str(line.split_once(' ')?.1).ok())
+}
+
 /// What replaces the `stored` text. It may be too long.
 pub fn close(record: &Record, stored: &str, security: &Security) -> String {
     let json = serde_json::to_string(record).expect("it is plain data");

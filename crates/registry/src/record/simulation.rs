@@ -34,8 +34,12 @@ fn event() -> impl Strategy<Value = Event> {
     ]
 }
 
-fn at(address: &str, memory: Option<&Memory>) -> Replica {
-    Replica::recall(&[address.into()], memory.cloned())
+fn at(address: &str, memory: Option<Memory>) -> Replica {
+    Replica::recall(&[address.into()], &["secret".into()], memory)
+}
+
+fn saved(agent: &Replica) -> Option<Memory> {
+    agent.memory(vec!["secret".into()])
 }
 
 /// As the agent's one writer does, with nobody in between.
@@ -62,7 +66,7 @@ proptest! {
     ) {
         let mut agents = [(); 3].map(|()| at("etcd", None));
         let (mut stored, mut revision) = (None::<Record>, 0);
-        let mut backup = (None, 0, [None, None, None]);
+        let mut backup = (None, 0, [None::<Memory>, None, None]);
         let (mut plans, mut confirmed) = ([None, None, None], Vec::<(String, Entry)>::new());
         for (step, event) in (1..).zip(history) {
             let date = |who: usize| 1000 * step + skews[who];
@@ -93,9 +97,9 @@ proptest! {
                     write(&mut agents[who], &mut stored, date(who), |_| {});
                     revision += 1;
                 }
-                Event::Restart(who) => agents[who] = at("etcd", agents[who].memory()),
-                Event::OldState(who, whose) => (agents[who], forgetful) = (at("etcd", backup.2[whose].as_ref()), Some(who)),
-                Event::BackUp => backup = (stored.clone(), revision, agents.each_ref().map(|it| it.memory().cloned())),
+                Event::Restart(who) => agents[who] = at("etcd", saved(&agents[who])),
+                Event::OldState(who, whose) => (agents[who], forgetful) = (at("etcd", backup.2[whose].clone()), Some(who)),
+                Event::BackUp => backup = (stored.clone(), revision, agents.each_ref().map(saved)),
                 Event::Restore => (stored, revision) = (backup.0.clone(), backup.1),
                 Event::Empty => (stored, revision) = (None, 0),
             }
@@ -121,7 +125,7 @@ fn an_ended_entry_stays_so_after_it_has_been_dropped_and_a_live_one_is_never_dro
     write(&mut agent, &mut stored, 1, |it| {
         ["ended", "live"].map(|key| it.put(key.into(), json!(1), None)).into_iter().collect()
     });
-    let (backup, mut absent) = (stored.clone(), at("etcd", agent.memory()));
+    let (backup, mut absent) = (stored.clone(), at("etcd", saved(&agent)));
     write(&mut agent, &mut stored, 2, |it| it.end("ended".into()));
     (0..2 * MOST_ENDED).for_each(|key| write(&mut agent, &mut stored, 3, |it| it.end(key.to_string())));
     assert_eq!(agent.record().entries.len(), MOST_ENDED + 1);
@@ -152,11 +156,31 @@ fn edits_follow_an_agent_to_a_restored_registry_but_not_from_a_drill_or_to_anoth
     write(&mut agent, &mut real, 2, |it| it.put("before".into(), json!(1), None));
     let mut copy = real.clone();
     write(&mut agent, &mut real, 3, |it| it.end("before".into()));
-    let mut moved = at("copy", agent.memory());
+    let mut moved = at("copy", saved(&agent));
     write(&mut moved, &mut copy, 4, |it| it.put("drill".into(), json!(1), None));
     assert_eq!(json!(moved.record().wishes()), json!({"drill": 1}));
     for (address, stored) in [("real", &mut real), ("foreign", &mut foreign), ("new", &mut None)] {
-        write(&mut at(address, moved.memory()), stored, 5, |_| {});
+        write(&mut at(address, saved(&moved)), stored, 5, |_| {});
         assert_eq!(stored.as_ref().unwrap().wishes(), Wishes::new(), "{address}");
+    }
+}
+
+#[test]
+fn edits_follow_an_agent_to_a_new_secret_only_within_their_fleet() {
+    let (mut agent, mut ours, mut theirs) = (at("etcd", None), None, None);
+    write(&mut at("etcd", None), &mut theirs, 1, |_| {});
+    write(&mut agent, &mut ours, 2, |it| it.put("m".into(), json!(1), None));
+    // What the registry has under other secrets, and under the new one.
+    for (other, mut stored, count) in [
+        (&None, theirs.clone(), 0),
+        (&theirs, None, 0),
+        (&None, None, 0),
+        (&ours, None, 1),
+        (&None, ours.clone(), 1),
+    ] {
+        let mut moved = Replica::recall(&["etcd".into()], &["new".into()], saved(&agent));
+        other.iter().for_each(|it| moved.glimpse(it));
+        write(&mut moved, &mut stored, 3, |_| {});
+        assert_eq!(stored.unwrap().wishes().len(), count);
     }
 }

@@ -103,6 +103,25 @@ fn agents_bring_what_they_know_to_a_backup_at_another_url_and_not_to_another_fle
 }
 
 #[test]
+fn a_record_outlasts_a_change_of_secret_but_does_not_enter_another_fleet_at_the_same_url() -> Result<()> {
+    for is_same_fleet in [true, false] {
+        let (cluster, model) = staged()?;
+        let (usual, mut expected) = (flag(&cluster, 0, "--secret-file"), vec![model.reference]);
+        lost_members::stop(&cluster, 0)?;
+        std::fs::write(usual, "another secret, which is quite long enough for a fleet")?;
+        if !is_same_fleet {
+            restore(&cluster, &[])?;
+            cluster.start_agents([1])?;
+            expected = vec![cluster.publish("theirs", Shape::of(1000))?.reference];
+            printed(&cluster, 1, &["prefetch", &expected[0], "--detach"])?;
+        }
+        cluster.start_agents([0])?;
+        assert_eq!(wanted(&cluster, 0), expected);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_cancellation_ends_a_repeat_that_etcd_had_lost() -> Result<()> {
     let (cluster, model) = staged()?;
     let (backup, new) = (back_up(&cluster)?, cluster.publish("new", Shape::of(1000))?.reference);

@@ -21,7 +21,7 @@ fn a_share_excuses_a_frozen_node_and_still_names_it() -> Result<()> {
     std::thread::scope(|threads| {
         for words in commands {
             threads.spawn(move || expect(words, "75%", 0));
-            threads.spawn(move || expect(words, "76%", 1));
+            threads.spawn(move || expect(words, "76%", if words[0] == "pin" { 74 } else { 1 }));
         }
     });
     Ok(())

@@ -2,6 +2,7 @@
 
 mod absent;
 mod ailing_etcd;
+mod later;
 mod moved;
 mod namesakes;
 
