@@ -230,3 +230,30 @@ fn sigtstp_stops_no_command_whose_run_leads_its_session() -> Result<()> {
     assert_eq!(Background::start(&mut run)?.exit_code()?, 3);
     Ok(())
 }
+
+/// The kernel sends SIGHUP and SIGCONT to a stopped job that no shell can resume.
+#[test]
+fn a_stopped_job_ends_with_its_shell() -> Result<()> {
+    const SHELL: &str = "
+import os, signal, subprocess, sys
+job = subprocess.Popen(sys.argv[1:], stdout=subprocess.PIPE, text=True, preexec_fn=os.setpgrp)
+print(job.stdout.readline(), end='')
+os.killpg(job.pid, signal.SIGTSTP)
+assert os.WIFSTOPPED(os.waitpid(job.pid, os.WUNTRACED)[1])";
+    let host = Host::new()?;
+    let (model, _agent) = (host.publish("a", &[10])?, host.agent(&[])?);
+    // `timeout` makes a group of its own.
+    for launcher in [&[][..], &["timeout", "600"]] {
+        let mut shell = host.program(None, "setsid");
+        shell.args(["env", "--default-signal", "python3", "-c", SHELL, BINARY, "run", &model, "--"]);
+        shell.args(launcher).args(["sh", "-c", "echo $$; exec sleep 600"]);
+        let mut shell = Background::start(&mut shell)?;
+        let command = shell.lines().next().unwrap();
+        assert_eq!(shell.exit_code()?, 0);
+        wait_until("the command has gone", || state(&command).is_none())?;
+        wait_until("the lease ends", || {
+            host.connect().unwrap().ask("list", &model).unwrap()["versions"][0]["leased"] == false
+        })?;
+    }
+    Ok(())
+}

@@ -105,6 +105,13 @@ fn leave(group: Pid) -> nix::Result<()> {
     if getsid(None)? == group { setsid().map(drop) } else { setpgid(Pid::from_raw(0), Pid::from_raw(0)) }
 }
 
+/// For when the command stops in `run`'s group. The kernel hangs up a stopped group once it has no parent elsewhere in its
+/// session, and that must be when the shell goes. A group's leader cannot leave, so we first step back.
+fn leave_session(group: Pid) -> nix::Result<()> {
+    setpgid(Pid::from_raw(0), group)?;
+    setsid().map(drop)
+}
+
 impl Keeping {
     /// Returns whether any descendant is left.
     fn reap(&mut self) -> bool {
@@ -112,6 +119,9 @@ impl Keeping {
             match wait(WaitOptions::NOHANG | WaitOptions::UNTRACED | WaitOptions::CONTINUED) {
                 Ok(Some((pid, status))) if Some(Pid::from_raw(pid.as_raw_pid())) == self.command => {
                     self.command = self.command.filter(|_| status.stopped() || status.continued());
+                    if status.stopped() && getpgid(self.command) == Ok(self.runs_group) {
+                        _ = leave_session(self.runs_group);
+                    }
                     self.tell(STATUS, status.as_raw() as u32);
                 }
                 Ok(Some(_)) => {}
