@@ -24,3 +24,22 @@ Their sizes come from the fourth pickle. The fixtures were written by `torch.sav
 **An index that names an absent tensor** is refused. Some name a tied tensor that was never saved, and those now need `--allow-incomplete`.
 
 The tests are in `python/tests/sources/test_vouching.py` and `test_whole.py`.
+
+## Stores that users share
+
+Private manifests at first shut out two kinds of people, with no warning.
+
+**One who enters the folder by one group and reads the files by another,** or as their owner. An ACL says "or", and the path to a file says "and".
+
+| option | why |
+| --- | --- |
+| Name either group, or the files' owner | The manifest would be more open than the files. |
+| Name the users who are in both groups | The publisher's host need not know the agents' groups, and members leave. |
+| Nest each entry in a folder for each group | Exact, but every entry would become a link, for a rare layout. |
+| **Warn just when such a reader can exist, and let `--manifests-guarded` open the entries** | Chosen. A refusal would stop those whose agents run as root. |
+
+**The second user with a private copy of one model.** The manifest goes by digest alone, and its bytes follow from the files. So one who cannot read it replaces it, keeping its readers.
+A record cannot be rebuilt so, which is why two such users need two names.
+
+**A private record is not damage.** `versions` and `gc` pass over it. It may name any folder, so `gc` then calls none unneeded and deletes no upload.
+The tests are in `python/tests/sources/test_shared_stores.py`.

@@ -152,6 +152,10 @@ pub fn manifest_behind(path: &str) -> Option<String> {
     digest.split('.').next()?.parse().ok().map(manifest_path)
 }
 
+pub fn describes_files(path: &str) -> bool {
+    path.starts_with(&format!("{OWN_FOLDER}/manifests/")) || manifest_behind(path).is_some()
+}
+
 pub fn unknown(model: &ModelRef) -> impl Fn(StoreError) -> StoreError {
     |error| if error.is_not_found() { StoreError::UnknownVersion(model.clone()) } else { error }
 }

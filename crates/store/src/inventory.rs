@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use chainload_model::ModelRef;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryFutureExt, stream};
 use serde::Serialize;
 
 use crate::{
     Store, StoreError, Tag, VersionRecord,
-    backend::OWN_FOLDER,
+    backend::{Backend, OWN_FOLDER},
     confirmation::Confirmation,
     gc::Mark,
     record::{is_note, record_path},
@@ -49,6 +49,8 @@ pub struct Entries {
     pub marks: BTreeSet<String>,
     /// Whether the stored record has [`Mark::Closed`].
     pub is_closed: bool,
+    /// Why its record, in a directory, is not ours to read. That is no damage, since users may share a store.
+    pub denial: Option<StoreError>,
     /// The stored record, if it has [`Mark::Freed`].
     freed: Option<VersionRecord>,
 }
@@ -85,15 +87,17 @@ impl Entries {
 impl Store {
     /// Every published version, or those of one name: by name, and newest first.
     pub async fn versions(&self, name: Option<&str>) -> Result<Catalog, StoreError> {
-        let (mut catalog, entries) = self.inventory(name).await?;
+        let (mut catalog, entries) = self.inventory(name, name).await?;
+        warn_of_private(&entries);
         catalog.versions.retain(|it| !entries[&it.model].is_closed);
         Ok(catalog)
     }
 
-    /// With the versions that are closed.
+    /// With the versions that are closed. A private record is damage only if it is of the name that was `asked` about.
     pub(crate) async fn inventory(
         &self,
         name: Option<&str>,
+        asked: Option<&str>,
     ) -> Result<(Catalog, BTreeMap<ModelRef, Entries>), StoreError> {
         let (mut versions, mut damage) = (Vec::new(), Vec::new());
         let is_wanted = |other: &str| name.is_none_or(|name| name == other);
@@ -109,8 +113,15 @@ impl Store {
             entries.confirmations.extend(Confirmation::parse(ending));
         }
         all.retain(|model, entries| labels.contains_key(model) || !entries.is_cleared());
-        let read = |model| async move {
-            self.unless_absent(&record_path(model), || retrying(|| self.record_unless(&[], model))).await
+        let has_modes = matches!(&*self.backend, Backend::Directory(_));
+        let read = async |model: &ModelRef| match self
+            .unless_absent(&record_path(model), || retrying(|| self.record_unless(&[], model)))
+            .await
+        {
+            Err(denial @ StoreError::Denied { .. }) if has_modes && asked != Some(&model.name) => {
+                Ok(Found::Private(denial))
+            }
+            outcome => outcome.map(Found::from),
         };
         let records = sort_out(all.keys().map(read), &mut damage).await?;
         for ((model, entries), record) in all.iter_mut().zip(records) {
@@ -138,6 +149,7 @@ impl Store {
                         model.name
                     ))
                 })),
+                Found::Private(denial) => entries.denial = Some(denial),
                 Found::Damaged => {}
             }
         }
@@ -163,7 +175,9 @@ impl Store {
             known.0 = head.max(known.0.clone());
         }
         let tags = BTreeMap::from_iter(heads.into_values());
-        let reads = tags.iter().map(|(path, tag)| self.unless_absent(path, move || self.resolve(tag)));
+        let reads = tags
+            .iter()
+            .map(|(path, tag)| self.unless_absent(path, move || self.resolve(tag)).map_ok(Found::from));
         let mut labels = BTreeMap::<_, Vec<_>>::new();
         for (tag, found) in tags.values().zip(sort_out(reads, damage).await?) {
             if let Found::Sound(model) = found {
@@ -205,11 +219,26 @@ enum Found<T> {
     Sound(T),
     Absent,
     Damaged,
+    Private(StoreError),
+}
+
+impl<T> From<Option<T>> for Found<T> {
+    fn from(found: Option<T>) -> Self {
+        found.map_or(Self::Absent, Self::Sound)
+    }
+}
+
+pub fn warn_of_private(entries: &BTreeMap<ModelRef, Entries>) {
+    let mut private = entries.iter().filter(|it| it.1.denial.is_some());
+    if let Some((first, _)) = private.next() {
+        let count = 1 + private.count();
+        tracing::warn!("leaving out {count} version(s) that you may not read, such as {first}");
+    }
 }
 
 /// One bad or private entry does not hide the rest.
 async fn sort_out<T>(
-    reads: impl Iterator<Item = impl Future<Output = Result<Option<T>, StoreError>>>,
+    reads: impl Iterator<Item = impl Future<Output = Result<Found<T>, StoreError>>>,
     damage: &mut Vec<StoreError>,
 ) -> Result<Vec<Found<T>>, StoreError> {
     let (mut reads, mut all) = (stream::iter(reads).buffered(RECORDS_IN_FLIGHT), Vec::new());
@@ -221,7 +250,7 @@ async fn sort_out<T>(
                 damage.push(error);
                 Found::Damaged
             }
-            read => read?.map_or(Found::Absent, Found::Sound),
+            read => read?,
         });
     }
     Ok(all)

@@ -201,10 +201,10 @@ def test_a_private_record_stays_so_when_it_is_retired_and_hides_no_other(cluster
         os.chown(path, 4001, 4001)
     public = cluster.publish("open", {"w": b"weights"})
     powerless = ["setpriv", "--inh-caps=-all", "--bounding-set=-all"]
-    listed = subprocess.run(
-        [*powerless, BINARY, "versions", "--store", cluster.store], capture_output=True, text=True
-    )
-    assert_fails(listed, DENIED, "versions/m@")
+    versions = [*powerless, BINARY, "versions", "--store", cluster.store]
+    assert_fails(subprocess.run([*versions, "m"], capture_output=True, text=True), DENIED, "versions/m@")
+    listed = subprocess.run(versions, capture_output=True, text=True)
+    assert_fails(listed, 0, "leaving out 2")
     assert public in listed.stdout
 
 

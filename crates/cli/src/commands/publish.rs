@@ -62,7 +62,7 @@ pub struct Args {
     #[arg(long, env = "CHAINLOAD_UPLOADS_GUARDED", value_parser = BoolishValueParser::new())]
     uploads_guarded: bool,
     // The same for what describes a private model. See journal/stamps-and-private-manifests.md.
-    /// Vouch that whoever may read .chainload/ may see this model's file names, hashes and headers; otherwise those of a model that needs a login are yours alone, and a bucket refuses them
+    /// Vouch that whoever may read .chainload/ may see this model's file names, hashes and headers; otherwise those are as private as its files, and a bucket refuses those of a model that needs a login
     #[arg(long, env = "CHAINLOAD_MANIFESTS_GUARDED", value_parser = BoolishValueParser::new())]
     manifests_guarded: bool,
 }

@@ -57,6 +57,12 @@ impl Acl {
         (!lacking.is_empty()).then(|| sure.collect())
     }
 
+    /// Whoever has this right is among these.
+    pub fn at_most(&self, right: u16) -> BTreeSet<Reader> {
+        let others = Some((OTHERS, NO_ID)).filter(|it| self.rights[it] & right != 0);
+        self.holders(right).into_iter().chain(others).collect()
+    }
+
     fn holders(&self, right: u16) -> BTreeSet<Reader> {
         let named =
             self.rights.iter().filter(|it| it.1 & right != 0).filter_map(|(&(kind, id), _)| match kind {
@@ -87,6 +93,37 @@ impl Acl {
     }
 }
 
+/// Each door lets in some users and groups. Describes whoever can pass them all by names that are not `admitted`, as by
+/// being in two groups.
+pub fn left_out(doors: &BTreeSet<BTreeSet<Reader>>, admitted: &BTreeSet<Reader>) -> Option<String> {
+    let doors = BTreeSet::from_iter(doors.iter().map(|it| it - admitted));
+    // One process has many groups, but is one user.
+    let by_user_alone = doors.iter().filter(|door| door.iter().all(|it| it.0 == USER)).cloned();
+    if doors.is_empty() || by_user_alone.reduce(|all, it| &all & &it).is_some_and(|it| it.is_empty()) {
+        return None;
+    }
+    let name = |&(kind, id): &Reader| match kind {
+        USER => format!("user {id}"),
+        GROUP => format!("in group {id}"),
+        _ => "let in as \"other\"".to_owned(),
+    };
+    let names = doors.iter().map(|door| Vec::from_iter(door.iter().map(name)).join(" or "));
+    Some(format!("whoever is {}", Vec::from_iter(names).join(", and also ")))
+}
+
 fn is_masked(&(kind, _): &Reader) -> bool {
     matches!(kind, USER | OWN_GROUP | GROUP)
+}
+
+#[test]
+fn somebody_is_said_to_be_left_out_just_if_a_process_could_be() {
+    let names = [(USER, 1), (USER, 2), (GROUP, 1), (GROUP, 2)];
+    let set = |bits: usize| BTreeSet::from_iter((0..4).filter(|at| bits >> at & 1 == 1).map(|at| names[at]));
+    for bits in 0..1 << 16 {
+        let (doors, admitted) = (BTreeSet::from([bits, bits >> 4, bits >> 8].map(set)), set(bits >> 12));
+        let mut processes = (0..16).filter(|it| it & 3 != 3).map(set);
+        let is_any =
+            processes.any(|it| it.is_disjoint(&admitted) && doors.iter().all(|door| !door.is_disjoint(&it)));
+        assert_eq!(left_out(&doors, &admitted).is_some(), is_any, "{doors:?} {admitted:?}");
+    }
 }

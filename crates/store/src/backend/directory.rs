@@ -21,7 +21,7 @@ use super::{
     inside::{open_inside, real_root},
     modes::Access,
     mount::{Mount, STALL_TIMEOUT},
-    replace::{remove_drafts, replace, replace_with},
+    replace::{remove_drafts, replace, replace_with, share},
 };
 use crate::{ManifestBuffer, StoreError, blocking};
 
@@ -151,6 +151,11 @@ impl Directory {
                 let path = self.root.display().to_string();
                 Err(StoreError::Unavailable { path, cause: "it is empty; check the mount".into() })
             }
+            Err(StoreError::Denied { path, cause }) if crate::catalog::describes_files(&path) => {
+                let advice = "it is for those who could read the model's files when they were published; to let \
+                    more in, its publisher opens those or gives --manifests-guarded, and publishes again";
+                Err(StoreError::Denied { path, cause: format!("{cause}; {advice}") })
+            }
             outcome => outcome.inspect(|_| self.has_been_seen.store(true, Relaxed)),
         }
     }
@@ -205,6 +210,12 @@ impl Directory {
     pub async fn write_with(&self, path: &Path, bytes: PutPayload, access: Access) -> Result<(), StoreError> {
         let place = path.clone();
         self.write_by(path, move |root| replace_with(&root.join(place.as_ref()), &bytes, access)).await
+    }
+
+    /// The same for a private manifest.
+    pub async fn share(&self, path: &Path, bytes: PutPayload, access: Access) -> Result<(), StoreError> {
+        let place = path.clone();
+        self.write_by(path, move |root| share(&root.join(place.as_ref()), &bytes, access)).await
     }
 
     /// Those that interrupted writes have left in one of our folders.

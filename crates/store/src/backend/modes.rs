@@ -1,6 +1,7 @@
 //! An upload or a pack in a directory store is no more open than its original.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File, Permissions},
     io,
     os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
@@ -9,7 +10,11 @@ use std::{
 
 use rustix::io::Errno;
 
-use super::{ACL, NFS4_ACL, acl::Acl, replace::attribute};
+use super::{
+    ACL, NFS4_ACL,
+    acl::{Acl, left_out},
+    replace::attribute,
+};
 
 const OWNER_READS: u32 = 0o400;
 const GROUP_READS: u32 = 0o040;
@@ -129,32 +134,32 @@ impl Access {
 }
 
 /// Names in the ACL of `copy` the users and groups that can read all these `files`, as far as its mode leaves them out.
-pub fn admit_readers(top: &Path, files: &[String], copy: &str) -> io::Result<()> {
+/// Describes those who may be able to read the files, and whom no ACL can name.
+pub fn admit_readers(top: &Path, files: &[String], copy: &str) -> io::Result<Option<String>> {
     let acl_of = |path: &Path| {
         path.metadata()
             .map(|it| Acl::new(&it, attribute(|room| rustix::fs::getxattr(path, ACL, room)).as_deref()))
     };
-    let (top, mut readers) = (top.canonicalize()?, None);
+    let (top, mut readers, mut doors) = (top.canonicalize()?, None, BTreeSet::new());
     for file in files {
         for (depth, step) in
             top.join(file).canonicalize()?.ancestors().take_while(|&it| it != top).enumerate()
         {
-            let only = acl_of(step)?.only(if depth == 0 { 0o4 } else { 0o1 });
-            readers = readers.into_iter().chain(only).reduce(|all, it| &all & &it);
+            let (acl, right) = (acl_of(step)?, if depth == 0 { 0o4 } else { 0o1 });
+            let Some(only) = acl.only(right) else { continue };
+            readers = Some(readers.map_or_else(|| only.clone(), |all| &all & &only));
+            doors.insert(acl.at_most(right));
         }
     }
     let (copy, readers) = (top.join(copy), readers.unwrap_or_default());
     let present = acl_of(&copy)?;
     let missing = &readers - &present.readers();
-    if missing.is_empty() {
-        return Ok(());
+    if !missing.is_empty() {
+        let acl = acl_of(&copy)?.with(missing, &present);
+        rustix::fs::lsetxattr(&copy, ACL, &acl, rustix::fs::XattrFlags::empty())?;
     }
-    Ok(rustix::fs::lsetxattr(
-        &copy,
-        ACL,
-        &acl_of(&copy)?.with(missing, &present),
-        rustix::fs::XattrFlags::empty(),
-    )?)
+    let admitted = &readers | &present.readers();
+    Ok(present.only(0o4).and_then(|_| left_out(&doors, &admitted)))
 }
 
 /// Whether everyone whom the file's ACL names has this right, as is so if it has none.

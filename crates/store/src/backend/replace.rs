@@ -34,10 +34,6 @@ pub fn replace(
     forerunner: &Path,
     manifest: Option<&Path>,
 ) -> io::Result<()> {
-    let look = |path: &Path| match fs::symlink_metadata(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        found => found.map(|it| it.is_file().then_some(it)),
-    };
     through_draft(path, bytes, |draft| {
         let private = match manifest {
             Some(path) => look(path)?.filter(|it| it.mode() & ALL_READ != ALL_READ).map(|it| (path, it)),
@@ -61,6 +57,14 @@ pub fn replace_with(path: &Path, bytes: &PutPayload, access: Access) -> io::Resu
     through_draft(path, bytes, |draft| access.create_in_same_store(draft))
 }
 
+/// The same for a manifest, which keeps its readers too: they may be loading from another place.
+pub fn share(path: &Path, bytes: &PutPayload, access: Access) -> io::Result<()> {
+    through_draft(path, bytes, |draft| {
+        let file = access.create_in_same_store(draft)?;
+        look(path)?.map_or(Ok(()), |old| keep_readers(path, &old, &file)).map(|()| file)
+    })
+}
+
 /// The same for a file that hides nothing, and is for all who can enter the folder above its own.
 pub fn announce(path: &Path, bytes: &PutPayload) -> io::Result<()> {
     let folder = path.parent().expect("it is in the store");
@@ -78,6 +82,13 @@ pub fn remove_drafts(folder: &Path) {
         if entry.file_name().to_string_lossy().contains(DRAFT_MARK) {
             _ = fs::remove_file(entry.path());
         }
+    }
+}
+
+fn look(path: &Path) -> io::Result<Option<Metadata>> {
+    match fs::symlink_metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        found => found.map(|it| it.is_file().then_some(it)),
     }
 }
 

@@ -32,6 +32,8 @@ impl Claims {
         for (model, entries) in staying {
             let record = entries.record.as_ref().or(entries.contested());
             let mut places = Vec::from_iter(record.into_iter().flat_map(VersionRecord::places).cloned());
+            // It may lie anywhere.
+            claims.paths.extend(entries.denial.as_ref().map(|_| PathBuf::new()));
             let freed = entries.unfinished().into_iter().flat_map(VersionRecord::places);
             let named = BTreeSet::from_iter(places.iter().chain(freed).map(|it| it.note(model).0));
             for note in entries.notes.difference(&named) {

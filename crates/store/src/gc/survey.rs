@@ -14,7 +14,9 @@ use tokio::time::Instant;
 
 use super::{Ask, Fate, Policy, Reason, Verdict, places::Claims, rule};
 use crate::{
-    Catalog, PublishedVersion, Store, StoreError, VersionRecord, inventory::Entries, sweep::unix_seconds,
+    Catalog, PublishedVersion, Store, StoreError, VersionRecord,
+    inventory::{Entries, warn_of_private},
+    sweep::unix_seconds,
 };
 
 /// From its beginning, a survey serves for this long, or for this many times as long as one takes.
@@ -40,7 +42,9 @@ impl<'a> Surveyor<'a> {
         let policy = policy.clone();
         let (verdicts, entries, claims, stale_at, took) = Default::default();
         let mut surveyor = Self { store, policy, ask, claims, verdicts, entries, stale_at, took };
-        surveyor.look_again().await.map(|()| surveyor)
+        surveyor.look_again().await?;
+        warn_of_private(&surveyor.entries);
+        Ok(surveyor)
     }
 
     /// Due just before each change.
@@ -72,7 +76,8 @@ impl<'a> Surveyor<'a> {
 
     async fn survey(&mut self) -> Result<(), StoreError> {
         self.store.check_is_mounted().await?;
-        let (Catalog { versions, damage }, entries) = self.store.inventory(None).await?;
+        let (Catalog { versions, damage }, entries) =
+            self.store.inventory(None, self.policy.name.as_deref()).await?;
         match damage.into_iter().next() {
             Some(denial @ StoreError::Denied { .. }) => return Err(denial),
             Some(damage) => {
@@ -115,6 +120,16 @@ impl<'a> Surveyor<'a> {
         if going.is_empty() && self.unfinished().next().is_none() {
             return Ok(());
         }
+        // A version that we may not read can lie in any folder.
+        let mut leaving = self.going().map(|it| &it.record).chain(self.unfinished().map(|it| it.1));
+        if let Some(StoreError::Denied { path, .. }) = self.entries.values().find_map(|it| it.denial.as_ref())
+            && leaving.any(VersionRecord::has_upload)
+        {
+            let cause =
+                "that version may need an upload that is due; run gc as one who may read every version";
+            return Err(StoreError::Denied { path: path.clone(), cause: cause.into() });
+        }
+        drop(leaving);
         self.claims = Claims::of(self.store, self.entries.iter().filter(|it| !going.contains(it.0))).await?;
         Ok(())
     }
@@ -157,7 +172,7 @@ impl<'a> Surveyor<'a> {
     pub fn keeps_digest(&self, model: &ModelRef) -> bool {
         let stays = |other, it: &Entries| match it.record {
             Some(_) => !self.is_going(other),
-            None => it.unfinished().is_none() && !it.notes.is_empty(),
+            None => it.denial.is_some() || it.unfinished().is_none() && !it.notes.is_empty(),
         };
         self.entries.iter().any(|(other, it)| other.digest == model.digest && stays(other, it))
     }

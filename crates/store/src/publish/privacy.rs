@@ -3,6 +3,8 @@
 //! A copy has another path than its original, and we see neither a bucket's policy nor a web server's rules. So it is
 //! private unless it is shown to be public, or the operator vouches for its folder. What cannot be made private is refused.
 
+use std::io::ErrorKind;
+
 use chainload_model::{Manifest, ModelRef};
 use object_store::PutPayload;
 
@@ -87,33 +89,49 @@ impl Store {
         source: Access,
     ) -> Result<(), StoreError> {
         let path = manifest_path(model.digest);
-        let Backend::Directory(directory) = &*self.backend else {
+        let (Backend::Directory(directory), false) = (&*self.backend, self.guarded.manifests) else {
             return self.write(&path, manifest.encode()).await;
         };
         let files = Vec::from_iter(manifest.files().iter().map(|it| place.path_of(&it.path)));
-        let (root, is_guarded) = (directory.root().to_owned(), self.guarded.manifests);
+        let root = directory.root().to_owned();
         let (access, root, files) = blocking(move || {
-            let local = files.iter().filter(|it| !is_source(it));
-            let each = local.map(|it| Access::below(&root, it).unwrap_or(Access::PRIVATE));
+            let files = Vec::from_iter(files.into_iter().filter(|it| !is_source(it)));
+            let each = files.iter().map(|it| Access::below(&root, it).unwrap_or(Access::PRIVATE));
             let access = each.fold(source, Access::and);
             // Then a mount that keeps no modes does no harm.
-            let is_shielded = is_guarded || Access::below(&root, OWN_FOLDER).is_ok_and(|it| !it.is_public());
+            let is_shielded = Access::below(&root, OWN_FOLDER).is_ok_and(|it| !it.is_public());
             (if is_shielded { access.or_at_most(Access::PUBLIC) } else { access }, root, files)
         })
         .await;
         if access.is_public() {
             return self.write(&path, manifest.encode()).await;
         }
+        let (parsed, bytes) = (parse_path(&path)?, PutPayload::from(manifest.encode()));
+        let write = || retrying(|| directory.share(&parsed, bytes.clone(), access));
+        let admit = || {
+            let (root, files, copy) = (root.clone(), files.clone(), path.clone());
+            blocking(move || admit_readers(&root, &files, &copy))
+        };
+        // Or of two publishers, one might drop the other's readers.
+        let _turn = directory.lock().await;
         match retrying(|| self.manifest(model)).await {
-            Err(StoreError::UnknownVersion(_) | StoreError::Damaged { .. }) => {
-                let (path, bytes) = (parse_path(&path)?, PutPayload::from(manifest.encode()));
-                retrying(|| directory.write_with(&path, bytes.clone(), access)).await?;
+            Err(StoreError::UnknownVersion(_) | StoreError::Damaged { .. } | StoreError::Denied { .. }) => {
+                write().await?;
             }
             found => _ = found?,
         }
-        let copy = path.clone();
-        if let Err(error) = blocking(move || admit_readers(&root, &files, &copy)).await {
-            tracing::warn!("not all who can read the files can read {path}; check that agents can: {error}");
+        let mut outcome = admit().await;
+        // Only its owner may change an ACL.
+        if outcome.as_ref().is_err_and(|it| it.kind() == ErrorKind::PermissionDenied) && write().await.is_ok()
+        {
+            outcome = admit().await;
+        }
+        let unnamed = |error| Some(format!("whoever would need an ACL ({error})"));
+        if let Some(who) = outcome.unwrap_or_else(unnamed) {
+            tracing::warn!(
+                "{who} may read the files but not their manifest, and so cannot load this version; if your agents are \
+                 such, give the folders and the files one group, or give --manifests-guarded, and publish again"
+            );
         }
         self.sync(&path).await
     }
