@@ -28,6 +28,7 @@ pub(crate) use self::{
 };
 use crate::{
     Tier,
+    ledger::need::Asker,
     shared::SharedLedger,
     tiers::{open::probe_granule, replica::Replica, root::TierPath, staged::Staged},
 };
@@ -160,8 +161,10 @@ impl Disk {
 
     /// Blocks. For a prefetch.
     pub fn create(&self, replica: Arc<Replica>, is_part_empty: bool) -> io::Result<()> {
-        let (ledger, made) = (self.ledger.clone(), replica.clone());
+        let (disk, made) = (self.clone(), replica.clone());
         let create = move || {
+            disk.make_real_room(&made, Some(Asker::IdleBackup))?;
+            let ledger = &disk.ledger;
             let staged = ledger.lock().find(made.id).map(|(_, entry)| entry.staged_part.clone());
             let note = || Staged::write(made.home(), &made.manifest, staged.as_ref().unwrap_or(&made.whole));
             let created = made.create().inspect(|()| _ = note());

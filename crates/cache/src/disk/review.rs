@@ -147,7 +147,6 @@ fn look(manager: &Manager, root: &TierPath, mut last: Looked, tick: u64) -> Look
         check_copies(&manager.disk);
         _ = take_up_disk(&manager.disk, &manager.pins);
     }
-    manager.disk.fit_cap_to_room(root);
     if tick >= last.sighted_tick + RESTORE_TICKS {
         last.sightings =
             take_up_restored(&manager.disk, &manager.pins, root, &last.sightings).unwrap_or_default();

@@ -1,12 +1,14 @@
-//! Lowers the disk tier's cap to the room that its file system really has.
+//! Keeps the disk tier within the room that its file system really has, whatever its cap says.
 //!
 //! A kubelet evicts pods once under 15% of a node's disk is free, so the tier grows no further than that.
 
-use super::Disk;
+use std::io;
+
+use super::{Disk, probe_removal};
 use crate::{
-    Tier,
-    ledger::{backend::PendingRemoval, version::Backup},
-    tiers::root::TierPath,
+    Placement, Tier,
+    ledger::{need::Asker, plan::Hold},
+    tiers::replica::Replica,
 };
 
 const FREE_PERCENT: u64 = 15;
@@ -19,47 +21,72 @@ struct Usage {
     available: u64,
 }
 
-/// For a tier that occupies `ours`. It is never less than that, so others' files alone evict nothing.
-fn cap_within(asked: u64, ours: u64, Usage { size, used, available }: Usage) -> u64 {
+/// For a tier that occupies `ours`. It is never less than that, so a new copy can always take an old one's place.
+fn room_for_tier(ours: u64, Usage { size, used, available }: Usage) -> u64 {
     // A thin volume claims a size that it could never give.
-    let size = size.min((used + available) / 9 * 10);
-    let (room, percent) = (ours + available, (size / 100).max(1));
-    // In whole percents, so that the cap seldom moves. A disk that others have crowded still spares one.
-    let spared = (room / percent).saturating_sub(FREE_PERCENT + 1).max(1) * percent;
-    spared.min(room).max(ours).max(1).min(asked)
+    let percent = size.min((used + available) / 9 * 10) / 100;
+    // A disk that others have crowded still spares one percent.
+    let spared = (ours + available).saturating_sub((FREE_PERCENT + 1) * percent).max(percent);
+    spared.clamp(ours, ours + available)
 }
 
 impl Disk {
-    /// Blocks, perhaps for ever.
-    pub(super) fn fit_cap_to_room(&self, root: &TierPath) {
-        let Some(ours) = self.occupied_at_rest() else { return };
-        // A file system with no limit has no size.
-        let Some(found) = rustix::fs::statvfs(&**root).ok().filter(|it| it.f_blocks > 0) else { return };
-        let [size, used, available] =
-            [found.f_blocks, found.f_blocks.saturating_sub(found.f_bfree), found.f_bavail]
-                .map(|blocks| blocks.saturating_mul(found.f_frsize).min(1 << 60));
-        if self.occupied_at_rest() != Some(ours) {
-            return;
+    /// Blocks, perhaps for ever. Due once a copy has been reserved, and before it is written. Evicts what `evicts_as`
+    /// may, if that is enough, and otherwise fails as a full disk does.
+    pub fn make_real_room(&self, copy: &Replica, evicts_as: Option<Asker>) -> io::Result<()> {
+        let root = copy.home().root();
+        let mut has_probed = false;
+        loop {
+            // Counted first, so that what is written meanwhile counts twice and not never.
+            let (own, all) = self.unwritten_bytes(copy);
+            let found = rustix::fs::statvfs(&*root)?;
+            // A file system with no limit has no size.
+            if own == 0 || found.f_blocks == 0 {
+                return Ok(());
+            }
+            let [size, used, available] =
+                [found.f_blocks, found.f_blocks.saturating_sub(found.f_bfree), found.f_bavail]
+                    .map(|blocks| blocks.saturating_mul(found.f_frsize).min(1 << 60));
+            let mut ledger = self.ledger.lock();
+            ledger.refresh();
+            let ours = ledger.used()[Tier::Disk].saturating_sub(all);
+            let mut plan = ledger.plan(Placement::Only(Tier::Disk), evicts_as.unwrap_or(Asker::IdleBackup));
+            plan.candidates.retain(|it| it.hold == Hold::Free && it.id != copy.id);
+            let room = room_for_tier(ours, Usage { size, used, available });
+            let (mut excess, mut victims) = (plan.used[Tier::Disk].saturating_sub(room), Vec::new());
+            for candidate in &plan.candidates {
+                victims.extend((excess > 0).then_some(candidate.id));
+                excess = excess.saturating_sub(candidate.space[Tier::Disk]);
+            }
+            match evicts_as {
+                _ if excess == 0 && victims.is_empty() => return Ok(()),
+                Some(asker) if excess == 0 && has_probed => {
+                    victims.into_iter().for_each(|id| _ = ledger.evict(id, asker));
+                    return Ok(());
+                }
+                Some(_) if excess == 0 => {
+                    drop(ledger);
+                    probe_removal(&root)?;
+                    has_probed = true;
+                }
+                _ => {
+                    let cause = format!("the disk is too full: it must keep {FREE_PERCENT}% free");
+                    return Err(io::Error::new(io::ErrorKind::StorageFull, cause));
+                }
+            }
         }
-        let mut ledger = self.ledger.lock();
-        let ours = ours.max(ledger.used()[Tier::Disk]);
-        let tiers = &mut ledger.tiers;
-        let Some(asked) = tiers.disk_config.as_ref().filter(|_| tiers.disk_trouble.is_none()) else { return };
-        let asked = asked.cap_bytes - tiers.fences[Tier::Disk];
-        let cap_bytes = cap_within(asked, ours, Usage { size, used, available });
-        if tiers.caps[Tier::Disk] == asked && cap_bytes < asked {
-            tracing::warn!(cap_bytes, "the disk has less room than --disk-size, so the tier keeps to less");
-        }
-        tiers.caps[Tier::Disk] = cap_bytes;
     }
 
-    /// `None` while the tier is being written or freed, since its charges then differ from what it occupies.
-    fn occupied_at_rest(&self) -> Option<u64> {
-        let ledger = self.ledger.lock();
-        let is_changing = ledger.versions.values().any(|it| it.backup == Backup::Running)
-            || ledger.entries().any(|(_, it)| it.replica.is_on_disk() && it.is_being_filled())
-            || ledger.removals.iter().any(|it| it.is_under_way() && it.space()[Tier::Disk] > 0);
-        (!is_changing).then(|| ledger.used()[Tier::Disk])
+    /// What is reserved on disk and still to be written: for this copy, and for all.
+    fn unwritten_bytes(&self, copy: &Replica) -> (u64, u64) {
+        let (ledger, mut own, mut all) = (self.ledger.lock(), 0, 0);
+        for (_, entry) in ledger.entries().filter(|(_, it)| it.replica.is_on_disk() && it.is_claimed()) {
+            let chunks = entry.writable.without(&entry.replica.held());
+            let bytes: u64 = chunks.iter().map(|id| u64::from(entry.replica.manifest.chunk(id).len)).sum();
+            all += bytes;
+            own += if entry.replica.id == copy.id { bytes } else { 0 };
+        }
+        (own, all)
     }
 }
 
@@ -73,17 +100,16 @@ mod tests {
         for _ in 0..100_000 {
             let size = random.u64(1 << 20..1 << 44);
             let used = random.u64(..=size);
-            let (ours, available, asked) = (random.u64(..=used), size - used, random.u64(1..2 * size));
-            let cap = cap_within(asked, ours, Usage { size, used, available });
-            let left = (ours + available).saturating_sub(cap);
-            assert!(cap <= asked && cap >= ours.min(asked));
-            assert!(left >= size / 100 * FREE_PERCENT || cap <= ours.max(size / 100).max(1));
-            assert!(cap == asked || left <= size / 100 * (FREE_PERCENT + 2));
+            let (ours, available) = (random.u64(..=used), size - used);
+            let room = room_for_tier(ours, Usage { size, used, available });
+            let left = ours + available - room;
+            assert!(room >= ours && left <= size / 100 * (FREE_PERCENT + 1));
+            assert!(left >= size / 100 * FREE_PERCENT || room <= ours.max(size / 100));
         }
     }
 
     #[test]
     fn a_thin_volume_is_judged_by_what_it_can_give() {
-        assert_eq!(cap_within(300, 0, Usage { size: 10_000, used: 400, available: 500 }), 300);
+        assert_eq!(room_for_tier(0, Usage { size: 10_000, used: 400, available: 500 }), 340);
     }
 }

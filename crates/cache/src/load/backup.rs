@@ -235,6 +235,16 @@ impl Backups {
 
     /// `None` if the version is gone, or the disk has no room that can be had.
     fn reserve_disk(&self, digest: Digest, asker: Asker) -> io::Result<Option<Arc<Claim>>> {
+        let Some(claim) = self.reserve_within_cap(digest, asker)? else { return Ok(None) };
+        let ledger = self.ledger.lock();
+        // As in `has_room`, so that no two take turns.
+        let displaces = matches!(asker, Asker::FirstBackup) || is_in_use(&ledger, &ledger.versions[&digest]);
+        drop(ledger);
+        self.copier.disk.make_real_room(&claim.0, displaces.then_some(asker))?;
+        Ok(Some(claim))
+    }
+
+    fn reserve_within_cap(&self, digest: Digest, asker: Asker) -> io::Result<Option<Arc<Claim>>> {
         let (mut probed, mut bases) = (false, Vec::new());
         loop {
             let may_evict = std::mem::take(&mut probed);

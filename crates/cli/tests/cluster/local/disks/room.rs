@@ -11,7 +11,6 @@ fn a_disk_that_is_smaller_than_its_cap_keeps_a_share_free_and_takes_the_newest_v
     let host = Host::new()?;
     let Some(_volume) = Volume::on(&host)? else { return Ok(()) };
     let _agent = host.boot(&["--disk-size", "2TB", "--ram-size", "10MB"])?;
-    wait_until("the cap is lowered", || host.log().contains("less room than --disk-size"))?;
     for night in 0..16 {
         let model = host.publish(&format!("night-{night}"), &[4_000_000 + night])?;
         host.load(&model)?;
@@ -22,6 +21,22 @@ fn a_disk_that_is_smaller_than_its_cap_keeps_a_share_free_and_takes_the_newest_v
     let found = rustix::fs::statvfs(host.path("disk"))?;
     assert!((15..35).contains(&(100 * found.f_bavail / found.f_blocks)), "{}", found.f_bavail);
     Ok(())
+}
+
+#[test]
+fn a_disk_that_is_crowded_for_a_while_takes_nothing_then_and_stages_afterwards() -> Result<()> {
+    let host = Host::new()?;
+    let Some(_volume) = Volume::on(&host)? else { return Ok(()) };
+    std::fs::write(host.path("disk/other"), vec![1; 40_000_000])?;
+    let model = host.publish("m", &[8_000_000])?;
+    let _agent = host.boot(&["--ram-size", "10MB"])?;
+    let on_disk = || host.listed(&model).and_then(|it| it.tiers.get(&Tier::Disk).copied()).unwrap_or(0);
+    host.load(&model)?;
+    host.must(&["prefetch", &model, "--tier", "disk", "--detach"])?;
+    wait_until("it gives up", || host.log().contains("the disk is too full") || on_disk() > 0)?;
+    assert_eq!(on_disk(), 0);
+    std::fs::remove_file(host.path("disk/other"))?;
+    wait_until("it is staged", || on_disk() == 8_000_000)
 }
 
 #[test]
