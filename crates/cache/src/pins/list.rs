@@ -38,6 +38,9 @@ pub(crate) struct List {
     unpins_from: Time,
     evictions_from: Time,
     folders_from: Time,
+    /// Folders that were last stamped before this may have made way for newer ones.
+    #[serde(default)]
+    crowded_out_before: Time,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -87,6 +90,7 @@ impl List {
         self.clock = self.clock.max(other.clock);
         self.evictions_from = self.evictions_from.max(other.evictions_from);
         self.folders_from = self.folders_from.max(other.folders_from);
+        self.crowded_out_before = self.crowded_out_before.max(other.crowded_out_before);
     }
 
     /// Pins a version under this name, or with none unpins it.
@@ -145,6 +149,7 @@ impl List {
             let of_tier = self.folders.values().filter(|(_, it)| it.tier == folder.tier);
             let from = start_of_last(MOST_FOLDERS, of_tier.map(|(at, _)| *at));
             self.folders.retain(|_, (at, it)| it.tier != folder.tier || *at >= from);
+            self.crowded_out_before = self.crowded_out_before.max(from);
             self.folders.retain(|_, (_, it)| it.tier == Tier::Disk || it.boot == folder.boot);
         }
         let unpins = self.commands.values().filter(|(_, name)| name.is_none()).map(|(at, _)| *at);
@@ -159,7 +164,8 @@ impl List {
 
     /// Whether the list has all that this folder has heard.
     pub fn explains(&self, seen: &Seen) -> bool {
-        seen.heard <= self.folders.get(&seen.id).map_or(0, |(at, _)| *at)
+        let was_crowded_out = self.began <= Some(seen.heard) && seen.heard < self.crowded_out_before;
+        self.folders.get(&seen.id).map_or(seen.heard == 0 || was_crowded_out, |(at, _)| seen.heard <= *at)
     }
 
     /// Whether the folder shows that the list is lost or old. Another list's folder is simply taken on if it has no pins.

@@ -290,6 +290,16 @@ fn the_list_stops_growing_while_a_folder_stays_away_and_still_no_eviction_is_und
 }
 
 #[test]
+fn a_folder_that_was_forgotten_for_newer_ones_is_taken_back_with_no_refusal() {
+    let (mut node, digest) = (Node::default(), Digest::of(&[0]));
+    let with = |disk| Event::Restart { on: [true; 3], disk, reboots: false, loses_list: false };
+    let first = [with(Place::BeneathTheMount), Event::Load(digest), Event::Pin(digest), with(Place::Disk)];
+    first.iter().chain(&vec![Event::FalseStart; 10]).for_each(|it| node.handle(it));
+    node.handle(&with(Place::BeneathTheMount));
+    assert!(node.list().is_some_and(|it| it.has_pin(digest)));
+}
+
+#[test]
 fn old_commands_leave_the_list_and_an_old_copy_does_not_bring_them_back() {
     let (mut list, digest) = (List::default(), |number: usize| Digest::of(&number.to_le_bytes()));
     list.command(digest(0), Some("m".into()), NOW);
