@@ -48,7 +48,8 @@ def test_times_are_no_part_of_a_version_and_a_cache_does_without_them(cluster):
     ref, agent = cluster.index("built"), cluster.add_agent()
     os.utime(folder / "k.c")
     assert cluster.index("built") == ref
-    [kept] = (cluster.store / ".chainload/attributes").iterdir()
+    kept = cluster.store / ".chainload/attributes" / ref.split("@")[1]
+    assert kept.is_file()
     for harm, is_said in [(lambda: kept.write_text("{"), True), (kept.unlink, False)]:
         harm()
         flags = [f"--compile-cache={ref}={cluster.dir}/copy", "--compile-cache-wait=60"]

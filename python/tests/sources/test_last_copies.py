@@ -54,7 +54,15 @@ def publish_retired(cluster: Cluster, name: str) -> str:
 
 def would_free(cluster: Cluster, agent: Agent, *flags: str) -> set[str]:
     plan = agent.command(
-        "gc", "--single-agent", "--keep=0", "--dry-run", "--json", "--store", cluster.store, *flags, check=True
+        "gc",
+        "--single-agent",
+        "--keep=0",
+        "--dry-run",
+        "--json",
+        "--store",
+        cluster.store,
+        *flags,
+        check=True,
     )
     return {it["model"] for it in json.loads(plan.stdout) if it["fate"] == "free"}
 

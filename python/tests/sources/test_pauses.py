@@ -133,5 +133,8 @@ def test_gc_does_not_wait_at_each_folder_for_a_node_that_is_excused(cluster: Clu
     for step in range(20):
         gc = retire(cluster, cluster.publish(f"m{step}", {"weights": bytes([step])}))
     frozen.process.send_signal(signal.SIGSTOP)
-    assert agent.command(*gc, "--grace=0s", "--at-least=50%", "--store", cluster.store, timeout=100).returncode == 0
+    assert (
+        agent.command(*gc, "--grace=0s", "--at-least=50%", "--store", cluster.store, timeout=100).returncode
+        == 0
+    )
     assert "@" not in cluster.command("versions", "--store", cluster.store, check=True).stdout

@@ -44,8 +44,12 @@ class Cluster:
 
     def start_etcd(self):
         urls = ["--listen-client-urls", ETCD_URL, "--advertise-client-urls", ETCD_URL]
+        is_new = not (self.work / "etcd").exists()
         with open(self.logs / "etcd.log", "a") as log:
             self.etcd = subprocess.Popen(["etcd", "--data-dir", self.work / "etcd", *urls], stdout=log, stderr=log)
+        # One that is killed before it has elected itself for the first time never starts again.
+        if is_new:
+            wait_until(lambda: etcd.is_healthy(ETCD_URL), 60)
 
     @contextlib.contextmanager
     def guest(self, shape=(0, 32, 0), rack=9, user=0, **flags):

@@ -19,6 +19,12 @@ def entries(url, kind):
         return sorted(json.load(answer).get("kvs", []), key=lambda entry: int(entry["create_revision"]))
 
 
+def is_healthy(url: str) -> bool:
+    with contextlib.suppress(OSError), urllib.request.urlopen(f"{url}/health", timeout=5) as answer:
+        return json.load(answer)["health"] == "true"
+    return False
+
+
 def members(url, domain):
     return [base64.b64decode(entry["key"]).decode().split("/")[-1] for entry in entries(url, f"members/{domain}")]
 
